@@ -1,0 +1,3 @@
+//! The `kiravale` command.
+
+fn main() {}

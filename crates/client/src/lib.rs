@@ -1,0 +1,1 @@
+//! Rust SDK for member systems and auditors.

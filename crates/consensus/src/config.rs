@@ -1,0 +1,67 @@
+//! A validator's identity and the protocol's timing parameters.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kiravale_types::{Committee, SecretKey, ValidatorIndex};
+
+/// What a validator needs at start, besides its stored state.
+#[derive(Debug, Clone)]
+pub struct Config {
+    /// The validators of the ledger.
+    pub committee: Arc<Committee>,
+    /// This validator.
+    pub own_index: ValidatorIndex,
+    /// Its private key.
+    pub key: SecretKey,
+    /// `Genesis::lane_quota_bytes`.
+    pub lane_quota_bytes: usize,
+    /// Random bytes that are fresh at each start (D3, D4).
+    pub start_nonce: [u8; 16],
+    /// The timing parameters.
+    pub parameters: Parameters,
+}
+
+/// Timing parameters. Safety depends on none of them.
+#[derive(Debug, Clone)]
+pub struct Parameters {
+    /// Never sign Match, which keeps the whole ledger in BFT mode (S3). It costs about twice the
+    /// latency, so it is off by default; turn it on to measure plain BFT or to hold BFT mode during
+    /// an investigation.
+    pub pin_bft_mode: bool,
+    /// The shortest time between two batches, announcements or optimistic proposals of a validator.
+    pub min_pacing_interval: Duration,
+    /// The time between heartbeats.
+    pub heartbeat_interval: Duration,
+    /// A1: the silence after which a sequencer or leader counts as failed.
+    pub silence_timeout: Duration,
+    /// A1, B6: how long work may be pending without a commit.
+    pub progress_timeout: Duration,
+    /// A1: the silence or lag after which any validator counts as stalled.
+    pub stall_timeout: Duration,
+    /// S4: the observation window of a validator that has caused no abort.
+    pub observation_window: Duration,
+    /// O1: the most uncommitted blocks of a sequencer. At most [`Parameters::ACCEPT_WINDOW`].
+    pub proposal_window: u64,
+}
+
+impl Parameters {
+    /// O2: how far a validator accepts above its highest commit certificate. It bounds the length
+    /// of a valid abort history (A3), so it is the same for all validators.
+    pub const ACCEPT_WINDOW: u64 = 256;
+}
+
+impl Default for Parameters {
+    fn default() -> Self {
+        Self {
+            pin_bft_mode: false,
+            min_pacing_interval: Duration::from_millis(10),
+            heartbeat_interval: Duration::from_millis(200),
+            silence_timeout: Duration::from_millis(750),
+            progress_timeout: Duration::from_secs(1),
+            stall_timeout: Duration::from_secs(2),
+            observation_window: Duration::from_secs(5),
+            proposal_window: 128,
+        }
+    }
+}

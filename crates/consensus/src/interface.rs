@@ -1,0 +1,138 @@
+//! The events and actions that connect the core to its driver.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kiravale_types::{
+    Batch, BatchId, BlockDraft, CertifiedHead, ChainState, Digest, Height, Request, Timestamp,
+    ValidatorIndex,
+};
+
+use crate::{Message, Record};
+
+/// The driver's clocks.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Now {
+    /// Time since an arbitrary origin. It never decreases, and every timeout uses it (R5).
+    pub monotonic: Duration,
+    /// The wall clock, used only for timestamps.
+    pub wall: Timestamp,
+}
+
+/// What a validator found on its disk.
+#[derive(Debug, Clone)]
+pub struct RecoveredState {
+    /// The state after the ledger's last block.
+    pub chain_state: Arc<ChainState>,
+    /// That block's certificate, or `None` at height 0.
+    pub head: Option<Arc<CertifiedHead>>,
+    /// The vote log's records in order, all synced, or `None` if the log is missing or corrupt (D4).
+    pub records: Option<Vec<Record>>,
+}
+
+/// An input to the core.
+#[derive(Debug, Clone)]
+pub enum Event {
+    /// A control message arrived on the authenticated link from a peer.
+    Message(ValidatorIndex, Message),
+    /// A batch arrived on the authenticated link from a peer, its owner or a relay.
+    Batch(ValidatorIndex, Batch),
+    /// Messages to the peer may have been lost, and new ones can be delivered.
+    PeerConnected(ValidatorIndex),
+    /// Requests for this validator's lane. The driver has verified each with `Request::verify`.
+    Requests(Vec<Request>),
+    /// A client needs a certified head with a current timestamp (R3). The core limits the rate.
+    FreshHeadRequested,
+    /// The result of [`Action::VerifyBatch`].
+    BatchVerified {
+        /// The batch.
+        id: BatchId,
+        /// Its result from `Batch::verify_each`.
+        is_valid: bool,
+    },
+    /// The result of [`Action::Build`]: the state after the block, or `None` if its parent is
+    /// unknown or `ChainState::apply_block` refuses it.
+    BlockBuilt(BuildId, Option<Arc<ChainState>>),
+    /// Every record up to the [`Action::Sync`] with this ticket is durable. A later ticket stands
+    /// for the earlier ones.
+    Synced(SyncTicket),
+    /// Catch-up durably advanced the ledger to this head. The driver reports it in order with the
+    /// results of [`Action::Build`].
+    CaughtUp(Arc<CertifiedHead>, Arc<ChainState>),
+    /// The result of [`Action::CheckLedger`]: the stored ledger up to this block is intact. After a
+    /// failed check the driver sends nothing.
+    LedgerChecked {
+        /// The height of the block.
+        height: Height,
+        /// Its header hash.
+        head: Digest,
+    },
+}
+
+/// An output of the core. The driver performs the log actions in order, and the ledger actions
+/// (`Build`, `Commit`, `RotateLog`, `CheckLedger`) in order.
+#[derive(Debug, Clone)]
+pub enum Action {
+    /// Send a control message. It may be lost.
+    Send(Recipient, Message),
+    /// Send a batch. It may be lost.
+    SendBatch(Recipient, Batch),
+    /// Append a record to the vote log.
+    Log(Record),
+    /// Make the appended records durable, then report [`Event::Synced`]. After a failed write or
+    /// sync the driver never reports it again (D1).
+    Sync(SyncTicket),
+    /// Atomically start a new vote log file with these records; this also creates a lost log. The
+    /// older files may be deleted once every earlier [`Action::Commit`] is durable in the ledger.
+    RotateLog(Vec<Record>),
+    /// Verify a batch's signatures, then report [`Event::BatchVerified`].
+    VerifyBatch(Batch),
+    /// Build a block without committing it, then report [`Event::BlockBuilt`].
+    Build(BuildId, BlockDraft),
+    /// Append the built blocks up to this head to the ledger, unless it already has them. Built
+    /// blocks that do not descend from the head are discarded.
+    Commit(Arc<CertifiedHead>),
+    /// These requests were not admitted to the lane (L5).
+    Refuse(Vec<Request>, RefusalReason),
+    /// Download certified blocks (D5) and report [`Event::CaughtUp`]. The core repeats this action
+    /// while it is behind.
+    CatchUp {
+        /// A height that is known to be committed.
+        target_height: Height,
+        /// Peers that claim to be ahead, nearest first.
+        sources: Vec<ValidatorIndex>,
+    },
+    /// Re-read the stored ledger (S1), then report [`Event::LedgerChecked`].
+    CheckLedger {
+        /// Whether to re-read all of it, or only the files that changed since their last check.
+        is_full: bool,
+    },
+}
+
+/// The destination of a message. It is never the sender.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Recipient {
+    /// Every other validator.
+    All,
+    /// One peer.
+    One(ValidatorIndex),
+}
+
+/// Why a validator admits no request now. Each is a reason to retry elsewhere or later.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum RefusalReason {
+    /// The validator is starting, catching up or rejoining.
+    NotReady,
+    /// It hears fewer than a quorum of validators.
+    NoQuorum,
+    /// Its lane's window of uncommitted bytes is full.
+    WindowFull,
+}
+
+/// Matches [`Event::Synced`] to [`Action::Sync`].
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SyncTicket(pub u64);
+
+/// Matches [`Event::BlockBuilt`] to [`Action::Build`]. The core counts up from 0.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct BuildId(pub u64);

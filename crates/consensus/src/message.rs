@@ -1,0 +1,165 @@
+//! The control messages between validators. Batches travel apart from them.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use kiravale_types::{
+    AbortCertificate, BatchId, Block, CertifiedHead, Complaint, Digest, Epoch, Header, Height,
+    LedgerMatch, Request, Signed, View, Vote, VoteCertificate, VrfProof,
+};
+
+/// A control message, in the canonical encoding on the wire. Nothing in it is verified yet.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Message {
+    /// Liveness, progress and round-trip measurement.
+    Heartbeat(Heartbeat),
+    /// Batches that the sender holds (L3) or has verified (L4).
+    Announcements(Vec<Announcement>),
+    /// A request for data that the receiver holds (L3).
+    Fetch(Vec<FetchItem>),
+    /// The answer to [`FetchItem::Block`].
+    Block(Arc<Block>),
+    /// The sender's committed head, for a peer that lags.
+    Head(Arc<CertifiedHead>),
+    /// The sender's own vote.
+    Vote(Signed<Vote>),
+    /// The votes of a quorum.
+    Certificate(Arc<VoteCertificate>),
+    /// O1.
+    OptimisticProposal(OptimisticProposal),
+    /// A1.
+    Complaint(Signed<Complaint>),
+    /// A2.
+    Abort(Arc<AbortCertificate>),
+    /// A3.
+    AbortHistory(Arc<SignedHistory>),
+    /// B1.
+    BftProposal(Arc<BftProposal>),
+    /// S2.
+    Match(Signed<LedgerMatch>),
+    /// D4: the sender's Rejoin entry, for the receiver's lane.
+    Rejoin(Request),
+    /// D3: asks for the receiver's head and for the last votes that it saw from the sender.
+    RecoveryQuery {
+        /// Fresh at each start.
+        nonce: [u8; 16],
+    },
+    /// D3.
+    RecoveryAnswer {
+        /// The nonce of the query.
+        nonce: [u8; 16],
+        /// The sender's committed head.
+        head: Option<Arc<CertifiedHead>>,
+        /// The receiver's highest known vote of each kind.
+        votes: Vec<Signed<Vote>>,
+    },
+}
+
+/// A periodic report to one peer.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Heartbeat {
+    /// The sender's epoch.
+    pub epoch: Epoch,
+    /// Its view, or 0 in optimistic mode.
+    pub view: View,
+    /// Its committed height.
+    pub height: Height,
+    /// Whether it votes: it is neither starting nor rejoining.
+    pub is_voting: bool,
+    /// Its monotonic clock.
+    pub sent_at_us: u64,
+    /// The `sent_at_us` of the receiver's last heartbeat, plus the time since that arrived.
+    pub echo_us: Option<u64>,
+}
+
+/// The statement that the sender holds a batch.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Announcement {
+    /// The batch.
+    pub id: BatchId,
+    /// Whether the sender itself verified the batch and found it valid.
+    pub is_verified: bool,
+}
+
+/// Data that can be fetched from a peer.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum FetchItem {
+    /// A batch.
+    Batch(BatchId),
+    /// The block with this header hash.
+    Block(Digest),
+    /// The proposal that an accept or notarize vote supports.
+    Proposal(Vote),
+    /// The abort history with this digest.
+    AbortHistory(Digest),
+    /// The certificates that ended a view.
+    ViewCertificates(Epoch, View),
+}
+
+/// A block with its sequencer's accept vote.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct OptimisticProposal {
+    /// The block.
+    pub block: Arc<Block>,
+    /// The sequencer's accept vote for it.
+    pub vote: Signed<Vote>,
+}
+
+/// A proposal for one view.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BftProposal {
+    /// The notarized view that it extends, or 0.
+    pub parent_view: View,
+    /// The header hash of `block`, or, in an empty proposal, the head of the parent view.
+    pub head: Digest,
+    /// The new block.
+    pub block: Option<Arc<Block>>,
+    /// The proposer's VRF proof, present if it considers the view open (B6).
+    pub vrf_proof: Option<VrfProof>,
+    /// The propose vote, for [`BftProposal::compute_digest`].
+    pub vote: Signed<Vote>,
+}
+
+/// What one validator knows of an aborted epoch (A3).
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AbortHistory {
+    /// Its highest commit certificate of the epoch.
+    pub commit: Option<Arc<VoteCertificate>>,
+    /// Its highest prepare certificate of the epoch.
+    pub prepare: Option<Arc<VoteCertificate>>,
+    /// Its accepted blocks that descend from `commit`, or with none, from the opening seal.
+    pub accepted: Vec<Header>,
+}
+
+/// An abort history with its author's abort vote.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SignedHistory {
+    /// The history.
+    pub history: AbortHistory,
+    /// The abort vote, for [`AbortHistory::compute_digest`].
+    pub vote: Signed<Vote>,
+}
+
+impl Message {
+    /// Upper bound of an encoded message that an honest validator sends.
+    pub const MAX_BYTES: usize = 512 << 10;
+}
+
+impl BftProposal {
+    /// Computes the digest that the propose vote names.
+    pub fn compute_digest(
+        parent_view: View,
+        head: Digest,
+        has_block: bool,
+        vrf_proof: Option<VrfProof>,
+    ) -> Digest {
+        Digest::hash_value("kiravale/proposal/v1", &(parent_view, head, has_block, vrf_proof))
+    }
+}
+
+impl AbortHistory {
+    /// Computes the digest that the abort vote and a handover name.
+    pub fn compute_digest(&self) -> Digest {
+        Digest::hash_value("kiravale/abort-history/v1", self)
+    }
+}

@@ -1,0 +1,1 @@
+//! Local cluster, load generator, fault injection and history checker.

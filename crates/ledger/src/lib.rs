@@ -1,0 +1,1 @@
+//! Block builder, segment files, indexes and vote log.

@@ -1,0 +1,1 @@
+//! Authenticated validator transport and link emulation.

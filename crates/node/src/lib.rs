@@ -1,0 +1,1 @@
+//! The validator runtime: consensus driver, catch-up and gRPC API.

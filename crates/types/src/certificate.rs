@@ -1,0 +1,106 @@
+//! Certified heads and commit certificates, and their offline verification.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Committee, Digest, Entry, Header, Position, RequestError, VoteCertificate, VoteKind, merkle,
+};
+
+/// A header with the votes that commit it and its ancestors (O3, B4).
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CertifiedHead {
+    /// The header.
+    pub header: Header,
+    /// The votes for its hash.
+    pub votes: VoteCertificate,
+}
+
+/// The proof that an entry is committed at its position. It verifies from the genesis file alone.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CommitCertificate {
+    /// The format version, [`CommitCertificate::VERSION`].
+    pub version: u8,
+    /// The entry.
+    pub entry: Entry,
+    /// The RFC 6962 audit path from the entry's leaf to the head's root.
+    pub merkle_path: Vec<Digest>,
+    /// A head that covers the entry.
+    pub head: Arc<CertifiedHead>,
+}
+
+/// Why certified data does not verify.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum CertificateError {
+    #[error("unsupported certificate version {0}, expected {expected}", expected = CommitCertificate::VERSION)]
+    Version(u8),
+    #[error("header names validator set {0}, which is not the set in this genesis file")]
+    ValidatorSet(Digest),
+    #[error("the votes are not for the header's hash")]
+    OtherHeader,
+    #[error("{count} {kind:?} votes do not commit a block")]
+    NotCommitting { kind: VoteKind, count: usize },
+    #[error("a vote has an invalid signature or a repeated signer, or is for another ledger")]
+    VoteSignature,
+    #[error("the Merkle proof does not prove the entry at position {0} under the header's root")]
+    MerkleProof(Position),
+    #[error(transparent)]
+    Request(#[from] RequestError),
+}
+
+impl CertifiedHead {
+    /// Verifies that the votes commit the header.
+    pub fn verify(&self, committee: &Committee) -> Result<(), CertificateError> {
+        if self.header.validator_set_hash != committee.get_hash() {
+            return Err(CertificateError::ValidatorSet(self.header.validator_set_hash));
+        }
+        if self.votes.body.digest != self.header.compute_hash() {
+            return Err(CertificateError::OtherHeader);
+        }
+        if !self.votes.is_committing(committee) {
+            let (kind, count) = (self.votes.body.kind, self.votes.signatures.len());
+            return Err(CertificateError::NotCommitting { kind, count });
+        }
+        if !committee.verify_threshold(&self.votes, committee.get_quorum()) {
+            return Err(CertificateError::VoteSignature);
+        }
+        Ok(())
+    }
+}
+
+impl CommitCertificate {
+    /// The current format version.
+    pub const VERSION: u8 = 1;
+
+    /// Assembles a certificate without verifying it.
+    pub fn new(entry: Entry, merkle_path: Vec<Digest>, head: Arc<CertifiedHead>) -> Self {
+        Self { version: Self::VERSION, entry, merkle_path, head }
+    }
+
+    /// Verifies the votes, the Merkle path, the payload and the client's signature.
+    pub fn verify(&self, committee: &Committee) -> Result<(), CertificateError> {
+        if self.version != Self::VERSION {
+            return Err(CertificateError::Version(self.version));
+        }
+        self.entry.request.verify(committee.get_ledger_id())?;
+        self.head.verify(committee)?;
+        self.verify_inclusion()
+    }
+
+    /// Verifies the Merkle path alone, for a caller that has verified the head and the payload.
+    pub fn verify_inclusion(&self) -> Result<(), CertificateError> {
+        let Header { entry_count, tree_root, .. } = &self.head.header;
+        let (leaf_hash, position) = (self.entry.compute_leaf_hash(), self.entry.position);
+        let path = &self.merkle_path;
+        if merkle::verify_inclusion_proof(leaf_hash, position.0, path, *entry_count, tree_root) {
+            Ok(())
+        } else {
+            Err(CertificateError::MerkleProof(position))
+        }
+    }
+}

@@ -1,0 +1,196 @@
+//! The state that consensus derives from the ledger. It is a pure function of the blocks, so it
+//! survives restarts and is the same after catch-up.
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::encoding::decode;
+use crate::{
+    AbortCause, Block, Committee, ComplaintCause, Cut, Digest, EntryKind, Epoch, Handover, Header,
+    Height, Position, Request, RequestId, Seal, Timestamp, ValidatorIndex,
+};
+
+/// The time without a fault after which a [`Backoff`] halves (S4).
+const BACKOFF_HALF_LIFE: Duration = Duration::from_secs(600);
+/// Bounds the time that a [`Backoff`] needs to decay.
+const MAX_BACKOFF_LEVEL: u8 = 7;
+
+/// The state after one block.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ChainState {
+    /// The block's header.
+    pub header: Header,
+    /// The hash of `header`.
+    pub head: Digest,
+    /// The last ordered batch of each lane.
+    pub cut: Cut,
+    /// The epoch of the next block, unless that is a handover. After a seal it is the header's
+    /// epoch plus one.
+    pub epoch: Epoch,
+    /// The mode of `epoch`.
+    pub mode: Mode,
+    /// The height of the seal or handover that opened `epoch`.
+    pub epoch_start_height: Height,
+    /// The timestamp of that block.
+    pub epoch_started_at: Timestamp,
+    /// The VRF seed (B6).
+    pub seed: Digest,
+    /// The cause of the last abort.
+    pub last_abort: Option<AbortCause>,
+    /// Raised by every abort. It scales the minimum duration of a BFT epoch (S4).
+    pub abort_backoff: Backoff,
+    /// One record per validator.
+    pub validators: Vec<ValidatorRecord>,
+}
+
+/// The protocol of an epoch.
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Mode {
+    /// Simplex with rotating leaders.
+    Bft,
+    /// One fixed sequencer.
+    Optimistic {
+        /// The validator that proposes every block.
+        sequencer: ValidatorIndex,
+    },
+}
+
+/// What the ledger records about one validator.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ValidatorRecord {
+    /// Its last Rejoin entry (D4).
+    pub rejoin: Option<RejoinRecord>,
+    /// Raised by each abort that it causes. It scales its observation window (S4).
+    pub abort_backoff: Backoff,
+    /// Raised by each view that it fails to lead, and when it fails as sequencer (B5).
+    pub leader_backoff: Backoff,
+}
+
+/// A committed Rejoin entry.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RejoinRecord {
+    /// Its position.
+    pub position: Position,
+    /// The height of its block.
+    pub height: Height,
+    /// Its request id.
+    pub nonce: RequestId,
+}
+
+/// An exponent that each fault raises by one and that decays with ledger time.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Backoff {
+    level: u8,
+    raised_at: Timestamp,
+}
+
+impl ChainState {
+    /// Returns the state at height 0.
+    pub fn new_genesis(committee: &Committee) -> Self {
+        let header = Header::new_genesis(committee);
+        Self {
+            header,
+            head: header.compute_hash(),
+            cut: Cut::new(committee.get_size()),
+            epoch: Epoch(0),
+            mode: Mode::Bft,
+            epoch_start_height: Height(0),
+            epoch_started_at: Timestamp(0),
+            seed: *committee.get_ledger_id(),
+            last_abort: None,
+            abort_backoff: Backoff::default(),
+            validators: vec![ValidatorRecord::default(); committee.get_size()],
+        }
+    }
+
+    /// Returns the state after `block`, a child of this state's block whose entries are `entries`.
+    /// It returns `None` if a system entry does not decode or a validator index is out of range.
+    /// Whether a handover or seal is justified is for the voters to check.
+    pub fn apply_block<'a>(
+        &self,
+        committee: &Committee,
+        block: &Block,
+        entries: impl IntoIterator<Item = &'a Request>,
+    ) -> Option<Self> {
+        let header = block.header;
+        let mut state = Self { header, head: header.compute_hash(), ..self.clone() };
+        for &tip in &block.inputs.tips {
+            state.cut.set_tip(tip)?;
+        }
+        if let Some(leader) = block.inputs.failed_leader {
+            state.validators.get_mut(leader.as_usize())?.leader_backoff.raise(header.timestamp);
+        }
+        for (position, entry) in (self.header.entry_count..).map(Position).zip(entries) {
+            match entry.get_kind() {
+                EntryKind::Handover => state.apply_handover(&decode(entry.get_payload()).ok()?)?,
+                EntryKind::Seal => state.apply_seal(&decode(entry.get_payload()).ok()?)?,
+                EntryKind::Rejoin => {
+                    let validator = committee.find_validator(&entry.get_client())?;
+                    let (height, nonce) = (header.height, entry.get_key().request_id);
+                    state.validators[validator.as_usize()].rejoin =
+                        Some(RejoinRecord { position, height, nonce });
+                }
+                _ => {}
+            }
+        }
+        Some(state)
+    }
+
+    fn apply_handover(&mut self, handover: &Handover) -> Option<()> {
+        let Mode::Optimistic { sequencer } = self.mode else { return None };
+        let cause = handover.abort.get_cause();
+        let culprit = match cause {
+            AbortCause::FaultReport(validator)
+            | AbortCause::Complaints(ComplaintCause::ValidatorStalled(validator)) => validator,
+            AbortCause::Complaints(_) => sequencer,
+        };
+        let record = self.validators.get_mut(culprit.as_usize())?;
+        record.abort_backoff.raise(self.header.timestamp);
+        record.leader_backoff.raise(self.header.timestamp);
+        self.abort_backoff.raise(self.header.timestamp);
+        self.last_abort = Some(cause);
+        self.start_epoch(Mode::Bft);
+        Some(())
+    }
+
+    fn apply_seal(&mut self, seal: &Seal) -> Option<()> {
+        self.validators.get(seal.sequencer.as_usize())?;
+        self.seed = seal.seed_proof.get_output();
+        self.start_epoch(Mode::Optimistic { sequencer: seal.sequencer });
+        Some(())
+    }
+
+    fn start_epoch(&mut self, mode: Mode) {
+        self.epoch = self.epoch.next();
+        self.mode = mode;
+        self.epoch_start_height = self.header.height;
+        self.epoch_started_at = self.header.timestamp;
+    }
+}
+
+impl Backoff {
+    /// Returns the exponent at time `now`.
+    pub fn get_level(&self, now: Timestamp) -> u8 {
+        let decay = now.duration_since(self.raised_at).as_secs() / BACKOFF_HALF_LIFE.as_secs();
+        self.level.saturating_sub(decay.try_into().unwrap_or(u8::MAX))
+    }
+
+    /// Returns the time of the last fault, or 0.
+    pub fn get_raised_at(&self) -> Timestamp {
+        self.raised_at
+    }
+
+    /// Returns `base` doubled once per level at time `now`, and at most `maximum`.
+    pub fn scale_duration(&self, base: Duration, maximum: Duration, now: Timestamp) -> Duration {
+        (base * (1 << self.get_level(now).min(MAX_BACKOFF_LEVEL))).min(maximum)
+    }
+
+    fn raise(&mut self, now: Timestamp) {
+        *self = Self { level: (self.get_level(now) + 1).min(MAX_BACKOFF_LEVEL), raised_at: now };
+    }
+}

@@ -1,0 +1,97 @@
+//! A consortium with publicly derivable keys, for tests and the simulator.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use crate::limits::DEFAULT_LANE_QUOTA_BYTES;
+use crate::{
+    CertifiedHead, Committee, Digest, EntryKind, Genesis, Header, Member, Request, RequestContent,
+    RequestId, SecretKey, Signable, Signed, SignedByMany, Timestamp, ValidatorDescriptor,
+    ValidatorIndex, Vote, VoteKind,
+};
+
+/// A genesis with all of its private keys. Client `i` belongs to member `i % validator_count`.
+#[derive(Debug, Clone)]
+#[allow(missing_docs)]
+pub struct TestConsortium {
+    pub genesis: Genesis,
+    pub committee: Arc<Committee>,
+    pub validator_keys: Vec<SecretKey>,
+    pub client_keys: Vec<SecretKey>,
+}
+
+impl TestConsortium {
+    /// Derives a consortium. Its addresses are empty.
+    pub fn new(validator_count: usize, client_count: usize) -> Self {
+        let derive_keys = |domain: &str, count: usize| -> Vec<_> {
+            let seeds = (0..count as u64).map(|index| Digest::hash_value(domain, &index).0);
+            seeds.map(SecretKey::from_seed).collect()
+        };
+        let validator_keys = derive_keys("test validator", validator_count);
+        let client_keys = derive_keys("test client", client_count);
+        let members = validator_keys.iter().enumerate().map(|(index, key)| {
+            let own_client_keys = client_keys.iter().skip(index).step_by(validator_count);
+            Member {
+                name: format!("member-{index}"),
+                validator: ValidatorDescriptor {
+                    public_key: key.get_public_key(),
+                    vrf_key: key.get_vrf_public_key(),
+                    peer_address: String::new(),
+                    api_address: String::new(),
+                },
+                clients: own_client_keys.map(SecretKey::get_public_key).collect(),
+            }
+        });
+        let genesis = Genesis {
+            version: Genesis::VERSION,
+            name: "test".to_owned(),
+            lane_quota_bytes: DEFAULT_LANE_QUOTA_BYTES,
+            members: members.collect(),
+            auditors: Vec::new(),
+        };
+        Self { committee: Arc::new(Committee::new(&genesis)), genesis, validator_keys, client_keys }
+    }
+
+    /// Returns a letter-of-credit event that never expires, with `number` as its id.
+    pub fn build_content(number: u128, payload: &[u8]) -> RequestContent {
+        RequestContent {
+            request_id: RequestId(number.to_be_bytes()),
+            expires_at: Timestamp(u64::MAX),
+            after: None,
+            kind: EntryKind::LetterOfCredit,
+            trade_id: "LC-1".to_owned(),
+            payload: Bytes::copy_from_slice(payload),
+        }
+    }
+
+    /// Signs `content`, which must be within the limits, as client `client_index`.
+    pub fn sign_request(&self, client_index: usize, content: &RequestContent) -> Request {
+        Request::sign(*self.committee.get_ledger_id(), &self.client_keys[client_index], content)
+            .expect("the content is within the limits")
+    }
+
+    /// Signs `body` as validator `signer`.
+    pub fn sign<T: Signable>(&self, body: T, signer: ValidatorIndex) -> Signed<T> {
+        let key = &self.validator_keys[signer.as_usize()];
+        Signed::sign(body, self.committee.get_ledger_id(), signer, key)
+    }
+
+    /// Signs `body` as each of the first `signer_count` validators.
+    pub fn sign_by_many<T: Signable + Clone>(
+        &self,
+        body: T,
+        signer_count: usize,
+    ) -> SignedByMany<T> {
+        let signers = self.committee.iter_validators().take(signer_count);
+        let signatures = signers.map(|signer| (signer, self.sign(body.clone(), signer).signature));
+        SignedByMany { signatures: signatures.collect(), body }
+    }
+
+    /// Certifies `header` with a quorum of commit votes.
+    pub fn certify_header(&self, header: Header) -> CertifiedHead {
+        let (epoch, round, digest) = (header.epoch, header.height.0, header.compute_hash());
+        let vote = Vote { kind: VoteKind::Commit, epoch, round, digest };
+        CertifiedHead { header, votes: self.sign_by_many(vote, self.committee.get_quorum()) }
+    }
+}

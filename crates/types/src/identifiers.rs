@@ -1,0 +1,148 @@
+//! Counters, timestamps and identifiers.
+
+use std::fmt;
+use std::time::{Duration, SystemTime};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use uuid::Uuid;
+
+use crate::DecodeError;
+
+macro_rules! define_integer {
+    ($(#[$attribute:meta])* $name:ident, $integer:ty) => {
+        $(#[$attribute])*
+        #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+        #[serde(transparent)]
+        pub struct $name(pub $integer);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.0.fmt(formatter)
+            }
+        }
+    };
+}
+
+macro_rules! define_counter {
+    ($(#[$attribute:meta])* $name:ident) => {
+        define_integer!($(#[$attribute])* $name, u64);
+
+        impl $name {
+            /// Returns the successor. It saturates, because the value may come from a peer.
+            pub fn next(self) -> Self {
+                Self(self.0.saturating_add(1))
+            }
+        }
+    };
+}
+
+define_counter!(
+    /// One instance of a protocol. Epoch 0 runs in BFT mode.
+    Epoch
+);
+define_counter!(
+    /// A view of a BFT epoch. Views start at 1; view 0 stands for the start of the epoch.
+    View
+);
+define_counter!(
+    /// The index of a block. The genesis header has height 0 and no entries.
+    Height
+);
+define_counter!(
+    /// The index of an entry in the ledger and of its leaf in the Merkle tree, from 0.
+    Position
+);
+define_integer!(
+    /// The index of a validator, and of its member and lane, in the genesis file.
+    ValidatorIndex,
+    u16
+);
+define_integer!(
+    /// Milliseconds since the Unix epoch.
+    Timestamp,
+    u64
+);
+
+/// A UUID that identifies a request among those of one client.
+#[derive(
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+#[serde(from = "Uuid", into = "Uuid")]
+pub struct RequestId(pub [u8; 16]);
+
+impl ValidatorIndex {
+    /// Returns the index as a slice index.
+    pub fn as_usize(self) -> usize {
+        self.0.into()
+    }
+}
+
+impl Timestamp {
+    /// Reads the system clock. The consensus core never calls this.
+    pub fn read_system_clock() -> Self {
+        Self(0).saturating_add(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default())
+    }
+
+    /// Returns the time `duration` later.
+    pub fn saturating_add(self, duration: Duration) -> Self {
+        Self(self.0.saturating_add(duration.as_millis().try_into().unwrap_or(u64::MAX)))
+    }
+
+    /// Returns the time from `earlier` to `self`, or zero if `earlier` is later.
+    pub fn duration_since(self, earlier: Self) -> Duration {
+        Duration::from_millis(self.0.saturating_sub(earlier.0))
+    }
+}
+
+impl RequestId {
+    /// Generates a UUIDv7. The ids that one process generates increase (R2).
+    pub fn generate() -> Self {
+        Uuid::now_v7().into()
+    }
+}
+
+impl From<Uuid> for RequestId {
+    fn from(uuid: Uuid) -> Self {
+        Self(uuid.into_bytes())
+    }
+}
+
+impl From<RequestId> for Uuid {
+    fn from(id: RequestId) -> Self {
+        Self::from_bytes(id.0)
+    }
+}
+
+impl fmt::Display for RequestId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(&Uuid::from(*self), formatter)
+    }
+}
+
+impl fmt::Debug for RequestId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
+    }
+}
+
+impl std::str::FromStr for RequestId {
+    type Err = DecodeError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        Uuid::parse_str(text)
+            .map(Self::from)
+            .map_err(|error| DecodeError(format!("request id is not a UUID: {error}")))
+    }
+}

@@ -1,0 +1,42 @@
+//! Private key files: PKCS#8 PEM, as OpenSSL writes them, with mode 0600.
+
+use std::fs::{File, OpenOptions};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::path::Path;
+
+use ed25519_zebra::SigningKey;
+use ed25519_zebra::ed25519::pkcs8::DecodePrivateKey;
+
+use crate::SecretKey;
+
+const MAX_KEY_FILE_BYTES: u64 = 4096;
+
+/// Writes `key` to a new file that only its owner can read. It fails if `path` exists.
+pub fn write_key_file(path: &Path, key: &SecretKey) -> io::Result<()> {
+    let pem = key.0.to_pkcs8_pem_v1(Default::default()).map_err(io::Error::other)?;
+    let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
+    file.write_all(pem.as_bytes())?;
+    file.sync_all()
+}
+
+/// Reads a key file. It refuses a file that the group or other users can access.
+pub fn read_key_file(path: &Path) -> io::Result<SecretKey> {
+    let file = File::open(path)?;
+    let mode = file.metadata()?.permissions().mode() & 0o777;
+    if mode & 0o077 != 0 {
+        let message = format!("key file has mode {mode:04o}, expected 0600; run `chmod 600` on it");
+        return Err(io::Error::new(io::ErrorKind::PermissionDenied, message));
+    }
+    let pem = io::read_to_string(file.take(MAX_KEY_FILE_BYTES))?;
+    let pem = pem.trim_start_matches('\u{feff}').trim();
+    SigningKey::from_pkcs8_pem(pem).map(SecretKey).map_err(|error| {
+        let message = format!("expected an unencrypted Ed25519 key in PKCS#8 PEM format: {error}");
+        io::Error::new(io::ErrorKind::InvalidData, message)
+    })
+}
+
+/// Returns the PKCS#8 DER encoding of `key`, for the TLS library.
+pub fn encode_pkcs8_der(key: &SecretKey) -> Vec<u8> {
+    key.0.to_pkcs8_der_v1().expect("a 32-byte seed always encodes").as_bytes().to_vec()
+}

@@ -1,0 +1,46 @@
+//! Ledger formats, signatures, Merkle proofs and offline verification.
+//!
+//! Everything that is hashed or signed has one canonical encoding: [`Request`] and [`Batch`] have
+//! fixed layouts that parse without a copy, and the other types use Borsh. Rule numbers such as R4
+//! refer to `docs/protocol.md`.
+
+mod batch;
+mod block;
+mod certificate;
+mod chain_state;
+mod committee;
+mod digest;
+pub mod encoding;
+pub mod fixtures;
+mod genesis;
+mod identifiers;
+pub mod key_file;
+mod keys;
+pub mod limits;
+pub mod merkle;
+mod request;
+mod signed;
+mod system_entry;
+mod validator_set;
+mod vote;
+mod vrf;
+
+pub use batch::{Batch, BatchHeader, BatchId, Incarnation};
+pub use block::{Block, BlockDraft, BlockInputs, Cut, Entry, Header};
+pub use certificate::{CertificateError, CertifiedHead, CommitCertificate};
+pub use chain_state::{Backoff, ChainState, Mode, RejoinRecord, ValidatorRecord};
+pub use committee::Committee;
+pub use digest::Digest;
+pub use encoding::DecodeError;
+pub use genesis::{Auditor, Genesis, GenesisError, Member, Role, ValidatorDescriptor};
+pub use identifiers::{Epoch, Height, Position, RequestId, Timestamp, ValidatorIndex, View};
+pub use keys::{PublicKey, SecretKey, Signature, SignatureBatch};
+pub use request::{EntryKind, Envelope, Request, RequestContent, RequestError, RequestKey};
+pub use signed::{Signable, Signed, SignedByMany};
+pub use system_entry::{
+    AbortCause, AbortCertificate, Complaint, ComplaintCause, FaultReport, Handover, LedgerMatch,
+    Seal,
+};
+pub use validator_set::ValidatorSet;
+pub use vote::{Vote, VoteCertificate, VoteKind};
+pub use vrf::{VrfInput, VrfProof, VrfPublicKey};

@@ -1,0 +1,20 @@
+//! Size limits of the formats. Decoders refuse anything larger.
+
+/// Smallest validator count that tolerates one fault.
+pub const MIN_VALIDATOR_COUNT: usize = 4;
+/// Largest validator count.
+pub const MAX_VALIDATOR_COUNT: usize = 256;
+/// Largest number of client and auditor keys in a genesis file.
+pub const MAX_REGISTERED_KEY_COUNT: usize = 100_000;
+/// Largest payload of one request.
+pub const MAX_PAYLOAD_BYTES: usize = 256 << 10;
+/// Largest `trade_id`, in UTF-8 bytes.
+pub const MAX_TRADE_ID_BYTES: usize = 128;
+/// Upper bound of one encoded request: envelope, signature and payload.
+pub const MAX_REQUEST_BYTES: usize = MAX_PAYLOAD_BYTES + 512;
+/// Largest encoded batch. It holds at least one request of any size.
+pub const MAX_BATCH_BYTES: usize = 512 << 10;
+/// Default for the batch bytes that one lane contributes to one block (L5).
+pub const DEFAULT_LANE_QUOTA_BYTES: u32 = 4 << 20;
+/// Largest permitted per-lane quota.
+pub const MAX_LANE_QUOTA_BYTES: u32 = 16 << 20;

@@ -1,0 +1,444 @@
+//! Requests: a signed envelope and an opaque payload.
+//!
+//! The encoding, with little-endian integers:
+//!
+//! | Offset | Bytes | Field |
+//! |---|---|---|
+//! | 0 | 1 | version |
+//! | 1 | 32 | ledger id |
+//! | 33 | 32 | client public key |
+//! | 65 | 16 | request id |
+//! | 81 | 8 | `expires_at` |
+//! | 89 | 1 | kind |
+//! | 90 | 4 | payload length |
+//! | 94 | 32 | payload SHA-256 |
+//! | 126 | 1 or 17 | 0, or 1 and `after` |
+//! | | 1 + length | `trade_id` |
+//! | | 64 | signature |
+//! | | payload length | payload |
+
+use std::io;
+
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::limits::{MAX_PAYLOAD_BYTES, MAX_TRADE_ID_BYTES};
+use crate::{Digest, PublicKey, RequestId, SecretKey, Signature, SignatureBatch, Timestamp};
+
+const VERSION: u8 = 1;
+const DOMAIN: &[u8] = b"kiravale/request/v1\0";
+const LEDGER_ID_OFFSET: usize = 1;
+const CLIENT_OFFSET: usize = 33;
+const REQUEST_ID_OFFSET: usize = 65;
+const EXPIRES_AT_OFFSET: usize = 81;
+const KIND_OFFSET: usize = 89;
+const PAYLOAD_LENGTH_OFFSET: usize = 90;
+const PAYLOAD_DIGEST_OFFSET: usize = 94;
+const AFTER_OFFSET: usize = 126;
+const SIGNATURE_BYTES: usize = 64;
+
+/// A well-formed encoded request. Cloning shares the bytes. Parsing verifies neither the signature
+/// nor the payload digest; [`Request::verify`] does.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "RequestJson", try_from = "RequestJson")]
+pub struct Request {
+    bytes: Bytes,
+    envelope_length: u16,
+    kind: EntryKind,
+}
+
+/// The fields that a client signs.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Envelope {
+    /// The ledger that the request is for.
+    pub ledger_id: Digest,
+    /// The signer.
+    pub client: PublicKey,
+    /// Unique among the client's requests (R2).
+    pub request_id: RequestId,
+    /// No block with a later timestamp records the request.
+    pub expires_at: Timestamp,
+    /// An earlier request of this client that must precede this one in the ledger.
+    pub after: Option<RequestId>,
+    /// The kind of record.
+    pub kind: EntryKind,
+    /// The trade that the record belongs to.
+    pub trade_id: String,
+    /// The length of the payload in bytes.
+    pub payload_length: u32,
+    /// The SHA-256 digest of the payload.
+    pub payload_digest: Digest,
+}
+
+/// The parts of a request that its author chooses.
+#[derive(Debug, Clone, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub struct RequestContent {
+    pub request_id: RequestId,
+    pub expires_at: Timestamp,
+    pub after: Option<RequestId>,
+    pub kind: EntryKind,
+    pub trade_id: String,
+    pub payload: Bytes,
+}
+
+/// The deduplication key (R2).
+#[derive(
+    Debug,
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+pub struct RequestKey {
+    /// The signer.
+    pub client: PublicKey,
+    /// The id that the signer chose.
+    pub request_id: RequestId,
+}
+
+/// The kind of an entry. Values from 128 are system entries.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshDeserialize, Serialize, Deserialize)]
+#[borsh(use_discriminant = true)]
+#[serde(rename_all = "snake_case")]
+pub enum EntryKind {
+    /// A letter-of-credit event.
+    LetterOfCredit = 1,
+    /// A shipment handoff.
+    ShipmentHandoff = 2,
+    /// A payment release.
+    PaymentRelease = 3,
+    /// The start of a BFT epoch (H1). The payload is a [`crate::Handover`].
+    Handover = 128,
+    /// The end of a BFT epoch (B8). The payload is a [`crate::Seal`].
+    Seal = 129,
+    /// A validator's return after state loss (D4). The request id is its nonce.
+    Rejoin = 130,
+    /// Reserved for evidence of misbehavior. Block building skips it.
+    Evidence = 131,
+    /// Reserved for changes to the registered keys. Block building skips it.
+    Governance = 132,
+}
+
+/// Why a request is malformed or invalid.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum RequestError {
+    #[error("request is truncated")]
+    Truncated,
+    #[error("request has {0} trailing bytes")]
+    TrailingBytes(usize),
+    #[error("unsupported request version {0}, expected {VERSION}")]
+    Version(u8),
+    #[error("request field `{0}` has an invalid encoding")]
+    Field(&'static str),
+    #[error("payload has {0} bytes, expected at most {MAX_PAYLOAD_BYTES}")]
+    PayloadTooLarge(usize),
+    #[error("trade_id has {0} bytes, expected at most {MAX_TRADE_ID_BYTES}")]
+    TradeIdTooLong(usize),
+    #[error("request is for ledger {0}")]
+    OtherLedger(Digest),
+    #[error("payload does not match the length and digest in the envelope")]
+    PayloadMismatch,
+    #[error("request signature is invalid")]
+    Signature,
+}
+
+impl EntryKind {
+    /// Returns whether validators, not member systems, author this kind.
+    pub fn is_system(self) -> bool {
+        self as u8 >= 128
+    }
+}
+
+impl Envelope {
+    /// Returns the envelope of `content` for the signer `client`.
+    pub fn new(
+        ledger_id: Digest,
+        client: PublicKey,
+        content: &RequestContent,
+    ) -> Result<Self, RequestError> {
+        check_lengths(content.trade_id.len(), content.payload.len())?;
+        Ok(Self {
+            ledger_id,
+            client,
+            request_id: content.request_id,
+            expires_at: content.expires_at,
+            after: content.after,
+            kind: content.kind,
+            trade_id: content.trade_id.clone(),
+            payload_length: content.payload.len() as u32,
+            payload_digest: Digest::hash_bytes(&content.payload),
+        })
+    }
+
+    /// Returns the bytes that the client signs.
+    pub fn get_signing_message(&self) -> Vec<u8> {
+        let mut message = DOMAIN.to_vec();
+        self.write_to(&mut message);
+        message
+    }
+
+    fn write_to(&self, output: &mut Vec<u8>) {
+        let fields = (
+            (VERSION, self.ledger_id, self.client, self.request_id, self.expires_at),
+            (self.kind as u8, self.payload_length, self.payload_digest, self.after),
+            self.trade_id.len() as u8,
+        );
+        BorshSerialize::serialize(&fields, output).expect("writing to a Vec cannot fail");
+        output.extend_from_slice(self.trade_id.as_bytes());
+    }
+}
+
+impl Request {
+    /// Signs `content` with `key`.
+    pub fn sign(
+        ledger_id: Digest,
+        key: &SecretKey,
+        content: &RequestContent,
+    ) -> Result<Self, RequestError> {
+        let envelope = Envelope::new(ledger_id, key.get_public_key(), content)?;
+        Self::assemble(&envelope, &key.sign(&envelope.get_signing_message()), &content.payload)
+    }
+
+    /// Encodes an envelope, its signature and its payload.
+    pub fn assemble(
+        envelope: &Envelope,
+        signature: &Signature,
+        payload: &[u8],
+    ) -> Result<Self, RequestError> {
+        check_lengths(envelope.trade_id.len(), payload.len())?;
+        if envelope.payload_length as usize != payload.len() {
+            return Err(RequestError::PayloadMismatch);
+        }
+        let mut bytes = Vec::with_capacity(256 + envelope.trade_id.len() + payload.len());
+        envelope.write_to(&mut bytes);
+        bytes.extend_from_slice(&signature.0);
+        bytes.extend_from_slice(payload);
+        Self::parse(bytes.into())
+    }
+
+    /// Parses `bytes`, which must hold exactly one request.
+    pub fn parse(mut bytes: Bytes) -> Result<Self, RequestError> {
+        let request = Self::parse_prefix(&mut bytes)?;
+        if bytes.is_empty() { Ok(request) } else { Err(RequestError::TrailingBytes(bytes.len())) }
+    }
+
+    /// Parses one request from the start of `input` without a copy, and advances `input`.
+    pub fn parse_prefix(input: &mut Bytes) -> Result<Self, RequestError> {
+        let get_byte = |offset: usize| input.get(offset).copied().ok_or(RequestError::Truncated);
+        if get_byte(0)? != VERSION {
+            return Err(RequestError::Version(input[0]));
+        }
+        let trade_id_offset = match get_byte(AFTER_OFFSET)? {
+            0 => AFTER_OFFSET + 2,
+            1 => AFTER_OFFSET + 18,
+            _ => return Err(RequestError::Field("after")),
+        };
+        let trade_id_length = usize::from(get_byte(trade_id_offset - 1)?);
+        let payload_length = u32::from_le_bytes(read_array(input, PAYLOAD_LENGTH_OFFSET)) as usize;
+        check_lengths(trade_id_length, payload_length)?;
+        let kind = EntryKind::try_from_slice(&input[KIND_OFFSET..=KIND_OFFSET])
+            .map_err(|_| RequestError::Field("kind"))?;
+        let envelope_length = trade_id_offset + trade_id_length;
+        let length = envelope_length + SIGNATURE_BYTES + payload_length;
+        if input.len() < length {
+            return Err(RequestError::Truncated);
+        }
+        if str::from_utf8(&input[trade_id_offset..envelope_length]).is_err() {
+            return Err(RequestError::Field("trade_id"));
+        }
+        Ok(Self { bytes: input.split_to(length), envelope_length: envelope_length as u16, kind })
+    }
+
+    /// Verifies the ledger id, the payload digest and the signature.
+    pub fn verify(&self, ledger_id: &Digest) -> Result<(), RequestError> {
+        let mut signatures = SignatureBatch::default();
+        self.queue_verification(ledger_id, &mut signatures)?;
+        if signatures.verify_all() { Ok(()) } else { Err(RequestError::Signature) }
+    }
+
+    /// Verifies the ledger id and the payload digest, and on success adds the signature to
+    /// `signatures`.
+    pub fn queue_verification(
+        &self,
+        ledger_id: &Digest,
+        signatures: &mut SignatureBatch,
+    ) -> Result<(), RequestError> {
+        if self.get_ledger_id() != *ledger_id {
+            return Err(RequestError::OtherLedger(self.get_ledger_id()));
+        }
+        self.verify_payload()?;
+        let (envelope, signature) =
+            self.get_signed_envelope().split_at(self.envelope_length.into());
+        let message = [DOMAIN, envelope].concat();
+        signatures.push(&self.get_client(), &message, &Signature(read_array(signature, 0)));
+        Ok(())
+    }
+
+    /// Verifies the payload against the digest in the envelope. A leaf covers only the envelope,
+    /// so every reader of certified entries must call this.
+    pub fn verify_payload(&self) -> Result<(), RequestError> {
+        let is_match = Digest::hash_bytes(self.get_payload()) == self.get_payload_digest();
+        if is_match { Ok(()) } else { Err(RequestError::PayloadMismatch) }
+    }
+
+    /// Returns whether `other` records the same thing, so that it is a retry and not a conflict
+    /// (R2). `expires_at` and `after` only say when a request may commit, and may differ.
+    pub fn has_same_content(&self, other: &Self) -> bool {
+        self.get_key() == other.get_key()
+            && self.kind == other.kind
+            && self.get_trade_id() == other.get_trade_id()
+            && self.get_payload_digest() == other.get_payload_digest()
+    }
+
+    /// Returns the whole encoding.
+    pub fn as_bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    /// Returns the encoded envelope and the signature: the part that a leaf covers.
+    pub fn get_signed_envelope(&self) -> &[u8] {
+        &self.bytes[..usize::from(self.envelope_length) + SIGNATURE_BYTES]
+    }
+
+    /// Returns the payload.
+    pub fn get_payload(&self) -> &[u8] {
+        &self.bytes[usize::from(self.envelope_length) + SIGNATURE_BYTES..]
+    }
+
+    /// Returns the deduplication key.
+    pub fn get_key(&self) -> RequestKey {
+        let request_id = RequestId(read_array(&self.bytes, REQUEST_ID_OFFSET));
+        RequestKey { client: self.get_client(), request_id }
+    }
+
+    /// Returns [`Envelope::ledger_id`].
+    pub fn get_ledger_id(&self) -> Digest {
+        Digest(read_array(&self.bytes, LEDGER_ID_OFFSET))
+    }
+
+    /// Returns [`Envelope::client`].
+    pub fn get_client(&self) -> PublicKey {
+        PublicKey(read_array(&self.bytes, CLIENT_OFFSET))
+    }
+
+    /// Returns [`Envelope::expires_at`].
+    pub fn get_expires_at(&self) -> Timestamp {
+        Timestamp(u64::from_le_bytes(read_array(&self.bytes, EXPIRES_AT_OFFSET)))
+    }
+
+    /// Returns [`Envelope::after`].
+    pub fn get_after(&self) -> Option<RequestId> {
+        (self.bytes[AFTER_OFFSET] == 1)
+            .then(|| RequestId(read_array(&self.bytes, AFTER_OFFSET + 1)))
+    }
+
+    /// Returns [`Envelope::kind`].
+    pub fn get_kind(&self) -> EntryKind {
+        self.kind
+    }
+
+    /// Returns [`Envelope::trade_id`].
+    pub fn get_trade_id(&self) -> &str {
+        let offset = AFTER_OFFSET + 2 + 16 * usize::from(self.bytes[AFTER_OFFSET]);
+        str::from_utf8(&self.bytes[offset..self.envelope_length.into()])
+            .expect("checked by parsing")
+    }
+
+    /// Returns [`Envelope::payload_digest`].
+    pub fn get_payload_digest(&self) -> Digest {
+        Digest(read_array(&self.bytes, PAYLOAD_DIGEST_OFFSET))
+    }
+
+    /// Returns the signature.
+    pub fn get_signature(&self) -> Signature {
+        Signature(read_array(&self.bytes, self.envelope_length.into()))
+    }
+
+    /// Decodes the envelope.
+    pub fn to_envelope(&self) -> Envelope {
+        Envelope {
+            ledger_id: self.get_ledger_id(),
+            client: self.get_client(),
+            request_id: self.get_key().request_id,
+            expires_at: self.get_expires_at(),
+            after: self.get_after(),
+            kind: self.kind,
+            trade_id: self.get_trade_id().to_owned(),
+            payload_length: self.get_payload().len() as u32,
+            payload_digest: self.get_payload_digest(),
+        }
+    }
+}
+
+impl std::fmt::Debug for Request {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "Request({:?}, {:?})", self.kind, self.get_key())
+    }
+}
+
+impl BorshSerialize for Request {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        BorshSerialize::serialize(&self.bytes[..], writer)
+    }
+}
+
+impl BorshDeserialize for Request {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        Self::parse(Vec::<u8>::deserialize_reader(reader)?.into()).map_err(io::Error::other)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct RequestJson {
+    envelope: Envelope,
+    signature: Signature,
+    payload_base64: String,
+}
+
+impl From<Request> for RequestJson {
+    fn from(request: Request) -> Self {
+        Self {
+            envelope: request.to_envelope(),
+            signature: request.get_signature(),
+            payload_base64: BASE64_STANDARD.encode(request.get_payload()),
+        }
+    }
+}
+
+impl TryFrom<RequestJson> for Request {
+    type Error = RequestError;
+
+    fn try_from(json: RequestJson) -> Result<Self, Self::Error> {
+        let payload = BASE64_STANDARD.decode(json.payload_base64);
+        let payload = payload.map_err(|_| RequestError::Field("payload_base64"))?;
+        Self::assemble(&json.envelope, &json.signature, &payload)
+    }
+}
+
+fn check_lengths(trade_id_length: usize, payload_length: usize) -> Result<(), RequestError> {
+    if trade_id_length > MAX_TRADE_ID_BYTES {
+        return Err(RequestError::TradeIdTooLong(trade_id_length));
+    }
+    if payload_length > MAX_PAYLOAD_BYTES {
+        return Err(RequestError::PayloadTooLarge(payload_length));
+    }
+    Ok(())
+}
+
+fn read_array<const LENGTH: usize>(bytes: &[u8], offset: usize) -> [u8; LENGTH] {
+    *bytes[offset..].first_chunk().expect("the caller checked the length")
+}

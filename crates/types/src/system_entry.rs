@@ -1,0 +1,171 @@
+//! The payloads of the system entries that change the mode, and the statements inside them.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Committee, Digest, Epoch, Height, Signable, Signed, SignedByMany, Timestamp, ValidatorIndex,
+    VrfProof,
+};
+
+/// The first entry of a BFT epoch that follows an abort (H1).
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Handover {
+    /// Why the optimistic epoch ended.
+    pub abort: AbortCertificate,
+    /// The signers and digests of a quorum of abort histories, in increasing order of signer.
+    pub histories: Vec<(ValidatorIndex, Digest)>,
+}
+
+/// The last entry of a BFT epoch. The next epoch is optimistic (B8).
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Seal {
+    /// The sequencer of the next epoch (S5).
+    pub sequencer: ValidatorIndex,
+    /// The proposer's VRF proof for view 0, whose output is the next seed (B6).
+    pub seed_proof: VrfProof,
+    /// One statement from every validator, in order of signer (S3).
+    pub matches: Vec<Signed<LedgerMatch>>,
+}
+
+/// A validator's statement that its stored ledger matches certified history (S2).
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LedgerMatch {
+    /// The current BFT epoch.
+    pub epoch: Epoch,
+    /// The height up to which the signer re-read its ledger.
+    pub height: Height,
+    /// The header hash at that height.
+    pub head: Digest,
+    /// When the check began.
+    pub checked_at: Timestamp,
+    /// Whether every validator has kept up for its observation window: the statement is a Ready.
+    pub is_ready: bool,
+    /// The signer's measured round trip to each validator.
+    pub round_trips_ms: Vec<u16>,
+}
+
+/// The proof that an optimistic epoch must end (A2).
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum AbortCertificate {
+    /// f + 1 complaints with one cause.
+    Complaints(SignedByMany<Complaint>),
+    /// A validator's report of its own state loss.
+    FaultReport(Signed<FaultReport>),
+}
+
+/// A validator's statement that an optimistic epoch misbehaves (A1).
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Complaint {
+    /// The optimistic epoch.
+    pub epoch: Epoch,
+    /// What the signer observed.
+    pub cause: ComplaintCause,
+}
+
+/// The conditions of A1.
+#[derive(
+    Debug,
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum ComplaintCause {
+    /// The sequencer sends nothing.
+    SequencerSilent,
+    /// Work is pending and nothing commits.
+    NoProgress,
+    /// A valid batch that a quorum holds stays uncommitted.
+    BatchDelayed,
+    /// The named validator is silent or lags.
+    ValidatorStalled(ValidatorIndex),
+}
+
+/// A validator's statement that it cannot take part in an optimistic epoch (A2).
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FaultReport {
+    /// The optimistic epoch.
+    pub epoch: Epoch,
+}
+
+/// An abort certificate without its signatures.
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum AbortCause {
+    /// f + 1 validators complained.
+    Complaints(ComplaintCause),
+    /// The named validator reported itself.
+    FaultReport(ValidatorIndex),
+}
+
+impl Signable for LedgerMatch {
+    const DOMAIN: &str = "kiravale/match/v1";
+}
+
+impl Signable for Complaint {
+    const DOMAIN: &str = "kiravale/complaint/v1";
+}
+
+impl Signable for FaultReport {
+    const DOMAIN: &str = "kiravale/fault-report/v1";
+}
+
+impl AbortCertificate {
+    /// Returns the epoch that the certificate ends.
+    pub fn get_epoch(&self) -> Epoch {
+        match self {
+            Self::Complaints(complaints) => complaints.body.epoch,
+            Self::FaultReport(report) => report.body.epoch,
+        }
+    }
+
+    /// Returns the cause.
+    pub fn get_cause(&self) -> AbortCause {
+        match self {
+            Self::Complaints(complaints) => AbortCause::Complaints(complaints.body.cause),
+            Self::FaultReport(report) => AbortCause::FaultReport(report.signer),
+        }
+    }
+
+    /// Verifies the signatures and their number.
+    pub fn verify(&self, committee: &Committee) -> bool {
+        match self {
+            Self::Complaints(complaints) => {
+                committee.verify_threshold(complaints, committee.get_weak_quorum())
+            }
+            Self::FaultReport(report) => committee.verify(report),
+        }
+    }
+}
+
+impl std::fmt::Display for AbortCause {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match *self {
+            Self::Complaints(ComplaintCause::SequencerSilent) => {
+                write!(formatter, "the sequencer was silent")
+            }
+            Self::Complaints(ComplaintCause::NoProgress) => {
+                write!(formatter, "pending work did not commit")
+            }
+            Self::Complaints(ComplaintCause::BatchDelayed) => {
+                write!(formatter, "the sequencer delayed a batch")
+            }
+            Self::Complaints(ComplaintCause::ValidatorStalled(validator)) => {
+                write!(formatter, "validator {validator} stalled")
+            }
+            Self::FaultReport(validator) => {
+                write!(formatter, "validator {validator} reported its own fault")
+            }
+        }
+    }
+}
