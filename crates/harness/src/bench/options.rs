@@ -1,0 +1,73 @@
+//! The arguments of `kiravale bench`.
+
+use std::path::PathBuf;
+use std::str::FromStr;
+
+use kiravale_types::ValidatorIndex;
+
+/// The arguments of one benchmark run.
+#[derive(Debug, Clone, clap::Args)]
+pub struct BenchOptions {
+    /// The workload file (docs/benchmarks.md)
+    pub workload: PathBuf,
+    /// Where the validators store their data during the run [default: the system's temporary
+    /// directory]. N=DIR, given in addition, applies to validator N
+    #[arg(long = "data-directory", value_name = "[N=]DIR")]
+    pub data_directories: Vec<DataDirectory>,
+    /// Write the JSON report to this file
+    #[arg(long, value_name = "FILE")]
+    pub report: Option<PathBuf>,
+    /// Keep the client, auditor and ledger logs in this directory (docs/history-format.md)
+    #[arg(long, value_name = "DIR")]
+    pub history: Option<PathBuf>,
+    /// `bft` pins BFT mode, as the plain-BFT baseline
+    #[arg(long, value_enum, default_value_t)]
+    pub mode: BenchMode,
+    /// Multiply the rate of every load phase by this factor
+    #[arg(long, value_name = "FACTOR", default_value_t = 1.0)]
+    pub load_scale: f64,
+    /// Override the workload's seed
+    #[arg(long)]
+    pub seed: Option<u64>,
+    /// Use random UUIDs as request ids, instead of UUIDv7 ids that increase per client. Each one
+    /// costs the validators an index look-up
+    #[arg(long)]
+    pub random_request_ids: bool,
+}
+
+/// The protocols that the cluster may use.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum BenchMode {
+    /// Switch between optimistic mode and BFT mode
+    #[default]
+    Adaptive,
+    /// Stay in BFT mode
+    Bft,
+}
+
+/// One `--data-directory` argument.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct DataDirectory {
+    /// The validator that it applies to, or `None` for all others.
+    pub validator: Option<ValidatorIndex>,
+    /// The directory in which the run creates, and finally deletes, a subdirectory.
+    pub path: PathBuf,
+}
+
+impl FromStr for DataDirectory {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let indexed =
+            text.split_once('=').and_then(|(index, path)| Some((index.parse().ok()?, path)));
+        let (validator, path) = match indexed {
+            Some((index, path)) => (Some(ValidatorIndex(index)), path),
+            None => (None, text),
+        };
+        if path.is_empty() {
+            return Err("the path is empty, expected DIR or N=DIR".to_owned());
+        }
+        Ok(Self { validator, path: path.into() })
+    }
+}
