@@ -182,7 +182,12 @@ impl Batch {
         &self.0.bytes
     }
 
-    fn queue_verification(&self, committee: &Committee, signatures: &mut SignatureBatch) -> bool {
+    /// Adds the batch's signatures to `signatures`, and returns whether all else in it is valid.
+    pub fn queue_verification(
+        &self,
+        committee: &Committee,
+        signatures: &mut SignatureBatch,
+    ) -> bool {
         let Some(owner_key) = committee.get_public_key(self.0.id.owner) else { return false };
         let ledger_id = committee.get_ledger_id();
         let message = self.0.content.get_signing_message(ledger_id);

@@ -1,0 +1,144 @@
+//! The files of one validator.
+
+use std::fs::{self, DirBuilder, File, TryLockError};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use kiravale_types::{Genesis, SecretKey, ValidatorIndex, key_file};
+
+use crate::NodeConfig;
+
+const LAYOUT_VERSION: &str = "1";
+const MAX_TEXT_FILE_BYTES: u64 = 64 << 20;
+
+/// A data directory that this process has read and locked. Dropping it releases the lock.
+#[derive(Debug)]
+pub struct DataDirectory {
+    pub(crate) path: PathBuf,
+    pub(crate) config: NodeConfig,
+    pub(crate) genesis: Genesis,
+    pub(crate) key: SecretKey,
+    pub(crate) own_index: ValidatorIndex,
+    _lock: File,
+}
+
+/// Creates the data directory of the validator that has `key`. `path` must be absent or empty.
+///
+/// Call it once per key: the new vote log states that the key has never voted (D4).
+pub fn init_data_directory(
+    path: &Path,
+    genesis: &Genesis,
+    key: &SecretKey,
+    config: &NodeConfig,
+) -> Result<()> {
+    genesis.validate()?;
+    find_own_index(genesis, key)?;
+    let create_files = || -> Result<()> {
+        DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+        ensure!(path.read_dir()?.next().is_none(), "it is not empty");
+        key_file::write_key_file(&path.join(DataDirectory::KEY_FILE), key)?;
+        write_new_file(&path.join(DataDirectory::GENESIS_FILE), &genesis.to_json())?;
+        write_new_file(&path.join(DataDirectory::CONFIG_FILE), &config.to_toml())?;
+        // The version file is last, so a directory that has it is complete.
+        File::open(path)?.sync_all()?;
+        write_new_file(&path.join(DataDirectory::VERSION_FILE), &format!("{LAYOUT_VERSION}\n"))?;
+        File::open(path)?.sync_all()?;
+        Ok(File::open(path.join(".."))?.sync_all()?)
+    };
+    create_files().with_context(|| format!("cannot initialize data directory {}", path.display()))
+}
+
+impl DataDirectory {
+    /// The name of the file that holds the [`NodeConfig`].
+    pub const CONFIG_FILE: &str = "config.toml";
+    /// The name of the genesis file.
+    pub const GENESIS_FILE: &str = "genesis.json";
+    /// The name of the private key file.
+    pub const KEY_FILE: &str = "validator.key";
+    /// The name of the file that holds the version of the directory's layout.
+    pub const VERSION_FILE: &str = "version";
+    /// The name of the file that a running validator locks.
+    pub const LOCK_FILE: &str = "lock";
+    /// The name of the directory that holds the ledger.
+    pub const LEDGER_DIRECTORY: &str = "ledger";
+    /// The name of the directory that holds the vote log.
+    pub const VOTE_LOG_DIRECTORY: &str = "vote-log";
+
+    /// Locks the directory at `path` and reads its configuration, genesis and key.
+    pub fn open(path: &Path) -> Result<Self> {
+        let version_path = path.join(Self::VERSION_FILE);
+        ensure!(
+            fs::exists(&version_path)?,
+            "{} is not a data directory: it has no `{}` file; create one with `kiravale init`",
+            path.display(),
+            Self::VERSION_FILE
+        );
+        parse_file(&version_path, |text| {
+            let version = text.trim_start_matches('\u{feff}').trim();
+            ensure!(
+                version == LAYOUT_VERSION,
+                "unsupported layout version {version:?}, expected {LAYOUT_VERSION}"
+            );
+            Ok(())
+        })?;
+        let lock = lock_directory(path)?;
+        let config =
+            parse_file(&path.join(Self::CONFIG_FILE), |text| Ok(NodeConfig::from_toml(text)?))?;
+        let genesis =
+            parse_file(&path.join(Self::GENESIS_FILE), |text| Ok(Genesis::from_json(text)?))?;
+        let key_path = path.join(Self::KEY_FILE);
+        let key = key_file::read_key_file(&key_path)
+            .with_context(|| format!("cannot read {}", key_path.display()))?;
+        let own_index = find_own_index(&genesis, &key)?;
+        Ok(Self { path: path.to_owned(), config, genesis, key, own_index, _lock: lock })
+    }
+}
+
+/// Reads the text file at `path` and parses it. An error names the file.
+pub(crate) fn parse_file<T>(path: &Path, parse: impl FnOnce(&str) -> Result<T>) -> Result<T> {
+    let read_and_parse = || {
+        let text = io::read_to_string(File::open(path)?.take(MAX_TEXT_FILE_BYTES + 1))?;
+        ensure!(text.len() as u64 <= MAX_TEXT_FILE_BYTES, "it exceeds {MAX_TEXT_FILE_BYTES} bytes");
+        parse(&text)
+    };
+    read_and_parse().with_context(|| format!("cannot read {}", path.display()))
+}
+
+fn find_own_index(genesis: &Genesis, key: &SecretKey) -> Result<ValidatorIndex> {
+    let public_key = key.get_public_key();
+    let mut members = (0..).map(ValidatorIndex).zip(&genesis.members);
+    let Some((index, member)) =
+        members.find(|(_, member)| member.validator.public_key == public_key)
+    else {
+        bail!("public key {public_key} is not the key of a validator in the genesis file");
+    };
+    ensure!(
+        member.validator.vrf_key == key.get_vrf_public_key(),
+        "vrf_key of member {:?} in the genesis file is not derived from its validator's key",
+        member.name
+    );
+    Ok(index)
+}
+
+fn lock_directory(path: &Path) -> Result<File> {
+    let lock_path = path.join(DataDirectory::LOCK_FILE);
+    let file = File::options().create(true).append(true).open(&lock_path);
+    let file = file.with_context(|| format!("cannot open {}", lock_path.display()))?;
+    match file.try_lock() {
+        Ok(()) => Ok(file),
+        Err(TryLockError::WouldBlock) => {
+            bail!("data directory {} is locked by another process", path.display())
+        }
+        Err(TryLockError::Error(error)) => {
+            Err(error).with_context(|| format!("cannot lock {}", lock_path.display()))
+        }
+    }
+}
+
+fn write_new_file(path: &Path, text: &str) -> io::Result<()> {
+    let mut file = File::create_new(path)?;
+    file.write_all(text.as_bytes())?;
+    file.sync_all()
+}

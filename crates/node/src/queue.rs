@@ -1,0 +1,87 @@
+//! A queue whose consumers take everything at once and are woken only when they are idle.
+
+use std::time::Instant;
+
+use parking_lot::{Condvar, Mutex};
+
+/// A multi-producer queue of work for threads. Its users bound its length.
+///
+/// A consumer that is busy, or that sleeps between two rounds to let work accumulate, costs a
+/// producer no system call.
+pub(crate) struct WorkQueue<T> {
+    state: Mutex<State<T>>,
+    wake_signal: Condvar,
+}
+
+struct State<T> {
+    items: Vec<T>,
+    /// Whether `items` holds an item that a consumer must be woken for.
+    is_ready: bool,
+    is_closed: bool,
+}
+
+impl<T> WorkQueue<T> {
+    pub fn new() -> Self {
+        let state = State { items: Vec::new(), is_ready: false, is_closed: false };
+        Self { state: Mutex::new(state), wake_signal: Condvar::new() }
+    }
+
+    /// Appends `item` and wakes an idle consumer. A closed queue drops the item.
+    pub fn push(&self, item: T) {
+        self.extend([item], true);
+    }
+
+    /// Appends `items`. Unless `is_urgent`, they wait for a later urgent item or a deadline.
+    pub fn extend(&self, items: impl IntoIterator<Item = T>, is_urgent: bool) {
+        let mut state = self.state.lock();
+        if state.is_closed {
+            return;
+        }
+        state.items.extend(items);
+        let must_wake = is_urgent && !state.is_ready && !state.items.is_empty();
+        state.is_ready |= must_wake;
+        drop(state);
+        if must_wake {
+            self.wake_signal.notify_one();
+        }
+    }
+
+    /// Waits for an urgent item or for `deadline`, then takes all items in order. It returns
+    /// `None` once the queue is closed and empty.
+    pub fn take_all(&self, deadline: Option<Instant>) -> Option<Vec<T>> {
+        self.take_prefix(deadline, <[T]>::len)
+    }
+
+    /// Like [`WorkQueue::take_all`], but takes only the first `count_items(items)` items, and wakes
+    /// another consumer for the rest.
+    pub fn take_prefix(
+        &self,
+        deadline: Option<Instant>,
+        count_items: impl FnOnce(&[T]) -> usize,
+    ) -> Option<Vec<T>> {
+        let mut state = self.state.lock();
+        let is_idle = |state: &mut State<T>| !state.is_ready && !state.is_closed;
+        match deadline {
+            Some(deadline) => {
+                drop(self.wake_signal.wait_while_until(&mut state, is_idle, deadline))
+            }
+            None => self.wake_signal.wait_while(&mut state, is_idle),
+        }
+        if state.is_closed && state.items.is_empty() {
+            return None;
+        }
+        let count = count_items(&state.items);
+        let items = state.items.drain(..count).collect();
+        state.is_ready = !state.items.is_empty();
+        if state.is_ready {
+            self.wake_signal.notify_one();
+        }
+        Some(items)
+    }
+
+    /// Refuses further items. Consumers still take those already queued.
+    pub fn close(&self) {
+        self.state.lock().is_closed = true;
+        self.wake_signal.notify_all();
+    }
+}
