@@ -55,7 +55,8 @@ impl CoreHandle {
     pub(crate) fn publish_status(&self, status: Arc<Status>) {
         let summarize = |status: &Status| (status.phase, status.epoch, status.mode, status.refusal);
         self.status.send_if_modified(|published| {
-            summarize(&std::mem::replace(published, status)) != summarize(published)
+            let previous = std::mem::replace(published, status);
+            summarize(&previous) != summarize(published)
         });
     }
 }

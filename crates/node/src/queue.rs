@@ -1,8 +1,9 @@
 //! A queue whose consumers take everything at once and are woken only when they are idle.
 
+use std::collections::VecDeque;
 use std::time::Instant;
 
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 
 /// A multi-producer queue of work for threads. Its users bound its length.
 ///
@@ -14,7 +15,7 @@ pub(crate) struct WorkQueue<T> {
 }
 
 struct State<T> {
-    items: Vec<T>,
+    items: VecDeque<T>,
     /// Whether `items` holds an item that a consumer must be woken for.
     is_ready: bool,
     is_closed: bool,
@@ -22,7 +23,7 @@ struct State<T> {
 
 impl<T> WorkQueue<T> {
     pub fn new() -> Self {
-        let state = State { items: Vec::new(), is_ready: false, is_closed: false };
+        let state = State { items: VecDeque::new(), is_ready: false, is_closed: false };
         Self { state: Mutex::new(state), wake_signal: Condvar::new() }
     }
 
@@ -49,39 +50,39 @@ impl<T> WorkQueue<T> {
     /// Waits for an urgent item or for `deadline`, then takes all items in order. It returns
     /// `None` once the queue is closed and empty.
     pub fn take_all(&self, deadline: Option<Instant>) -> Option<Vec<T>> {
-        self.take_prefix(deadline, <[T]>::len)
+        let mut state = self.wait_until_ready(deadline);
+        state.is_ready = false;
+        (!state.is_closed || !state.items.is_empty()).then(|| state.items.drain(..).collect())
     }
 
-    /// Like [`WorkQueue::take_all`], but takes only the first `count_items(items)` items, and wakes
-    /// another consumer for the rest.
-    pub fn take_prefix(
-        &self,
-        deadline: Option<Instant>,
-        count_items: impl FnOnce(&[T]) -> usize,
-    ) -> Option<Vec<T>> {
-        let mut state = self.state.lock();
-        let is_idle = |state: &mut State<T>| !state.is_ready && !state.is_closed;
-        match deadline {
-            Some(deadline) => {
-                drop(self.wake_signal.wait_while_until(&mut state, is_idle, deadline))
-            }
-            None => self.wake_signal.wait_while(&mut state, is_idle),
-        }
-        if state.is_closed && state.items.is_empty() {
-            return None;
-        }
-        let count = count_items(&state.items);
-        let items = state.items.drain(..count).collect();
+    /// Waits like [`WorkQueue::take_all`], takes the first item if there is one, and wakes another
+    /// consumer for the rest.
+    pub fn take_first(&self, deadline: Option<Instant>) -> Option<T> {
+        let mut state = self.wait_until_ready(deadline);
+        let item = state.items.pop_front();
         state.is_ready = !state.items.is_empty();
         if state.is_ready {
             self.wake_signal.notify_one();
         }
-        Some(items)
+        item
     }
 
     /// Refuses further items. Consumers still take those already queued.
     pub fn close(&self) {
         self.state.lock().is_closed = true;
         self.wake_signal.notify_all();
+    }
+
+    fn wait_until_ready(&self, deadline: Option<Instant>) -> MutexGuard<'_, State<T>> {
+        let mut state = self.state.lock();
+        let is_idle = |state: &mut State<T>| !state.is_ready && !state.is_closed;
+        match deadline {
+            Some(deadline) if deadline <= Instant::now() => {}
+            Some(deadline) => {
+                self.wake_signal.wait_while_until(&mut state, is_idle, deadline);
+            }
+            None => self.wake_signal.wait_while(&mut state, is_idle),
+        }
+        state
     }
 }

@@ -1,7 +1,8 @@
 //! The signature verification pool, for peers' batches (L4) and for admission.
 //!
-//! A signature costs half as much in a large batch as alone, so a worker merges all queued jobs
-//! into one round, and under steady load lets jobs accumulate between rounds.
+//! A signature costs half as much in a large batch as alone, so the primary worker merges all
+//! queued jobs into one round, and under steady load lets jobs accumulate between rounds. The other
+//! workers wake only for a backlog that exceeds one round.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -18,7 +19,7 @@ use crate::queue::WorkQueue;
 
 /// A round takes jobs up to this many signatures, and leaves the rest to the other workers.
 const ROUND_SIGNATURE_COUNT: usize = 384;
-/// The shortest time between the starts of two rounds of the first worker. A job that finds the
+/// The shortest time between the starts of two rounds of the primary worker. A job that finds the
 /// pool idle starts at once.
 const ROUND_INTERVAL: Duration = Duration::from_millis(3);
 /// The limit of unverified admission work, as [`estimate_cost`] counts it: about 4,000 requests.
@@ -38,6 +39,8 @@ struct Shared {
     committee: Arc<Committee>,
     core: CoreHandle,
     jobs: WorkQueue<Job>,
+    /// The rounds that the primary worker has left to the others.
+    overflow_rounds: WorkQueue<Vec<Job>>,
     admission_backlog: AtomicUsize,
     next_sequence: Mutex<u64>,
     reorder_buffer: Mutex<ReorderBuffer>,
@@ -62,12 +65,13 @@ struct ReorderBuffer {
 
 impl VerificationPool {
     /// Returns a pool that reports verified batches to `core`. It has no thread until one calls
-    /// [`VerificationPool::run_worker`].
+    /// [`VerificationPool::run_primary_worker`].
     pub fn new(committee: Arc<Committee>, core: CoreHandle) -> Self {
         Self(Arc::new(Shared {
             committee,
             core,
             jobs: WorkQueue::new(),
+            overflow_rounds: WorkQueue::new(),
             admission_backlog: AtomicUsize::new(0),
             next_sequence: Mutex::new(0),
             reorder_buffer: Mutex::default(),
@@ -98,12 +102,26 @@ impl VerificationPool {
         self.0.jobs.extend(batches.into_iter().map(Job::Batch), true);
     }
 
-    /// Runs one worker on the calling thread until the pool is closed.
-    pub fn run_worker(&self) {
-        while let Some(jobs) = self.0.jobs.take_prefix(None, count_round_jobs) {
+    /// Runs the one primary worker on the calling thread until the pool is closed.
+    pub fn run_primary_worker(&self) {
+        while let Some(jobs) = self.0.jobs.take_all(None) {
             let started_at = Instant::now();
-            self.0.run_round(jobs);
+            let mut rounds = split_into_rounds(jobs).into_iter();
+            let mut own_round = rounds.next();
+            self.0.overflow_rounds.extend(rounds, true);
+            while let Some(jobs) = own_round {
+                self.0.run_round(jobs);
+                own_round = self.0.overflow_rounds.take_first(Some(started_at));
+            }
             thread::sleep(ROUND_INTERVAL.saturating_sub(started_at.elapsed()));
+        }
+        self.0.overflow_rounds.close();
+    }
+
+    /// Runs an additional worker on the calling thread until the primary worker returns.
+    pub fn run_overflow_worker(&self) {
+        while let Some(jobs) = self.0.overflow_rounds.take_first(None) {
+            self.0.run_round(jobs);
         }
     }
 
@@ -172,15 +190,22 @@ fn estimate_cost(requests: &[Request]) -> usize {
     costs.sum::<usize>().max(1)
 }
 
-fn count_round_jobs(jobs: &[Job]) -> usize {
-    let mut cost = 0;
-    let has_room = |job: &&Job| {
-        let has_room = cost < ROUND_SIGNATURE_COUNT;
-        cost += match job {
+fn split_into_rounds(jobs: Vec<Job>) -> Vec<Vec<Job>> {
+    let mut rounds: Vec<Vec<Job>> = Vec::new();
+    let mut round_cost = 0;
+    for job in jobs {
+        let cost = match &job {
             Job::Batch(batch) => estimate_cost(batch.get_requests()),
             Job::Admission { requests, .. } => estimate_cost(requests),
         };
-        has_room
-    };
-    jobs.iter().take_while(has_room).count()
+        match rounds.last_mut() {
+            Some(round) if round_cost < ROUND_SIGNATURE_COUNT => round.push(job),
+            _ => {
+                rounds.push(vec![job]);
+                round_cost = 0;
+            }
+        }
+        round_cost += cost;
+    }
+    rounds
 }
