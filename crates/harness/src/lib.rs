@@ -1,3 +1,6 @@
 //! Local cluster, load generator, fault injection and history checker.
 
 pub mod bench;
+
+pub mod checker;
+pub mod history;

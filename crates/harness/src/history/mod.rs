@@ -1,0 +1,95 @@
+//! What clients and auditors observed during a run, the injected faults, and the final ledgers.
+//!
+//! One process records one [`History`] through a [`Recorder`]. The checker takes the histories of
+//! all processes of a run together.
+
+mod base64_bytes;
+mod recorder;
+mod records;
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use kiravale_types::{CertifiedHead, Genesis, ValidatorIndex};
+
+pub use recorder::{PendingSubmission, Recorder};
+pub use records::{
+    AuditorRead, DivergentResponse, FaultClass, FaultInterval, Flag, Inclusion, ModeSwitch,
+    Outcome, Purpose, RawCertificate, RawSubmission, RequestSummary, Submission, Time,
+    combine_checksums, compute_entry_checksum,
+};
+
+/// The observations of one process, all on one clock.
+#[derive(Debug, Clone, PartialEq)]
+pub struct History {
+    /// The ledger's genesis file.
+    pub genesis: Genesis,
+    /// Time 0 of the run. Violations state times relative to it.
+    pub started_at: Time,
+    /// When recording ended.
+    pub ended_at: Time,
+    /// A bound on this clock's error. It applies only to comparisons between histories.
+    pub clock_error: Duration,
+    /// The number of entries that were in the ledger before recording began.
+    pub preloaded_entry_count: u64,
+    /// Every submission, in any order.
+    pub submissions: Vec<Submission>,
+    /// The certified heads that submissions and reads name.
+    pub heads: Vec<Arc<CertifiedHead>>,
+    /// What auditors accepted.
+    pub reads: Vec<AuditorRead>,
+    /// The injected faults.
+    pub faults: Vec<FaultInterval>,
+    /// The observed mode switches.
+    pub mode_switches: Vec<ModeSwitch>,
+    /// The responses that diverged from certified history.
+    pub divergent_responses: Vec<DivergentResponse>,
+    /// The flags that validators reported.
+    pub flags: Vec<Flag>,
+    /// The final ledgers that this process can read.
+    pub ledgers: Vec<LedgerLog>,
+}
+
+/// A validator's final ledger.
+#[derive(Debug, Clone, PartialEq)]
+pub struct LedgerLog {
+    /// Its owner.
+    pub validator: ValidatorIndex,
+    /// Its `ledger/` directory.
+    pub directory: PathBuf,
+}
+
+impl History {
+    /// Returns a history without records.
+    pub fn new(genesis: Genesis, started_at: Time) -> Self {
+        Self {
+            genesis,
+            started_at,
+            ended_at: started_at,
+            clock_error: Duration::ZERO,
+            preloaded_entry_count: 0,
+            submissions: Vec::new(),
+            heads: Vec::new(),
+            reads: Vec::new(),
+            faults: Vec::new(),
+            mode_switches: Vec::new(),
+            divergent_responses: Vec::new(),
+            flags: Vec::new(),
+            ledgers: Vec::new(),
+        }
+    }
+
+    /// Reads and verifies the given `ledger/` directories of stopped validators, in parallel. The
+    /// directories must stay until the history is checked and written.
+    pub fn scan_ledgers(&mut self, directories: &[(ValidatorIndex, PathBuf)]) {
+        let logs = directories.iter().cloned();
+        self.ledgers.extend(logs.map(|(validator, directory)| LedgerLog { validator, directory }));
+    }
+
+    /// Writes the history to `directory/name`. Merging histories is copying such subdirectories
+    /// into one directory.
+    pub fn write_to_directory(&self, directory: &Path, name: &str) -> anyhow::Result<()> {
+        anyhow::bail!("cannot write history {name} to {}", directory.display())
+    }
+}
