@@ -21,6 +21,7 @@ pub mod merkle;
 mod request;
 mod signed;
 mod system_entry;
+pub mod text_file;
 mod validator_set;
 mod vote;
 mod vrf;

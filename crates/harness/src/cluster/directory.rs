@@ -1,0 +1,319 @@
+//! The files of a local cluster.
+//!
+//! | Path | Content |
+//! |---|---|
+//! | `cluster.json` | The data directories and key counts. It is written last. |
+//! | `genesis.json` | The genesis file |
+//! | `keys/client-N.key`, `keys/auditor-N.key` | The keys of member systems and auditors |
+//! | `keys/monitor.key` | An additional auditor key, for status queries |
+//! | `logs/validator-N.log` | Standard output and standard error of each validator |
+//! | `validator-N/` | The data directory of each validator that is not placed elsewhere |
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use kiravale_node::{DataDirectory, NodeConfig, init_data_directory};
+use kiravale_types::encoding::{format_json, parse_json};
+use kiravale_types::key_file::{read_key_file, write_key_file};
+use kiravale_types::limits::DEFAULT_LANE_QUOTA_BYTES;
+use kiravale_types::text_file::parse_text_file;
+use kiravale_types::{Auditor, Genesis, Member, SecretKey, ValidatorDescriptor, ValidatorIndex};
+use serde::{Deserialize, Serialize};
+
+use super::ClusterOptions;
+use super::ports::PortReservation;
+
+const MANIFEST_FILE_NAME: &str = "cluster.json";
+const GENESIS_FILE_NAME: &str = DataDirectory::GENESIS_FILE;
+/// The peer port, the API port and two spare ports.
+const PORTS_PER_VALIDATOR: usize = 4;
+const MANIFEST_VERSION: u8 = 1;
+
+/// The keys, genesis file, data directories and ports of a cluster, locked by this process.
+#[derive(Debug)]
+pub struct ClusterDirectory {
+    path: PathBuf,
+    manifest: Manifest,
+    genesis: Genesis,
+    client_keys: Vec<SecretKey>,
+    auditor_keys: Vec<SecretKey>,
+    monitor_key: SecretKey,
+    ports: PortReservation,
+    _lock: File,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Manifest {
+    version: u8,
+    /// Absolute, or relative to the cluster directory.
+    data_directories: Vec<PathBuf>,
+    client_count: usize,
+    auditor_count: usize,
+}
+
+impl ClusterDirectory {
+    /// Returns whether `path` holds a completely created cluster.
+    pub fn contains_cluster(path: &Path) -> bool {
+        path.join(MANIFEST_FILE_NAME).exists()
+    }
+
+    /// Generates the keys and the genesis file in `path`, and initializes every data directory.
+    /// It overwrites nothing.
+    pub fn create(path: &Path, options: &ClusterOptions) -> Result<Self> {
+        options.validate()?;
+        fs::create_dir_all(path).with_context(|| format!("cannot create directory {path:?}"))?;
+        let lock = lock_directory(path)?;
+        for name in [MANIFEST_FILE_NAME, GENESIS_FILE_NAME, "keys", "logs"] {
+            ensure!(
+                !path.join(name).exists(),
+                "{path:?} already contains {name}; use an empty directory"
+            );
+        }
+        let generate_keys = |count| (0..count).map(|_| SecretKey::generate()).collect::<Vec<_>>();
+        let validator_keys = generate_keys(options.validator_count);
+        let client_keys = generate_keys(options.client_members.len());
+        let auditor_keys = generate_keys(options.auditor_count);
+        let monitor_key = SecretKey::generate();
+        let mut genesis =
+            build_genesis(options, &validator_keys, &client_keys, &auditor_keys, &monitor_key);
+        let ports = assign_ports(&mut genesis)?;
+        genesis.validate()?;
+        let manifest = Manifest::new(options)?;
+        let path = path.to_owned();
+        let directory = Self {
+            path,
+            manifest,
+            genesis,
+            client_keys,
+            auditor_keys,
+            monitor_key,
+            ports,
+            _lock: lock,
+        };
+        directory.write_files(options, &validator_keys)?;
+        Ok(directory)
+    }
+
+    /// Opens the cluster that [`ClusterDirectory::create`] left in `path`. If another program has
+    /// taken one of its ports, it writes new addresses to every copy of the genesis file.
+    pub fn open(path: &Path) -> Result<Self> {
+        let lock = lock_directory(path)?;
+        let manifest: Manifest = parse_text_file(&path.join(MANIFEST_FILE_NAME), parse_json)?;
+        let stored_genesis = parse_text_file(&path.join(GENESIS_FILE_NAME), Genesis::from_json)?;
+        ensure!(
+            manifest.version == MANIFEST_VERSION
+                && manifest.data_directories.len() == stored_genesis.members.len(),
+            "{MANIFEST_FILE_NAME} in {path:?} must have version {MANIFEST_VERSION} and one data \
+             directory per member"
+        );
+        let read_keys = |role: &str, count: usize| -> Result<Vec<_>> {
+            (0..count)
+                .map(|index| read_key(&get_key_path(path, &format!("{role}-{index}"))))
+                .collect()
+        };
+        let mut genesis = stored_genesis.clone();
+        let directory = Self {
+            path: path.to_owned(),
+            client_keys: read_keys("client", manifest.client_count)?,
+            auditor_keys: read_keys("auditor", manifest.auditor_count)?,
+            monitor_key: read_key(&get_key_path(path, "monitor"))?,
+            manifest,
+            ports: assign_ports(&mut genesis)?,
+            genesis,
+            _lock: lock,
+        };
+        // Each copy is compared, because an earlier update may have been interrupted.
+        let data_directories =
+            directory.iter_validators().map(|index| directory.get_data_directory(index));
+        for parent in data_directories.chain([path.to_owned()]) {
+            let copy_path = parent.join(GENESIS_FILE_NAME);
+            let copy = parse_text_file(&copy_path, Genesis::from_json)?;
+            ensure!(
+                copy.compute_ledger_id() == stored_genesis.compute_ledger_id(),
+                "{copy_path:?} belongs to another ledger"
+            );
+            if copy != directory.genesis {
+                replace_file(&copy_path, &directory.genesis.to_json())?;
+            }
+        }
+        Ok(directory)
+    }
+
+    /// Returns the genesis.
+    pub fn get_genesis(&self) -> &Genesis {
+        &self.genesis
+    }
+
+    /// Returns the path of the genesis file.
+    pub fn get_genesis_path(&self) -> PathBuf {
+        self.path.join(GENESIS_FILE_NAME)
+    }
+
+    /// Iterates over all validator indexes.
+    pub fn iter_validators(&self) -> impl Iterator<Item = ValidatorIndex> + Clone + use<> {
+        (0..self.genesis.members.len() as u16).map(ValidatorIndex)
+    }
+
+    /// Returns the client keys, in the order of [`ClusterOptions::client_members`].
+    pub fn get_client_keys(&self) -> &[SecretKey] {
+        &self.client_keys
+    }
+
+    /// Returns the path of the key file of client `client_index`.
+    pub fn get_client_key_path(&self, client_index: usize) -> PathBuf {
+        get_key_path(&self.path, &format!("client-{client_index}"))
+    }
+
+    /// Returns the [`ClusterOptions::auditor_count`] auditor keys.
+    pub fn get_auditor_keys(&self) -> &[SecretKey] {
+        &self.auditor_keys
+    }
+
+    /// Returns the additional auditor key that status queries use.
+    pub fn get_monitor_key(&self) -> &SecretKey {
+        &self.monitor_key
+    }
+
+    /// Returns the data directory of `validator`.
+    pub fn get_data_directory(&self, validator: ValidatorIndex) -> PathBuf {
+        self.path.join(&self.manifest.data_directories[validator.as_usize()])
+    }
+
+    /// Reads the private key of `validator` from its data directory.
+    pub fn read_validator_key(&self, validator: ValidatorIndex) -> Result<SecretKey> {
+        read_key(&self.get_data_directory(validator).join(DataDirectory::KEY_FILE))
+    }
+
+    /// Returns two reserved addresses, for a second process with the key of `validator`.
+    pub fn get_spare_addresses(&self, validator: ValidatorIndex) -> [SocketAddr; 2] {
+        let addresses = &self.ports.get_addresses()[PORTS_PER_VALIDATOR * validator.as_usize()..];
+        [addresses[2], addresses[3]]
+    }
+
+    /// Returns the log file of `validator`. Restarts append to it.
+    pub fn get_log_path(&self, validator: ValidatorIndex) -> PathBuf {
+        self.path.join(format!("logs/validator-{validator}.log"))
+    }
+
+    fn write_files(&self, options: &ClusterOptions, validator_keys: &[SecretKey]) -> Result<()> {
+        for subdirectory in ["keys", "logs"].map(|name| self.path.join(name)) {
+            fs::create_dir(&subdirectory)
+                .with_context(|| format!("cannot create directory {subdirectory:?}"))?;
+        }
+        let write_key = |name: &str, key| {
+            let key_path = get_key_path(&self.path, name);
+            write_key_file(&key_path, key).with_context(|| format!("cannot write {key_path:?}"))
+        };
+        for (role, keys) in [("client", &self.client_keys), ("auditor", &self.auditor_keys)] {
+            for (index, key) in keys.iter().enumerate() {
+                write_key(&format!("{role}-{index}"), key)?;
+            }
+        }
+        write_key("monitor", &self.monitor_key)?;
+        let config = NodeConfig { pin_bft_mode: options.pin_bft_mode, ..NodeConfig::default() };
+        for (validator, key) in self.iter_validators().zip(validator_keys) {
+            init_data_directory(&self.get_data_directory(validator), &self.genesis, key, &config)?;
+        }
+        replace_file(&self.get_genesis_path(), &self.genesis.to_json())?;
+        replace_file(&self.path.join(MANIFEST_FILE_NAME), &format_json(&self.manifest))
+    }
+}
+
+impl Manifest {
+    fn new(options: &ClusterOptions) -> Result<Self> {
+        let data_directories = (0..options.validator_count as u16).map(|index| {
+            match options.data_directories.get(&ValidatorIndex(index)) {
+                Some(path) => std::path::absolute(path)
+                    .with_context(|| format!("invalid data directory {path:?}")),
+                None => Ok(PathBuf::from(format!("validator-{index}"))),
+            }
+        });
+        Ok(Self {
+            version: MANIFEST_VERSION,
+            data_directories: data_directories.collect::<Result<_>>()?,
+            client_count: options.client_members.len(),
+            auditor_count: options.auditor_count,
+        })
+    }
+}
+
+/// Builds a genesis whose addresses are empty.
+fn build_genesis(
+    options: &ClusterOptions,
+    validator_keys: &[SecretKey],
+    client_keys: &[SecretKey],
+    auditor_keys: &[SecretKey],
+    monitor_key: &SecretKey,
+) -> Genesis {
+    let members = validator_keys.iter().enumerate().map(|(index, key)| Member {
+        name: format!("member-{index}"),
+        validator: ValidatorDescriptor {
+            public_key: key.get_public_key(),
+            vrf_key: key.get_vrf_public_key(),
+            peer_address: String::new(),
+            api_address: String::new(),
+        },
+        clients: Vec::new(),
+    });
+    let mut members: Vec<_> = members.collect();
+    for (member, key) in options.client_members.iter().zip(client_keys) {
+        members[member.as_usize()].clients.push(key.get_public_key());
+    }
+    let auditor_names = (0..).map(|index| format!("auditor-{index}"));
+    let auditors = auditor_names.zip(auditor_keys).chain([("monitor".to_owned(), monitor_key)]);
+    Genesis {
+        version: Genesis::VERSION,
+        name: "local".to_owned(),
+        lane_quota_bytes: DEFAULT_LANE_QUOTA_BYTES,
+        members,
+        auditors: auditors
+            .map(|(name, key)| Auditor { name, public_key: key.get_public_key() })
+            .collect(),
+    }
+}
+
+/// Reserves ports, the ones in `genesis` if they are free, and sets the addresses.
+fn assign_ports(genesis: &mut Genesis) -> Result<PortReservation> {
+    let first_address = genesis.members[0].validator.peer_address.parse::<SocketAddr>();
+    let first_port = first_address.ok().map(|address| address.port());
+    let ports = PortReservation::reserve(PORTS_PER_VALIDATOR * genesis.members.len(), first_port)?;
+    for (member, addresses) in
+        genesis.members.iter_mut().zip(ports.get_addresses().chunks(PORTS_PER_VALIDATOR))
+    {
+        member.validator.peer_address = addresses[0].to_string();
+        member.validator.api_address = addresses[1].to_string();
+    }
+    Ok(ports)
+}
+
+fn get_key_path(cluster_path: &Path, name: &str) -> PathBuf {
+    cluster_path.join(format!("keys/{name}.key"))
+}
+
+fn read_key(path: &Path) -> Result<SecretKey> {
+    read_key_file(path).with_context(|| format!("cannot read key file {path:?}"))
+}
+
+fn lock_directory(path: &Path) -> Result<File> {
+    let directory = File::open(path).with_context(|| format!("cannot open directory {path:?}"))?;
+    directory
+        .try_lock()
+        .with_context(|| format!("another process uses the cluster in {path:?}"))?;
+    Ok(directory)
+}
+
+/// Replaces the content of `path` atomically.
+fn replace_file(path: &Path, text: &str) -> Result<()> {
+    let temporary_path = path.with_extension("tmp");
+    let write = || {
+        let mut file = File::create(&temporary_path)?;
+        file.write_all(text.as_bytes())?;
+        file.sync_all()?;
+        fs::rename(&temporary_path, path)
+    };
+    write().with_context(|| format!("cannot write {path:?}"))
+}

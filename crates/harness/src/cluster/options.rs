@@ -1,0 +1,49 @@
+//! The parameters of a new cluster.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use anyhow::{Result, bail, ensure};
+use kiravale_types::ValidatorIndex;
+use kiravale_types::limits::{MAX_VALIDATOR_COUNT, MIN_VALIDATOR_COUNT};
+
+/// The parameters of a new cluster.
+#[derive(Debug, Clone)]
+pub struct ClusterOptions {
+    /// The number of members, each with one validator.
+    pub validator_count: usize,
+    /// One element per client: the member that it belongs to.
+    pub client_members: Vec<ValidatorIndex>,
+    /// The number of auditor keys.
+    pub auditor_count: usize,
+    /// Whether the validators stay in BFT mode.
+    pub pin_bft_mode: bool,
+    /// The data directories that lie outside the cluster directory.
+    pub data_directories: BTreeMap<ValidatorIndex, PathBuf>,
+}
+
+impl ClusterOptions {
+    /// Returns the options for one client per member and one auditor.
+    pub fn new(validator_count: usize) -> Self {
+        Self {
+            validator_count,
+            client_members: (0..=u16::MAX).take(validator_count).map(ValidatorIndex).collect(),
+            auditor_count: 1,
+            pin_bft_mode: false,
+            data_directories: BTreeMap::new(),
+        }
+    }
+
+    pub(super) fn validate(&self) -> Result<()> {
+        let count = self.validator_count;
+        ensure!(
+            (MIN_VALIDATOR_COUNT..=MAX_VALIDATOR_COUNT).contains(&count),
+            "validator count is {count}, expected {MIN_VALIDATOR_COUNT} to {MAX_VALIDATOR_COUNT}"
+        );
+        let mut indexes = self.client_members.iter().chain(self.data_directories.keys());
+        if let Some(index) = indexes.find(|index| index.as_usize() >= count) {
+            bail!("validator index is {index}, expected 0 to {}", count - 1);
+        }
+        Ok(())
+    }
+}
