@@ -1,0 +1,23 @@
+//! `kiravale run`.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use kiravale_harness::cluster::raise_open_file_limit;
+use kiravale_node::{RunOptions, run_node};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The directory that `kiravale init` created
+    #[arg(long, value_name = "DIR")]
+    data_directory: PathBuf,
+    /// Stop when standard input closes, so that the validator ends with its parent process
+    #[arg(long)]
+    exit_on_stdin_close: bool,
+}
+
+pub fn run_validator(arguments: &Arguments) -> Result<()> {
+    raise_open_file_limit();
+    let options = RunOptions { exit_on_stdin_close: arguments.exit_on_stdin_close };
+    run_node(&arguments.data_directory, options)
+}

@@ -1,0 +1,93 @@
+//! Output to the terminal and to files.
+
+use std::fmt::{Display, Write as _};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use serde::Serialize;
+use tempfile::NamedTempFile;
+
+/// A file that appears at its path only once it is complete, and never replaces another.
+///
+/// Creating it detects an unusable path before a command does anything irreversible.
+pub struct OutputFile {
+    path: PathBuf,
+    temporary_file: NamedTempFile,
+}
+
+impl OutputFile {
+    /// Fails if `path` exists or its directory is not writable.
+    pub fn create(path: &Path) -> Result<Self> {
+        let create_temporary_file = || {
+            if path.symlink_metadata().is_ok() {
+                return Err(io::Error::new(io::ErrorKind::AlreadyExists, "the file exists"));
+            }
+            // The default mode, less the umask, in place of the 0600 of a temporary file.
+            let permissions = std::os::unix::fs::PermissionsExt::from_mode(0o666);
+            let directory = path.parent().unwrap_or(path);
+            tempfile::Builder::new().permissions(permissions).tempfile_in(directory)
+        };
+        let temporary_file =
+            create_temporary_file().with_context(|| format!("cannot create {path:?}"))?;
+        Ok(Self { path: path.to_owned(), temporary_file })
+    }
+
+    /// Writes and syncs `content`, and moves the file to its path.
+    pub fn write_content(self, content: impl AsRef<[u8]>) -> Result<()> {
+        let Self { path, mut temporary_file } = self;
+        let write = || -> io::Result<()> {
+            temporary_file.write_all(content.as_ref())?;
+            temporary_file.as_file().sync_all()?;
+            temporary_file.persist_noclobber(&path)?;
+            Ok(())
+        };
+        write().with_context(|| format!("cannot write {path:?}"))
+    }
+}
+
+/// Prints a line to standard output. A closed pipe is no error, so the exit status still reports
+/// the command's result.
+pub fn print_line(text: impl Display) -> Result<()> {
+    match writeln!(io::stdout(), "{text}") {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+        result => result.context("cannot write to standard output"),
+    }
+}
+
+/// Prints `value` as JSON in ASCII, so that no string in it can control a terminal.
+pub fn print_json(value: &impl Serialize) -> Result<()> {
+    let mut text = String::new();
+    for code_unit in serde_json::to_string_pretty(value)?.encode_utf16() {
+        match u8::try_from(code_unit) {
+            Ok(byte @ ..0x7f) => text.push(byte.into()),
+            _ => write!(text, "\\u{code_unit:04x}")?,
+        }
+    }
+    print_line(text)
+}
+
+/// Prints `error` and its causes to standard error. They may quote a file or a validator.
+pub fn print_error(error: &anyhow::Error) {
+    const MAX_LINE_CHARACTERS: usize = 1_000;
+    let message = format!("{error:#}");
+    let lines = message.lines().map(|line| {
+        let prefix: String = line.chars().take(MAX_LINE_CHARACTERS).collect();
+        let ellipsis = if prefix.len() < line.len() { "..." } else { "" };
+        // Values that the message already quotes keep their escape sequences.
+        escape_text(&prefix).replace(r"\\", r"\") + ellipsis
+    });
+    let _ = writeln!(io::stderr(), "error: {}", lines.collect::<Vec<_>>().join("\n  "));
+}
+
+/// Escapes backslashes, line ends, and control and invisible characters.
+pub fn escape_text(text: &str) -> String {
+    text.escape_debug().to_string().replace("\\\"", "\"").replace("\\'", "'")
+}
+
+/// Quotes `path` as one word of a shell command.
+pub fn quote_path(path: &Path) -> String {
+    let text = path.to_string_lossy();
+    let is_plain = text.chars().all(|c| c.is_ascii_alphanumeric() || "/._-".contains(c));
+    if is_plain { text.into_owned() } else { format!("'{}'", text.replace('\'', r"'\''")) }
+}

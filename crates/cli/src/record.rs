@@ -1,0 +1,141 @@
+//! The presentation of a verified commit certificate.
+
+use std::fmt;
+use std::path::PathBuf;
+
+use anyhow::Result;
+use kiravale_types::encoding::format_json;
+use kiravale_types::{CommitCertificate, EntryKind, Genesis, PublicKey, Timestamp};
+
+use crate::output::{OutputFile, escape_text, print_json, print_line};
+
+/// The text form shows this much of a payload.
+const MAX_PAYLOAD_PREVIEW_BYTES: usize = 2_048;
+
+/// The arguments that select where a record goes.
+#[derive(clap::Args)]
+pub struct RecordArguments {
+    /// Write the commit certificate to this new file
+    #[arg(long, value_name = "FILE")]
+    certificate_output: Option<PathBuf>,
+    /// Write the payload's bytes to this new file
+    #[arg(long, value_name = "FILE")]
+    payload_output: Option<PathBuf>,
+    /// Print the commit certificate as JSON instead of the record as text
+    #[arg(long)]
+    json: bool,
+}
+
+/// The open destinations of a record.
+pub struct RecordOutput {
+    certificate_file: Option<OutputFile>,
+    payload_file: Option<OutputFile>,
+    is_json: bool,
+}
+
+struct RecordText<'a> {
+    certificate: &'a CommitCertificate,
+    genesis: &'a Genesis,
+}
+
+impl RecordArguments {
+    /// Fails if an output file cannot be created.
+    pub fn open_output(&self) -> Result<RecordOutput> {
+        let create = |path: &Option<PathBuf>| path.as_deref().map(OutputFile::create).transpose();
+        Ok(RecordOutput {
+            certificate_file: create(&self.certificate_output)?,
+            payload_file: create(&self.payload_output)?,
+            is_json: self.json,
+        })
+    }
+}
+
+impl RecordOutput {
+    /// Writes the files and prints `certificate`, which the caller has verified.
+    pub fn write_record(self, certificate: &CommitCertificate, genesis: &Genesis) -> Result<()> {
+        if let Some(file) = self.certificate_file {
+            file.write_content(format_json(certificate))?;
+        }
+        if let Some(file) = self.payload_file {
+            file.write_content(certificate.entry.request.get_payload())?;
+        }
+        if self.is_json {
+            print_json(certificate)
+        } else {
+            print_line(RecordText { certificate, genesis })
+        }
+    }
+}
+
+/// Returns the name of `kind` in JSON and in `--kind`.
+pub fn format_kind(kind: EntryKind) -> String {
+    serde_json::json!(kind).as_str().unwrap_or_default().to_owned()
+}
+
+impl fmt::Display for RecordText<'_> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let CommitCertificate { entry, head, .. } = self.certificate;
+        let envelope = entry.request.to_envelope();
+        let votes = format!(
+            "{} {:?} votes of {} validators, at height {} in epoch {}",
+            head.votes.signatures.len(),
+            head.votes.body.kind,
+            self.genesis.members.len(),
+            head.header.height,
+            head.votes.body.epoch,
+        );
+        let fields = [
+            ("position", Some(entry.position.to_string())),
+            ("height", Some(entry.height.to_string())),
+            ("timestamp", Some(format_timestamp(entry.timestamp))),
+            ("kind", Some(format_kind(envelope.kind))),
+            ("trade_id", Some(envelope.trade_id)),
+            ("request_id", Some(envelope.request_id.to_string())),
+            ("after", envelope.after.map(|request_id| request_id.to_string())),
+            ("client", Some(envelope.client.to_string())),
+            ("member", find_member_name(self.genesis, &envelope.client)),
+            ("ledger_id", Some(envelope.ledger_id.to_string())),
+            ("certified_by", Some(votes)),
+        ];
+        for (name, value) in fields {
+            if let Some(value) = value {
+                writeln!(formatter, "{name:<13} {}", escape_text(&value))?;
+            }
+        }
+        let (length, digest) = (envelope.payload_length, envelope.payload_digest);
+        write!(formatter, "{:<13} {length} bytes, SHA-256 {digest}", "payload")?;
+        write_payload_preview(formatter, entry.request.get_payload())
+    }
+}
+
+/// Prefixes each line, so that a payload cannot pass for other fields.
+fn write_payload_preview(formatter: &mut fmt::Formatter<'_>, payload: &[u8]) -> fmt::Result {
+    let Ok(text) = str::from_utf8(payload) else {
+        return write!(formatter, "\n  (not UTF-8; --payload-output saves it)");
+    };
+    let preview = &text[..text.floor_char_boundary(MAX_PAYLOAD_PREVIEW_BYTES)];
+    for line in preview.lines() {
+        write!(formatter, "\n  | {}", escape_text(line))?;
+    }
+    match text.len() - preview.len() {
+        0 => Ok(()),
+        byte_count => {
+            write!(formatter, "\n  ({byte_count} more bytes; --payload-output saves all)")
+        }
+    }
+}
+
+fn find_member_name(genesis: &Genesis, key: &PublicKey) -> Option<String> {
+    let mut members = genesis.members.iter();
+    let member =
+        members.find(|member| member.validator.public_key == *key || member.clients.contains(key));
+    member.map(|member| member.name.clone())
+}
+
+fn format_timestamp(timestamp: Timestamp) -> String {
+    let milliseconds = i64::try_from(timestamp.0).unwrap_or(i64::MAX);
+    match jiff::Timestamp::from_millisecond(milliseconds) {
+        Ok(time) => format!("{time:.3}"),
+        Err(_) => format!("{timestamp} ms after the Unix epoch"),
+    }
+}
