@@ -1,1 +1,16 @@
 //! Authenticated validator transport and link emulation.
+//!
+//! - [`tls`]: TLS 1.3 with Ed25519 keys pinned by the genesis file.
+//! - [`socket`]: the TCP options of every connection, to peers and to clients.
+//! - `Transport` (feature `validator`, on by default): framed links between validators.
+//! - `emulation` (feature `fault-injection`): delay, loss, partitions and bandwidth limits.
+
+#[cfg(feature = "fault-injection")]
+pub mod emulation;
+pub mod socket;
+pub mod tls;
+#[cfg(feature = "validator")]
+mod transport;
+
+#[cfg(feature = "validator")]
+pub use transport::{Channel, FrameHandler, Outbox, SendError, Transport, TransportConfig};

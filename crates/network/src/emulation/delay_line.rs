@@ -1,0 +1,134 @@
+//! Holds the bytes of one direction of a stream until [`TcpModel`] delivers them.
+
+use std::collections::VecDeque;
+use std::io::IoSlice;
+use std::pin::Pin;
+use std::task::Context;
+use std::time::Duration;
+
+use tokio::time::{Instant, Sleep, sleep_until};
+
+use super::{EmulatedLink, TcpModel};
+
+/// The bytes in flight at which the sender blocks: the default ceiling of `net.ipv4.tcp_wmem`.
+const WINDOW_BYTES: usize = 4 << 20;
+/// Under a bandwidth limit, streams take turns with this many bytes each.
+const LIMITED_CHUNK_BYTES: usize = 16 << 10;
+const UNLIMITED_CHUNK_BYTES: usize = 256 << 10;
+/// A stream may queue this far ahead at a bandwidth limit. It exceeds the timer error, so that one
+/// stream can saturate the limit, and is short, so that a bulk stream delays the others little.
+const MAX_BACKLOG: Duration = Duration::from_millis(4);
+/// Tokio's timers fire 0 to 2 ms late. Running the model this far ahead reduces that error, and
+/// keeps the mean delay above the configured one.
+const TIMER_LEAD: Duration = Duration::from_micros(500);
+
+pub(super) struct DelayLine {
+    link: EmulatedLink,
+    model: TcpModel,
+    origin: Instant,
+    bytes: VecDeque<u8>,
+    /// The length of the prefix of `bytes` that has arrived.
+    delivered_bytes: usize,
+    /// When the bandwidth limit finishes transmitting `bytes`.
+    departure_time: Instant,
+}
+
+/// A timer that is allocated at first use, and reset only when its deadline changes.
+#[derive(Default)]
+pub(super) struct Timer(Option<Pin<Box<Sleep>>>);
+
+impl DelayLine {
+    pub(super) fn new(link: EmulatedLink) -> Self {
+        let now = Instant::now();
+        Self {
+            model: TcpModel::new(link.draw_seed()),
+            link,
+            origin: now,
+            bytes: VecDeque::new(),
+            delivered_bytes: 0,
+            departure_time: now,
+        }
+    }
+
+    pub(super) fn set_link(&mut self, link: EmulatedLink) {
+        self.model.set_seed(link.draw_seed());
+        self.link = link;
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.bytes.is_empty()
+    }
+
+    /// Returns whether bytes can skip this line without changing their order or timing.
+    pub(super) fn can_bypass(&self) -> bool {
+        self.is_empty() && self.link.is_perfect()
+    }
+
+    /// Returns how many bytes [`DelayLine::push_slices`] accepts at `now`.
+    pub(super) fn get_capacity(&self, now: Instant) -> usize {
+        if self.bytes.len() >= WINDOW_BYTES {
+            0
+        } else if !self.link.bandwidth.is_limited() {
+            UNLIMITED_CHUNK_BYTES
+        } else if self.departure_time <= now + MAX_BACKLOG {
+            LIMITED_CHUNK_BYTES
+        } else {
+            0
+        }
+    }
+
+    /// Sends up to `max_bytes` of `slices`, and returns their number.
+    pub(super) fn push_slices(
+        &mut self,
+        now: Instant,
+        slices: &[IoSlice<'_>],
+        max_bytes: usize,
+    ) -> usize {
+        let mut byte_count = 0;
+        for slice in slices {
+            let accepted = &slice[..slice.len().min(max_bytes - byte_count)];
+            self.bytes.extend(accepted);
+            byte_count += accepted.len();
+        }
+        self.departure_time = self.link.bandwidth.reserve_transmission(now, byte_count);
+        let send_time = self.departure_time - self.origin;
+        self.model.send_bytes(send_time, byte_count, &self.link.get_conditions());
+        byte_count
+    }
+
+    /// Returns a prefix of the bytes that have arrived by `now`. It is empty only if none have.
+    pub(super) fn peek_delivered(&mut self, now: Instant) -> &[u8] {
+        let model_time = now + TIMER_LEAD - self.origin;
+        self.delivered_bytes +=
+            self.model.take_delivered_bytes(model_time, &self.link.get_conditions());
+        let (front, _) = self.bytes.as_slices();
+        &front[..front.len().min(self.delivered_bytes)]
+    }
+
+    pub(super) fn consume_bytes(&mut self, byte_count: usize) {
+        self.bytes.drain(..byte_count);
+        self.delivered_bytes -= byte_count;
+    }
+
+    /// Returns the next time after `now` at which bytes arrive or capacity returns.
+    pub(super) fn get_deadline(&self, now: Instant) -> Option<Instant> {
+        let arrival_time = self.model.get_deadline().map(|time| self.origin + time - TIMER_LEAD);
+        let is_backlogged = self.departure_time > now + MAX_BACKLOG;
+        let capacity_time = is_backlogged.then(|| self.departure_time - MAX_BACKLOG);
+        arrival_time.into_iter().chain(capacity_time).min()
+    }
+}
+
+impl Timer {
+    /// Wakes the task of `context` at `deadline`, or at once if that has passed.
+    pub(super) fn schedule_wake(&mut self, context: &mut Context<'_>, deadline: Option<Instant>) {
+        let Some(deadline) = deadline else { return };
+        let sleep = self.0.get_or_insert_with(|| Box::pin(sleep_until(deadline)));
+        if sleep.deadline() != deadline {
+            sleep.as_mut().reset(deadline);
+        }
+        if sleep.as_mut().poll(context).is_ready() {
+            context.waker().wake_by_ref();
+        }
+    }
+}

@@ -1,0 +1,173 @@
+//! In-process emulation of wide-area links, below TLS.
+//!
+//! A validator applies delay, jitter, loss and partitions to what it *sends*, so a directed link
+//! belongs to its sender; its bandwidth limit applies to both directions. A client wraps its socket
+//! in an [`EmulatedStream`], which applies conditions to both directions.
+
+mod delay_line;
+mod stream;
+mod tcp_model;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use kiravale_types::ValidatorIndex;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+pub use stream::EmulatedStream;
+pub use tcp_model::TcpModel;
+
+/// Smaller limits are raised to this one, which keeps transmission times finite.
+const MIN_BANDWIDTH_MBIT_S: f64 = 0.001;
+
+/// The conditions of one direction of a link. The default is a perfect link.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct LinkConditions {
+    /// One-way delay. Loss recovery assumes a round trip of twice this.
+    pub delay_ms: f64,
+    /// Upper bound of a uniform addition to the one-way delay.
+    pub jitter_ms: f64,
+    /// Probability that a packet of up to 1,448 bytes is lost.
+    pub loss_percent: f64,
+    /// Nothing arrives. Data is retransmitted after the partition, if the connection survives.
+    pub is_blocked: bool,
+}
+
+/// The conditions of one validator's network.
+#[derive(Debug, Default, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct NetworkConditions {
+    /// The link from this validator to each peer. A link that is absent is perfect.
+    pub links: BTreeMap<ValidatorIndex, LinkConditions>,
+    /// The limit of all of this validator's traffic, in each direction.
+    pub bandwidth_mbit_s: Option<f64>,
+}
+
+/// A handle to conditions that can change while streams use them. Clones share the conditions, and
+/// each direction of each stream draws its own losses.
+#[derive(Debug, Default, Clone)]
+pub struct EmulatedLink {
+    conditions: Arc<Mutex<LinkConditions>>,
+    next_seed: Arc<AtomicU64>,
+    bandwidth: BandwidthLimit,
+}
+
+/// A transmission rate that streams share. Clones share the rate. The default is unlimited.
+#[derive(Debug, Default, Clone)]
+pub struct BandwidthLimit(Arc<Mutex<Option<Bottleneck>>>);
+
+/// The emulated network of one validator. Clones share the conditions.
+#[derive(Debug, Clone)]
+pub struct NetworkEmulator {
+    /// By peer index. They share the bandwidth limit of `uplink`.
+    peer_links: Arc<[EmulatedLink]>,
+    uplink: EmulatedLink,
+    downlink: EmulatedLink,
+}
+
+#[derive(Debug)]
+struct Bottleneck {
+    mbit_s: f64,
+    busy_until: Instant,
+}
+
+impl EmulatedLink {
+    /// Creates a link with no bandwidth limit. `seed` determines its losses and jitter.
+    pub fn new(conditions: LinkConditions, seed: u64) -> Self {
+        Self {
+            conditions: Arc::new(Mutex::new(conditions)),
+            // The rotation separates the sequences of links with consecutive seeds.
+            next_seed: Arc::new(AtomicU64::new(seed.rotate_left(32))),
+            bandwidth: BandwidthLimit::default(),
+        }
+    }
+
+    /// Returns this link behind `bandwidth`.
+    pub fn with_bandwidth(self, bandwidth: BandwidthLimit) -> Self {
+        Self { bandwidth, ..self }
+    }
+
+    /// Replaces the conditions. Data that is already in flight keeps its arrival time.
+    pub fn set_conditions(&self, conditions: LinkConditions) {
+        *self.conditions.lock() = conditions;
+    }
+
+    /// Returns the current conditions.
+    pub fn get_conditions(&self) -> LinkConditions {
+        *self.conditions.lock()
+    }
+
+    fn draw_seed(&self) -> u64 {
+        self.next_seed.fetch_add(1, Ordering::Relaxed)
+    }
+
+    fn is_perfect(&self) -> bool {
+        self.get_conditions() == LinkConditions::default() && !self.bandwidth.is_limited()
+    }
+}
+
+impl BandwidthLimit {
+    /// Creates a limit of `mbit_s`, or none.
+    pub fn new(mbit_s: Option<f64>) -> Self {
+        let limit = Self::default();
+        limit.set_rate(mbit_s);
+        limit
+    }
+
+    /// Replaces the limit.
+    pub fn set_rate(&self, mbit_s: Option<f64>) {
+        *self.0.lock() = mbit_s.map(|mbit_s| Bottleneck {
+            mbit_s: mbit_s.max(MIN_BANDWIDTH_MBIT_S),
+            busy_until: Instant::now(),
+        });
+    }
+
+    fn is_limited(&self) -> bool {
+        self.0.lock().is_some()
+    }
+
+    /// Queues `byte_count` bytes behind earlier ones, and returns when their transmission ends.
+    fn reserve_transmission(&self, now: Instant, byte_count: usize) -> Instant {
+        let mut bottleneck = self.0.lock();
+        let Some(Bottleneck { mbit_s, busy_until }) = &mut *bottleneck else { return now };
+        let duration = Duration::from_secs_f64(byte_count as f64 * 8e-6 / *mbit_s);
+        *busy_until = now.max(*busy_until) + duration;
+        *busy_until
+    }
+}
+
+impl NetworkEmulator {
+    pub(crate) fn new(own_index: ValidatorIndex, validator_count: usize) -> Self {
+        let uplink = EmulatedLink::default();
+        let peer_links = (0..validator_count).map(|peer_index| {
+            let seed = (own_index.as_usize() * validator_count + peer_index) as u64;
+            EmulatedLink::new(LinkConditions::default(), seed)
+                .with_bandwidth(uplink.bandwidth.clone())
+        });
+        Self { peer_links: peer_links.collect(), uplink, downlink: EmulatedLink::default() }
+    }
+
+    /// Replaces all conditions, on open connections too.
+    pub fn set_conditions(&self, conditions: &NetworkConditions) {
+        for (peer, link) in (0..).map(ValidatorIndex).zip(self.peer_links.iter()) {
+            link.set_conditions(conditions.links.get(&peer).copied().unwrap_or_default());
+        }
+        self.uplink.bandwidth.set_rate(conditions.bandwidth_mbit_s);
+        self.downlink.bandwidth.set_rate(conditions.bandwidth_mbit_s);
+    }
+
+    /// Puts `stream`, such as an API connection, under this validator's bandwidth limit.
+    pub fn wrap_stream<S>(&self, stream: S) -> EmulatedStream<S> {
+        EmulatedStream::new(stream, self.uplink.clone(), self.downlink.clone())
+    }
+
+    /// Applies the link to `peer` to what `stream` sends from now on.
+    pub(crate) fn assign_peer<S>(&self, stream: &EmulatedStream<S>, peer: ValidatorIndex) {
+        stream.set_outbound_link(self.peer_links[peer.as_usize()].clone());
+    }
+}

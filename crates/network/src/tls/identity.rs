@@ -1,0 +1,114 @@
+//! A validator's self-signed certificate, and the configurations that present it.
+
+use std::sync::Arc;
+
+use kiravale_types::{PublicKey, SecretKey};
+use rustls::server::danger::ClientCertVerifier;
+use rustls::server::{NoClientAuth, NoServerSessionStorage};
+use rustls::sign::{CertifiedKey, Signer, SigningKey, SingleCertAndKey};
+use rustls::{ClientConfig, ServerConfig, SignatureAlgorithm, SignatureScheme};
+
+use super::{
+    API_PROTOCOL, PinnedKeyVerifier, SERVER_NAME, build_provider, finish_client_config,
+    start_client_config,
+};
+
+/// The ALPN protocol of validator links.
+const PEER_PROTOCOL: &[u8] = b"kiravale-peer";
+
+/// A validator's key with a self-signed certificate for it.
+#[derive(Debug, Clone)]
+pub struct Identity(Arc<SingleCertAndKey>);
+
+impl Identity {
+    /// Creates the certificate.
+    pub fn new(key: &SecretKey) -> Self {
+        Self::from_signer(KeySigner { public_key: key.get_public_key(), key: key.clone() })
+    }
+
+    /// Builds the configuration of the gRPC API. Clients are authenticated above TLS.
+    pub fn build_api_server_config(&self) -> Arc<ServerConfig> {
+        self.build_server_config(Arc::new(NoClientAuth), API_PROTOCOL)
+    }
+
+    /// Builds the configuration that accepts links from the holders of `peer_keys` only.
+    pub fn build_peer_server_config(&self, peer_keys: Vec<PublicKey>) -> Arc<ServerConfig> {
+        self.build_server_config(Arc::new(PinnedKeyVerifier(peer_keys)), PEER_PROTOCOL)
+    }
+
+    /// Builds the configuration of a link to the holder of `peer_key`.
+    pub fn build_peer_client_config(&self, peer_key: PublicKey) -> Arc<ClientConfig> {
+        let config = start_client_config(peer_key).with_client_cert_resolver(self.0.clone());
+        finish_client_config(config, PEER_PROTOCOL)
+    }
+
+    fn from_signer(signer: KeySigner) -> Self {
+        let mut parameters = rcgen::CertificateParams::new([SERVER_NAME.to_owned()])
+            .expect("SERVER_NAME is a DNS name");
+        parameters.distinguished_name.push(rcgen::DnType::CommonName, SERVER_NAME);
+        parameters.serial_number = Some(1.into());
+        let certificate = parameters.self_signed(&signer).expect("the parameters are constant");
+        let key = CertifiedKey::new(vec![certificate.into()], Arc::new(signer));
+        Self(Arc::new(key.into()))
+    }
+
+    fn build_server_config(
+        &self,
+        verifier: Arc<dyn ClientCertVerifier>,
+        protocol: &[u8],
+    ) -> Arc<ServerConfig> {
+        let mut config = ServerConfig::builder_with_provider(build_provider())
+            .with_protocol_versions(&[&rustls::version::TLS13])
+            .expect("the provider supports TLS 1.3")
+            .with_client_cert_verifier(verifier)
+            .with_cert_resolver(self.0.clone());
+        config.alpn_protocols = vec![protocol.to_vec()];
+        config.session_storage = Arc::new(NoServerSessionStorage {});
+        config.send_tls13_tickets = 0;
+        Arc::new(config)
+    }
+}
+
+/// Signs with the key that also signs votes. The domains are disjoint (R4): a TLS 1.3 signature
+/// input starts with 64 spaces, and a certificate with a DER sequence tag.
+#[derive(Debug, Clone)]
+struct KeySigner {
+    key: SecretKey,
+    public_key: PublicKey,
+}
+
+impl SigningKey for KeySigner {
+    fn choose_scheme(&self, offered: &[SignatureScheme]) -> Option<Box<dyn Signer>> {
+        offered.contains(&SignatureScheme::ED25519).then(|| Box::new(self.clone()) as _)
+    }
+
+    fn algorithm(&self) -> SignatureAlgorithm {
+        SignatureAlgorithm::ED25519
+    }
+}
+
+impl Signer for KeySigner {
+    fn sign(&self, message: &[u8]) -> Result<Vec<u8>, rustls::Error> {
+        Ok(self.key.sign(message).0.to_vec())
+    }
+
+    fn scheme(&self) -> SignatureScheme {
+        SignatureScheme::ED25519
+    }
+}
+
+impl rcgen::PublicKeyData for KeySigner {
+    fn der_bytes(&self) -> &[u8] {
+        &self.public_key.0
+    }
+
+    fn algorithm(&self) -> &'static rcgen::SignatureAlgorithm {
+        &rcgen::PKCS_ED25519
+    }
+}
+
+impl rcgen::SigningKey for KeySigner {
+    fn sign(&self, message: &[u8]) -> Result<Vec<u8>, rcgen::Error> {
+        Ok(self.key.sign(message).0.to_vec())
+    }
+}

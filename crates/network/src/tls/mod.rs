@@ -1,0 +1,54 @@
+//! TLS 1.3 configurations that trust Ed25519 keys instead of certificate authorities.
+//!
+//! A certificate only transports a key: its names, dates and issuer are ignored. Session resumption
+//! is off, so every connection proves possession of the key.
+
+#[cfg(feature = "validator")]
+mod identity;
+mod verifier;
+
+use std::sync::Arc;
+
+use kiravale_types::PublicKey;
+use rustls::client::{Resumption, WantsClientCert};
+use rustls::crypto::{CryptoProvider, aws_lc_rs};
+use rustls::pki_types::ServerName;
+use rustls::{ClientConfig, ConfigBuilder};
+
+#[cfg(feature = "validator")]
+pub use identity::Identity;
+use verifier::PinnedKeyVerifier;
+pub use verifier::parse_certificate_key;
+
+/// The DNS name in every validator's certificate.
+pub const SERVER_NAME: &str = "validator.kiravale.invalid";
+/// The ALPN protocol of the gRPC API.
+const API_PROTOCOL: &[u8] = b"h2";
+
+/// Builds the configuration of a gRPC connection to the validator that holds `validator_key`.
+pub fn build_api_client_config(validator_key: PublicKey) -> Arc<ClientConfig> {
+    finish_client_config(start_client_config(validator_key).with_no_client_auth(), API_PROTOCOL)
+}
+
+/// Returns [`SERVER_NAME`] as the argument of `TlsConnector::connect`.
+pub fn get_server_name() -> ServerName<'static> {
+    ServerName::try_from(SERVER_NAME).expect("SERVER_NAME is a DNS name")
+}
+
+fn start_client_config(server_key: PublicKey) -> ConfigBuilder<ClientConfig, WantsClientCert> {
+    ClientConfig::builder_with_provider(build_provider())
+        .with_protocol_versions(&[&rustls::version::TLS13])
+        .expect("the provider supports TLS 1.3")
+        .dangerous()
+        .with_custom_certificate_verifier(Arc::new(PinnedKeyVerifier(vec![server_key])))
+}
+
+fn finish_client_config(mut config: ClientConfig, protocol: &[u8]) -> Arc<ClientConfig> {
+    config.alpn_protocols = vec![protocol.to_vec()];
+    config.resumption = Resumption::disabled();
+    Arc::new(config)
+}
+
+fn build_provider() -> Arc<CryptoProvider> {
+    Arc::new(aws_lc_rs::default_provider())
+}

@@ -1,0 +1,90 @@
+//! Frames on the wire: a little-endian `u32` length, then that many bytes.
+
+use std::io;
+
+use bytes::Bytes;
+
+/// A length with no frame after it. It shows that the connection is alive.
+pub(super) const KEEPALIVE_LENGTH: u32 = u32::MAX;
+const HEADER_BYTES: usize = size_of::<u32>();
+
+/// Splits a byte stream into frames. Each frame is copied to an allocation of its own, because a
+/// slice of the read buffer would keep the whole buffer alive for as long as the frame is retained.
+pub(super) struct FrameDecoder {
+    max_frame_bytes: usize,
+    header: Vec<u8>,
+    /// The length of the incomplete frame, and its bytes so far.
+    body: Option<(usize, Vec<u8>)>,
+}
+
+impl FrameDecoder {
+    pub(super) fn new(max_frame_bytes: usize) -> Self {
+        Self { max_frame_bytes, header: Vec::with_capacity(HEADER_BYTES), body: None }
+    }
+
+    /// Consumes `input`, and appends the frames that it completes to `frames`.
+    pub(super) fn decode_frames(
+        &mut self,
+        mut input: &[u8],
+        frames: &mut Vec<Bytes>,
+    ) -> io::Result<()> {
+        loop {
+            if let Some((length, body)) = &mut self.body {
+                if !fill_buffer(body, *length, &mut input) {
+                    return Ok(());
+                }
+                frames.push(std::mem::take(body).into());
+                self.body = None;
+            }
+            if !fill_buffer(&mut self.header, HEADER_BYTES, &mut input) {
+                return Ok(());
+            }
+            let length = u32::from_le_bytes(std::array::from_fn(|index| self.header[index]));
+            self.header.clear();
+            if length == KEEPALIVE_LENGTH {
+                continue;
+            }
+            let length = length as usize;
+            if length > self.max_frame_bytes {
+                let message = format!(
+                    "incoming frame of {length} bytes exceeds the limit of {}",
+                    self.max_frame_bytes
+                );
+                return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+            }
+            self.body = Some((length, Vec::with_capacity(length)));
+        }
+    }
+}
+
+/// Moves bytes from `input` to `buffer`, and returns whether `buffer` has reached `length`.
+fn fill_buffer(buffer: &mut Vec<u8>, length: usize, input: &mut &[u8]) -> bool {
+    let (moved, remainder) = input.split_at(input.len().min(length - buffer.len()));
+    buffer.extend_from_slice(moved);
+    *input = remainder;
+    buffer.len() == length
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn decodes_the_same_frames_at_every_chunk_size() {
+        let expected: [&[u8]; 4] = [b"first", b"", &[7; 16], b""];
+        let mut input = Vec::new();
+        for frame in expected {
+            input.extend(KEEPALIVE_LENGTH.to_le_bytes());
+            input.extend((frame.len() as u32).to_le_bytes());
+            input.extend(frame);
+        }
+        for chunk_bytes in 1..=input.len() {
+            let (mut decoder, mut frames) = (FrameDecoder::new(16), Vec::new());
+            for chunk in input.chunks(chunk_bytes) {
+                decoder.decode_frames(chunk, &mut frames).unwrap();
+            }
+            assert_eq!(frames, expected, "chunk_bytes = {chunk_bytes}");
+            assert_eq!(Vec::from(frames.swap_remove(0)).capacity(), 5);
+        }
+    }
+}

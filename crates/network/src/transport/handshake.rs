@@ -1,0 +1,133 @@
+//! Connection set-up: mutual TLS, then one hello in each direction, the dialer's first.
+
+use std::io;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use kiravale_types::{Digest, ValidatorIndex};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+
+use super::{Channel, Transport};
+use crate::{socket, tls};
+
+/// The protocol versions that this build speaks. A connection uses the highest common one.
+const VERSIONS: RangeInclusive<u16> = 1..=1;
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// rustls reads 4 KiB at a time; this buffer turns that into one system call per burst.
+const SOCKET_BUFFER_BYTES: usize = 64 << 10;
+
+#[cfg(not(feature = "fault-injection"))]
+type Socket = TcpStream;
+#[cfg(feature = "fault-injection")]
+type Socket = crate::emulation::EmulatedStream<TcpStream>;
+
+/// An authenticated connection.
+pub(super) type PeerStream = TlsStream<BufReader<Socket>>;
+
+/// On the wire: lowest and highest version (`u16`, little-endian), ledger id, channel (`u8`).
+struct Hello {
+    versions: RangeInclusive<u16>,
+    ledger_id: Digest,
+    channel: Channel,
+}
+
+/// Opens `channel` to `peer`.
+pub(super) async fn dial_peer(
+    transport: &Transport,
+    connector: &TlsConnector,
+    peer: ValidatorIndex,
+    channel: Channel,
+) -> io::Result<PeerStream> {
+    let config = &transport.0.config;
+    let handshake = async {
+        let socket = socket::connect_stream(&config.validators[peer.as_usize()].1).await?;
+        #[cfg(feature = "fault-injection")]
+        let socket = transport.get_emulator().wrap_stream(socket);
+        #[cfg(feature = "fault-injection")]
+        transport.get_emulator().assign_peer(&socket, peer);
+        let socket = BufReader::with_capacity(SOCKET_BUFFER_BYTES, socket);
+        let mut stream = connector.connect(tls::get_server_name(), socket).await?.into();
+        let own_hello = Hello { versions: VERSIONS, ledger_id: config.ledger_id, channel };
+        own_hello.write_to(&mut stream).await?;
+        own_hello.check_compatibility(&Hello::read_from(&mut stream).await?)?;
+        Ok(stream)
+    };
+    timeout(HANDSHAKE_TIMEOUT, handshake).await?
+}
+
+/// Authenticates an incoming connection.
+pub(super) async fn accept_peer(
+    transport: &Transport,
+    acceptor: &TlsAcceptor,
+    socket: TcpStream,
+) -> io::Result<(ValidatorIndex, Channel, PeerStream)> {
+    let config = &transport.0.config;
+    let handshake = async {
+        socket::configure_stream(&socket)?;
+        #[cfg(feature = "fault-injection")]
+        let socket = transport.get_emulator().wrap_stream(socket);
+        let socket = BufReader::with_capacity(SOCKET_BUFFER_BYTES, socket);
+        let mut stream: PeerStream = acceptor.accept(socket).await?.into();
+        let peer = identify_peer(transport, &stream)
+            .ok_or_else(|| build_error("the certificate names no validator".to_owned()))?;
+        #[cfg(feature = "fault-injection")]
+        transport.get_emulator().assign_peer(stream.get_ref().0.get_ref(), peer);
+        let peer_hello = Hello::read_from(&mut stream).await?;
+        let channel = peer_hello.channel;
+        let own_hello = Hello { versions: VERSIONS, ledger_id: config.ledger_id, channel };
+        // The reply precedes the check, so that the dialer can log the cause of a refusal.
+        own_hello.write_to(&mut stream).await?;
+        own_hello.check_compatibility(&peer_hello)?;
+        Ok((peer, channel, stream))
+    };
+    timeout(HANDSHAKE_TIMEOUT, handshake).await?
+}
+
+fn identify_peer(transport: &Transport, stream: &PeerStream) -> Option<ValidatorIndex> {
+    let key = tls::parse_certificate_key(stream.get_ref().1.peer_certificates()?.first()?).ok()?;
+    transport.iter_peers().find(|peer| transport.0.config.validators[peer.as_usize()].0 == key)
+}
+
+impl Hello {
+    async fn write_to(&self, stream: &mut PeerStream) -> io::Result<()> {
+        let parts: [&[u8]; 4] = [
+            &self.versions.start().to_le_bytes(),
+            &self.versions.end().to_le_bytes(),
+            &self.ledger_id.0,
+            &[self.channel as u8],
+        ];
+        stream.write_all(&parts.concat()).await?;
+        stream.flush().await
+    }
+
+    async fn read_from(stream: &mut PeerStream) -> io::Result<Self> {
+        let versions = stream.read_u16_le().await?..=stream.read_u16_le().await?;
+        let mut ledger_id = Digest::ZERO;
+        stream.read_exact(&mut ledger_id.0).await?;
+        let code = stream.read_u8().await?;
+        let channel = *Channel::ALL
+            .get(usize::from(code))
+            .ok_or_else(|| build_error(format!("unknown channel code {code}")))?;
+        Ok(Self { versions, ledger_id, channel })
+    }
+
+    fn check_compatibility(&self, peer: &Self) -> io::Result<()> {
+        let message = if !self.versions.clone().any(|version| peer.versions.contains(&version)) {
+            format!("peer has protocol versions {:?}, expected {:?}", peer.versions, self.versions)
+        } else if peer.ledger_id != self.ledger_id {
+            format!("peer has ledger id {}, expected {}", peer.ledger_id, self.ledger_id)
+        } else if peer.channel != self.channel {
+            format!("peer opened channel {:?}, expected {:?}", peer.channel, self.channel)
+        } else {
+            return Ok(());
+        };
+        Err(build_error(message))
+    }
+}
+
+fn build_error(message: String) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, message)
+}

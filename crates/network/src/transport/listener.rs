@@ -1,0 +1,97 @@
+//! Accepts connections, bounds the unauthenticated ones, and passes the rest to their links.
+
+use std::collections::HashMap;
+use std::io;
+use std::net::IpAddr;
+use std::time::Duration;
+
+use kiravale_types::ValidatorIndex;
+use tokio::net::TcpListener;
+use tokio::sync::mpsc;
+use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::{Instant, sleep};
+use tokio_rustls::TlsAcceptor;
+
+use super::handshake::{PeerStream, accept_peer};
+use super::{Channel, Transport};
+use crate::tls::Identity;
+
+/// Concurrent handshakes that are allowed in addition to one per link.
+const SPARE_HANDSHAKE_COUNT: usize = 128;
+/// Wait after a failure of `accept`, such as exhausted file descriptors.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+/// Anyone can cause a refusal, so refusals are logged at a limited rate.
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+
+/// The input of each link on which the peer dials.
+pub(super) type Routes = HashMap<(ValidatorIndex, Channel), mpsc::Sender<PeerStream>>;
+
+pub(super) async fn accept_peers(
+    transport: Transport,
+    listener: TcpListener,
+    identity: &Identity,
+    routes: Routes,
+) {
+    let config = &transport.0.config;
+    let dialers = config.validators.iter().take(config.own_index.as_usize());
+    let acceptor = identity.build_peer_server_config(dialers.map(|(key, _)| *key).collect());
+    let acceptor = TlsAcceptor::from(acceptor);
+    let mut tasks = JoinSet::new();
+    // Oldest first.
+    let mut handshakes: Vec<(IpAddr, AbortHandle)> = Vec::new();
+    let mut next_warning_time = Instant::now();
+    let mut log_refusal = |error: io::Error| {
+        if Instant::now() >= next_warning_time {
+            next_warning_time = Instant::now() + WARNING_INTERVAL;
+            tracing::warn!(%error, "refused an incoming peer connection");
+        }
+    };
+    loop {
+        tokio::select! {
+            biased;
+            Some(outcome) = tasks.join_next() => match outcome {
+                Ok((_, Ok((peer, channel, stream)))) => {
+                    // If an earlier connection still waits for the link, the peer redials.
+                    let _ = routes.get(&(peer, channel)).map(|route| route.try_send(stream));
+                }
+                Ok((address, Err::<_, io::Error>(error)))
+                    if error.kind() == io::ErrorKind::InvalidData =>
+                {
+                    log_refusal(io::Error::other(format!("{address}: {error}")));
+                }
+                _ => {}
+            },
+            accepted = listener.accept() => match accepted {
+                Ok((socket, address)) => {
+                    handshakes.retain(|(_, task)| !task.is_finished());
+                    if handshakes.len() >= routes.len() + SPARE_HANDSHAKE_COUNT {
+                        evict_handshake(&mut handshakes);
+                    }
+                    let (transport, acceptor) = (transport.clone(), acceptor.clone());
+                    let task = tasks.spawn(async move {
+                        (address, accept_peer(&transport, &acceptor, socket).await)
+                    });
+                    handshakes.push((address.ip(), task));
+                }
+                Err(error) => {
+                    log_refusal(error);
+                    sleep(ACCEPT_RETRY_DELAY).await;
+                }
+            },
+        }
+    }
+}
+
+/// Ends the oldest handshake of the IP address that has the most, so that a host that opens many
+/// connections displaces only its own.
+fn evict_handshake(handshakes: &mut Vec<(IpAddr, AbortHandle)>) {
+    let mut counts = HashMap::<IpAddr, usize>::new();
+    for (address, _) in handshakes.iter() {
+        *counts.entry(*address).or_default() += 1;
+    }
+    // `max_by_key` returns the last maximum, which is the oldest in reverse order.
+    let index = (0..handshakes.len()).rev().max_by_key(|&index| counts[&handshakes[index].0]);
+    if let Some(index) = index {
+        handshakes.remove(index).1.abort();
+    }
+}

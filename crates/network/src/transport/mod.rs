@@ -1,0 +1,269 @@
+//! Framed, authenticated links between validators.
+//!
+//! Each pair of validators has one TCP connection per [`Channel`], used in both directions so that
+//! acknowledgements travel with data. The validator with the lower index dials.
+//!
+//! | Event | Reaction |
+//! |---|---|
+//! | A connection completes its handshake | It replaces any older one; `handle_connected` |
+//! | A connection fails, or is silent for 3 to 4 s | Its queue is discarded; the dialer reconnects |
+//! | A frame is sent with no connection | The frame is dropped |
+//! | A send queue is full | Frames are dropped until the queue is empty; then `handle_connected` |
+//!
+//! So the frames of one channel arrive in order and at most once, and a sender gets a call to
+//! [`FrameHandler::handle_connected`] after every gap.
+
+mod connection;
+mod framing;
+mod handshake;
+mod listener;
+mod send_queue;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kiravale_types::{Digest, Genesis, PublicKey, SecretKey, ValidatorIndex, ValidatorSet};
+use tokio::net::TcpListener;
+use tokio::task::JoinSet;
+
+#[cfg(feature = "fault-injection")]
+use crate::emulation::NetworkEmulator;
+use crate::tls::Identity;
+use send_queue::SendQueue;
+
+/// A class of traffic. Each has its own connection, so that none delays another.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Channel {
+    /// Consensus messages.
+    Control,
+    /// Batches.
+    Lane,
+    /// Catch-up requests and responses.
+    Bulk,
+}
+
+/// The identity of this validator and the addresses of all.
+#[derive(Debug, Clone)]
+pub struct TransportConfig {
+    /// Peers with another ledger id are refused.
+    pub ledger_id: Digest,
+    /// This validator's index in `validators`.
+    pub own_index: ValidatorIndex,
+    /// This validator's key.
+    pub key: SecretKey,
+    /// The key and `host:port` of every validator, by index.
+    pub validators: Vec<(PublicKey, String)>,
+}
+
+/// The receiver of a transport's frames. Its methods run on the task of the connection.
+pub trait FrameHandler: Send + Sync + 'static {
+    /// Handles the frames of one read, in order. Each frame owns an allocation of its exact size.
+    ///
+    /// This connection, and no other, is not read until the future completes, so waiting applies
+    /// backpressure to `peer`. The future is dropped if the connection ends.
+    fn handle_frames(
+        &self,
+        peer: ValidatorIndex,
+        channel: Channel,
+        frames: Vec<Bytes>,
+    ) -> impl Future<Output = ()> + Send;
+
+    /// Reports that earlier frames to `peer` may have been lost and that new ones can be sent.
+    /// It must not block.
+    fn handle_connected(&self, peer: ValidatorIndex, channel: Channel);
+}
+
+/// A handle to the links of one validator. Clones share the links.
+#[derive(Clone)]
+pub struct Transport(Arc<Shared>);
+
+/// Queues frames and wakes their writers when it is dropped, so that the frames for one connection
+/// share a TLS record and a system call.
+pub struct Outbox<'a> {
+    transport: &'a Transport,
+    /// By channel, the peers whose writers must be woken.
+    pending_peers: [ValidatorSet; Channel::ALL.len()],
+}
+
+/// Why [`Transport::send_bulk`] did not queue a frame.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum SendError {
+    #[error("no connection to validator {0}")]
+    Disconnected(ValidatorIndex),
+    #[error("frame of {frame_bytes} bytes exceeds the limit of {max_bytes}")]
+    Oversized { frame_bytes: usize, max_bytes: usize },
+}
+
+struct Shared {
+    config: TransportConfig,
+    /// By validator index, then channel. This validator's own queues are never connected.
+    queues: Vec<[SendQueue; Channel::ALL.len()]>,
+    #[cfg(feature = "fault-injection")]
+    emulator: NetworkEmulator,
+}
+
+impl Channel {
+    /// Every channel, in the order of their wire codes.
+    pub const ALL: [Self; 3] = [Self::Control, Self::Lane, Self::Bulk];
+
+    /// Returns the size of the largest frame. A peer that exceeds it is disconnected.
+    pub const fn get_max_frame_bytes(self) -> usize {
+        match self {
+            Self::Control | Self::Lane => 1 << 20,
+            Self::Bulk => 16 << 20,
+        }
+    }
+
+    /// Returns the number of queued bytes at which a peer's send queue is full.
+    pub const fn get_queue_limit_bytes(self) -> usize {
+        match self {
+            Self::Control | Self::Bulk => 4 << 20,
+            Self::Lane => 32 << 20,
+        }
+    }
+}
+
+impl TransportConfig {
+    /// Takes the ledger id, keys and peer addresses from `genesis`.
+    pub fn from_genesis(genesis: &Genesis, own_index: ValidatorIndex, key: SecretKey) -> Self {
+        let descriptors = genesis.members.iter().map(|member| &member.validator);
+        let validators = descriptors
+            .map(|descriptor| (descriptor.public_key, descriptor.peer_address.clone()))
+            .collect();
+        Self { ledger_id: genesis.compute_ledger_id(), own_index, key, validators }
+    }
+}
+
+impl Transport {
+    /// Creates the send queues. Nothing connects before [`Transport::run`].
+    pub fn new(config: TransportConfig) -> Self {
+        Self(Arc::new(Shared {
+            queues: config.validators.iter().map(|_| Channel::ALL.map(SendQueue::new)).collect(),
+            #[cfg(feature = "fault-injection")]
+            emulator: NetworkEmulator::new(config.own_index, config.validators.len()),
+            config,
+        }))
+    }
+
+    /// Accepts peers on `listener`, dials the others and keeps every link connected. Call it once.
+    /// The future never completes; dropping it closes the listener and the connections.
+    ///
+    /// # Panics
+    ///
+    /// If `handler` panics.
+    pub async fn run<H: FrameHandler>(self, listener: TcpListener, handler: H) {
+        let handler = Arc::new(handler);
+        let identity = Identity::new(&self.0.config.key);
+        let mut tasks = JoinSet::new();
+        let mut routes = listener::Routes::new();
+        for peer in self.iter_peers() {
+            for channel in Channel::ALL {
+                let (transport, handler) = (self.clone(), handler.clone());
+                let link = connection::Link { transport, handler, peer, channel };
+                if self.0.config.own_index < peer {
+                    tasks.spawn(link.run_dialer(identity.clone()));
+                } else {
+                    let (sender, receiver) = tokio::sync::mpsc::channel(1);
+                    routes.insert((peer, channel), sender);
+                    tasks.spawn(link.run_acceptor(receiver));
+                }
+            }
+        }
+        tasks.spawn(connection::run_keepalive_timer(self.clone()));
+        tokio::select! {
+            () = listener::accept_peers(self, listener, &identity, routes) => {}
+            _ = tasks.join_all() => {}
+        }
+    }
+
+    /// Queues `frame` for `peer`. It never blocks, and any thread may call it.
+    pub fn send(&self, peer: ValidatorIndex, channel: Channel, frame: Bytes) {
+        self.create_outbox().send(peer, channel, frame);
+    }
+
+    /// Queues `frame` for every peer, without copying it. It never blocks.
+    pub fn broadcast(&self, channel: Channel, frame: Bytes) {
+        self.create_outbox().broadcast(channel, frame);
+    }
+
+    /// Starts a group of frames that are written together.
+    pub fn create_outbox(&self) -> Outbox<'_> {
+        Outbox { transport: self, pending_peers: Default::default() }
+    }
+
+    /// Queues `frame` on [`Channel::Bulk`], and waits while that queue is full.
+    pub async fn send_bulk(&self, peer: ValidatorIndex, frame: Bytes) -> Result<(), SendError> {
+        check_frame_size(Channel::Bulk, &frame)?;
+        match self.find_queue(peer, Channel::Bulk) {
+            Some(queue) if queue.push_when_ready(frame).await => Ok(()),
+            _ => Err(SendError::Disconnected(peer)),
+        }
+    }
+
+    /// Returns the peers that have a connection on `channel`.
+    pub fn get_connected_peers(&self, channel: Channel) -> ValidatorSet {
+        self.iter_peers().filter(|&peer| self.get_queue(peer, channel).is_connected()).collect()
+    }
+
+    /// Returns the emulator of this validator's network.
+    #[cfg(feature = "fault-injection")]
+    pub fn get_emulator(&self) -> &NetworkEmulator {
+        &self.0.emulator
+    }
+
+    fn iter_peers(&self) -> impl Iterator<Item = ValidatorIndex> + use<> {
+        let own_index = self.0.config.own_index;
+        (0..).map(ValidatorIndex).take(self.0.queues.len()).filter(move |&peer| peer != own_index)
+    }
+
+    fn find_queue(&self, peer: ValidatorIndex, channel: Channel) -> Option<&SendQueue> {
+        self.0.queues.get(peer.as_usize()).map(|queues| &queues[channel as usize])
+    }
+
+    fn get_queue(&self, peer: ValidatorIndex, channel: Channel) -> &SendQueue {
+        self.find_queue(peer, channel).expect("peer is a validator index")
+    }
+}
+
+impl std::fmt::Debug for Transport {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "Transport(own_index: {})", self.0.config.own_index)
+    }
+}
+
+impl Outbox<'_> {
+    /// Queues `frame` for `peer`.
+    pub fn send(&mut self, peer: ValidatorIndex, channel: Channel, frame: Bytes) {
+        if let Err(error) = check_frame_size(channel, &frame) {
+            tracing::error!(%peer, ?channel, %error, "dropped an outgoing frame");
+        } else if self.transport.find_queue(peer, channel).is_some_and(|queue| queue.push(frame)) {
+            self.pending_peers[channel as usize].insert(peer);
+        }
+    }
+
+    /// Queues `frame` for every peer.
+    pub fn broadcast(&mut self, channel: Channel, frame: Bytes) {
+        for peer in self.transport.iter_peers() {
+            self.send(peer, channel, frame.clone());
+        }
+    }
+}
+
+impl Drop for Outbox<'_> {
+    fn drop(&mut self) {
+        for (channel, peers) in Channel::ALL.into_iter().zip(self.pending_peers) {
+            for peer in peers.iter() {
+                self.transport.get_queue(peer, channel).wake_writer();
+            }
+        }
+    }
+}
+
+fn check_frame_size(channel: Channel, frame: &Bytes) -> Result<(), SendError> {
+    let max_bytes = channel.get_max_frame_bytes();
+    if frame.len() > max_bytes {
+        return Err(SendError::Oversized { frame_bytes: frame.len(), max_bytes });
+    }
+    Ok(())
+}
