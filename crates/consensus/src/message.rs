@@ -143,6 +143,29 @@ pub struct SignedHistory {
 impl Message {
     /// Upper bound of an encoded message that an honest validator sends.
     pub const MAX_BYTES: usize = 512 << 10;
+
+    /// Returns the vote that the message is or carries.
+    pub fn get_vote(&self) -> Option<&Signed<Vote>> {
+        match self {
+            Self::Vote(vote) => Some(vote),
+            Self::OptimisticProposal(proposal) => Some(&proposal.vote),
+            Self::BftProposal(proposal) => Some(&proposal.vote),
+            Self::AbortHistory(history) => Some(&history.vote),
+            _ => None,
+        }
+    }
+
+    /// Returns the epoch whose instance handles the message, or `None` if no instance does.
+    pub fn get_epoch(&self) -> Option<Epoch> {
+        match self {
+            Self::AbortHistory(history) => Some(history.vote.body.epoch.next()),
+            Self::Certificate(certificate) => Some(certificate.body.epoch),
+            Self::Complaint(complaint) => Some(complaint.body.epoch),
+            Self::Abort(abort) => Some(abort.get_epoch()),
+            Self::Match(statement) => Some(statement.body.epoch),
+            _ => self.get_vote().map(|vote| vote.body.epoch),
+        }
+    }
 }
 
 impl BftProposal {

@@ -5,11 +5,9 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use kiravale_types::encoding::{decode, encode};
-use kiravale_types::{
-    AbortCertificate, Batch, Block, DecodeError, Epoch, Signed, View, Vote, VoteCertificate,
-};
+use kiravale_types::{Batch, Block, DecodeError, Epoch, View};
 
-use crate::{BftProposal, SignedHistory};
+use crate::Message;
 
 const BATCH_TAG: &[u8] = &[0];
 const STATE_TAG: &[u8] = &[1];
@@ -34,18 +32,14 @@ pub enum StateRecord {
     Rejoined(Epoch, View),
     /// A block that it has built.
     Block(Arc<Block>),
-    /// A vote that it signed.
-    Vote(Signed<Vote>),
-    /// The sequencer's accept vote for a block that this validator accepted.
-    SequencerVote(Signed<Vote>),
-    /// A verified certificate.
-    Certificate(Arc<VoteCertificate>),
-    /// A verified abort certificate.
-    Abort(Arc<AbortCertificate>),
-    /// A verified abort history, its own or a peer's.
-    AbortHistory(Arc<SignedHistory>),
-    /// A proposal that it made or voted for.
-    BftProposal(Arc<BftProposal>),
+    /// A verified certificate or abort certificate, or a message that carries its own vote.
+    Message(Message),
+}
+
+impl From<Message> for Record {
+    fn from(message: Message) -> Self {
+        Self::State(StateRecord::Message(message))
+    }
 }
 
 impl Record {

@@ -33,6 +33,8 @@ pub struct ChainState {
     pub mode: Mode,
     /// The height of the seal or handover that opened `epoch`.
     pub epoch_start_height: Height,
+    /// The header hash of that block.
+    pub epoch_start_head: Digest,
     /// The timestamp of that block.
     pub epoch_started_at: Timestamp,
     /// The VRF seed (B6).
@@ -100,6 +102,7 @@ impl ChainState {
             epoch: Epoch(0),
             mode: Mode::Bft,
             epoch_start_height: Height(0),
+            epoch_start_head: header.compute_hash(),
             epoch_started_at: Timestamp(0),
             seed: *committee.get_ledger_id(),
             last_abort: None,
@@ -169,6 +172,7 @@ impl ChainState {
         self.epoch = self.epoch.next();
         self.mode = mode;
         self.epoch_start_height = self.header.height;
+        self.epoch_start_head = self.head;
         self.epoch_started_at = self.header.timestamp;
     }
 }
