@@ -1,1 +1,21 @@
 //! Block builder, segment files, indexes and vote log.
+//!
+//! The crate is synchronous. `docs/formats.md` specifies the files that it writes.
+
+mod block;
+mod builder;
+mod checksum;
+mod file_system;
+mod store;
+mod vote_log;
+
+pub use block::{LedgerBlock, SkipReason, SkippedRequest};
+pub use builder::{BlockBuilder, MemoryIndex, RequestIndex, UnknownBlock};
+pub use file_system::{AppendFile, Disk, DiskFile, FileSystem};
+#[cfg(feature = "fault-injection")]
+pub use file_system::{DiskFaults, MemoryFile, MemoryFileSystem, emulate_power_loss};
+pub use store::{
+    CheckReport, Corruption, EntryRange, ImportError, Ledger, LedgerOptions, LedgerReader,
+    LedgerScanner, LedgerSyncer, RangeHeader, ScanError, VerifiedRange,
+};
+pub use vote_log::{LogPruner, Recovery, VoteLog};

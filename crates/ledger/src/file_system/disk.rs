@@ -1,0 +1,209 @@
+//! The operating system's file system.
+
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, IoSlice, Seek, SeekFrom, Write};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use bytes::Bytes;
+
+#[cfg(feature = "fault-injection")]
+use super::faults::{DiskFaults, SyncMarker};
+use super::{AppendFile, FileSystem};
+
+/// The real file system. Every write and fsync of this crate goes through it.
+#[derive(Debug, Default, Clone)]
+#[non_exhaustive]
+pub struct Disk {
+    #[cfg(feature = "fault-injection")]
+    faults: std::sync::Arc<parking_lot::Mutex<DiskFaults>>,
+}
+
+/// An open file of a [`Disk`].
+#[derive(Debug)]
+pub struct DiskFile {
+    file: File,
+    disk: Disk,
+    #[cfg(feature = "fault-injection")]
+    marker: Option<SyncMarker>,
+}
+
+impl Disk {
+    /// Replaces the faults of this disk, its clones and their open files.
+    #[cfg(feature = "fault-injection")]
+    pub fn set_faults(&self, faults: DiskFaults) {
+        *self.faults.lock() = faults;
+    }
+
+    /// Opens or creates a file for positional reads and writes.
+    pub(crate) fn open_random_access(&self, path: &Path) -> io::Result<DiskFile> {
+        let file =
+            OpenOptions::new().read(true).write(true).create(true).truncate(false).open(path)?;
+        Ok(self.wrap_file(file))
+    }
+
+    /// Opens an existing file for positional reads.
+    pub(crate) fn open_read_only(&self, path: &Path) -> io::Result<DiskFile> {
+        Ok(self.wrap_file(File::open(path)?))
+    }
+
+    /// Atomically and durably replaces the content of `path`.
+    pub(crate) fn replace_file(&self, path: &Path, content: &[u8]) -> io::Result<()> {
+        let temporary_path = path.with_extension("tmp");
+        let file = self.open_random_access(&temporary_path)?;
+        file.set_length(0)?;
+        file.write_at(content, 0)?;
+        file.sync_data()?;
+        fs::rename(&temporary_path, path)?;
+        self.sync_directory(get_parent(path))
+    }
+
+    fn wrap_file(&self, file: File) -> DiskFile {
+        DiskFile {
+            file,
+            disk: self.clone(),
+            #[cfg(feature = "fault-injection")]
+            marker: None,
+        }
+    }
+
+    fn check_write(&self) -> io::Result<()> {
+        #[cfg(feature = "fault-injection")]
+        self.faults.lock().check_write()?;
+        Ok(())
+    }
+
+    fn check_sync(&self) -> io::Result<()> {
+        #[cfg(feature = "fault-injection")]
+        {
+            let faults = *self.faults.lock();
+            std::thread::sleep(faults.fsync_delay);
+            faults.check_sync()?;
+        }
+        Ok(())
+    }
+}
+
+impl FileSystem for Disk {
+    type File = DiskFile;
+
+    fn create_directory(&self, directory: &Path) -> io::Result<()> {
+        fs::create_dir_all(directory)?;
+        self.sync_directory(get_parent(directory))
+    }
+
+    fn list_files(&self, directory: &Path) -> io::Result<Vec<String>> {
+        match fs::read_dir(directory) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+            entries => entries?
+                .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
+                .collect(),
+        }
+    }
+
+    fn read_file(&self, path: &Path) -> io::Result<Bytes> {
+        Ok(fs::read(path)?.into())
+    }
+
+    fn open_file(&self, path: &Path, length: u64) -> io::Result<DiskFile> {
+        let mut file = self.open_random_access(path)?;
+        // Truncation changes the ctime even if it removes nothing, which S1 would notice.
+        if file.get_length()? != length {
+            file.set_length(length)?;
+        }
+        file.file.seek(SeekFrom::Start(length))?;
+        #[cfg(feature = "fault-injection")]
+        {
+            file.marker = Some(SyncMarker::open(path, length)?);
+        }
+        Ok(file)
+    }
+
+    fn rename_file(&self, source: &Path, destination: &Path) -> io::Result<()> {
+        #[cfg(feature = "fault-injection")]
+        SyncMarker::rename(source, destination)?;
+        fs::rename(source, destination)
+    }
+
+    fn remove_file(&self, path: &Path) -> io::Result<()> {
+        #[cfg(feature = "fault-injection")]
+        SyncMarker::remove(path)?;
+        ignore_not_found(fs::remove_file(path))
+    }
+
+    fn sync_directory(&self, directory: &Path) -> io::Result<()> {
+        self.check_sync()?;
+        File::open(directory)?.sync_all()
+    }
+}
+
+impl DiskFile {
+    pub(crate) fn get_length(&self) -> io::Result<u64> {
+        Ok(self.file.metadata()?.len())
+    }
+
+    pub(crate) fn set_length(&self, length: u64) -> io::Result<()> {
+        self.file.set_len(length)
+    }
+
+    pub(crate) fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        self.file.read_exact_at(buffer, offset)
+    }
+
+    pub(crate) fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.disk.check_write()?;
+        self.file.write_all_at(bytes, offset)
+    }
+
+    /// Linux marks pages clean when their write-back fails. Evicting them keeps recovery from
+    /// reading bytes that never reached the disk and taking them for durable.
+    fn sync_or_evict(&self) -> io::Result<()> {
+        self.file.sync_data().inspect_err(|_| {
+            #[cfg(target_os = "linux")]
+            if let Err(error) =
+                rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed)
+            {
+                tracing::error!(%error, "cannot evict cached pages after a failed fsync");
+            }
+        })
+    }
+}
+
+impl AppendFile for DiskFile {
+    fn append_slices(&self, mut slices: &mut [IoSlice<'_>]) -> io::Result<()> {
+        self.disk.check_write()?;
+        IoSlice::advance_slices(&mut slices, 0);
+        while !slices.is_empty() {
+            match (&self.file).write_vectored(slices) {
+                Ok(0) => return Err(io::ErrorKind::WriteZero.into()),
+                Ok(byte_count) => IoSlice::advance_slices(&mut slices, byte_count),
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
+    fn sync_data(&self) -> io::Result<()> {
+        self.disk.check_sync()?;
+        #[cfg(feature = "fault-injection")]
+        if let Some(marker) = &self.marker {
+            let length = self.get_length()?;
+            self.sync_or_evict()?;
+            return marker.set_length(length);
+        }
+        self.sync_or_evict()
+    }
+}
+
+/// Treats the removal or renaming of an absent file as a success.
+pub(crate) fn ignore_not_found(result: io::Result<()>) -> io::Result<()> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result,
+    }
+}
+
+fn get_parent(path: &Path) -> &Path {
+    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}

@@ -1,0 +1,86 @@
+//! Injected disk faults, and power loss on the real file system.
+
+use std::fs::{self, File, OpenOptions};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use super::disk::ignore_not_found;
+
+const MARKER_EXTENSION: &str = "synced";
+
+/// The faults of a disk. The default has none.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct DiskFaults {
+    /// Added to every fsync. The in-memory file system has no clock and ignores it.
+    pub fsync_delay: Duration,
+    /// Every write fails with ENOSPC.
+    pub is_full: bool,
+    /// Every fsync fails.
+    pub is_fsync_failing: bool,
+}
+
+/// The file `PATH.synced`, which holds the durable length of the append-only file `PATH`.
+#[derive(Debug)]
+pub(super) struct SyncMarker(File);
+
+/// Drops the unsynced bytes of the vote log and the ledger below `directory`, which is usually the
+/// data directory. Its process must have been killed, and built with `fault-injection`.
+pub fn emulate_power_loss(directory: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(directory)? {
+        let path = entry?.path();
+        let data_path = path.with_extension("");
+        if path.is_dir() {
+            emulate_power_loss(&path)?;
+        } else if path.extension() == Some(MARKER_EXTENSION.as_ref()) && data_path.exists() {
+            let length = fs::read(&path)?.try_into().map_or(0, u64::from_le_bytes);
+            if length < fs::metadata(&data_path)?.len() {
+                OpenOptions::new().write(true).open(data_path)?.set_len(length)?;
+            }
+        }
+    }
+    Ok(())
+}
+
+impl DiskFaults {
+    pub(super) fn check_write(&self) -> io::Result<()> {
+        if self.is_full {
+            return Err(io::Error::new(io::ErrorKind::StorageFull, "injected ENOSPC"));
+        }
+        Ok(())
+    }
+
+    pub(super) fn check_sync(&self) -> io::Result<()> {
+        if self.is_fsync_failing { Err(io::Error::other("injected fsync failure")) } else { Ok(()) }
+    }
+}
+
+impl SyncMarker {
+    /// Opens the marker of the file `path`, which has `length` bytes. A file without a marker was
+    /// written by another program and counts as durable.
+    pub fn open(path: &Path, length: u64) -> io::Result<Self> {
+        let path = get_marker_path(path);
+        let previous = fs::read(&path).ok().and_then(|bytes| bytes.try_into().ok());
+        let marker = Self(OpenOptions::new().write(true).create(true).truncate(false).open(path)?);
+        marker.set_length(previous.map_or(length, u64::from_le_bytes).min(length))?;
+        Ok(marker)
+    }
+
+    pub fn rename(source: &Path, destination: &Path) -> io::Result<()> {
+        ignore_not_found(fs::rename(get_marker_path(source), get_marker_path(destination)))
+    }
+
+    pub fn remove(path: &Path) -> io::Result<()> {
+        ignore_not_found(fs::remove_file(get_marker_path(path)))
+    }
+
+    pub fn set_length(&self, length: u64) -> io::Result<()> {
+        self.0.write_all_at(&length.to_le_bytes(), 0)
+    }
+}
+
+fn get_marker_path(path: &Path) -> PathBuf {
+    path.with_added_extension(MARKER_EXTENSION)
+}

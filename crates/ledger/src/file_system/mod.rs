@@ -1,0 +1,47 @@
+//! The file operations of the vote log, on the real disk or in memory.
+
+mod disk;
+#[cfg(feature = "fault-injection")]
+mod faults;
+#[cfg(feature = "fault-injection")]
+mod memory;
+
+use std::io::{self, IoSlice};
+use std::path::Path;
+
+use bytes::Bytes;
+pub use disk::{Disk, DiskFile};
+#[cfg(feature = "fault-injection")]
+pub use faults::{DiskFaults, emulate_power_loss};
+#[cfg(feature = "fault-injection")]
+pub use memory::{MemoryFile, MemoryFileSystem};
+
+/// A file system. Clones share it. A change to a directory is durable only after
+/// [`FileSystem::sync_directory`].
+pub trait FileSystem: Clone {
+    /// An open file.
+    type File: AppendFile;
+
+    /// Durably creates `directory` unless it exists.
+    fn create_directory(&self, directory: &Path) -> io::Result<()>;
+    /// Returns the file names in `directory`: none if it does not exist.
+    fn list_files(&self, directory: &Path) -> io::Result<Vec<String>>;
+    /// Reads a whole file.
+    fn read_file(&self, path: &Path) -> io::Result<Bytes>;
+    /// Opens or creates a file, and truncates it to `length` bytes.
+    fn open_file(&self, path: &Path, length: u64) -> io::Result<Self::File>;
+    /// Atomically renames a file within its directory.
+    fn rename_file(&self, source: &Path, destination: &Path) -> io::Result<()>;
+    /// Removes a file unless it is already absent.
+    fn remove_file(&self, path: &Path) -> io::Result<()>;
+    /// Makes the changes to `directory` durable.
+    fn sync_directory(&self, directory: &Path) -> io::Result<()>;
+}
+
+/// A file that is open for appending.
+pub trait AppendFile {
+    /// Appends all of `slices`. After an error any prefix of them may have been written.
+    fn append_slices(&self, slices: &mut [IoSlice<'_>]) -> io::Result<()>;
+    /// Makes the content and the length durable.
+    fn sync_data(&self) -> io::Result<()>;
+}

@@ -1,0 +1,115 @@
+//! The encoding of one vote log file, and the distinction between a torn tail and corruption (D1).
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use kiravale_types::encoding::{decode, encode};
+
+use crate::checksum::{CHECKSUM_BYTES, append_checksum, verify_checksum};
+
+const MAGIC: [u8; 7] = *b"KVVOTES";
+const VERSION: u8 = 1;
+pub const FILE_HEADER_BYTES: usize = 40 + CHECKSUM_BYTES;
+pub const RECORD_HEADER_BYTES: usize = 24 + CHECKSUM_BYTES;
+/// The `length` of the record that ends a file which has a successor. It has no payload.
+pub const END_OF_FILE: u32 = u32::MAX;
+
+#[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct FileHeader {
+    /// The number in the file name.
+    pub sequence: u64,
+    /// Starts every record. It is random, so a client cannot forge a record inside a payload.
+    pub marker: [u8; 8],
+    /// The length that was durable before the file got its name.
+    pub initial_length: u64,
+    /// The length of the previous file without its end-of-file record, or 0 if this starts a log.
+    pub previous_length: u64,
+}
+
+#[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct RecordHeader {
+    pub marker: [u8; 8],
+    /// The length of the file that was durable when the record was appended.
+    pub synced_offset: u64,
+    pub length: u32,
+    pub payload_checksum: u32,
+}
+
+/// The valid prefix of a file.
+pub struct ParsedFile {
+    pub header: FileHeader,
+    pub records: Vec<Bytes>,
+    /// The offset after the last of `records`.
+    pub length: u64,
+    /// Whether an end-of-file record follows.
+    pub has_successor: bool,
+}
+
+impl FileHeader {
+    pub fn encode(&self) -> Bytes {
+        let mut bytes = encode(&(MAGIC, VERSION, self));
+        append_checksum(&mut bytes, 0, 0);
+        bytes.into()
+    }
+
+    /// Returns `None` for a damaged header, and an error for an intact one of another version.
+    fn decode(file: &[u8]) -> io::Result<Option<Self>> {
+        let content = file.get(..FILE_HEADER_BYTES).and_then(|bytes| verify_checksum(bytes, 0));
+        match content.and_then(|content| decode::<([u8; 7], u8, Self)>(content).ok()) {
+            Some((MAGIC, VERSION, header)) => Ok(Some(header)),
+            Some((MAGIC, version, _)) => {
+                let message = format!("vote log has version {version}, expected {VERSION}");
+                Err(io::Error::new(io::ErrorKind::Unsupported, message))
+            }
+            _ => Ok(None),
+        }
+    }
+}
+
+impl RecordHeader {
+    /// Encodes the header of a record that starts at `offset`.
+    pub fn encode(&self, offset: u64) -> Bytes {
+        let mut bytes = Vec::with_capacity(RECORD_HEADER_BYTES);
+        self.serialize(&mut bytes).expect("writing to a Vec cannot fail");
+        append_checksum(&mut bytes, 0, offset);
+        bytes.into()
+    }
+
+    fn decode(file: &[u8], offset: usize, marker: &[u8; 8]) -> Option<Self> {
+        let content = verify_checksum(file[offset..].get(..RECORD_HEADER_BYTES)?, offset as u64)?;
+        decode::<Self>(content).ok().filter(|header| header.marker == *marker)
+    }
+}
+
+/// Parses a file. The inner error says why it is corrupt.
+pub fn parse_file(file: &Bytes) -> io::Result<Result<ParsedFile, String>> {
+    let Some(header) = FileHeader::decode(file)? else {
+        return Ok(Err("its header is invalid".to_owned()));
+    };
+    let mut records = Vec::new();
+    let mut offset = FILE_HEADER_BYTES;
+    let mut has_successor = false;
+    while let Some(record) = RecordHeader::decode(file, offset, &header.marker) {
+        has_successor = record.length == END_OF_FILE;
+        let start = offset + RECORD_HEADER_BYTES;
+        match file[start..].get(..record.length as usize) {
+            Some(payload) if crc32fast::hash(payload) == record.payload_checksum => {
+                records.push(file.slice_ref(payload));
+                offset = start + payload.len();
+            }
+            _ => break,
+        }
+    }
+    let synced_offset = memchr::memmem::find_iter(&file[offset..], &header.marker)
+        .filter_map(|distance| RecordHeader::decode(file, offset + distance, &header.marker))
+        .fold(header.initial_length, |maximum, record| maximum.max(record.synced_offset));
+    let length = offset as u64;
+    Ok(if synced_offset > length {
+        Err(format!(
+            "the record at offset {length} is invalid, but {synced_offset} bytes were synced"
+        ))
+    } else {
+        Ok(ParsedFile { header, records, length, has_successor })
+    })
+}
