@@ -112,3 +112,29 @@ impl rcgen::SigningKey for KeySigner {
         Ok(self.key.sign(message).0.to_vec())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn certificate_with_a_pinned_key_is_refused_without_its_private_key() {
+        let key = SecretKey::generate();
+        let public_key = key.get_public_key();
+        let valid = Identity::new(&key);
+        let invalid = Identity::from_signer(KeySigner { key: SecretKey::generate(), public_key });
+        for (client, server) in [(&valid, &invalid), (&invalid, &valid)] {
+            let (client_socket, server_socket) = tokio::io::duplex(1 << 16);
+            let connector = TlsConnector::from(client.build_peer_client_config(public_key));
+            let acceptor = TlsAcceptor::from(server.build_peer_server_config(vec![public_key]));
+            let (client, server) = tokio::join!(
+                connector.connect(crate::tls::get_server_name(), client_socket),
+                acceptor.accept(server_socket),
+            );
+            let error = client.err().or(server.err()).unwrap();
+            assert!(error.to_string().contains("BadSignature"), "{error}");
+        }
+    }
+}

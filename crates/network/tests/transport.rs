@@ -1,0 +1,223 @@
+//! Ordering, limits and reconnection of validator links.
+
+mod common;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use common::*;
+use kiravale_network::{Channel, SendError};
+use kiravale_types::ValidatorIndex;
+use tokio::io::AsyncWriteExt;
+
+/// Returns a frame of `index` followed by `padding_bytes` bytes.
+fn build_frame(index: usize, padding_bytes: usize) -> Bytes {
+    [&index.to_le_bytes()[..], &vec![index as u8; padding_bytes]].concat().into()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn broadcast_from_another_thread_arrives_in_order_on_each_channel() {
+    let [mut first, second, mut third] = Cluster::new(3).start_nodes().await;
+    for channel in Channel::ALL {
+        let mut expected: Vec<_> = (0..500).map(|index| build_frame(index, index * 13)).collect();
+        expected.extend([Bytes::new(), vec![1; channel.get_max_frame_bytes()].into()]);
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                for frame in &expected {
+                    second.transport.broadcast(channel, frame.clone());
+                }
+            });
+        });
+        for node in [&mut first, &mut third] {
+            let mut frames = Vec::new();
+            while frames.len() < expected.len() {
+                frames.extend(node.receive_frames(SECOND, channel).await);
+            }
+            assert!(frames == expected, "frames differ on {channel:?}");
+        }
+    }
+    assert!(!second.has_frames());
+}
+
+#[tokio::test]
+async fn frames_of_one_outbox_reach_the_handler_together() {
+    let [first, mut second] = Cluster::new(2).start_nodes().await;
+    let expected: Vec<_> = (0..20).map(|index| build_frame(index, 100)).collect();
+    let mut outbox = first.transport.create_outbox();
+    for frame in &expected {
+        outbox.send(SECOND, Channel::Control, frame.clone());
+        tokio::task::yield_now().await;
+    }
+    drop(outbox);
+    assert_eq!(second.receive_frames(FIRST, Channel::Control).await, expected);
+}
+
+#[tokio::test]
+async fn oversized_outgoing_frame_affects_no_other_frame() {
+    let [first, mut second] = Cluster::new(2).start_nodes().await;
+    let max_bytes = Channel::Bulk.get_max_frame_bytes();
+    let oversized = Bytes::from(vec![0; max_bytes + 1]);
+    first.transport.send(SECOND, Channel::Bulk, oversized.clone());
+    let result = first.transport.send_bulk(SECOND, oversized).await;
+    assert_eq!(result, Err(SendError::Oversized { frame_bytes: max_bytes + 1, max_bytes }));
+    first.transport.send(ValidatorIndex(999), Channel::Bulk, "unknown peer".into());
+    first.transport.send(SECOND, Channel::Bulk, "valid".into());
+    assert_eq!(second.receive_frames(FIRST, Channel::Bulk).await, ["valid"]);
+}
+
+#[tokio::test]
+async fn oversized_incoming_frame_closes_the_connection() {
+    let cluster = Cluster::new(2);
+    let mut second = cluster.start_node(SECOND);
+    let mut stream = cluster.open_control_channel().await;
+    let oversized = encode_frame(&vec![0; Channel::Control.get_max_frame_bytes() + 1]);
+    let input = [encode_frame(b"before"), oversized, encode_frame(b"after")].concat();
+    let _ = stream.write_all(&input).await;
+    read_until_closed(stream).await;
+    assert_eq!(second.receive_frames(FIRST, Channel::Control).await, ["before"]);
+    assert!(!second.has_frames());
+}
+
+#[tokio::test]
+async fn links_reconnect_after_a_restart_of_either_side() {
+    let cluster = Cluster::new(2);
+    let mut nodes = Vec::from(cluster.start_nodes::<2>().await);
+    for (restarted, survivor) in [(FIRST, SECOND), (SECOND, FIRST)] {
+        drop(nodes.remove(restarted.as_usize()));
+        let transport = nodes[0].transport.clone();
+        let is_disconnected = |channel| transport.get_connected_peers(channel).is_empty();
+        wait_until(|| Channel::ALL.into_iter().all(is_disconnected)).await;
+        transport.send(restarted, Channel::Lane, "dropped".into());
+        let result = transport.send_bulk(restarted, "refused".into()).await;
+        assert_eq!(result, Err(SendError::Disconnected(restarted)));
+
+        nodes.insert(restarted.as_usize(), cluster.start_node(restarted));
+        for node in &mut nodes {
+            node.wait_for_connections(Channel::ALL.len()).await;
+        }
+        transport.send(restarted, Channel::Lane, "delivered".into());
+        let frames = nodes[restarted.as_usize()].receive_frames(survivor, Channel::Lane).await;
+        assert_eq!(frames, ["delivered"]);
+    }
+}
+
+#[tokio::test]
+async fn newer_connection_replaces_the_older() {
+    let cluster = Cluster::new(2);
+    let mut second = cluster.start_node(SECOND);
+    let older = cluster.open_control_channel().await;
+    second.wait_for_connections(1).await;
+    let mut newer = cluster.open_control_channel().await;
+    second.wait_for_connections(1).await;
+    second.transport.send(FIRST, Channel::Control, "reply".into());
+    // The older connection has received less than three keepalives, so it did not time out.
+    assert!(read_until_closed(older).await.len() < 12);
+    newer.write_all(&encode_frame(b"request")).await.unwrap();
+    assert_eq!(second.receive_frames(FIRST, Channel::Control).await, ["request"]);
+}
+
+#[tokio::test]
+async fn silent_peer_is_disconnected_and_idle_peer_is_not() {
+    let mut idle_nodes = Cluster::new(2).start_nodes::<2>().await;
+    let cluster = Cluster::new(2);
+    let second = cluster.start_node(SECOND);
+    let keepalives = read_until_closed(cluster.open_control_channel().await).await;
+    assert!(keepalives.starts_with(&u32::MAX.to_le_bytes()));
+    assert!(second.transport.get_connected_peers(Channel::Control).is_empty());
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    for node in &mut idle_nodes {
+        assert!(node.connections.try_recv().is_err() && !node.has_frames());
+        assert_eq!(node.transport.get_connected_peers(Channel::Control).len(), 1);
+    }
+}
+
+#[tokio::test]
+async fn overflow_drops_a_suffix_and_is_reported_once() {
+    let [mut first, mut second, mut third] = Cluster::new(3).start_nodes().await;
+    let frame_count = 1000;
+    for index in 0..frame_count {
+        first.transport.send(SECOND, Channel::Control, build_frame(index, 64 << 10));
+    }
+    // The receiver applies backpressure to that connection, and the others keep working.
+    first.transport.send(THIRD, Channel::Control, "other receiver".into());
+    assert_eq!(third.receive_frames(FIRST, Channel::Control).await, ["other receiver"]);
+    third.transport.send(SECOND, Channel::Control, "other sender".into());
+    assert_eq!(second.receive_frames(THIRD, Channel::Control).await, ["other sender"]);
+
+    let resend = async {
+        let connection = run_with_timeout(first.connections.recv()).await;
+        assert_eq!(connection, Some((SECOND, Channel::Control)));
+        first.transport.send(SECOND, Channel::Control, "resent".into());
+    };
+    let mut frames = Vec::new();
+    let receive = async {
+        while frames.last().is_none_or(|frame| frame != "resent") {
+            frames.extend(second.receive_frames(FIRST, Channel::Control).await);
+        }
+    };
+    tokio::join!(resend, receive);
+    frames.pop();
+    assert_eq!(frames.len(), Channel::Control.get_queue_limit_bytes() / (64 << 10));
+    assert!(frames.iter().enumerate().all(|(index, frame)| *frame == build_frame(index, 64 << 10)));
+    assert!(first.connections.try_recv().is_err());
+}
+
+#[tokio::test]
+async fn bulk_sender_waits_for_the_receiver_and_loses_nothing() {
+    let [first, mut second] = Cluster::new(2).start_nodes().await;
+    let (transport, frame_count) = (first.transport.clone(), 100);
+    let sender = tokio::spawn(async move {
+        for index in 0..frame_count {
+            transport.send_bulk(SECOND, build_frame(index, 1 << 20)).await.unwrap();
+        }
+    });
+    tokio::time::sleep(Duration::from_millis(300)).await;
+    assert!(!sender.is_finished());
+    for index in 0..frame_count {
+        assert!(second.receive_frames(FIRST, Channel::Bulk).await == [build_frame(index, 1 << 20)]);
+    }
+    sender.await.unwrap();
+}
+
+#[tokio::test]
+async fn waiting_bulk_sender_fails_when_the_peer_stops() {
+    let [first, second] = Cluster::new(2).start_nodes().await;
+    let transport = first.transport.clone();
+    let sender = tokio::spawn(async move {
+        while transport.send_bulk(SECOND, build_frame(0, 1 << 20)).await.is_ok() {}
+    });
+    wait_until(|| second.has_frames()).await;
+    drop(second);
+    run_with_timeout(sender).await.unwrap();
+}
+
+#[cfg(feature = "fault-injection")]
+#[tokio::test]
+async fn emulated_conditions_apply_to_open_links() {
+    use kiravale_network::emulation::{LinkConditions, NetworkConditions};
+
+    let [mut first, mut second] = Cluster::new(2).start_nodes().await;
+    let set_link = |node: &Node, peer, link| {
+        let conditions = NetworkConditions { links: [(peer, link)].into(), bandwidth_mbit_s: None };
+        node.transport.get_emulator().set_conditions(&conditions);
+    };
+    set_link(&first, SECOND, LinkConditions { is_blocked: true, ..Default::default() });
+    set_link(&second, FIRST, LinkConditions { delay_ms: 300.0, ..Default::default() });
+    let start_time = std::time::Instant::now();
+    first.transport.send(SECOND, Channel::Control, "held".into());
+    second.transport.send(FIRST, Channel::Control, "delayed".into());
+    assert_eq!(first.receive_frames(SECOND, Channel::Control).await, ["delayed"]);
+    assert!(start_time.elapsed() >= Duration::from_millis(299));
+    assert!(!second.has_frames());
+    set_link(&first, SECOND, LinkConditions::default());
+    assert_eq!(second.receive_frames(FIRST, Channel::Control).await, ["held"]);
+
+    // A long partition ends the connections, and new ones follow it.
+    set_link(&first, SECOND, LinkConditions { is_blocked: true, ..Default::default() });
+    let is_disconnected = |channel| first.transport.get_connected_peers(channel).is_empty();
+    wait_until(|| Channel::ALL.into_iter().all(is_disconnected)).await;
+    set_link(&first, SECOND, LinkConditions::default());
+    first.wait_for_connections(Channel::ALL.len()).await;
+    first.transport.send(SECOND, Channel::Control, "healed".into());
+    assert_eq!(second.receive_frames(FIRST, Channel::Control).await, ["healed"]);
+}
