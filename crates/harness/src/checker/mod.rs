@@ -1,47 +1,54 @@
-//! Checks recorded histories against the ledger's promises.
+//! Checks recorded histories against the ledger's promises, which [`Promise`] lists.
+//!
+//! Each ledger's bytes are verified against its own headers when it is scanned. Equal header hashes
+//! then imply equal entries, so only the longest honest ledger, the *reference*, is indexed and
+//! compared with what clients and auditors observed.
 
-use kiravale_types::ValidatorIndex;
-use serde::Serialize;
+mod fault_timeline;
+mod flags;
+mod ledgers;
+mod liveness;
+mod order;
+mod outcomes;
+mod reference;
+mod verdict;
 
-use crate::history::History;
+use std::sync::Arc;
 
-/// The result of a check. The field names are those of the benchmark report.
-#[derive(Debug, Default, Clone, PartialEq, Serialize)]
-pub struct Verdict {
-    /// The broken promises.
-    pub violations: Vec<Violation>,
-    /// The longest time with a request pending, at most f faults, a stable network and no new
-    /// certificate.
-    pub max_commit_gap_s: f64,
-    /// One element per episode of divergent responses.
-    pub flags: Vec<FlagDelay>,
-}
+use anyhow::{Context, ensure};
+use kiravale_types::Committee;
 
-/// All violations of one promise.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
-pub struct Violation {
-    /// The number of violations.
-    pub count: u64,
-    /// Descriptions of the first few.
-    pub examples: Vec<String>,
-}
+use crate::history::{History, Submission};
+use fault_timeline::FaultTimeline;
+use reference::ReferenceLedger;
+use verdict::ViolationLog;
+pub use verdict::{FlagDelay, Promise, Verdict, Violation};
 
-/// How long a validator that served a divergent response stayed unflagged.
-#[derive(Debug, Clone, Copy, PartialEq, Serialize)]
-pub struct FlagDelay {
-    /// The validator.
-    pub validator: ValidatorIndex,
-    /// The time until every honest validator held evidence, or `None` if one never did.
-    pub delay_s: Option<f64>,
-}
-
-impl std::fmt::Display for Violation {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(formatter, "{} violations: {}", self.count, self.examples.join("; "))
-    }
-}
-
-/// Checks the histories of one run. It blocks and uses every core.
+/// Checks the histories of one run. It blocks and uses every core. An error means that the check
+/// could not be made.
 pub fn check_histories(histories: &[History]) -> anyhow::Result<Verdict> {
-    anyhow::bail!("cannot check {} histories", histories.len())
+    let genesis = &histories.first().context("expected at least one history")?.genesis;
+    let committee = Arc::new(Committee::new(genesis));
+    for history in histories {
+        let (ledger_id, expected) =
+            (history.genesis.compute_ledger_id(), committee.get_ledger_id());
+        ensure!(ledger_id == *expected, "a history is of ledger {ledger_id}, expected {expected}");
+    }
+    let mut log = ViolationLog::default();
+    let timeline = FaultTimeline::new(histories, committee.get_fault_limit());
+    let longest_ledger = ledgers::check_ledgers(histories, &committee, &timeline, &mut log)?;
+    let reference = ReferenceLedger::load(longest_ledger, histories, &committee, &mut log)?;
+    ledgers::check_heads(histories, &committee, longest_ledger, &mut log);
+    outcomes::check_submissions(histories, &reference, &mut log);
+    outcomes::check_reads(histories, &reference, &mut log);
+    order::check_order(histories, &reference, &mut log);
+    liveness::check_answers(histories, &timeline, &mut log);
+    let max_commit_gap = liveness::check_commit_gaps(histories, &timeline, &mut log);
+    let flags = flags::check_flags(histories, &committee, &timeline, &mut log);
+    let max_commit_gap_s = max_commit_gap.as_secs_f64();
+    Ok(Verdict { violations: log.into_violations(), max_commit_gap_s, flags })
+}
+
+fn iter_submissions(histories: &[History]) -> impl Iterator<Item = &Submission> {
+    histories.iter().flat_map(|history| &history.submissions)
 }

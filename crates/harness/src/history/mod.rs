@@ -4,15 +4,21 @@
 //! all processes of a run together.
 
 mod base64_bytes;
+mod files;
+mod json_lines;
+mod ledger_log;
 mod recorder;
 mod records;
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kiravale_types::{CertifiedHead, Genesis, ValidatorIndex};
+use kiravale_types::{CertifiedHead, Committee, Genesis, ValidatorIndex};
+use rayon::prelude::*;
 
+pub use files::read_histories;
+pub use ledger_log::{BlockSource, LedgerLog, LoggedBlock};
 pub use recorder::{PendingSubmission, Recorder};
 pub use records::{
     AuditorRead, DivergentResponse, FaultClass, FaultInterval, Flag, Inclusion, ModeSwitch,
@@ -51,15 +57,6 @@ pub struct History {
     pub ledgers: Vec<LedgerLog>,
 }
 
-/// A validator's final ledger.
-#[derive(Debug, Clone, PartialEq)]
-pub struct LedgerLog {
-    /// Its owner.
-    pub validator: ValidatorIndex,
-    /// Its `ledger/` directory.
-    pub directory: PathBuf,
-}
-
 impl History {
     /// Returns a history without records.
     pub fn new(genesis: Genesis, started_at: Time) -> Self {
@@ -83,13 +80,10 @@ impl History {
     /// Reads and verifies the given `ledger/` directories of stopped validators, in parallel. The
     /// directories must stay until the history is checked and written.
     pub fn scan_ledgers(&mut self, directories: &[(ValidatorIndex, PathBuf)]) {
-        let logs = directories.iter().cloned();
-        self.ledgers.extend(logs.map(|(validator, directory)| LedgerLog { validator, directory }));
-    }
-
-    /// Writes the history to `directory/name`. Merging histories is copying such subdirectories
-    /// into one directory.
-    pub fn write_to_directory(&self, directory: &Path, name: &str) -> anyhow::Result<()> {
-        anyhow::bail!("cannot write history {name} to {}", directory.display())
+        let committee = Arc::new(Committee::new(&self.genesis));
+        self.ledgers.par_extend(directories.par_iter().map(|(validator, directory)| {
+            let source = BlockSource::LedgerDirectory(directory.clone());
+            LedgerLog::scan_source(*validator, source, &committee)
+        }));
     }
 }

@@ -216,6 +216,11 @@ impl Time {
         Self(self.0.saturating_add(duration.as_micros().try_into().unwrap_or(u64::MAX)))
     }
 
+    /// Returns the time `duration` earlier.
+    pub fn saturating_sub(self, duration: Duration) -> Self {
+        Self(self.0.saturating_sub(Self(0).saturating_add(duration).0))
+    }
+
     /// Returns the time from `earlier` to `self`, or zero if `earlier` is later.
     pub fn duration_since(self, earlier: Self) -> Duration {
         Duration::from_micros(self.0.saturating_sub(earlier.0))

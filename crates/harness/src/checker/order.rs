@@ -1,0 +1,108 @@
+//! Checks the ledger's order against real time and against declared dependencies.
+
+use std::collections::HashMap;
+
+use kiravale_types::{Digest, RequestKey};
+
+use super::reference::{IndexedEntry, ReferenceLedger};
+use super::verdict::{ViolationLog, report_violation};
+use crate::history::{History, Purpose, Time};
+
+/// The committed length of the ledger as one process knew it, as a step function of its clock.
+/// Both the times and the entry counts increase.
+struct KnownLength(Vec<(Time, u64)>);
+
+/// Checks linearizability, dependents and `after`.
+///
+/// An entry violates linearizability if some process knew that its position was taken before
+/// *every* submission of it began. A certificate reveals the whole length of its head, so this
+/// includes "certified before another was first sent implies the lower position".
+pub fn check_order(histories: &[History], reference: &ReferenceLedger, log: &mut ViolationLog) {
+    let known_lengths: Vec<_> = histories.iter().map(KnownLength::new).collect();
+    let entries = reference.get_entries();
+    let mut lowest_positions: Vec<Option<u64>> = vec![None; entries.len()];
+    for (history_index, history) in histories.iter().enumerate() {
+        for submission in &history.submissions {
+            let index =
+                submission.request.and_then(|request| reference.find_content_index(&request));
+            let Some(index) = index.filter(|_| submission.purpose != Purpose::Invalid) else {
+                continue;
+            };
+            let lengths = known_lengths.iter().enumerate().map(|(observer_index, known_length)| {
+                let clock_error = history.clock_error + histories[observer_index].clock_error;
+                let margin =
+                    if observer_index == history_index { Default::default() } else { clock_error };
+                known_length.get_length_before(submission.sent_at.saturating_sub(margin))
+            });
+            let length = lengths.max().unwrap_or(0);
+            let lowest_position = lowest_positions[index].get_or_insert(length);
+            *lowest_position = length.min(*lowest_position);
+            if let Purpose::Dependent(prerequisite) = &submission.purpose {
+                check_prerequisite(&entries[index], prerequisite, reference, log);
+            }
+        }
+    }
+    for (entry, lowest_position) in entries.iter().zip(lowest_positions) {
+        let IndexedEntry { key, position, .. } = entry;
+        if let Some(length) = lowest_position.filter(|&length| position.0 < length) {
+            report_violation!(
+                log,
+                Linearizability,
+                "{key:?} is at position {position}, but {length} entries were certified before it \
+                 was first sent"
+            );
+        }
+        if let Some(request_id) = entry.after {
+            check_prerequisite(entry, &RequestKey { request_id, ..*key }, reference, log);
+        }
+    }
+}
+
+fn check_prerequisite(
+    entry: &IndexedEntry,
+    prerequisite: &RequestKey,
+    reference: &ReferenceLedger,
+    log: &mut ViolationLog,
+) {
+    let IndexedEntry { key, position, .. } = entry;
+    let prerequisite_position = reference.find_entry(prerequisite).map(|entry| entry.position);
+    if prerequisite_position.is_none_or(|prerequisite_position| prerequisite_position >= *position)
+    {
+        report_violation!(
+            log,
+            DependencyOrder,
+            "{key:?} is at position {position}, and its prerequisite {prerequisite:?} is at \
+             {prerequisite_position:?}"
+        );
+    }
+}
+
+impl KnownLength {
+    fn new(history: &History) -> Self {
+        let mut first_observations: HashMap<Digest, Time> = HashMap::new();
+        let certificates = history.submissions.iter().filter_map(|submission| {
+            Some((submission.outcome.get_inclusion()?.head, submission.completed_at))
+        });
+        let reads = history.reads.iter().filter_map(|read| Some((read.head?, read.completed_at)));
+        for (head, time) in certificates.chain(reads) {
+            let first_time = first_observations.entry(head).or_insert(time);
+            *first_time = time.min(*first_time);
+        }
+        let head_steps = history.heads.iter().filter_map(|head| {
+            Some((*first_observations.get(&head.votes.body.digest)?, head.header.entry_count))
+        });
+        let read_steps = history
+            .reads
+            .iter()
+            .map(|read| (read.completed_at, read.start.0.saturating_add(read.entry_count)));
+        let mut steps: Vec<_> = head_steps.chain(read_steps).collect();
+        steps.sort_unstable();
+        steps.dedup_by(|step, previous_step| step.1 <= previous_step.1);
+        Self(steps)
+    }
+
+    fn get_length_before(&self, time: Time) -> u64 {
+        let step_count = self.0.partition_point(|&(observed_at, _)| observed_at < time);
+        self.0[..step_count].last().map_or(0, |&(_, length)| length)
+    }
+}

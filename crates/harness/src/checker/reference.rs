@@ -1,0 +1,187 @@
+//! The index of the longest honest ledger, and the checks that need nothing but its entries.
+
+use std::collections::HashMap;
+use std::collections::hash_map::Entry as MapEntry;
+use std::sync::Arc;
+
+use anyhow::Context;
+use kiravale_types::{
+    Committee, Digest, Entry, Position, PublicKey, RequestError, RequestId, RequestKey, Role,
+    SignatureBatch,
+};
+use rayon::prelude::*;
+
+use super::verdict::{ViolationLog, report_violation};
+use crate::history::{History, LedgerLog, RequestSummary, compute_entry_checksum};
+
+/// The request bytes that are held in memory and verified in parallel at a time.
+const BUFFER_BYTES: usize = 64 << 20;
+const SIGNATURE_BATCH_LENGTH: usize = 512;
+
+/// What the checks need to know about each entry.
+pub struct ReferenceLedger {
+    /// The position of `entries[0]`. Preloaded entries have only a checksum.
+    first_position: u64,
+    entries: Vec<IndexedEntry>,
+    /// The index in `entries` of the first entry with each key.
+    indexes: HashMap<RequestKey, usize>,
+    checksums: Vec<u32>,
+}
+
+/// An entry without its bytes.
+pub struct IndexedEntry {
+    pub position: Position,
+    pub key: RequestKey,
+    pub content_digest: Digest,
+    pub leaf_hash: Digest,
+    pub after: Option<RequestId>,
+    pub is_system: bool,
+}
+
+impl ReferenceLedger {
+    /// Reads `ledger`, and reports its invalid entries and repeated keys.
+    pub fn load(
+        ledger: &LedgerLog,
+        histories: &[History],
+        committee: &Arc<Committee>,
+        log: &mut ViolationLog,
+    ) -> anyhow::Result<Self> {
+        let preloaded_counts = histories.iter().map(|history| history.preloaded_entry_count);
+        let mut reference = Self {
+            first_position: preloaded_counts.min().unwrap_or(0),
+            entries: Vec::new(),
+            indexes: HashMap::new(),
+            checksums: Vec::new(),
+        };
+        let roles = histories[0].genesis.build_role_map();
+        let context = || format!("cannot read the ledger of validator {}", ledger.validator);
+        let (mut buffer, mut buffered_bytes) = (Vec::new(), 0);
+        let mut blocks = ledger.open_blocks(committee).with_context(context)?.peekable();
+        while let Some(block) = blocks.next() {
+            for entry in block.with_context(context)?.into_entries() {
+                buffered_bytes += entry.request.as_bytes().len();
+                buffer.push(entry);
+            }
+            if buffered_bytes >= BUFFER_BYTES || blocks.peek().is_none() {
+                reference.append_entries(&buffer, committee.get_ledger_id(), &roles, log);
+                buffer.clear();
+                buffered_bytes = 0;
+            }
+        }
+        reference.index_keys(log);
+        Ok(reference)
+    }
+
+    /// Returns the entries that were not preloaded, in order.
+    pub fn get_entries(&self) -> &[IndexedEntry] {
+        &self.entries
+    }
+
+    /// Returns the entry at `position`.
+    pub fn get_entry(&self, position: Position) -> Option<&IndexedEntry> {
+        self.entries.get(usize::try_from(position.0.checked_sub(self.first_position)?).ok()?)
+    }
+
+    /// Returns the first entry with `key`.
+    pub fn find_entry(&self, key: &RequestKey) -> Option<&IndexedEntry> {
+        self.indexes.get(key).map(|&index| &self.entries[index])
+    }
+
+    /// Returns the index in [`Self::get_entries`] of the entry with the key and content of `request`.
+    pub fn find_content_index(&self, request: &RequestSummary) -> Option<usize> {
+        let index = *self.indexes.get(&request.key)?;
+        (self.entries[index].content_digest == request.content_digest).then_some(index)
+    }
+
+    /// Returns the checksums of `entry_count` entries from `start`, if the ledger holds them all.
+    pub fn get_checksums(&self, start: Position, entry_count: u64) -> Option<&[u32]> {
+        let suffix = self.checksums.get(usize::try_from(start.0).ok()?..)?;
+        suffix.get(..usize::try_from(entry_count).ok()?)
+    }
+
+    fn append_entries(
+        &mut self,
+        entries: &[Entry],
+        ledger_id: &Digest,
+        roles: &HashMap<PublicKey, Role>,
+        log: &mut ViolationLog,
+    ) {
+        self.checksums.par_extend(entries.par_iter().map(compute_entry_checksum));
+        let preloaded_count =
+            entries.partition_point(|entry| entry.position.0 < self.first_position);
+        let entries = &entries[preloaded_count..];
+        self.entries.par_extend(entries.par_iter().map(IndexedEntry::new));
+        let chunks = entries.par_chunks(SIGNATURE_BATCH_LENGTH);
+        let invalid_entries: Vec<_> =
+            chunks.flat_map_iter(|chunk| find_invalid_entries(chunk, ledger_id, roles)).collect();
+        for (position, reason) in invalid_entries {
+            report_violation!(log, NoInvalidEntry, "entry at position {position}: {reason}");
+        }
+    }
+
+    fn index_keys(&mut self, log: &mut ViolationLog) {
+        self.indexes.reserve(self.entries.len());
+        for (index, IndexedEntry { key, position, .. }) in self.entries.iter().enumerate() {
+            match self.indexes.entry(*key) {
+                MapEntry::Vacant(vacant) => _ = vacant.insert(index),
+                MapEntry::Occupied(occupied) => {
+                    let first = self.entries[*occupied.get()].position;
+                    report_violation!(
+                        log,
+                        ExactlyOnce,
+                        "{key:?} is at positions {first} and {position}"
+                    );
+                }
+            }
+        }
+    }
+}
+
+impl IndexedEntry {
+    fn new(entry: &Entry) -> Self {
+        let RequestSummary { key, content_digest, .. } = RequestSummary::new(&entry.request);
+        Self {
+            position: entry.position,
+            key,
+            content_digest,
+            leaf_hash: entry.compute_leaf_hash(),
+            after: entry.request.get_after(),
+            is_system: entry.request.get_kind().is_system(),
+        }
+    }
+}
+
+fn find_invalid_entries(
+    entries: &[Entry],
+    ledger_id: &Digest,
+    roles: &HashMap<PublicKey, Role>,
+) -> Vec<(Position, String)> {
+    let mut invalid_entries = Vec::new();
+    let (mut signatures, mut signed_positions) = (SignatureBatch::default(), Vec::new());
+    for Entry { position, timestamp, request, .. } in entries {
+        let (client, kind, expires_at) =
+            (request.get_client(), request.get_kind(), request.get_expires_at());
+        let is_authorized = match roles.get(&client) {
+            Some(Role::Validator(_)) => kind.is_system(),
+            Some(Role::Client { .. }) => !kind.is_system(),
+            Some(Role::Auditor) | None => false,
+        };
+        let reason = if !is_authorized {
+            format!("key {client} is not authorized for kind {kind:?}")
+        } else if expires_at < *timestamp {
+            format!("expires_at {expires_at} precedes the block timestamp {timestamp}")
+        } else if let Err(error) = request.queue_verification(ledger_id, &mut signatures) {
+            error.to_string()
+        } else {
+            signed_positions.push(*position);
+            continue;
+        };
+        invalid_entries.push((*position, reason));
+    }
+    let results = signed_positions.into_iter().zip(signatures.verify_each());
+    let forged_entries = results.filter(|(_, is_valid)| !is_valid);
+    invalid_entries.extend(
+        forged_entries.map(|(position, _)| (position, RequestError::Signature.to_string())),
+    );
+    invalid_entries
+}

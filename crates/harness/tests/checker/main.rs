@@ -1,0 +1,6 @@
+//! The history checker accepts legal histories and reports a planted violation of each promise.
+
+mod files;
+mod liveness;
+mod run;
+mod safety;
