@@ -5,15 +5,34 @@
 
 #[cfg(feature = "fault-injection")]
 pub mod adversary;
+mod bft;
+mod chain;
 mod config;
+mod environment;
+mod fetcher;
+mod handover;
+mod instance;
 mod interface;
+mod lane;
 mod message;
+mod optimistic;
+mod peers;
+mod readiness;
+mod recent_cache;
 mod record;
+mod recovery;
 mod status;
+mod switch_policy;
+mod tally;
+mod validator;
+mod voter;
 
 #[cfg(feature = "fault-injection")]
 pub use adversary::{Adversary, Behavior};
+pub use bft::get_leader_order;
 pub use config::{Config, Parameters};
+pub use environment::Diagnostics;
+pub use handover::{BlockReference, select_init_head};
 pub use interface::{
     Action, BuildId, Event, Now, Recipient, RecoveredState, RefusalReason, SyncTicket,
 };
@@ -23,3 +42,4 @@ pub use message::{
 };
 pub use record::{Record, StateRecord};
 pub use status::{PeerStatus, Phase, Status};
+pub use validator::Validator;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use kiravale_types::{
     AbortCertificate, BatchId, Block, CertifiedHead, Complaint, Digest, Epoch, Header, Height,
-    LedgerMatch, Request, Signed, View, Vote, VoteCertificate, VrfProof,
+    LedgerMatch, Request, Signed, ValidatorIndex, View, Vote, VoteCertificate, VrfProof,
 };
 
 /// A control message, in the canonical encoding on the wire. Nothing in it is verified yet.
@@ -90,8 +90,8 @@ pub enum FetchItem {
     Block(Digest),
     /// The proposal that an accept or notarize vote supports.
     Proposal(Vote),
-    /// The abort history with this digest.
-    AbortHistory(Digest),
+    /// The abort history with this signer and digest.
+    AbortHistory(ValidatorIndex, Digest),
     /// The certificates that ended a view.
     ViewCertificates(Epoch, View),
 }

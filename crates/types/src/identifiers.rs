@@ -111,6 +111,11 @@ impl RequestId {
     pub fn generate() -> Self {
         Uuid::now_v7().into()
     }
+
+    /// Returns the id that consists of the first bytes of `digest`.
+    pub fn from_digest(digest: &crate::Digest) -> Self {
+        Self(std::array::from_fn(|index| digest.0[index]))
+    }
 }
 
 impl From<Uuid> for RequestId {

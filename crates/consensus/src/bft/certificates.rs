@@ -1,0 +1,218 @@
+//! The votes and certificates of the views since the last finalization.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use kiravale_types::{
+    Digest, Epoch, Signed, ValidatorIndex, ValidatorSet, View, Vote, VoteCertificate, VoteKind,
+};
+
+use crate::chain::Chain;
+use crate::environment::Environment;
+use crate::instance::Context;
+use crate::readiness::{NotReady, Readiness};
+use crate::tally::Tally;
+use crate::{FetchItem, Message, Recipient};
+
+pub(super) struct ViewCertificates {
+    epoch: Epoch,
+    /// The highest finalized view, or 0.
+    finalized_view: View,
+    /// Every certificate is verified and logged. The finalization stands in for the notarization of
+    /// `finalized_view`, and nothing older is kept.
+    notarizations: BTreeMap<View, Arc<VoteCertificate>>,
+    nullifications: BTreeMap<View, Arc<VoteCertificate>>,
+    notarize_votes: Tally,
+    nullify_votes: Tally,
+    finalize_votes: Tally,
+}
+
+impl ViewCertificates {
+    pub fn new(epoch: Epoch) -> Self {
+        Self {
+            epoch,
+            finalized_view: View(0),
+            notarizations: BTreeMap::new(),
+            nullifications: BTreeMap::new(),
+            notarize_votes: Tally::default(),
+            nullify_votes: Tally::default(),
+            finalize_votes: Tally::default(),
+        }
+    }
+
+    pub fn get_finalized_view(&self) -> View {
+        self.finalized_view
+    }
+
+    pub fn get_notarization(&self, view: View) -> Option<&Arc<VoteCertificate>> {
+        self.notarizations.get(&view)
+    }
+
+    pub fn get_notarize_votes(&self) -> &Tally {
+        &self.notarize_votes
+    }
+
+    pub fn count_nullify_votes(&self, view: View) -> usize {
+        self.nullify_votes.get_voters(view.0).len()
+    }
+
+    /// Returns the highest view with a certificate, and its head if it is notarized.
+    pub fn get_last_ended_view(&self) -> (View, Option<Digest>) {
+        let notarized = self.notarizations.last_key_value();
+        let notarized = notarized.map(|(&view, certificate)| (view, Some(certificate.body.digest)));
+        let nullified = self.nullifications.last_key_value().map(|(&view, _)| (view, None));
+        notarized.max(nullified).unwrap_or_default()
+    }
+
+    pub fn iter_unfinalized(&self) -> impl DoubleEndedIterator<Item = &Arc<VoteCertificate>> {
+        self.notarizations.range(self.finalized_view.next()..).map(|(_, certificate)| certificate)
+    }
+
+    pub fn has_unfinalized_block(&self, chain: &Chain) -> bool {
+        let finalization = self.notarizations.get(&self.finalized_view);
+        let finalized_head =
+            finalization.map_or(chain.get_committed().head, |certificate| certificate.body.digest);
+        self.iter_unfinalized()
+            .next_back()
+            .is_some_and(|highest| highest.body.digest != finalized_head)
+    }
+
+    /// Returns whether the vote is the signer's first of its kind in its view.
+    pub fn insert_vote(&mut self, env: &mut Environment, vote: &Signed<Vote>) -> bool {
+        match vote.body.kind {
+            VoteKind::Notarize => self.notarize_votes.insert(vote),
+            VoteKind::Nullify => self.nullify_votes.insert(vote),
+            VoteKind::Finalize => self.finalize_votes.insert(vote),
+            _ => env.require_valid(vote.signer, false),
+        }
+    }
+
+    /// Takes a notarization or a nullification. Finalizations go to the chain.
+    pub fn handle_certificate(
+        &mut self,
+        env: &mut Environment,
+        from: ValidatorIndex,
+        certificate: Arc<VoteCertificate>,
+    ) {
+        let view = View(certificate.body.round);
+        let certificates = match certificate.body.kind {
+            VoteKind::Notarize => &mut self.notarizations,
+            VoteKind::Nullify => &mut self.nullifications,
+            _ => return env.report_faulty(from),
+        };
+        if view > self.finalized_view
+            && !certificates.contains_key(&view)
+            && env.verify_certificate(from, &certificate)
+        {
+            store_certificate(env, certificates, certificate);
+        }
+    }
+
+    /// Combines votes into certificates.
+    pub fn certify_votes(&mut self, Context { env, chain, .. }: &mut Context) {
+        let quorum = env.get_committee().get_quorum();
+        let kinds = [
+            (&mut self.notarize_votes, &mut self.notarizations),
+            (&mut self.nullify_votes, &mut self.nullifications),
+        ];
+        for (tally, certificates) in kinds {
+            let rounds = tally.iter_rounds_above(self.finalized_view.0, quorum);
+            let rounds: Vec<_> =
+                rounds.filter(|&round| !certificates.contains_key(&View(round))).collect();
+            for round in rounds {
+                if let Some(certificate) = tally.certify(env, round, quorum) {
+                    // Peers that a faulty voter or a stalled link left short of a quorum follow at once.
+                    env.send(Recipient::All, Message::Certificate(certificate.clone()));
+                    store_certificate(env, certificates, certificate);
+                }
+            }
+        }
+        if let Some(certificate) =
+            self.finalize_votes.certify_highest(env, self.finalized_view.0, quorum)
+        {
+            env.count_branch("commit_finalized");
+            chain.insert_certificate(env, certificate);
+        }
+    }
+
+    /// Takes the chain's highest finalization, and returns whether it is new.
+    pub fn adopt_finalization(&mut self, chain: &Chain) -> bool {
+        let finalization = chain.get_highest_certificate(self.epoch);
+        let Some(finalization) =
+            finalization.filter(|highest| highest.body.round > self.finalized_view.0)
+        else {
+            return false;
+        };
+        let view = View(finalization.body.round);
+        self.finalized_view = view;
+        self.notarizations = self.notarizations.split_off(&view);
+        self.notarizations.insert(view, Arc::new(finalization.clone()));
+        self.nullifications = self.nullifications.split_off(&view);
+        for tally in [&mut self.notarize_votes, &mut self.nullify_votes, &mut self.finalize_votes] {
+            tally.prune(view.0);
+        }
+        true
+    }
+
+    /// B1: returns the view that this validator's proposal for `view` extends.
+    pub fn find_parent_view(&self, env: &mut Environment, view: View) -> Readiness<View> {
+        let parent_view =
+            self.notarizations.range(..view).next_back().map_or(View(0), |(&view, _)| view);
+        self.check_parent_view(env, parent_view, view, env.peers.get_healthy())
+            .map(|()| parent_view)
+    }
+
+    /// B1: checks that `parent_view` is notarized and that every view from it to `view` is
+    /// nullified. It fetches missing certificates from `holders`.
+    pub fn check_parent_view(
+        &self,
+        env: &mut Environment,
+        parent_view: View,
+        view: View,
+        holders: ValidatorSet,
+    ) -> Readiness<()> {
+        if !(self.finalized_view..view).contains(&parent_view) {
+            return Err(NotReady::Invalid);
+        }
+        let is_parent_missing =
+            parent_view != View(0) && !self.notarizations.contains_key(&parent_view);
+        let skipped_views = (parent_view.0 + 1..view.0).rev().map(View);
+        let missing_views = skipped_views.filter(|view| !self.nullifications.contains_key(view));
+        let mut result = Ok(());
+        for view in
+            is_parent_missing.then_some(parent_view).into_iter().chain(missing_views).take(64)
+        {
+            env.fetch(FetchItem::ViewCertificates(self.epoch, view), holders);
+            result = Err(NotReady::Pending);
+        }
+        result
+    }
+
+    /// Returns the certificates of `view`, or the finalization that has replaced them.
+    pub fn get_view_messages(&self, view: View) -> impl Iterator<Item = Message> {
+        let view = view.max(self.finalized_view);
+        let certificates =
+            self.notarizations.get(&view).into_iter().chain(self.nullifications.get(&view));
+        certificates.cloned().map(Message::Certificate)
+    }
+
+    pub fn iter_messages(&self) -> impl Iterator<Item = Message> {
+        self.notarizations
+            .values()
+            .chain(self.nullifications.values())
+            .cloned()
+            .map(Message::Certificate)
+    }
+}
+
+/// B2: a certificate is logged before any vote that it justifies.
+fn store_certificate(
+    env: &mut Environment,
+    certificates: &mut BTreeMap<View, Arc<VoteCertificate>>,
+    certificate: Arc<VoteCertificate>,
+) {
+    let view = View(certificate.body.round);
+    env.fetcher.complete(&FetchItem::ViewCertificates(certificate.body.epoch, view));
+    env.log(Message::Certificate(certificate.clone()));
+    certificates.insert(view, certificate);
+}

@@ -1,0 +1,292 @@
+//! BFT mode: Simplex over the same blocks and certificates as optimistic mode.
+//!
+//! - Work is pending: the leader proposes (B1), or in an open view, every validator does (B6).
+//! - The selected proposal is valid: vote notarize (B2).
+//! - q notarize votes: enter the next view, and vote finalize unless nullify was cast (B2).
+//! - The view times out or cannot succeed: vote nullify (B3). q of those end the view.
+//! - q finalize votes: commit (B4).
+
+mod certificates;
+mod proposals;
+mod proposer;
+mod schedule;
+mod validation;
+mod voting;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kiravale_types::{
+    ChainState, Digest, Epoch, Mode, Signed, ValidatorIndex, View, Vote, VoteKind, VrfInput,
+};
+
+use self::certificates::ViewCertificates;
+use self::proposals::Proposals;
+use self::schedule::LeaderSchedule;
+pub use self::schedule::get_leader_order;
+use crate::handover::HandoverState;
+use crate::instance::{Abort, Context, Instance, InstanceSummary};
+use crate::readiness::{NotReady, Readiness};
+use crate::voter::Attachment;
+use crate::{BuildId, FetchItem, Message};
+
+/// Votes and proposals for views further ahead are dropped. Certificates are not.
+const MAX_VIEWS_AHEAD: u64 = 8;
+
+pub(crate) struct Bft {
+    epoch: Epoch,
+    seed: Digest,
+    schedule: LeaderSchedule,
+    /// Present from an abort until its handover commits.
+    handover: Option<HandoverState>,
+    certificates: ViewCertificates,
+    proposals: Proposals,
+    current: CurrentView,
+    /// B7: the views entered by nullification since the last finalization.
+    nullified_view_count: u32,
+    /// Since when a notarized block has waited with no finalization.
+    unfinalized_since: Option<Duration>,
+    propose_at: Duration,
+}
+
+#[derive(Default)]
+struct CurrentView {
+    view: View,
+    entered_at: Duration,
+    /// B6: decided once, on entry.
+    is_open: bool,
+    /// The scheduled leader, once the parent's state is built.
+    leader: Option<ValidatorIndex>,
+    /// B3: since when work has been pending in this view.
+    pending_since: Option<Duration>,
+    /// The last step that this validator made in the view. The timeout counts from it.
+    progressed_at: Duration,
+    /// This validator's proposal in the making, and its parent view.
+    build: Option<(BuildId, View)>,
+    /// B6: when the collection of proposals began.
+    collection_started_at: Option<Duration>,
+    /// The proposer whose proposal this validator voted for.
+    selected_proposer: Option<ValidatorIndex>,
+    /// When a quorum had voted without notarizing anything.
+    split_at: Option<Duration>,
+}
+
+impl Bft {
+    /// Starts the epoch of the committed state, or with `abort`, the epoch after it.
+    pub fn new(context: &Context, abort: Option<Abort>) -> Self {
+        let committed = context.chain.get_committed();
+        let epoch = if abort.is_some() { committed.epoch.next() } else { committed.epoch };
+        let entered_at = context.env.get_time();
+        Self {
+            epoch,
+            seed: committed.seed,
+            schedule: LeaderSchedule::new(context.env.get_committee(), epoch),
+            current: CurrentView {
+                view: View(1),
+                entered_at,
+                is_open: abort.is_some(),
+                ..CurrentView::default()
+            },
+            handover: abort.map(|abort| HandoverState::new(abort, committed)),
+            certificates: ViewCertificates::new(epoch),
+            proposals: Proposals::default(),
+            nullified_view_count: 0,
+            unfinalized_since: None,
+            propose_at: Duration::ZERO,
+        }
+    }
+
+    fn handle_vote(&mut self, context: &mut Context, vote: &Signed<Vote>) {
+        let view = View(vote.body.round);
+        if self.is_view_relevant(view)
+            && self.certificates.insert_vote(&mut context.env, vote)
+            && vote.body.kind == VoteKind::Notarize
+            && view >= self.current.view
+            && self.proposals.find_by_head(view, vote.body.digest).next().is_none()
+        {
+            context.env.fetch(FetchItem::Proposal(vote.body), [vote.signer].into_iter().collect());
+        }
+    }
+
+    fn is_view_relevant(&self, view: View) -> bool {
+        self.certificates.get_finalized_view() < view
+            && view.0 <= self.current.view.0 + MAX_VIEWS_AHEAD
+    }
+
+    /// Enters the view after the highest one that has a certificate.
+    fn advance_view(&mut self, context: &mut Context) {
+        if self.certificates.adopt_finalization(&context.chain) {
+            self.nullified_view_count = 0;
+            self.unfinalized_since = None;
+        }
+        let now = context.env.get_time();
+        let has_unfinalized_block = self.certificates.has_unfinalized_block(&context.chain);
+        self.unfinalized_since =
+            has_unfinalized_block.then(|| self.unfinalized_since.unwrap_or(now));
+        let (ended_view, notarized_head) = self.certificates.get_last_ended_view();
+        if ended_view < self.current.view {
+            return;
+        }
+        if notarized_head.is_none() {
+            context.env.count_branch("view_nullified");
+            self.nullified_view_count += 1;
+        }
+        let is_open = notarized_head.is_none_or(|head| self.is_work_overdue(context, &head));
+        if is_open && notarized_head.is_some() {
+            context.env.count_branch("view_opened_by_overdue_work");
+        }
+        self.current = CurrentView {
+            view: ended_view.next(),
+            entered_at: now,
+            is_open,
+            ..CurrentView::default()
+        };
+        self.proposals.prune(ended_view);
+    }
+
+    /// B6: returns whether the leaders have left work undone for longer than the progress timeout.
+    fn is_work_overdue(&self, context: &Context, notarized_head: &Digest) -> bool {
+        let Context { env, lanes, chain, switch_policy, .. } = context;
+        let notarized = chain.tree.get_state(notarized_head);
+        let batch_since = notarized.and_then(|state| lanes.get_oldest_pending_time(&state.cut));
+        let seal_since = switch_policy
+            .get_seal_permitted_since()
+            .filter(|_| notarized.is_some_and(|state| state.epoch == self.epoch));
+        let mut pending_times =
+            [batch_since, seal_since, self.unfinalized_since].into_iter().flatten();
+        pending_times.any(|since| since + env.peers.get_progress_timeout() < env.get_time())
+    }
+
+    /// B3: timers run and leaders propose exactly while this holds.
+    fn has_pending_work(&self, context: &Context) -> bool {
+        let has_voted = |kind| {
+            let vote = context.voter.get_last_vote(kind, self.epoch);
+            vote.filter(|vote| vote.round == self.current.view.0)
+        };
+        let committed = context.chain.get_committed();
+        self.handover.is_some()
+            || self.unfinalized_since.is_some()
+            || context.lanes.get_oldest_pending_time(&committed.cut).is_some()
+            || context.switch_policy.get_seal_permitted_since().is_some()
+            || has_voted(VoteKind::Notarize).is_some_and(|vote| vote.digest != committed.head)
+    }
+
+    /// Returns the state that a proposal on `parent_view` extends, or `None` if the proposal must
+    /// be a handover (H1).
+    fn resolve_parent_state(
+        &self,
+        context: &mut Context,
+        parent_view: View,
+    ) -> Readiness<Option<Arc<ChainState>>> {
+        let Context { env, lanes, chain, .. } = context;
+        if parent_view == View(0) {
+            return Ok(self.handover.is_none().then(|| chain.get_committed().clone()));
+        }
+        let notarization =
+            self.certificates.get_notarization(parent_view).ok_or(NotReady::Pending)?;
+        let holders = notarization.iter_signers().collect();
+        chain.tree.resolve_block(env, lanes, notarization.body.digest, holders, true).map(Some)
+    }
+
+    /// B5. Only a view that follows a notarized one needs its leader.
+    fn find_leader(&self, context: &mut Context) -> Option<ValidatorIndex> {
+        let parent = self.resolve_parent_state(context, View(self.current.view.0 - 1)).ok()??;
+        Some(self.schedule.get_leader(&parent, self.current.view))
+    }
+
+    /// B5: returns the leader that a block of the current view on `parent_view` must name as failed.
+    fn get_failed_leader(&self, parent_view: View, parent: &ChainState) -> Option<ValidatorIndex> {
+        let failed_view = parent_view.next();
+        (failed_view < self.current.view).then(|| self.schedule.get_leader(parent, failed_view))
+    }
+
+    fn get_vrf_input(&self, view: View) -> VrfInput {
+        VrfInput { epoch: self.epoch, view, seed: self.seed }
+    }
+
+    fn build_vote(&self, kind: VoteKind, digest: Digest) -> Vote {
+        Vote { kind, epoch: self.epoch, round: self.current.view.0, digest }
+    }
+}
+
+impl Instance for Bft {
+    fn get_summary(&self) -> InstanceSummary {
+        let CurrentView { view, leader, .. } = self.current;
+        InstanceSummary { epoch: self.epoch, mode: Mode::Bft, view, leader }
+    }
+
+    fn handle_message(&mut self, context: &mut Context, from: ValidatorIndex, message: Message) {
+        match message {
+            Message::Vote(vote) => self.handle_vote(context, &vote),
+            Message::Certificate(certificate) => {
+                self.certificates.handle_certificate(&mut context.env, from, certificate);
+                self.advance_view(context);
+            }
+            Message::BftProposal(proposal) => {
+                let view = View(proposal.vote.body.round);
+                if view >= self.current.view && self.is_view_relevant(view) {
+                    self.proposals.insert(&mut context.env, from, proposal);
+                }
+            }
+            Message::AbortHistory(history) => {
+                if let Some(handover) = &mut self.handover {
+                    handover.handle_history(context, from, history);
+                }
+            }
+            Message::Match(statement) => {
+                context.switch_policy.handle_match(&mut context.env, from, statement)
+            }
+            _ => {}
+        }
+    }
+
+    fn poll(&mut self, context: &mut Context) -> Option<Abort> {
+        self.handover.take_if(|_| context.chain.get_committed().epoch == self.epoch);
+        if let Some(handover) = &self.handover {
+            handover.send_own_history(context);
+        }
+        self.certificates.certify_votes(context);
+        self.advance_view(context);
+        for notarization in self.certificates.iter_unfinalized() {
+            let vote = Vote { kind: VoteKind::Finalize, ..notarization.body };
+            context.voter.cast(&mut context.env, vote, Attachment::None);
+        }
+        if self.current.leader.is_none() {
+            self.current.leader = self.find_leader(context);
+        }
+        let now = context.env.get_time();
+        let pending_since = self.current.pending_since.unwrap_or(now);
+        self.current.pending_since = self.has_pending_work(context).then_some(pending_since);
+        self.poll_proposer(context);
+        self.poll_voter(context);
+        None
+    }
+
+    fn get_fetched(&self, item: &FetchItem) -> Vec<Message> {
+        match *item {
+            FetchItem::Proposal(vote) if vote.epoch == self.epoch => {
+                let proposals = self.proposals.find_by_head(View(vote.round), vote.digest);
+                proposals.cloned().map(Message::BftProposal).collect()
+            }
+            FetchItem::ViewCertificates(epoch, view) if epoch == self.epoch => {
+                self.certificates.get_view_messages(view).collect()
+            }
+            FetchItem::AbortHistory(signer, digest) => self
+                .handover
+                .iter()
+                .filter_map(|handover| handover.get_history(signer, digest))
+                .collect(),
+            _ => Vec::new(),
+        }
+    }
+
+    fn is_work_pending(&self) -> bool {
+        self.current.pending_since.is_some()
+            || self.certificates.count_nullify_votes(self.current.view) > 0
+    }
+
+    fn get_retained_messages(&self, _: &Context) -> Vec<Message> {
+        let handover = self.handover.iter().flat_map(HandoverState::iter_retained_messages);
+        handover.chain(self.certificates.iter_messages()).collect()
+    }
+}

@@ -1,0 +1,107 @@
+//! B1, B2, B5, B8, H1: whether a proposal of the current view may get a notarize vote.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use borsh::BorshDeserialize;
+use kiravale_types::encoding::decode;
+use kiravale_types::{BatchId, Block, ChainState, EntryKind, Handover, Seal};
+
+use super::Bft;
+use crate::BftProposal;
+use crate::instance::Context;
+use crate::readiness::{NotReady, Readiness, require};
+
+/// B5: the margin, beyond two round trips, before an available batch counts as omitted.
+const OMISSION_MARGIN: Duration = Duration::from_millis(300);
+
+impl Bft {
+    pub(super) fn check_proposal(
+        &mut self,
+        context: &mut Context,
+        proposal: &BftProposal,
+    ) -> Readiness<()> {
+        let BftProposal { parent_view, head, ref block, vote, .. } = *proposal;
+        let mut holders = self.certificates.get_notarize_votes().get_voters(vote.body.round);
+        holders.insert(vote.signer);
+        self.certificates.check_parent_view(
+            &mut context.env,
+            parent_view,
+            self.current.view,
+            holders,
+        )?;
+        let parent = self.resolve_parent_state(context, parent_view)?;
+        let Some(block) = block else {
+            let parent = parent.filter(|parent| parent.head == head).ok_or(NotReady::Invalid)?;
+            return self.check_omission(context, &parent, &[]);
+        };
+        let (parent, seal) = match parent {
+            Some(parent) => {
+                let failed_leader = self.get_failed_leader(parent_view, &parent);
+                require(parent.epoch == self.epoch && block.inputs.failed_leader == failed_leader)?;
+                (parent, decode_system_entry::<Seal>(block, EntryKind::Seal)?)
+            }
+            None => (self.check_handover(context, proposal, block)?, None),
+        };
+        require(block.header.parent == parent.head)?;
+        require(context.env.is_timestamp_current(block.header.timestamp, parent.header.timestamp))?;
+        self.check_omission(context, &parent, &block.inputs.tips)?;
+
+        let Context { env, lanes, chain, .. } = context;
+        chain.tree.insert_block(env, head, block);
+        let state = chain.tree.resolve_block(env, lanes, head, holders, false)?;
+        match seal {
+            Some(seal) => {
+                crate::switch_policy::check_seal(env, chain, (&parent, &state), &seal, vote.signer)
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// H1: returns the state that the handover in `block` must extend.
+    fn check_handover(
+        &mut self,
+        context: &mut Context,
+        proposal: &BftProposal,
+        block: &Block,
+    ) -> Readiness<Arc<ChainState>> {
+        let handover = decode_system_entry::<Handover>(block, EntryKind::Handover)?;
+        match (handover, &mut self.handover) {
+            (Some(handover), Some(state)) if block.inputs.failed_leader.is_none() => {
+                state.resolve_init_state(context, &handover, proposal.vote.signer)
+            }
+            _ => Err(NotReady::Invalid),
+        }
+    }
+
+    /// B5. The age counts up to the view's start, so a proposer's build time does not add to it.
+    fn check_omission(
+        &self,
+        context: &mut Context,
+        parent: &ChainState,
+        tips: &[BatchId],
+    ) -> Readiness<()> {
+        let peers = &context.env.peers;
+        let margin =
+            2 * peers.get_quorum_round_trip() + 4 * peers.get_pacing_interval() + OMISSION_MARGIN;
+        let available_at = self.current.entered_at.checked_sub(margin);
+        let is_sealed = parent.epoch > self.epoch;
+        let is_omitted = !is_sealed
+            && available_at
+                .is_some_and(|time| context.lanes.is_batch_omitted(&parent.cut, tips, time));
+        if is_omitted {
+            context.env.count_branch("proposal_omits_batch");
+        }
+        require(!is_omitted)
+    }
+}
+
+/// Returns the payload of the block's system entry, which must be of `kind` if it is present.
+fn decode_system_entry<T: BorshDeserialize>(
+    block: &Block,
+    kind: EntryKind,
+) -> Readiness<Option<T>> {
+    let Some(entry) = &block.inputs.system_entry else { return Ok(None) };
+    require(entry.get_kind() == kind)?;
+    decode(entry.get_payload()).map(Some).map_err(|_| NotReady::Invalid)
+}

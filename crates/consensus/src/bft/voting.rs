@@ -1,0 +1,160 @@
+//! B2, B3, B6, B7: which proposal gets this validator's notarize vote, and when it votes nullify.
+
+use std::time::Duration;
+
+use kiravale_types::{Digest, ValidatorSet, VoteKind};
+
+use super::Bft;
+use crate::BftProposal;
+use crate::environment::Environment;
+use crate::instance::Context;
+use crate::readiness::{NotReady, Readiness};
+use crate::voter::Attachment;
+
+/// The part of the view timeout that does not depend on round trips: verification, building, fsync.
+const VIEW_TIMEOUT_MARGIN: Duration = Duration::from_millis(400);
+const COLLECTION_MARGIN: Duration = Duration::from_millis(50);
+/// B7: growth never takes a timeout above this.
+const MAX_GROWN_TIMEOUT: Duration = Duration::from_secs(2);
+
+impl Bft {
+    pub(super) fn poll_voter(&mut self, context: &mut Context) {
+        let round = self.current.view.0;
+        if context.voter.can_cast(VoteKind::Notarize, self.epoch, round) {
+            if self.current.is_open {
+                self.vote_in_open_view(context);
+            } else if let Some(leader) = self.current.leader
+                && let Some(proposal) = self.proposals.get(self.current.view, leader).cloned()
+                && self.evaluate_proposal(context, &proposal).is_ok()
+            {
+                self.vote_notarize(context, &proposal);
+            }
+        }
+        if context.voter.can_cast(VoteKind::Nullify, self.epoch, round)
+            && let Some(reason) = self.find_nullify_reason(&mut context.env)
+        {
+            context.env.count_branch(reason);
+            let vote = self.build_vote(VoteKind::Nullify, Digest::ZERO);
+            context.voter.cast(&mut context.env, vote, Attachment::None);
+        }
+    }
+
+    /// B6: collects proposals, then votes for the valid one with the lowest VRF output.
+    fn vote_in_open_view(&mut self, context: &mut Context) {
+        let env = &mut context.env;
+        let proposers = self.proposals.get_proposers(self.current.view);
+        // An honest proposal marks the start, so the time to build a backlog is not counted.
+        if proposers.contains(env.config.own_index)
+            || proposers.len() >= env.get_committee().get_quorum()
+        {
+            self.current.collection_started_at.get_or_insert(env.get_time());
+        }
+        let Some(started_at) = self.current.collection_started_at else { return };
+        let collection_timeout = self.grow_timeout(env, get_exchange_timeout(env));
+        let is_complete = proposers.len() >= env.get_committee().get_quorum()
+            && env.peers.get_healthy().difference(proposers).is_empty();
+        // Most proposals arrive in the first half, and each new lowest one costs a build.
+        if !is_complete && !env.is_due(started_at + collection_timeout / 2) {
+            return;
+        }
+        let is_collected = is_complete || env.is_due(started_at + collection_timeout);
+        let is_data_late = env.is_due(started_at + 3 * collection_timeout);
+        let input = self.get_vrf_input(self.current.view);
+        let mut excluded = ValidatorSet::default();
+        while let Some(proposal) = self.proposals.find_lowest(&mut context.env, &input, excluded) {
+            match self.evaluate_proposal(context, &proposal) {
+                Ok(()) if is_collected => return self.vote_notarize(context, &proposal),
+                Err(NotReady::Invalid) => {}
+                Err(NotReady::Pending)
+                    if is_data_late && !context.chain.tree.is_building(&proposal.head) =>
+                {
+                    excluded.insert(proposal.vote.signer);
+                }
+                _ => return,
+            }
+        }
+    }
+
+    /// Checks `proposal`, and rejects it for good if it is invalid.
+    fn evaluate_proposal(
+        &mut self,
+        context: &mut Context,
+        proposal: &BftProposal,
+    ) -> Readiness<()> {
+        let result = self.check_proposal(context, proposal);
+        if result == Err(NotReady::Invalid) {
+            context.env.count_branch("proposal_rejected");
+            self.proposals.reject(self.current.view, proposal.vote.signer);
+        } else if context.chain.tree.is_building(&proposal.head) {
+            self.current.progressed_at = context.env.get_time();
+        }
+        result
+    }
+
+    fn vote_notarize(&mut self, context: &mut Context, proposal: &BftProposal) {
+        let vote = self.build_vote(VoteKind::Notarize, proposal.head);
+        context.voter.cast(&mut context.env, vote, Attachment::None);
+        self.current.selected_proposer = Some(proposal.vote.signer);
+        self.current.progressed_at = context.env.get_time();
+    }
+
+    /// B3, B5: returns the name of the first reason to give up the view.
+    fn find_nullify_reason(&mut self, env: &mut Environment) -> Option<&'static str> {
+        let view = self.current.view;
+        if self.certificates.count_nullify_votes(view) >= env.get_committee().get_weak_quorum() {
+            return Some("nullify_joined");
+        }
+        let pending_since = self.current.pending_since?;
+        let leader = self.current.leader.filter(|_| !self.current.is_open);
+        let proposer = self.current.selected_proposer.or(leader);
+        if proposer.is_some_and(|proposer| self.proposals.is_rejected(view, proposer)) {
+            return Some("nullify_proposal_rejected");
+        }
+        if let Some(leader) = leader
+            && !env.peers.get_healthy().contains(leader)
+            && self.proposals.get(view, leader).is_none()
+            && env.peers.has_quorum()
+        {
+            return Some("nullify_leader_silent");
+        }
+        if self.is_vote_split(env) {
+            return Some("nullify_vote_split");
+        }
+        let step_timeout = 2 * env.peers.get_quorum_round_trip()
+            + 6 * env.peers.get_pacing_interval()
+            + VIEW_TIMEOUT_MARGIN;
+        let mut started_at = pending_since.max(self.current.progressed_at);
+        if self.current.is_open && self.current.selected_proposer.is_none() {
+            started_at += 3 * self.grow_timeout(env, get_exchange_timeout(env));
+        }
+        env.is_due(started_at + self.grow_timeout(env, step_timeout)).then_some("nullify_timeout")
+    }
+
+    /// Returns whether a quorum has voted, and the others cannot or do not complete a notarization.
+    fn is_vote_split(&mut self, env: &mut Environment) -> bool {
+        let (votes, round) = (self.certificates.get_notarize_votes(), self.current.view.0);
+        let (voters, quorum) = (votes.get_voters(round), env.get_committee().get_quorum());
+        if voters.len() < quorum {
+            return false;
+        }
+        let split_at = *self.current.split_at.get_or_insert(env.get_time());
+        let outstanding_count = env.peers.get_alive().difference(voters).len();
+        votes.get_leading_count(round) + outstanding_count < quorum
+            || env.is_due(split_at + self.grow_timeout(env, get_exchange_timeout(env)))
+    }
+
+    /// B7: doubles `timeout` for each nullified view beyond f since the last finalization.
+    fn grow_timeout(&self, env: &Environment, timeout: Duration) -> Duration {
+        let excess =
+            self.nullified_view_count.saturating_sub(env.get_committee().get_fault_limit() as u32);
+        (timeout * (1 << excess.min(8))).min(MAX_GROWN_TIMEOUT.max(timeout))
+    }
+}
+
+/// Returns the time in which a message that every honest validator sends at the same step arrives:
+/// they reach the step up to one delay apart.
+fn get_exchange_timeout(env: &Environment) -> Duration {
+    env.peers.get_quorum_round_trip() * 3 / 2
+        + 2 * env.peers.get_pacing_interval()
+        + COLLECTION_MARGIN
+}

@@ -1,0 +1,286 @@
+//! The uncommitted blocks. A block is built only when a rule asks for it, after its parent.
+//!
+//! A built block is valid, and it and its batches are in the vote log. That is the data condition
+//! of O2 and B2.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use kiravale_types::{
+    Block, BlockDraft, BlockInputs, ChainState, Digest, Epoch, Header, Height, Timestamp,
+    ValidatorSet,
+};
+
+use crate::environment::Environment;
+use crate::lane::Lanes;
+use crate::readiness::{NotReady, Readiness};
+use crate::recent_cache::RecentCache;
+use crate::{Action, BuildId, FetchItem, Parameters, Record, StateRecord};
+
+/// Peers' blocks further above the committed head are dropped; catch-up covers such a gap.
+const MAX_DEPTH: u64 = 2 * Parameters::ACCEPT_WINDOW;
+const RECENT_BLOCK_COUNT: usize = 256;
+
+pub(crate) struct BlockTree {
+    /// The committed state.
+    root: Arc<ChainState>,
+    /// Every block is above the root. A built block's parent is built or is the root.
+    nodes: BTreeMap<Digest, Node>,
+    recent: RecentCache<Digest, Arc<Block>>,
+    builds: BTreeMap<BuildId, BuildTarget>,
+    next_build_id: BuildId,
+    /// This validator's latest proposal build, and its result.
+    own_build: Option<(BuildId, Readiness<Arc<Block>>)>,
+}
+
+struct Node {
+    block: Arc<Block>,
+    stage: Stage,
+    /// Whether this validator has built it, now or before a restart.
+    is_logged: bool,
+}
+
+enum Stage {
+    Received,
+    Building,
+    Built(Arc<ChainState>),
+    Invalid,
+}
+
+enum BuildTarget {
+    ReceivedBlock(Digest),
+    OwnProposal(BlockInputs),
+}
+
+impl BlockTree {
+    pub fn new(root: Arc<ChainState>) -> Self {
+        Self {
+            root,
+            nodes: BTreeMap::new(),
+            recent: RecentCache::new(RECENT_BLOCK_COUNT),
+            builds: BTreeMap::new(),
+            next_build_id: BuildId(0),
+            own_build: None,
+        }
+    }
+
+    pub fn get_root(&self) -> &Arc<ChainState> {
+        &self.root
+    }
+
+    pub fn get_block(&self, hash: &Digest) -> Option<&Arc<Block>> {
+        self.nodes.get(hash).map(|node| &node.block).or_else(|| self.recent.get(hash))
+    }
+
+    /// Returns the state after the block `hash`, if that is built or is the root.
+    pub fn get_state(&self, hash: &Digest) -> Option<&Arc<ChainState>> {
+        match self.nodes.get(hash) {
+            Some(Node { stage: Stage::Built(state), .. }) => Some(state),
+            _ => Some(&self.root).filter(|root| root.head == *hash),
+        }
+    }
+
+    /// Returns whether the block `hash` waits only for local work.
+    pub fn is_building(&self, hash: &Digest) -> bool {
+        self.nodes.get(hash).is_some_and(|node| matches!(node.stage, Stage::Building))
+    }
+
+    pub fn is_within_depth(&self, height: Height) -> bool {
+        (1..=MAX_DEPTH).contains(&height.0.saturating_sub(self.root.header.height.0))
+    }
+
+    /// Iterates from the block `hash` towards the root, over the known blocks.
+    pub fn iter_ancestors(&self, hash: Digest) -> impl Iterator<Item = (Digest, &Header)> {
+        let get_entry = |hash: Digest| Some((hash, &self.nodes.get(&hash)?.block.header));
+        std::iter::successors(get_entry(hash), move |(_, header)| get_entry(header.parent))
+    }
+
+    /// Keeps a well-formed block whose header hash is `hash`.
+    pub fn insert_block(&mut self, env: &mut Environment, hash: Digest, block: &Arc<Block>) {
+        if self.is_within_depth(block.header.height) {
+            env.fetcher.complete(&FetchItem::Block(hash));
+            self.nodes.entry(hash).or_insert_with(|| Node::new(block.clone(), false));
+        }
+    }
+
+    /// Keeps a block from the vote log.
+    pub fn restore_block(&mut self, block: Arc<Block>) {
+        if block.header.height > self.root.header.height {
+            self.nodes.insert(block.header.compute_hash(), Node::new(block, true));
+        }
+    }
+
+    /// Returns the state after the block `hash`. Until that is built, each call advances the work
+    /// on it and its ancestors. `holders` have the data, and `is_certified` states that an honest
+    /// validator voted for the block.
+    pub fn resolve_block(
+        &mut self,
+        env: &mut Environment,
+        lanes: &mut Lanes,
+        mut hash: Digest,
+        holders: ValidatorSet,
+        is_certified: bool,
+    ) -> Readiness<Arc<ChainState>> {
+        if let Some(state) = self.get_state(&hash) {
+            return Ok(state.clone());
+        }
+        loop {
+            let Some(node) = self.nodes.get(&hash) else {
+                env.fetch(FetchItem::Block(hash), holders);
+                return Err(NotReady::Pending);
+            };
+            match node.stage {
+                Stage::Invalid => return Err(NotReady::Invalid),
+                Stage::Building | Stage::Built(_) => return Err(NotReady::Pending),
+                Stage::Received => {}
+            }
+            let (block, is_known_valid) = (node.block.clone(), is_certified || node.is_logged);
+            let Some(parent) = self.get_state(&block.header.parent).cloned() else {
+                if block.header.height <= self.root.header.height.next() {
+                    return Err(NotReady::Invalid);
+                }
+                hash = block.header.parent;
+                continue;
+            };
+            let Header { epoch, timestamp, .. } = block.header;
+            let batches = if timestamp < parent.header.timestamp {
+                Err(NotReady::Invalid)
+            } else {
+                lanes.expand_tips(env, &parent, &block.inputs.tips, holders, is_known_valid)
+            };
+            let batches = batches.inspect_err(|&error| {
+                if error == NotReady::Invalid {
+                    env.count_branch("block_inputs_invalid");
+                    self.set_stage(&hash, Stage::Invalid);
+                }
+            })?;
+            let inputs = block.inputs.clone();
+            let draft = BlockDraft { parent: parent.head, epoch, timestamp, inputs, batches };
+            self.start_build(env, draft, BuildTarget::ReceivedBlock(hash));
+            self.set_stage(&hash, Stage::Building);
+            return Err(NotReady::Pending);
+        }
+    }
+
+    /// Starts to build a block that this validator will propose. It replaces any earlier one.
+    pub fn start_own_build(
+        &mut self,
+        env: &mut Environment,
+        lanes: &mut Lanes,
+        parent: &ChainState,
+        (epoch, timestamp): (Epoch, Timestamp),
+        inputs: BlockInputs,
+    ) -> Option<BuildId> {
+        let batches = lanes.expand_tips(env, parent, &inputs.tips, ValidatorSet::default(), false);
+        let target = BuildTarget::OwnProposal(inputs.clone());
+        let draft =
+            BlockDraft { parent: parent.head, epoch, timestamp, inputs, batches: batches.ok()? };
+        let id = self.start_build(env, draft, target);
+        self.own_build = Some((id, Err(NotReady::Pending)));
+        Some(id)
+    }
+
+    pub fn get_own_block(&self, id: BuildId) -> Readiness<Arc<Block>> {
+        let build = self.own_build.as_ref().filter(|(own_id, _)| *own_id == id);
+        build.map_or(Err(NotReady::Invalid), |(_, result)| result.clone())
+    }
+
+    pub fn handle_built(
+        &mut self,
+        env: &mut Environment,
+        id: BuildId,
+        state: Option<Arc<ChainState>>,
+    ) {
+        // A commit since the build began may have discarded the parent.
+        let state = state.filter(|state| self.get_state(&state.header.parent).is_some());
+        match self.builds.remove(&id) {
+            Some(BuildTarget::ReceivedBlock(hash)) => {
+                match state.filter(|state| state.head == hash) {
+                    Some(state) => self.set_built(env, state),
+                    None => self.set_stage(&hash, Stage::Invalid),
+                }
+            }
+            Some(BuildTarget::OwnProposal(inputs)) => {
+                let block = state.map(|state| {
+                    let block = Arc::new(Block { header: state.header, inputs });
+                    self.nodes.entry(state.head).or_insert_with(|| Node::new(block.clone(), false));
+                    self.set_built(env, state);
+                    block
+                });
+                if let Some((_, result)) =
+                    self.own_build.as_mut().filter(|(own_id, _)| *own_id == id)
+                {
+                    *result = block.ok_or(NotReady::Invalid);
+                }
+            }
+            None => {}
+        }
+    }
+
+    /// Makes `root` the committed state, and drops the blocks that cannot descend from it. It
+    /// returns the newly committed blocks that are known, oldest first.
+    pub(super) fn advance_root(&mut self, root: Arc<ChainState>) -> Vec<(Height, Digest)> {
+        let ancestors = self.iter_ancestors(root.header.parent);
+        let mut committed: Vec<_> = ancestors.map(|(hash, header)| (header.height, hash)).collect();
+        committed.reverse();
+        committed.push((root.header.height, root.head));
+        for (_, hash) in &committed {
+            if let Some(node) = self.nodes.remove(hash) {
+                self.recent.insert(*hash, node.block, 1);
+            }
+        }
+        let nodes = self
+            .nodes
+            .iter()
+            .map(|(&hash, node)| (node.block.header.height, hash, node.block.header.parent));
+        let mut discarded = BTreeSet::new();
+        for (height, hash, parent) in nodes.collect::<BTreeSet<_>>() {
+            let is_conflicting = height <= root.header.height.next() && parent != root.head;
+            if is_conflicting || height <= root.header.height || discarded.contains(&parent) {
+                discarded.insert(hash);
+                self.nodes.remove(&hash);
+            }
+        }
+        self.root = root;
+        committed
+    }
+
+    pub(super) fn append_records(&self, records: &mut Vec<Record>) {
+        let logged_nodes = self.nodes.values().filter(|node| node.is_logged);
+        records
+            .extend(logged_nodes.map(|node| Record::State(StateRecord::Block(node.block.clone()))));
+    }
+
+    fn start_build(
+        &mut self,
+        env: &mut Environment,
+        draft: BlockDraft,
+        target: BuildTarget,
+    ) -> BuildId {
+        let id = self.next_build_id;
+        self.next_build_id.0 += 1;
+        self.builds.insert(id, target);
+        env.push_action(Action::Build(id, draft));
+        id
+    }
+
+    fn set_built(&mut self, env: &mut Environment, state: Arc<ChainState>) {
+        let Some(node) = self.nodes.get_mut(&state.head) else { return };
+        if !std::mem::replace(&mut node.is_logged, true) {
+            env.log(Record::State(StateRecord::Block(node.block.clone())));
+        }
+        node.stage = Stage::Built(state);
+    }
+
+    fn set_stage(&mut self, hash: &Digest, stage: Stage) {
+        if let Some(node) = self.nodes.get_mut(hash) {
+            node.stage = stage;
+        }
+    }
+}
+
+impl Node {
+    fn new(block: Arc<Block>, is_logged: bool) -> Self {
+        Self { block, stage: Stage::Received, is_logged }
+    }
+}

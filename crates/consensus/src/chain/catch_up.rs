@@ -1,0 +1,55 @@
+//! D5: decides when to download committed blocks. The target comes only from certificates.
+
+use std::time::Duration;
+
+use kiravale_types::{Height, ValidatorIndex};
+
+use crate::Action;
+use crate::environment::Environment;
+
+/// How long the live path gets to reach a certified height.
+const LIVE_PATH_TIMEOUT: Duration = Duration::from_millis(300);
+const REPEAT_INTERVAL: Duration = Duration::from_millis(200);
+
+#[derive(Default)]
+pub(crate) struct CatchUp {
+    /// The highest height that a verified certificate proves.
+    target_height: Height,
+    /// An earlier target, and when to download if it has not been reached.
+    deadline: Option<(Height, Duration)>,
+    repeat_at: Duration,
+    is_active: bool,
+}
+
+impl CatchUp {
+    pub fn get_target_height(&self) -> Height {
+        self.target_height
+    }
+
+    pub fn raise_target(&mut self, height: Height) {
+        self.target_height = self.target_height.max(height);
+    }
+
+    pub fn is_active(&self) -> bool {
+        self.is_active
+    }
+
+    pub fn poll(&mut self, env: &mut Environment, height: Height) {
+        if self.deadline.is_none_or(|(earlier_target, _)| earlier_target <= height) {
+            let deadline = (self.target_height, env.get_time() + LIVE_PATH_TIMEOUT);
+            self.deadline = (height < self.target_height).then_some(deadline);
+        }
+        self.is_active = self.deadline.is_some_and(|(_, deadline)| env.is_due(deadline));
+        if self.is_active && env.is_interval_due(&mut self.repeat_at, REPEAT_INTERVAL) {
+            let is_ahead = |&peer: &ValidatorIndex| {
+                env.peers.get_heartbeat(peer).is_some_and(|heartbeat| heartbeat.height > height)
+            };
+            let sources =
+                env.peers.sort_by_distance(env.peers.get_alive().iter().filter(is_ahead).collect());
+            if !sources.is_empty() {
+                env.count_branch("catch_up_requested");
+                env.push_action(Action::CatchUp { target_height: self.target_height, sources });
+            }
+        }
+    }
+}

@@ -1,0 +1,185 @@
+//! The committed head, the commit certificates above it, and the tree of uncommitted blocks.
+//! Both modes commit through this module.
+
+mod block_tree;
+mod catch_up;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use kiravale_types::{
+    CertifiedHead, ChainState, Digest, Epoch, Height, ValidatorIndex, VoteCertificate,
+};
+
+pub(crate) use self::block_tree::BlockTree;
+pub(crate) use self::catch_up::CatchUp;
+use crate::environment::Environment;
+use crate::lane::Lanes;
+use crate::{Action, Message, Record};
+
+const MAX_PENDING_CERTIFICATE_COUNT: usize = 1024;
+const RECENT_COMMIT_COUNT: usize = 4096;
+
+pub(crate) struct Chain {
+    pub tree: BlockTree,
+    /// The committed head, with the latest certificate for it.
+    head: Option<Arc<CertifiedHead>>,
+    /// Verified and logged commit certificates whose blocks are not built yet. Slot order is chain
+    /// order.
+    pending: BTreeMap<(Epoch, u64), Arc<VoteCertificate>>,
+    /// The last committed blocks, oldest first. Never empty. Catch-up leaves gaps.
+    recent_commits: VecDeque<RecentCommit>,
+}
+
+struct RecentCommit {
+    height: Height,
+    head: Digest,
+    committed_at: Duration,
+}
+
+impl Chain {
+    pub fn new(state: Arc<ChainState>, head: Option<Arc<CertifiedHead>>, now: Duration) -> Self {
+        let commit =
+            RecentCommit { height: state.header.height, head: state.head, committed_at: now };
+        Self {
+            tree: BlockTree::new(state),
+            head,
+            pending: BTreeMap::new(),
+            recent_commits: [commit].into(),
+        }
+    }
+
+    pub fn get_committed(&self) -> &Arc<ChainState> {
+        self.tree.get_root()
+    }
+
+    pub fn get_height(&self) -> Height {
+        self.get_committed().header.height
+    }
+
+    pub fn get_head(&self) -> Option<&Arc<CertifiedHead>> {
+        self.head.as_ref()
+    }
+
+    /// Returns the highest known commit certificate of `epoch`, whether or not its block is built.
+    pub fn get_highest_certificate(&self, epoch: Epoch) -> Option<&VoteCertificate> {
+        let pending = self.pending.range((epoch, 0)..=(epoch, u64::MAX)).next_back();
+        let committed = self.head.as_ref().map(|head| &head.votes);
+        let certificate = pending.map(|(_, certificate)| &**certificate).or(committed);
+        certificate.filter(|certificate| certificate.body.epoch == epoch)
+    }
+
+    /// Returns when the committed head last advanced.
+    pub fn get_committed_at(&self) -> Duration {
+        self.recent_commits.back().map_or(Duration::ZERO, |commit| commit.committed_at)
+    }
+
+    /// Returns how long ago this validator committed the block above `height`.
+    pub fn compute_lag(&self, height: Height, now: Duration) -> Duration {
+        let index = self.recent_commits.partition_point(|commit| commit.height <= height);
+        self.recent_commits.get(index).map_or(Duration::ZERO, |commit| now - commit.committed_at)
+    }
+
+    /// Returns the header hash of a recently committed block.
+    pub fn get_recent_head(&self, height: Height) -> Option<Digest> {
+        let index = self.recent_commits.binary_search_by_key(&height, |commit| commit.height);
+        Some(self.recent_commits[index.ok()?].head)
+    }
+
+    /// Verifies and keeps a commit certificate from `peer`, unless it adds nothing.
+    pub fn handle_certificate(
+        &mut self,
+        env: &mut Environment,
+        peer: ValidatorIndex,
+        certificate: Arc<VoteCertificate>,
+    ) {
+        if self.is_new(&certificate) && env.verify_certificate(peer, &certificate) {
+            self.insert_certificate(env, certificate);
+        }
+    }
+
+    /// Keeps a verified commit certificate. It is logged first, because O2's window and the abort
+    /// history count from it.
+    pub fn insert_certificate(&mut self, env: &mut Environment, certificate: Arc<VoteCertificate>) {
+        if self.restore_certificate(certificate.clone()) {
+            env.log(Message::Certificate(certificate));
+            env.request_poll();
+        }
+    }
+
+    /// Keeps a commit certificate without logging it, and returns whether it is new.
+    pub fn restore_certificate(&mut self, certificate: Arc<VoteCertificate>) -> bool {
+        let is_new = self.is_new(&certificate);
+        if is_new {
+            self.pending.insert(certificate.body.get_slot(), certificate);
+            if self.pending.len() > MAX_PENDING_CERTIFICATE_COUNT {
+                self.pending.pop_first();
+            }
+        }
+        is_new
+    }
+
+    /// Commits the certified blocks that are built, and returns whether the head advanced.
+    pub fn poll_commit(&mut self, env: &mut Environment, lanes: &mut Lanes) -> bool {
+        let mut highest = None;
+        for certificate in self.pending.values() {
+            let signers = certificate.iter_signers().collect();
+            match self.tree.resolve_block(env, lanes, certificate.body.digest, signers, true) {
+                Ok(state) => highest = Some((state, certificate)),
+                Err(_) => break,
+            }
+        }
+        let Some((state, certificate)) = highest else { return false };
+        let head = Arc::new(CertifiedHead { header: state.header, votes: (**certificate).clone() });
+        if state.header.height > self.get_height() {
+            env.push_action(Action::Commit(head.clone()));
+        }
+        self.advance_head(env, head, state)
+    }
+
+    /// Moves the committed head, and returns whether its height rose.
+    pub fn advance_head(
+        &mut self,
+        env: &Environment,
+        head: Arc<CertifiedHead>,
+        state: Arc<ChainState>,
+    ) -> bool {
+        if !self.is_above_head(&head.votes) {
+            return false;
+        }
+        self.pending.retain(|&slot, _| slot > head.votes.body.get_slot());
+        self.head = Some(head);
+        if state.header.height <= self.get_height() {
+            return false;
+        }
+        for (height, head) in self.tree.advance_root(state) {
+            if self.recent_commits.len() == RECENT_COMMIT_COUNT {
+                self.recent_commits.pop_front();
+            }
+            self.recent_commits.push_back(RecentCommit {
+                height,
+                head,
+                committed_at: env.get_time(),
+            });
+        }
+        true
+    }
+
+    pub fn append_records(&self, records: &mut Vec<Record>) {
+        self.tree.append_records(records);
+        let committed = self.head.iter().map(|head| Arc::new(head.votes.clone()));
+        let certificates = committed.chain(self.pending.values().cloned());
+        records.extend(certificates.map(|certificate| Message::Certificate(certificate).into()));
+    }
+
+    fn is_new(&self, certificate: &VoteCertificate) -> bool {
+        self.is_above_head(certificate) && !self.pending.contains_key(&certificate.body.get_slot())
+    }
+
+    fn is_above_head(&self, certificate: &VoteCertificate) -> bool {
+        self.head
+            .as_ref()
+            .is_none_or(|head| head.votes.body.get_slot() < certificate.body.get_slot())
+    }
+}

@@ -1,0 +1,231 @@
+//! What every part of the core uses: the configuration, the time, the peers and the output.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use borsh::BorshSerialize;
+use bytes::Bytes;
+use kiravale_types::encoding::encode;
+use kiravale_types::{
+    Committee, Digest, EntryKind, Epoch, Request, RequestContent, RequestId, Signable, Signed,
+    Timestamp, ValidatorIndex, ValidatorSet, VoteCertificate, VrfInput, VrfProof,
+};
+
+use crate::fetcher::Fetcher;
+use crate::peers::Peers;
+use crate::{Action, Config, FetchItem, Message, Now, Recipient, Record, SyncTicket};
+
+/// R5: how far the timestamp of a proposed block may be from a voter's clock.
+const MAX_CLOCK_OFFSET: Duration = Duration::from_secs(10);
+
+/// Counters for tests and operators. No rule reads them.
+#[derive(Debug, Default, Clone, PartialEq, Eq)]
+pub struct Diagnostics {
+    /// The peers that sent something that no honest validator sends.
+    pub faulty_peers: ValidatorSet,
+    /// How often each rare branch was reached.
+    pub branch_counts: BTreeMap<&'static str, u64>,
+}
+
+pub(crate) struct Environment {
+    pub config: Config,
+    pub now: Now,
+    pub peers: Peers,
+    pub fetcher: Fetcher,
+    pub diagnostics: Diagnostics,
+    actions: Vec<Action>,
+    deadline: Duration,
+    is_poll_requested: bool,
+    /// The ticket of the next [`Action::Sync`].
+    next_ticket: SyncTicket,
+    is_sync_requested: bool,
+    synced_ticket: Option<SyncTicket>,
+}
+
+impl Environment {
+    pub fn new(config: Config, now: Now) -> Self {
+        Self {
+            peers: Peers::new(&config, now.monotonic),
+            config,
+            now,
+            fetcher: Fetcher::default(),
+            diagnostics: Diagnostics::default(),
+            actions: Vec::new(),
+            deadline: now.monotonic,
+            is_poll_requested: false,
+            next_ticket: SyncTicket(0),
+            is_sync_requested: false,
+            synced_ticket: None,
+        }
+    }
+
+    pub fn get_committee(&self) -> &Committee {
+        &self.config.committee
+    }
+
+    pub fn get_time(&self) -> Duration {
+        self.now.monotonic
+    }
+
+    pub fn push_action(&mut self, action: Action) {
+        self.actions.push(action);
+    }
+
+    pub fn send(&mut self, recipient: Recipient, message: Message) {
+        if recipient != Recipient::One(self.config.own_index) {
+            self.actions.push(Action::Send(recipient, message));
+        }
+    }
+
+    pub fn log(&mut self, record: impl Into<Record>) {
+        self.actions.push(Action::Log(record.into()));
+    }
+
+    /// Returns a ticket that covers every record logged before the end of this poll.
+    pub fn request_sync(&mut self) -> SyncTicket {
+        self.is_sync_requested = true;
+        self.next_ticket
+    }
+
+    pub fn set_synced(&mut self, ticket: SyncTicket) {
+        self.synced_ticket = self.synced_ticket.max(Some(ticket));
+    }
+
+    pub fn is_synced(&self, ticket: SyncTicket) -> bool {
+        Some(ticket) <= self.synced_ticket
+    }
+
+    /// Returns whether `deadline` has passed, and otherwise schedules a poll for it. Deadlines are
+    /// forgotten at each poll, so a rule that still waits asks again.
+    pub fn is_due(&mut self, deadline: Duration) -> bool {
+        if deadline > self.get_time() {
+            self.deadline = self.deadline.min(deadline);
+        }
+        deadline <= self.get_time()
+    }
+
+    /// Returns true at most once per `interval`. `next_at` is the caller's state.
+    pub fn is_interval_due(&mut self, next_at: &mut Duration, interval: Duration) -> bool {
+        let is_due = self.is_due(*next_at);
+        if is_due {
+            *next_at = self.get_time() + interval;
+            self.is_due(*next_at);
+        }
+        is_due
+    }
+
+    /// Runs the rules again before this poll returns, because one rule has enabled an earlier one.
+    pub fn request_poll(&mut self) {
+        self.is_poll_requested = true;
+    }
+
+    pub fn take_poll_request(&mut self) -> bool {
+        std::mem::take(&mut self.is_poll_requested)
+    }
+
+    pub fn get_deadline(&self) -> Duration {
+        self.deadline
+    }
+
+    pub fn begin_poll(&mut self) {
+        self.deadline = Duration::MAX;
+    }
+
+    /// Sends the fetches that are due, and returns the poll's actions.
+    pub fn finish_poll(&mut self) -> Vec<Action> {
+        for (peer, items) in self.fetcher.take_due_requests(&self.peers, self.get_time()) {
+            self.send(Recipient::One(peer), Message::Fetch(items));
+        }
+        self.is_due(self.fetcher.get_deadline());
+        self.flush_sync();
+        std::mem::take(&mut self.actions)
+    }
+
+    pub fn flush_sync(&mut self) {
+        if std::mem::take(&mut self.is_sync_requested) {
+            self.actions.push(Action::Sync(self.next_ticket));
+            self.next_ticket.0 += 1;
+        }
+    }
+
+    /// Fetches `item` from `holders` unless it arrives within a short delay (L3).
+    pub fn fetch(&mut self, item: FetchItem, holders: ValidatorSet) {
+        let delay = self.peers.get_pacing_interval() / 2;
+        self.fetcher.request(item, holders, delay, self.get_time());
+    }
+
+    /// Signs a statement that needs no log record. Votes go through `Voter`.
+    pub fn sign<T: Signable>(&self, body: T) -> Signed<T> {
+        let Config { committee, own_index, key, .. } = &self.config;
+        Signed::sign(body, committee.get_ledger_id(), *own_index, key)
+    }
+
+    pub fn prove_vrf(&self, input: &VrfInput) -> VrfProof {
+        self.config.key.prove_vrf(self.get_committee().get_ledger_id(), input)
+    }
+
+    /// Signs the handover or the seal of `epoch`.
+    pub fn sign_epoch_entry(
+        &self,
+        kind: EntryKind,
+        epoch: Epoch,
+        payload: &impl BorshSerialize,
+    ) -> Request {
+        let digest = Digest::hash_value("kiravale/epoch-entry/v1", &(kind as u8, epoch));
+        self.sign_system_entry(kind, RequestId::from_digest(&digest), encode(payload).into())
+    }
+
+    pub fn sign_system_entry(
+        &self,
+        kind: EntryKind,
+        request_id: RequestId,
+        payload: Bytes,
+    ) -> Request {
+        let expires_at = Timestamp(u64::MAX);
+        let content = RequestContent {
+            request_id,
+            expires_at,
+            after: None,
+            kind,
+            trade_id: String::new(),
+            payload,
+        };
+        Request::sign(*self.get_committee().get_ledger_id(), &self.config.key, &content)
+            .expect("a system entry fits a payload at the largest validator count")
+    }
+
+    /// Returns `is_valid`, and if it is false, records `peer` as faulty.
+    pub fn require_valid(&mut self, peer: ValidatorIndex, is_valid: bool) -> bool {
+        if !is_valid {
+            self.report_faulty(peer);
+        }
+        is_valid
+    }
+
+    /// Verifies that `certificate`, which `peer` sent, has the signatures of a quorum.
+    pub fn verify_certificate(
+        &mut self,
+        peer: ValidatorIndex,
+        certificate: &VoteCertificate,
+    ) -> bool {
+        let committee = self.get_committee();
+        let is_valid = peer == self.config.own_index
+            || committee.verify_threshold(certificate, committee.get_quorum());
+        self.require_valid(peer, is_valid)
+    }
+
+    pub fn report_faulty(&mut self, peer: ValidatorIndex) {
+        self.diagnostics.faulty_peers.insert(peer);
+        self.peers.set_faulty(peer, self.get_time());
+    }
+
+    /// R5: the clock check of an accept or notarize vote.
+    pub fn is_timestamp_current(&self, timestamp: Timestamp, parent: Timestamp) -> bool {
+        self.now.wall.duration_since(timestamp) <= MAX_CLOCK_OFFSET
+            && (timestamp.duration_since(self.now.wall) <= MAX_CLOCK_OFFSET || timestamp == parent)
+    }
+
+    pub fn count_branch(&mut self, name: &'static str) {
+        *self.diagnostics.branch_counts.entry(name).or_default() += 1;
+    }
+}

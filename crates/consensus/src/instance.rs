@@ -1,0 +1,59 @@
+//! The interface between the validator and the protocol of its current epoch.
+
+use std::sync::Arc;
+
+use kiravale_types::{AbortCertificate, Epoch, Mode, ValidatorIndex, View, VoteCertificate};
+
+use crate::chain::Chain;
+use crate::environment::Environment;
+use crate::lane::Lanes;
+use crate::switch_policy::SwitchPolicy;
+use crate::voter::Voter;
+use crate::{FetchItem, Message};
+
+/// The state that outlives epochs.
+pub(crate) struct Context {
+    pub env: Environment,
+    pub lanes: Lanes,
+    pub chain: Chain,
+    pub voter: Voter,
+    pub switch_policy: SwitchPolicy,
+}
+
+/// One epoch: an instance in the sense of Abstract. It commits through [`Context::chain`]. It ends
+/// by returning an abort, or when a commit moves the ledger to a later epoch.
+pub(crate) trait Instance: Send {
+    fn get_summary(&self) -> InstanceSummary;
+
+    /// Handles a message of this epoch. If `from` is this validator, the message is its own vote or
+    /// comes from its log, and is durable and verified.
+    fn handle_message(&mut self, context: &mut Context, from: ValidatorIndex, message: Message);
+
+    /// Runs the rules and timers.
+    fn poll(&mut self, context: &mut Context) -> Option<Abort>;
+
+    /// Returns the answers to a peer's fetch.
+    fn get_fetched(&self, item: &FetchItem) -> Vec<Message>;
+
+    /// Returns whether the epoch should be committing, so that a lack of commits calls for a resend.
+    fn is_work_pending(&self) -> bool;
+
+    /// Returns the certificates and proposals that justify this validator's votes. They are resent
+    /// to peers that may lack them (D1), and copied to each new vote log file.
+    fn get_retained_messages(&self, context: &Context) -> Vec<Message>;
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct InstanceSummary {
+    pub epoch: Epoch,
+    pub mode: Mode,
+    pub view: View,
+    pub leader: Option<ValidatorIndex>,
+}
+
+/// What an aborted optimistic epoch passes to the next epoch.
+pub(crate) struct Abort {
+    pub certificate: Arc<AbortCertificate>,
+    /// This validator's highest prepare certificate of the epoch.
+    pub prepare: Option<Arc<VoteCertificate>>,
+}

@@ -1,0 +1,232 @@
+//! L2: which batches may follow a cut. Proposers select tips, and voters expand them.
+
+use std::ops::Bound;
+use std::time::Duration;
+
+use kiravale_types::{Batch, BatchId, ChainState, Cut, Digest, ValidatorIndex, ValidatorSet};
+
+use super::Lanes;
+use super::slots::{Lane, PendingTip, Slot, Validity};
+use crate::FetchItem;
+use crate::environment::Environment;
+use crate::readiness::{NotReady, Readiness};
+
+impl Lanes {
+    /// B1: selects the tips that a quorum holds.
+    pub fn select_available_tips(&self, env: &Environment, parent: &ChainState) -> Vec<BatchId> {
+        let quorum = env.get_committee().get_quorum();
+        self.select_tips(env, parent, |_, slot| slot.is_available(quorum))
+    }
+
+    /// O1: selects every valid batch on receipt, except in lanes that were recently late.
+    pub fn select_received_tips(&self, env: &Environment, parent: &ChainState) -> Vec<BatchId> {
+        let quorum = env.get_committee().get_quorum();
+        self.select_tips(env, parent, |lane, slot| {
+            if env.get_time() < lane.late_until {
+                slot.is_available(quorum)
+            } else {
+                slot.is_valid()
+            }
+        })
+    }
+
+    /// Returns the batches between the cut of `parent` and `tips`, in ledger order. It fetches
+    /// missing ones from `holders` too, and verifies those of unknown validity unless an honest
+    /// validator is known to have voted for them (`is_certified`).
+    pub fn expand_tips(
+        &mut self,
+        env: &mut Environment,
+        parent: &ChainState,
+        tips: &[BatchId],
+        holders: ValidatorSet,
+        is_certified: bool,
+    ) -> Readiness<Vec<Batch>> {
+        let mut is_pending = false;
+        for tip in tips {
+            let mut visit = |slot: &Slot| is_pending |= !is_certified && !slot.is_valid();
+            match self.lanes[tip.owner.as_usize()].walk_back(env, parent, tip, &mut visit) {
+                Ok(()) => {}
+                Err(WalkError::Missing(id)) => {
+                    is_pending = true;
+                    env.fetch(FetchItem::Batch(id), holders);
+                }
+                Err(WalkError::Invalid) => return Err(NotReady::Invalid),
+            }
+        }
+        if is_pending {
+            for tip in tips {
+                self.expedite_batches(env, &parent.cut, tip, holders);
+            }
+            return Err(NotReady::Pending);
+        }
+        let mut batches = Vec::new();
+        for tip in tips.iter().rev() {
+            let visit = &mut |slot: &Slot| batches.extend(slot.batch.clone());
+            let result = self.lanes[tip.owner.as_usize()].walk_back(env, parent, tip, visit);
+            debug_assert!(result.is_ok());
+        }
+        batches.reverse();
+        Ok(batches)
+    }
+
+    /// Returns since when an available batch has been uncommitted, and is not in `cut`.
+    pub fn get_oldest_pending_time(&self, cut: &Cut) -> Option<Duration> {
+        self.iter_pending_tips(cut).map(|(_, tip)| tip.since).min()
+    }
+
+    /// B5: returns whether a block with `tips` on `cut` omits a batch that was available at `time`.
+    /// A lane with a fork is exempt, because the proposer may have chosen the other branch.
+    pub fn is_batch_omitted(&self, cut: &Cut, tips: &[BatchId], time: Duration) -> bool {
+        self.iter_pending_tips(cut).any(|(lane, PendingTip { id, since })| {
+            let covers = |tip: &BatchId| tip.owner == id.owner && tip.get_slot() >= id.get_slot();
+            since <= time && !tips.iter().any(covers) && !lane.has_fork()
+        })
+    }
+
+    /// Keeps one pending tip per lane, and replaces it only when it commits or can no longer
+    /// follow the cut. Its age is then a lower bound of the wait, which an owner cannot inflate by
+    /// releasing old batches late.
+    pub(super) fn update_pending_tips(&mut self, env: &Environment, committed: &ChainState) {
+        let quorum = env.get_committee().get_quorum();
+        for (owner, lane) in env.get_committee().iter_validators().zip(&mut self.lanes) {
+            if !std::mem::take(&mut lane.has_changed) {
+                continue;
+            }
+            let is_orderable =
+                |tip: PendingTip| lane.walk_back(env, committed, &tip.id, &mut |_| {}).is_ok();
+            if !lane.pending_tip.is_some_and(is_orderable) {
+                let tip = lane.select_tip(env, committed, owner, |slot| slot.is_available(quorum));
+                lane.pending_tip = tip.map(|id| PendingTip { id, since: env.get_time() });
+            }
+        }
+    }
+
+    fn iter_pending_tips(&self, cut: &Cut) -> impl Iterator<Item = (&Lane, PendingTip)> {
+        let tips = self.lanes.iter().filter_map(|lane| Some((lane, lane.pending_tip?)));
+        tips.filter(|(_, tip)| cut.is_below(&tip.id))
+    }
+
+    fn select_tips(
+        &self,
+        env: &Environment,
+        parent: &ChainState,
+        is_eligible: impl Fn(&Lane, &Slot) -> bool,
+    ) -> Vec<BatchId> {
+        let lanes = env.get_committee().iter_validators().zip(&self.lanes);
+        lanes
+            .filter_map(|(owner, lane)| {
+                lane.select_tip(env, parent, owner, |slot| is_eligible(lane, slot))
+            })
+            .collect()
+    }
+
+    /// Shortens the wait for every batch between `cut` and `tip`, all at once: parent digests alone
+    /// would reveal the missing ones one round trip at a time.
+    fn expedite_batches(
+        &mut self,
+        env: &mut Environment,
+        cut: &Cut,
+        tip: &BatchId,
+        holders: ValidatorSet,
+    ) {
+        let start = cut.get_tip(tip.owner).map_or(Bound::Unbounded, Bound::Excluded);
+        let slots = self.lanes[tip.owner.as_usize()].slots.range_mut((start, Bound::Included(tip)));
+        for (id, slot) in slots {
+            if slot.is_missing() && (id == tip || slot.holders.contains(id.owner)) {
+                env.fetch(FetchItem::Batch(*id), slot.holders.union(holders));
+            } else if slot.batch.is_some()
+                && slot.validity == Validity::Unknown
+                && !std::mem::replace(&mut slot.is_needed, true)
+            {
+                let deadline = env.get_time() + env.peers.get_pacing_interval();
+                self.verification_deadlines.insert((deadline, *id));
+            }
+        }
+    }
+}
+
+enum WalkError {
+    Missing(BatchId),
+    Invalid,
+}
+
+impl Lane {
+    /// Visits the batches from `tip` back to the cut of `parent`, and checks L2 and the quota.
+    fn walk_back(
+        &self,
+        env: &Environment,
+        parent: &ChainState,
+        tip: &BatchId,
+        visit: &mut impl FnMut(&Slot),
+    ) -> Result<(), WalkError> {
+        if !is_incarnation_permitted(parent, tip) {
+            return Err(WalkError::Invalid);
+        }
+        let ordered_tip = parent.cut.get_tip(tip.owner);
+        let mut byte_count = 0;
+        let mut id = *tip;
+        loop {
+            let slot = self.slots.get(&id);
+            if !parent.cut.is_below(&id)
+                || slot.is_some_and(|slot| slot.validity == Validity::Invalid)
+            {
+                return Err(WalkError::Invalid);
+            }
+            let Some((slot, batch)) = slot.and_then(|slot| Some((slot, slot.batch.as_ref()?)))
+            else {
+                return Err(WalkError::Missing(id));
+            };
+            byte_count += batch.as_bytes().len();
+            if byte_count > env.config.lane_quota_bytes {
+                return Err(WalkError::Invalid);
+            }
+            visit(slot);
+            match batch.get_parent_id() {
+                Some(parent_id) if Some(&parent_id) != ordered_tip => id = parent_id,
+                _ => return Ok(()),
+            }
+        }
+    }
+
+    /// Returns the highest tip within the quota whose unordered batches are all eligible.
+    fn select_tip(
+        &self,
+        env: &Environment,
+        parent: &ChainState,
+        owner: ValidatorIndex,
+        is_eligible: impl Fn(&Slot) -> bool,
+    ) -> Option<BatchId> {
+        let ordered_tip = parent.cut.get_tip(owner);
+        let start = ordered_tip.map_or(Bound::Unbounded, |tip| {
+            Bound::Excluded(BatchId { digest: Digest([u8::MAX; 32]), ..*tip })
+        });
+        let mut tip = ordered_tip.copied();
+        let mut byte_count = 0;
+        for (id, slot) in self.slots.range((start, Bound::Unbounded)) {
+            let Some(batch) = slot.batch.as_ref().filter(|_| is_eligible(slot)) else { continue };
+            let base_bytes = match batch.get_parent_id() {
+                Some(parent_id) if Some(parent_id) == tip => byte_count,
+                None if tip.is_none_or(|tip| tip.incarnation < id.incarnation) => 0,
+                _ => continue,
+            };
+            let total_bytes = base_bytes + batch.as_bytes().len();
+            if total_bytes <= env.config.lane_quota_bytes && is_incarnation_permitted(parent, id) {
+                (tip, byte_count) = (Some(*id), total_bytes);
+            }
+        }
+        tip.filter(|tip| Some(tip) != ordered_tip)
+    }
+
+    /// Returns whether the owner has signed two of the held batches for one slot.
+    fn has_fork(&self) -> bool {
+        let valid_slots = self.slots.iter().filter(|(_, slot)| slot.is_valid());
+        !valid_slots.map(|(id, _)| id.get_slot()).is_sorted_by(|first, second| first < second)
+    }
+}
+
+/// L1: an incarnation cannot name a Rejoin that is not in the ledger. A stolen key could otherwise
+/// use the highest incarnation and close the lane for good.
+fn is_incarnation_permitted(parent: &ChainState, id: &BatchId) -> bool {
+    let rejoin = parent.validators[id.owner.as_usize()].rejoin;
+    id.incarnation.rejoin_position <= rejoin.map(|rejoin| rejoin.position)
+}

@@ -1,0 +1,146 @@
+//! This validator's lane: admits requests within its window (L5) and signs them into batches (L1).
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use kiravale_types::{Batch, BatchHeader, BatchId, ChainState, Digest, Incarnation, Request};
+
+use super::{Lanes, get_window_bytes};
+use crate::environment::Environment;
+use crate::{Action, Recipient, RefusalReason};
+
+/// The most uncommitted batches of a lane.
+pub(super) const WINDOW_BATCH_COUNT: usize = 512;
+/// R3: the shortest time between two empty batches.
+const EMPTY_BATCH_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(crate) struct OwnLane {
+    /// `None` while this validator may not sign batches.
+    incarnation: Option<Incarnation>,
+    last_batch: Option<BatchId>,
+    queue: VecDeque<Request>,
+    uncommitted: VecDeque<SentBatch>,
+    /// The request bytes in `queue` and `uncommitted`.
+    window_used_bytes: usize,
+    /// The age of the oldest uncommitted batch at the last commit. It measures overload and not an
+    /// outage, during which nothing commits.
+    queueing_delay: Duration,
+    batch_at: Duration,
+    is_empty_batch_requested: bool,
+    empty_batch_at: Duration,
+}
+
+struct SentBatch {
+    id: BatchId,
+    request_bytes: usize,
+    sent_at: Duration,
+}
+
+impl OwnLane {
+    /// Starts the lane anew under `incarnation`, or stops it.
+    pub fn reset(&mut self, env: &mut Environment, incarnation: Option<Incarnation>) {
+        refuse(env, std::mem::take(&mut self.queue).into(), RefusalReason::NotReady);
+        *self = Self { incarnation, ..Self::default() };
+    }
+
+    pub fn get_refusal(&self, env: &Environment) -> Option<RefusalReason> {
+        let max_queueing_delay =
+            env.config.parameters.progress_timeout / 2 + 3 * env.peers.get_quorum_round_trip();
+        if self.incarnation.is_none() {
+            Some(RefusalReason::NotReady)
+        } else if !env.peers.has_quorum() {
+            Some(RefusalReason::NoQuorum)
+        } else if self.get_free_bytes(env) == 0 || self.queueing_delay > max_queueing_delay {
+            Some(RefusalReason::WindowFull)
+        } else {
+            None
+        }
+    }
+
+    pub fn get_free_bytes(&self, env: &Environment) -> usize {
+        get_window_bytes(&env.config).saturating_sub(self.window_used_bytes)
+    }
+
+    /// Admits a prefix of `requests`, and refuses the rest.
+    pub fn admit_requests(&mut self, env: &mut Environment, requests: Vec<Request>) {
+        let mut requests = requests.into_iter();
+        let refusal = self.get_refusal(env);
+        while refusal.is_none()
+            && self.get_free_bytes(env) > 0
+            && let Some(request) = requests.next()
+        {
+            self.window_used_bytes += request.as_bytes().len();
+            self.queue.push_back(request);
+        }
+        refuse(env, requests.collect(), refusal.unwrap_or(RefusalReason::WindowFull));
+    }
+
+    /// R3: an empty batch yields a block with a current timestamp.
+    pub fn request_empty_batch(&mut self) {
+        self.is_empty_batch_requested = true;
+    }
+
+    pub fn handle_commit(&mut self, env: &Environment, state: &ChainState) {
+        while let Some(batch) =
+            self.uncommitted.pop_front_if(|batch| !state.cut.is_below(&batch.id))
+        {
+            self.window_used_bytes -= batch.request_bytes;
+        }
+        let oldest = self.uncommitted.front();
+        self.queueing_delay = oldest.map_or(Duration::ZERO, |batch| env.get_time() - batch.sent_at);
+    }
+
+    /// Signs and sends the batches that are due.
+    pub fn poll(&mut self, env: &mut Environment, lanes: &mut Lanes, committed_head: Digest) {
+        let Some(incarnation) = self.incarnation else { return };
+        let is_empty_batch_due = self.is_empty_batch_requested
+            && self.uncommitted.is_empty()
+            && env.is_interval_due(&mut self.empty_batch_at, EMPTY_BATCH_INTERVAL);
+        let is_batch_due = !self.queue.is_empty() && env.is_due(self.batch_at);
+        if !is_batch_due && !is_empty_batch_due {
+            return;
+        }
+        self.is_empty_batch_requested = false;
+        self.batch_at = env.get_time() + env.peers.get_pacing_interval();
+        while self.uncommitted.len() < WINDOW_BATCH_COUNT {
+            let header = BatchHeader {
+                owner: env.config.own_index,
+                incarnation,
+                sequence: self.last_batch.map_or(0, |id| id.sequence + 1),
+                parent: self.last_batch.map_or(Digest::ZERO, |id| id.digest),
+                recent_head: committed_head,
+            };
+            let batch = self.sign_batch(env, header);
+            env.push_action(Action::SendBatch(Recipient::All, batch.clone()));
+            lanes.insert_own_batch(env, batch);
+            if self.queue.is_empty() {
+                break;
+            }
+        }
+    }
+
+    fn sign_batch(&mut self, env: &Environment, header: BatchHeader) -> Batch {
+        let mut requests = Vec::new();
+        let mut request_bytes = 0;
+        while let Some(request) = self.queue.pop_front_if(|request| {
+            request_bytes + request.as_bytes().len() <= Batch::MAX_CONTENT_BYTES
+        }) {
+            request_bytes += request.as_bytes().len();
+            requests.push(request);
+        }
+        let batch =
+            Batch::sign(header, &requests, env.get_committee().get_ledger_id(), &env.config.key);
+        let id = *batch.get_id();
+        self.last_batch = Some(id);
+        self.uncommitted.push_back(SentBatch { id, request_bytes, sent_at: env.get_time() });
+        batch
+    }
+}
+
+fn refuse(env: &mut Environment, requests: Vec<Request>, reason: RefusalReason) {
+    if !requests.is_empty() {
+        env.count_branch("requests_refused");
+        env.push_action(Action::Refuse(requests, reason));
+    }
+}

@@ -1,0 +1,122 @@
+//! A1: detects that the epoch misbehaves. A2: combines f + 1 complaints into an abort certificate.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kiravale_types::{
+    AbortCertificate, Complaint, ComplaintCause, Digest, Epoch, Signature, Signed, ValidatorIndex,
+};
+
+use crate::environment::Environment;
+use crate::instance::Context;
+use crate::{Message, Recipient, tally};
+
+const REPEAT_INTERVAL: Duration = Duration::from_millis(500);
+/// A complaint counts for this long after it arrives, so that separate incidents do not add up.
+const COMPLAINT_LIFETIME: Duration = Duration::from_millis(1200);
+
+#[derive(Default)]
+pub(super) struct Complaints {
+    /// The signature and arrival time of each validator's last complaint, per cause.
+    received: BTreeMap<ComplaintCause, BTreeMap<ValidatorIndex, (Signature, Duration)>>,
+    repeat_at: BTreeMap<ComplaintCause, Duration>,
+}
+
+impl Complaints {
+    pub fn insert(
+        &mut self,
+        env: &mut Environment,
+        from: ValidatorIndex,
+        complaint: Signed<Complaint>,
+    ) {
+        let cause = complaint.body.cause;
+        let is_in_range = !matches!(cause, ComplaintCause::ValidatorStalled(validator) if !env.get_committee().contains(validator));
+        if env.require_valid(from, complaint.signer == from && is_in_range) {
+            self.received
+                .entry(cause)
+                .or_default()
+                .insert(from, (complaint.signature, env.get_time()));
+        }
+    }
+
+    /// Returns an abort certificate if f + 1 recent complaints have one cause.
+    pub fn combine(
+        &mut self,
+        env: &mut Environment,
+        epoch: Epoch,
+    ) -> Option<Arc<AbortCertificate>> {
+        let (now, threshold) = (env.get_time(), env.get_committee().get_weak_quorum());
+        self.received.retain(|_, complaints| {
+            complaints.retain(|_, (_, received_at)| now < *received_at + COMPLAINT_LIFETIME);
+            !complaints.is_empty()
+        });
+        let mut candidates =
+            self.received.iter_mut().filter(|(_, complaints)| complaints.len() >= threshold);
+        candidates.find_map(|(&cause, complaints)| {
+            let mut signatures =
+                complaints.iter().map(|(&signer, &(signature, _))| (signer, signature)).collect();
+            let combined =
+                tally::combine(env, Complaint { epoch, cause }, &mut signatures, threshold);
+            complaints.retain(|signer, _| {
+                signatures.iter().any(|(valid_signer, _)| valid_signer == signer)
+            });
+            combined.map(|combined| Arc::new(AbortCertificate::Complaints(combined)))
+        })
+    }
+
+    /// Complains about each condition of A1 that holds. `tip` is the last accepted block.
+    pub fn poll(
+        &mut self,
+        context: &mut Context,
+        epoch: Epoch,
+        sequencer: ValidatorIndex,
+        tip: Digest,
+        pending_since: Option<Duration>,
+    ) {
+        // Without a quorum no mode makes progress, and the fault may be this validator's own link.
+        if !context.voter.is_enabled() || !context.env.peers.has_quorum() {
+            return;
+        }
+        for cause in find_causes(context, sequencer, tip, pending_since) {
+            let env = &mut context.env;
+            if env.is_interval_due(self.repeat_at.entry(cause).or_default(), REPEAT_INTERVAL) {
+                let complaint = env.sign(Complaint { epoch, cause });
+                env.count_branch("complaint_sent");
+                env.send(Recipient::All, Message::Complaint(complaint));
+                self.insert(env, complaint.signer, complaint);
+                env.request_poll();
+            }
+        }
+    }
+}
+
+fn find_causes(
+    Context { env, lanes, chain, .. }: &mut Context,
+    sequencer: ValidatorIndex,
+    tip: Digest,
+    pending_since: Option<Duration>,
+) -> Vec<ComplaintCause> {
+    let mut causes = Vec::new();
+    let silent_at = env.peers.get_heard_at(sequencer) + env.config.parameters.silence_timeout;
+    if env.is_due(silent_at) || env.peers.is_ignored(sequencer) {
+        causes.push(ComplaintCause::SequencerSilent);
+    }
+    let timeout = env.peers.get_progress_timeout();
+    if pending_since.is_some_and(|since| env.is_due(since.max(chain.get_committed_at()) + timeout))
+    {
+        causes.push(ComplaintCause::NoProgress);
+    }
+    // A batch in an accepted block waits for the voters, not for the sequencer.
+    let accepted = chain.tree.get_state(&tip).unwrap_or(chain.get_committed());
+    if lanes.get_oldest_pending_time(&accepted.cut).is_some_and(|since| env.is_due(since + timeout))
+    {
+        causes.push(ComplaintCause::BatchDelayed);
+    }
+    let stalled = env
+        .get_committee()
+        .iter_validators()
+        .filter(|&validator| env.peers.get_delay(validator) > env.config.parameters.stall_timeout);
+    causes.extend(stalled.map(ComplaintCause::ValidatorStalled));
+    causes
+}

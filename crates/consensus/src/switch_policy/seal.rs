@@ -1,0 +1,76 @@
+//! B8, S3, S4: whether a seal is valid.
+
+use std::time::Duration;
+
+use kiravale_types::{
+    ChainState, Committee, Epoch, LedgerMatch, Seal, Signed, Timestamp, ValidatorIndex,
+};
+
+use super::get_seed_input;
+use super::sequencer_choice::choose_sequencer;
+use crate::chain::Chain;
+use crate::environment::Environment;
+use crate::readiness::{NotReady, Readiness, require};
+
+/// S3: the age up to which a Match is recent. It covers the clock errors of two validators (R5).
+const MATCH_LIFETIME: Duration = Duration::from_secs(15);
+/// S4: the minimum duration of a BFT epoch, doubled by each recent abort.
+const BASE_EPOCH_DURATION: Duration = Duration::from_millis(500);
+const MAX_EPOCH_DURATION: Duration = Duration::from_secs(60);
+
+/// Checks the seal of the block that leads from `parent` to `state`.
+pub(crate) fn check_seal(
+    env: &Environment,
+    chain: &Chain,
+    (parent, state): (&ChainState, &ChainState),
+    seal: &Seal,
+    proposer: ValidatorIndex,
+) -> Readiness<()> {
+    let (committee, timestamp) = (env.get_committee(), state.header.timestamp);
+    // A Rejoin in the seal's own block is later than every Match.
+    let has_rejoin = state
+        .validators
+        .iter()
+        .any(|record| record.rejoin.is_some_and(|rejoin| rejoin.height == state.header.height));
+    require(!has_rejoin && is_min_duration_over(parent, timestamp))?;
+    require(are_matches_sufficient(committee, parent, timestamp, seal.matches.iter()))?;
+    for Signed { body, .. } in &seal.matches {
+        require(body.height <= parent.header.height)?;
+        require(chain.get_recent_head(body.height).ok_or(NotReady::Pending)? == body.head)?;
+    }
+    require(
+        seal.matches.iter().all(|statement| committee.verify(statement))
+            && seal.sequencer == choose_sequencer(committee, parent, &seal.matches)
+            && committee.verify_vrf(proposer, &get_seed_input(parent), &seal.seed_proof),
+    )
+}
+
+pub(super) fn is_min_duration_over(state: &ChainState, now: Timestamp) -> bool {
+    let duration = state.abort_backoff.scale_duration(BASE_EPOCH_DURATION, MAX_EPOCH_DURATION, now);
+    now.duration_since(state.epoch_started_at) >= duration
+}
+
+/// S3: returns whether `matches` holds, in order, a recent statement of every validator that is
+/// later than the epoch's start and than its last Rejoin, and whether a quorum of them are Ready.
+pub(super) fn are_matches_sufficient<'a>(
+    committee: &Committee,
+    parent: &ChainState,
+    now: Timestamp,
+    matches: impl Iterator<Item = &'a Signed<LedgerMatch>> + Clone,
+) -> bool {
+    let is_acceptable = |Signed { body, signer, .. }: &Signed<LedgerMatch>| {
+        let rejoin = parent.validators[signer.as_usize()].rejoin;
+        is_match_recent(body, parent.epoch, now)
+            && body.height >= parent.epoch_start_height
+            && rejoin.is_none_or(|rejoin| body.height >= rejoin.height)
+            && body.round_trips_ms.len() == committee.get_size()
+    };
+    matches.clone().map(|statement| statement.signer).eq(committee.iter_validators())
+        && matches.clone().all(is_acceptable)
+        && matches.filter(|statement| statement.body.is_ready).count() >= committee.get_quorum()
+}
+
+pub(super) fn is_match_recent(statement: &LedgerMatch, epoch: Epoch, now: Timestamp) -> bool {
+    statement.epoch == epoch
+        && Duration::from_millis(now.0.abs_diff(statement.checked_at.0)) <= MATCH_LIFETIME
+}

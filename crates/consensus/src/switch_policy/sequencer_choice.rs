@@ -1,0 +1,48 @@
+//! S5: the sequencer with the lowest predicted latency.
+
+use kiravale_types::{ChainState, Committee, LedgerMatch, Signed, ValidatorIndex};
+
+/// Chooses among the validators that caused the fewest recent aborts. `matches` holds one statement
+/// per validator, in order, each with one round trip per validator.
+pub(super) fn choose_sequencer(
+    committee: &Committee,
+    parent: &ChainState,
+    matches: &[Signed<LedgerMatch>],
+) -> ValidatorIndex {
+    let size = committee.get_size();
+    // A link counts with the larger of its two reports, so a liar can only lengthen its own links.
+    let get_report = |from: usize, to: usize| u32::from(matches[from].body.round_trips_ms[to]);
+    let round_trips: Vec<Vec<_>> = (0..size)
+        .map(|from| (0..size).map(|to| get_report(from, to).max(get_report(to, from))).collect())
+        .collect();
+    let get_rank = |&candidate: &ValidatorIndex| {
+        let backoff = parent.validators[candidate.as_usize()].abort_backoff;
+        let latency = predict_latency(&round_trips, candidate.as_usize(), committee.get_quorum());
+        (backoff.get_level(parent.header.timestamp), latency)
+    };
+    committee.iter_validators().min_by_key(get_rank).expect("a committee is not empty")
+}
+
+/// Returns the sum of the `quorum` lowest commit latencies (O3) over all ingress validators, in
+/// round-trip units. The other f may be liars.
+fn predict_latency(round_trips: &[Vec<u32>], sequencer: usize, quorum: usize) -> u32 {
+    let accepted = &round_trips[sequencer];
+    let unanimous = compute_arrival_times(round_trips, accepted, round_trips.len());
+    let prepared = compute_arrival_times(round_trips, accepted, quorum);
+    let committed = compute_arrival_times(round_trips, &prepared, quorum);
+    let mut latencies: Vec<_> = (0..round_trips.len())
+        .map(|ingress| accepted[ingress] + unanimous[ingress].min(committed[ingress]))
+        .collect();
+    latencies.sort_unstable();
+    latencies[..quorum].iter().sum()
+}
+
+/// Returns when each validator has `count` of the messages that are broadcast at `send_times`.
+fn compute_arrival_times(round_trips: &[Vec<u32>], send_times: &[u32], count: usize) -> Vec<u32> {
+    let compute_arrival = |links: &Vec<u32>| {
+        let mut arrivals: Vec<_> =
+            links.iter().zip(send_times).map(|(link, sent)| link + sent).collect();
+        *arrivals.select_nth_unstable(count - 1).1
+    };
+    round_trips.iter().map(compute_arrival).collect()
+}

@@ -1,0 +1,111 @@
+//! Collects the votes of one kind and epoch into certificates.
+//!
+//! A vote arrives on its signer's authenticated link, so it is counted unverified. The signatures
+//! are verified as one batch when there are enough for a certificate.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use kiravale_types::{
+    Signable, Signature, Signed, SignedByMany, ValidatorIndex, ValidatorSet, Vote, VoteCertificate,
+};
+
+use crate::environment::Environment;
+
+#[derive(Default)]
+pub(crate) struct Tally {
+    rounds: BTreeMap<u64, RoundVotes>,
+}
+
+#[derive(Default)]
+struct RoundVotes {
+    /// Only the first vote of each validator counts.
+    voters: ValidatorSet,
+    signatures: BTreeMap<Vote, Vec<(ValidatorIndex, Signature)>>,
+}
+
+impl Tally {
+    /// Returns whether the vote is the signer's first in its round. The caller bounds the rounds.
+    pub fn insert(&mut self, vote: &Signed<Vote>) -> bool {
+        let round = self.rounds.entry(vote.body.round).or_default();
+        let is_first = round.voters.insert(vote.signer);
+        if is_first {
+            round.signatures.entry(vote.body).or_default().push((vote.signer, vote.signature));
+        }
+        is_first
+    }
+
+    pub fn get_voters(&self, round: u64) -> ValidatorSet {
+        self.rounds.get(&round).map(|round| round.voters).unwrap_or_default()
+    }
+
+    /// Returns the number of votes for the most voted digest of `round`.
+    pub fn get_leading_count(&self, round: u64) -> usize {
+        let signatures =
+            self.rounds.get(&round).into_iter().flat_map(|round| round.signatures.values());
+        signatures.map(Vec::len).max().unwrap_or(0)
+    }
+
+    /// Iterates in increasing order over the rounds above `round` with at least `threshold` voters.
+    pub fn iter_rounds_above(
+        &self,
+        round: u64,
+        threshold: usize,
+    ) -> impl DoubleEndedIterator<Item = u64> {
+        let rounds = self.rounds.range(round.saturating_add(1)..);
+        rounds.filter(move |(_, votes)| votes.voters.len() >= threshold).map(|(&round, _)| round)
+    }
+
+    /// Returns a certificate of exactly `threshold` verified votes for `round`, if one exists.
+    pub fn certify(
+        &mut self,
+        env: &mut Environment,
+        round: u64,
+        threshold: usize,
+    ) -> Option<Arc<VoteCertificate>> {
+        let mut candidates = self.rounds.get_mut(&round)?.signatures.iter_mut();
+        let certificate =
+            candidates.find_map(|(vote, signatures)| combine(env, *vote, signatures, threshold));
+        certificate.map(Arc::new)
+    }
+
+    /// Returns the certificate of the highest round above `round` that has one.
+    pub fn certify_highest(
+        &mut self,
+        env: &mut Environment,
+        round: u64,
+        threshold: usize,
+    ) -> Option<Arc<VoteCertificate>> {
+        let rounds: Vec<_> = self.iter_rounds_above(round, threshold).rev().collect();
+        rounds.into_iter().find_map(|round| self.certify(env, round, threshold))
+    }
+
+    /// Forgets the rounds up to and including `round`.
+    pub fn prune(&mut self, round: u64) {
+        while self.rounds.first_key_value().is_some_and(|(&first, _)| first <= round) {
+            self.rounds.pop_first();
+        }
+    }
+}
+
+/// Combines the first `threshold` valid signatures of distinct signers, and removes invalid ones.
+pub(crate) fn combine<T: Signable>(
+    env: &mut Environment,
+    body: T,
+    signatures: &mut Vec<(ValidatorIndex, Signature)>,
+    threshold: usize,
+) -> Option<SignedByMany<T>> {
+    loop {
+        let selected = signatures.get(..threshold)?;
+        let invalid_signers = env.get_committee().find_invalid_signers(&body, selected);
+        if invalid_signers.is_empty() {
+            let mut signatures = selected.to_vec();
+            signatures.sort_unstable();
+            return Some(SignedByMany { body, signatures });
+        }
+        signatures.retain(|(signer, _)| !invalid_signers.contains(signer));
+        for signer in invalid_signers {
+            env.report_faulty(signer);
+        }
+    }
+}

@@ -1,0 +1,114 @@
+//! Routes a peer's control message to the part of the core that handles it.
+
+use std::cmp::Ordering;
+use std::sync::Arc;
+
+use kiravale_types::{Block, CertifiedHead, ValidatorIndex};
+
+use super::Validator;
+use crate::fetcher::MAX_FETCH_ITEM_COUNT;
+use crate::instance::Context;
+use crate::{Action, FetchItem, Message, Recipient};
+
+impl Validator {
+    pub(super) fn handle_peer_message(&mut self, from: ValidatorIndex, message: Message) {
+        let Context { env, lanes, chain, .. } = &mut self.context;
+        if let Some(vote) = message.get_vote().filter(|vote| vote.signer == from) {
+            self.witness.record_vote(vote);
+        }
+        match message {
+            Message::Heartbeat(heartbeat) => self.handle_heartbeat(from, heartbeat),
+            Message::Announcements(announcements) => {
+                for announcement in announcements {
+                    lanes.handle_announcement(env, from, announcement);
+                }
+            }
+            Message::Fetch(items) => {
+                if env.require_valid(from, items.len() <= MAX_FETCH_ITEM_COUNT) {
+                    items.iter().for_each(|item| self.answer_fetch(from, item));
+                }
+            }
+            Message::RecoveryQuery { nonce } => {
+                let (head, votes) = (chain.get_head().cloned(), self.witness.get_last_votes(from));
+                env.send(Recipient::One(from), Message::RecoveryAnswer { nonce, head, votes });
+            }
+            // The remaining messages cost signature verifications.
+            _ if env.peers.is_ignored(from) => {}
+            Message::Block(block) => self.handle_block(from, &block),
+            Message::Head(head) => self.handle_head(from, &head),
+            Message::RecoveryAnswer { nonce, head, votes } => {
+                let certified_vote =
+                    head.as_ref().and_then(|head| head.votes.get_signed(env.config.own_index));
+                let votes =
+                    certified_vote.into_iter().chain(votes.into_iter().take(MAX_ANSWER_VOTE_COUNT));
+                self.recovery.handle_answer(&mut self.context, from, nonce, votes);
+                head.inspect(|head| self.handle_head(from, head));
+            }
+            Message::Rejoin(entry) => {
+                if self.witness.admit_rejoin(env, from, &entry) {
+                    self.own_lane.admit_requests(env, vec![entry]);
+                }
+            }
+            Message::Certificate(certificate) if certificate.is_committing(env.get_committee()) => {
+                chain.handle_certificate(env, from, certificate);
+            }
+            Message::Vote(vote) if vote.signer != from => env.report_faulty(from),
+            message => self.route_to_instance(from, message),
+        }
+    }
+
+    pub(super) fn route_to_instance(&mut self, from: ValidatorIndex, message: Message) {
+        let Some(epoch) = message.get_epoch() else { return };
+        match epoch.cmp(&self.instance.get_summary().epoch) {
+            Ordering::Less => {}
+            Ordering::Equal => self.instance.handle_message(&mut self.context, from, message),
+            Ordering::Greater => self.deferred.insert(epoch, from, message),
+        }
+    }
+
+    fn answer_fetch(&mut self, peer: ValidatorIndex, item: &FetchItem) {
+        let Context { env, lanes, chain, .. } = &mut self.context;
+        let recipient = Recipient::One(peer);
+        match item {
+            FetchItem::Batch(id) => {
+                if let Some(batch) = lanes.get_batch(id) {
+                    env.push_action(Action::SendBatch(recipient, batch.clone()));
+                }
+            }
+            FetchItem::Block(hash) => {
+                if let Some(block) = chain.tree.get_block(hash) {
+                    env.send(recipient, Message::Block(block.clone()));
+                }
+            }
+            _ => self
+                .instance
+                .get_fetched(item)
+                .into_iter()
+                .for_each(|message| env.send(recipient, message)),
+        }
+    }
+
+    fn handle_block(&mut self, from: ValidatorIndex, block: &Arc<Block>) {
+        let Context { env, chain, .. } = &mut self.context;
+        let hash = block.header.compute_hash();
+        if env.fetcher.is_requested(&FetchItem::Block(hash))
+            && env.require_valid(from, block.is_well_formed(env.get_committee()))
+        {
+            env.count_branch("block_fetched");
+            chain.tree.insert_block(env, hash, block);
+        }
+    }
+
+    fn handle_head(&mut self, from: ValidatorIndex, head: &CertifiedHead) {
+        let Context { env, chain, .. } = &mut self.context;
+        let is_higher =
+            head.header.height > self.catch_up.get_target_height().max(chain.get_height());
+        if is_higher && env.require_valid(from, head.verify(env.get_committee()).is_ok()) {
+            self.catch_up.raise_target(head.header.height);
+            chain.insert_certificate(env, Arc::new(head.votes.clone()));
+        }
+    }
+}
+
+/// One vote per kind.
+const MAX_ANSWER_VOTE_COUNT: usize = 7;

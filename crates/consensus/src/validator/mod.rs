@@ -1,0 +1,215 @@
+//! One validator: it routes events, runs the rules in order, and moves from epoch to epoch.
+
+mod deferred;
+mod messages;
+mod restore;
+mod retransmission;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kiravale_types::{AbortCause, Mode};
+
+use self::deferred::DeferredMessages;
+use self::retransmission::Retransmission;
+use crate::bft::Bft;
+use crate::chain::CatchUp;
+use crate::instance::{Abort, Context, Instance};
+use crate::lane::OwnLane;
+use crate::optimistic::Optimistic;
+use crate::recovery::{Recovery, Witness};
+use crate::{Action, Diagnostics, Event, Message, Now, PeerStatus, Phase, Recipient, Status};
+
+/// The consensus state machine of one validator.
+pub struct Validator {
+    context: Context,
+    instance: Box<dyn Instance>,
+    /// The cause of the abort that began the instance, until its handover commits.
+    pending_abort: Option<AbortCause>,
+    deferred: DeferredMessages,
+    own_lane: OwnLane,
+    recovery: Recovery,
+    witness: Witness,
+    catch_up: CatchUp,
+    retransmission: Retransmission,
+    is_rotation_requested: bool,
+}
+
+impl Validator {
+    /// Records `event`. Its effects follow in [`Validator::poll_actions`].
+    pub fn handle_event(&mut self, event: Event, now: Now) {
+        let Context { env, lanes, chain, switch_policy, .. } = &mut self.context;
+        env.now = now;
+        match event {
+            Event::Message(from, message) => {
+                env.peers.set_heard(from, now.monotonic);
+                self.handle_peer_message(from, message);
+            }
+            Event::Batch(from, batch) => lanes.handle_batch(env, from, batch),
+            Event::PeerConnected(peer) => self.handle_peer_connected(peer),
+            Event::Requests(requests) => self.own_lane.admit_requests(env, requests),
+            Event::FreshHeadRequested => self.own_lane.request_empty_batch(),
+            Event::BatchVerified { id, is_valid } => lanes.handle_verified(env, &id, is_valid),
+            Event::BlockBuilt(id, state) => chain.tree.handle_built(env, id, state),
+            Event::Synced(ticket) => env.set_synced(ticket),
+            Event::CaughtUp(head, state) => {
+                if chain.advance_head(env, head, state) {
+                    env.count_branch("caught_up");
+                    self.handle_commit();
+                }
+            }
+            Event::LedgerChecked { height, head } => {
+                switch_policy.handle_ledger_checked(env, chain, height, head)
+            }
+        }
+    }
+
+    /// Runs the rules and timers, and returns the actions to perform.
+    pub fn poll_actions(&mut self, now: Now) -> Vec<Action> {
+        let env = &mut self.context.env;
+        env.now = now;
+        env.begin_poll();
+        env.peers.refresh_liveness(now.monotonic);
+        let mut is_broadcasting = false;
+        while let Some(message) = self.context.voter.release_synced(&mut self.context.env) {
+            is_broadcasting = true;
+            self.route_to_instance(self.context.env.config.own_index, message);
+        }
+        self.context.env.request_poll();
+        while self.context.env.take_poll_request() {
+            self.run_rules();
+        }
+        self.poll_retransmission();
+        self.context.lanes.flush(&mut self.context.env, is_broadcasting);
+        // Records of a later epoch are not part of the state yet, and must stay in the log.
+        if self.is_rotation_requested && !self.deferred.has_own_messages() {
+            self.is_rotation_requested = false;
+            self.rotate_log();
+        }
+        self.context.env.finish_poll()
+    }
+
+    /// Returns the monotonic time at which to call [`Validator::poll_actions`] if no event arrives.
+    pub fn get_deadline(&self) -> Duration {
+        self.context.env.get_deadline()
+    }
+
+    /// Asks for an [`Action::RotateLog`].
+    pub fn request_log_rotation(&mut self) {
+        self.is_rotation_requested = true;
+    }
+
+    /// Returns the counters for tests and operators.
+    pub fn get_diagnostics(&self) -> &Diagnostics {
+        &self.context.env.diagnostics
+    }
+
+    /// Returns a snapshot of the state at the last event or poll.
+    pub fn get_status(&self, _now: Now) -> Status {
+        let Context { env, chain, switch_policy, .. } = &self.context;
+        let (committed, instance) = (chain.get_committed(), self.instance.get_summary());
+        let peers = env.get_committee().iter_validators().map(|peer| PeerStatus {
+            is_alive: env.peers.get_alive().contains(peer),
+            round_trip: env.peers.get_measured_round_trip(peer),
+            height: match env.peers.get_heartbeat(peer) {
+                _ if peer == env.config.own_index => chain.get_height(),
+                heartbeat => heartbeat.map(|heartbeat| heartbeat.height).unwrap_or_default(),
+            },
+            lag: env.peers.get_lag(peer),
+            remaining_observation: switch_policy.observation.get_remaining(env, committed, peer),
+        });
+        Status {
+            phase: self.recovery.get_phase(),
+            epoch: instance.epoch,
+            mode: instance.mode,
+            view: instance.view,
+            leader: instance.leader,
+            seed: committed.seed,
+            last_abort: self.pending_abort.or(committed.last_abort),
+            height: committed.header.height,
+            entry_count: committed.header.entry_count,
+            refusal: self.own_lane.get_refusal(env),
+            free_window_bytes: self.own_lane.get_free_bytes(env),
+            peers: peers.collect(),
+        }
+    }
+
+    fn run_rules(&mut self) {
+        if self.context.chain.poll_commit(&mut self.context.env, &mut self.context.lanes) {
+            self.handle_commit();
+        }
+        self.catch_up.poll(&mut self.context.env, self.context.chain.get_height());
+        self.poll_recovery();
+
+        let Context { env, lanes, chain, voter, switch_policy } = &mut self.context;
+        let sequencer_mode = Mode::Optimistic { sequencer: env.config.own_index };
+        lanes.set_role(
+            self.instance.get_summary().mode == sequencer_mode,
+            self.catch_up.is_active(),
+        );
+        self.own_lane.poll(env, lanes, chain.get_committed().head);
+        lanes.poll(env, chain.get_committed());
+        switch_policy.poll(env, chain, voter);
+        if let Some(abort) = self.instance.poll(&mut self.context) {
+            self.handle_abort(abort);
+        }
+    }
+
+    fn poll_recovery(&mut self) {
+        let is_caught_up = self.context.chain.get_height() >= self.catch_up.get_target_height();
+        let report =
+            self.recovery.poll(&mut self.context, self.instance.get_summary(), is_caught_up);
+        if let Some(report) = report {
+            self.route_to_instance(self.context.env.config.own_index, report);
+        }
+        let is_voting = self.recovery.get_phase() == Phase::Voting;
+        if is_voting != self.context.voter.is_enabled() {
+            self.context.voter.set_enabled(is_voting);
+            let incarnation = is_voting.then(|| self.recovery.get_incarnation(&self.context));
+            self.own_lane.reset(&mut self.context.env, incarnation);
+            self.retransmission.send_heartbeats_now();
+            self.resend_instance_messages(Recipient::All);
+        }
+    }
+
+    fn handle_commit(&mut self) {
+        let Context { env, lanes, chain, .. } = &mut self.context;
+        let committed = Arc::clone(chain.get_committed());
+        lanes.advance_cut(env, &committed);
+        self.own_lane.handle_commit(env, &committed);
+        let epoch = self.instance.get_summary().epoch;
+        if committed.epoch >= epoch {
+            self.pending_abort = None;
+        }
+        if committed.epoch > epoch {
+            self.start_instance(create_committed_instance(&self.context));
+        }
+    }
+
+    /// A3.
+    fn handle_abort(&mut self, abort: Abort) {
+        let env = &mut self.context.env;
+        env.count_branch("aborted");
+        env.log(Message::Abort(abort.certificate.clone()));
+        env.send(Recipient::All, Message::Abort(abort.certificate.clone()));
+        self.pending_abort = Some(abort.certificate.get_cause());
+        self.start_instance(Box::new(Bft::new(&self.context, Some(abort))));
+    }
+
+    fn start_instance(&mut self, instance: Box<dyn Instance>) {
+        self.instance = instance;
+        for (from, message) in self.deferred.take_epoch(self.instance.get_summary().epoch) {
+            self.instance.handle_message(&mut self.context, from, message);
+        }
+        self.context.env.request_poll();
+    }
+}
+
+/// Creates the instance of the epoch that the committed ledger is in.
+fn create_committed_instance(context: &Context) -> Box<dyn Instance> {
+    let committed = context.chain.get_committed();
+    match committed.mode {
+        Mode::Bft => Box::new(Bft::new(context, None)),
+        Mode::Optimistic { sequencer } => Box::new(Optimistic::new(committed.epoch, sequencer)),
+    }
+}

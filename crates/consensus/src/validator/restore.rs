@@ -1,0 +1,109 @@
+//! Converts between the vote log and the validator's state.
+
+use super::deferred::DeferredMessages;
+use super::retransmission::Retransmission;
+use super::{Validator, create_committed_instance};
+use crate::chain::{CatchUp, Chain};
+use crate::environment::Environment;
+use crate::instance::Context;
+use crate::lane::{Lanes, OwnLane};
+use crate::recovery::{Recovery, Witness};
+use crate::switch_policy::SwitchPolicy;
+use crate::voter::Voter;
+use crate::{Action, Config, Message, Now, Record, RecoveredState, StateRecord};
+
+impl Validator {
+    /// Restores a validator from its disk. It votes once D3 is complete.
+    pub fn new(config: Config, recovered: RecoveredState, now: Now) -> Self {
+        let RecoveredState { chain_state, head, records } = recovered;
+        let (committee, own_index) = (config.committee.clone(), config.own_index);
+        let mut context = Context {
+            lanes: Lanes::new(&config, chain_state.cut.clone()),
+            chain: Chain::new(chain_state, head, now.monotonic),
+            voter: Voter::default(),
+            switch_policy: SwitchPolicy::new(&committee),
+            env: Environment::new(config, now),
+        };
+        let records = records.unwrap_or_else(|| {
+            // The new log never exists without the record of the loss (D4).
+            let records = vec![Record::State(StateRecord::StateLost)];
+            context.env.push_action(Action::RotateLog(records.clone()));
+            records
+        });
+        let mut replay = Replay::default();
+        for record in records {
+            replay.apply_record(&mut context, record);
+        }
+        let mut validator = Self {
+            instance: create_committed_instance(&context),
+            pending_abort: None,
+            deferred: DeferredMessages::new(own_index),
+            own_lane: OwnLane::default(),
+            recovery: Recovery::new(&mut context.env, replay.start_counter, replay.is_state_lost),
+            witness: Witness::new(&committee),
+            catch_up: CatchUp::default(),
+            retransmission: Retransmission::new(&committee),
+            is_rotation_requested: false,
+            context,
+        };
+        for message in replay.instance_messages {
+            validator.route_to_instance(own_index, message);
+        }
+        validator
+    }
+
+    /// Starts a log file that restores everything above the committed head.
+    pub(super) fn rotate_log(&mut self) {
+        let mut records = Vec::new();
+        self.context.voter.append_records(&mut records);
+        self.recovery.append_records(&mut records);
+        self.context.lanes.append_records(&mut records);
+        self.context.chain.append_records(&mut records);
+        records.extend(
+            self.instance.get_retained_messages(&self.context).into_iter().map(Record::from),
+        );
+        // The old file holds the committed blocks until the ledger is synced.
+        let env = &mut self.context.env;
+        env.request_sync();
+        env.flush_sync();
+        env.push_action(Action::RotateLog(records));
+    }
+}
+
+/// What the log says beyond the [`Context`].
+#[derive(Default)]
+struct Replay {
+    start_counter: u64,
+    is_state_lost: bool,
+    instance_messages: Vec<Message>,
+}
+
+impl Replay {
+    fn apply_record(
+        &mut self,
+        Context { env, lanes, chain, voter, .. }: &mut Context,
+        record: Record,
+    ) {
+        match record {
+            Record::Batch(batch) => lanes.restore_batch(env, batch),
+            Record::State(StateRecord::Started(counter)) => {
+                self.start_counter = self.start_counter.max(counter)
+            }
+            Record::State(StateRecord::StateLost) => self.is_state_lost = true,
+            Record::State(StateRecord::Rejoined(epoch, view)) => {
+                self.is_state_lost = false;
+                voter.set_rejoin_slot(epoch, view);
+            }
+            Record::State(StateRecord::Block(block)) => chain.tree.restore_block(block),
+            Record::State(StateRecord::Message(Message::Certificate(certificate)))
+                if certificate.is_committing(env.get_committee()) =>
+            {
+                chain.restore_certificate(certificate);
+            }
+            Record::State(StateRecord::Message(message)) => {
+                voter.restore_vote(&message);
+                self.instance_messages.push(message);
+            }
+        }
+    }
+}

@@ -1,0 +1,152 @@
+//! The only code that signs votes. It refuses a vote that conflicts with an earlier one, and holds
+//! each signature back until its record is durable (D1).
+//!
+//! The vote log is written in order, so a durable vote implies that the batches, blocks and
+//! certificates logged before it are durable too.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use kiravale_types::{Block, Digest, Epoch, Signed, View, Vote, VoteKind, VrfProof};
+
+use crate::environment::Environment;
+use crate::{
+    AbortHistory, BftProposal, Message, OptimisticProposal, Recipient, Record, SignedHistory,
+    StateRecord, SyncTicket,
+};
+
+#[derive(Default)]
+pub(crate) struct Voter {
+    /// False until D3 is complete, and from state loss until the rejoin (D4).
+    is_enabled: bool,
+    /// The last vote of each kind: the high-water marks of D4. Never pruned.
+    last_votes: BTreeMap<VoteKind, (Vote, Message)>,
+    /// The view in which the last Rejoin took effect. A lost log may have held any vote up to it.
+    rejoin_slot: Option<(Epoch, View)>,
+    unsynced: VecDeque<(SyncTicket, Message)>,
+}
+
+/// What travels with a vote.
+pub(crate) enum Attachment {
+    None,
+    SequencedBlock(Arc<Block>),
+    Proposal {
+        parent_view: View,
+        head: Digest,
+        block: Option<Arc<Block>>,
+        vrf_proof: Option<VrfProof>,
+    },
+    History(AbortHistory),
+}
+
+impl Voter {
+    pub fn is_enabled(&self) -> bool {
+        self.is_enabled
+    }
+
+    /// Disabling drops the votes that have not left, because a lost log may conflict with them.
+    pub fn set_enabled(&mut self, is_enabled: bool) {
+        self.unsynced.clear();
+        self.is_enabled = is_enabled;
+    }
+
+    /// Returns whether a vote of `kind` for `round` of `epoch` is consistent with all earlier votes.
+    pub fn can_cast(&self, kind: VoteKind, epoch: Epoch, round: u64) -> bool {
+        let is_consistent = match kind {
+            // A3: no vote follows the abort history of its epoch.
+            VoteKind::Accept | VoteKind::Commit => self.is_above_mark(VoteKind::Abort, (epoch, 0)),
+            // B2, B3: never both in one view.
+            VoteKind::Finalize => self.is_above_mark(VoteKind::Nullify, (epoch, round)),
+            VoteKind::Nullify => self.is_above_mark(VoteKind::Finalize, (epoch, round)),
+            VoteKind::Abort | VoteKind::Propose | VoteKind::Notarize => true,
+        };
+        self.is_enabled && is_consistent && self.is_above_mark(kind, (epoch, round))
+    }
+
+    /// Signs and logs `vote` if [`Voter::can_cast`] permits it, and returns whether it did.
+    pub fn cast(&mut self, env: &mut Environment, vote: Vote, attachment: Attachment) -> bool {
+        if !self.can_cast(vote.kind, vote.epoch, vote.round) {
+            return false;
+        }
+        let message = attachment.into_message(env.sign(vote));
+        env.log(message.clone());
+        self.last_votes.insert(vote.kind, (vote, message.clone()));
+        self.unsynced.push_back((env.request_sync(), message));
+        true
+    }
+
+    /// Broadcasts the next vote that has become durable, and returns it for local delivery.
+    pub fn release_synced(&mut self, env: &mut Environment) -> Option<Message> {
+        let (_, message) = self.unsynced.pop_front_if(|(ticket, _)| env.is_synced(*ticket))?;
+        env.send(Recipient::All, message.clone());
+        Some(message)
+    }
+
+    /// Returns the last vote of `kind` if it is of `epoch`.
+    pub fn get_last_vote(&self, kind: VoteKind, epoch: Epoch) -> Option<Vote> {
+        self.last_votes.get(&kind).map(|(vote, _)| *vote).filter(|vote| vote.epoch == epoch)
+    }
+
+    /// Iterates over the durable last votes that the instance of `epoch` handles.
+    pub fn iter_resendable(&self, epoch: Epoch) -> impl Iterator<Item = Message> {
+        let is_durable = |message: &Message| {
+            self.unsynced.iter().all(|(_, unsynced)| unsynced.get_vote() != message.get_vote())
+        };
+        let messages = self.last_votes.values().map(|(_, message)| message);
+        messages
+            .filter(move |message| {
+                self.is_enabled && message.get_epoch() == Some(epoch) && is_durable(message)
+            })
+            .cloned()
+    }
+
+    /// Returns whether this validator cannot have cast a vote of `kind` in `slot` unless its log
+    /// has lost records (D4).
+    pub fn is_above_mark(&self, kind: VoteKind, slot: (Epoch, u64)) -> bool {
+        self.last_votes.get(&kind).is_none_or(|(vote, _)| vote.get_slot() < slot)
+            && self.rejoin_slot.is_none_or(|(epoch, view)| (epoch, view.0) < slot)
+    }
+
+    /// Raises the marks to a logged message, if it carries a vote.
+    pub fn restore_vote(&mut self, message: &Message) {
+        let Some(&Signed { body: vote, .. }) = message.get_vote() else { return };
+        if self.last_votes.get(&vote.kind).is_none_or(|(last, _)| last.get_slot() < vote.get_slot())
+        {
+            self.last_votes.insert(vote.kind, (vote, message.clone()));
+        }
+    }
+
+    pub fn set_rejoin_slot(&mut self, epoch: Epoch, view: View) {
+        self.rejoin_slot = self.rejoin_slot.max(Some((epoch, view)));
+    }
+
+    pub fn get_rejoin_epoch(&self) -> Option<Epoch> {
+        self.rejoin_slot.map(|(epoch, _)| epoch)
+    }
+
+    /// Appends the records that restore the marks, and the votes that wait for a sync.
+    pub fn append_records(&self, records: &mut Vec<Record>) {
+        let rejoined = self.rejoin_slot.map(|(epoch, view)| StateRecord::Rejoined(epoch, view));
+        records.extend(rejoined.map(Record::State));
+        records.extend(self.unsynced.iter().map(|(_, message)| message.clone().into()));
+        records.extend(self.last_votes.values().map(|(_, message)| message.clone().into()));
+    }
+}
+
+impl Attachment {
+    fn into_message(self, vote: Signed<Vote>) -> Message {
+        match self {
+            Self::None => Message::Vote(vote),
+            Self::SequencedBlock(block) => {
+                Message::OptimisticProposal(OptimisticProposal { block, vote })
+            }
+            Self::Proposal { parent_view, head, block, vrf_proof } => {
+                let proposal = BftProposal { parent_view, head, block, vrf_proof, vote };
+                Message::BftProposal(Arc::new(proposal))
+            }
+            Self::History(history) => {
+                Message::AbortHistory(Arc::new(SignedHistory { history, vote }))
+            }
+        }
+    }
+}
