@@ -5,10 +5,14 @@
 mod config;
 pub mod core_handle;
 mod data_directory;
+#[cfg(feature = "fault-injection")]
+mod faults;
 mod process;
 mod queue;
 pub mod verification;
 
 pub use config::NodeConfig;
 pub use data_directory::{DataDirectory, init_data_directory};
+#[cfg(feature = "fault-injection")]
+pub use faults::FaultSettings;
 pub use process::{RunOptions, run_node};
