@@ -1,1 +1,39 @@
 //! Rust SDK for member systems and auditors.
+//!
+//! A [`Client`] verifies everything that it returns against the genesis file, and retries through
+//! other validators until a request is recorded exactly once (L6, R2, R3).
+//!
+//! ```no_run
+//! use std::sync::Arc;
+//!
+//! use kiravale_client::{Client, ClientConfig, Consortium, Error, Record};
+//! use kiravale_types::{EntryKind, Genesis, SecretKey};
+//!
+//! async fn record_issuance(genesis: Genesis, key: SecretKey) -> Result<(), Error> {
+//!     let client = Client::new(Consortium::new(genesis), Arc::new(key), ClientConfig::default())?;
+//!     let record = Record::new(EntryKind::LetterOfCredit, "LC-2041", "MT700 ...");
+//!     let certificate = client.submit(record).await?;
+//!     println!("recorded at position {}", certificate.entry.position);
+//!     Ok(())
+//! }
+//! ```
+
+mod client;
+mod config;
+mod connection;
+mod consortium;
+mod error;
+mod reads;
+mod status;
+mod submission;
+mod validator_client;
+mod verifier;
+
+pub use client::{Client, Record, Submission};
+pub use config::{ClientConfig, Connector, Signer, TcpConnector, Transport};
+pub use consortium::Consortium;
+pub use error::Error;
+pub use kiravale_proto::v1::{Phase, RefusalReason, RejectionReason};
+pub use status::{PeerStatus, ValidatorStatus};
+pub use validator_client::ValidatorClient;
+pub use verifier::{EntryRange, RequestOutcome};

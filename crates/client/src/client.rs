@@ -1,0 +1,235 @@
+//! The client of one key.
+
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use bytes::Bytes;
+use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt};
+use kiravale_types::{
+    CertifiedHead, CommitCertificate, EntryKind, Envelope, Position, Request, RequestContent,
+    RequestId, RequestKey, Role, Timestamp, ValidatorIndex,
+};
+use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+
+use crate::connection::Identity;
+use crate::reads::Reader;
+use crate::submission::{Chain, Job, Submitter};
+use crate::validator_client::ConnectionPool;
+use crate::{
+    ClientConfig, Consortium, EntryRange, Error, RequestOutcome, Signer, ValidatorClient,
+    ValidatorStatus,
+};
+
+/// Submits and reads with one key. Clones share connections and, in ordered mode, one order.
+///
+/// Reads return a certified prefix of the ledger, which may be behind its latest commit.
+#[derive(Clone)]
+pub struct Client(Arc<Shared>);
+
+/// What a member system records.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Record {
+    /// Unique among the key's records. Submitting it again returns the original position (R2).
+    pub request_id: RequestId,
+    /// The kind of event.
+    pub kind: EntryKind,
+    /// The trade that the event belongs to.
+    pub trade_id: String,
+    /// Opaque content, at most [`kiravale_types::limits::MAX_PAYLOAD_BYTES`].
+    pub payload: Bytes,
+}
+
+/// The future outcome of a request. Dropping it does not withdraw the request.
+#[must_use = "only the outcome tells whether the request was recorded"]
+pub struct Submission(oneshot::Receiver<Result<CommitCertificate, Error>>);
+
+struct Shared {
+    reader: Arc<Reader>,
+    /// Each job holds a permit of `capacity`, which bounds this queue.
+    jobs: mpsc::UnboundedSender<Job>,
+    capacity: Arc<Semaphore>,
+    /// In ordered mode, the id and the chain of the last record.
+    last_record: Mutex<Option<(RequestId, Chain)>>,
+}
+
+impl Record {
+    /// Returns a record with a new UUIDv7 as its id.
+    pub fn new(kind: EntryKind, trade_id: impl Into<String>, payload: impl Into<Bytes>) -> Self {
+        let request_id = RequestId::generate();
+        Self { request_id, kind, trade_id: trade_id.into(), payload: payload.into() }
+    }
+
+    /// Replaces the id with the member's own UUID, such as a payment's UETR.
+    pub fn with_request_id(self, request_id: impl Into<RequestId>) -> Self {
+        Self { request_id: request_id.into(), ..self }
+    }
+}
+
+impl Client {
+    /// Returns a client that connects on first use. Call it inside a Tokio runtime.
+    pub fn new(
+        consortium: Arc<Consortium>,
+        signer: Arc<dyn Signer>,
+        config: ClientConfig,
+    ) -> Result<Self, Error> {
+        let key = signer.get_public_key();
+        let validator_count = consortium.get_committee().get_size() as u16;
+        let home = match (config.home, consortium.get_role(&key).ok_or(Error::UnknownKey(key))?) {
+            (Some(home), _) | (_, Role::Client { member: home } | Role::Validator(home)) => home,
+            (None, Role::Auditor) => ValidatorIndex(rand::random_range(0..validator_count)),
+        };
+        if home.0 >= validator_count {
+            return Err(Error::new_unavailable(home, "index is not in the genesis file"));
+        }
+        let capacity = Semaphore::new(config.max_pending_requests.min(Semaphore::MAX_PERMITS));
+        let identity = Arc::new(Identity { consortium, signer, config });
+        let reader = Arc::new(Reader::new(ConnectionPool::new(identity, home)));
+        let (jobs, job_receiver) = mpsc::unbounded_channel();
+        tokio::spawn(Submitter::new(reader.clone()).run(job_receiver));
+        let (capacity, last_record) = (Arc::new(capacity), Mutex::new(None));
+        Ok(Self(Arc::new(Shared { reader, jobs, capacity, last_record })))
+    }
+
+    /// Opens and authenticates the connection to the home validator now.
+    pub async fn connect(&self) -> Result<(), Error> {
+        self.0.reader.pool.home.get_status().await.map(drop)
+    }
+
+    /// Signs and submits `record`, and retries until it is certified or can never commit. Without
+    /// a quorum of validators neither can be proven, so callers should set their own timeout.
+    pub async fn submit(&self, record: Record) -> Result<CommitCertificate, Error> {
+        self.start_submission(record).await?.await
+    }
+
+    /// Signs and queues `record` like [`Client::submit`], without waiting for its outcome. It
+    /// waits while `max_pending_requests` submissions are pending.
+    pub async fn start_submission(&self, record: Record) -> Result<Submission, Error> {
+        let permit = self.0.capacity.clone().acquire_owned().await.map_err(|_| Error::Closed)?;
+        if !self.get_identity().config.is_ordered {
+            return Ok(self.queue_job(self.sign_record(record, None).await?, None, permit));
+        }
+        // The lock is held until the job is queued, so that `after` follows the order of sending.
+        let mut last_record = self.0.last_record.lock().await;
+        let request_id = record.request_id;
+        let predecessor = last_record.clone().filter(|(_, chain)| !chain.is_broken());
+        let (after, chain) = predecessor.unzip();
+        let chain = chain.unwrap_or_default();
+        let request = self.sign_record(record, after.filter(|&after| after != request_id)).await?;
+        *last_record = Some((request_id, chain.clone()));
+        Ok(self.queue_job(request, Some(chain), permit))
+    }
+
+    /// Submits a request that any client key has signed, with the retries of [`Client::submit`].
+    /// It fails with [`Error::QueueFull`] instead of waiting.
+    pub fn submit_signed(&self, request: Request) -> Submission {
+        let Identity { consortium, config, .. } = self.get_identity();
+        let permit = consortium.check_author(&request).and_then(|()| {
+            self.check_own_role()?;
+            request.verify_payload()?;
+            let permit = self.0.capacity.clone().try_acquire_owned();
+            permit.map_err(|_| Error::QueueFull(config.max_pending_requests))
+        });
+        match permit {
+            Ok(permit) => self.queue_job(request, None, permit),
+            Err(error) => {
+                let (sender, receiver) = oneshot::channel();
+                let _ = sender.send(Err(error));
+                Submission(receiver)
+            }
+        }
+    }
+
+    /// Returns the certificate of the request with `key`, or that f + 1 validators lack it so far.
+    pub async fn get_outcome(&self, key: RequestKey) -> Result<RequestOutcome, Error> {
+        self.0.reader.get_outcome(key, None).await
+    }
+
+    /// Returns the entry at `position` with its proof, or `None` if f + 1 validators lack it.
+    pub async fn get_entry(&self, position: Position) -> Result<Option<CommitCertificate>, Error> {
+        let read = |client: ValidatorClient| async move { client.get_entry(position).await };
+        self.0.reader.read_until_proven(read, Option::is_some).await
+    }
+
+    /// Reads at most `max_count` entries from `start`. The result is empty only if `max_count` is
+    /// 0 or f + 1 validators lack the entry at `start`.
+    pub async fn read_range(&self, start: Position, max_count: u32) -> Result<EntryRange, Error> {
+        let read =
+            |client: ValidatorClient| async move { client.read_range(start, max_count).await };
+        let is_proven = |range: &EntryRange| max_count == 0 || !range.entries.is_empty();
+        self.0.reader.read_until_proven(read, is_proven).await
+    }
+
+    /// Returns one validator's certified head, or `None` at height 0.
+    pub async fn get_head(&self) -> Result<Option<Arc<CertifiedHead>>, Error> {
+        self.0.reader.read_any(|client| async move { client.get_head().await }).await
+    }
+
+    /// Streams every entry from `start` exactly once and in order, or with `None` only heads. It
+    /// changes validators when one fails, lies or withholds, and never ends. Its items have the
+    /// type of [`ValidatorClient::follow`]'s, but none is an error.
+    pub fn follow(&self, start: Option<Position>) -> BoxStream<'static, Result<EntryRange, Error>> {
+        self.0.reader.clone().follow(start).map(Ok).boxed()
+    }
+
+    /// Returns the status of one validator, at first the home validator.
+    pub async fn get_status(&self) -> Result<ValidatorStatus, Error> {
+        self.0.reader.read_any(|client| async move { client.get_status().await }).await
+    }
+
+    /// Returns a client that calls only `validator`, and does not retry.
+    pub fn select_validator(&self, validator: ValidatorIndex) -> ValidatorClient {
+        self.0.reader.pool.select_validator(validator)
+    }
+
+    fn get_identity(&self) -> &Identity {
+        &self.0.reader.pool.identity
+    }
+
+    fn check_own_role(&self) -> Result<(), Error> {
+        let Identity { consortium, signer, .. } = self.get_identity();
+        let key = signer.get_public_key();
+        match consortium.get_role(&key) {
+            Some(Role::Client { .. }) => Ok(()),
+            _ => Err(Error::NotAuthor(key)),
+        }
+    }
+
+    async fn sign_record(
+        &self,
+        record: Record,
+        after: Option<RequestId>,
+    ) -> Result<Request, Error> {
+        let Identity { consortium, signer, config } = self.get_identity();
+        let Record { request_id, kind, trade_id, payload } = record;
+        let expires_at = Timestamp::read_system_clock().saturating_add(config.request_lifetime);
+        let content = RequestContent { request_id, expires_at, after, kind, trade_id, payload };
+        let ledger_id = *consortium.get_committee().get_ledger_id();
+        let envelope = Envelope::new(ledger_id, signer.get_public_key(), &content)?;
+        let signature = signer.sign_message(&envelope.get_signing_message()).await?;
+        let request = Request::assemble(&envelope, &signature, &content.payload)?;
+        consortium.check_author(&request)?;
+        Ok(request)
+    }
+
+    fn queue_job(
+        &self,
+        request: Request,
+        chain: Option<Chain>,
+        permit: OwnedSemaphorePermit,
+    ) -> Submission {
+        let (outcome, receiver) = oneshot::channel();
+        // If the submitter is gone, dropping the job resolves the submission to `Error::Closed`.
+        let _ = self.0.jobs.send(Job { request, chain, outcome, _permit: permit });
+        Submission(receiver)
+    }
+}
+
+impl Future for Submission {
+    type Output = Result<CommitCertificate, Error>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        self.0.poll_unpin(context).map(|outcome| outcome.unwrap_or(Err(Error::Closed)))
+    }
+}

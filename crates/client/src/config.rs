@@ -1,0 +1,94 @@
+//! The settings of a client, and the traits through which it signs and connects.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{self, BoxFuture};
+use kiravale_types::{PublicKey, SecretKey, Signature, ValidatorIndex};
+use tokio::io::{AsyncRead, AsyncWrite};
+
+use crate::Error;
+
+/// The settings of a [`crate::Client`].
+#[derive(Clone)]
+pub struct ClientConfig {
+    /// The validator to use while it works. The default is that of the key's member, or a random
+    /// one for an auditor.
+    pub home: Option<ValidatorIndex>,
+    /// Whether each record names the previous one in `after`, so that no validator can reorder
+    /// them (L6). It is off by default because one delayed record then delays all later ones.
+    pub is_ordered: bool,
+    /// The time from signing a record to its `expires_at`.
+    pub request_lifetime: Duration,
+    /// How long a request stays unanswered before a second validator is tried.
+    pub response_timeout: Duration,
+    /// The most submissions without an outcome.
+    pub max_pending_requests: usize,
+    /// Opens the byte streams below TLS.
+    pub connector: Arc<dyn Connector>,
+}
+
+/// An Ed25519 key, which may be held by a hardware module or a remote service.
+pub trait Signer: Send + Sync {
+    /// Returns the public key.
+    fn get_public_key(&self) -> PublicKey;
+
+    /// Signs `message` with pure Ed25519. A failure should be [`Error::Signer`].
+    fn sign_message<'a>(&'a self, message: &'a [u8]) -> BoxFuture<'a, Result<Signature, Error>>;
+}
+
+/// Opens byte streams to validators. The SDK runs TLS on top, so a connector is not trusted.
+pub trait Connector: Send + Sync {
+    /// Connects to `validator`, whose `api_address` in the genesis file is `address`.
+    fn connect<'a>(
+        &'a self,
+        validator: ValidatorIndex,
+        address: &'a str,
+    ) -> BoxFuture<'a, io::Result<Box<dyn Transport>>>;
+}
+
+/// A reliable byte stream.
+pub trait Transport: AsyncRead + AsyncWrite + Send + Unpin {}
+
+/// The default connector.
+#[derive(Debug, Clone, Copy)]
+pub struct TcpConnector;
+
+impl Default for ClientConfig {
+    fn default() -> Self {
+        Self {
+            home: None,
+            is_ordered: false,
+            request_lifetime: Duration::from_secs(300),
+            response_timeout: Duration::from_millis(1200),
+            max_pending_requests: 65_536,
+            connector: Arc::new(TcpConnector),
+        }
+    }
+}
+
+impl Signer for SecretKey {
+    fn get_public_key(&self) -> PublicKey {
+        SecretKey::get_public_key(self)
+    }
+
+    fn sign_message<'a>(&'a self, message: &'a [u8]) -> BoxFuture<'a, Result<Signature, Error>> {
+        Box::pin(future::ok(self.sign(message)))
+    }
+}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Transport for T {}
+
+impl Connector for TcpConnector {
+    fn connect<'a>(
+        &'a self,
+        _validator: ValidatorIndex,
+        address: &'a str,
+    ) -> BoxFuture<'a, io::Result<Box<dyn Transport>>> {
+        Box::pin(async move {
+            let stream = kiravale_network::socket::connect_stream(address).await?;
+            Ok(Box::new(stream) as Box<dyn Transport>)
+        })
+    }
+}

@@ -1,0 +1,146 @@
+//! One authenticated HTTP/2 connection to one validator, reopened when it fails.
+
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use hyper::body::Incoming;
+use hyper::client::conn::http2::{Builder, SendRequest};
+use hyper::header::HeaderValue;
+use hyper::{Request, Response, Uri};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use kiravale_network::tls;
+use kiravale_proto::v1::ledger_client::LedgerClient;
+use kiravale_proto::{
+    AUTHORIZATION_HEADER, AccessClaims, CONNECTION_WINDOW_BYTES, STREAM_WINDOW_BYTES,
+};
+use kiravale_types::{Signable, Timestamp, ValidatorDescriptor, ValidatorIndex};
+use tokio::io::BufReader;
+use tokio::sync::Mutex;
+use tokio::time::timeout;
+use tokio_rustls::TlsConnector;
+use tonic::body::Body;
+
+use crate::{ClientConfig, Consortium, Error, Signer};
+
+/// Without a buffer, rustls reads 4 KiB per system call.
+const READ_BUFFER_BYTES: usize = 32 << 10;
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// A connection that is silent for this long is sent a ping, and closed if that stays unanswered
+/// for as long again.
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(10);
+/// A token is renewed at half of its lifetime, which tolerates 15 minutes of clock error.
+const TOKEN_LIFETIME: Duration = Duration::from_secs(1800);
+
+/// Who calls which ledger, and how.
+pub(crate) struct Identity {
+    pub consortium: Arc<Consortium>,
+    pub signer: Arc<dyn Signer>,
+    pub config: ClientConfig,
+}
+
+/// The socket closes once this and every call on it are dropped.
+pub(crate) struct Connection {
+    pub identity: Arc<Identity>,
+    pub validator: ValidatorIndex,
+    channel: Mutex<Option<Channel>>,
+}
+
+/// Adds the token to each call. It replaces tonic's channel, which costs one more task and queue.
+#[derive(Clone)]
+pub(crate) struct Channel {
+    sender: SendRequest<Body>,
+    token: HeaderValue,
+    renew_token_at: Timestamp,
+}
+
+impl Connection {
+    pub fn new(identity: Arc<Identity>, validator: ValidatorIndex) -> Self {
+        Self { identity, validator, channel: Mutex::new(None) }
+    }
+
+    /// Returns a stub with an open connection and a valid token.
+    pub async fn get_stub(&self) -> Result<LedgerClient<Channel>, Error> {
+        let mut slot = self.channel.lock().await;
+        let now = Timestamp::read_system_clock();
+        let channel = match slot.take().filter(|channel| !channel.sender.is_closed()) {
+            Some(channel) if now < channel.renew_token_at => channel,
+            Some(channel) => self.build_channel(channel.sender, now).await?,
+            None => {
+                let sender = timeout(CONNECT_TIMEOUT, self.open_connection()).await;
+                let sender = sender.map_err(|_| self.build_error("connection timed out"))??;
+                self.build_channel(sender, now).await?
+            }
+        };
+        let origin = Uri::from_static("https://kiravale");
+        Ok(LedgerClient::with_origin(slot.insert(channel).clone(), origin))
+    }
+
+    async fn open_connection(&self) -> Result<SendRequest<Body>, Error> {
+        let descriptor = self.get_descriptor()?;
+        let address = &descriptor.api_address;
+        let handshake = async {
+            let stream = self.identity.config.connector.connect(self.validator, address).await?;
+            let config = tls::build_api_client_config(descriptor.public_key);
+            let stream = BufReader::with_capacity(READ_BUFFER_BYTES, stream);
+            TlsConnector::from(config).connect(tls::get_server_name(), stream).await
+        };
+        let stream = handshake.await.map_err(|error: std::io::Error| {
+            self.build_error(format!("connection to {address} failed: {error}"))
+        })?;
+        let (sender, driver) = Builder::new(TokioExecutor::new())
+            .timer(TokioTimer::new())
+            .initial_stream_window_size(STREAM_WINDOW_BYTES)
+            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+            .keep_alive_interval(KEEP_ALIVE_INTERVAL)
+            .keep_alive_timeout(KEEP_ALIVE_INTERVAL)
+            .handshake(TokioIo::new(stream))
+            .await
+            .map_err(|error| self.build_error(error))?;
+        tokio::spawn(driver);
+        Ok(sender)
+    }
+
+    async fn build_channel(
+        &self,
+        sender: SendRequest<Body>,
+        now: Timestamp,
+    ) -> Result<Channel, Error> {
+        let Identity { consortium, signer, .. } = &*self.identity;
+        let claims = AccessClaims {
+            validator: self.get_descriptor()?.public_key,
+            caller: signer.get_public_key(),
+            expires_at: now.saturating_add(TOKEN_LIFETIME),
+        };
+        let message = claims.get_signing_message(consortium.get_committee().get_ledger_id());
+        let header = claims.encode_header(&signer.sign_message(&message).await?);
+        let mut token = HeaderValue::try_from(header).expect("a token is ASCII");
+        token.set_sensitive(true);
+        Ok(Channel { sender, token, renew_token_at: now.saturating_add(TOKEN_LIFETIME / 2) })
+    }
+
+    fn get_descriptor(&self) -> Result<&ValidatorDescriptor, Error> {
+        let member = self.identity.consortium.get_genesis().members.get(self.validator.as_usize());
+        Ok(&member.ok_or_else(|| self.build_error("index is not in the genesis file"))?.validator)
+    }
+
+    fn build_error(&self, cause: impl std::fmt::Display) -> Error {
+        Error::new_unavailable(self.validator, cause)
+    }
+}
+
+impl tonic::codegen::Service<Request<Body>> for Channel {
+    type Response = Response<Incoming>;
+    type Error = hyper::Error;
+    type Future = BoxFuture<'static, Result<Self::Response, Self::Error>>;
+
+    fn poll_ready(&mut self, context: &mut Context<'_>) -> Poll<Result<(), Self::Error>> {
+        self.sender.poll_ready(context)
+    }
+
+    fn call(&mut self, mut request: Request<Body>) -> Self::Future {
+        request.headers_mut().insert(AUTHORIZATION_HEADER, self.token.clone());
+        Box::pin(self.sender.send_request(request))
+    }
+}

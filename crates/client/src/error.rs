@@ -1,0 +1,78 @@
+//! The errors of the SDK.
+
+use std::fmt::Display;
+use std::time::Duration;
+
+use kiravale_types::{CommitCertificate, EntryKind, PublicKey, RequestError, ValidatorIndex};
+
+use crate::{RefusalReason, RejectionReason};
+
+/// Why a call failed. The variants that name a validator prove nothing about the ledger, and a
+/// submission through [`crate::Client`] never ends in one.
+#[derive(Debug, Clone, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum Error {
+    /// The request never commits: the SDK itself found it invalid.
+    #[error("invalid request: {0}")]
+    Invalid(#[from] RequestError),
+    /// The request never commits: its signer may not author records.
+    #[error("key {0} is not a client key in the genesis file")]
+    NotAuthor(PublicKey),
+    /// The request never commits: only validators author its kind.
+    #[error("kind {0:?} is a system kind")]
+    SystemKind(EntryKind),
+    /// The request never commits: this certificate holds its id with other content (R2).
+    #[error("request id is already recorded with other content at position {}", .0.entry.position)]
+    Conflict(Box<CommitCertificate>),
+    /// The request never commits: f + 1 validators report it absent after `expires_at` (R3).
+    #[error("request expired without being recorded")]
+    Expired,
+    /// In ordered mode, an earlier record failed. This one can commit only if that record's id is
+    /// recorded after all, so submit it again under the same id.
+    #[error("an earlier request in the ordered sequence was not recorded")]
+    PredecessorFailed,
+    /// The request was not sent.
+    #[error("max_pending_requests ({0}) submissions are already pending")]
+    QueueFull(usize),
+    #[error("key {0} is not registered in the genesis file")]
+    UnknownKey(PublicKey),
+    #[error("signer failed: {0}")]
+    Signer(String),
+    /// The outcome is unknown.
+    #[error("the client's runtime has shut down")]
+    Closed,
+    #[error("validator {validator} refused the request ({reason:?}), retry after {retry_after:?}")]
+    Refused {
+        validator: ValidatorIndex,
+        reason: RefusalReason,
+        retry_after: Duration,
+        alternatives: Vec<ValidatorIndex>,
+    },
+    #[error("validator {validator} rejected the request ({reason:?}): {message:?}")]
+    Rejected { validator: ValidatorIndex, reason: RejectionReason, message: String },
+    #[error("validator {validator} is unavailable: {message}")]
+    Unavailable { validator: ValidatorIndex, message: String },
+    #[error("validator {validator} refused the access token: {message:?}")]
+    Unauthenticated { validator: ValidatorIndex, message: String },
+    #[error("validator {validator} sent a response that does not verify: {message}")]
+    InvalidResponse { validator: ValidatorIndex, message: String },
+}
+
+impl Error {
+    pub(crate) fn new_unavailable(validator: ValidatorIndex, cause: impl Display) -> Self {
+        Self::Unavailable { validator, message: cause.to_string() }
+    }
+
+    pub(crate) fn new_invalid_response(validator: ValidatorIndex, cause: impl Display) -> Self {
+        Self::InvalidResponse { validator, message: cause.to_string() }
+    }
+
+    pub(crate) fn from_status(validator: ValidatorIndex, status: &tonic::Status) -> Self {
+        match status.code() {
+            tonic::Code::Unauthenticated => {
+                Self::Unauthenticated { validator, message: status.message().to_owned() }
+            }
+            code => Self::new_unavailable(validator, format!("{code:?}: {:?}", status.message())),
+        }
+    }
+}

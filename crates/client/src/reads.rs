@@ -1,0 +1,191 @@
+//! Reads that fail over between validators.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::{self, BoxStream, FuturesUnordered};
+use kiravale_types::{Height, Position, RequestKey, Timestamp, ValidatorIndex};
+use parking_lot::Mutex;
+use rand::seq::SliceRandom;
+use tokio::time::{sleep, timeout};
+
+use crate::validator_client::ConnectionPool;
+use crate::{EntryRange, Error, RequestOutcome, ValidatorClient};
+
+/// The time without progress after which a follower compares its head with another validator's.
+const FOLLOW_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// The delay before a follower opens a stream to the next validator.
+const FOLLOW_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+pub(crate) struct Reader {
+    pub pool: ConnectionPool,
+    /// The validator that answered last, which is asked first.
+    preferred: Mutex<ValidatorClient>,
+}
+
+struct Follower {
+    reader: Arc<Reader>,
+    source: ValidatorIndex,
+    ranges: BoxStream<'static, Result<EntryRange, Error>>,
+    /// `None` if only heads are followed.
+    next_position: Option<Position>,
+    /// The highest head yielded so far.
+    height: Height,
+}
+
+impl Reader {
+    pub fn new(pool: ConnectionPool) -> Self {
+        Self { preferred: Mutex::new(pool.home.clone()), pool }
+    }
+
+    /// Returns the first verified answer to `read`.
+    pub async fn read_any<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        read: impl Fn(ValidatorClient) -> F,
+    ) -> Result<T, Error> {
+        self.read_until_proven(read, |_| true).await
+    }
+
+    /// Returns the first answer that `is_proven`, or else the last of f + 1 other answers, at
+    /// least one of which is honest. A failed or slow call starts another, to a further validator.
+    pub async fn read_until_proven<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        read: impl Fn(ValidatorClient) -> F,
+        is_proven: impl Fn(&T) -> bool,
+    ) -> Result<T, Error> {
+        let identity = &self.pool.identity;
+        let weak_quorum = identity.consortium.get_committee().get_weak_quorum();
+        let first = self.preferred.lock().get_validator();
+        let mut validators = [first].into_iter().chain(self.shuffle_other_validators(first));
+        let mut calls = FuturesUnordered::new();
+        let (mut unproven_count, mut start_count) = (0, 1);
+        let mut first_error = None;
+        loop {
+            for validator in validators.by_ref().take(start_count) {
+                let client = self.pool.select_validator(validator);
+                let call = read(client.clone());
+                calls.push(async move { (call.await, client) });
+            }
+            start_count = match timeout(identity.config.response_timeout, calls.next()).await {
+                Ok(Some((Ok(answer), client))) if is_proven(&answer) => {
+                    *self.preferred.lock() = client;
+                    return Ok(answer);
+                }
+                Ok(Some((Ok(answer), _))) => {
+                    unproven_count += 1;
+                    if unproven_count == weak_quorum {
+                        return Ok(answer);
+                    }
+                    (weak_quorum - unproven_count).saturating_sub(calls.len())
+                }
+                Ok(Some((Err(error), _))) => {
+                    first_error.get_or_insert(error);
+                    1
+                }
+                Ok(None) => return Err(first_error.expect("fewer than f + 1 calls succeeded")),
+                Err(_) => calls.len(),
+            };
+        }
+    }
+
+    /// Looks up `key`. With `expires_at`, only absence at a later head counts (R3).
+    pub async fn get_outcome(
+        &self,
+        key: RequestKey,
+        expires_at: Option<Timestamp>,
+    ) -> Result<RequestOutcome, Error> {
+        let read = |client: ValidatorClient| async move {
+            let outcome = client.query_outcome(key, expires_at).await?;
+            if let (RequestOutcome::Absent(head), Some(expires_at)) = (&outcome, expires_at)
+                && head.as_ref().is_none_or(|head| head.header.timestamp <= expires_at)
+            {
+                let cause = format!("head is not later than expires_at {expires_at}");
+                return Err(Error::new_unavailable(client.get_validator(), cause));
+            }
+            Ok(outcome)
+        };
+        self.read_until_proven(read, |outcome| matches!(outcome, RequestOutcome::Committed(_)))
+            .await
+    }
+
+    /// Streams ranges without a gap or a repetition, from whichever validator serves them.
+    pub fn follow(self: Arc<Self>, start: Option<Position>) -> BoxStream<'static, EntryRange> {
+        let client = self.preferred.lock().clone();
+        let follower = Follower {
+            reader: self,
+            source: client.get_validator(),
+            ranges: client.follow(start),
+            next_position: start,
+            height: Height(0),
+        };
+        let ranges = stream::unfold(follower, |mut follower| async move {
+            Some((follower.receive_range().await, follower))
+        });
+        ranges.boxed()
+    }
+
+    fn shuffle_other_validators(&self, excluded: ValidatorIndex) -> Vec<ValidatorIndex> {
+        let validators = self.pool.identity.consortium.get_committee().iter_validators();
+        let mut validators: Vec<_> = validators.filter(|&other| other != excluded).collect();
+        validators.shuffle(&mut rand::rng());
+        validators
+    }
+}
+
+impl Follower {
+    async fn receive_range(&mut self) -> EntryRange {
+        loop {
+            let (reader, source) = (self.reader.clone(), self.source);
+            let (position, height) = (self.next_position, self.height);
+            let next_source = tokio::select! {
+                biased;
+                range = self.receive_from_source() => match range {
+                    Ok(range) => return range,
+                    Err(error) => {
+                        tracing::debug!(%error, "follower changes its validator");
+                        sleep(FOLLOW_RETRY_DELAY).await;
+                        reader.pool.select_validator(reader.shuffle_other_validators(source)[0])
+                    }
+                },
+                client = find_validator_ahead(&reader, source, position, height) => client,
+            };
+            self.source = next_source.get_validator();
+            self.ranges = next_source.follow(self.next_position);
+        }
+    }
+
+    /// Returns the next range that holds an entry or a higher head.
+    async fn receive_from_source(&mut self) -> Result<EntryRange, Error> {
+        while let Some(range) = self.ranges.next().await.transpose()? {
+            let height = range.head.as_ref().map_or(Height(0), |head| head.header.height);
+            if height > self.height || !range.entries.is_empty() {
+                self.height = self.height.max(height);
+                if let Some(position) = &mut self.next_position {
+                    position.0 += range.entries.len() as u64;
+                }
+                return Ok(range);
+            }
+        }
+        Err(Error::new_unavailable(self.source, "stream ended"))
+    }
+}
+
+/// Only another validator's head distinguishes a source that withholds from an idle ledger.
+async fn find_validator_ahead(
+    reader: &Reader,
+    source: ValidatorIndex,
+    next_position: Option<Position>,
+    height: Height,
+) -> ValidatorClient {
+    loop {
+        sleep(FOLLOW_CHECK_INTERVAL).await;
+        let client = reader.pool.select_validator(reader.shuffle_other_validators(source)[0]);
+        if let Ok(Ok(Some(head))) = timeout(FOLLOW_CHECK_INTERVAL, client.get_head()).await
+            && (head.header.height > height
+                || next_position.is_some_and(|position| position.0 < head.header.entry_count))
+        {
+            return client;
+        }
+    }
+}

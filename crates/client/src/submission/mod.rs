@@ -1,0 +1,409 @@
+//! The task that delivers one client's requests (L6).
+//!
+//! | Event | Reaction |
+//! |---|---|
+//! | A certificate or conflict verifies | The request is complete. |
+//! | Refusal | It and all new requests go to another validator. The admitted ones stay. |
+//! | Disconnection, or a reply that is wrong | All of that validator's requests are resent. |
+//! | Silence | A probe sends only the oldest request to another validator. |
+//! | A probe commits and the silence lasts | All of the silent validator's requests are resent. |
+//! | `expires_at` passes | f + 1 validators are asked for the outcome (R3). |
+//! | The home validator is no longer avoided | If it reports itself ready, new requests go there. |
+//!
+//! A probe distinguishes a faulty validator from a mode switch, in which nobody commits, at the
+//! cost of one duplicate instead of the whole backlog.
+
+mod queue;
+mod router;
+
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use futures::stream::{self, BoxStream, FuturesUnordered};
+use futures::{FutureExt, StreamExt};
+use kiravale_proto::{MAX_STREAM_REQUEST_COUNT, v1};
+use kiravale_types::{CommitCertificate, Request, Timestamp, ValidatorIndex, ValidatorSet};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+pub(crate) use self::queue::{Chain, Job};
+use self::queue::{PendingQueue, Transmission};
+use self::router::{Router, add_jitter};
+use crate::reads::Reader;
+use crate::verifier::{SubmitReply, check_content};
+use crate::{Error, Phase, RefusalReason, RejectionReason, RequestOutcome, ValidatorClient};
+
+/// How much later than a probed validator an honest one may answer: a long round trip.
+const PROBE_GRACE_PERIOD: Duration = Duration::from_millis(400);
+/// The most probes in flight. A further one replaces them.
+const MAX_PROBE_COUNT: usize = 4;
+/// The limit of unanswered requests after an overload refusal. Each certificate raises it by one.
+const OVERLOAD_WINDOW: usize = 32;
+/// The most expired requests whose outcomes are queried at once.
+const MAX_EXPIRY_QUERY_COUNT: usize = 32;
+const EXPIRY_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+pub(crate) struct Submitter {
+    reader: Arc<Reader>,
+    queue: PendingQueue,
+    router: Router,
+    /// At most one per validator. All but the current one only await replies.
+    streams: Vec<SubmitStream>,
+    /// The validator that gets new requests. It has a stream.
+    current: Option<ValidatorIndex>,
+    /// The limit of unanswered requests at the current validator.
+    window: usize,
+    probes: Tasks,
+    /// The targets of `probes`.
+    probed: ValidatorSet,
+    suspicion: Option<Suspicion>,
+    expiry_queries: Tasks,
+    /// At most one status query to the home validator.
+    home_checks: Tasks,
+    /// When to look for silence and expiry next. `None` only while no request is pending.
+    next_check_at: Option<Instant>,
+}
+
+type Tasks = FuturesUnordered<BoxFuture<'static, Event>>;
+
+struct SubmitStream {
+    validator: ValidatorIndex,
+    /// The window bounds this queue.
+    requests: mpsc::UnboundedSender<v1::SubmitRequest>,
+    replies: BoxStream<'static, Result<(u64, SubmitReply), Error>>,
+}
+
+/// A request that was sent to `target` at `started_at`, because `suspect` was silent.
+struct Probe {
+    sequence: u64,
+    suspect: ValidatorIndex,
+    target: ValidatorClient,
+    started_at: Instant,
+}
+
+/// A probe has committed, so its suspect must answer all older requests by `deadline`.
+struct Suspicion {
+    probe: Probe,
+    deadline: Instant,
+}
+
+enum Event {
+    Reply(ValidatorIndex, Result<(u64, SubmitReply), Error>),
+    ProbeEnded(Probe, Result<CommitCertificate, Error>),
+    ExpiryResolved(u64, Result<CommitCertificate, Error>),
+    HomeChecked { is_ready: bool },
+}
+
+impl Submitter {
+    pub fn new(reader: Arc<Reader>) -> Self {
+        let validator_count = reader.pool.identity.consortium.get_committee().get_size();
+        Self {
+            router: Router::new(reader.pool.home.get_validator(), validator_count, Instant::now()),
+            reader,
+            queue: PendingQueue::default(),
+            streams: Vec::new(),
+            current: None,
+            window: MAX_STREAM_REQUEST_COUNT,
+            probes: Tasks::new(),
+            probed: ValidatorSet::default(),
+            suspicion: None,
+            expiry_queries: Tasks::new(),
+            home_checks: Tasks::new(),
+            next_check_at: None,
+        }
+    }
+
+    /// Runs until the client is dropped and nobody awaits a pending request.
+    pub async fn run(mut self, mut jobs: mpsc::UnboundedReceiver<Job>) {
+        let mut timer = std::pin::pin!(sleep_until(Instant::now()));
+        let (mut is_timer_set, mut is_client_alive) = (false, true);
+        while is_client_alive || self.queue.is_awaited() {
+            tokio::select! {
+                biased;
+                () = &mut timer, if is_timer_set => is_timer_set = false,
+                event = poll_fn(|context| self.poll_event(context)) => self.handle_event(event),
+                job = jobs.recv(), if is_client_alive => match job {
+                    Some(job) => self.queue.push_job(job),
+                    None => is_client_alive = false,
+                },
+            }
+            let now = Instant::now();
+            self.handle_deadlines(now);
+            self.send_requests(now);
+            // A timer that fires early is harmless, so it is reset only to an earlier time.
+            if let Some(deadline) = self.get_deadline(now)
+                && (!is_timer_set || deadline < timer.deadline())
+            {
+                timer.as_mut().reset(deadline);
+                is_timer_set = true;
+            }
+        }
+    }
+
+    fn poll_event(&mut self, context: &mut Context<'_>) -> Poll<Event> {
+        for tasks in [&mut self.probes, &mut self.expiry_queries, &mut self.home_checks] {
+            if !tasks.is_empty()
+                && let Poll::Ready(Some(event)) = tasks.poll_next_unpin(context)
+            {
+                return Poll::Ready(event);
+            }
+        }
+        for stream in &mut self.streams {
+            if let Poll::Ready(Some(reply)) = stream.replies.poll_next_unpin(context) {
+                return Poll::Ready(Event::Reply(stream.validator, reply));
+            }
+        }
+        Poll::Pending
+    }
+
+    fn get_deadline(&self, now: Instant) -> Option<Instant> {
+        let resume_at = Some(self.router.get_resume_time()).filter(|&time| time > now);
+        let suspicion_deadline = self.suspicion.as_ref().map(|suspicion| suspicion.deadline);
+        [resume_at, suspicion_deadline, self.next_check_at].into_iter().flatten().min()
+    }
+
+    fn handle_event(&mut self, event: Event) {
+        let now = Instant::now();
+        match event {
+            Event::Reply(validator, Ok((tag, reply))) => {
+                self.handle_reply(validator, tag, reply, now);
+            }
+            Event::Reply(validator, Err(error)) => self.abandon_validator(validator, &error, now),
+            Event::ProbeEnded(probe, outcome) => self.handle_probe_result(probe, outcome, now),
+            Event::ExpiryResolved(sequence, outcome) => {
+                self.queue.complete_request(sequence, outcome);
+                if self.expiry_queries.is_empty() {
+                    self.query_expired_requests();
+                }
+            }
+            Event::HomeChecked { is_ready } => {
+                let home = self.reader.pool.home.get_validator();
+                if is_ready {
+                    self.set_current_validator(home);
+                } else {
+                    self.router.record_fault(home, now);
+                }
+            }
+        }
+    }
+
+    fn handle_reply(
+        &mut self,
+        validator: ValidatorIndex,
+        tag: u64,
+        reply: SubmitReply,
+        now: Instant,
+    ) {
+        let (sequence, is_current_attempt) = self.queue.decode_tag(tag, validator);
+        let Some(request) = self.queue.get_request(sequence) else { return };
+        match reply.verify_outcome(Some(request)) {
+            outcome @ (Ok(_) | Err(Error::Conflict(_))) => {
+                self.window = (self.window + 1).min(MAX_STREAM_REQUEST_COUNT);
+                self.queue.complete_request(sequence, outcome);
+            }
+            Err(Error::Refused { .. } | Error::Rejected { .. }) if !is_current_attempt => {}
+            Err(Error::Refused { reason, retry_after, alternatives, .. }) => {
+                self.queue.requeue_request(sequence);
+                if self.current == Some(validator) {
+                    if reason == RefusalReason::Overloaded {
+                        self.window = OVERLOAD_WINDOW;
+                    }
+                    self.router.record_refusal(validator, retry_after, alternatives, now);
+                    self.leave_current_validator(now);
+                }
+            }
+            Err(error @ Error::Rejected { reason, .. }) => {
+                let ledger_id =
+                    self.reader.pool.identity.consortium.get_committee().get_ledger_id();
+                let is_expired = request.get_expires_at() < Timestamp::read_system_clock();
+                // A rejection counts only if the SDK finds the cause in the request itself (R3).
+                if let Err(cause) = request.verify(ledger_id) {
+                    self.queue.complete_request(sequence, Err(cause.into()));
+                } else if is_expired && reason == RejectionReason::Expired {
+                    self.query_expired_requests();
+                } else {
+                    self.abandon_validator(validator, &error, now);
+                }
+            }
+            Err(error) => self.abandon_validator(validator, &error, now),
+        }
+    }
+
+    fn handle_probe_result(
+        &mut self,
+        probe: Probe,
+        outcome: Result<CommitCertificate, Error>,
+        now: Instant,
+    ) {
+        let target = probe.target.get_validator();
+        self.probed.remove(target);
+        match outcome {
+            Ok(_) | Err(Error::Conflict(_)) => {
+                self.cancel_probes();
+                self.queue.complete_request(probe.sequence, outcome);
+                self.suspicion = Some(Suspicion { probe, deadline: now + PROBE_GRACE_PERIOD });
+            }
+            Err(Error::Refused { retry_after, alternatives, .. }) => {
+                self.router.record_refusal(target, retry_after, alternatives, now);
+            }
+            Err(_) => {
+                let is_new_fault = !self.router.is_avoided(target, now);
+                self.router.record_fault(target, now);
+                if is_new_fault {
+                    self.next_check_at = Some(now);
+                }
+            }
+        }
+    }
+
+    fn handle_deadlines(&mut self, now: Instant) {
+        if let Some(Suspicion { probe, .. }) = self.suspicion.take_if(|it| it.deadline <= now) {
+            let is_overdue = |sent: Transmission| {
+                sent.validator == probe.suspect && sent.sent_at < probe.started_at
+            };
+            if self.queue.iter_sent().any(|(_, sent)| is_overdue(sent)) {
+                let error = Error::new_unavailable(probe.suspect, "requests are unanswered");
+                self.abandon_validator(probe.suspect, &error, now);
+                if self.current.is_none() {
+                    self.set_current_validator(probe.target.get_validator());
+                }
+            }
+        }
+        let response_timeout = self.reader.pool.identity.config.response_timeout;
+        if self.queue.is_empty() {
+            self.next_check_at = None;
+            self.cancel_probes();
+        } else if *self.next_check_at.get_or_insert(now + response_timeout) <= now {
+            self.query_expired_requests();
+            let oldest = self.queue.iter_sent().min_by_key(|(_, sent)| sent.sent_at);
+            let timeout_at = oldest.map_or(now, |(_, sent)| sent.sent_at) + response_timeout;
+            self.next_check_at = Some(timeout_at);
+            match oldest.filter(|_| timeout_at <= now) {
+                Some((sequence, sent)) => {
+                    self.next_check_at = Some(now + add_jitter(response_timeout));
+                    self.start_probe(sequence, sent.validator, now);
+                }
+                None => self.cancel_probes(),
+            }
+        }
+    }
+
+    fn send_requests(&mut self, now: Instant) {
+        if self.queue.has_unsent() && self.router.get_resume_time() <= now {
+            let chosen = self.current.or_else(|| self.router.choose_validator(|_| true, now));
+            let validator = chosen.expect("every validator is eligible");
+            let stream_index = self.set_current_validator(validator);
+            while self.queue.get_sent_count(validator) < self.window
+                && let Some(message) =
+                    self.queue.send_next(Transmission { validator, sent_at: now })
+            {
+                // If the stream has failed, its replies report that.
+                let _ = self.streams[stream_index].requests.send(message);
+            }
+            self.start_home_check(now);
+        }
+        self.streams.retain(|stream| {
+            self.current == Some(stream.validator)
+                || self.queue.get_sent_count(stream.validator) > 0
+        });
+    }
+
+    /// Returns the index of the stream to `validator`.
+    fn set_current_validator(&mut self, validator: ValidatorIndex) -> usize {
+        self.current = Some(validator);
+        self.streams.iter().position(|stream| stream.validator == validator).unwrap_or_else(|| {
+            let (requests, mut receiver) = mpsc::unbounded_channel();
+            let messages = stream::poll_fn(move |context| receiver.poll_recv(context));
+            let replies = self.reader.pool.select_validator(validator).open_submit_stream(messages);
+            self.streams.push(SubmitStream { validator, requests, replies });
+            self.streams.len() - 1
+        })
+    }
+
+    fn leave_current_validator(&mut self, now: Instant) {
+        self.current = None;
+        self.router.start_backoff(now);
+    }
+
+    fn abandon_validator(&mut self, validator: ValidatorIndex, error: &Error, now: Instant) {
+        tracing::debug!(%error, "client changes its validator");
+        self.streams.retain(|stream| stream.validator != validator);
+        self.queue.requeue_validator(validator);
+        self.router.record_fault(validator, now);
+        if self.current == Some(validator) {
+            self.leave_current_validator(now);
+        }
+    }
+
+    fn start_probe(&mut self, sequence: u64, suspect: ValidatorIndex, now: Instant) {
+        if self.probes.len() >= MAX_PROBE_COUNT {
+            self.cancel_probes();
+        }
+        let is_eligible = |validator| validator != suspect && !self.probed.contains(validator);
+        if self.suspicion.is_none()
+            && let Some(target) = self.router.choose_validator(is_eligible, now)
+            && let Some(request) = self.queue.get_request(sequence).cloned()
+        {
+            self.probed.insert(target);
+            let target = self.reader.pool.select_validator(target);
+            self.probes.push(Box::pin(async move {
+                let outcome = target.submit_signed(&request).await;
+                Event::ProbeEnded(Probe { sequence, suspect, target, started_at: now }, outcome)
+            }));
+        }
+    }
+
+    fn cancel_probes(&mut self) {
+        if !self.probes.is_empty() {
+            self.probes.clear();
+            self.probed = ValidatorSet::default();
+        }
+    }
+
+    fn start_home_check(&mut self, now: Instant) {
+        let home = &self.reader.pool.home;
+        if self.current == Some(home.get_validator())
+            || self.router.is_avoided(home.get_validator(), now)
+            || !self.home_checks.is_empty()
+        {
+            return;
+        }
+        let (home, limit) = (home.clone(), self.reader.pool.identity.config.response_timeout);
+        self.home_checks.push(Box::pin(async move {
+            let status = timeout(2 * limit, home.get_status()).await.ok().and_then(Result::ok);
+            let is_ready =
+                status.is_some_and(|it| it.phase == Phase::Voting && it.refusal.is_none());
+            Event::HomeChecked { is_ready }
+        }));
+    }
+
+    fn query_expired_requests(&mut self) {
+        let max_count = MAX_EXPIRY_QUERY_COUNT - self.expiry_queries.len();
+        for (sequence, request) in
+            self.queue.take_expired(Timestamp::read_system_clock(), max_count)
+        {
+            let outcome = resolve_expired_request(self.reader.clone(), request);
+            let event = outcome.map(move |outcome| Event::ExpiryResolved(sequence, outcome));
+            self.expiry_queries.push(event.boxed());
+        }
+    }
+}
+
+/// Waits for a certificate, or for f + 1 reports of absence after `expires_at` (R3).
+async fn resolve_expired_request(
+    reader: Arc<Reader>,
+    request: Request,
+) -> Result<CommitCertificate, Error> {
+    loop {
+        match reader.get_outcome(request.get_key(), Some(request.get_expires_at())).await {
+            Ok(RequestOutcome::Committed(certificate)) => {
+                return check_content(&request, certificate);
+            }
+            Ok(RequestOutcome::Absent(_)) => return Err(Error::Expired),
+            Err(_) => sleep(add_jitter(EXPIRY_RETRY_DELAY)).await,
+        }
+    }
+}

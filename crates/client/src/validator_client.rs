@@ -1,0 +1,192 @@
+//! Verified calls to one validator, without retries, and the pool of their connections.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::stream::{self, BoxStream};
+use futures::{Stream, StreamExt, TryFutureExt};
+use kiravale_proto::v1::{self, ledger_client::LedgerClient};
+use kiravale_types::{
+    CertifiedHead, CommitCertificate, Position, Request, RequestKey, Timestamp, ValidatorIndex,
+};
+use parking_lot::Mutex;
+use tokio::time::timeout;
+
+use crate::connection::{Channel, Connection, Identity};
+use crate::verifier::{ResponseVerifier, SubmitReply};
+use crate::{EntryRange, Error, RequestOutcome, ValidatorStatus};
+
+/// It exceeds the time after which an honest validator answers an undecided submission.
+const CALL_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// Makes each call once, to one validator, and verifies the response. Its connection opens on the
+/// first call and stays open as long as a clone exists.
+#[derive(Clone)]
+pub struct ValidatorClient(Arc<Connection>);
+
+/// At most one connection per validator. Only that to the home validator stays open while unused.
+pub(crate) struct ConnectionPool {
+    pub identity: Arc<Identity>,
+    pub home: ValidatorClient,
+    connections: Mutex<HashMap<ValidatorIndex, Weak<Connection>>>,
+}
+
+impl ValidatorClient {
+    /// Returns the validator that is called.
+    pub fn get_validator(&self) -> ValidatorIndex {
+        self.0.validator
+    }
+
+    /// Submits `request` and waits for this validator's answer.
+    pub async fn submit_signed(&self, request: &Request) -> Result<CommitCertificate, Error> {
+        self.submit_bytes(request.as_bytes().clone()).await
+    }
+
+    /// Submits an encoded request, well formed or not, and waits for this validator's answer.
+    pub async fn submit_bytes(&self, request: Bytes) -> Result<CommitCertificate, Error> {
+        let submitted = Request::parse(request.clone()).ok();
+        let message = v1::SubmitRequest { tag: 0, request };
+        let response = self.call(|mut stub| async move { stub.submit(message).await }).await?;
+        self.build_verifier().verify_submit_head(response).await?.verify_outcome(submitted.as_ref())
+    }
+
+    /// Looks up the request with `key`. Absence is only this validator's claim.
+    pub async fn get_outcome(&self, key: RequestKey) -> Result<RequestOutcome, Error> {
+        self.query_outcome(key, None).await
+    }
+
+    /// Returns the entry at `position` with its proof, or `None` if this validator's head is lower.
+    pub async fn get_entry(&self, position: Position) -> Result<Option<CommitCertificate>, Error> {
+        let message = v1::GetEntryRequest { position: position.0 };
+        let response = self.call(|mut stub| async move { stub.get_entry(message).await }).await?;
+        let verifier = self.build_verifier();
+        match verifier.verify_lookup(response, |entry| entry.position == position).await? {
+            RequestOutcome::Committed(certificate) => Ok(Some(certificate)),
+            RequestOutcome::Absent(Some(head)) if position.0 < head.header.entry_count => {
+                let cause = format!("position {position} is reported absent below the head");
+                Err(Error::new_invalid_response(self.get_validator(), cause))
+            }
+            RequestOutcome::Absent(_) => Ok(None),
+        }
+    }
+
+    /// Reads at most `max_count` entries from `start`, and at least one if the head covers `start`.
+    pub async fn read_range(&self, start: Position, max_count: u32) -> Result<EntryRange, Error> {
+        let message = v1::ReadRangeRequest { start_position: start.0, max_count };
+        let response = self.call(|mut stub| async move { stub.read_range(message).await }).await?;
+        let mut range = self.build_verifier().verify_range(response, start, max_count > 0).await?;
+        range.entries.truncate(max_count as usize);
+        Ok(range)
+    }
+
+    /// Returns this validator's certified head, or `None` at height 0.
+    pub async fn get_head(&self) -> Result<Option<Arc<CertifiedHead>>, Error> {
+        Ok(self.read_range(Position(0), 0).await?.head)
+    }
+
+    /// Streams every entry from `start`, or with `None` only heads. It ends after its first error.
+    pub fn follow(&self, start: Option<Position>) -> BoxStream<'static, Result<EntryRange, Error>> {
+        let client = self.clone();
+        let opening = async move {
+            let message = v1::FollowRequest { start_position: start.map(|start| start.0) };
+            let responses =
+                client.call(|mut stub| async move { stub.follow(message).await }).await?;
+            let state = (client.build_verifier(), client, responses, start.unwrap_or_default());
+            Ok(stream::try_unfold(state, move |state| async move {
+                let (mut verifier, client, mut responses, position) = state;
+                let message = client.receive_message(&mut responses).await?;
+                let range = verifier.verify_range(message, position, start.is_some()).await?;
+                let next_position = Position(position.0 + range.entries.len() as u64);
+                Ok(Some((range, (verifier, client, responses, next_position))))
+            }))
+        };
+        opening.try_flatten_stream().boxed()
+    }
+
+    /// Returns this validator's report of its state. It answers even while it is starting.
+    pub async fn get_status(&self) -> Result<ValidatorStatus, Error> {
+        let message = v1::GetStatusRequest {};
+        let response = self.call(|mut stub| async move { stub.get_status(message).await }).await?;
+        ValidatorStatus::decode_message(self.get_validator(), &response)
+            .map_err(|cause| Error::new_invalid_response(self.get_validator(), cause))
+    }
+
+    /// With `expires_at`, the validator tries to answer at a head with a later timestamp (R3).
+    pub(crate) async fn query_outcome(
+        &self,
+        key: RequestKey,
+        expires_at: Option<Timestamp>,
+    ) -> Result<RequestOutcome, Error> {
+        let message = v1::GetOutcomeRequest {
+            client: Bytes::copy_from_slice(&key.client.0),
+            request_id: Bytes::copy_from_slice(&key.request_id.0),
+            expires_at_ms: expires_at.map(|expires_at| expires_at.0),
+        };
+        let response = self.call(|mut stub| async move { stub.get_outcome(message).await }).await?;
+        self.build_verifier().verify_lookup(response, |entry| entry.request.get_key() == key).await
+    }
+
+    /// Sends `requests` on one stream, and yields each reply with its tag until the first error.
+    pub(crate) fn open_submit_stream(
+        &self,
+        requests: impl Stream<Item = v1::SubmitRequest> + Send + 'static,
+    ) -> BoxStream<'static, Result<(u64, SubmitReply), Error>> {
+        let client = self.clone();
+        let opening = async move {
+            let call = client.call(|mut stub| async move { stub.submit_stream(requests).await });
+            let responses = call.await?;
+            let state = (client.build_verifier(), client, responses);
+            Ok(stream::try_unfold(state, |(mut verifier, client, mut responses)| async move {
+                let response: v1::SubmitResponse = client.receive_message(&mut responses).await?;
+                let reply = (response.tag, verifier.verify_submit_head(response).await?);
+                Ok(Some((reply, (verifier, client, responses))))
+            }))
+        };
+        opening.try_flatten_stream().boxed()
+    }
+
+    async fn call<T, F: Future<Output = tonic::Result<tonic::Response<T>>>>(
+        &self,
+        send_call: impl FnOnce(LedgerClient<Channel>) -> F,
+    ) -> Result<T, Error> {
+        let validator = self.get_validator();
+        // Boxing keeps the handshake's large state out of the futures of long-lived streams.
+        let stub = Box::pin(self.0.get_stub()).await?;
+        match timeout(CALL_TIMEOUT, send_call(stub)).await {
+            Ok(Ok(response)) => Ok(response.into_inner()),
+            Ok(Err(status)) => Err(Error::from_status(validator, &status)),
+            Err(_) => Err(Error::new_unavailable(validator, "call timed out")),
+        }
+    }
+
+    async fn receive_message<T>(&self, responses: &mut tonic::Streaming<T>) -> Result<T, Error> {
+        let validator = self.get_validator();
+        let message = responses.message().await;
+        let message = message.map_err(|status| Error::from_status(validator, &status))?;
+        message.ok_or_else(|| Error::new_unavailable(validator, "stream ended"))
+    }
+
+    fn build_verifier(&self) -> ResponseVerifier {
+        ResponseVerifier::new(self.0.identity.consortium.clone(), self.get_validator())
+    }
+}
+
+impl ConnectionPool {
+    pub fn new(identity: Arc<Identity>, home: ValidatorIndex) -> Self {
+        let connection = Arc::new(Connection::new(identity.clone(), home));
+        let connections = Mutex::new(HashMap::from([(home, Arc::downgrade(&connection))]));
+        Self { identity, home: ValidatorClient(connection), connections }
+    }
+
+    pub fn select_validator(&self, validator: ValidatorIndex) -> ValidatorClient {
+        let mut connections = self.connections.lock();
+        let slot = connections.entry(validator).or_default();
+        ValidatorClient(slot.upgrade().unwrap_or_else(|| {
+            let connection = Arc::new(Connection::new(self.identity.clone(), validator));
+            *slot = Arc::downgrade(&connection);
+            connection
+        }))
+    }
+}

@@ -1,0 +1,22 @@
+//! The gRPC messages and access tokens that validators and the SDK share.
+
+mod conversion;
+mod token;
+
+pub use conversion::{decode_digests, decode_validator_index, encode_digests};
+pub use token::{AUTHORIZATION_HEADER, AccessClaims, TokenError};
+
+/// The code generated from `proto/kiravale/v1`.
+#[allow(missing_docs, clippy::all)]
+pub mod v1 {
+    tonic::include_proto!("kiravale.v1");
+}
+
+/// The most requests of one stream that a validator holds unanswered. It reads no further request
+/// until it has answered one.
+pub const MAX_STREAM_REQUEST_COUNT: usize = 4096;
+/// The HTTP/2 receive window of a stream: 28 MB/s on a 300 ms link, which exceeds the whole
+/// ledger's peak rate.
+pub const STREAM_WINDOW_BYTES: u32 = 8 << 20;
+/// The HTTP/2 receive window of a connection. One stalled stream leaves room for the others.
+pub const CONNECTION_WINDOW_BYTES: u32 = 2 * STREAM_WINDOW_BYTES;
