@@ -2,6 +2,7 @@
 //!
 //! [`init_data_directory`] creates a validator's files, and [`run_node`] runs it as a process.
 
+pub mod api;
 mod config;
 pub mod core_handle;
 mod data_directory;

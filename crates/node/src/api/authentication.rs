@@ -1,0 +1,98 @@
+//! The check of each call's access token. A connection's token is verified once.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use hyper::header::HeaderValue;
+use kiravale_proto::{AccessClaims, TokenError};
+use kiravale_types::{PublicKey, Role, Timestamp};
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use super::Handlers;
+
+/// The most connections that one key may hold.
+pub(super) const MAX_KEY_CONNECTION_COUNT: usize = 32;
+/// After this many invalid signatures a connection's tokens are refused without verification.
+const MAX_FAILURE_COUNT: usize = 8;
+
+/// The connection limit of each key that has connected.
+#[derive(Default, Clone)]
+pub(super) struct KeyConnections(Arc<Mutex<HashMap<PublicKey, Arc<Semaphore>>>>);
+
+/// The authentication state of one connection.
+pub(super) struct Authenticator {
+    handlers: Arc<Handlers>,
+    key_connections: KeyConnections,
+    /// A slot among the unauthenticated connections, then among those of the first caller's key.
+    slot: OwnedSemaphorePermit,
+    last_token: Option<(HeaderValue, AccessClaims, Role)>,
+    failure_count: usize,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub(super) enum AuthenticationError {
+    #[error(transparent)]
+    Token(#[from] TokenError),
+    #[error("key {0} already has {MAX_KEY_CONNECTION_COUNT} connections")]
+    ConnectionLimit(PublicKey),
+}
+
+impl Authenticator {
+    pub fn new(
+        handlers: Arc<Handlers>,
+        key_connections: KeyConnections,
+        unauthenticated_slot: OwnedSemaphorePermit,
+    ) -> Self {
+        let slot = unauthenticated_slot;
+        Self { handlers, key_connections, slot, last_token: None, failure_count: 0 }
+    }
+
+    /// Returns whether any call on the connection had a valid token.
+    pub fn is_authenticated(&self) -> bool {
+        self.last_token.is_some()
+    }
+
+    /// Returns the role of the key that signed the token in `header`.
+    pub fn authenticate_call(
+        &mut self,
+        header: Option<&HeaderValue>,
+    ) -> Result<Role, AuthenticationError> {
+        let header = header.ok_or(TokenError::Malformed)?;
+        let now = Timestamp::read_system_clock();
+        if let Some((verified, claims, role)) = &self.last_token
+            && verified == header
+        {
+            claims.check_expiry(now)?;
+            return Ok(*role);
+        }
+        let (claims, role) = self.verify_token(header, now)?;
+        if !self.is_authenticated() {
+            let mut limits = self.key_connections.0.lock();
+            let limit = limits.entry(claims.caller);
+            let limit = limit.or_insert_with(|| Arc::new(Semaphore::new(MAX_KEY_CONNECTION_COUNT)));
+            let slot = limit.clone().try_acquire_owned();
+            self.slot = slot.map_err(|_| AuthenticationError::ConnectionLimit(claims.caller))?;
+        }
+        self.last_token = Some((header.clone(), claims, role));
+        Ok(role)
+    }
+
+    fn verify_token(
+        &mut self,
+        header: &HeaderValue,
+        now: Timestamp,
+    ) -> Result<(AccessClaims, Role), TokenError> {
+        let Handlers { context, roles, .. } = &*self.handlers;
+        let own_key = context.key.get_public_key();
+        let (claims, signature) = AccessClaims::decode_header(header.as_bytes(), own_key)?;
+        let role = *roles.get(&claims.caller).ok_or(TokenError::UnknownKey(claims.caller))?;
+        claims.check_expiry(now)?;
+        if self.failure_count >= MAX_FAILURE_COUNT {
+            return Err(TokenError::Signature);
+        }
+        let verification = claims.verify_signature(context.committee.get_ledger_id(), &signature);
+        verification.inspect_err(|_| self.failure_count += 1)?;
+        Ok((claims, role))
+    }
+}

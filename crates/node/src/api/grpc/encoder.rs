@@ -1,0 +1,157 @@
+//! The conversion of the handlers' results into messages.
+
+use bytes::Bytes;
+use kiravale_consensus::{Phase, Status};
+use kiravale_proto::encode_digests;
+use kiravale_proto::v1::{self, lookup_response, submit_response};
+use kiravale_types::encoding::encode;
+use kiravale_types::{CertifiedHead, CommitCertificate, Height, Mode, RequestError};
+
+use crate::api::reads::{CertifiedRange, Lookup};
+use crate::api::session::{Outcome, RefusalCause, Rejection};
+
+/// Encodes the responses of one call. It omits a head that the previous response also had.
+#[derive(Default)]
+pub(super) struct ResponseEncoder {
+    last_height: Option<Height>,
+}
+
+impl ResponseEncoder {
+    pub fn encode_outcome(&mut self, tag: u64, outcome: Outcome) -> v1::SubmitResponse {
+        let outcome = match outcome {
+            Outcome::Committed { certificate, is_verbatim } => {
+                let mut message = self.encode_certificate(&certificate);
+                if is_verbatim {
+                    message.request.clear();
+                }
+                submit_response::Outcome::Committed(message)
+            }
+            Outcome::Conflict(certificate) => {
+                submit_response::Outcome::Conflict(self.encode_certificate(&certificate))
+            }
+            Outcome::Refused { cause, retry_after, alternatives } => {
+                submit_response::Outcome::Refused(v1::Refusal {
+                    reason: encode_refusal(cause).into(),
+                    retry_after_ms: retry_after.as_millis() as u32,
+                    alternatives: alternatives.iter().map(|index| index.0.into()).collect(),
+                })
+            }
+            Outcome::Rejected(rejection) => submit_response::Outcome::Rejected(v1::Rejection {
+                reason: encode_rejection(&rejection).into(),
+                message: rejection.to_string(),
+            }),
+        };
+        v1::SubmitResponse { tag, outcome: Some(outcome) }
+    }
+
+    pub fn encode_lookup(&mut self, lookup: Lookup) -> v1::LookupResponse {
+        let result = match lookup {
+            Lookup::Found(certificate) => {
+                lookup_response::Result::Found(self.encode_certificate(&certificate))
+            }
+            Lookup::Absent(head) => {
+                lookup_response::Result::AbsentAtHead(self.encode_head(head.as_deref()))
+            }
+        };
+        v1::LookupResponse { result: Some(result) }
+    }
+
+    pub fn encode_range(&mut self, certified: CertifiedRange) -> v1::EntryRange {
+        let entries = certified.range.entries.into_iter().map(|entry| v1::Entry {
+            height: entry.height.0,
+            timestamp_ms: entry.timestamp.0,
+            request: entry.request.as_bytes().clone(),
+        });
+        v1::EntryRange {
+            head: self.encode_head(certified.head.as_deref()),
+            entries: entries.collect(),
+            range_proof: encode_digests(&certified.range.proof),
+        }
+    }
+
+    fn encode_certificate(&mut self, certificate: &CommitCertificate) -> v1::Certificate {
+        v1::Certificate {
+            position: certificate.entry.position.0,
+            height: certificate.entry.height.0,
+            timestamp_ms: certificate.entry.timestamp.0,
+            request: certificate.entry.request.as_bytes().clone(),
+            merkle_path: encode_digests(&certificate.merkle_path),
+            head: self.encode_head(Some(&certificate.head)),
+        }
+    }
+
+    fn encode_head(&mut self, head: Option<&CertifiedHead>) -> Bytes {
+        match head {
+            Some(head) if self.last_height != Some(head.header.height) => {
+                self.last_height = Some(head.header.height);
+                encode(head).into()
+            }
+            _ => Bytes::new(),
+        }
+    }
+}
+
+pub(super) fn encode_status(status: &Status, ledger_bytes: u64) -> v1::ValidatorStatus {
+    let phase = match status.phase {
+        Phase::Starting => v1::Phase::Starting,
+        Phase::Rejoining => v1::Phase::Rejoining,
+        Phase::Voting => v1::Phase::Voting,
+    };
+    let peers = status.peers.iter().map(|peer| v1::PeerStatus {
+        is_alive: peer.is_alive,
+        round_trip_ms: peer.round_trip.map(|round_trip| round_trip.as_secs_f64() * 1000.0),
+        height: peer.height.0,
+        lag_ms: peer.lag.as_millis() as u64,
+        remaining_observation_ms: peer.remaining_observation.as_millis() as u64,
+    });
+    v1::ValidatorStatus {
+        phase: phase.into(),
+        epoch: status.epoch.0,
+        sequencer: match status.mode {
+            Mode::Optimistic { sequencer } => Some(sequencer.0.into()),
+            Mode::Bft => None,
+        },
+        view: status.view.0,
+        leader: status.leader.map(|leader| leader.0.into()),
+        seed: Bytes::copy_from_slice(&status.seed.0),
+        last_abort: status.last_abort.map(Into::into),
+        height: status.height.0,
+        entry_count: status.entry_count,
+        refusal: status.refusal.map(|reason| encode_refusal(reason.into()).into()),
+        free_window_bytes: status.free_window_bytes as u64,
+        peers: peers.collect(),
+        ledger_bytes,
+    }
+}
+
+fn encode_refusal(cause: RefusalCause) -> v1::RefusalReason {
+    match cause {
+        RefusalCause::NotReady => v1::RefusalReason::NotReady,
+        RefusalCause::NoQuorum => v1::RefusalReason::NoQuorum,
+        RefusalCause::Overloaded => v1::RefusalReason::Overloaded,
+        RefusalCause::PredecessorMissing => v1::RefusalReason::PredecessorMissing,
+        RefusalCause::Timeout => v1::RefusalReason::Timeout,
+    }
+}
+
+fn encode_rejection(rejection: &Rejection) -> v1::RejectionReason {
+    match rejection {
+        Rejection::UnauthorizedCaller | Rejection::UnauthorizedAuthor => {
+            v1::RejectionReason::Unauthorized
+        }
+        Rejection::Expired => v1::RejectionReason::Expired,
+        Rejection::Invalid(error) => match error {
+            RequestError::Truncated
+            | RequestError::TrailingBytes(_)
+            | RequestError::Version(_)
+            | RequestError::Field(_) => v1::RejectionReason::Malformed,
+            RequestError::PayloadTooLarge(_) | RequestError::TradeIdTooLong(_) => {
+                v1::RejectionReason::Oversized
+            }
+            RequestError::OtherLedger(_) => v1::RejectionReason::OtherLedger,
+            RequestError::PayloadMismatch | RequestError::Signature => {
+                v1::RejectionReason::BadSignature
+            }
+        },
+    }
+}

@@ -1,0 +1,154 @@
+//! The gRPC service: it decodes arguments, calls the handlers and encodes their results.
+
+mod encoder;
+
+use std::sync::Arc;
+
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use kiravale_proto::v1::{self, ledger_server::Ledger};
+use kiravale_types::{Position, PublicKey, RequestId, RequestKey, Role, Timestamp};
+use tonic::{Request, Response, Result, Status, Streaming};
+
+use self::encoder::{ResponseEncoder, encode_status};
+use super::Handlers;
+use super::reads::ReadError;
+use super::session::Session;
+
+pub(super) struct GrpcService(pub Arc<Handlers>);
+
+/// Requests are read only while responses are, so a caller that does not read stops being served.
+struct SubmitStream {
+    /// `None` after the caller's last request.
+    requests: Option<Streaming<v1::SubmitRequest>>,
+    /// Why `requests` ended early. It is reported after the outcomes of the requests before it.
+    error: Option<Status>,
+    session: Session,
+    encoder: ResponseEncoder,
+}
+
+#[tonic::async_trait]
+impl Ledger for GrpcService {
+    type SubmitStreamStream = BoxStream<'static, Result<v1::SubmitResponse>>;
+    type FollowStream = BoxStream<'static, Result<v1::EntryRange>>;
+
+    async fn submit(
+        &self,
+        call: Request<v1::SubmitRequest>,
+    ) -> Result<Response<v1::SubmitResponse>> {
+        let mut session = self.open_session(&call)?;
+        let v1::SubmitRequest { tag, request } = call.into_inner();
+        session.submit_request(tag, request);
+        let decided = session.receive_decision().await;
+        let outcome = session.build_outcome(decided).await;
+        Ok(Response::new(ResponseEncoder::default().encode_outcome(tag, outcome)))
+    }
+
+    async fn submit_stream(
+        &self,
+        call: Request<Streaming<v1::SubmitRequest>>,
+    ) -> Result<Response<Self::SubmitStreamStream>> {
+        let state = SubmitStream {
+            session: self.open_session(&call)?,
+            requests: Some(call.into_inner()),
+            error: None,
+            encoder: ResponseEncoder::default(),
+        };
+        // The state is boxed because each step moves it.
+        let responses = stream::unfold(Box::new(state), |mut state| async move {
+            Some((state.produce_response().await?, state))
+        });
+        Ok(Response::new(responses.boxed()))
+    }
+
+    async fn get_outcome(
+        &self,
+        call: Request<v1::GetOutcomeRequest>,
+    ) -> Result<Response<v1::LookupResponse>> {
+        let message = call.into_inner();
+        let key = RequestKey {
+            client: PublicKey(decode_array("client", &message.client)?),
+            request_id: RequestId(decode_array("request_id", &message.request_id)?),
+        };
+        let lookup = self.0.get_outcome(key, message.expires_at_ms.map(Timestamp)).await?;
+        Ok(Response::new(ResponseEncoder::default().encode_lookup(lookup)))
+    }
+
+    async fn get_entry(
+        &self,
+        call: Request<v1::GetEntryRequest>,
+    ) -> Result<Response<v1::LookupResponse>> {
+        let lookup = self.0.get_entry(Position(call.get_ref().position)).await?;
+        Ok(Response::new(ResponseEncoder::default().encode_lookup(lookup)))
+    }
+
+    async fn read_range(
+        &self,
+        call: Request<v1::ReadRangeRequest>,
+    ) -> Result<Response<v1::EntryRange>> {
+        let v1::ReadRangeRequest { start_position, max_count } = call.into_inner();
+        let range = self.0.read_range(Position(start_position), max_count.into()).await?;
+        Ok(Response::new(ResponseEncoder::default().encode_range(range)))
+    }
+
+    async fn follow(
+        &self,
+        call: Request<v1::FollowRequest>,
+    ) -> Result<Response<Self::FollowStream>> {
+        let ranges = self.0.clone().follow_ledger(call.get_ref().start_position.map(Position));
+        let mut encoder = ResponseEncoder::default();
+        let responses = ranges.map_ok(move |range| encoder.encode_range(range)).err_into();
+        Ok(Response::new(responses.boxed()))
+    }
+
+    async fn get_status(
+        &self,
+        _call: Request<v1::GetStatusRequest>,
+    ) -> Result<Response<v1::ValidatorStatus>> {
+        let context = &self.0.context;
+        let ledger_bytes = context.ledger.get_byte_count();
+        Ok(Response::new(encode_status(&context.core.get_status(), ledger_bytes)))
+    }
+}
+
+impl GrpcService {
+    fn open_session<T>(&self, call: &Request<T>) -> Result<Session> {
+        let role = call.extensions().get::<Role>();
+        let role = role.ok_or_else(|| Status::unauthenticated("call has no verified token"))?;
+        Ok(Session::new(self.0.clone(), *role))
+    }
+}
+
+impl SubmitStream {
+    async fn produce_response(&mut self) -> Option<Result<v1::SubmitResponse>> {
+        let decided = loop {
+            let has_capacity = self.session.has_capacity();
+            match &mut self.requests {
+                None if self.session.is_idle() => return self.error.take().map(Err),
+                Some(requests) if has_capacity => tokio::select! {
+                    biased;
+                    decided = self.session.receive_decision() => break decided,
+                    message = requests.next() => match message {
+                        Some(Ok(message)) => self.session.submit_request(message.tag, message.request),
+                        end => (self.requests, self.error) = (None, end.and_then(Result::err)),
+                    },
+                },
+                _ => break self.session.receive_decision().await,
+            }
+        };
+        let tag = decided.tag;
+        Some(Ok(self.encoder.encode_outcome(tag, self.session.build_outcome(decided).await)))
+    }
+}
+
+impl From<ReadError> for Status {
+    fn from(error: ReadError) -> Self {
+        Self::unavailable(error.to_string())
+    }
+}
+
+fn decode_array<const LENGTH: usize>(field: &str, bytes: &[u8]) -> Result<[u8; LENGTH]> {
+    bytes.try_into().map_err(|_| {
+        Status::invalid_argument(format!("`{field}` has {} bytes, expected {LENGTH}", bytes.len()))
+    })
+}

@@ -1,0 +1,129 @@
+//! The client API.
+//!
+//! `admission`, `session` and `reads` are the handlers, in terms of ledger types. `grpc` converts
+//! their arguments and results, and `listener` accepts and authenticates connections. The threads
+//! of consensus only move outcomes into queues; proofs are built when a client reads them.
+
+mod admission;
+mod authentication;
+#[cfg(any(test, feature = "fault-injection"))]
+mod false_replies;
+mod grpc;
+mod listener;
+mod pending;
+mod reads;
+mod session;
+#[cfg(test)]
+mod tests;
+mod window;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use kiravale_consensus::RefusalReason;
+use kiravale_ledger::{LedgerBlock, LedgerReader};
+use kiravale_types::{
+    CertifiedHead, Committee, Genesis, PublicKey, Request, Role, SecretKey, ValidatorIndex,
+};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{Notify, watch};
+
+use self::pending::PendingTable;
+use self::reads::ReadLimits;
+use self::window::SharedWindow;
+use crate::core_handle::CoreHandle;
+use crate::verification::VerificationPool;
+
+/// What the API needs from the rest of the validator.
+pub struct ApiContext {
+    /// The registered keys.
+    pub genesis: Arc<Genesis>,
+    /// The validators.
+    pub committee: Arc<Committee>,
+    /// This validator.
+    pub own_index: ValidatorIndex,
+    /// Its key, which signs TLS handshakes.
+    pub key: SecretKey,
+    /// Its ledger.
+    pub ledger: LedgerReader,
+    /// Its lane and status.
+    pub core: CoreHandle,
+    /// Verifies the signatures of requests.
+    pub verification: VerificationPool,
+}
+
+/// The API server of one validator. No `notify_` method blocks or depends on a client's speed.
+#[derive(Clone)]
+pub struct Api(Arc<Handlers>);
+
+struct Handlers {
+    context: ApiContext,
+    roles: HashMap<PublicKey, Role>,
+    window: SharedWindow,
+    pending: PendingTable,
+    read_limits: ReadLimits,
+    head_changes: watch::Sender<()>,
+    caught_up: Notify,
+    #[cfg(any(test, feature = "fault-injection"))]
+    false_replies: false_replies::FalseReplies,
+}
+
+impl Api {
+    /// Returns a server that is not listening yet.
+    pub fn new(context: ApiContext) -> Self {
+        Self(Arc::new(Handlers {
+            roles: context.genesis.build_role_map(),
+            window: SharedWindow::new(context.own_index, context.committee.get_size()),
+            pending: PendingTable::default(),
+            read_limits: ReadLimits::default(),
+            head_changes: watch::Sender::new(()),
+            caught_up: Notify::new(),
+            #[cfg(any(test, feature = "fault-injection"))]
+            false_replies: Default::default(),
+            context,
+        }))
+    }
+
+    /// Serves clients. Dropping the future closes every connection.
+    pub async fn serve(self, listener: TcpListener) {
+        self.serve_wrapped(listener, |stream| stream).await;
+    }
+
+    /// Serves like [`Api::serve`], with `wrap_stream` applied to each socket below TLS.
+    pub async fn serve_wrapped<S: AsyncRead + AsyncWrite + Send + Unpin + 'static>(
+        self,
+        listener: TcpListener,
+        wrap_stream: impl Fn(TcpStream) -> S,
+    ) {
+        let service = grpc::GrpcService(self.0.clone());
+        let connections = listener::accept_connections(&self.0, service, listener, wrap_stream);
+        tokio::join!(connections, self.0.supervise_pending_requests());
+    }
+
+    /// Answers the requests that `blocks` record or skip. The ledger reader must show `head`,
+    /// which covers them.
+    pub fn notify_committed(&self, head: &Arc<CertifiedHead>, blocks: &[Arc<LedgerBlock>]) {
+        self.0.pending.resolve_blocks(blocks, head);
+        self.0.head_changes.send_replace(());
+    }
+
+    /// Reports that catch-up advanced the head. The ledger reader must show the new head.
+    pub fn notify_caught_up(&self) {
+        self.0.caught_up.notify_one();
+        self.0.head_changes.send_replace(());
+    }
+
+    /// Answers requests that the lane did not admit (L5).
+    pub fn notify_refused(&self, requests: Vec<Request>, reason: RefusalReason) {
+        for request in requests {
+            self.0.pending.resolve_copy(&request, session::Decision::Refused(reason.into()));
+        }
+    }
+
+    /// Turns the Byzantine behavior `false_reply` on or off.
+    #[cfg(any(test, feature = "fault-injection"))]
+    pub fn set_false_replies(&self, is_enabled: bool) {
+        self.0.false_replies.set_enabled(is_enabled);
+    }
+}

@@ -1,0 +1,112 @@
+//! The requests that are in the lane and await an outcome.
+
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+use std::sync::Arc;
+use std::time::Instant;
+
+use kiravale_ledger::{LedgerBlock, SkipReason};
+use kiravale_types::{CertifiedHead, Position, Request, RequestKey};
+use parking_lot::Mutex;
+
+use super::session::{Decision, RefusalCause, Rejection, Ticket};
+use super::window::Reservation;
+
+/// The reservations bound its size. A key has several waiters if it was submitted several times;
+/// each of them has its own copy in the lane.
+#[derive(Default)]
+pub(super) struct PendingTable(Mutex<HashMap<RequestKey, Vec<Waiter>>>);
+
+struct Waiter {
+    request: Request,
+    ticket: Ticket,
+    admitted_at: Instant,
+    _reservation: Reservation,
+}
+
+impl PendingTable {
+    /// `request` must be verified, or a forgery could take the outcome of the genuine request.
+    pub fn insert_request(&self, request: Request, ticket: Ticket, reservation: Reservation) {
+        let key = request.get_key();
+        let waiter =
+            Waiter { request, ticket, admitted_at: Instant::now(), _reservation: reservation };
+        self.0.lock().entry(key).or_insert_with(|| Vec::with_capacity(1)).push(waiter);
+    }
+
+    pub fn list_keys(&self) -> Vec<RequestKey> {
+        self.0.lock().keys().copied().collect()
+    }
+
+    /// Answers the waiters whose requests `blocks` record or skip. `head` covers the blocks.
+    pub fn resolve_blocks(&self, blocks: &[Arc<LedgerBlock>], head: &Arc<CertifiedHead>) {
+        let committed_at = Some(Instant::now());
+        for block in blocks {
+            let mut waiters = self.0.lock();
+            let entries = (block.get_first_position().0..).map(Position).zip(&block.entries);
+            let recorded = entries.filter_map(|(position, request)| {
+                let is_waited_for = !waiters.is_empty();
+                Some((position, is_waited_for.then(|| waiters.remove(&request.get_key()))??))
+            });
+            let recorded: Vec<_> = recorded.collect();
+            drop(waiters);
+            for (position, waiters) in recorded {
+                send_recorded(waiters, position, head, committed_at);
+            }
+            for skipped in &block.skipped {
+                let decision = match skipped.reason {
+                    SkipReason::Duplicate(position) => {
+                        self.resolve_key(&skipped.request.get_key(), position, head);
+                        continue;
+                    }
+                    SkipReason::Unauthorized => Decision::Rejected(Rejection::UnauthorizedAuthor),
+                    SkipReason::Expired => Decision::Rejected(Rejection::Expired),
+                    SkipReason::AfterMissing => Decision::Refused(RefusalCause::PredecessorMissing),
+                };
+                self.resolve_copy(&skipped.request, decision);
+            }
+        }
+    }
+
+    /// Answers every waiter of `key`, which is recorded at `position` below `head`.
+    pub fn resolve_key(&self, key: &RequestKey, position: Position, head: &Arc<CertifiedHead>) {
+        let waiters = self.0.lock().remove(key);
+        send_recorded(waiters.unwrap_or_default(), position, head, None);
+    }
+
+    /// Answers the oldest waiter that submitted exactly `request`.
+    pub fn resolve_copy(&self, request: &Request, decision: Decision) {
+        let mut table = self.0.lock();
+        let Entry::Occupied(mut entry) = table.entry(request.get_key()) else { return };
+        let is_copy = |waiter: &mut Waiter| waiter.request == *request;
+        let Some(waiter) = entry.get_mut().extract_if(.., is_copy).next() else { return };
+        if entry.get().is_empty() {
+            entry.remove();
+        }
+        drop(table);
+        waiter.ticket.send_decision(decision);
+    }
+
+    /// Answers the waiters that were admitted before `cutoff`.
+    pub fn resolve_timeouts(&self, cutoff: Instant) {
+        let mut timed_out = Vec::new();
+        self.0.lock().retain(|_, waiters| {
+            timed_out.extend(waiters.extract_if(.., |waiter| waiter.admitted_at < cutoff));
+            !waiters.is_empty()
+        });
+        for waiter in timed_out {
+            waiter.ticket.send_decision(Decision::Refused(RefusalCause::Timeout));
+        }
+    }
+}
+
+fn send_recorded(
+    waiters: Vec<Waiter>,
+    position: Position,
+    head: &Arc<CertifiedHead>,
+    committed_at: Option<Instant>,
+) {
+    for Waiter { request: submitted, ticket, .. } in waiters {
+        let head = head.clone();
+        ticket.send_decision(Decision::Recorded { submitted, position, head, committed_at });
+    }
+}

@@ -1,0 +1,211 @@
+//! One caller's sequence of submissions, and their outcomes.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use kiravale_consensus::RefusalReason;
+use kiravale_proto::MAX_STREAM_REQUEST_COUNT;
+use kiravale_types::{
+    CertifiedHead, CommitCertificate, Position, Request, RequestError, Role, ValidatorIndex,
+};
+use rand::seq::SliceRandom;
+use tokio::sync::mpsc;
+
+use super::Handlers;
+
+/// The most request bytes of one session without an outcome.
+const MAX_SESSION_BYTES: usize = 16 << 20;
+/// For this long after its commit, an entry and its proof are expected to be in memory.
+const CACHE_RESIDENCE_TIME: Duration = Duration::from_secs(1);
+/// A hint names this many validators, drawn from the nearest ones.
+const ALTERNATIVE_COUNT: usize = 3;
+/// A peer that lags more than this is not named in a hint.
+const MAX_ALTERNATIVE_LAG: Duration = Duration::from_secs(1);
+
+/// Passes requests to the lane in the order of submission. Each gets exactly one outcome.
+pub(super) struct Session {
+    handlers: Arc<Handlers>,
+    role: Role,
+    /// `open_count` bounds this queue.
+    sender: mpsc::UnboundedSender<Decided>,
+    receiver: mpsc::UnboundedReceiver<Decided>,
+    open_count: usize,
+    open_bytes: usize,
+}
+
+/// The obligation to answer one submission. Dropping it sends [`RefusalCause::Overloaded`].
+pub(super) struct Ticket {
+    tag: u64,
+    byte_count: usize,
+    /// `None` once the decision is sent.
+    sender: Option<mpsc::UnboundedSender<Decided>>,
+}
+
+/// A submission whose outcome is known but not built yet.
+pub(super) struct Decided {
+    pub tag: u64,
+    byte_count: usize,
+    decision: Decision,
+}
+
+/// What became of a submission. It is cheap to produce: it holds no proof and no hint.
+pub(super) enum Decision {
+    /// The ledger holds the key of `submitted`.
+    Recorded {
+        submitted: Request,
+        position: Position,
+        head: Arc<CertifiedHead>,
+        /// `None` if the entry may be old.
+        committed_at: Option<Instant>,
+    },
+    Refused(RefusalCause),
+    Rejected(Rejection),
+}
+
+/// The answer to a submission.
+pub(super) enum Outcome {
+    /// `is_verbatim` tells whether the recorded bytes are the submitted ones.
+    Committed {
+        certificate: CommitCertificate,
+        is_verbatim: bool,
+    },
+    Conflict(CommitCertificate),
+    Refused {
+        cause: RefusalCause,
+        retry_after: Duration,
+        alternatives: Vec<ValidatorIndex>,
+    },
+    Rejected(Rejection),
+}
+
+/// A reason to submit the same request again.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum RefusalCause {
+    NotReady,
+    NoQuorum,
+    Overloaded,
+    PredecessorMissing,
+    Timeout,
+}
+
+/// A reason that this validator never records a request.
+#[derive(Debug, Clone, thiserror::Error)]
+pub(super) enum Rejection {
+    #[error(transparent)]
+    Invalid(RequestError),
+    #[error("the access token's key is not a client key")]
+    UnauthorizedCaller,
+    #[error("the request's key is not a client key, or its kind is a system kind")]
+    UnauthorizedAuthor,
+    #[error("expires_at has passed")]
+    Expired,
+}
+
+impl Session {
+    pub fn new(handlers: Arc<Handlers>, role: Role) -> Self {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        Self { handlers, role, sender, receiver, open_count: 0, open_bytes: 0 }
+    }
+
+    /// Returns whether the caller may submit before it takes another outcome.
+    pub fn has_capacity(&self) -> bool {
+        self.open_count < MAX_STREAM_REQUEST_COUNT && self.open_bytes < MAX_SESSION_BYTES
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.open_count == 0
+    }
+
+    pub fn submit_request(&mut self, tag: u64, bytes: Bytes) {
+        self.open_count += 1;
+        self.open_bytes += bytes.len();
+        let ticket = Ticket { tag, byte_count: bytes.len(), sender: Some(self.sender.clone()) };
+        self.handlers.admit_request(self.role, bytes, ticket);
+    }
+
+    /// Waits for the next decision. It is cancel safe.
+    pub async fn receive_decision(&mut self) -> Decided {
+        let decided = self.receiver.recv().await.expect("the session holds a sender");
+        self.open_count -= 1;
+        self.open_bytes -= decided.byte_count;
+        decided
+    }
+
+    pub async fn build_outcome(&self, decided: Decided) -> Outcome {
+        match decided.decision {
+            Decision::Recorded { submitted, position, head, committed_at } => {
+                let is_cached = committed_at.is_some_and(|at| at.elapsed() < CACHE_RESIDENCE_TIME);
+                let read = self.handlers.read_certificate(position, head, is_cached);
+                let Ok(Some(certificate)) = read.await else {
+                    return self.build_refusal(RefusalCause::NotReady);
+                };
+                let recorded = &certificate.entry.request;
+                if recorded.has_same_content(&submitted) {
+                    Outcome::Committed { is_verbatim: *recorded == submitted, certificate }
+                } else {
+                    Outcome::Conflict(certificate)
+                }
+            }
+            Decision::Refused(cause) => self.build_refusal(cause),
+            Decision::Rejected(rejection) => Outcome::Rejected(rejection),
+        }
+    }
+
+    /// Draws the alternatives from the nearer half of the live peers, so that refused clients
+    /// spread out without crossing the world.
+    fn build_refusal(&self, cause: RefusalCause) -> Outcome {
+        let context = &self.handlers.context;
+        let status = context.core.get_status();
+        let peers = context.committee.iter_validators().zip(&status.peers);
+        let mut peers: Vec<_> = peers
+            .filter(|&(index, _)| index != context.own_index)
+            .filter(|(_, peer)| peer.is_alive && peer.lag <= MAX_ALTERNATIVE_LAG)
+            .map(|(index, peer)| (peer.round_trip.unwrap_or(Duration::MAX), index))
+            .collect();
+        peers.sort_unstable();
+        peers.truncate((peers.len() / 2).max(ALTERNATIVE_COUNT));
+        let (chosen, _) = peers.partial_shuffle(&mut rand::rng(), ALTERNATIVE_COUNT);
+        let alternatives = chosen.iter().map(|&(_, index)| index).collect();
+        Outcome::Refused { cause, retry_after: cause.get_retry_delay(), alternatives }
+    }
+}
+
+impl Ticket {
+    pub fn send_decision(mut self, decision: Decision) {
+        self.send_once(decision);
+    }
+
+    /// A session that has ended needs no answer.
+    fn send_once(&mut self, decision: Decision) {
+        if let Some(sender) = self.sender.take() {
+            let _ = sender.send(Decided { tag: self.tag, byte_count: self.byte_count, decision });
+        }
+    }
+}
+
+impl Drop for Ticket {
+    fn drop(&mut self) {
+        self.send_once(Decision::Refused(RefusalCause::Overloaded));
+    }
+}
+
+impl RefusalCause {
+    fn get_retry_delay(self) -> Duration {
+        Duration::from_millis(match self {
+            Self::PredecessorMissing => 100,
+            Self::Overloaded => 1000,
+            Self::NotReady | Self::NoQuorum | Self::Timeout => 2000,
+        })
+    }
+}
+
+impl From<RefusalReason> for RefusalCause {
+    fn from(reason: RefusalReason) -> Self {
+        match reason {
+            RefusalReason::NotReady => Self::NotReady,
+            RefusalReason::NoQuorum => Self::NoQuorum,
+            RefusalReason::WindowFull => Self::Overloaded,
+        }
+    }
+}
