@@ -2,7 +2,7 @@
 //! its own Tokio runtime and a sending thread, as in a node.
 //!
 //! `cargo run --release -p kiravale-network --features fault-injection --example mesh_benchmark --
-//! VALIDATOR_COUNT WORKER_COUNT WRITES_PER_S FRAMES_PER_WRITE FRAME_BYTES DELAY_MS`
+//! VALIDATOR_COUNT WRITES_PER_S FRAMES_PER_WRITE FRAME_BYTES DELAY_MS`
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -34,14 +34,14 @@ impl FrameHandler for LatencyRecorder {
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let arguments: Result<Vec<usize>, _> = std::env::args().skip(1).map(|a| a.parse()).collect();
-    let [validator_count, worker_count, writes_per_s, frames_per_write, frame_bytes, delay_ms] =
-        arguments?.try_into().map_err(|_| "expected 6 integer arguments")?;
+    let [validator_count, writes_per_s, frames_per_write, frame_bytes, delay_ms] =
+        arguments?.try_into().map_err(|_| "expected 5 integer arguments")?;
     let mut consortium = TestConsortium::new(validator_count, 0);
     let mut runtimes = Vec::new();
     let mut listeners = Vec::new();
     for member in &mut consortium.genesis.members {
         let mut builder = tokio::runtime::Builder::new_multi_thread();
-        let runtime = builder.worker_threads(worker_count).enable_all().build()?;
+        let runtime = builder.worker_threads(2).enable_all().build()?;
         let listener = runtime.block_on(socket::bind_listener("127.0.0.1:0"))?;
         member.validator.peer_address = listener.local_addr()?.to_string();
         runtimes.push(runtime);

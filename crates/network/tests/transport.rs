@@ -41,12 +41,17 @@ async fn broadcast_from_another_thread_arrives_in_order_on_each_channel() {
 
 #[tokio::test]
 async fn frames_of_one_outbox_reach_the_handler_together() {
-    let [first, mut second] = Cluster::new(2).start_nodes().await;
+    let [mut first, mut second] = Cluster::new(2).start_nodes().await;
     let expected: Vec<_> = (0..20).map(|index| build_frame(index, 100)).collect();
+    // The reply shows that the transport thread has finished the first write and is idle.
+    first.transport.send(SECOND, Channel::Control, "request".into());
+    second.receive_frames(FIRST, Channel::Control).await;
+    second.transport.send(FIRST, Channel::Control, "reply".into());
+    first.receive_frames(SECOND, Channel::Control).await;
     let mut outbox = first.transport.create_outbox();
     for frame in &expected {
         outbox.send(SECOND, Channel::Control, frame.clone());
-        tokio::task::yield_now().await;
+        std::thread::sleep(Duration::from_micros(200));
     }
     drop(outbox);
     assert_eq!(second.receive_frames(FIRST, Channel::Control).await, expected);
@@ -132,33 +137,34 @@ async fn silent_peer_is_disconnected_and_idle_peer_is_not() {
 }
 
 #[tokio::test]
-async fn overflow_drops_a_suffix_and_is_reported_once() {
+async fn overflow_is_reported_when_sending_works_again() {
     let [mut first, mut second, mut third] = Cluster::new(3).start_nodes().await;
-    let frame_count = 1000;
-    for index in 0..frame_count {
-        first.transport.send(SECOND, Channel::Control, build_frame(index, 64 << 10));
+    let (frame, frame_count) = (build_frame(0, 512 << 10), 1000);
+    let mut outbox = first.transport.create_outbox();
+    for _ in 0..frame_count {
+        outbox.send(SECOND, Channel::Lane, frame.clone());
     }
+    drop(outbox);
     // The receiver applies backpressure to that connection, and the others keep working.
-    first.transport.send(THIRD, Channel::Control, "other receiver".into());
-    assert_eq!(third.receive_frames(FIRST, Channel::Control).await, ["other receiver"]);
-    third.transport.send(SECOND, Channel::Control, "other sender".into());
-    assert_eq!(second.receive_frames(THIRD, Channel::Control).await, ["other sender"]);
+    first.transport.send(THIRD, Channel::Lane, "other receiver".into());
+    assert_eq!(third.receive_frames(FIRST, Channel::Lane).await, ["other receiver"]);
+    third.transport.send(SECOND, Channel::Lane, "other sender".into());
+    assert_eq!(second.receive_frames(THIRD, Channel::Lane).await, ["other sender"]);
 
     let resend = async {
         let connection = run_with_timeout(first.connections.recv()).await;
-        assert_eq!(connection, Some((SECOND, Channel::Control)));
-        first.transport.send(SECOND, Channel::Control, "resent".into());
+        assert_eq!(connection, Some((SECOND, Channel::Lane)));
+        first.transport.send(SECOND, Channel::Lane, "resent".into());
     };
     let mut frames = Vec::new();
     let receive = async {
         while frames.last().is_none_or(|frame| frame != "resent") {
-            frames.extend(second.receive_frames(FIRST, Channel::Control).await);
+            frames.extend(second.receive_frames(FIRST, Channel::Lane).await);
         }
     };
     tokio::join!(resend, receive);
-    frames.pop();
-    assert_eq!(frames.len(), Channel::Control.get_queue_limit_bytes() / (64 << 10));
-    assert!(frames.iter().enumerate().all(|(index, frame)| *frame == build_frame(index, 64 << 10)));
+    let queue_frame_count = Channel::Lane.get_queue_limit_bytes() / frame.len();
+    assert!((queue_frame_count..frame_count).contains(&frames.len()), "{} frames", frames.len());
     assert!(first.connections.try_recv().is_err());
 }
 

@@ -30,7 +30,8 @@ pub struct EmulatedStream<S> {
 }
 
 /// The state of the stream and of its delivery task, which writes delayed bytes to `S` even when
-/// the stream is not polled.
+/// the stream is not polled. The task ends when the line is empty, so it follows a stream that
+/// moves to another runtime.
 struct Shared<S> {
     inner: S,
     outbound: DelayLine,
@@ -194,12 +195,16 @@ impl<S: AsyncWrite + Unpin> Shared<S> {
 
     fn poll_delivery(&mut self, context: &mut Context<'_>, timer: &mut Timer) -> Poll<()> {
         let now = Instant::now();
-        if let Poll::Ready(Err(error)) = self.poll_write_delivered(context, now) {
+        let progress = self.poll_write_delivered(context, now);
+        if let Poll::Ready(Err(error)) = &progress {
             self.write_error = Some(error.kind());
         }
         wake_task(&mut self.writer_waker);
-        let is_closed = |deadline| self.outbound.is_empty() || now >= deadline;
-        if self.write_error.is_some() || self.linger_deadline.is_some_and(is_closed) {
+        if self.write_error.is_some()
+            || progress.is_ready() && self.outbound.is_empty()
+            || self.linger_deadline.is_some_and(|deadline| now >= deadline)
+        {
+            self.has_delivery_task = false;
             return Poll::Ready(());
         }
         self.delivery_deadline = self.outbound.get_deadline(now);

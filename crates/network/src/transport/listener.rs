@@ -2,11 +2,12 @@
 
 use std::collections::HashMap;
 use std::io;
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use kiravale_types::ValidatorIndex;
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep};
@@ -31,6 +32,7 @@ pub(super) async fn accept_peers(
     listener: TcpListener,
     identity: &Identity,
     routes: Routes,
+    io_runtime: &Handle,
 ) {
     let config = &transport.0.config;
     let dialers = config.validators.iter().take(config.own_index.as_usize());
@@ -61,7 +63,7 @@ pub(super) async fn accept_peers(
                 }
                 _ => {}
             },
-            accepted = listener.accept() => match accepted {
+            accepted = accept_socket(&listener, io_runtime) => match accepted {
                 Ok((socket, address)) => {
                     handshakes.retain(|(_, task)| !task.is_finished());
                     if handshakes.len() >= routes.len() + SPARE_HANDSHAKE_COUNT {
@@ -80,6 +82,16 @@ pub(super) async fn accept_peers(
             },
         }
     }
+}
+
+/// Accepts a socket whose readiness events go to `runtime`.
+async fn accept_socket(
+    listener: &TcpListener,
+    runtime: &Handle,
+) -> io::Result<(TcpStream, SocketAddr)> {
+    let (socket, address) = listener.accept().await?;
+    let _guard = runtime.enter();
+    Ok((TcpStream::from_std(socket.into_std()?)?, address))
 }
 
 /// Ends the oldest handshake of the IP address that has the most, so that a host that opens many

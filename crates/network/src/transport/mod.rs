@@ -16,6 +16,7 @@
 mod connection;
 mod framing;
 mod handshake;
+mod io_thread;
 mod listener;
 mod send_queue;
 
@@ -24,11 +25,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use kiravale_types::{Digest, Genesis, PublicKey, SecretKey, ValidatorIndex, ValidatorSet};
 use tokio::net::TcpListener;
+use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 
 #[cfg(feature = "fault-injection")]
 use crate::emulation::NetworkEmulator;
 use crate::tls::Identity;
+use io_thread::IoThread;
 use send_queue::SendQueue;
 
 /// A class of traffic. Each has its own connection, so that none delays another.
@@ -55,7 +58,8 @@ pub struct TransportConfig {
     pub validators: Vec<(PublicKey, String)>,
 }
 
-/// The receiver of a transport's frames. Its methods run on the task of the connection.
+/// The receiver of a transport's frames. Its methods run on the task of the connection. All
+/// control and lane connections share one thread, so long computations belong elsewhere.
 pub trait FrameHandler: Send + Sync + 'static {
     /// Handles the frames of one read, in order. Each frame owns an allocation of its exact size.
     ///
@@ -149,31 +153,42 @@ impl Transport {
     /// Accepts peers on `listener`, dials the others and keeps every link connected. Call it once.
     /// The future never completes; dropping it closes the listener and the connections.
     ///
+    /// Control and lane connections run on a thread that this function starts. Bulk connections
+    /// and incoming handshakes run on the caller's runtime, so that they cannot delay the others.
+    ///
     /// # Panics
     ///
-    /// If `handler` panics.
+    /// If `handler` panics, or the operating system refuses the thread or its file descriptors.
     pub async fn run<H: FrameHandler>(self, listener: TcpListener, handler: H) {
+        let io_thread = IoThread::start();
+        let (io_runtime, caller_runtime) = (io_thread.get_handle(), &Handle::current());
         let handler = Arc::new(handler);
         let identity = Identity::new(&self.0.config.key);
         let mut tasks = JoinSet::new();
         let mut routes = listener::Routes::new();
         for peer in self.iter_peers() {
             for channel in Channel::ALL {
+                let runtime = if channel == Channel::Bulk { caller_runtime } else { io_runtime };
                 let (transport, handler) = (self.clone(), handler.clone());
                 let link = connection::Link { transport, handler, peer, channel };
                 if self.0.config.own_index < peer {
-                    tasks.spawn(link.run_dialer(identity.clone()));
+                    tasks.spawn_on(link.run_dialer(identity.clone()), runtime);
                 } else {
                     let (sender, receiver) = tokio::sync::mpsc::channel(1);
                     routes.insert((peer, channel), sender);
-                    tasks.spawn(link.run_acceptor(receiver));
+                    tasks.spawn_on(link.run_acceptor(receiver), runtime);
                 }
             }
         }
-        tasks.spawn(connection::run_keepalive_timer(self.clone()));
+        tasks.spawn_on(connection::run_keepalive_timer(self.clone()), io_runtime);
         tokio::select! {
-            () = listener::accept_peers(self, listener, &identity, routes) => {}
-            _ = tasks.join_all() => {}
+            () = listener::accept_peers(self, listener, &identity, routes, io_runtime) => {}
+            // A task ends only by a panic, or by cancellation when the runtime shuts down.
+            Some(Err(error)) = tasks.join_next() => {
+                if let Ok(panic) = error.try_into_panic() {
+                    std::panic::resume_unwind(panic);
+                }
+            }
         }
     }
 

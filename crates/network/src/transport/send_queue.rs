@@ -157,3 +157,25 @@ impl State {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn overflow_drops_frames_until_the_queue_is_empty_and_is_reported_once() {
+        let queue = SendQueue::new(Channel::Control);
+        let _open_queue = queue.open();
+        let frame = Bytes::from(vec![0; WRITE_BATCH_BYTES]);
+        let take_step = || queue.state.lock().take_step(&mut Vec::new());
+        let queued_count = (0..100).filter(|_| queue.push(frame.clone())).count();
+        assert_eq!(queued_count, queue.limit_bytes / frame.len());
+        for _ in 0..queued_count {
+            assert_eq!(take_step(), Some(WriterStep::WriteFrames));
+            assert!(!queue.push(Bytes::new()));
+        }
+        assert_eq!(take_step(), Some(WriterStep::ReportRecovery));
+        assert_eq!(take_step(), None);
+        assert!(queue.push(frame));
+    }
+}
