@@ -1,1 +1,30 @@
-//! Deterministic cluster simulator.
+//! A seeded, single-threaded, deterministic cluster of real consensus cores, block builders and
+//! vote logs. `docs/testing.md` describes its faults and invariants.
+//!
+//! [`run_seed`] and [`run_campaign`] draw random faults. A test that needs one exact execution
+//! drives a [`Cluster`] itself.
+
+mod campaign;
+mod clients;
+mod cluster;
+mod invariants;
+mod network;
+mod node;
+mod scenario;
+mod scheduler;
+mod settings;
+mod trace;
+mod world;
+
+pub use campaign::{CampaignReport, RunReport, run_campaign, run_seed};
+pub use cluster::Cluster;
+pub use invariants::Violation;
+pub use network::{LinkFaults, Packet, Payload, Verdict};
+pub use node::Disk;
+pub use scenario::COMMIT_RESUME_TIMEOUT;
+pub use settings::Settings;
+pub use world::BranchCounts;
+
+/// The index of a simulated machine. Node `i` below n has the key of validator `i`; higher nodes
+/// are duplicates.
+pub type NodeId = usize;

@@ -1,0 +1,137 @@
+//! Runs seeds, alone or on many threads, and summarizes what they covered.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use kiravale_types::Header;
+
+use crate::scenario::{Scenario, draw_settings, get_validator_count};
+use crate::{BranchCounts, Cluster, Settings, Violation};
+
+/// The outcome of one seed.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct RunReport {
+    /// The seed.
+    pub seed: u64,
+    /// n.
+    pub validator_count: usize,
+    /// The broken property, if any.
+    pub violation: Option<Violation>,
+    /// The highest header that could be certified at the end.
+    pub head: Header,
+    /// The simulated duration.
+    pub duration: Duration,
+    /// The coverage counters.
+    pub branch_counts: BranchCounts,
+    /// The latest trace lines and the final state of each node.
+    pub trace: String,
+}
+
+/// The sum of many runs.
+#[derive(Debug, Default)]
+pub struct CampaignReport {
+    /// The failed runs in order of seed, without traces.
+    pub failures: Vec<RunReport>,
+    /// The number of runs by validator count.
+    pub run_counts: BTreeMap<usize, u64>,
+    /// The number of runs that committed blocks in at least three epochs.
+    pub three_epoch_run_count: u64,
+    /// The total simulated time.
+    pub duration: Duration,
+    /// For each branch, the number of runs that reached it.
+    pub branch_run_counts: BranchCounts,
+}
+
+/// Runs the scenario of `seed`. `validator_count` overrides the count that the seed determines.
+pub fn run_seed(seed: u64, validator_count: Option<usize>, trace_line_count: usize) -> RunReport {
+    let validator_count = validator_count.unwrap_or(get_validator_count(seed));
+    let settings = Settings { trace_line_count, ..draw_settings(validator_count, seed) };
+    let mut cluster = Cluster::new(settings).expect("validators start on initialized disks");
+    let result = catch_unwind(AssertUnwindSafe(|| Scenario::new(&mut cluster).run()));
+    let violation = result.map_or_else(
+        |panic| {
+            let literal = panic.downcast_ref::<&str>().map(|text| text.to_string());
+            Some(Violation::Panic(literal.or(panic.downcast_ref().cloned()).unwrap_or_default()))
+        },
+        Result::err,
+    );
+    RunReport {
+        seed,
+        validator_count,
+        violation,
+        head: *cluster.get_certifiable_head(),
+        duration: cluster.get_now(),
+        branch_counts: cluster.get_branch_counts(),
+        trace: if trace_line_count > 0 { cluster.format_trace() } else { String::new() },
+    }
+}
+
+/// Runs `seeds` on `thread_count` threads. The result does not depend on the thread count.
+pub fn run_campaign(
+    seeds: Range<u64>,
+    validator_count: Option<usize>,
+    thread_count: usize,
+) -> CampaignReport {
+    let (next_seed, report) = (AtomicU64::new(seeds.start), Mutex::new(CampaignReport::default()));
+    let take_seed =
+        || Some(next_seed.fetch_add(1, Ordering::Relaxed)).filter(|seed| seeds.contains(seed));
+    std::thread::scope(|scope| {
+        for _ in 0..thread_count {
+            scope.spawn(|| {
+                while let Some(seed) = take_seed() {
+                    let run = run_seed(seed, validator_count, 0);
+                    report.lock().expect("no thread panics with the lock").add_run(run);
+                }
+            });
+        }
+    });
+    let mut report = report.into_inner().expect("no thread panics with the lock");
+    report.failures.sort_by_key(|run| run.seed);
+    report
+}
+
+impl CampaignReport {
+    fn add_run(&mut self, run: RunReport) {
+        *self.run_counts.entry(run.validator_count).or_default() += 1;
+        self.three_epoch_run_count += u64::from(run.head.epoch.0 >= 2);
+        self.duration += run.duration;
+        for name in run.branch_counts.keys() {
+            *self.branch_run_counts.entry(name).or_default() += 1;
+        }
+        if run.violation.is_some() {
+            self.failures.push(run);
+        }
+    }
+}
+
+impl fmt::Display for RunReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { seed, validator_count, duration, head, trace, .. } = self;
+        write!(formatter, "{trace}seed {seed}, {validator_count} validators, {duration:.1?}, ")?;
+        match &self.violation {
+            Some(violation) => write!(formatter, "FAILED: {violation}"),
+            None => write!(formatter, "passed at epoch {}, height {}", head.epoch, head.height),
+        }
+    }
+}
+
+impl fmt::Display for CampaignReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(formatter, "runs that reached each branch:")?;
+        for (name, count) in &self.branch_run_counts {
+            writeln!(formatter, "{count:>9}  {name}")?;
+        }
+        for failure in &self.failures {
+            writeln!(formatter, "{failure}")?;
+        }
+        writeln!(formatter, "runs by validator count: {:?}", self.run_counts)?;
+        writeln!(formatter, "runs that crossed three epochs: {}", self.three_epoch_run_count)?;
+        writeln!(formatter, "simulated time: {} s", self.duration.as_secs())?;
+        write!(formatter, "failures: {}", self.failures.len())
+    }
+}

@@ -1,0 +1,124 @@
+//! Clients that resend their uncertified requests, in order, to another validator on refusal,
+//! disconnection or timeout (L6).
+
+use std::time::Duration;
+
+use kiravale_consensus::Event;
+use kiravale_types::fixtures::TestConsortium;
+use kiravale_types::{Request, RequestContent, RequestId};
+use rand::RngExt;
+
+use crate::NodeId;
+use crate::node::Node;
+use crate::world::World;
+
+/// The last client key signs the requests of scripts, which are not resent.
+pub(crate) const CLIENT_KEY_COUNT: usize = 5;
+pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A client issues no request while this many are uncertified.
+const MAX_PENDING_COUNT: usize = 8;
+/// The probability that a new request is accompanied by a second copy of an earlier one.
+const DUPLICATE_PROBABILITY: f64 = 0.1;
+
+pub(crate) struct Clients {
+    /// New requests per second, of all clients together.
+    pub(crate) request_rate: f64,
+    clients: Vec<Client>,
+    issued: Vec<Request>,
+}
+
+struct Client {
+    node: NodeId,
+    /// Whether each request names its predecessor in `after`.
+    is_ordered: bool,
+    last_id: Option<RequestId>,
+    pending: Vec<Request>,
+    retry_at: Duration,
+}
+
+impl Clients {
+    pub(crate) fn new(world: &mut World) -> Self {
+        let create_client = |index: usize| Client {
+            node: world.scheduler.rng.random_range(0..world.settings.validator_count),
+            is_ordered: index.is_multiple_of(2),
+            last_id: None,
+            pending: Vec::new(),
+            retry_at: Duration::ZERO,
+        };
+        let clients = (0..CLIENT_KEY_COUNT - 1).map(create_client).collect();
+        Self { request_rate: 0.0, clients, issued: Vec::new() }
+    }
+
+    pub(crate) fn get_pending_count(&self) -> usize {
+        self.clients.iter().map(|client| client.pending.len()).sum()
+    }
+
+    /// Signs a new request with the key of `client_index`.
+    pub(crate) fn issue_request(
+        &mut self,
+        client_index: usize,
+        after: Option<RequestId>,
+        world: &mut World,
+    ) -> Request {
+        let content = TestConsortium::build_content(self.issued.len() as u128, b"payload");
+        let request =
+            world.consortium.sign_request(client_index, &RequestContent { after, ..content });
+        world.invariants.entries.record_submission(request.get_key());
+        self.issued.push(request.clone());
+        request
+    }
+
+    pub(crate) fn poll(&mut self, nodes: &mut [Node], world: &mut World) {
+        for client in &mut self.clients {
+            client.poll(nodes, world);
+        }
+        world.refusing_nodes.clear();
+        let mean_count = self.request_rate * POLL_INTERVAL.as_secs_f64();
+        for _ in 0..(mean_count + world.scheduler.rng.random::<f64>()) as usize {
+            self.submit_request(nodes, world);
+        }
+    }
+
+    fn submit_request(&mut self, nodes: &mut [Node], world: &mut World) {
+        let index = world.scheduler.rng.random_range(0..self.clients.len());
+        let client = &self.clients[index];
+        if client.pending.len() >= MAX_PENDING_COUNT {
+            return;
+        }
+        let request =
+            self.issue_request(index, client.last_id.filter(|_| client.is_ordered), world);
+        let client = &mut self.clients[index];
+        if client.pending.is_empty() {
+            client.retry_at = world.scheduler.get_now() + REQUEST_TIMEOUT;
+        }
+        client.last_id = Some(request.get_key().request_id);
+        client.pending.push(request.clone());
+        nodes[client.node].push_event(Event::Requests(vec![request]), world);
+
+        let rng = &mut world.scheduler.rng;
+        if rng.random_bool(DUPLICATE_PROBABILITY) {
+            let recent = &self.issued[self.issued.len().saturating_sub(4)..];
+            let duplicate = recent[rng.random_range(0..recent.len())].clone();
+            let node = rng.random_range(0..nodes.len());
+            nodes[node].push_event(Event::Requests(vec![duplicate]), world);
+        }
+    }
+}
+
+impl Client {
+    fn poll(&mut self, nodes: &mut [Node], world: &mut World) {
+        let node = &nodes[self.node];
+        if node.is_responsive() {
+            self.pending.retain(|request| node.find_position(&request.get_key()).is_none());
+        }
+        let now = world.scheduler.get_now();
+        let must_retry =
+            now >= self.retry_at || !node.is_running() || world.refusing_nodes.contains(&self.node);
+        if must_retry && !self.pending.is_empty() {
+            self.node = (self.node + 1) % nodes.len();
+            self.retry_at = now + REQUEST_TIMEOUT;
+            nodes[self.node].push_event(Event::Requests(self.pending.clone()), world);
+        }
+    }
+}

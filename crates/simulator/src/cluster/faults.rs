@@ -1,0 +1,166 @@
+//! The faults of nodes, disks, clocks and links.
+
+use kiravale_consensus::{Action, Behavior};
+use kiravale_ledger::DiskFaults;
+use kiravale_types::ValidatorSet;
+
+use super::Cluster;
+use crate::{Disk, LinkFaults, NodeId, Violation};
+
+impl Cluster {
+    /// Starts `node` unless it is running. It stays down if its disk fails during recovery.
+    pub fn start_node(&mut self, node: NodeId) -> Result<(), Violation> {
+        if self.nodes[node].is_running() {
+            return Ok(());
+        }
+        self.record_fault(|| format!("n{node} starts"));
+        self.nodes[node].start(&mut self.world)?;
+        for peer in
+            self.iter_nodes().filter(|&peer| self.nodes[peer].index != self.nodes[node].index)
+        {
+            self.world.network.schedule_reconnect(node, peer, &mut self.world.scheduler);
+            self.world.network.schedule_reconnect(peer, node, &mut self.world.scheduler);
+        }
+        Ok(())
+    }
+
+    /// Ends the process of `node`. Its written data stays, but is not yet durable.
+    pub fn kill_node(&mut self, node: NodeId) {
+        self.record_fault(|| format!("n{node} is killed"));
+        self.nodes[node].kill(&mut self.world);
+    }
+
+    /// Ends the process of `node`, and loses or tears its unsynced writes.
+    pub fn cut_power(&mut self, node: NodeId) {
+        self.record_fault(|| format!("n{node} loses power"));
+        self.nodes[node].lose_power(&mut self.world);
+    }
+
+    /// Cuts the power of `node` just before the first action for which `trigger` returns true.
+    pub fn cut_power_before(
+        &mut self,
+        node: NodeId,
+        trigger: impl FnMut(&Action) -> bool + 'static,
+    ) {
+        self.nodes[node].crash_trigger = Some(Box::new(trigger));
+    }
+
+    /// Pauses or resumes `node`. Its events queue up, and its clocks run on.
+    pub fn set_paused(&mut self, node: NodeId, is_paused: bool) {
+        self.record_fault(|| format!("n{node} is_paused={is_paused}"));
+        self.nodes[node].set_paused(is_paused, &mut self.world);
+    }
+
+    /// Sets the error of the wall clock of `node`.
+    pub fn set_clock_offset(&mut self, node: NodeId, offset_ms: i64) {
+        self.record_fault(|| format!("n{node} clock offset_ms={offset_ms}"));
+        self.nodes[node].clock_offset_ms = offset_ms;
+    }
+
+    /// Sets the faults of the disk of `node`. If a write has failed and `faults` permits writes
+    /// again, the process is restarted, as its supervisor would do.
+    pub fn set_disk_faults(&mut self, node: NodeId, faults: DiskFaults) -> Result<(), Violation> {
+        self.record_fault(|| format!("n{node} {faults:?}"));
+        self.nodes[node].disk.set_faults(faults);
+        if self.nodes[node].has_storage_failed() && !faults.is_full && !faults.is_fsync_failing {
+            self.cut_power(node);
+            self.start_node(node)?;
+        }
+        Ok(())
+    }
+
+    /// Takes a backup of the disk of `node`.
+    pub fn copy_disk(&self, node: NodeId) -> Disk {
+        self.nodes[node].disk.copy()
+    }
+
+    /// Kills `node` and replaces its disk. A disk with an old vote log may go unnoticed (D3), so
+    /// its validator counts as faulty from then on. One without a log must stay honest (D4).
+    pub fn replace_disk(&mut self, node: NodeId, disk: Disk) {
+        self.kill_node(node);
+        let (has_vote_log, height) = (disk.has_vote_log(), disk.get_blocks().len());
+        self.record_fault(|| {
+            format!("n{node} gets a disk at height {height}, has_vote_log={has_vote_log}")
+        });
+        if has_vote_log {
+            self.mark_faulty(node);
+        }
+        self.nodes[node].is_state_lost = true;
+        self.nodes[node].disk = disk;
+    }
+
+    /// Sets the Byzantine behavior of `node`, which outlasts restarts.
+    pub fn set_behavior(&mut self, node: NodeId, behavior: Option<Behavior>) {
+        self.record_fault(|| format!("n{node} behaves as {behavior:?}"));
+        if behavior.is_some() {
+            self.mark_faulty(node);
+        }
+        self.nodes[node].set_behavior(behavior, &mut self.world);
+    }
+
+    /// Starts a second node with the key of `node` and a copy of its disk, and returns it.
+    pub fn duplicate_node(&mut self, node: NodeId) -> Result<NodeId, Violation> {
+        self.mark_faulty(node);
+        let duplicate = self.add_node(self.nodes[node].index, self.copy_disk(node));
+        self.nodes[duplicate].is_state_lost = self.nodes[node].is_state_lost;
+        self.record_fault(|| format!("n{duplicate} duplicates n{node}"));
+        self.start_node(duplicate)?;
+        Ok(duplicate)
+    }
+
+    /// Exempts the validator of `node` from the checks of honest validators. From now on the
+    /// invariants assume that it signs every vote.
+    pub fn mark_faulty(&mut self, node: NodeId) {
+        self.world.invariants.faulty.insert(self.nodes[node].index);
+    }
+
+    /// Returns the validators that count among the f faults: those marked faulty, and those that
+    /// have lost state and not voted since.
+    pub fn get_faulty_validators(&self) -> ValidatorSet {
+        let lost = self.nodes.iter().filter(|node| node.is_state_lost).map(|node| node.index);
+        self.world.invariants.faulty.union(lost.collect())
+    }
+
+    /// Sets the faults of every link from one of `sources` to one of `destinations`.
+    pub fn set_link_faults(
+        &mut self,
+        sources: &[NodeId],
+        destinations: &[NodeId],
+        faults: LinkFaults,
+    ) {
+        self.record_fault(|| format!("links {sources:?} -> {destinations:?}: {faults:?}"));
+        let network = &mut self.world.network;
+        for &source in sources {
+            for &destination in destinations.iter().filter(|&&destination| destination != source) {
+                if !network.is_open(source, destination) && !faults.is_blocked {
+                    network.schedule_reconnect(source, destination, &mut self.world.scheduler);
+                }
+                network.set_faults(source, destination, faults);
+            }
+        }
+    }
+
+    /// Blocks the links between `first` and `second` in both directions.
+    pub fn partition_nodes(&mut self, first: &[NodeId], second: &[NodeId]) {
+        self.set_link_faults(first, second, LinkFaults::BLOCKED);
+        self.set_link_faults(second, first, LinkFaults::BLOCKED);
+    }
+
+    /// Ends every fault of `nodes` and of the links among them, and starts them.
+    pub fn heal_nodes(&mut self, nodes: &[NodeId]) -> Result<(), Violation> {
+        self.set_link_faults(nodes, nodes, LinkFaults::default());
+        for &node in nodes {
+            let state = &mut self.nodes[node];
+            (state.clock_offset_ms, state.crash_trigger) = (0, None);
+            state.set_behavior(None, &mut self.world);
+            state.set_paused(false, &mut self.world);
+            self.set_disk_faults(node, DiskFaults::default())?;
+            self.start_node(node)?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn record_fault(&mut self, describe: impl FnOnce() -> String) {
+        self.world.record(None, || Some(describe()));
+    }
+}

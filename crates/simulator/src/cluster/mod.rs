@@ -1,0 +1,270 @@
+//! The event loop of a simulated cluster, and the queries that tests make of it.
+
+mod faults;
+mod scripting;
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kiravale_consensus::{Event, Phase, Status};
+use kiravale_types::fixtures::TestConsortium;
+use kiravale_types::{ChainState, Header, Mode, Position, Request, RequestKey, ValidatorIndex};
+use rand::RngExt;
+
+use crate::clients::{self, CLIENT_KEY_COUNT, Clients};
+use crate::network::{Packet, Payload};
+use crate::node::{Disk, Job, Node, StoredBlock};
+use crate::scheduler::Task;
+use crate::world::{BranchCounts, World, add_branch_counts};
+use crate::{NodeId, Settings, Violation};
+
+/// How often [`Cluster::run_until`] evaluates its condition.
+const CONDITION_INTERVAL: Duration = Duration::from_millis(2);
+/// The fewest blocks of one download. It ends at the next certificate.
+const DOWNLOAD_BLOCK_COUNT: usize = 16;
+
+/// Validators, clients and a network in simulated time. Every step is checked against the safety
+/// invariants.
+pub struct Cluster {
+    pub(crate) world: World,
+    pub(crate) nodes: Vec<Node>,
+    clients: Clients,
+}
+
+impl Cluster {
+    /// Starts all validators on initialized disks, without load.
+    pub fn new(settings: Settings) -> Result<Self, Violation> {
+        let consortium = get_consortium(settings.validator_count);
+        let mut world = World::new(settings, consortium);
+        world.scheduler.schedule_at(Duration::ZERO, Task::PollClients);
+        let mut cluster = Self { clients: Clients::new(&mut world), world, nodes: Vec::new() };
+        for index in cluster.world.consortium.committee.iter_validators() {
+            cluster.add_node(index, Disk::new_initialized());
+        }
+        cluster.iter_nodes().try_for_each(|node| cluster.start_node(node))?;
+        Ok(cluster)
+    }
+
+    /// Advances the simulated time by `duration`.
+    pub fn run_for(&mut self, duration: Duration) -> Result<(), Violation> {
+        let deadline = self.get_now() + duration;
+        while let Some(task) = self.world.scheduler.pop_task(deadline) {
+            self.run_task(task)?;
+        }
+        Ok(())
+    }
+
+    /// Runs until `condition` holds or `timeout` has passed, and returns whether it holds.
+    pub fn try_run_until(
+        &mut self,
+        timeout: Duration,
+        mut condition: impl FnMut(&Self) -> bool,
+    ) -> Result<bool, Violation> {
+        let deadline = self.get_now() + timeout;
+        while !condition(self) {
+            if self.get_now() >= deadline {
+                return Ok(false);
+            }
+            self.run_for(CONDITION_INTERVAL.min(deadline - self.get_now()))?;
+        }
+        Ok(true)
+    }
+
+    /// Runs until `condition`, which `description` names, holds. Reaching `timeout` is a violation.
+    pub fn run_until(
+        &mut self,
+        description: &str,
+        timeout: Duration,
+        condition: impl FnMut(&Self) -> bool,
+    ) -> Result<(), Violation> {
+        let is_met = self.try_run_until(timeout, condition)?;
+        is_met
+            .then_some(())
+            .ok_or_else(|| Violation::Timeout(format!("{description} ({timeout:?})")))
+    }
+
+    /// Submits one new request to all of `nodes` until one of them commits it.
+    pub fn require_commit(&mut self, nodes: &[NodeId], timeout: Duration) -> Result<(), Violation> {
+        let request = self.create_request();
+        let (key, deadline) = (request.get_key(), self.get_now() + timeout);
+        for &node in nodes.iter().cycle() {
+            self.submit_request(node, &request);
+            let interval = Duration::from_millis(250).min(deadline - self.get_now());
+            let is_committed = |cluster: &Self| {
+                nodes.iter().any(|&node| cluster.find_position(node, &key).is_some())
+            };
+            if self.try_run_until(interval, is_committed)? {
+                return Ok(());
+            }
+            if self.get_now() >= deadline {
+                break;
+            }
+        }
+        Err(Violation::Timeout(format!("one of nodes {nodes:?} commits a request ({timeout:?})")))
+    }
+
+    /// Sets how many new requests per second the retrying clients issue.
+    pub fn set_request_rate(&mut self, request_rate: f64) {
+        self.clients.request_rate = request_rate;
+    }
+
+    /// Signs a new request that no client submits or resends.
+    pub fn create_request(&mut self) -> Request {
+        self.clients.issue_request(CLIENT_KEY_COUNT - 1, None, &mut self.world)
+    }
+
+    /// Submits `request` to `node` once.
+    pub fn submit_request(&mut self, node: NodeId, request: &Request) {
+        self.nodes[node].push_event(Event::Requests(vec![request.clone()]), &mut self.world);
+    }
+
+    /// Returns the simulated time.
+    pub fn get_now(&self) -> Duration {
+        self.world.scheduler.get_now()
+    }
+
+    /// Returns the genesis file and all private keys.
+    pub fn get_consortium(&self) -> &Arc<TestConsortium> {
+        &self.world.consortium
+    }
+
+    /// Iterates over all nodes, duplicates included.
+    pub fn iter_nodes(&self) -> std::ops::Range<NodeId> {
+        0..self.nodes.len()
+    }
+
+    /// Returns the status of `node`, unless it is down.
+    pub fn get_status(&self, node: NodeId) -> Option<Status> {
+        self.nodes[node].get_status(&self.world)
+    }
+
+    /// Returns the state after the last block in the ledger of `node`, unless it is down.
+    pub fn get_chain_state(&self, node: NodeId) -> Option<&Arc<ChainState>> {
+        self.nodes[node].get_chain_state()
+    }
+
+    /// Returns the position of `key` in the ledger of `node`, unless that is down.
+    pub fn find_position(&self, node: NodeId, key: &RequestKey) -> Option<Position> {
+        self.nodes[node].find_position(key)
+    }
+
+    /// Returns the highest header for which a commit certificate could be assembled.
+    pub fn get_certifiable_head(&self) -> &Header {
+        self.world.invariants.tree.get_head()
+    }
+
+    /// Returns the sequencer if `node` votes in optimistic mode.
+    pub fn get_sequencer(&self, node: NodeId) -> Option<NodeId> {
+        let Mode::Optimistic { sequencer } = self.get_chain_state(node)?.mode else { return None };
+        let status = self.get_status(node)?;
+        (status.phase == Phase::Voting && status.mode == Mode::Optimistic { sequencer })
+            .then_some(sequencer.as_usize())
+    }
+
+    /// Returns how many requests of the retrying clients have no certificate.
+    pub fn get_pending_count(&self) -> usize {
+        self.clients.get_pending_count()
+    }
+
+    /// Returns the coverage counters of all processes so far.
+    pub fn get_branch_counts(&self) -> BranchCounts {
+        let mut totals = self.world.branch_counts.clone();
+        for counts in self.nodes.iter().filter_map(Node::get_branch_counts) {
+            add_branch_counts(&mut totals, counts);
+        }
+        totals
+    }
+
+    /// Returns the latest trace lines, followed by the state of every node.
+    pub fn format_trace(&self) -> String {
+        let describe_node = |node: NodeId| match self.get_status(node) {
+            Some(Status { phase, epoch, mode, view, height, refusal, .. }) => format!(
+                "n{node}: {phase:?}, epoch {epoch}, {mode:?}, view {view}, height {height}, refusal {refusal:?}\n"
+            ),
+            None => format!("n{node}: down\n"),
+        };
+        self.world.trace.format() + &self.iter_nodes().map(describe_node).collect::<String>()
+    }
+
+    fn add_node(&mut self, index: ValidatorIndex, disk: Disk) -> NodeId {
+        let World { network, settings, scheduler, .. } = &mut self.world;
+        network.add_node(index, settings.max_link_delay, scheduler);
+        self.nodes.push(Node::new(self.nodes.len(), index, disk));
+        self.nodes.len() - 1
+    }
+
+    fn run_task(&mut self, task: Task) -> Result<(), Violation> {
+        match task {
+            Task::Deliver(packet) => self.deliver_packet(packet),
+            Task::Reconnect(source, peer) => self.reconnect_link(source, peer),
+            Task::Run(node, start_count, _) if !self.nodes[node].is_current(start_count) => {}
+            Task::Run(node, _, Job::Download(sources)) => {
+                let blocks = self.download_blocks(node, &sources);
+                self.nodes[node].finish_download(blocks, &mut self.world);
+            }
+            Task::Run(node, _, job) => self.nodes[node].run_job(job, &mut self.world)?,
+            Task::PollClients => {
+                self.clients.poll(&mut self.nodes, &mut self.world);
+                let next_poll_at = self.get_now() + clients::POLL_INTERVAL;
+                self.world.scheduler.schedule_at(next_poll_at, Task::PollClients);
+            }
+        }
+        Ok(())
+    }
+
+    fn deliver_packet(&mut self, Packet { source, destination, payload }: Packet) {
+        let sender = self.nodes[source].index;
+        let event = match Rc::unwrap_or_clone(payload) {
+            Payload::Message(message) => Event::Message(sender, message),
+            Payload::Batch(batch) => Event::Batch(sender, batch),
+        };
+        self.nodes[destination].push_event(event, &mut self.world);
+    }
+
+    /// A link that is still down reconnects when its fault ends or its destination starts.
+    fn reconnect_link(&mut self, source: NodeId, peer: ValidatorIndex) {
+        self.world.network.finish_reconnect(source, peer);
+        let is_reachable = |node: &Node| {
+            node.index == peer && node.is_running() && self.world.network.is_open(source, node.id)
+        };
+        if self.nodes.iter().any(is_reachable) {
+            self.nodes[source].push_event(Event::PeerConnected(peer), &mut self.world);
+        }
+    }
+
+    /// A faulty source serves half of the requests. The real driver verifies each range, so false
+    /// data has the same effect as none.
+    fn download_blocks(&mut self, node: NodeId, sources: &[ValidatorIndex]) -> Vec<StoredBlock> {
+        let block_count = self.nodes[node].disk.get_blocks().len();
+        let World { network, invariants, scheduler, .. } = &mut self.world;
+        let candidates = sources
+            .iter()
+            .flat_map(|&peer| self.nodes.iter().filter(move |node| node.index == peer));
+        for source in candidates {
+            let blocks = source.disk.get_blocks().get(block_count..).unwrap_or_default();
+            let is_served = source.is_responsive()
+                && network.is_open(node, source.id)
+                && network.is_open(source.id, node)
+                && (!invariants.faulty.contains(source.index) || scheduler.rng.random());
+            if is_served && !blocks.is_empty() {
+                let mut candidates = blocks.iter().enumerate().skip(DOWNLOAD_BLOCK_COUNT - 1);
+                let last = candidates.find(|(_, stored)| stored.head.is_some());
+                return blocks[..last.map_or(blocks.len(), |(index, _)| index + 1)].to_vec();
+            }
+        }
+        Vec::new()
+    }
+}
+
+/// Runs on one thread share a consortium, because deriving keys costs more than a short run, and
+/// because the committee's cache then spares repeated verifications. No result depends on it.
+fn get_consortium(validator_count: usize) -> Arc<TestConsortium> {
+    thread_local! {
+        static CONSORTIUMS: RefCell<BTreeMap<usize, Arc<TestConsortium>>> = RefCell::default();
+    }
+    let create = || Arc::new(TestConsortium::new(validator_count, CLIENT_KEY_COUNT));
+    CONSORTIUMS.with_borrow_mut(|cache| cache.entry(validator_count).or_insert_with(create).clone())
+}

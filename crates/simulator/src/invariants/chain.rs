@@ -1,0 +1,86 @@
+//! Commit order, abort order and init order, over every block that was ever built.
+
+use std::collections::HashMap;
+
+use kiravale_types::{BatchId, Digest, Epoch, Header};
+
+use super::Violation;
+use crate::trace::shorten;
+
+/// The tree of all built blocks, and the one chain in it that may be committed.
+pub(crate) struct BlockTree {
+    blocks: HashMap<Digest, BuiltBlock>,
+    /// By height: the hashes of the blocks for which a commit certificate could be assembled.
+    committed: Vec<Digest>,
+}
+
+pub(super) struct BuiltBlock {
+    pub(super) header: Header,
+    pub(super) batches: Vec<BatchId>,
+}
+
+impl BlockTree {
+    pub(super) fn new(genesis: Header) -> Self {
+        let hash = genesis.compute_hash();
+        let block = BuiltBlock { header: genesis, batches: Vec::new() };
+        Self { blocks: HashMap::from([(hash, block)]), committed: vec![hash] }
+    }
+
+    pub(crate) fn insert_block(
+        &mut self,
+        hash: Digest,
+        header: Header,
+        batches: impl Iterator<Item = BatchId>,
+    ) {
+        self.blocks
+            .entry(hash)
+            .or_insert_with(|| BuiltBlock { header, batches: batches.collect() });
+    }
+
+    pub(super) fn get_block(&self, hash: &Digest) -> Result<&BuiltBlock, Violation> {
+        self.blocks.get(hash).ok_or_else(|| Violation::UnknownBlock(shorten(hash)))
+    }
+
+    /// Returns the header of the highest block that may be committed.
+    pub(crate) fn get_head(&self) -> &Header {
+        &self.blocks[&self.committed[self.committed.len() - 1]].header
+    }
+
+    /// Checks that `head` is on the committed chain or extends it.
+    pub(crate) fn commit_head(&mut self, head: Digest) -> Result<(), Violation> {
+        let (mut hash, mut extension) = (head, Vec::new());
+        loop {
+            let header = &self.get_block(&hash)?.header;
+            match self.committed.get(header.height.0 as usize) {
+                Some(committed) if *committed == hash => break,
+                Some(committed) => {
+                    let (first, second) = (shorten(committed), shorten(&hash));
+                    return Err(Violation::CommitOrder { height: header.height, first, second });
+                }
+                None => extension.push(std::mem::replace(&mut hash, header.parent)),
+            }
+        }
+        self.committed.extend(extension.into_iter().rev());
+        Ok(())
+    }
+
+    /// Checks that `head`, which an honest validator supports in `epoch`, extends everything that
+    /// earlier epochs may have committed.
+    pub(super) fn check_init_order(&self, head: Digest, epoch: Epoch) -> Result<(), Violation> {
+        let count = self.committed.partition_point(|hash| self.blocks[hash].header.epoch < epoch);
+        let Some(required_height) = count.checked_sub(1) else { return Ok(()) };
+        let mut hash = head;
+        loop {
+            let header = &self.get_block(&hash)?.header;
+            let height = header.height.0 as usize;
+            if height >= required_height && self.committed.get(height) == Some(&hash) {
+                return Ok(());
+            }
+            if height <= required_height {
+                let committed = shorten(&self.committed[required_height]);
+                return Err(Violation::InitOrder { epoch, head: shorten(&head), committed });
+            }
+            hash = header.parent;
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! No vote leaves before its record and the data that it vouches for are durable (D1).
+
+use std::collections::HashSet;
+
+use kiravale_consensus::{Record, StateRecord};
+use kiravale_types::{BatchId, Digest, Height, Vote, VoteKind};
+
+use super::{BlockTree, Violation};
+use crate::trace::{describe_batch, describe_vote, shorten};
+
+/// What one vote log file states.
+#[derive(Debug, Default, Clone)]
+pub(crate) struct LogIndex(HashSet<Item>);
+
+/// The part of a node's disk that survives a power loss.
+pub(crate) struct DurableState<'a> {
+    pub(crate) log_files: &'a [LogIndex],
+    pub(crate) ledger_height: Height,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+enum Item {
+    Vote(Vote),
+    Block(Digest),
+    Batch(BatchId),
+}
+
+impl LogIndex {
+    pub(crate) fn insert_record(&mut self, record: &Record) {
+        self.0.extend(match record {
+            Record::Batch(batch) => Some(Item::Batch(*batch.get_id())),
+            Record::State(StateRecord::Block(block)) => {
+                Some(Item::Block(block.header.compute_hash()))
+            }
+            Record::State(StateRecord::Message(message)) => {
+                message.get_vote().map(|vote| Item::Vote(vote.body))
+            }
+            Record::State(_) => None,
+        });
+    }
+}
+
+impl DurableState<'_> {
+    pub(super) fn check_vote(&self, vote: &Vote, tree: &BlockTree) -> Result<(), Violation> {
+        let require = |item: Item, describe: &dyn Fn() -> String| {
+            let is_durable = self.log_files.iter().any(|file| file.0.contains(&item));
+            let violation =
+                || Violation::NotDurable { vote: describe_vote(vote), item: describe() };
+            is_durable.then_some(()).ok_or_else(violation)
+        };
+        require(Item::Vote(*vote), &|| "its record".to_owned())?;
+        if !matches!(vote.kind, VoteKind::Accept | VoteKind::Notarize) {
+            return Ok(());
+        }
+        let mut hash = vote.digest;
+        loop {
+            let block = tree.get_block(&hash)?;
+            if block.header.height <= self.ledger_height {
+                return Ok(());
+            }
+            require(Item::Block(hash), &|| format!("block {}", shorten(&hash)))?;
+            for id in &block.batches {
+                require(Item::Batch(*id), &|| describe_batch(id))?;
+            }
+            hash = block.header.parent;
+        }
+    }
+}

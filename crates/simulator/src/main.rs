@@ -1,0 +1,68 @@
+//! Runs a campaign of seeds, or replays one seed with its trace.
+
+use std::num::NonZeroUsize;
+use std::process::ExitCode;
+use std::time::Instant;
+
+use clap::builder::RangedU64ValueParser;
+use clap::{Parser, Subcommand};
+use kiravale_simulator::{run_campaign, run_seed};
+use kiravale_types::limits::{MAX_VALIDATOR_COUNT, MIN_VALIDATOR_COUNT};
+
+/// Runs the consensus core in a deterministic cluster under random faults.
+#[derive(Parser)]
+struct Arguments {
+    /// The validator count of every run [default: determined by the seed]
+    #[arg(long, global = true, value_parser = RangedU64ValueParser::<usize>::new().range(MIN_VALIDATOR_COUNT as u64..=MAX_VALIDATOR_COUNT as u64))]
+    validators: Option<usize>,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Runs consecutive seeds in parallel, and reports failures and branch coverage.
+    Campaign {
+        /// The first seed.
+        #[arg(long, default_value_t = 0)]
+        first_seed: u64,
+        /// The number of seeds.
+        #[arg(long, default_value_t = 1000)]
+        seed_count: u64,
+        /// The number of threads [default: the number of cores]
+        #[arg(long)]
+        threads: Option<NonZeroUsize>,
+    },
+    /// Runs one seed and prints the end of its trace.
+    Replay {
+        /// The seed.
+        seed: u64,
+        /// The number of trace lines to print.
+        #[arg(long, default_value_t = 1000)]
+        lines: usize,
+    },
+}
+
+fn main() -> ExitCode {
+    let Arguments { validators, command } = Arguments::parse();
+    let has_failed = match command {
+        Command::Campaign { first_seed, seed_count, threads } => {
+            let threads = threads.or(std::thread::available_parallelism().ok());
+            let (seeds, started_at) =
+                (first_seed..first_seed.saturating_add(seed_count), Instant::now());
+            let report = run_campaign(seeds, validators, threads.map_or(1, NonZeroUsize::get));
+            println!("{report}\nwall time: {:.1?}", started_at.elapsed());
+            if let Some(run) = report.failures.first() {
+                let (seed, count) = (run.seed, run.validator_count);
+                println!("to see a trace: kiravale-simulator replay {seed} --validators {count}");
+            }
+            !report.failures.is_empty()
+        }
+        Command::Replay { seed, lines } => {
+            let report = run_seed(seed, validators, lines);
+            println!("{report}");
+            report.violation.is_some()
+        }
+    };
+    ExitCode::from(u8::from(has_failed))
+}

@@ -1,0 +1,91 @@
+//! What a node keeps across restarts: the real vote log in memory, and a list of committed blocks.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use kiravale_ledger::{DiskFaults, LedgerBlock, MemoryFileSystem, VoteLog};
+use kiravale_types::{CertifiedHead, Height};
+use rand::{Rng, RngExt};
+
+pub(super) const LOG_DIRECTORY: &str = "vote-log";
+
+/// The storage of one node. [`crate::Cluster::copy_disk`] takes a backup of it.
+#[derive(Debug)]
+pub struct Disk {
+    pub(super) file_system: MemoryFileSystem,
+    /// The block at height h has index h - 1. The last block has a certificate.
+    pub(super) blocks: Vec<StoredBlock>,
+    pub(super) synced_block_count: usize,
+    pub(super) faults: DiskFaults,
+}
+
+#[derive(Debug, Clone)]
+pub(crate) struct StoredBlock {
+    pub(crate) block: Arc<LedgerBlock>,
+    pub(crate) head: Option<Arc<CertifiedHead>>,
+}
+
+impl Disk {
+    /// Returns a disk without a vote log, on which a validator has lost state (D4).
+    pub fn new_empty() -> Self {
+        Self {
+            file_system: MemoryFileSystem::default(),
+            blocks: Vec::new(),
+            synced_block_count: 0,
+            faults: DiskFaults::default(),
+        }
+    }
+
+    /// Deletes the vote log and keeps the ledger, as a restore from a backup does (D3).
+    pub fn remove_vote_log(self) -> Self {
+        Self { file_system: MemoryFileSystem::default(), ..self }
+    }
+
+    /// Returns the disk as `init` leaves it.
+    pub(crate) fn new_initialized() -> Self {
+        let disk = Self::new_empty();
+        VoteLog::create(disk.file_system.clone(), Path::new(LOG_DIRECTORY))
+            .expect("a new file system has no faults");
+        disk
+    }
+
+    pub(crate) fn copy(&self) -> Self {
+        Self {
+            file_system: self.file_system.copy_files(),
+            blocks: self.blocks.clone(),
+            synced_block_count: self.blocks.len(),
+            faults: DiskFaults::default(),
+        }
+    }
+
+    pub(crate) fn has_vote_log(&self) -> bool {
+        let recovery = VoteLog::open(self.file_system.copy_files(), Path::new(LOG_DIRECTORY));
+        matches!(recovery, Ok((_, kiravale_ledger::Recovery::Records(_))))
+    }
+
+    pub(crate) fn set_faults(&mut self, faults: DiskFaults) {
+        self.faults = faults;
+        self.file_system.set_faults(faults);
+    }
+
+    pub(crate) fn get_blocks(&self) -> &[StoredBlock] {
+        &self.blocks
+    }
+
+    pub(super) fn get_synced_height(&self) -> Height {
+        Height(self.synced_block_count as u64)
+    }
+
+    pub(super) fn is_failing(&self) -> bool {
+        self.faults.is_full || self.faults.is_fsync_failing
+    }
+
+    /// Loses or tears unsynced writes. The ledger keeps a prefix that ends at a certificate.
+    pub(super) fn lose_power(&mut self, rng: &mut impl Rng) {
+        self.file_system.lose_power(rng.random());
+        let kept_count = rng.random_range(self.synced_block_count..=self.blocks.len());
+        self.blocks.truncate(if rng.random() { kept_count } else { self.synced_block_count });
+        while self.blocks.pop_if(|stored| stored.head.is_none()).is_some() {}
+        self.synced_block_count = self.blocks.len();
+    }
+}

@@ -1,0 +1,192 @@
+//! One simulated machine: a disk, a clock and at most one validator process.
+
+mod actions;
+mod disk;
+mod ledger;
+mod log_writer;
+mod process;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kiravale_consensus::{Action, Behavior, Event, Now, Status};
+use kiravale_types::{BlockDraft, ChainState, Position, RequestKey, Timestamp, ValidatorIndex};
+use rand::RngExt;
+
+pub use self::disk::Disk;
+pub(crate) use self::disk::StoredBlock;
+use self::ledger::LedgerOperation;
+use self::process::Process;
+use crate::world::{BranchCounts, World, add_branch_counts};
+use crate::{NodeId, Violation};
+
+/// The wall clock at the start of every run: 2027-01-01.
+const WALL_CLOCK_ORIGIN_MS: u64 = 1_798_761_600_000;
+
+pub(crate) struct Node {
+    pub(crate) id: NodeId,
+    pub(crate) index: ValidatorIndex,
+    pub(crate) disk: Disk,
+    pub(crate) clock_offset_ms: i64,
+    /// Whether the disk was replaced and the validator has not voted since.
+    pub(crate) is_state_lost: bool,
+    pub(crate) crash_trigger: Option<CrashTrigger>,
+    behavior: Option<Behavior>,
+    start_count: u64,
+    process: Option<Box<Process>>,
+}
+
+/// Selects the action before which a node loses power.
+pub(crate) type CrashTrigger = Box<dyn FnMut(&Action) -> bool>;
+
+/// Deferred work of a process.
+pub(crate) enum Job {
+    Poll,
+    /// Performs this many queued log operations.
+    WriteLog(usize),
+    RunLedgerOperation,
+    SyncLedger,
+    Report(Box<Event>),
+    /// Downloads blocks from the first of these peers that serves any (D5).
+    Download(Vec<ValidatorIndex>),
+}
+
+impl Node {
+    pub(crate) fn new(id: NodeId, index: ValidatorIndex, disk: Disk) -> Self {
+        Self {
+            id,
+            index,
+            disk,
+            clock_offset_ms: 0,
+            is_state_lost: false,
+            crash_trigger: None,
+            behavior: None,
+            start_count: 0,
+            process: None,
+        }
+    }
+
+    pub(crate) fn is_running(&self) -> bool {
+        self.process.is_some()
+    }
+
+    pub(crate) fn is_responsive(&self) -> bool {
+        self.process.as_ref().is_some_and(|process| !process.is_paused)
+    }
+
+    pub(crate) fn has_storage_failed(&self) -> bool {
+        self.process.as_ref().is_some_and(|process| process.has_storage_failed)
+    }
+
+    pub(crate) fn is_current(&self, start_count: u64) -> bool {
+        self.is_running() && self.start_count == start_count
+    }
+
+    /// Starts a process unless one is running or the disk fails during recovery.
+    pub(crate) fn start(&mut self, world: &mut World) -> Result<(), Violation> {
+        if self.is_running() {
+            return Ok(());
+        }
+        self.start_count += 1;
+        let wall = self.read_wall_clock(world);
+        self.process = Process::start(self, wall, world)?.map(Box::new);
+        self.set_behavior(self.behavior.clone(), world);
+        Ok(())
+    }
+
+    /// Ends the process. Its queued log writes are interrupted at a random file operation.
+    pub(crate) fn kill(&mut self, world: &mut World) {
+        if let Some(process) = self.process.take() {
+            add_branch_counts(
+                &mut world.branch_counts,
+                &process.validator.get_diagnostics().branch_counts,
+            );
+            let operation_count = world.scheduler.rng.random_range(0..24u64).saturating_sub(8) / 2;
+            process.log.interrupt(&self.disk, operation_count);
+        }
+    }
+
+    pub(crate) fn lose_power(&mut self, world: &mut World) {
+        self.kill(world);
+        self.disk.lose_power(&mut world.scheduler.rng);
+    }
+
+    pub(crate) fn set_paused(&mut self, is_paused: bool, world: &mut World) {
+        if let Some(process) = &mut self.process {
+            process.is_paused = is_paused;
+            process.request_poll(world);
+        }
+    }
+
+    pub(crate) fn set_behavior(&mut self, behavior: Option<Behavior>, world: &mut World) {
+        if let Some(process) = &mut self.process {
+            process.adversary.set_behavior(behavior.clone());
+            process.request_poll(world);
+        }
+        self.behavior = behavior;
+    }
+
+    /// Returns false if no process receives the event.
+    pub(crate) fn push_event(&mut self, event: Event, world: &mut World) -> bool {
+        self.process.as_mut().map(|process| process.push_event(event, world)).is_some()
+    }
+
+    pub(crate) fn get_status(&self, world: &World) -> Option<Status> {
+        let process = self.process.as_ref()?;
+        Some(process.validator.get_status(self.read_clocks(process, world)))
+    }
+
+    pub(crate) fn get_chain_state(&self) -> Option<&Arc<ChainState>> {
+        Some(self.process.as_ref()?.ledger.get_chain_state())
+    }
+
+    pub(crate) fn get_branch_counts(&self) -> Option<&BranchCounts> {
+        Some(&self.process.as_ref()?.validator.get_diagnostics().branch_counts)
+    }
+
+    pub(crate) fn find_position(&self, key: &RequestKey) -> Option<Position> {
+        self.process.as_ref()?.ledger.find_position(key)
+    }
+
+    pub(crate) fn build_block(
+        &mut self,
+        draft: &BlockDraft,
+        world: &mut World,
+    ) -> Option<Arc<ChainState>> {
+        self.process.as_mut()?.ledger.build_block(draft, &mut world.invariants)
+    }
+
+    /// Ends a download, whose result is `blocks`.
+    pub(crate) fn finish_download(&mut self, blocks: Vec<StoredBlock>, world: &mut World) {
+        if let Some(process) = &mut self.process {
+            process.is_downloading = false;
+            if !blocks.is_empty() {
+                process.push_ledger_operation(LedgerOperation::Import(blocks), world);
+            }
+        }
+    }
+
+    /// Runs any job but [`Job::Download`], which needs other nodes.
+    pub(crate) fn run_job(&mut self, job: Job, world: &mut World) -> Result<(), Violation> {
+        let Some(process) = &mut self.process else { return Ok(()) };
+        match job {
+            Job::Poll => return self.poll_process(world),
+            Job::WriteLog(count) => process.write_log(count, &self.disk, world),
+            Job::RunLedgerOperation => process.run_ledger_operation(&mut self.disk, world)?,
+            Job::SyncLedger => process.sync_ledger(&mut self.disk),
+            Job::Report(event) => process.push_event(*event, world),
+            Job::Download(_) => unreachable!("the cluster runs downloads"),
+        }
+        Ok(())
+    }
+
+    pub(crate) fn read_wall_clock(&self, world: &World) -> Timestamp {
+        let origin = Timestamp(WALL_CLOCK_ORIGIN_MS.saturating_add_signed(self.clock_offset_ms));
+        origin.saturating_add(world.scheduler.get_now())
+    }
+
+    fn read_clocks(&self, process: &Process, world: &World) -> Now {
+        let monotonic: Duration = world.scheduler.get_now() - process.started_at;
+        Now { monotonic, wall: self.read_wall_clock(world) }
+    }
+}

@@ -1,0 +1,229 @@
+//! One lifetime of a validator, and the queues through which its events and jobs flow.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use kiravale_consensus::{Action, Adversary, Config, Event, Now, RecoveredState, Validator};
+use kiravale_types::{Height, Timestamp};
+use rand::RngExt;
+
+use super::ledger::{Ledger, LedgerOperation};
+use super::log_writer::{LogOperation, LogWriter};
+use super::{Disk, Job, Node};
+use crate::scheduler::Task;
+use crate::trace::describe_event;
+use crate::world::World;
+use crate::{NodeId, Violation};
+
+/// How often a validator may ask for a poll at the present instant before it counts as spinning.
+const MAX_IMMEDIATE_POLL_COUNT: u32 = 100;
+
+pub(super) struct Process {
+    pub(super) validator: Validator,
+    pub(super) adversary: Adversary,
+    pub(super) log: LogWriter,
+    pub(super) ledger: Ledger,
+    /// The origin of its monotonic clock.
+    pub(super) started_at: Duration,
+    pub(super) is_paused: bool,
+    pub(super) is_downloading: bool,
+    /// After a failed write the process runs on, but nothing becomes durable again (D1).
+    pub(super) has_storage_failed: bool,
+    /// The highest height of an `Action::Commit`.
+    pub(super) commit_height: Height,
+    /// The records since the last rotation or request for one.
+    pub(super) record_count: usize,
+    node: NodeId,
+    start_count: u64,
+    events: Vec<Event>,
+    /// The time of the one `Job::Poll` that is valid.
+    poll_at: Option<Duration>,
+    is_poll_requested: bool,
+    immediate_poll_count: u32,
+    is_writing_log: bool,
+    is_syncing_ledger: bool,
+    ledger_operations: VecDeque<LedgerOperation>,
+}
+
+impl Process {
+    /// Returns `None` if the disk fails during recovery.
+    pub(super) fn start(
+        node: &mut Node,
+        wall: Timestamp,
+        world: &mut World,
+    ) -> Result<Option<Self>, Violation> {
+        let Ok((log, records)) = LogWriter::open(&node.disk) else { return Ok(None) };
+        if records.is_none() && !node.is_state_lost {
+            return Err(Violation::FalseStateLoss(node.index));
+        }
+        node.disk.synced_block_count = node.disk.blocks.len();
+        let ledger = Ledger::open(&world.consortium, &node.disk);
+        let config = Config {
+            committee: world.consortium.committee.clone(),
+            own_index: node.index,
+            key: world.consortium.validator_keys[node.index.as_usize()].clone(),
+            lane_quota_bytes: world.settings.lane_quota_bytes,
+            start_nonce: world.scheduler.rng.random(),
+            parameters: world.settings.parameters.clone(),
+        };
+        let head = node.disk.blocks.last().and_then(|stored| stored.head.clone());
+        let recovered =
+            RecoveredState { chain_state: ledger.get_chain_state().clone(), head, records };
+        Ok(Some(Self {
+            adversary: Adversary::new(&config),
+            validator: Validator::new(config, recovered, Now { monotonic: Duration::ZERO, wall }),
+            log,
+            ledger,
+            started_at: world.scheduler.get_now(),
+            is_paused: false,
+            is_downloading: false,
+            has_storage_failed: false,
+            commit_height: Height(0),
+            record_count: 0,
+            node: node.id,
+            start_count: node.start_count,
+            events: Vec::new(),
+            poll_at: None,
+            is_poll_requested: false,
+            immediate_poll_count: 0,
+            is_writing_log: false,
+            is_syncing_ledger: false,
+            ledger_operations: VecDeque::new(),
+        }))
+    }
+
+    pub(super) fn push_event(&mut self, event: Event, world: &mut World) {
+        self.events.push(event);
+        if !self.is_poll_requested {
+            self.request_poll(world);
+        }
+    }
+
+    pub(super) fn request_poll(&mut self, world: &mut World) {
+        self.is_poll_requested = true;
+        let latency = world.scheduler.draw_duration(world.settings.max_poll_latency);
+        self.schedule_poll(world.scheduler.get_now() + latency, world);
+    }
+
+    /// Passes the queued events and returns the actions, unless this poll is superseded or paused.
+    pub(super) fn poll_validator(
+        &mut self,
+        now: Now,
+        is_byzantine: bool,
+        world: &mut World,
+    ) -> Result<Option<Vec<Action>>, Violation> {
+        let time = world.scheduler.get_now();
+        if self.poll_at.take_if(|poll_at| *poll_at <= time).is_none() || self.is_paused {
+            return Ok(None);
+        }
+        self.is_poll_requested = false;
+        for event in self.events.drain(..) {
+            world.record(Some(self.node), || describe_event(&event));
+            if let Some(event) = self.adversary.filter_event(event, now) {
+                self.validator.handle_event(event, now);
+            }
+        }
+        if self.record_count >= world.settings.rotation_record_count {
+            self.record_count = 0;
+            self.validator.request_log_rotation();
+        }
+        let mut actions = self.validator.poll_actions(now);
+        if is_byzantine {
+            actions = self.adversary.filter_actions(actions, &self.validator.get_status(now), now);
+        }
+        let deadline = self.validator.get_deadline();
+        self.immediate_poll_count =
+            if deadline <= now.monotonic { self.immediate_poll_count + 1 } else { 0 };
+        if self.immediate_poll_count > MAX_IMMEDIATE_POLL_COUNT {
+            return Err(Violation::Contract(format!("deadline {deadline:?} stays in the past")));
+        }
+        let deadline = deadline.min(self.adversary.get_deadline().unwrap_or(Duration::MAX));
+        self.schedule_poll(self.started_at + deadline, world);
+        Ok(Some(actions))
+    }
+
+    pub(super) fn schedule_job(&self, max_delay: Duration, job: Job, world: &mut World) {
+        world.scheduler.schedule_within(max_delay, Task::Run(self.node, self.start_count, job));
+    }
+
+    pub(super) fn push_log_operation(&mut self, operation: LogOperation) {
+        if !self.has_storage_failed {
+            self.log.push_operation(operation);
+        }
+    }
+
+    /// Starts the next write of the log if one is due and none is running.
+    pub(super) fn schedule_log_write(&mut self, disk: &Disk, world: &mut World) {
+        if self.is_writing_log || self.has_storage_failed {
+            return;
+        }
+        let count = self.log.count_due_operations();
+        if count > 0 {
+            self.is_writing_log = true;
+            let latency = world.settings.max_sync_latency + disk.faults.fsync_delay;
+            self.schedule_job(latency, Job::WriteLog(count), world);
+        }
+    }
+
+    pub(super) fn write_log(&mut self, count: usize, disk: &Disk, world: &mut World) {
+        self.is_writing_log = false;
+        match self.log.run_operations(count) {
+            Ok(Some(ticket)) => self.push_event(Event::Synced(ticket), world),
+            Ok(None) => {}
+            Err(_) => self.has_storage_failed = true,
+        }
+        self.prune_log(disk);
+        self.schedule_log_write(disk, world);
+    }
+
+    pub(super) fn push_ledger_operation(&mut self, operation: LedgerOperation, world: &mut World) {
+        if self.ledger_operations.is_empty() {
+            self.schedule_job(world.settings.max_compute_latency, Job::RunLedgerOperation, world);
+        }
+        self.ledger_operations.push_back(operation);
+    }
+
+    pub(super) fn run_ledger_operation(
+        &mut self,
+        disk: &mut Disk,
+        world: &mut World,
+    ) -> Result<(), Violation> {
+        let Some(operation) = self.ledger_operations.pop_front() else { return Ok(()) };
+        if !self.ledger_operations.is_empty() {
+            self.schedule_job(world.settings.max_compute_latency, Job::RunLedgerOperation, world);
+        }
+        if disk.is_failing() && matches!(operation, LedgerOperation::Import(_)) {
+            self.has_storage_failed = true;
+            return Ok(());
+        }
+        if let Some(event) = self.ledger.run_operation(operation, disk, &mut world.invariants)? {
+            self.push_event(event, world);
+        }
+        if disk.synced_block_count < disk.blocks.len() && !self.is_syncing_ledger {
+            self.is_syncing_ledger = true;
+            self.schedule_job(world.settings.max_ledger_sync_latency, Job::SyncLedger, world);
+        }
+        Ok(())
+    }
+
+    pub(super) fn sync_ledger(&mut self, disk: &mut Disk) {
+        self.has_storage_failed |= disk.is_failing();
+        if !self.has_storage_failed {
+            self.is_syncing_ledger = false;
+            disk.synced_block_count = disk.blocks.len();
+            self.prune_log(disk);
+        }
+    }
+
+    fn prune_log(&mut self, disk: &Disk) {
+        self.has_storage_failed =
+            self.has_storage_failed || self.log.prune_files(disk.get_synced_height()).is_err();
+    }
+
+    fn schedule_poll(&mut self, time: Duration, world: &mut World) {
+        if self.poll_at.is_none_or(|poll_at| time < poll_at) {
+            self.poll_at = Some(time);
+            world.scheduler.schedule_at(time, Task::Run(self.node, self.start_count, Job::Poll));
+        }
+    }
+}

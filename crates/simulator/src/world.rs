@@ -1,0 +1,68 @@
+//! Everything in a cluster that is outside its nodes.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+
+use kiravale_types::fixtures::TestConsortium;
+use kiravale_types::{Batch, Digest};
+
+use crate::invariants::Invariants;
+use crate::network::Network;
+use crate::scheduler::Scheduler;
+use crate::trace::Trace;
+use crate::{NodeId, Settings};
+
+/// How often each named branch, of the core or of the simulator, was reached.
+pub type BranchCounts = BTreeMap<&'static str, u64>;
+
+pub(crate) struct World {
+    pub(crate) settings: Settings,
+    pub(crate) consortium: Arc<TestConsortium>,
+    pub(crate) scheduler: Scheduler,
+    pub(crate) network: Network,
+    pub(crate) invariants: Invariants,
+    pub(crate) trace: Trace,
+    /// Of the simulator and of the processes that have ended.
+    pub(crate) branch_counts: BranchCounts,
+    /// The nodes that have refused a request since the clients last looked.
+    pub(crate) refusing_nodes: Vec<NodeId>,
+    batch_validity: HashMap<Digest, bool>,
+}
+
+impl World {
+    pub(crate) fn new(settings: Settings, consortium: Arc<TestConsortium>) -> Self {
+        Self {
+            scheduler: Scheduler::new(settings.seed),
+            network: Network::default(),
+            invariants: Invariants::new(consortium.committee.clone()),
+            trace: Trace::new(settings.trace_line_count),
+            branch_counts: BranchCounts::new(),
+            refusing_nodes: Vec::new(),
+            batch_validity: HashMap::new(),
+            settings,
+            consortium,
+        }
+    }
+
+    pub(crate) fn record(
+        &mut self,
+        node: Option<NodeId>,
+        describe: impl FnOnce() -> Option<String>,
+    ) {
+        self.trace.record(self.scheduler.get_now(), node, describe);
+    }
+
+    /// Validity is a function of the digest (L4), so one verification serves all nodes.
+    pub(crate) fn verify_batch(&mut self, batch: &Batch) -> bool {
+        let verify =
+            || Batch::verify_each(std::slice::from_ref(batch), &self.consortium.committee)[0];
+        *self.batch_validity.entry(batch.get_id().digest).or_insert_with(verify)
+    }
+}
+
+/// Adds `counts` to `totals`.
+pub(crate) fn add_branch_counts(totals: &mut BranchCounts, counts: &BranchCounts) {
+    for (name, count) in counts {
+        *totals.entry(name).or_default() += count;
+    }
+}
