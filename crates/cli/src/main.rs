@@ -3,6 +3,7 @@
 mod commands;
 mod output;
 mod record;
+mod signals;
 
 use std::process::ExitCode;
 
@@ -10,7 +11,7 @@ use anyhow::{Context, Result};
 use clap::Parser;
 use kiravale_harness::bench::{BenchOptions, run_bench};
 
-use commands::{genesis, init, keygen, run, verify};
+use commands::{demo, devnet, genesis, get, init, keygen, run, status, submit, verify};
 
 // Validators free most buffers on another thread than the allocating one, which glibc does slowly.
 #[global_allocator]
@@ -28,8 +29,18 @@ enum Command {
     Init(init::Arguments),
     /// Run a validator until SIGTERM or SIGINT
     Run(run::Arguments),
+    /// Sign and submit a record, and wait for its commit certificate
+    Submit(submit::Arguments),
+    /// Read and verify one entry, by position or by request id
+    Get(get::Arguments),
+    /// Show the state that each validator reports
+    Status(status::Arguments),
     /// Verify a commit certificate offline and print its record
     Verify(verify::Arguments),
+    /// Run a cluster on this machine until Ctrl-C
+    Devnet(devnet::Arguments),
+    /// Record a trade on 31 validators, kill the sequencer under load, and check all ledgers
+    Demo(demo::Arguments),
     /// Run a workload on a local cluster and check the recorded history
     Bench(BenchOptions),
 }
@@ -50,9 +61,22 @@ fn execute_command(command: Command) -> Result<()> {
         Command::Genesis(arguments) => genesis::build_genesis_file(&arguments),
         Command::Init(arguments) => init::initialize_validator(&arguments),
         Command::Run(arguments) => run::run_validator(&arguments),
+        Command::Submit(arguments) => run_async(submit::submit_record(&arguments)),
+        Command::Get(arguments) => run_async(get::get_record(&arguments)),
+        Command::Status(arguments) => run_async(status::print_statuses(&arguments)),
         Command::Verify(arguments) => verify::verify_certificate(&arguments),
+        Command::Devnet(arguments) => run_async(devnet::run_devnet(&arguments)),
+        Command::Demo(arguments) => run_async(demo::run_demo(&arguments)),
         Command::Bench(options) => run_bench(&options, &find_executable()?),
     }
+}
+
+fn run_async(command: impl Future<Output = Result<()>>) -> Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let result = runtime.block_on(command);
+    // Dropping the runtime would wait for a pending DNS query, beyond the command's timeout.
+    runtime.shutdown_background();
+    result
 }
 
 /// Returns the path of this binary, which local clusters run as their validators.

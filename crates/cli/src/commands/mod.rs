@@ -1,9 +1,15 @@
 //! One module per subcommand, and the arguments that several of them share.
 
+mod connection;
+pub mod demo;
+pub mod devnet;
 pub mod genesis;
+pub mod get;
 pub mod init;
 pub mod keygen;
 pub mod run;
+pub mod status;
+pub mod submit;
 pub mod verify;
 
 use std::path::{Path, PathBuf};

@@ -267,7 +267,7 @@ fn build_genesis(
     let auditors = auditor_names.zip(auditor_keys).chain([("monitor".to_owned(), monitor_key)]);
     Genesis {
         version: Genesis::VERSION,
-        name: "local".to_owned(),
+        name: options.ledger_name.clone(),
         lane_quota_bytes: DEFAULT_LANE_QUOTA_BYTES,
         members,
         auditors: auditors

@@ -3,22 +3,29 @@
 //! [`ClusterDirectory`] holds the files and ports, and [`LocalCluster`] the processes. No validator
 //! outlives its [`LocalCluster`], even if the owning process is killed.
 
+mod background_load;
 mod directory;
 mod options;
 mod ports;
 mod process;
+mod status;
 
 use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, ExitStatus};
+use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Result, anyhow, ensure};
+use kiravale_client::{Consortium, ValidatorClient};
+use tokio::sync::OnceCell;
 use kiravale_types::ValidatorIndex;
 use parking_lot::Mutex;
 pub use rustix::process::Signal;
 
+pub use background_load::{BackgroundLoad, CertifiedRequest};
+pub use status::ModeKind;
 pub use directory::ClusterDirectory;
 pub use options::ClusterOptions;
 use process::ProcessGroup;
@@ -32,13 +39,26 @@ const LOG_TAIL_BYTES: u64 = 2_000;
 
 /// One process per validator. Methods take `&self`, so tasks can share the cluster. They panic on a
 /// validator index that is not in the cluster.
-#[derive(Debug)]
 pub struct LocalCluster {
     // Fields drop in this order: the processes end before their ports and lock are released.
     process_group: ProcessGroup,
     processes: Vec<Mutex<Option<Process>>>,
     directory: ClusterDirectory,
     executable: PathBuf,
+    consortium: Arc<Consortium>,
+    /// One connection per validator for status queries.
+    monitors: OnceCell<Vec<ValidatorClient>>,
+}
+
+/// A validator that failed, or that something else killed.
+#[derive(Debug, thiserror::Error)]
+#[error("validator {validator} exited unexpectedly ({exit_status}); {log_path:?} ends with:\n{log_tail}")]
+#[allow(missing_docs)]
+pub struct UnexpectedExit {
+    pub validator: ValidatorIndex,
+    pub exit_status: ExitStatus,
+    pub log_path: PathBuf,
+    pub log_tail: String,
 }
 
 /// The state of a validator's process.
@@ -60,6 +80,8 @@ impl LocalCluster {
         Ok(Self {
             process_group: ProcessGroup::create()?,
             processes: directory.iter_validators().map(|_| Mutex::new(None)).collect(),
+            consortium: Consortium::new(directory.get_genesis().clone()),
+            monitors: OnceCell::new(),
             directory,
             executable: executable.to_owned(),
         })
@@ -159,30 +181,34 @@ impl LocalCluster {
         validators.filter(move |&validator| self.get_process_state(validator) == state)
     }
 
-    /// Fails if a validator has exited without being killed or stopped. The error holds the end of
-    /// its log. Restarting the validator clears the condition.
-    pub fn check_processes(&self) -> Result<()> {
+    /// Fails if a validator has exited without being killed or stopped, or with a failure code.
+    /// Restarting the validator clears the condition, and so does
+    /// [`LocalCluster::acknowledge_exit`].
+    pub fn check_processes(&self) -> Result<(), UnexpectedExit> {
         for (validator, process) in self.directory.iter_validators().zip(&self.processes) {
-            let mut process = process.lock();
-            let process = process.as_mut().filter(|process| !process.is_exit_expected);
-            if let Some(exit_status) = process.and_then(Process::poll_exit) {
+            if let Some(exit_status) = process.lock().as_mut().and_then(Process::poll_failure) {
                 let log_path = self.directory.get_log_path(validator);
                 let log_tail = read_log_tail(&log_path).unwrap_or_else(|error| error.to_string());
-                return Err(anyhow!("{log_path:?} ends with:\n{}", log_tail.trim_end()))
-                    .context(format!("validator {validator} exited unexpectedly ({exit_status})"));
+                return Err(UnexpectedExit { validator, exit_status, log_path, log_tail });
             }
         }
         Ok(())
     }
 
     /// Waits until [`LocalCluster::check_processes`] fails, and returns its error.
-    pub async fn wait_for_unexpected_exit(&self) -> anyhow::Error {
+    pub async fn wait_for_unexpected_exit(&self) -> UnexpectedExit {
         loop {
-            if let Err(error) = self.check_processes() {
-                return error;
+            if let Err(exit) = self.check_processes() {
+                return exit;
             }
             tokio::time::sleep(EXIT_CHECK_INTERVAL).await;
         }
+    }
+
+    /// Stops reporting `exit`.
+    pub fn acknowledge_exit(&self, exit: &UnexpectedExit) {
+        let mut process = self.processes[exit.validator.as_usize()].lock();
+        process.take_if(|process| process.poll_exit().is_some());
     }
 
     async fn wait_for_exits(&self, validators: &[ValidatorIndex]) {
@@ -209,5 +235,5 @@ fn read_log_tail(path: &Path) -> io::Result<String> {
     file.seek(SeekFrom::Start(file.metadata()?.len().saturating_sub(LOG_TAIL_BYTES)))?;
     let mut bytes = Vec::new();
     file.read_to_end(&mut bytes)?;
-    Ok(String::from_utf8_lossy(&bytes).into_owned())
+    Ok(String::from_utf8_lossy(&bytes).trim_end().to_owned())
 }

@@ -10,6 +10,8 @@ use kiravale_types::limits::{MAX_VALIDATOR_COUNT, MIN_VALIDATOR_COUNT};
 /// The parameters of a new cluster.
 #[derive(Debug, Clone)]
 pub struct ClusterOptions {
+    /// The name in the genesis file.
+    pub ledger_name: String,
     /// The number of members, each with one validator.
     pub validator_count: usize,
     /// One element per client: the member that it belongs to.
@@ -26,6 +28,7 @@ impl ClusterOptions {
     /// Returns the options for one client per member and one auditor.
     pub fn new(validator_count: usize) -> Self {
         Self {
+            ledger_name: "local".to_owned(),
             validator_count,
             client_members: (0..=u16::MAX).take(validator_count).map(ValidatorIndex).collect(),
             auditor_count: 1,

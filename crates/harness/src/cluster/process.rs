@@ -30,7 +30,7 @@ pub struct Process {
     /// Whether it was sent SIGSTOP and no SIGCONT since.
     pub(super) is_paused: bool,
     /// Whether it was sent SIGKILL or SIGTERM.
-    pub(super) is_exit_expected: bool,
+    is_exit_expected: bool,
 }
 
 impl ProcessGroup {
@@ -81,6 +81,12 @@ impl Process {
     /// Returns the exit status if the process has ended.
     pub fn poll_exit(&mut self) -> Option<ExitStatus> {
         self.child.try_wait().ok().flatten()
+    }
+
+    /// Returns the exit status if the process has ended unrequested or with a failure code.
+    pub(super) fn poll_failure(&mut self) -> Option<ExitStatus> {
+        let status = self.poll_exit()?;
+        (!self.is_exit_expected || status.code().is_some_and(|code| code != 0)).then_some(status)
     }
 
     /// Sends `signal`, unless the process was reaped, after which its id may be reused.

@@ -1,0 +1,74 @@
+//! The arguments and the SDK client of the commands that call validators.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use kiravale_client::{Client, ClientConfig, Consortium};
+use kiravale_types::{Genesis, PublicKey, ValidatorIndex};
+
+use super::GenesisArgument;
+use crate::signals::StopSignals;
+
+#[derive(clap::Args)]
+pub struct ConnectionArguments {
+    #[command(flatten)]
+    genesis: GenesisArgument,
+    /// A private key file whose public key is in the genesis file
+    #[arg(long, value_name = "FILE", env = "KIRAVALE_KEY")]
+    key: PathBuf,
+    /// The index of the validator to call. `submit` sends to it first; `get` and `status` ask only it
+    #[arg(long, value_name = "INDEX")]
+    validator: Option<u16>,
+    /// How long to wait for a response, in seconds
+    #[arg(long, value_name = "SECONDS", default_value_t = 30)]
+    #[arg(value_parser = clap::value_parser!(u64).range(1..=86_400))]
+    timeout_s: u64,
+}
+
+pub struct Connection {
+    pub client: Client,
+    pub public_key: PublicKey,
+    /// The value of `--validator`.
+    pub validator: Option<ValidatorIndex>,
+    pub timeout: Duration,
+    consortium: Arc<Consortium>,
+}
+
+impl ConnectionArguments {
+    /// Reads the files. The client connects at its first call.
+    pub fn open_connection(&self) -> Result<Connection> {
+        let consortium = Consortium::new(self.genesis.read_genesis()?);
+        let key = super::read_key(&self.key)?;
+        let validator = self.validator.map(ValidatorIndex);
+        if let Some(index) = validator {
+            let committee = consortium.get_committee();
+            let last_index = committee.get_size() - 1;
+            ensure!(committee.contains(index), "--validator is {index}, expected 0 to {last_index}");
+        }
+        let public_key = key.get_public_key();
+        let config = ClientConfig { home: validator, ..ClientConfig::default() };
+        let client = Client::new(consortium.clone(), Arc::new(key), config)
+            .with_context(|| format!("cannot use key file {:?}", self.key))?;
+        let timeout = Duration::from_secs(self.timeout_s);
+        Ok(Connection { client, public_key, validator, timeout, consortium })
+    }
+}
+
+impl Connection {
+    pub fn get_genesis(&self) -> &Genesis {
+        self.consortium.get_genesis()
+    }
+
+    /// Waits for `response` until the timeout or a stop signal.
+    pub async fn wait_for_response<T>(&self, response: impl Future<Output = T>) -> Result<T> {
+        let mut signals = StopSignals::install()?;
+        tokio::select! {
+            result = tokio::time::timeout(self.timeout, response) => result.map_err(|_| {
+                anyhow!("timeout after {:?}; `kiravale status` shows the validators", self.timeout)
+            }),
+            name = signals.receive_signal() => Err(anyhow!("interrupted by {name}")),
+        }
+    }
+}

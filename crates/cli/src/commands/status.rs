@@ -1,0 +1,99 @@
+//! `kiravale status`.
+
+use anyhow::{Result, ensure};
+use futures::future::join_all;
+use kiravale_client::ValidatorStatus;
+use kiravale_types::{Mode, ValidatorIndex};
+
+use super::connection::{Connection, ConnectionArguments};
+use crate::output::{escape_text, print_json, print_line};
+
+const COLUMN_NAMES: [&str; 10] =
+    ["VALIDATOR", "MEMBER", "PHASE", "MODE", "EPOCH", "VIEW", "LEADER", "HEIGHT", "ENTRIES", "ALIVE"];
+
+#[derive(clap::Args)]
+// One stalled validator delays the whole table.
+#[command(mut_arg("timeout_s", |argument| argument.default_value("5")))]
+pub struct Arguments {
+    #[command(flatten)]
+    connection: ConnectionArguments,
+    /// Print JSON instead of a table
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(serde::Serialize)]
+struct Report {
+    validator: ValidatorIndex,
+    member: String,
+    #[serde(flatten)]
+    response: Response,
+}
+
+#[derive(serde::Serialize)]
+#[serde(rename_all = "snake_case")]
+enum Response {
+    Status(ValidatorStatus),
+    Error(String),
+}
+
+pub async fn print_statuses(arguments: &Arguments) -> Result<()> {
+    let connection = arguments.connection.open_connection()?;
+    let validators = (0..connection.get_genesis().members.len() as u16)
+        .map(ValidatorIndex)
+        .filter(|&validator| connection.validator.is_none_or(|selected| selected == validator));
+    let reports = join_all(validators.map(|validator| query_validator(&connection, validator))).await;
+    if arguments.json {
+        print_json(&reports)?;
+    } else {
+        print_table(&reports)?;
+    }
+    let has_status = reports.iter().any(|report| matches!(report.response, Response::Status(_)));
+    ensure!(has_status, "no validator answered");
+    Ok(())
+}
+
+async fn query_validator(connection: &Connection, validator: ValidatorIndex) -> Report {
+    let client = connection.client.select_validator(validator);
+    let response = match tokio::time::timeout(connection.timeout, client.get_status()).await {
+        Ok(Ok(status)) => Response::Status(status),
+        Ok(Err(error)) => Response::Error(error.to_string()),
+        Err(_) => Response::Error(format!("timeout after {:?}", connection.timeout)),
+    };
+    let member = connection.get_genesis().members[validator.as_usize()].name.clone();
+    Report { validator, member, response }
+}
+
+fn print_table(reports: &[Report]) -> Result<()> {
+    let header = COLUMN_NAMES.map(str::to_owned).to_vec();
+    let rows: Vec<_> = std::iter::once(header).chain(reports.iter().map(format_cells)).collect();
+    // The last cell of a row is not padded, so an error message widens no column.
+    let mut widths = [0; COLUMN_NAMES.len()];
+    for row in &rows {
+        for (width, cell) in widths.iter_mut().zip(&row[..row.len() - 1]) {
+            *width = cell.chars().count().max(*width);
+        }
+    }
+    rows.iter().try_for_each(|row| {
+        let cells = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  "));
+        print_line(cells.collect::<String>().trim_end())
+    })
+}
+
+fn format_cells(report: &Report) -> Vec<String> {
+    let mut cells = vec![report.validator.to_string(), escape_text(&report.member)];
+    match &report.response {
+        Response::Error(message) => cells.push(escape_text(message)),
+        Response::Status(status) => cells.extend([
+            format!("{:?}", status.phase).to_lowercase(),
+            if status.mode == Mode::Bft { "bft" } else { "optimistic" }.to_owned(),
+            status.epoch.to_string(),
+            status.view.to_string(),
+            status.leader.map_or("-".to_owned(), |leader| leader.to_string()),
+            status.height.to_string(),
+            status.entry_count.to_string(),
+            status.peers.iter().filter(|peer| peer.is_alive).count().to_string(),
+        ]),
+    }
+    cells
+}
