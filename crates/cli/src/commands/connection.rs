@@ -45,7 +45,10 @@ impl ConnectionArguments {
         if let Some(index) = validator {
             let committee = consortium.get_committee();
             let last_index = committee.get_size() - 1;
-            ensure!(committee.contains(index), "--validator is {index}, expected 0 to {last_index}");
+            ensure!(
+                committee.contains(index),
+                "--validator is {index}, expected 0 to {last_index}"
+            );
         }
         let public_key = key.get_public_key();
         let config = ClientConfig { home: validator, ..ClientConfig::default() };

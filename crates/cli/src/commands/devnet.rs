@@ -37,7 +37,10 @@ pub async fn run_devnet(arguments: &Arguments) -> Result<()> {
         // After a second signal, dropping the cluster kills the validators.
         _ = signals.receive_signal() => result?,
     }
-    print_line(format_args!("\nStopped. The data stays in {}", quote_path(&arguments.data_directory)))
+    print_line(format_args!(
+        "\nStopped. The data stays in {}",
+        quote_path(&arguments.data_directory)
+    ))
 }
 
 fn open_directory(arguments: &Arguments) -> Result<ClusterDirectory> {

@@ -8,8 +8,18 @@ use kiravale_types::{Mode, ValidatorIndex};
 use super::connection::{Connection, ConnectionArguments};
 use crate::output::{escape_text, print_json, print_line};
 
-const COLUMN_NAMES: [&str; 10] =
-    ["VALIDATOR", "MEMBER", "PHASE", "MODE", "EPOCH", "VIEW", "LEADER", "HEIGHT", "ENTRIES", "ALIVE"];
+const COLUMN_NAMES: [&str; 10] = [
+    "VALIDATOR",
+    "MEMBER",
+    "PHASE",
+    "MODE",
+    "EPOCH",
+    "VIEW",
+    "LEADER",
+    "HEIGHT",
+    "ENTRIES",
+    "ALIVE",
+];
 
 #[derive(clap::Args)]
 // One stalled validator delays the whole table.
@@ -42,7 +52,8 @@ pub async fn print_statuses(arguments: &Arguments) -> Result<()> {
     let validators = (0..connection.get_genesis().members.len() as u16)
         .map(ValidatorIndex)
         .filter(|&validator| connection.validator.is_none_or(|selected| selected == validator));
-    let reports = join_all(validators.map(|validator| query_validator(&connection, validator))).await;
+    let reports =
+        join_all(validators.map(|validator| query_validator(&connection, validator))).await;
     if arguments.json {
         print_json(&reports)?;
     } else {

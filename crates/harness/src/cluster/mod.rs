@@ -28,6 +28,7 @@ pub use background_load::{BackgroundLoad, CertifiedRequest};
 pub use status::ModeKind;
 pub use directory::ClusterDirectory;
 pub use options::ClusterOptions;
+pub use ports::PortReservation;
 use process::ProcessGroup;
 pub use process::{Process, raise_open_file_limit};
 

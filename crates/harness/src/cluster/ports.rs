@@ -15,7 +15,7 @@ const DEFAULT_FIRST_EPHEMERAL_PORT: u16 = 32_768;
 
 /// Free loopback ports that no other cluster takes while this value lives.
 #[derive(Debug)]
-pub(super) struct PortReservation {
+pub struct PortReservation {
     addresses: Vec<SocketAddr>,
     _block_locks: Vec<TcpListener>,
 }
@@ -23,7 +23,7 @@ pub(super) struct PortReservation {
 impl PortReservation {
     /// Reserves `port_count` ports. If `previous_first_port` is the first port of an earlier
     /// reservation whose ports are all free, the result has the same ports.
-    pub(super) fn reserve(port_count: usize, previous_first_port: Option<u16>) -> Result<Self> {
+    pub fn reserve(port_count: usize, previous_first_port: Option<u16>) -> Result<Self> {
         let end_port = find_end_port();
         let block_count = port_count.div_ceil(usize::from(PORTS_PER_BLOCK - 1));
         let candidate_count = usize::from((end_port - FIRST_PORT) / PORTS_PER_BLOCK);
@@ -42,7 +42,7 @@ impl PortReservation {
     }
 
     /// Returns the reserved addresses in increasing order.
-    pub(super) fn get_addresses(&self) -> &[SocketAddr] {
+    pub fn get_addresses(&self) -> &[SocketAddr] {
         &self.addresses
     }
 

@@ -50,12 +50,19 @@ fn scan_ledger(
         let block = block?;
         for entry in block.iter_entries().filter(|entry| !entry.request.get_kind().is_system()) {
             let is_expected = expected_entries.get(&entry.position) == Some(&&entry);
-            ensure!(is_expected, "no certificate matches the record at position {}", entry.position);
+            ensure!(
+                is_expected,
+                "no certificate matches the record at position {}",
+                entry.position
+            );
             record_count += 1;
         }
         chain.push(block.hash);
     }
     let expected_count = expected_entries.len();
-    ensure!(record_count == expected_count, "it has {record_count} records, expected {expected_count}");
+    ensure!(
+        record_count == expected_count,
+        "it has {record_count} records, expected {expected_count}"
+    );
     Ok(chain)
 }

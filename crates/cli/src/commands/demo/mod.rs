@@ -27,8 +27,10 @@ pub async fn run_demo(arguments: &Arguments) -> Result<()> {
     let results = ResultDirectory::prepare(&arguments.output_directory)?;
     let cluster_path =
         tempfile::TempDir::with_prefix("kiravale-demo-").context("cannot create a directory")?;
-    let options =
-        ClusterOptions { ledger_name: LEDGER_NAME.to_owned(), ..ClusterOptions::new(VALIDATOR_COUNT) };
+    let options = ClusterOptions {
+        ledger_name: LEDGER_NAME.to_owned(),
+        ..ClusterOptions::new(VALIDATOR_COUNT)
+    };
     let directory = ClusterDirectory::create(cluster_path.path(), &options)?;
     let cluster = LocalCluster::new(directory, &find_executable()?)?;
     let result = tokio::select! {

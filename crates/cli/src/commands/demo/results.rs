@@ -29,7 +29,8 @@ impl ResultDirectory {
             (path.join("genesis.json"), path.join("certificate.json"));
         let old_genesis = parse_text_file(&genesis_path, Genesis::from_json);
         if old_genesis.is_ok_and(|genesis| genesis.name == LEDGER_NAME) {
-            for path in [&certificate_path, &genesis_path].into_iter().filter(|path| path.exists()) {
+            for path in [&certificate_path, &genesis_path].into_iter().filter(|path| path.exists())
+            {
                 fs::remove_file(path).with_context(|| format!("cannot remove {path:?}"))?;
             }
         }

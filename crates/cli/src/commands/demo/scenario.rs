@@ -105,7 +105,9 @@ impl Scenario<'_> {
         load.wait_for_certificates(REQUESTS_PER_EPOCH, STEP_TIMEOUT).await?;
 
         let sequencer = self.wait_for_sequencer().await?;
-        self.print_step(format_args!("Killing the sequencer, validator {sequencer}, with SIGKILL"))?;
+        self.print_step(format_args!(
+            "Killing the sequencer, validator {sequencer}, with SIGKILL"
+        ))?;
         let killed_at = Instant::now();
         self.cluster.kill_validators(&[sequencer]).await?;
         self.cluster.wait_for_mode(ModeKind::Bft, STEP_TIMEOUT).await?;

@@ -1,0 +1,69 @@
+//! `devnet`: restarts, and the end of its processes.
+
+use std::net::TcpListener;
+
+use kiravale_types::Genesis;
+use rustix::process::{Signal, kill_process};
+
+use crate::support::{
+    BackgroundCommand, Workspace, assert_contains, lock_cluster_tests, wait_until,
+};
+
+const CLIENT: &str =
+    "--genesis kiravale-devnet/genesis.json --key kiravale-devnet/keys/client-0.key";
+
+fn start_devnet(workspace: &Workspace, arguments: &str) -> BackgroundCommand {
+    let mut devnet = workspace.start_command(&format!("devnet {arguments}"));
+    devnet.wait_for_output("Press Ctrl-C");
+    assert_eq!(workspace.find_processes().len(), 4);
+    devnet
+}
+
+fn interrupt_devnet(workspace: &Workspace, mut devnet: BackgroundCommand) {
+    assert!(devnet.stop_with_signal(Signal::INT).success());
+    assert_eq!(workspace.find_processes(), []);
+}
+
+#[test]
+fn devnet_keeps_its_data_across_restarts_and_leaves_no_process() {
+    let _lock = lock_cluster_tests();
+    let workspace = Workspace::new();
+    let devnet = start_devnet(&workspace, "--validators 4");
+    assert_contains(&workspace.run_failing_command("devnet"), "another process uses the cluster");
+    let output = devnet.read_output();
+    let printed_commands: Vec<_> = output.lines().filter(|line| line.starts_with("  ")).collect();
+    let mut shell = std::process::Command::new("/bin/sh");
+    shell.args(["-ec", &printed_commands.join("\n")]).current_dir(workspace.get_path(""));
+    let shell_output = shell.output().unwrap();
+    assert!(shell_output.status.success(), "{shell_output:?}");
+    let verify = "verify certificate.json --genesis kiravale-devnet/genesis.json";
+    let entry = workspace.run_json_command(verify)["entry"].take();
+    let genesis = Genesis::from_json(&workspace.read_file("kiravale-devnet/genesis.json")).unwrap();
+    interrupt_devnet(&workspace, devnet);
+
+    let error = workspace.run_failing_command("devnet --validators 7");
+    assert_contains(&error, "holds a devnet of 4 validators");
+
+    // Another program has taken one of the ports, so the devnet moves.
+    let _listener = TcpListener::bind(&genesis.members[1].validator.api_address).unwrap();
+    let devnet = start_devnet(&workspace, "");
+    let get = format!("get {CLIENT} --position {}", entry["position"]);
+    assert_eq!(workspace.run_json_command(&get)["entry"], entry);
+    let submit = format!("submit {CLIENT} --kind payment_release --trade-id LC-1 --payload paid");
+    let position = workspace.run_json_command(&submit)["entry"]["position"].as_u64();
+    assert!(position > entry["position"].as_u64());
+    interrupt_devnet(&workspace, devnet);
+}
+
+#[test]
+fn devnet_reports_a_dead_validator_and_no_process_survives_its_sigkill() {
+    let _lock = lock_cluster_tests();
+    let workspace = Workspace::new();
+    let mut devnet = start_devnet(&workspace, "--validators 4");
+    let validators = workspace.find_processes();
+    kill_process(validators[0], Signal::KILL).unwrap();
+    devnet.wait_for_output("3 still run");
+    kill_process(validators[1], Signal::STOP).unwrap();
+    devnet.stop_with_signal(Signal::KILL);
+    wait_until("no validator is left", || workspace.find_processes().is_empty());
+}

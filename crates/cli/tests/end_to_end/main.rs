@@ -1,0 +1,9 @@
+//! Tests of the `kiravale` binary. Those that start validators hold `lock_cluster_tests`.
+
+mod crash_recovery;
+mod demo;
+mod devnet;
+mod member_workflow;
+mod setup_files;
+mod support;
+mod verify;

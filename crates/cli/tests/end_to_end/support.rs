@@ -1,0 +1,164 @@
+//! Runs the binary in a temporary working directory.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::time::{Duration, Instant};
+
+use rustix::process::{Pid, Signal};
+use serde_json::Value;
+use tempfile::TempDir;
+
+pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_kiravale");
+/// Only bounds a test that would otherwise hang.
+pub const TIMEOUT: Duration = Duration::from_secs(120);
+
+/// A temporary working directory.
+pub struct Workspace(TempDir);
+
+/// A command that runs in the background. Dropping it kills the process.
+pub struct BackgroundCommand {
+    child: Child,
+    output_path: PathBuf,
+}
+
+/// Excludes other cluster tests, in this process and in others, until the result is dropped. Two
+/// clusters would starve each other on two cores.
+pub fn lock_cluster_tests() -> File {
+    let file = File::create(Path::new(env!("CARGO_TARGET_TMPDIR")).join("cluster.lock")).unwrap();
+    file.lock().unwrap();
+    file
+}
+
+#[track_caller]
+pub fn wait_until(description: &str, mut is_reached: impl FnMut() -> bool) {
+    let deadline = Instant::now() + TIMEOUT;
+    while !is_reached() {
+        assert!(Instant::now() < deadline, "timeout while waiting until {description}");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
+#[track_caller]
+pub fn assert_contains(text: &str, expected: &str) {
+    assert!(text.contains(expected), "expected {expected:?} in:\n{text}");
+}
+
+impl Workspace {
+    pub fn new() -> Self {
+        Self(TempDir::new().unwrap())
+    }
+
+    pub fn get_path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    pub fn write_file(&self, name: &str, content: impl AsRef<[u8]>) {
+        fs::write(self.get_path(name), content).unwrap();
+    }
+
+    pub fn read_file(&self, name: &str) -> String {
+        fs::read_to_string(self.get_path(name)).unwrap()
+    }
+
+    /// Splits `arguments` at whitespace. The command's temporary files go into the workspace.
+    pub fn build_command(&self, arguments: &str) -> Command {
+        let mut command = Command::new(EXECUTABLE);
+        command.args(arguments.split_whitespace()).current_dir(self.0.path());
+        command.env("TMPDIR", self.0.path());
+        command.env_remove("KIRAVALE_GENESIS").env_remove("KIRAVALE_KEY");
+        command
+    }
+
+    /// Returns the standard output of a command that must succeed.
+    #[track_caller]
+    pub fn run_command(&self, arguments: &str) -> String {
+        let output = self.build_command(arguments).output().unwrap();
+        let stdout = String::from_utf8(output.stdout).unwrap();
+        let stderr = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.success(), "`{arguments}` failed:\n{stdout}{stderr}");
+        stdout
+    }
+
+    #[track_caller]
+    pub fn run_json_command(&self, arguments: &str) -> Value {
+        serde_json::from_str(&self.run_command(&format!("{arguments} --json"))).unwrap()
+    }
+
+    /// Returns the standard error of a command that must exit with code 1.
+    #[track_caller]
+    pub fn run_failing_command(&self, arguments: &str) -> String {
+        let output = self.build_command(arguments).output().unwrap();
+        let stderr = String::from_utf8(output.stderr).unwrap();
+        assert_eq!(output.status.code(), Some(1), "`{arguments}` printed:\n{stderr}");
+        stderr
+    }
+
+    pub fn start_command(&self, arguments: &str) -> BackgroundCommand {
+        let (file, output_path) = tempfile::NamedTempFile::new_in(&self.0).unwrap().keep().unwrap();
+        let mut command = self.build_command(arguments);
+        command.stdin(Stdio::piped()).stdout(file.try_clone().unwrap()).stderr(file);
+        BackgroundCommand { child: command.spawn().unwrap(), output_path }
+    }
+
+    /// Returns the live processes that have a path inside this workspace as an argument.
+    pub fn find_processes(&self) -> Vec<Pid> {
+        let workspace_path = format!("{}/", self.0.path().display());
+        let processes = fs::read_dir("/proc").unwrap().filter_map(|entry| {
+            let entry = entry.ok()?;
+            let process_id = Pid::from_raw(entry.file_name().to_str()?.parse().ok()?)?;
+            let command_line = fs::read_to_string(entry.path().join("cmdline")).ok()?;
+            command_line.contains(&workspace_path).then_some(process_id)
+        });
+        processes.collect()
+    }
+
+    /// Generates `validator-N.key`, `client.key` (of member 0) and `auditor.key`, and returns the
+    /// description of a consortium with one validator per two `addresses`.
+    pub fn generate_description(&self, addresses: &[impl std::fmt::Display]) -> String {
+        let mut text = "name = \"Test consortium\"\n".to_owned();
+        for (index, pair) in addresses.chunks(2).enumerate() {
+            let keys = self.run_command(&format!("keygen validator-{index}.key"));
+            text += &format!("\n[[members]]\nname = \"Bank {index}\"\n{keys}");
+            text += &format!("peer_address = \"{}\"\napi_address = \"{}\"\n", pair[0], pair[1]);
+            if index == 0 {
+                let client_key = &self.run_json_command("keygen client.key")["public_key"];
+                text += &format!("clients = [{client_key}]\n");
+            }
+        }
+        let auditor_key = &self.run_json_command("keygen auditor.key")["public_key"];
+        text + &format!("\n[[auditors]]\nname = \"Auditor\"\npublic_key = {auditor_key}\n")
+    }
+}
+
+impl BackgroundCommand {
+    pub fn read_output(&self) -> String {
+        fs::read_to_string(&self.output_path).unwrap()
+    }
+
+    #[track_caller]
+    pub fn wait_for_output(&mut self, expected: &str) {
+        wait_until(&format!("the output contains {expected:?}"), || {
+            self.child.try_wait().unwrap().is_some() || self.read_output().contains(expected)
+        });
+        assert_contains(&self.read_output(), expected);
+    }
+
+    /// Sends `signal` and waits for the exit.
+    #[track_caller]
+    pub fn stop_with_signal(&mut self, signal: Signal) -> ExitStatus {
+        rustix::process::kill_process(Pid::from_child(&self.child), signal).unwrap();
+        wait_until("the command exits", || self.child.try_wait().unwrap().is_some());
+        self.child.wait().unwrap()
+    }
+}
+
+impl Drop for BackgroundCommand {
+    fn drop(&mut self) {
+        let _ = self.child.kill();
+        let _ = self.child.wait();
+        if std::thread::panicking() {
+            eprintln!("Output of process {}:\n{}", self.child.id(), self.read_output());
+        }
+    }
+}
