@@ -47,8 +47,7 @@ async fn get_by_position(connection: &Connection, position: Position) -> Result<
         Some(validator) => connection.client.select_validator(validator).get_entry(position).await,
         None => connection.client.get_entry(position).await,
     };
-    certificate?
-        .with_context(|| format!("the validator that answered has no entry at position {position}"))
+    certificate?.with_context(|| format!("found no entry at position {position}"))
 }
 
 async fn get_by_request_key(connection: &Connection, key: RequestKey) -> Result<CommitCertificate> {
@@ -59,8 +58,8 @@ async fn get_by_request_key(connection: &Connection, key: RequestKey) -> Result<
     match outcome? {
         RequestOutcome::Committed(certificate) => Ok(certificate),
         RequestOutcome::Absent(head) => bail!(
-            "the validator that answered has no request {} of client {} among its {} entries; \
-             this does not prove that the request will never commit",
+            "found no request {} of client {} among the first {} entries; this \
+             does not prove that the request will never commit",
             key.request_id,
             key.client,
             head.map_or(0, |head| head.header.entry_count)

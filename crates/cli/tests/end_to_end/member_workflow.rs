@@ -35,7 +35,7 @@ fn a_record_goes_from_keygen_to_a_verified_certificate() {
     let error = workspace.run_failing_command(&format!("{submit} {CLIENT} --payload other"));
     assert_contains(&error, &format!("already recorded at position {position}"));
     let error = workspace.run_failing_command(&format!("{submit} {AUDITOR} --payload other"));
-    assert_contains(&error, "may not submit");
+    assert_contains(&error, "is not a client key");
 
     wait_until("all validators vote and hold the entry", || {
         let reports = workspace.run_json_command(&format!("status {AUDITOR}"));

@@ -19,18 +19,18 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
 use kiravale_client::{Consortium, ValidatorClient};
-use tokio::sync::OnceCell;
 use kiravale_types::ValidatorIndex;
 use parking_lot::Mutex;
 pub use rustix::process::Signal;
+use tokio::sync::OnceCell;
 
 pub use background_load::{BackgroundLoad, CertifiedRequest};
-pub use status::ModeKind;
 pub use directory::ClusterDirectory;
 pub use options::ClusterOptions;
 pub use ports::PortReservation;
 use process::ProcessGroup;
 pub use process::{Process, raise_open_file_limit};
+pub use status::ModeKind;
 
 const REAP_INTERVAL: Duration = Duration::from_millis(5);
 const EXIT_CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -53,7 +53,9 @@ pub struct LocalCluster {
 
 /// A validator that failed, or that something else killed.
 #[derive(Debug, thiserror::Error)]
-#[error("validator {validator} exited unexpectedly ({exit_status}); {log_path:?} ends with:\n{log_tail}")]
+#[error(
+    "validator {validator} exited unexpectedly ({exit_status}); {log_path:?} ends with:\n{log_tail}"
+)]
 #[allow(missing_docs)]
 pub struct UnexpectedExit {
     pub validator: ValidatorIndex,

@@ -46,7 +46,11 @@ impl LocalCluster {
     pub async fn get_status(&self, validator: ValidatorIndex) -> Result<ValidatorStatus> {
         let create_monitors = async || -> Result<Vec<_>> {
             let client = self.create_client(self.directory.get_monitor_key())?;
-            Ok(self.directory.iter_validators().map(|index| client.select_validator(index)).collect())
+            Ok(self
+                .directory
+                .iter_validators()
+                .map(|index| client.select_validator(index))
+                .collect())
         };
         let monitor = &self.monitors.get_or_try_init(create_monitors).await?[validator.as_usize()];
         let response = tokio::time::timeout(STATUS_TIMEOUT, monitor.get_status()).await;
@@ -61,7 +65,11 @@ impl LocalCluster {
 
     /// Waits until all running validators vote in one epoch of `mode`, and returns the status of
     /// the first.
-    pub async fn wait_for_mode(&self, mode: ModeKind, timeout: Duration) -> Result<ValidatorStatus> {
+    pub async fn wait_for_mode(
+        &self,
+        mode: ModeKind,
+        timeout: Duration,
+    ) -> Result<ValidatorStatus> {
         let is_reached = |first: &ValidatorStatus, status: &ValidatorStatus| {
             ModeKind::from(status.mode) == mode && status.epoch == first.epoch
         };
@@ -80,7 +88,9 @@ impl LocalCluster {
             status.height == first.height && status.entry_count >= entry_count
         };
         let result = self.wait_for_all_voting(timeout, is_reached).await;
-        result.with_context(|| format!("the ledgers did not reach one height with {entry_count} entries"))
+        result.with_context(|| {
+            format!("the ledgers did not reach one height with {entry_count} entries")
+        })
     }
 
     /// Waits until every running validator votes and `is_reached(first_status, its_status)` holds.
