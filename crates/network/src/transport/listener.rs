@@ -50,37 +50,39 @@ pub(super) async fn accept_peers(
     };
     loop {
         tokio::select! {
-            biased;
-            Some(outcome) = tasks.join_next() => match outcome {
-                Ok((_, Ok((peer, channel, stream)))) => {
-                    // If an earlier connection still waits for the link, the peer redials.
-                    let _ = routes.get(&(peer, channel)).map(|route| route.try_send(stream));
-                }
-                Ok((address, Err::<_, io::Error>(error)))
-                    if error.kind() == io::ErrorKind::InvalidData =>
-                {
-                    log_refusal(io::Error::other(format!("{address}: {error}")));
-                }
-                _ => {}
-            },
-            accepted = accept_socket(&listener, io_runtime) => match accepted {
-                Ok((socket, address)) => {
-                    handshakes.retain(|(_, task)| !task.is_finished());
-                    if handshakes.len() >= routes.len() + SPARE_HANDSHAKE_COUNT {
-                        evict_handshake(&mut handshakes);
-                    }
-                    let (transport, acceptor) = (transport.clone(), acceptor.clone());
-                    let task = tasks.spawn(async move {
-                        (address, accept_peer(&transport, &acceptor, socket).await)
-                    });
-                    handshakes.push((address.ip(), task));
-                }
-                Err(error) => {
-                    log_refusal(error);
-                    sleep(ACCEPT_RETRY_DELAY).await;
-                }
-            },
+                    biased;
+                    Some(outcome) = tasks.join_next() => match outcome {
+                        Ok((_, Ok((peer, channel, stream)))) => {
+                            // If an earlier connection still waits for the link, the peer redials.
+                            if let Some(route) = routes.get(&(peer, channel)) {
+        let _ = route.try_send(stream);
         }
+                        }
+                        Ok((address, Err::<_, io::Error>(error)))
+                            if error.kind() == io::ErrorKind::InvalidData =>
+                        {
+                            log_refusal(io::Error::other(format!("{address}: {error}")));
+                        }
+                        _ => {}
+                    },
+                    accepted = accept_socket(&listener, io_runtime) => match accepted {
+                        Ok((socket, address)) => {
+                            handshakes.retain(|(_, task)| !task.is_finished());
+                            if handshakes.len() >= routes.len() + SPARE_HANDSHAKE_COUNT {
+                                evict_handshake(&mut handshakes);
+                            }
+                            let (transport, acceptor) = (transport.clone(), acceptor.clone());
+                            let task = tasks.spawn(async move {
+                                (address, accept_peer(&transport, &acceptor, socket).await)
+                            });
+                            handshakes.push((address.ip(), task));
+                        }
+                        Err(error) => {
+                            log_refusal(error);
+                            sleep(ACCEPT_RETRY_DELAY).await;
+                        }
+                    },
+                }
     }
 }
 
