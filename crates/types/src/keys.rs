@@ -1,7 +1,7 @@
-//! Ed25519 keys and signatures. Single and batch verification both follow ZIP-215 (R4).
+//! Ed25519 keys and signatures. Verification follows ZIP-215 (R4).
 
 use curve25519_dalek::edwards::CompressedEdwardsY;
-use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes, batch};
+use ed25519_zebra::{SigningKey, VerificationKey};
 
 use crate::encoding::define_byte_array;
 
@@ -19,10 +19,6 @@ define_byte_array!(
 /// An Ed25519 private key. Its `Debug` output shows only the public key.
 #[derive(Clone)]
 pub struct SecretKey(pub(crate) SigningKey);
-
-/// Signatures that are verified together, at about half the cost of verifying each.
-#[derive(Default)]
-pub struct SignatureBatch(Vec<batch::Item>);
 
 impl PublicKey {
     /// Returns whether `signature` is this key's signature of `message`.
@@ -63,50 +59,5 @@ impl SecretKey {
 impl std::fmt::Debug for SecretKey {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(formatter, "SecretKey(public_key: {})", self.get_public_key())
-    }
-}
-
-impl SignatureBatch {
-    /// Adds one signature.
-    pub fn push(&mut self, key: &PublicKey, message: &[u8], signature: &Signature) {
-        let signature = ed25519_zebra::Signature::from_bytes(&signature.0);
-        self.0.push((VerificationKeyBytes::from(key.0), signature, message).into());
-    }
-
-    /// Returns the number of signatures.
-    pub fn len(&self) -> usize {
-        self.0.len()
-    }
-
-    /// Returns whether the batch holds no signature.
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
-    /// Returns whether every signature is valid.
-    pub fn verify_all(&self) -> bool {
-        verify_items(&self.0)
-    }
-
-    /// Returns the validity of each signature, in insertion order.
-    pub fn verify_each(&self) -> Vec<bool> {
-        if self.verify_all() {
-            return vec![true; self.len()];
-        }
-        self.0.chunks(1).map(verify_items).collect()
-    }
-}
-
-fn verify_items(items: &[batch::Item]) -> bool {
-    match items {
-        [] => true,
-        [item] => item.clone().verify_single().is_ok(),
-        _ => {
-            let mut verifier = batch::Verifier::new();
-            for item in items {
-                verifier.queue(item.clone());
-            }
-            verifier.verify(rand::rng()).is_ok()
-        }
     }
 }

@@ -19,6 +19,7 @@ mod keys;
 pub mod limits;
 pub mod merkle;
 mod request;
+mod signature_batch;
 mod signed;
 mod system_entry;
 pub mod text_file;
@@ -35,8 +36,9 @@ pub use digest::Digest;
 pub use encoding::DecodeError;
 pub use genesis::{Auditor, Genesis, GenesisError, Member, Role, ValidatorDescriptor};
 pub use identifiers::{Epoch, Height, Position, RequestId, Timestamp, ValidatorIndex, View};
-pub use keys::{PublicKey, SecretKey, Signature, SignatureBatch};
+pub use keys::{PublicKey, SecretKey, Signature};
 pub use request::{EntryKind, Envelope, Request, RequestContent, RequestError, RequestKey};
+pub use signature_batch::SignatureBatch;
 pub use signed::{Signable, Signed, SignedByMany};
 pub use system_entry::{
     AbortCause, AbortCertificate, Complaint, ComplaintCause, FaultReport, Handover, LedgerMatch,
