@@ -1,17 +1,18 @@
 //! The files of one validator.
 
 use std::fs::{self, DirBuilder, File, TryLockError};
-use std::io::{self, Read, Write};
+use std::io::{self, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use kiravale_ledger::{Disk, VoteLog};
+use kiravale_types::text_file::parse_text_file;
 use kiravale_types::{Genesis, SecretKey, ValidatorIndex, key_file};
 
 use crate::NodeConfig;
 
 const LAYOUT_VERSION: &str = "1";
-const MAX_TEXT_FILE_BYTES: u64 = 64 << 20;
 
 /// A data directory that this process has read and locked. Dropping it releases the lock.
 #[derive(Debug)]
@@ -41,6 +42,7 @@ pub fn init_data_directory(
         key_file::write_key_file(&path.join(DataDirectory::KEY_FILE), key)?;
         write_new_file(&path.join(DataDirectory::GENESIS_FILE), &genesis.to_json())?;
         write_new_file(&path.join(DataDirectory::CONFIG_FILE), &config.to_toml())?;
+        VoteLog::create(Disk::default(), &path.join(DataDirectory::VOTE_LOG_DIRECTORY))?;
         // The version file is last, so a directory that has it is complete.
         File::open(path)?.sync_all()?;
         write_new_file(&path.join(DataDirectory::VERSION_FILE), &format!("{LAYOUT_VERSION}\n"))?;
@@ -75,19 +77,10 @@ impl DataDirectory {
             path.display(),
             Self::VERSION_FILE
         );
-        parse_file(&version_path, |text| {
-            let version = text.trim_start_matches('\u{feff}').trim();
-            ensure!(
-                version == LAYOUT_VERSION,
-                "unsupported layout version {version:?}, expected {LAYOUT_VERSION}"
-            );
-            Ok(())
-        })?;
+        parse_text_file(&version_path, check_layout_version)?;
         let lock = lock_directory(path)?;
-        let config =
-            parse_file(&path.join(Self::CONFIG_FILE), |text| Ok(NodeConfig::from_toml(text)?))?;
-        let genesis =
-            parse_file(&path.join(Self::GENESIS_FILE), |text| Ok(Genesis::from_json(text)?))?;
+        let config = parse_text_file(&path.join(Self::CONFIG_FILE), NodeConfig::from_toml)?;
+        let genesis = parse_text_file(&path.join(Self::GENESIS_FILE), Genesis::from_json)?;
         let key_path = path.join(Self::KEY_FILE);
         let key = key_file::read_key_file(&key_path)
             .with_context(|| format!("cannot read {}", key_path.display()))?;
@@ -96,14 +89,13 @@ impl DataDirectory {
     }
 }
 
-/// Reads the text file at `path` and parses it. An error names the file.
-pub(crate) fn parse_file<T>(path: &Path, parse: impl FnOnce(&str) -> Result<T>) -> Result<T> {
-    let read_and_parse = || {
-        let text = io::read_to_string(File::open(path)?.take(MAX_TEXT_FILE_BYTES + 1))?;
-        ensure!(text.len() as u64 <= MAX_TEXT_FILE_BYTES, "it exceeds {MAX_TEXT_FILE_BYTES} bytes");
-        parse(&text)
-    };
-    read_and_parse().with_context(|| format!("cannot read {}", path.display()))
+fn check_layout_version(text: &str) -> Result<()> {
+    let version = text.trim_start_matches('\u{feff}').trim();
+    ensure!(
+        version == LAYOUT_VERSION,
+        "unsupported layout version {version:?}, expected {LAYOUT_VERSION}"
+    );
+    Ok(())
 }
 
 fn find_own_index(genesis: &Genesis, key: &SecretKey) -> Result<ValidatorIndex> {

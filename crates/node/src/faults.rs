@@ -4,13 +4,18 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::Result;
-use kiravale_consensus::Behavior;
+use bytes::Bytes;
+use kiravale_consensus::{Adversary, Behavior, Config, Now};
 use kiravale_ledger::DiskFaults;
+use kiravale_network::Transport;
 use kiravale_network::emulation::NetworkConditions;
 use kiravale_types::encoding::{format_json, parse_json};
 use kiravale_types::text_file::parse_text_file;
-use kiravale_types::ValidatorIndex;
+use kiravale_types::{Timestamp, ValidatorIndex};
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+use crate::api::Api;
 
 /// Every fault of one validator. It reads them from [`FaultSettings::FILE_NAME`] in its data
 /// directory at start and on SIGUSR1. The default, like an absent file, has none.
@@ -34,6 +39,12 @@ pub struct FaultSettings {
     pub sends_false_replies: bool,
 }
 
+/// The faults that apply on the core's thread.
+pub(crate) struct CoreFaults {
+    pub adversary: Adversary,
+    settings: watch::Receiver<FaultSettings>,
+}
+
 impl FaultSettings {
     /// The name of the file in the data directory.
     pub const FILE_NAME: &str = "faults.json";
@@ -51,4 +62,56 @@ impl FaultSettings {
         std::fs::write(&temporary_path, format_json(self))?;
         std::fs::rename(temporary_path, path)
     }
+
+    pub(crate) fn draw_catch_up_corruption(&self) -> bool {
+        100.0 * rand::random::<f64>() < self.corrupt_catch_up_percent
+    }
+}
+
+impl CoreFaults {
+    pub fn new(config: &Config, mut settings: watch::Receiver<FaultSettings>) -> Self {
+        settings.mark_changed();
+        Self { adversary: Adversary::new(config), settings }
+    }
+
+    pub fn reload_settings(&mut self) {
+        let settings = self.settings.borrow_and_update();
+        if settings.has_changed() {
+            self.adversary.set_behavior(settings.behavior.clone());
+        }
+    }
+
+    pub fn offset_clock(&self, now: Now) -> Now {
+        let offset_ms = self.settings.borrow().clock_offset_ms;
+        Now { wall: Timestamp(now.wall.0.saturating_add_signed(offset_ms)), ..now }
+    }
+}
+
+/// Applies the current settings to `transport` and `api`, and returns a task that applies each
+/// later change.
+pub(crate) fn apply_fault_changes(
+    mut settings: watch::Receiver<FaultSettings>,
+    transport: Transport,
+    api: Api,
+) -> impl Future<Output = ()> {
+    let apply_settings = move |settings: &FaultSettings| {
+        transport.get_emulator().set_conditions(&settings.network);
+        transport.set_address_overrides(&settings.peer_addresses);
+        api.set_false_replies(settings.sends_false_replies);
+    };
+    apply_settings(&settings.borrow_and_update());
+    async move {
+        while settings.changed().await.is_ok() {
+            apply_settings(&settings.borrow_and_update());
+        }
+    }
+}
+
+pub(crate) fn flip_random_bit(bytes: Bytes) -> Bytes {
+    let mut bytes = Vec::from(bytes);
+    let index = rand::random_range(0..bytes.len().max(1));
+    if let Some(byte) = bytes.get_mut(index) {
+        *byte ^= 1;
+    }
+    bytes.into()
 }

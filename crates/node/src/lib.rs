@@ -2,18 +2,23 @@
 //!
 //! [`init_data_directory`] creates a validator's files, and [`run_node`] runs it as a process.
 
-pub mod api;
+mod api;
+mod catch_up;
 mod config;
-pub mod core_handle;
+mod core_handle;
 mod data_directory;
+mod driver;
 #[cfg(feature = "fault-injection")]
 mod faults;
+mod instance;
+mod node;
 mod process;
 mod queue;
-pub mod verification;
+mod verification;
 
 pub use config::NodeConfig;
 pub use data_directory::{DataDirectory, init_data_directory};
 #[cfg(feature = "fault-injection")]
 pub use faults::FaultSettings;
+pub use node::Node;
 pub use process::{RunOptions, run_node};

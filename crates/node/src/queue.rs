@@ -21,6 +21,12 @@ struct State<T> {
     is_closed: bool,
 }
 
+impl<T> Default for WorkQueue<T> {
+    fn default() -> Self {
+        Self::new()
+    }
+}
+
 impl<T> WorkQueue<T> {
     pub fn new() -> Self {
         let state = State { items: VecDeque::new(), is_ready: false, is_closed: false };
@@ -71,6 +77,10 @@ impl<T> WorkQueue<T> {
     pub fn close(&self) {
         self.state.lock().is_closed = true;
         self.wake_signal.notify_all();
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.state.lock().is_closed
     }
 
     fn wait_until_ready(&self, deadline: Option<Instant>) -> MutexGuard<'_, State<T>> {

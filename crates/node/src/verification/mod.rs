@@ -4,6 +4,9 @@
 //! queued jobs into one round, and under steady load lets jobs accumulate between rounds. The other
 //! workers wake only for a backlog that exceeds one round.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -115,19 +118,19 @@ impl VerificationPool {
             }
             thread::sleep(ROUND_INTERVAL.saturating_sub(started_at.elapsed()));
         }
-        self.0.overflow_rounds.close();
     }
 
-    /// Runs an additional worker on the calling thread until the primary worker returns.
+    /// Runs an additional worker on the calling thread until the pool is closed.
     pub fn run_overflow_worker(&self) {
         while let Some(jobs) = self.0.overflow_rounds.take_first(None) {
             self.0.run_round(jobs);
         }
     }
 
-    /// Makes the workers return once the queued jobs are done.
+    /// Makes the workers return. Queued jobs may be dropped.
     pub fn close(&self) {
         self.0.jobs.close();
+        self.0.overflow_rounds.close();
     }
 }
 

@@ -1,0 +1,176 @@
+//! The thread of the consensus core.
+//!
+//! Each round passes all queued events to the core, polls it once and dispatches its actions.
+
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use kiravale_consensus::{
+    Action, Config, Event, Now, Recipient, RecoveredState, Status, Validator,
+};
+use kiravale_network::{Channel, Transport};
+use kiravale_types::Timestamp;
+use kiravale_types::encoding::encode;
+use tokio::sync::watch;
+
+use super::ledger_thread::{LedgerCommand, LedgerQueue};
+use super::log_thread::{LogCommand, LogQueue};
+use crate::api::Api;
+use crate::catch_up::CatchUpGoal;
+use crate::core_handle::CoreHandle;
+#[cfg(feature = "fault-injection")]
+use crate::faults::CoreFaults;
+use crate::verification::VerificationPool;
+
+/// The shortest time between the starts of two rounds. Under load the thread then wakes once for
+/// many messages; an event that finds it idle is handled at once.
+const ROUND_INTERVAL: Duration = Duration::from_millis(1);
+
+/// The core with its clocks.
+pub struct CoreThread {
+    validator: Validator,
+    clock_origin: Instant,
+    #[cfg(feature = "fault-injection")]
+    faults: CoreFaults,
+}
+
+/// The destinations of the core's actions.
+pub struct Dispatcher {
+    pub transport: Transport,
+    pub log_queue: Arc<LogQueue>,
+    pub ledger_queue: Arc<LedgerQueue>,
+    pub verification_pool: VerificationPool,
+    pub catch_up_goal: watch::Sender<CatchUpGoal>,
+    pub api: Api,
+}
+
+impl CoreThread {
+    pub fn new(
+        config: Config,
+        recovered: RecoveredState,
+        #[cfg(feature = "fault-injection")] faults: CoreFaults,
+    ) -> Self {
+        let now = Now { monotonic: Duration::ZERO, wall: Timestamp::read_system_clock() };
+        #[cfg(feature = "fault-injection")]
+        let now = faults.offset_clock(now);
+        Self {
+            validator: Validator::new(config, recovered, now),
+            clock_origin: Instant::now(),
+            #[cfg(feature = "fault-injection")]
+            faults,
+        }
+    }
+
+    pub fn get_status(&self) -> Status {
+        self.validator.get_status(self.read_clocks())
+    }
+
+    /// Runs rounds until the inbox of `handle` is closed.
+    pub fn run(mut self, handle: &CoreHandle, dispatcher: Dispatcher) {
+        let mut deadline = Some(self.clock_origin);
+        while let Some(events) = handle.inbox.take_all(deadline) {
+            let started_at = Instant::now();
+            if dispatcher.log_queue.take_rotation_request() {
+                self.validator.request_log_rotation();
+            }
+            let (actions, status) = self.run_round(events.into_iter().map(|queued| queued.event));
+            if handle.inbox.is_closed() {
+                return;
+            }
+            dispatcher.dispatch_actions(actions);
+            log_status_change(&handle.get_status(), &status);
+            handle.publish_status(Arc::new(status));
+            thread::sleep(ROUND_INTERVAL.saturating_sub(started_at.elapsed()));
+            while dispatcher.log_queue.is_full() && !handle.inbox.is_closed() {
+                thread::sleep(ROUND_INTERVAL);
+            }
+            deadline = self.clock_origin.checked_add(self.get_deadline());
+        }
+    }
+
+    fn run_round(&mut self, events: impl Iterator<Item = Event>) -> (Vec<Action>, Status) {
+        #[cfg(feature = "fault-injection")]
+        self.faults.reload_settings();
+        let now = self.read_clocks();
+        #[cfg(feature = "fault-injection")]
+        let events = events.filter_map(|event| self.faults.adversary.filter_event(event, now));
+        for event in events {
+            self.validator.handle_event(event, now);
+        }
+        let actions = self.validator.poll_actions(now);
+        let status = self.validator.get_status(now);
+        #[cfg(feature = "fault-injection")]
+        let actions = self.faults.adversary.filter_actions(actions, &status, now);
+        (actions, status)
+    }
+
+    fn get_deadline(&self) -> Duration {
+        let deadline = self.validator.get_deadline();
+        #[cfg(feature = "fault-injection")]
+        let deadline = deadline.min(self.faults.adversary.get_deadline().unwrap_or(deadline));
+        deadline
+    }
+
+    fn read_clocks(&self) -> Now {
+        let now =
+            Now { monotonic: self.clock_origin.elapsed(), wall: Timestamp::read_system_clock() };
+        #[cfg(feature = "fault-injection")]
+        let now = self.faults.offset_clock(now);
+        now
+    }
+}
+
+impl Dispatcher {
+    fn dispatch_actions(&self, actions: Vec<Action>) {
+        let mut outbox = self.transport.create_outbox();
+        let mut send_frame = |recipient, channel, frame: Bytes| match recipient {
+            Recipient::All => outbox.broadcast(channel, frame),
+            Recipient::One(peer) => outbox.send(peer, channel, frame),
+        };
+        let (mut log_commands, mut ledger_commands) = (Vec::new(), Vec::new());
+        let mut unverified_batches = Vec::new();
+        for action in actions {
+            match action {
+                Action::Send(recipient, message) => {
+                    send_frame(recipient, Channel::Control, encode(&message).into());
+                }
+                Action::SendBatch(recipient, batch) => {
+                    send_frame(recipient, Channel::Lane, batch.as_bytes().clone());
+                }
+                Action::Log(record) => log_commands.push(LogCommand::Append(record.encode())),
+                Action::Sync(ticket) => log_commands.push(LogCommand::Sync(ticket)),
+                Action::RotateLog(records) => {
+                    let records = records.iter().map(|record| record.encode()).collect();
+                    log_commands.push(LogCommand::Rotate(records));
+                }
+                Action::VerifyBatch(batch) => unverified_batches.push(batch),
+                Action::Build(id, draft) => ledger_commands.push(LedgerCommand::Build(id, draft)),
+                Action::Commit(head) => ledger_commands.push(LedgerCommand::Commit(head)),
+                Action::CheckLedger { is_full } => {
+                    ledger_commands.push(LedgerCommand::Check { is_full });
+                }
+                Action::Refuse(requests, reason) => self.api.notify_refused(requests, reason),
+                Action::CatchUp { target_height, sources } => {
+                    self.catch_up_goal.send_replace(CatchUpGoal { target_height, sources });
+                }
+            }
+        }
+        drop(outbox);
+        // The ledger's commands go first: the log's thread queues a rotation's pruning behind them.
+        self.ledger_queue.extend(ledger_commands, true);
+        self.log_queue.push_commands(log_commands);
+        self.verification_pool.verify_batches(unverified_batches);
+    }
+}
+
+fn log_status_change(previous: &Status, status: &Status) {
+    let Status { phase, epoch, mode, height, last_abort, .. } = status;
+    if previous.phase != *phase {
+        tracing::info!(?phase, %epoch, ?mode, %height, "phase changed");
+    }
+    if previous.epoch != *epoch {
+        tracing::info!(%epoch, ?mode, %height, ?last_abort, "epoch changed");
+    }
+}

@@ -1,0 +1,120 @@
+//! The vote log's thread: group commit and rotation (D1).
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+
+use bytes::Bytes;
+use kiravale_consensus::{Event, Record, SyncTicket};
+use kiravale_ledger::{Disk, Recovery, VoteLog};
+
+use super::ledger_thread::{LedgerCommand, LedgerQueue};
+use crate::core_handle::CoreHandle;
+use crate::queue::WorkQueue;
+
+/// A file is rotated once it has grown by this much. It bounds the time of recovery.
+const ROTATION_BYTES: u64 = 64 << 20;
+/// Appended records wake the thread only at this total, or with a sync.
+const WAKE_BYTES: usize = 1 << 20;
+/// The core stops taking input while more than this waits for the disk.
+const MAX_BACKLOG_BYTES: usize = 256 << 20;
+
+/// The log actions, with each record encoded.
+pub enum LogCommand {
+    Append([Bytes; 2]),
+    Sync(SyncTicket),
+    Rotate(Vec<[Bytes; 2]>),
+}
+
+/// The state that the core's thread shares with the log's.
+#[derive(Default)]
+pub struct LogQueue {
+    commands: WorkQueue<LogCommand>,
+    backlog_bytes: AtomicUsize,
+    is_rotation_due: AtomicBool,
+}
+
+/// Opens the log in `directory`, and returns it with [`RecoveredState::records`].
+///
+/// [`RecoveredState::records`]: kiravale_consensus::RecoveredState::records
+pub fn recover_log(disk: Disk, directory: &Path) -> io::Result<(VoteLog, Option<Vec<Record>>)> {
+    let (mut log, recovery) = VoteLog::open(disk, directory)?;
+    let reason = match recovery {
+        Recovery::Records(records) => match records.into_iter().map(Record::decode).collect() {
+            Ok(records) => return Ok((log, Some(records))),
+            Err(error) => format!("a record does not decode: {error}"),
+        },
+        Recovery::Lost(reason) => reason,
+    };
+    tracing::error!(reason, "the vote log is lost; this validator must rejoin before it votes");
+    log.mark_lost();
+    Ok((log, None))
+}
+
+/// Performs the commands of `queue` until it is closed. After an error it reports no further sync.
+pub fn run_log_thread(
+    mut log: VoteLog,
+    queue: Arc<LogQueue>,
+    core: CoreHandle,
+    ledger_queue: Arc<LedgerQueue>,
+) -> io::Result<()> {
+    // `None` from the request of a rotation until the core performs it.
+    let mut rotation_bytes = Some(ROTATION_BYTES);
+    while let Some(commands) = queue.commands.take_all(None) {
+        let command_bytes = commands.iter().map(LogCommand::count_bytes).sum();
+        let mut last_ticket = None;
+        for command in commands {
+            match command {
+                LogCommand::Append(parts) => log.append(parts)?,
+                LogCommand::Sync(ticket) => last_ticket = Some(ticket),
+                LogCommand::Rotate(records) => {
+                    ledger_queue.push(LedgerCommand::PruneLog(log.rotate(records)?));
+                    rotation_bytes = Some(log.get_file_bytes() + ROTATION_BYTES);
+                }
+            }
+        }
+        if let Some(ticket) = last_ticket {
+            log.sync()?;
+            core.push_event(Event::Synced(ticket));
+        }
+        queue.backlog_bytes.fetch_sub(command_bytes, Ordering::Relaxed);
+        if rotation_bytes.take_if(|limit| log.get_file_bytes() >= *limit).is_some() {
+            queue.is_rotation_due.store(true, Ordering::Relaxed);
+        }
+    }
+    log.sync()
+}
+
+impl LogQueue {
+    pub fn push_commands(&self, commands: Vec<LogCommand>) {
+        let command_bytes: usize = commands.iter().map(LogCommand::count_bytes).sum();
+        let earlier_bytes = self.backlog_bytes.fetch_add(command_bytes, Ordering::Relaxed);
+        let is_urgent = earlier_bytes + command_bytes >= WAKE_BYTES
+            || commands.iter().any(|command| !matches!(command, LogCommand::Append(_)));
+        self.commands.extend(commands, is_urgent);
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.backlog_bytes.load(Ordering::Relaxed) > MAX_BACKLOG_BYTES
+    }
+
+    /// Returns `true` once for each file that has become large.
+    pub fn take_rotation_request(&self) -> bool {
+        self.is_rotation_due.swap(false, Ordering::Relaxed)
+    }
+
+    pub fn close(&self) {
+        self.commands.close();
+    }
+}
+
+impl LogCommand {
+    fn count_bytes(&self) -> usize {
+        match self {
+            Self::Append(parts) => parts.iter().map(Bytes::len).sum(),
+            Self::Sync(_) => 0,
+            Self::Rotate(records) => records.iter().flatten().map(Bytes::len).sum(),
+        }
+    }
+}

@@ -1,0 +1,26 @@
+//! The threads that perform the core's actions and produce its events.
+//!
+//! | Thread | Input | Output |
+//! |---|---|---|
+//! | `core` | events | actions, status |
+//! | `vote-log` | `Log`, `Sync`, `RotateLog` | `Synced` |
+//! | `ledger` | `Build`, `Commit`, imports | `BlockBuilt`, `CaughtUp` |
+//! | `log-pruner` | completed rotations | |
+//! | `ledger-check` | `CheckLedger` | `LedgerChecked` |
+//! | tokio workers | peers' frames | `Message`, `Batch`, `PeerConnected` |
+
+pub mod core_thread;
+pub mod ledger_thread;
+pub mod log_thread;
+pub mod peer_input;
+
+const LOW_PRIORITY_NICE_VALUE: i32 = 10;
+
+/// Lowers the CPU and I/O priority of the calling thread. Only Linux has a priority per thread.
+pub fn lower_thread_priority() {
+    if cfg!(target_os = "linux")
+        && let Err(error) = rustix::process::nice(LOW_PRIORITY_NICE_VALUE)
+    {
+        tracing::warn!(%error, "cannot lower the priority of a background thread");
+    }
+}

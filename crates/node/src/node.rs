@@ -1,0 +1,141 @@
+//! A validator that restarts itself from its disk after a disk failure.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use kiravale_consensus::Status;
+use kiravale_ledger::Disk;
+use parking_lot::Mutex;
+
+use crate::DataDirectory;
+use crate::core_handle::CoreHandle;
+#[cfg(feature = "fault-injection")]
+use crate::faults::FaultSettings;
+use crate::instance::{Environment, Instance};
+
+/// The time between a disk failure and each attempt to recover from it.
+const RECOVERY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A running validator, on threads of its own. Dropping it syncs its files, stops it and unlocks
+/// its data directory.
+pub struct Node {
+    commands: mpsc::Sender<Command>,
+    supervisor: Option<JoinHandle<()>>,
+    /// `None` between a disk failure and the next successful recovery.
+    core: Arc<Mutex<Option<CoreHandle>>>,
+    #[cfg(feature = "fault-injection")]
+    disk: Disk,
+    #[cfg(feature = "fault-injection")]
+    faults: tokio::sync::watch::Sender<FaultSettings>,
+}
+
+enum Command {
+    Stop,
+    Recover,
+}
+
+impl Node {
+    /// Starts the validator of `data_directory`. It returns once the validator listens.
+    pub fn start(data_directory: &Path) -> Result<Self> {
+        let (commands, command_receiver) = mpsc::channel();
+        let disk = Disk::default();
+        let mut node = Self {
+            commands: commands.clone(),
+            supervisor: None,
+            core: Arc::default(),
+            #[cfg(feature = "fault-injection")]
+            disk: disk.clone(),
+            #[cfg(feature = "fault-injection")]
+            faults: Default::default(),
+        };
+        let environment = Environment {
+            directory: DataDirectory::open(data_directory)?,
+            disk,
+            report_failure: Arc::new(move |error| {
+                tracing::error!(
+                    error = format!("{error:#}"),
+                    "stopped voting after a disk failure"
+                );
+                let _ = commands.send(Command::Recover);
+            }),
+            #[cfg(feature = "fault-injection")]
+            faults: node.faults.subscribe(),
+        };
+        #[cfg(feature = "fault-injection")]
+        node.set_faults(FaultSettings::read_file(data_directory)?);
+
+        let (result_sender, result_receiver) = mpsc::channel();
+        let core = node.core.clone();
+        let start_and_supervise = move || match Instance::start(&environment) {
+            Ok(instance) => {
+                *core.lock() = Some(instance.core.clone());
+                let _ = result_sender.send(Ok(()));
+                supervise_instances(instance, &environment, &command_receiver, &core);
+            }
+            Err(error) => drop(result_sender.send(Err(error))),
+        };
+        let builder = thread::Builder::new().name("supervisor".to_owned());
+        node.supervisor = Some(builder.spawn(start_and_supervise)?);
+        result_receiver.recv().context("the validator panicked during its start")??;
+        Ok(node)
+    }
+
+    /// Returns the core's last status, or `None` while the node recovers from a disk failure.
+    pub fn get_status(&self) -> Option<Arc<Status>> {
+        self.core.lock().as_ref().map(CoreHandle::get_status)
+    }
+
+    /// Replaces the injected faults.
+    #[cfg(feature = "fault-injection")]
+    pub fn set_faults(&self, settings: FaultSettings) {
+        self.disk.set_faults(settings.disk);
+        self.faults.send_replace(settings);
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        let _ = self.commands.send(Command::Stop);
+        let _ = self.supervisor.take().map(JoinHandle::join);
+    }
+}
+
+/// Replaces each failed instance with a new one, until [`Command::Stop`]. Nothing in memory
+/// survives a failure, because the state of the files after it is unknown (D1).
+fn supervise_instances(
+    mut instance: Instance,
+    environment: &Environment,
+    commands: &mpsc::Receiver<Command>,
+    core: &Mutex<Option<CoreHandle>>,
+) {
+    while let Ok(Command::Recover) = commands.recv() {
+        *core.lock() = None;
+        drop(instance);
+        instance = loop {
+            if is_stopped_within(commands, RECOVERY_INTERVAL) {
+                return;
+            }
+            match Instance::start(environment) {
+                Ok(instance) => break instance,
+                Err(error) => tracing::error!(error = format!("{error:#}"), "recovery failed"),
+            }
+        };
+        *core.lock() = Some(instance.core.clone());
+    }
+}
+
+/// Waits for [`Command::Stop`], and discards the further failures of the instance that has ended.
+fn is_stopped_within(commands: &mpsc::Receiver<Command>, timeout: Duration) -> bool {
+    let deadline = Instant::now() + timeout;
+    loop {
+        match commands.recv_timeout(deadline.saturating_duration_since(Instant::now())) {
+            Ok(Command::Recover) => {}
+            Ok(Command::Stop) | Err(RecvTimeoutError::Disconnected) => return true,
+            Err(RecvTimeoutError::Timeout) => return false,
+        }
+    }
+}

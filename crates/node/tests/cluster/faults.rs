@@ -1,0 +1,73 @@
+//! Tests with injected faults.
+
+use kiravale_ledger::DiskFaults;
+use kiravale_network::emulation::LinkConditions;
+use kiravale_node::{FaultSettings, NodeConfig};
+use kiravale_types::ValidatorIndex;
+
+use crate::LARGE_PAYLOAD_BYTES;
+use crate::fixture::{Cluster, VALIDATOR_COUNT};
+
+#[test]
+fn stops_after_a_failed_fsync_and_resumes_when_the_disk_works() {
+    let mut cluster = Cluster::start(NodeConfig::default());
+    cluster.wait_for_optimistic_mode();
+    let disk = DiskFaults { is_fsync_failing: true, ..DiskFaults::default() };
+    cluster.get_node(1).set_faults(FaultSettings { disk, ..FaultSettings::default() });
+    cluster.submit_records(40, 512);
+    cluster.wait_until(|| cluster.get_node(1).get_status().is_none());
+
+    cluster.get_node(1).set_faults(FaultSettings::default());
+    cluster.wait_until_voting();
+    cluster.stop_node(0);
+    cluster.submit_records(40, 512);
+    cluster.assert_ledgers_match_certificates();
+}
+
+#[test]
+fn resumes_when_every_full_disk_has_space_again() {
+    let mut cluster = Cluster::start(NodeConfig::default());
+    cluster.submit_records(40, 512);
+    let disk = DiskFaults { is_full: true, ..DiskFaults::default() };
+    for index in 0..VALIDATOR_COUNT {
+        cluster.get_node(index).set_faults(FaultSettings { disk, ..FaultSettings::default() });
+    }
+    // The view that would commit the first seal makes them write.
+    cluster.wait_until(|| {
+        (0..VALIDATOR_COUNT).any(|index| cluster.get_node(index).get_status().is_none())
+    });
+    for index in 0..VALIDATOR_COUNT {
+        cluster.get_node(index).set_faults(FaultSettings::default());
+    }
+    cluster.submit_records(40, 512);
+    cluster.assert_ledgers_match_certificates();
+}
+
+#[test]
+fn catches_up_despite_a_corrupting_source_and_a_slow_source() {
+    let mut cluster = Cluster::start(NodeConfig::default());
+    cluster.stop_node(3);
+    cluster.submit_records(200, LARGE_PAYLOAD_BYTES);
+    // A restart clears the batches that the sources could otherwise send over the live path.
+    for index in 0..3 {
+        cluster.stop_node(index);
+        cluster.start_node(index);
+    }
+    cluster.wait_until_voting();
+
+    let corrupting = FaultSettings { corrupt_catch_up_percent: 100.0, ..FaultSettings::default() };
+    let mut slow = FaultSettings::default();
+    slow.network.bandwidth_mbit_s = Some(1.0);
+    // The delay makes the only good source the last choice.
+    let mut distant = FaultSettings::default();
+    let link = LinkConditions { delay_ms: 50.0, ..LinkConditions::default() };
+    distant.network.links.insert(ValidatorIndex(3), link);
+    for (index, settings) in [corrupting, slow, distant].into_iter().enumerate() {
+        cluster.get_node(index).set_faults(settings);
+    }
+    cluster.start_node(3);
+    cluster.wait_for_status(|status| status.entry_count >= 200);
+
+    cluster.get_node(1).set_faults(FaultSettings::default());
+    cluster.assert_ledgers_match_certificates();
+}
