@@ -96,7 +96,6 @@ pub(crate) fn apply_fault_changes(
 ) -> impl Future<Output = ()> {
     let apply_settings = move |settings: &FaultSettings| {
         transport.get_emulator().set_conditions(&settings.network);
-        transport.set_address_overrides(&settings.peer_addresses);
         api.set_false_replies(settings.sends_false_replies);
     };
     apply_settings(&settings.borrow_and_update());

@@ -161,8 +161,13 @@ impl Instance {
             faults: environment.faults.clone(),
         })?;
         let peer_input = PeerInput::new(core, bulk_router, committee.get_size());
-        tokio::spawn(transport.run(peer_listener, peer_input));
+        #[cfg(feature = "fault-injection")]
+        let emulator = transport.get_emulator().clone();
+        #[cfg(feature = "fault-injection")]
+        tokio::spawn(api.serve_wrapped(api_listener, move |stream| emulator.wrap_stream(stream)));
+        #[cfg(not(feature = "fault-injection"))]
         tokio::spawn(api.serve(api_listener));
+        tokio::spawn(transport.run(peer_listener, peer_input));
         Ok(instance)
     }
 
@@ -200,7 +205,8 @@ impl Instance {
     }
 
     fn spawn_verification_threads(&mut self, pool: &VerificationPool) -> io::Result<()> {
-        for index in 0..(count_cpus() / 2).clamp(1, 4) {
+        let cpu_count = thread::available_parallelism().map_or(1, usize::from);
+        for index in 0..(cpu_count / 2).clamp(1, 4) {
             self.spawn_worker(
                 "verification",
                 pool.clone(),
@@ -264,17 +270,14 @@ fn build_core_config(directory: &DataDirectory, committee: Arc<Committee>) -> Co
     }
 }
 
+/// The runtime of the API and of catch-up. A second worker would mostly wake the first.
 fn build_runtime() -> io::Result<Runtime> {
     tokio::runtime::Builder::new_multi_thread()
-        .worker_threads((count_cpus() / 2).clamp(1, 2))
+        .worker_threads(1)
         .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
-        .thread_name("io")
+        .thread_name("api")
         .enable_all()
         .build()
-}
-
-fn count_cpus() -> usize {
-    thread::available_parallelism().map_or(1, usize::from)
 }
 
 /// Binds the peer listener and the API listener.

@@ -4,6 +4,7 @@ use std::path::Path;
 use std::{io, panic, process, thread};
 
 use anyhow::Result;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use signal_hook::consts::{SIGINT, SIGTERM, SIGUSR1};
 use signal_hook::iterator::Signals;
 
@@ -23,6 +24,7 @@ pub fn run_node(data_directory: &Path, options: RunOptions) -> Result<()> {
     // The handlers come first, so that a signal during a long recovery waits for its end.
     let mut signals = Signals::new([SIGTERM, SIGINT, SIGUSR1])?;
     abort_on_panic();
+    raise_open_file_limit();
     if options.exit_on_stdin_close {
         let signals = signals.handle();
         thread::Builder::new().name("stdin".to_owned()).spawn(move || {
@@ -38,6 +40,14 @@ pub fn run_node(data_directory: &Path, options: RunOptions) -> Result<()> {
     drop(node);
     tracing::info!("validator stopped");
     Ok(())
+}
+
+/// The usual soft limit of 1,024 is below the API's limit of connections.
+fn raise_open_file_limit() {
+    let limit = getrlimit(Resource::Nofile);
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }) {
+        tracing::warn!(%error, limit.current, "cannot raise the limit of open files");
+    }
 }
 
 /// A validator that has lost one thread would look alive without doing its work.
