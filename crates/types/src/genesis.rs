@@ -84,7 +84,7 @@ pub enum Role {
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs)]
 pub enum GenesisError {
-    #[error("invalid genesis JSON: {0}")]
+    #[error("invalid genesis JSON")]
     Json(#[from] serde_json::Error),
     #[error("unsupported genesis version {0}, expected {expected}", expected = Genesis::VERSION)]
     Version(u8),

@@ -29,11 +29,14 @@ pub fn read_key_file(path: &Path) -> io::Result<SecretKey> {
         return Err(io::Error::new(io::ErrorKind::PermissionDenied, message));
     }
     let pem = io::read_to_string(file.take(MAX_KEY_FILE_BYTES))?;
-    let pem = pem.trim_start_matches('\u{feff}').trim();
-    SigningKey::from_pkcs8_pem(pem).map(SecretKey).map_err(|error| {
-        let message = format!("expected an unencrypted Ed25519 key in PKCS#8 PEM format: {error}");
-        io::Error::new(io::ErrorKind::InvalidData, message)
-    })
+    let lines = pem.trim_start_matches('\u{feff}').trim().lines().map(str::trim);
+    SigningKey::from_pkcs8_pem(&lines.collect::<Vec<_>>().join("\n")).map(SecretKey).map_err(
+        |error| {
+            let message =
+                format!("expected an unencrypted Ed25519 key in PKCS#8 PEM format: {error}");
+            io::Error::new(io::ErrorKind::InvalidData, message)
+        },
+    )
 }
 
 /// Returns the PKCS#8 DER encoding of `key`, for the TLS library.

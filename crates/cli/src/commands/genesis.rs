@@ -81,6 +81,11 @@ fn parse_description(text: &str) -> Result<Genesis> {
 fn check_names_and_addresses(members: &[Member]) -> Result<()> {
     let (mut names, mut addresses) = (HashSet::new(), HashSet::new());
     for Member { name, validator, .. } in members {
+        ensure!(
+            !name.trim().is_empty(),
+            "the member with key {} has no name",
+            validator.public_key
+        );
         ensure!(names.insert(name), "two members have the name {name:?}");
         for (key, address) in
             [("peer_address", &validator.peer_address), ("api_address", &validator.api_address)]

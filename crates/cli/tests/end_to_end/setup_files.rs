@@ -23,6 +23,9 @@ fn keygen_writes_a_private_file_and_never_replaces_one() {
     assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600);
     assert_contains(&workspace.run_failing_command("keygen a.key"), "\"a.key\": File exists");
     assert_eq!(workspace.run_command("keygen a.key --show"), public_keys);
+    let pasted_key = format!("\u{feff}\r\n{}", workspace.read_file("a.key").replace('\n', " \r\n"));
+    workspace.write_file("a.key", pasted_key);
+    assert_eq!(workspace.run_command("keygen a.key --show"), public_keys);
 
     fs::set_permissions(&path, fs::Permissions::from_mode(0o644)).unwrap();
     assert_contains(&workspace.run_failing_command("keygen a.key --show"), "chmod 600");
@@ -48,6 +51,7 @@ fn genesis_names_the_file_and_the_cause_of_each_mistake() {
     let zero_key_line = format!("public_key = \"{}\"", "0".repeat(64));
     for (original, replacement, expected) in [
         ("clients =", "client =", "unknown field `client`"),
+        ("Bank 1", "", "has no name"),
         ("Bank 1", "Bank 0", "two members have the name \"Bank 0\""),
         (&first_address, "localhost", "peer_address of member \"Bank 0\""),
         (&first_address, "https://localhost:7000", "expected HOST:PORT"),
