@@ -227,3 +227,19 @@ async fn emulated_conditions_apply_to_open_links() {
     first.transport.send(SECOND, Channel::Control, "healed".into());
     assert_eq!(second.receive_frames(FIRST, Channel::Control).await, ["healed"]);
 }
+
+#[cfg(feature = "fault-injection")]
+#[tokio::test]
+async fn address_override_moves_the_links_to_another_instance() {
+    // A cluster derives its keys from the indexes, so both have the same ledger id.
+    let (cluster, other_cluster) = (Cluster::new(2), Cluster::new(2));
+    let [mut first, mut second] = cluster.start_nodes().await;
+    let mut duplicate = other_cluster.start_node(SECOND);
+    let overrides = [(SECOND, other_cluster.get_address(SECOND).to_owned())].into();
+    for (overrides, receiver) in [(overrides, &mut duplicate), ([].into(), &mut second)] {
+        first.transport.set_address_overrides(&overrides);
+        first.wait_for_connections(Channel::ALL.len()).await;
+        first.transport.send(SECOND, Channel::Control, "frame".into());
+        assert_eq!(receiver.receive_frames(FIRST, Channel::Control).await, ["frame"]);
+    }
+}

@@ -58,16 +58,21 @@ pub(super) async fn run_keepalive_timer(transport: Transport) {
 impl<H: FrameHandler> Link<H> {
     pub(super) async fn run_dialer(self, identity: Identity) {
         let Self { peer, channel, .. } = self;
-        let (peer_key, address) = &self.transport.0.config.validators[peer.as_usize()];
-        let connector = TlsConnector::from(identity.build_peer_client_config(*peer_key));
+        let peer_key = self.transport.0.config.validators[peer.as_usize()].0;
+        let mut addresses = self.transport.0.addresses[peer.as_usize()].subscribe();
+        let connector = TlsConnector::from(identity.build_peer_client_config(peer_key));
         let mut delay = MIN_RECONNECT_DELAY;
         let mut has_logged_refusal = false;
         loop {
             let start_time = Instant::now();
-            match dial_peer(&self.transport, &connector, peer, channel).await {
+            let address = addresses.borrow_and_update().clone();
+            match dial_peer(&self.transport, &connector, &address, peer, channel).await {
                 Ok(stream) => {
                     has_logged_refusal = false;
-                    self.serve_connection(stream).await;
+                    tokio::select! {
+                        () = self.serve_connection(stream) => {}
+                        _ = addresses.changed() => {}
+                    }
                     if start_time.elapsed() > KEEPALIVE_INTERVAL {
                         delay = MIN_RECONNECT_DELAY;
                     }

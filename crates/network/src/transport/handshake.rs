@@ -38,12 +38,13 @@ struct Hello {
 pub(super) async fn dial_peer(
     transport: &Transport,
     connector: &TlsConnector,
-    peer: ValidatorIndex,
+    address: &str,
+    #[cfg_attr(not(feature = "fault-injection"), expect(unused_variables))] peer: ValidatorIndex,
     channel: Channel,
 ) -> io::Result<PeerStream> {
     let config = &transport.0.config;
     let handshake = async {
-        let socket = socket::connect_stream(&config.validators[peer.as_usize()].1).await?;
+        let socket = socket::connect_stream(address).await?;
         #[cfg(feature = "fault-injection")]
         let socket = transport.get_emulator().wrap_stream(socket);
         #[cfg(feature = "fault-injection")]

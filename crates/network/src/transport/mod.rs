@@ -26,6 +26,7 @@ use bytes::Bytes;
 use kiravale_types::{Digest, Genesis, PublicKey, SecretKey, ValidatorIndex, ValidatorSet};
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
 #[cfg(feature = "fault-injection")]
@@ -103,6 +104,8 @@ struct Shared {
     config: TransportConfig,
     /// By validator index, then channel. This validator's own queues are never connected.
     queues: Vec<[SendQueue; Channel::ALL.len()]>,
+    /// By validator index, the address to dial.
+    addresses: Vec<watch::Sender<String>>,
     #[cfg(feature = "fault-injection")]
     emulator: NetworkEmulator,
 }
@@ -142,7 +145,9 @@ impl TransportConfig {
 impl Transport {
     /// Creates the send queues. Nothing connects before [`Transport::run`].
     pub fn new(config: TransportConfig) -> Self {
+        let addresses = config.validators.iter().map(|(_, address)| address.clone());
         Self(Arc::new(Shared {
+            addresses: addresses.map(watch::Sender::new).collect(),
             queues: config.validators.iter().map(|_| Channel::ALL.map(SendQueue::new)).collect(),
             #[cfg(feature = "fault-injection")]
             emulator: NetworkEmulator::new(config.own_index, config.validators.len()),
@@ -174,7 +179,7 @@ impl Transport {
                 if self.0.config.own_index < peer {
                     tasks.spawn_on(link.run_dialer(identity.clone()), runtime);
                 } else {
-                    let (sender, receiver) = tokio::sync::mpsc::channel(1);
+                    let (sender, receiver) = mpsc::channel(1);
                     routes.insert((peer, channel), sender);
                     tasks.spawn_on(link.run_acceptor(receiver), runtime);
                 }
@@ -225,6 +230,22 @@ impl Transport {
     #[cfg(feature = "fault-injection")]
     pub fn get_emulator(&self) -> &NetworkEmulator {
         &self.0.emulator
+    }
+
+    /// Dials the peers in `overrides` at those addresses, and the others at their configured ones.
+    /// A dialed connection whose address changes is closed.
+    #[cfg(feature = "fault-injection")]
+    pub fn set_address_overrides(
+        &self,
+        overrides: &std::collections::BTreeMap<ValidatorIndex, String>,
+    ) {
+        for peer in self.iter_peers() {
+            let configured_address = &self.0.config.validators[peer.as_usize()].1;
+            let address = overrides.get(&peer).unwrap_or(configured_address);
+            self.0.addresses[peer.as_usize()].send_if_modified(|current| {
+                std::mem::replace(current, address.clone()) != *address
+            });
+        }
     }
 
     fn iter_peers(&self) -> impl Iterator<Item = ValidatorIndex> + use<> {
