@@ -132,6 +132,11 @@ impl Frontier {
         self.leaf_count
     }
 
+    /// Returns the hashes of the subtrees of `split_range(0, leaf_count)`.
+    pub fn get_hashes(&self) -> &[Digest] {
+        &self.hashes
+    }
+
     /// Appends a leaf, and passes it and each subtree that it completes to `visit`, lowest first.
     pub fn append_leaf(&mut self, leaf_hash: Digest, visit: impl FnMut(Subtree, &Digest)) {
         self.append_subtree(0, leaf_hash, visit);

@@ -1,0 +1,179 @@
+//! The background work: writing a frozen memtable with its checkpoint, and merging runs.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::thread::{self, JoinHandle};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use kiravale_types::encoding::encode;
+use kiravale_types::{ChainState, Committee};
+
+use super::index::{ClientRecord, KeyHasher, Memtable, Run, RunDescriptor};
+use super::layout::{CHECKPOINT_FILE, write_checked_file};
+use super::shared::Shared;
+use crate::FileSystem;
+
+/// This many runs of one tier merge into a run of the next.
+pub const MERGE_WIDTH: usize = 4;
+
+/// States that the segments and the derived files are durable up to one block.
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub struct Checkpoint {
+    pub chain_state: Arc<ChainState>,
+    pub end_offset: u64,
+    pub hasher: KeyHasher,
+    pub clients: Vec<ClientRecord>,
+    pub runs: Vec<RunDescriptor>,
+}
+
+/// The stored checkpoint and the merges in progress. Its lock serializes changes to the runs.
+#[derive(Debug)]
+pub struct Catalog {
+    checkpoint: Checkpoint,
+    next_run_id: u64,
+    /// A tier has at most one merge, so that a long merge does not hold up the short ones.
+    merging_tiers: Vec<u32>,
+    merge_threads: Vec<JoinHandle<()>>,
+}
+
+impl Checkpoint {
+    pub fn new_genesis(committee: &Committee) -> Self {
+        Self {
+            chain_state: Arc::new(ChainState::new_genesis(committee)),
+            end_offset: 0,
+            hasher: KeyHasher::generate(),
+            clients: Vec::new(),
+            runs: Vec::new(),
+        }
+    }
+}
+
+impl Catalog {
+    pub fn new(checkpoint: Checkpoint) -> Self {
+        let next_run_id = checkpoint.runs.iter().map(|run| run.id + 1).max().unwrap_or(0);
+        Self { checkpoint, next_run_id, merging_tiers: Vec::new(), merge_threads: Vec::new() }
+    }
+
+    fn allocate_run_id(&mut self) -> u64 {
+        self.next_run_id += 1;
+        self.next_run_id - 1
+    }
+}
+
+impl Shared {
+    /// Starts a thread that moves `memtable`, which is frozen, to disk. `chain_state` and `clients`
+    /// are those after its last block.
+    pub fn start_checkpoint(
+        self: &Arc<Self>,
+        memtable: Arc<Memtable>,
+        chain_state: Arc<ChainState>,
+        clients: Vec<ClientRecord>,
+    ) -> io::Result<JoinHandle<()>> {
+        self.spawn_task("ledger-flush", move |shared| {
+            shared.sync_head()?;
+            shared.tables.append_memtable(&memtable)?;
+            let id = shared.catalog.lock().allocate_run_id();
+            let run = (!memtable.positions.is_empty())
+                .then(|| shared.run_directory.write_memtable(id, &memtable).map(Arc::new))
+                .transpose()?;
+
+            let mut catalog = shared.catalog.lock();
+            let runs = shared.state.read().runs.iter().cloned().chain(run).collect();
+            catalog.checkpoint.chain_state = chain_state;
+            catalog.checkpoint.end_offset = memtable.end_offset;
+            catalog.checkpoint.clients = clients;
+            shared.store_checkpoint(&mut catalog, &runs)?;
+            let mut state = shared.state.write();
+            (state.runs, state.frozen) = (runs, None);
+            drop(state);
+            shared.start_merges(&mut catalog)
+        })
+    }
+
+    /// Stops the writer and makes the next open rebuild the derived files.
+    pub fn discard_checkpoint(&self, cause: &io::Error) {
+        let _catalog = self.catalog.lock();
+        if !self.is_closed.load(Ordering::SeqCst) {
+            tracing::error!(%cause, "a derived file is damaged; reopening the ledger rebuilds it");
+            self.record_failure(cause);
+            if let Err(error) = self.options.disk.remove_file(&self.directory.join(CHECKPOINT_FILE))
+            {
+                tracing::error!(%error, "cannot remove the ledger's checkpoint");
+            }
+        }
+    }
+
+    /// Cancels the merges, and waits until no other thread writes to the files.
+    pub fn close_files(&self) {
+        self.is_closed.store(true, Ordering::SeqCst);
+        drop(self.sync_lock.lock());
+        let threads = std::mem::take(&mut self.catalog.lock().merge_threads);
+        for thread in threads {
+            self.join_task(thread);
+        }
+    }
+
+    pub fn join_task(&self, thread: JoinHandle<()>) {
+        if thread.join().is_err() {
+            self.record_failure(&io::Error::other("a background thread panicked"));
+        }
+    }
+
+    fn store_checkpoint(&self, catalog: &mut Catalog, runs: &Arc<[Arc<Run>]>) -> io::Result<()> {
+        self.check_usable()?;
+        catalog.checkpoint.runs = runs.iter().map(|run| run.descriptor).collect();
+        let path = self.directory.join(CHECKPOINT_FILE);
+        write_checked_file(&self.options.disk, &path, encode(&catalog.checkpoint))
+    }
+
+    fn start_merges(self: &Arc<Self>, catalog: &mut Catalog) -> io::Result<()> {
+        self.check_usable()?;
+        for thread in catalog.merge_threads.extract_if(.., |thread| thread.is_finished()) {
+            self.join_task(thread);
+        }
+        let mut runs = self.state.read().runs.to_vec();
+        runs.sort_by_key(|run| get_tier(run));
+        for runs in runs.chunk_by(|first, second| get_tier(first) == get_tier(second)) {
+            let tier = get_tier(&runs[0]);
+            if runs.len() >= MERGE_WIDTH && !catalog.merging_tiers.contains(&tier) {
+                let (id, inputs) = (catalog.allocate_run_id(), runs[..MERGE_WIDTH].to_vec());
+                let merge = move |shared: &Arc<Self>| shared.merge_runs(id, &inputs);
+                catalog.merge_threads.push(self.spawn_task("ledger-merge", merge)?);
+                catalog.merging_tiers.push(tier);
+            }
+        }
+        Ok(())
+    }
+
+    fn merge_runs(self: &Arc<Self>, id: u64, inputs: &[Arc<Run>]) -> io::Result<()> {
+        let output =
+            self.check_derived(self.run_directory.merge_runs(id, inputs, &self.is_closed))?;
+        let mut catalog = self.catalog.lock();
+        let mut runs = self.state.read().runs.to_vec();
+        runs.retain(|run| !inputs.iter().any(|input| Arc::ptr_eq(input, run)));
+        let runs = runs.into_iter().chain([Arc::new(output)]).collect();
+        self.store_checkpoint(&mut catalog, &runs)?;
+        self.state.write().runs = runs;
+        inputs.iter().try_for_each(|run| self.run_directory.remove_run(run.descriptor.id))?;
+        catalog.merging_tiers.retain(|&tier| tier != get_tier(&inputs[0]));
+        self.start_merges(&mut catalog)
+    }
+
+    fn spawn_task(
+        self: &Arc<Self>,
+        name: &str,
+        task: impl FnOnce(&Arc<Self>) -> io::Result<()> + Send + 'static,
+    ) -> io::Result<JoinHandle<()>> {
+        let shared = self.clone();
+        thread::Builder::new().name(name.to_owned()).spawn(move || {
+            if let Err(error) = task(&shared) {
+                shared.record_failure(&error);
+            }
+        })
+    }
+}
+
+fn get_tier(run: &Run) -> u32 {
+    run.descriptor.key_count.max(1).ilog(MERGE_WIDTH as u64)
+}

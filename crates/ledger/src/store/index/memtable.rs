@@ -1,0 +1,85 @@
+//! The indexes of consecutive recent blocks.
+
+use ahash::AHashMap;
+use kiravale_types::merkle::{self, Frontier, Subtree};
+use kiravale_types::{Digest, Header, Height, Position};
+
+use super::{ClientTable, EntryLocation, IndexKey};
+use crate::LedgerBlock;
+use crate::store::block_codec::count_prefix_bytes;
+
+#[derive(Debug)]
+pub struct Memtable {
+    /// The header of the block before the first one here.
+    pub parent: Header,
+    pub start_offset: u64,
+    pub end_offset: u64,
+    /// The start of each block.
+    pub block_offsets: Vec<u64>,
+    pub locations: Vec<EntryLocation>,
+    pub positions: AHashMap<IndexKey, Position>,
+    /// The subtree hashes by level. A level starts at an even index, with a hash of the parent's
+    /// frontier if need be, so the proof of an entry here needs no other source.
+    levels: Vec<Vec<Digest>>,
+}
+
+impl Memtable {
+    /// Returns an empty table for the blocks after `parent`, which ends at `offset`.
+    pub fn new(parent: Header, frontier: &Frontier, offset: u64, entry_capacity: usize) -> Self {
+        let mut levels: Vec<_> =
+            (0..u64::BITS).map(|level| Vec::with_capacity(entry_capacity >> level)).collect();
+        let subtrees = merkle::split_range(0, parent.entry_count);
+        for (subtree, &hash) in subtrees.zip(frontier.get_hashes()) {
+            levels[subtree.level as usize].push(hash);
+        }
+        Self {
+            parent,
+            start_offset: offset,
+            end_offset: offset,
+            block_offsets: Vec::new(),
+            locations: Vec::with_capacity(entry_capacity),
+            positions: AHashMap::with_capacity(entry_capacity),
+            levels,
+        }
+    }
+
+    pub fn append_block(&mut self, block: &LedgerBlock, clients: &mut ClientTable) {
+        let Header { height, timestamp, .. } = *block.get_header();
+        self.block_offsets.push(self.end_offset);
+        self.end_offset += count_prefix_bytes(block);
+        for (position, entry) in (block.get_first_position().0..).zip(&block.entries) {
+            let (offset, length) = (self.end_offset, entry.as_bytes().len() as u32);
+            self.locations.push(EntryLocation { offset, length, height, timestamp });
+            self.positions.insert(clients.insert_key(entry.get_key()), Position(position));
+            self.end_offset += u64::from(length);
+        }
+        for &(level, hash) in &block.tree.subtrees {
+            self.levels[level as usize].push(hash);
+        }
+    }
+
+    pub fn get_byte_count(&self) -> u64 {
+        self.end_offset - self.start_offset
+    }
+
+    pub fn get_block_offset(&self, height: Height) -> Option<u64> {
+        let index = height.0.checked_sub(self.parent.height.0 + 1)?;
+        self.block_offsets.get(index as usize).copied()
+    }
+
+    /// Returns the locations from `position` on, or `None` if its entry is not here.
+    pub fn get_locations(&self, position: u64) -> Option<&[EntryLocation]> {
+        let index = position.checked_sub(self.parent.entry_count)?;
+        self.locations.get(index as usize..).filter(|locations| !locations.is_empty())
+    }
+
+    pub fn get_subtree_hash(&self, Subtree { level, index }: Subtree) -> Option<Digest> {
+        let index = index.checked_sub((self.parent.entry_count >> level) & !1)?;
+        self.levels[level as usize].get(index as usize).copied()
+    }
+
+    /// Returns the hashes of the subtrees of `level` that the blocks here complete.
+    pub fn get_new_hashes(&self, level: u32) -> &[Digest] {
+        &self.levels[level as usize][(self.parent.entry_count >> level) as usize % 2..]
+    }
+}

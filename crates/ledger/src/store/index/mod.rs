@@ -1,0 +1,30 @@
+//! The derived indexes. The part for the blocks since the last checkpoint is a [`Memtable`]; the
+//! rest is in [`Tables`] and [`Run`]s on disk.
+
+mod clients;
+mod memtable;
+mod run;
+mod tables;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+pub use clients::{ClientRecord, ClientTable};
+use kiravale_types::{Height, RequestId, Timestamp};
+pub use memtable::Memtable;
+pub use run::{KeyHasher, Run, RunDescriptor, RunDirectory};
+pub use tables::Tables;
+
+/// A request key whose client is replaced by its number in the [`ClientTable`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct IndexKey {
+    pub client_number: u32,
+    pub request_id: RequestId,
+}
+
+/// Where an entry is in the block stream, with the fields of its leaf that its block holds.
+#[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct EntryLocation {
+    pub offset: u64,
+    pub length: u32,
+    pub height: Height,
+    pub timestamp: Timestamp,
+}

@@ -1,0 +1,295 @@
+//! An immutable part of the request index (R2): a static hash table with a blocked Bloom filter.
+//!
+//! Records are sorted by a keyed hash, so runs merge sequentially, and a key's page and filter
+//! block follow from its hash without any index in memory. `journal/deduplication-index.md` has
+//! the alternatives.
+
+use std::collections::VecDeque;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use kiravale_types::Position;
+use siphasher::sip::SipHasher13;
+
+use super::{IndexKey, Memtable};
+use crate::store::layout::new_damage_error;
+use crate::store::record_file::RecordFile;
+use crate::{Disk, FileSystem};
+
+/// The mean number of keys in a bucket. A bucket has one filter block and starts in one page.
+const BUCKET_SIZE: u64 = 32;
+/// A full page overflows into the next one.
+const PAGE_CAPACITY: usize = 36;
+const PAGE_BYTES: usize = 1020;
+const FILTER_BLOCK_BYTES: usize = 60;
+const FILTER_PROBE_COUNT: usize = 8;
+const PAGES_PER_READ: u64 = 128;
+const KEYS_EXTENSION: &str = "keys";
+const FILTER_EXTENSION: &str = "filter";
+
+/// A secret hash function, so that a client cannot choose ids that share a bucket.
+#[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct KeyHasher([u8; 16]);
+
+/// What a checkpoint stores about a run.
+#[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct RunDescriptor {
+    pub id: u64,
+    pub key_count: u64,
+    page_count: u64,
+}
+
+/// Creates, opens and deletes runs.
+#[derive(Debug)]
+pub struct RunDirectory {
+    pub disk: Disk,
+    pub path: PathBuf,
+    pub hasher: KeyHasher,
+    /// Filters up to this size stay in memory.
+    pub max_resident_filter_bytes: u64,
+}
+
+#[derive(Debug)]
+pub struct Run {
+    pub descriptor: RunDescriptor,
+    pages: RecordFile,
+    filter: Filter,
+}
+
+#[derive(Debug)]
+enum Filter {
+    Resident(Vec<FilterBlock>),
+    OnDisk(RecordFile),
+}
+
+/// One cache line.
+#[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[repr(align(64))]
+struct FilterBlock([u8; FILTER_BLOCK_BYTES]);
+
+type Page = Vec<(IndexKey, Position)>;
+type HashedRecord = (u64, IndexKey, Position);
+
+/// Reads a run in hash order.
+struct RunCursor<'a> {
+    run: &'a Run,
+    next_page: u64,
+    /// Empty only at the end of the run.
+    records: VecDeque<HashedRecord>,
+}
+
+impl KeyHasher {
+    pub fn generate() -> Self {
+        Self(rand::random())
+    }
+
+    pub fn hash_key(&self, key: &IndexKey) -> u64 {
+        let mut bytes = [0; 20];
+        bytes[..16].copy_from_slice(&key.request_id.0);
+        bytes[16..].copy_from_slice(&key.client_number.to_le_bytes());
+        SipHasher13::new_with_key(&self.0).hash(&bytes)
+    }
+}
+
+impl RunDirectory {
+    pub fn open_run(&self, descriptor: RunDescriptor) -> io::Result<Run> {
+        let pages =
+            RecordFile::open_read_only(&self.get_path(descriptor.id, KEYS_EXTENSION), PAGE_BYTES)?;
+        let filter_path = self.get_path(descriptor.id, FILTER_EXTENSION);
+        let filter = RecordFile::open_read_only(&filter_path, FILTER_BLOCK_BYTES)?;
+        let bucket_count = descriptor.get_bucket_count();
+        if (pages.count_records()?, filter.count_records()?)
+            != (descriptor.page_count, bucket_count)
+        {
+            return Err(new_damage_error(format!("run {} has the wrong length", descriptor.id)));
+        }
+        let filter_bytes = bucket_count * size_of::<FilterBlock>() as u64;
+        let filter = if filter_bytes <= self.max_resident_filter_bytes {
+            Filter::Resident(filter.read_values(0..bucket_count)?)
+        } else {
+            Filter::OnDisk(filter)
+        };
+        Ok(Run { descriptor, pages, filter })
+    }
+
+    /// Durably writes the keys of `memtable`, which has at least one, as run `id`.
+    pub fn write_memtable(&self, id: u64, memtable: &Memtable) -> io::Result<Run> {
+        let positions = memtable.positions.iter();
+        let mut records: Vec<_> =
+            positions.map(|(key, &position)| (self.hasher.hash_key(key), *key, position)).collect();
+        records.sort_unstable_by_key(|record| record.0);
+        self.write_run(id, records.len() as u64, records.into_iter().map(Ok))
+    }
+
+    /// Durably writes the union of `inputs` as run `id`. It fails soon after `is_cancelled` is set.
+    pub fn merge_runs(
+        &self,
+        id: u64,
+        inputs: &[Arc<Run>],
+        is_cancelled: &AtomicBool,
+    ) -> io::Result<Run> {
+        let cursors = inputs.iter().map(|run| RunCursor::new(run, &self.hasher));
+        let mut cursors = cursors.collect::<io::Result<Vec<_>>>()?;
+        let records = std::iter::from_fn(|| {
+            if is_cancelled.load(Ordering::Relaxed) {
+                return Some(Err(io::Error::other("merge is cancelled")));
+            }
+            let cursors = cursors.iter_mut().filter(|cursor| !cursor.records.is_empty());
+            let cursor = cursors.min_by_key(|cursor| cursor.records[0].0)?;
+            let record = cursor.records.pop_front()?;
+            Some(cursor.refill_records(&self.hasher).map(|()| record))
+        });
+        self.write_run(id, inputs.iter().map(|run| run.descriptor.key_count).sum(), records)
+    }
+
+    pub fn remove_run(&self, id: u64) -> io::Result<()> {
+        self.disk.remove_file(&self.get_path(id, KEYS_EXTENSION))?;
+        self.disk.remove_file(&self.get_path(id, FILTER_EXTENSION))
+    }
+
+    /// Removes the runs that a crash left behind.
+    pub fn remove_other_runs(&self, kept: &[RunDescriptor]) -> io::Result<()> {
+        for name in self.disk.list_files(&self.path)? {
+            let id = Path::new(&name).file_stem().and_then(|stem| stem.to_str()?.parse().ok());
+            if let Some(id) = id.filter(|&id| kept.iter().all(|run| run.id != id)) {
+                self.remove_run(id)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn get_path(&self, id: u64, extension: &str) -> PathBuf {
+        self.path.join(format!("{id:08}.{extension}"))
+    }
+
+    fn write_run(
+        &self,
+        id: u64,
+        key_count: u64,
+        records: impl Iterator<Item = io::Result<HashedRecord>>,
+    ) -> io::Result<Run> {
+        let open_file =
+            |extension, size| RecordFile::open(&self.disk, &self.get_path(id, extension), size);
+        let page_file = open_file(KEYS_EXTENSION, PAGE_BYTES)?;
+        let filter_file = open_file(FILTER_EXTENSION, FILTER_BLOCK_BYTES)?;
+        let (mut pages, mut filter) = (page_file.new_writer(0), filter_file.new_writer(0));
+        let (mut page, mut block) = (Page::new(), FilterBlock::EMPTY);
+        let mut descriptor = RunDescriptor { id, key_count, page_count: 0 };
+        // Writes the blocks and pages before `bucket`, and a page that is full.
+        let mut advance_to = |bucket: u64, page: &mut Page, block: &mut FilterBlock| {
+            while filter.get_next_index() < bucket {
+                filter.push_value(&std::mem::replace(block, FilterBlock::EMPTY))?;
+            }
+            while pages.get_next_index() < bucket || page.len() == PAGE_CAPACITY {
+                pages.push_value(page)?;
+                page.clear();
+            }
+            io::Result::Ok(())
+        };
+        for record in records {
+            let (hash, key, position) = record?;
+            advance_to(descriptor.find_bucket(hash), &mut page, &mut block)?;
+            page.push((key, position));
+            block.insert_hash(hash);
+        }
+        advance_to(descriptor.get_bucket_count(), &mut page, &mut block)?;
+        // The last page is never full, which ends every look-up.
+        pages.push_value(&page)?;
+        descriptor.page_count = pages.get_next_index();
+        pages.write_buffer()?;
+        filter.write_buffer()?;
+        page_file.sync_data()?;
+        filter_file.sync_data()?;
+        self.disk.sync_directory(&self.path)?;
+        self.open_run(descriptor)
+    }
+}
+
+impl Run {
+    /// `hash` is the hash of `key` under `hasher`.
+    pub fn find_position(
+        &self,
+        key: &IndexKey,
+        hash: u64,
+        hasher: &KeyHasher,
+    ) -> io::Result<Option<Position>> {
+        let bucket = self.descriptor.find_bucket(hash);
+        let may_contain = match &self.filter {
+            Filter::Resident(blocks) => blocks[bucket as usize].may_contain(hash),
+            Filter::OnDisk(file) => file.read_value::<FilterBlock>(bucket)?.may_contain(hash),
+        };
+        if !may_contain {
+            return Ok(None);
+        }
+        for index in bucket..self.descriptor.page_count {
+            let page: Page = self.pages.read_value(index)?;
+            if let Some(&(_, position)) = page.iter().find(|record| record.0 == *key) {
+                return Ok(Some(position));
+            }
+            if page.get(PAGE_CAPACITY - 1).is_none_or(|last| hasher.hash_key(&last.0) > hash) {
+                break;
+            }
+        }
+        Ok(None)
+    }
+}
+
+impl RunDescriptor {
+    fn get_bucket_count(&self) -> u64 {
+        self.key_count.div_ceil(BUCKET_SIZE).max(1)
+    }
+
+    fn find_bucket(&self, hash: u64) -> u64 {
+        scale_hash(hash, self.get_bucket_count())
+    }
+}
+
+impl FilterBlock {
+    const EMPTY: Self = Self([0; FILTER_BLOCK_BYTES]);
+
+    fn insert_hash(&mut self, hash: u64) {
+        Self::iter_bits(hash).for_each(|bit| self.0[bit / 8] |= 1 << (bit % 8));
+    }
+
+    /// It has no data-dependent branch, so the cache misses of several runs overlap.
+    fn may_contain(&self, hash: u64) -> bool {
+        Self::iter_bits(hash).fold(1, |all, bit| all & (self.0[bit / 8] >> (bit % 8))) == 1
+    }
+
+    fn iter_bits(mut hash: u64) -> impl Iterator<Item = usize> {
+        (0..FILTER_PROBE_COUNT).map(move |_| {
+            // The keys of a bucket share their high bits; the product moves the low ones up.
+            hash = hash.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+            scale_hash(hash, 8 * FILTER_BLOCK_BYTES as u64) as usize
+        })
+    }
+}
+
+impl<'a> RunCursor<'a> {
+    fn new(run: &'a Run, hasher: &KeyHasher) -> io::Result<Self> {
+        let mut cursor = Self { run, next_page: 0, records: VecDeque::new() };
+        cursor.refill_records(hasher)?;
+        Ok(cursor)
+    }
+
+    fn refill_records(&mut self, hasher: &KeyHasher) -> io::Result<()> {
+        let page_count = self.run.descriptor.page_count;
+        while self.records.is_empty() && self.next_page < page_count {
+            let end = page_count.min(self.next_page + PAGES_PER_READ);
+            let records = self.run.pages.read_values::<Page>(self.next_page..end)?.into_iter();
+            let records = records.flatten();
+            self.records
+                .extend(records.map(|(key, position)| (hasher.hash_key(&key), key, position)));
+            self.next_page = end;
+        }
+        Ok(())
+    }
+}
+
+/// Maps `hash` to `0..bound`, preserving order.
+fn scale_hash(hash: u64, bound: u64) -> u64 {
+    ((u128::from(hash) * u128::from(bound)) >> 64) as u64
+}

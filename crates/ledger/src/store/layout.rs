@@ -1,0 +1,83 @@
+//! The names of the files in a ledger directory, and the file that identifies their format.
+
+use std::path::Path;
+use std::{fs, io};
+
+use kiravale_types::encoding::{decode, encode};
+use kiravale_types::{Committee, Digest};
+
+use crate::checksum::{append_checksum, verify_checksum};
+use crate::{Disk, LedgerOptions};
+
+pub const SEGMENT_DIRECTORY: &str = "segments";
+pub const INDEX_DIRECTORY: &str = "index";
+pub const DISCARDED_DIRECTORY: &str = "discarded";
+pub const CERTIFICATE_FILE: &str = "certificates";
+pub const HEAD_FILE: &str = "head";
+pub const CHECKPOINT_FILE: &str = "index/checkpoint";
+pub const FINGERPRINT_FILE: &str = "index/fingerprints";
+const FORMAT_FILE: &str = "format";
+const MAGIC: [u8; 7] = *b"KVCHAIN";
+/// The version of every file in the directory.
+const VERSION: u8 = 1;
+
+/// Returns the segment length of an existing ledger, or `None` if its format file is missing or
+/// damaged. It fails for another version and for another ledger.
+pub fn read_segment_bytes(directory: &Path, committee: &Committee) -> io::Result<Option<u64>> {
+    let Some(content) = read_checked_file(&directory.join(FORMAT_FILE))? else { return Ok(None) };
+    let Some([version, fields @ ..]) = content.strip_prefix(&MAGIC) else { return Ok(None) };
+    if *version != VERSION {
+        let message = format!("ledger has format version {version}, expected {VERSION}");
+        return Err(io::Error::new(io::ErrorKind::Unsupported, message));
+    }
+    let (ledger_id, segment_bytes): (Digest, std::num::NonZeroU64) = decode(fields)?;
+    if ledger_id != *committee.get_ledger_id() {
+        let (path, expected) = (directory.display(), committee.get_ledger_id());
+        let message = format!("{path} holds ledger {ledger_id}, expected {expected}");
+        return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
+    }
+    Ok(Some(segment_bytes.get()))
+}
+
+/// Durably writes the format file.
+pub fn write_format(
+    directory: &Path,
+    committee: &Committee,
+    options: &LedgerOptions,
+) -> io::Result<()> {
+    let content = encode(&(MAGIC, VERSION, committee.get_ledger_id(), options.segment_bytes));
+    write_checked_file(&options.disk, &directory.join(FORMAT_FILE), content)
+}
+
+/// Reads a file that ends in a checksum. It returns `None` if the file is missing or damaged.
+pub fn read_checked_file(path: &Path) -> io::Result<Option<Vec<u8>>> {
+    match fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        bytes => Ok(verify_checksum(&bytes?, 0).map(<[u8]>::to_vec)),
+    }
+}
+
+/// Atomically and durably replaces a file with `content` and its checksum.
+pub fn write_checked_file(disk: &Disk, path: &Path, mut content: Vec<u8>) -> io::Result<()> {
+    append_checksum(&mut content, 0, 0);
+    disk.replace_file(path, &content)
+}
+
+/// Returns whether `error` means that a file is missing, short or invalid, as opposed to unreadable.
+pub fn is_damage(error: &io::Error) -> bool {
+    use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
+    matches!(error.kind(), InvalidData | NotFound | UnexpectedEof)
+}
+
+/// Maps the errors of [`is_damage`] to `None`.
+pub fn ignore_damage<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if is_damage(&error) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+/// Returns an error for which [`is_damage`] holds.
+pub fn new_damage_error(message: String) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, message)
+}

@@ -1,0 +1,210 @@
+//! Reads of entries, proofs and request outcomes.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use kiravale_types::{
+    CertifiedHead, CommitCertificate, Digest, Entry, Header, Position, Request, RequestKey, merkle,
+};
+
+use super::index::EntryLocation;
+use super::layout::new_damage_error;
+use super::shared::Shared;
+use crate::RequestIndex;
+
+/// The size of a request with no `after`, `trade_id` or payload.
+const MIN_ENTRY_BYTES: u64 = 192;
+/// Bounds the memory of one read.
+const MAX_READ_BYTES: u64 = 16 << 20;
+
+/// Reads a ledger from any thread. Recent entries and their proofs come from memory; older ones
+/// block on the disk, and are checked against the head's root before they are returned (T3).
+///
+/// Each `head` argument must be a head that this ledger has reached.
+#[derive(Debug, Clone)]
+pub struct LedgerReader(pub(super) Arc<Shared>);
+
+/// Consecutive entries with their proof under one head.
+#[derive(Debug, Default, Clone, PartialEq, Eq)]
+pub struct EntryRange {
+    /// The entries.
+    pub entries: Vec<Entry>,
+    /// The result of [`merkle::build_range_proof`].
+    pub proof: Vec<Digest>,
+}
+
+/// Admits the first entry, and further ones up to a total size.
+struct ByteBudget {
+    remaining_bytes: u64,
+    is_first: bool,
+}
+
+impl LedgerReader {
+    /// Returns the certificate of the last block, or `None` at height 0.
+    pub fn get_head(&self) -> Option<Arc<CertifiedHead>> {
+        self.0.state.read().head.as_ref().map(|stored| stored.head.clone())
+    }
+
+    /// Returns the length of the block stream, which is the same on every validator at one height.
+    pub fn get_byte_count(&self) -> u64 {
+        self.0.state.read().head.as_ref().map_or(0, |stored| stored.end_offset)
+    }
+
+    /// Returns the entry at `position` with its proof under `head`, or `None` if `head` does not
+    /// cover it.
+    pub fn read_certificate(
+        &self,
+        position: Position,
+        head: &Arc<CertifiedHead>,
+    ) -> io::Result<Option<CommitCertificate>> {
+        let Some(positions) = self.clamp_range(position, 1, &head.header)? else { return Ok(None) };
+        let (mut entries, is_cached) = self.read_entries(positions, 0)?;
+        let get_hash = |subtree| self.0.get_subtree_hash(subtree);
+        let path = merkle::build_inclusion_proof(position.0, head.header.entry_count, get_hash)?;
+        let certificate = CommitCertificate::new(entries.remove(0), path, head.clone());
+        if !is_cached {
+            certificate.verify_inclusion().map_err(|error| report_damage(position.0, error))?;
+        }
+        Ok(Some(certificate))
+    }
+
+    /// Returns at most `max_count` entries from `start`, whose requests total at most `max_bytes`
+    /// and 16 MiB, but at least one. The result is empty if `head` does not cover `start`.
+    pub fn read_range(
+        &self,
+        start: Position,
+        max_count: u64,
+        max_bytes: u64,
+        head: &Header,
+    ) -> io::Result<EntryRange> {
+        let max_bytes = max_bytes.min(MAX_READ_BYTES);
+        let max_count = max_count.min(max_bytes / MIN_ENTRY_BYTES).max(1);
+        let Some(positions) = self.clamp_range(start, max_count, head)? else {
+            return Ok(EntryRange::default());
+        };
+        let (entries, is_cached) = self.read_entries(positions, max_bytes)?;
+        let (end, leaf_count) = (start.0 + entries.len() as u64, head.entry_count);
+        let get_hash = |subtree| self.0.get_subtree_hash(subtree);
+        let proof = merkle::build_range_proof(start.0, end, leaf_count, get_hash)?;
+        if !is_cached {
+            let leaves: Vec<_> = entries.iter().map(Entry::compute_leaf_hash).collect();
+            if !merkle::verify_range_proof(&leaves, start.0, &proof, leaf_count, &head.tree_root) {
+                let reason = format!("the entries before position {end} do not match tree_root");
+                return Err(report_damage(start.0, reason));
+            }
+        }
+        Ok(EntryRange { entries, proof })
+    }
+
+    /// Returns the position of `key` among the entries that `head` covers.
+    pub fn find_request(&self, key: &RequestKey, head: &Header) -> io::Result<Option<Position>> {
+        self.check_reached(head)?;
+        Ok(self.0.find_position(key)?.filter(|position| position.0 < head.entry_count))
+    }
+
+    fn check_reached(&self, head: &Header) -> io::Result<()> {
+        let entry_count =
+            self.0.state.read().head.as_ref().map_or(0, |own| own.head.header.entry_count);
+        if head.entry_count > entry_count {
+            let message =
+                format!("head has {} entries, but the ledger has {entry_count}", head.entry_count);
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
+        }
+        Ok(())
+    }
+
+    fn clamp_range(
+        &self,
+        start: Position,
+        count: u64,
+        head: &Header,
+    ) -> io::Result<Option<Range<u64>>> {
+        self.check_reached(head)?;
+        let positions = start.0..start.0.saturating_add(count).min(head.entry_count);
+        Ok((!positions.is_empty()).then_some(positions))
+    }
+
+    /// Returns a non-empty prefix of `positions`, and whether it came from the cache.
+    fn read_entries(
+        &self,
+        positions: Range<u64>,
+        max_bytes: u64,
+    ) -> io::Result<(Vec<Entry>, bool)> {
+        match self.read_cached_entries(&positions, max_bytes) {
+            Some(entries) => Ok((entries, true)),
+            None => Ok((self.read_stored_entries(positions, max_bytes)?, false)),
+        }
+    }
+
+    fn read_cached_entries(&self, positions: &Range<u64>, max_bytes: u64) -> Option<Vec<Entry>> {
+        let state = self.0.state.read();
+        let cache = &state.cache;
+        if positions.start < cache.front()?.0.get_first_position().0 {
+            return None;
+        }
+        let first =
+            cache.partition_point(|(block, _)| block.get_header().entry_count <= positions.start);
+        let blocks = cache.range(first..).map(|(block, _)| block);
+        let blocks = blocks.take_while(|block| block.get_first_position().0 < positions.end);
+        let blocks: Vec<_> = blocks.cloned().collect();
+        drop(state);
+        let mut budget = ByteBudget::new(max_bytes);
+        let entries =
+            blocks.iter().flat_map(|block| block.iter_entries_from(Position(positions.start)));
+        let entries = entries.take((positions.end - positions.start) as usize);
+        Some(
+            entries
+                .take_while(|entry| budget.admit_entry(entry.request.as_bytes().len() as u64))
+                .collect(),
+        )
+    }
+
+    fn read_stored_entries(&self, positions: Range<u64>, max_bytes: u64) -> io::Result<Vec<Entry>> {
+        let mut locations = Vec::new();
+        while let start = positions.start + locations.len() as u64
+            && start < positions.end
+        {
+            locations.append(&mut self.0.get_locations(start..positions.end)?);
+        }
+        let first_offset = locations[0].offset;
+        let get_end = |location: &EntryLocation| {
+            location.offset.saturating_add(location.length.into()).wrapping_sub(first_offset)
+        };
+        let mut budget = ByteBudget::new(max_bytes);
+        // Headers and empty blocks lie between the entries, so the span has its own limit.
+        let is_admitted = |location: &&EntryLocation| {
+            budget.admit_entry(location.length.into()) && get_end(location) <= 2 * MAX_READ_BYTES
+        };
+        let count = locations.iter().take_while(is_admitted).count();
+        let span = locations[..count].iter().map(get_end).max();
+        let span = span.ok_or_else(|| report_damage(positions.start, "invalid entry length"))?;
+        let bytes = self.0.segments.read_exact(first_offset..first_offset.saturating_add(span))?;
+        let parse_entry = |(position, location): (u64, &EntryLocation)| {
+            let end = (get_end(location) as usize).min(bytes.len());
+            let request =
+                Request::parse(bytes.slice(end.saturating_sub(location.length as usize)..end))
+                    .and_then(|request| request.verify_payload().map(|()| request))
+                    .map_err(|error| report_damage(position, error))?;
+            let EntryLocation { height, timestamp, .. } = *location;
+            Ok(Entry { position: Position(position), height, timestamp, request })
+        };
+        positions.zip(&locations[..count]).map(parse_entry).collect()
+    }
+}
+
+impl ByteBudget {
+    fn new(max_bytes: u64) -> Self {
+        Self { remaining_bytes: max_bytes, is_first: true }
+    }
+
+    fn admit_entry(&mut self, byte_count: u64) -> bool {
+        let is_admitted = std::mem::take(&mut self.is_first) || byte_count <= self.remaining_bytes;
+        self.remaining_bytes = self.remaining_bytes.saturating_sub(byte_count);
+        is_admitted
+    }
+}
+
+fn report_damage(position: u64, reason: impl std::fmt::Display) -> io::Error {
+    new_damage_error(format!("stored ledger is damaged from position {position}: {reason}"))
+}

@@ -1,0 +1,170 @@
+//! What the writer, the readers and the background threads share, and look-ups that span memory
+//! and disk. No I/O happens under the lock on [`State`].
+
+use std::collections::VecDeque;
+use std::io;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
+
+use kiravale_types::encoding::decode;
+use kiravale_types::merkle::{Frontier, Subtree};
+use kiravale_types::{Committee, Digest, Header, Height, Position, RequestKey};
+use parking_lot::{Mutex, RwLock};
+
+use super::block_codec::{HEADER_BYTES, LENGTH_BYTES};
+use super::certificates::{Certificates, StoredHead};
+use super::checkpoint::Catalog;
+use super::index::{ClientTable, EntryLocation, Memtable, Run, RunDirectory, Tables};
+use super::layout::is_damage;
+use super::scan::ScanStart;
+use super::segments::{SegmentWriter, Segments};
+use crate::{LedgerBlock, LedgerOptions, RequestIndex};
+
+#[derive(Debug)]
+pub struct Shared {
+    pub directory: PathBuf,
+    pub options: LedgerOptions,
+    pub committee: Arc<Committee>,
+    pub segments: Segments,
+    pub segment_writer: SegmentWriter,
+    pub certificates: Certificates,
+    pub tables: Tables,
+    pub run_directory: RunDirectory,
+    pub state: RwLock<State>,
+    pub catalog: Mutex<Catalog>,
+    /// Held for the whole of a sync.
+    pub sync_lock: Mutex<()>,
+    /// The first error after which the files may not match memory.
+    pub failure: OnceLock<(io::ErrorKind, String)>,
+    /// Set when the `Ledger` is dropped. Another one may then own the files, so remaining handles
+    /// must not write.
+    pub is_closed: AtomicBool,
+}
+
+#[derive(Debug)]
+pub struct State {
+    pub head: Option<StoredHead>,
+    pub clients: ClientTable,
+    pub active: Memtable,
+    /// The predecessor of `active`, until its checkpoint is written.
+    pub frozen: Option<Arc<Memtable>>,
+    /// The request index of the blocks before the memtables.
+    pub runs: Arc<[Arc<Run>]>,
+    /// The newest blocks with their lengths, up to the head.
+    pub cache: VecDeque<(Arc<LedgerBlock>, u64)>,
+}
+
+impl State {
+    /// Returns the first result of `find` for a memtable, the newest first.
+    fn search_memtables<T>(&self, find: impl FnMut(&Memtable) -> Option<T>) -> Option<T> {
+        std::iter::once(&self.active).chain(self.frozen.as_deref()).find_map(find)
+    }
+}
+
+impl Shared {
+    pub fn check_usable(&self) -> io::Result<()> {
+        match self.failure.get() {
+            Some((kind, cause)) => {
+                Err(io::Error::new(*kind, format!("ledger must be reopened after: {cause}")))
+            }
+            None if self.is_closed.load(Ordering::SeqCst) => {
+                Err(io::Error::other("ledger is closed"))
+            }
+            None => Ok(()),
+        }
+    }
+
+    pub fn record_failure(&self, error: &io::Error) {
+        self.failure.get_or_init(|| (error.kind(), error.to_string()));
+    }
+
+    /// Makes the head at the time of the call durable.
+    pub fn sync_head(&self) -> io::Result<()> {
+        let _guard = self.sync_lock.lock();
+        self.check_usable()?;
+        (self.certificates.pin_head())
+            .and_then(|()| self.segment_writer.sync_files())
+            .and_then(|()| self.certificates.sync_data())
+            .inspect_err(|error| self.record_failure(error))
+    }
+
+    pub fn get_subtree_hash(&self, subtree: Subtree) -> io::Result<Digest> {
+        let hash = self.state.read().search_memtables(|table| table.get_subtree_hash(subtree));
+        hash.map_or_else(|| self.check_derived(self.tables.read_subtree_hash(subtree)), Ok)
+    }
+
+    /// Returns the locations of a non-empty prefix of `positions`, which must be committed.
+    pub fn get_locations(&self, positions: Range<u64>) -> io::Result<Vec<EntryLocation>> {
+        let state = self.state.read();
+        let count = (positions.end - positions.start) as usize;
+        let copy_prefix = |table: &Memtable| {
+            Some(table.get_locations(positions.start)?.iter().take(count).copied().collect())
+        };
+        if let Some(locations) = state.search_memtables(copy_prefix) {
+            return Ok(locations);
+        }
+        let end = state.frozen.as_deref().unwrap_or(&state.active).parent.entry_count;
+        drop(state);
+        self.check_derived(self.tables.read_locations(positions.start..end.min(positions.end)))
+    }
+
+    /// Finds the start of the block that contains `offset`, which must be before the end of `head`.
+    pub fn locate_block(&self, offset: u64, head: &StoredHead) -> io::Result<ScanStart> {
+        let (mut low, mut high) = (1, head.head.header.height.0);
+        while low < high {
+            let middle = (low + high).div_ceil(2);
+            if self.get_block_offset(Height(middle))? <= offset {
+                low = middle;
+            } else {
+                high = middle - 1;
+            }
+        }
+        let parent = match low - 1 {
+            0 => Header::new_genesis(&self.committee),
+            height => read_header(&self.segments, self.get_block_offset(Height(height))?)?,
+        };
+        // The header comes from a segment, so its entry count may be damaged.
+        let leaf_count = parent.entry_count.min(head.head.header.entry_count);
+        let frontier = Frontier::load(leaf_count, |subtree| self.get_subtree_hash(subtree))?;
+        Ok(ScanStart { offset: self.get_block_offset(Height(low))?, parent, frontier })
+    }
+
+    /// Passes on the result of reading a derived file. If the file is damaged, it stops the writer
+    /// and makes the next open rebuild the derived files.
+    pub fn check_derived<T>(&self, result: io::Result<T>) -> io::Result<T> {
+        result.inspect_err(|error| {
+            if is_damage(error) {
+                self.discard_checkpoint(error);
+            }
+        })
+    }
+
+    fn get_block_offset(&self, height: Height) -> io::Result<u64> {
+        let offset = self.state.read().search_memtables(|table| table.get_block_offset(height));
+        offset.map_or_else(|| self.check_derived(self.tables.read_block_offset(height)), Ok)
+    }
+}
+
+impl RequestIndex for Shared {
+    fn find_position(&self, key: &RequestKey) -> io::Result<Option<Position>> {
+        let state = self.state.read();
+        let Some(key) = state.clients.find_candidate(key) else { return Ok(None) };
+        if let Some(position) = state.search_memtables(|table| table.positions.get(&key).copied()) {
+            return Ok(Some(position));
+        }
+        let runs = state.runs.clone();
+        drop(state);
+        let hasher = &self.run_directory.hasher;
+        let hash = hasher.hash_key(&key);
+        let mut results = runs.iter().rev().map(|run| run.find_position(&key, hash, hasher));
+        self.check_derived(results.find_map(Result::transpose).transpose())
+    }
+}
+
+/// Reads the unverified header of the block at `offset`.
+pub fn read_header(segments: &Segments, offset: u64) -> io::Result<Header> {
+    let start = offset.saturating_add(LENGTH_BYTES as u64);
+    Ok(decode(&segments.read_exact(start..start.saturating_add(HEADER_BYTES as u64))?)?)
+}

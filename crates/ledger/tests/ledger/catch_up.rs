@@ -1,0 +1,135 @@
+//! Export, verification and import of ranges (D5).
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kiravale_ledger::{Corruption, ImportError, RangeHeader, VerifiedRange};
+use kiravale_types::encoding::{decode, encode};
+use kiravale_types::{CertifiedHead, Digest, Header};
+
+use crate::support::*;
+
+fn download_range(source: &TestLedger, offset: u64, length: u64) -> Option<(RangeHeader, Bytes)> {
+    let reader = source.ledger.get_reader();
+    let header = reader.export_range(offset, length).unwrap()?;
+    let mut bytes = Vec::new();
+    while let remaining_bytes @ 1.. = header.byte_count - bytes.len() as u64 {
+        let offset = header.start_offset + bytes.len() as u64;
+        bytes.extend(reader.read_chunk(offset, remaining_bytes.min(1500)).unwrap());
+    }
+    Some((header, bytes.into()))
+}
+
+fn verify_range((header, bytes): (RangeHeader, Bytes)) -> Result<VerifiedRange, Corruption> {
+    VerifiedRange::verify(&CONSORTIUM.committee, header, bytes)
+}
+
+fn fetch_range(source: &TestLedger, offset: u64, length: u64) -> VerifiedRange {
+    verify_range(download_range(source, offset, length).unwrap()).unwrap()
+}
+
+#[test]
+fn ranges_from_sources_with_different_certificates_import_in_order() {
+    let mut sources = [TestLedger::new(100), TestLedger::new(4).reopen_ledger()];
+    sources[1].commit_blocks(96);
+    let mut behind = TestLedger::new(7);
+    let start = behind.ledger.get_reader().get_byte_count();
+    let ranges = (0..)
+        .map_while(|index| download_range(&sources[index % 2], start + 5000 * index as u64, 5000));
+    for range in ranges.collect::<Vec<_>>() {
+        assert!(range.0.byte_count < 5000 + 5000);
+        behind.blocks.extend(behind.ledger.import(verify_range(range).unwrap()).unwrap());
+    }
+    assert_eq!(behind.blocks.len(), 100);
+    assert_eq!(behind.ledger.get_chain_state(), sources[0].ledger.get_chain_state());
+    assert_eq!(read_stream(behind.directory.path()), read_stream(sources[0].directory.path()));
+    let behind = behind.reopen_ledger();
+    assert_contents(&behind.ledger, &sources[0].blocks);
+    assert!(download_range(&behind, 20_000, 1).unwrap().0.byte_count < 5000);
+}
+
+#[test]
+fn block_delivered_by_consensus_and_by_catch_up_is_appended_once() {
+    let source = TestLedger::new(6);
+    let mut behind = TestLedger::new(3);
+    let mut state = behind.ledger.get_chain_state();
+    for _ in 3..8 {
+        state = build_next_block(&mut behind.ledger, &state);
+    }
+    behind.blocks.extend(behind.ledger.import(fetch_range(&source, 0, u64::MAX)).unwrap());
+    assert!(behind.ledger.commit(&source.ledger.get_head().unwrap()).unwrap().is_empty());
+    behind.blocks.extend(behind.ledger.commit(&certify_state(&state)).unwrap());
+    assert!(behind.ledger.import(fetch_range(&source, 0, u64::MAX)).unwrap().is_empty());
+    assert_contents(&behind.ledger, &TestLedger::new(8).blocks);
+    assert_eq!(behind.blocks.len(), 8);
+}
+
+#[test]
+fn range_above_the_head_is_refused() {
+    let (source, mut behind) = (TestLedger::new(30), TestLedger::new(2));
+    let result = behind.ledger.import(fetch_range(&source, 8000, 1));
+    assert!(matches!(result, Err(ImportError::Disconnected(_))));
+    behind.commit_blocks(1);
+    assert_contents(&behind.ledger, &behind.blocks);
+}
+
+#[test]
+fn every_changed_or_missing_byte_of_the_blocks_is_refused() {
+    let (header, bytes) = download_range(&TestLedger::new(12), 3000, 1000).unwrap();
+    verify_range((header.clone(), bytes.clone())).unwrap();
+    for offset in 0..bytes.len() {
+        let mut changed = bytes.to_vec();
+        changed[offset] ^= 0x81;
+        assert!(verify_range((header.clone(), changed.into())).is_err(), "offset {offset}");
+        let shortened = RangeHeader { byte_count: offset as u64, ..header.clone() };
+        assert!(verify_range((shortened, bytes.slice(..offset))).is_err(), "length {offset}");
+    }
+}
+
+#[test]
+fn every_changed_byte_of_the_range_header_is_refused() {
+    let (header, bytes) = download_range(&TestLedger::new(12), 3000, 1000).unwrap();
+    let encoded = encode(&header);
+    // `start_offset` comes first. No certificate covers it, and import does not use it.
+    for offset in size_of::<u64>()..encoded.len() {
+        let mut changed = encoded.clone();
+        changed[offset] ^= 0x81;
+        if let Ok(header) = decode(&changed) {
+            assert!(verify_range((header, bytes.clone())).is_err(), "offset {offset}");
+        }
+    }
+}
+
+#[test]
+fn blocks_without_a_committing_certificate_are_refused() {
+    let (header, bytes) = download_range(&TestLedger::new(12), 0, u64::MAX).unwrap();
+    let edits: [fn(&mut Vec<Arc<CertifiedHead>>); 5] = [
+        |heads| heads.clear(),
+        |heads| drop(heads.pop()),
+        |heads| heads.reverse(),
+        |heads| Arc::make_mut(heads.last_mut().unwrap()).votes.signatures.truncate(2),
+        |heads| {
+            let header = Header { inputs_digest: Digest::ZERO, ..heads.pop().unwrap().header };
+            heads.push(Arc::new(CONSORTIUM.certify_header(header)));
+        },
+    ];
+    for edit in edits {
+        let mut header = header.clone();
+        edit(&mut header.heads);
+        assert!(verify_range((header, bytes.clone())).is_err());
+    }
+}
+
+#[test]
+fn export_and_chunks_end_at_the_head_for_any_arguments() {
+    let reader = TestLedger::new(0).ledger.get_reader();
+    assert_eq!(reader.export_range(0, 1).unwrap(), None);
+    let source = TestLedger::new(3);
+    let reader = source.ledger.get_reader();
+    let byte_count = reader.get_byte_count();
+    for offset in [byte_count, u64::MAX] {
+        assert_eq!(reader.export_range(offset, u64::MAX).unwrap(), None);
+        assert!(reader.read_chunk(offset, u64::MAX).unwrap().is_empty());
+    }
+    assert_eq!(reader.read_chunk(1, u64::MAX).unwrap().len() as u64, byte_count - 1);
+}

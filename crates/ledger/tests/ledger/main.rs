@@ -1,0 +1,9 @@
+//! Tests of the block builder, the vote log and the store, through the public API.
+
+mod builder;
+mod catch_up;
+mod recovery;
+mod store;
+mod support;
+mod tampering;
+mod vote_log;

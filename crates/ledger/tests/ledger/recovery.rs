@@ -1,0 +1,215 @@
+//! Opening a ledger after a crash, a disk fault or damage to its derived files.
+
+use std::fs;
+use std::path::Path;
+
+use kiravale_ledger::{DiskFaults, LedgerOptions, emulate_power_loss};
+use kiravale_types::Position;
+
+use crate::support::*;
+
+fn truncate_file(path: &Path, length: u64) {
+    fs::OpenOptions::new().write(true).open(path).unwrap().set_len(length).unwrap();
+}
+
+/// Shortens each segment to each length, and expects the last whole certified block as the head.
+fn assert_recovery_from_every_cut(checkpoint_interval_bytes: u64, keeps_later_segments: bool) {
+    let options = LedgerOptions {
+        segment_bytes: 1024,
+        certificate_interval_bytes: 1,
+        checkpoint_interval_bytes,
+        ..build_options()
+    };
+    let mut test = TestLedger::with_options(0, options.clone());
+    let mut end_offsets = Vec::new();
+    for _ in 0..3 {
+        test.commit_blocks(1);
+        end_offsets.push(test.ledger.get_reader().get_byte_count());
+    }
+    let (directory, blocks) = test.close_ledger();
+    let stream = read_stream(directory.path());
+    for length in 0..stream.len() as u64 {
+        let copy = copy_directory(directory.path());
+        truncate_file(&get_segment_path(copy.path(), length / 1024), length % 1024);
+        if !keeps_later_segments {
+            for index in length / 1024 + 1..stream.len().div_ceil(1024) as u64 {
+                fs::remove_file(get_segment_path(copy.path(), index)).unwrap();
+            }
+        }
+        let mut ledger = open_ledger(copy.path(), options.clone());
+        let kept_count = end_offsets.partition_point(|&end| end <= length);
+        assert_contents(&ledger, &blocks[..kept_count]);
+        if length % 37 == 0 {
+            commit_blocks(&mut ledger, (blocks.len() - kept_count) as u64);
+            drop(ledger);
+            assert_contents(&open_ledger(copy.path(), options.clone()), &blocks);
+            assert_eq!(read_stream(copy.path()), stream);
+        }
+    }
+}
+
+#[test]
+fn stream_cut_at_every_byte_recovers_even_below_the_checkpoint() {
+    assert_recovery_from_every_cut(1000, false);
+}
+
+#[test]
+fn gap_at_every_byte_above_the_checkpoint_recovers() {
+    assert_recovery_from_every_cut(1 << 20, true);
+}
+
+#[test]
+fn torn_certificates_fall_back_to_an_earlier_one_and_keep_the_discarded_blocks() {
+    let options = LedgerOptions { segment_bytes: SEGMENT_BYTES, ..LedgerOptions::default() };
+    let mut test = TestLedger::with_options(2, options.clone());
+    test.ledger.get_syncer().sync().unwrap();
+    let synced_bytes = test.ledger.get_reader().get_byte_count() as usize;
+    test.commit_blocks(1);
+    let (directory, blocks) = test.close_ledger();
+    for length in (0..fs::metadata(directory.path().join("head")).unwrap().len()).step_by(13) {
+        let copy = copy_directory(directory.path());
+        truncate_file(&copy.path().join("head"), length);
+        assert_contents(&open_ledger(copy.path(), options.clone()), &blocks[..2]);
+        let discarded = copy.path().join("discarded");
+        let discarded = fs::read(discarded.join(&list_files(&discarded)[0])).unwrap();
+        assert_eq!(discarded, read_stream(directory.path())[synced_bytes..]);
+    }
+}
+
+#[test]
+fn power_loss_keeps_everything_up_to_the_last_sync() {
+    let mut test = TestLedger::new(0);
+    let mut lost_count = 0;
+    for round in 0..24 {
+        test.commit_blocks(round);
+        test.ledger.get_syncer().sync().unwrap();
+        let synced_count = test.blocks.len();
+        test.commit_blocks(round % 4);
+        let (directory, mut blocks) = test.close_ledger();
+        emulate_power_loss(directory.path()).unwrap();
+        let ledger = open_ledger(directory.path(), build_options());
+        let kept_count = ledger.get_chain_state().header.height.0 as usize;
+        assert!(kept_count >= synced_count);
+        lost_count += blocks.drain(kept_count..).count();
+        assert_contents(&ledger, &blocks);
+        test = TestLedger { ledger, directory, blocks };
+    }
+    assert!(lost_count > 0);
+}
+
+#[test]
+fn open_makes_the_recovered_head_durable() {
+    let (directory, blocks) = TestLedger::new(13).reopen_ledger().close_ledger();
+    emulate_power_loss(directory.path()).unwrap();
+    assert_contents(&open_ledger(directory.path(), build_options()), &blocks);
+}
+
+#[test]
+fn open_reads_no_segment_that_the_checkpoint_covers() {
+    let (directory, blocks) = TestLedger::new(60).close_ledger();
+    fs::remove_file(get_segment_path(directory.path(), 0)).unwrap();
+    let ledger = open_ledger(directory.path(), build_options());
+    assert_eq!(ledger.get_chain_state().head, blocks[59].hash);
+    assert!(ledger.get_reader().check_ledger(false).is_err());
+}
+
+#[test]
+fn deleted_or_truncated_derived_file_is_rebuilt_at_open() {
+    let (directory, blocks) = TestLedger::new(80).reopen_ledger().close_ledger();
+    let paths = list_files(directory.path()).into_iter().filter(|path| path.starts_with("index"));
+    for path in paths.chain(["format".into(), "head".into()]) {
+        for is_deleted in [true, false] {
+            let copy = copy_directory(directory.path());
+            let path = copy.path().join(&path);
+            truncate_file(&path, fs::metadata(&path).unwrap().len() / 2);
+            if is_deleted {
+                fs::remove_file(&path).unwrap();
+            }
+            assert_contents(&open_ledger(copy.path(), build_options()), &blocks);
+        }
+    }
+    fs::remove_dir_all(directory.path().join("index")).unwrap();
+    assert_contents(&open_ledger(directory.path(), build_options()), &blocks);
+}
+
+#[test]
+fn corrupt_derived_file_gives_errors_but_no_wrong_answer_and_is_rebuilt() {
+    let (directory, blocks) = TestLedger::new(80).reopen_ledger().close_ledger();
+    let mut failure_count = 0;
+    for path in list_files(&directory.path().join("index")) {
+        let path = Path::new("index").join(path);
+        let length = fs::metadata(directory.path().join(&path)).unwrap().len();
+        if length == 0 {
+            continue;
+        }
+        let copy = copy_directory(directory.path());
+        flip_byte(&copy.path().join(&path), length / 3);
+        let ledger = open_ledger(copy.path(), build_options());
+        let (reader, head) = (ledger.get_reader(), ledger.get_head().unwrap());
+        let mut has_failed = reader.check_ledger(true).is_err();
+        has_failed |= (0..reader.get_byte_count())
+            .step_by(200)
+            .any(|offset| reader.export_range(offset, 1).is_err());
+        for entry in blocks.iter().flat_map(|block| block.iter_entries()) {
+            match reader.find_request(&entry.request.get_key(), &head.header) {
+                Ok(position) => assert_eq!(position, Some(entry.position)),
+                Err(_) => has_failed = true,
+            }
+            match reader.read_certificate(entry.position, &head) {
+                Ok(certificate) => assert_eq!(certificate.unwrap().entry, entry),
+                Err(_) => has_failed = true,
+            }
+        }
+        assert_eq!(ledger.get_syncer().sync().is_err(), has_failed, "{path:?}");
+        failure_count += usize::from(has_failed);
+        drop(ledger);
+        assert_contents(&open_ledger(copy.path(), build_options()), &blocks);
+    }
+    assert!(failure_count >= 3);
+}
+
+#[test]
+fn rebuild_stops_before_a_damaged_block() {
+    let (directory, blocks) = TestLedger::new(120).close_ledger();
+    let stream = read_stream(directory.path());
+    flip_stream_byte(directory.path(), stream.len() as u64 / 2);
+    fs::remove_dir_all(directory.path().join("index")).unwrap();
+    let mut ledger = open_ledger(directory.path(), build_options());
+    let kept_count = ledger.get_chain_state().header.height.0;
+    assert!((50..=60).contains(&kept_count), "{kept_count}");
+    commit_blocks(&mut ledger, 120 - kept_count);
+    assert_contents(&ledger, &blocks);
+    assert_eq!(read_stream(directory.path()), stream);
+}
+
+#[test]
+fn disk_fault_stops_the_ledger_until_it_is_reopened() {
+    let none = DiskFaults::default();
+    for faults in
+        [DiskFaults { is_full: true, ..none }, DiskFaults { is_fsync_failing: true, ..none }]
+    {
+        let options = build_options();
+        let mut test = TestLedger::with_options(2, options.clone());
+        let (reader, syncer) = (test.ledger.get_reader(), test.ledger.get_syncer());
+        let parent = test.ledger.get_chain_state();
+        let head = certify_state(&build_next_block(&mut test.ledger, &parent));
+        options.disk.set_faults(faults);
+        assert!(syncer.sync().is_err());
+        options.disk.set_faults(none);
+        assert!(syncer.sync().is_err() && test.ledger.commit(&head).is_err());
+        assert!(
+            reader.read_certificate(Position(0), &reader.get_head().unwrap()).unwrap().is_some()
+        );
+        let mut test = test.reopen_ledger();
+        test.commit_blocks(2);
+        assert_contents(&test.ledger, &test.blocks);
+    }
+}
+
+#[test]
+fn syncer_of_a_dropped_ledger_fails() {
+    let test = TestLedger::new(2);
+    let syncer = test.ledger.get_syncer();
+    let _test = test.reopen_ledger();
+    assert!(syncer.sync().is_err());
+}

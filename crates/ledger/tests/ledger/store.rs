@@ -1,0 +1,154 @@
+//! Commits and reads (D2, R2).
+
+use std::io::ErrorKind;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use kiravale_ledger::{Ledger, LedgerOptions, SkipReason};
+use kiravale_types::fixtures::TestConsortium;
+use kiravale_types::{Digest, Position};
+
+use crate::support::*;
+
+#[test]
+fn reads_agree_from_cache_memtables_and_merged_runs_and_after_reopening() {
+    let mut test = TestLedger::new(0);
+    for block_count in [0, 1, 6, 30, 400] {
+        test.commit_blocks(block_count);
+        assert_contents(&test.ledger, &test.blocks);
+        let state = test.ledger.get_chain_state();
+        test = test.reopen_ledger();
+        assert_eq!(test.ledger.get_chain_state(), state);
+        assert_contents(&test.ledger, &test.blocks);
+    }
+    let files = list_files(test.directory.path());
+    let run_count = files.iter().filter(|path| path.extension() == Some("keys".as_ref())).count();
+    assert!((1..25).contains(&run_count), "about 60 checkpoints left {run_count} runs");
+}
+
+#[test]
+fn retries_of_entries_of_any_age_are_duplicates_and_new_ids_are_not() {
+    let mut ledger = TestLedger::new(300).reopen_ledger();
+    let parent = ledger.ledger.get_chain_state();
+    let entry_count = parent.header.entry_count;
+    let requests: Vec<_> = (0..2 * entry_count).map(sign_request_at).collect();
+    let state = ledger.ledger.build(&build_draft(&parent, &requests)).unwrap().unwrap();
+    let block = ledger.ledger.commit(&certify_state(&state)).unwrap().remove(0);
+    assert_eq!(block.entries, requests[entry_count as usize..]);
+    let reasons = block.skipped.iter().map(|skipped| skipped.reason);
+    assert!(reasons.eq((0..entry_count).map(|position| SkipReason::Duplicate(Position(position)))));
+    ledger.blocks.push(block);
+    let ledger = ledger.reopen_ledger();
+    assert_contents(&ledger.ledger, &ledger.blocks);
+}
+
+#[test]
+fn reads_under_an_earlier_head_ignore_later_entries() {
+    let mut test = TestLedger::new(21);
+    let (reader, head) = (test.ledger.get_reader(), test.ledger.get_head().unwrap());
+    test.commit_blocks(40);
+    let entry_count = head.header.entry_count;
+    for position in (0..entry_count + 3).map(Position) {
+        let is_covered = position.0 < entry_count;
+        let certificate = reader.read_certificate(position, &head).unwrap();
+        let result = certificate.map(|certificate| certificate.verify(&CONSORTIUM.committee));
+        assert_eq!(result, is_covered.then_some(Ok(())));
+        let key = sign_request_at(position.0).get_key();
+        assert_eq!(
+            reader.find_request(&key, &head.header).unwrap(),
+            is_covered.then_some(position)
+        );
+        let range = reader.read_range(position, 100, 1 << 20, &head.header).unwrap();
+        assert_eq!(range.entries.len() as u64, entry_count.saturating_sub(position.0));
+    }
+    let behind = TestLedger::new(3);
+    let error = behind.ledger.get_reader().read_certificate(Position(0), &head).unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::InvalidInput);
+}
+
+#[test]
+fn range_respects_its_limits_and_holds_at_least_one_entry() {
+    let test = TestLedger::new(40);
+    let (reader, head) = (test.ledger.get_reader(), test.ledger.get_head().unwrap());
+    let entry_bytes = sign_request_at(0).as_bytes().len() as u64;
+    let limits = [
+        (9, 0, 1),
+        (0, 9999, 1),
+        (3, 9999, 3),
+        (9, 5 * entry_bytes, 5),
+        (9, 5 * entry_bytes - 1, 4),
+    ];
+    for start in (0..head.header.entry_count).map(Position) {
+        for (max_count, max_bytes, expected_count) in limits {
+            let range = reader.read_range(start, max_count, max_bytes, &head.header).unwrap();
+            let expected_count = (head.header.entry_count - start.0).min(expected_count);
+            assert_eq!(
+                (range.entries[0].position, range.entries.len() as u64),
+                (start, expected_count)
+            );
+            assert_range_proof(&range.entries, &range.proof, &head);
+        }
+    }
+}
+
+#[test]
+fn reads_and_syncs_are_correct_during_commits_checkpoints_and_merges() {
+    let mut test = TestLedger::new(1);
+    let (reader, syncer) = (test.ledger.get_reader(), test.ledger.get_syncer());
+    let is_done = AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            for step in (0u64..).take_while(|_| !is_done.load(Ordering::Relaxed)) {
+                let head = reader.get_head().unwrap();
+                let entry_count = head.header.entry_count;
+                let position = Position(entry_count - 1 - step % 40 * step % 50 % entry_count);
+                let certificate = reader.read_certificate(position, &head).unwrap().unwrap();
+                certificate.verify_inclusion().unwrap();
+                let key = certificate.entry.request.get_key();
+                assert_eq!(reader.find_request(&key, &head.header).unwrap(), Some(position));
+                if step % 64 == 0 {
+                    syncer.sync().unwrap();
+                    reader.check_ledger(false).unwrap();
+                }
+            }
+        });
+        let writer = scope.spawn(|| test.commit_blocks(500)).join();
+        is_done.store(true, Ordering::Relaxed);
+        writer.unwrap();
+    });
+}
+
+#[test]
+fn segments_do_not_depend_on_commit_grouping_and_keep_their_format() {
+    let grouped = TestLedger::new(0);
+    let (directory, _) = grouped.close_ledger();
+    let mut ledger = open_ledger(directory.path(), LedgerOptions::default());
+    let state =
+        (0..20).fold(ledger.get_chain_state(), |state, _| build_next_block(&mut ledger, &state));
+    ledger.commit(&certify_state(&state)).unwrap();
+    let stream = read_stream(directory.path());
+    assert_eq!(stream, read_stream(TestLedger::new(20).directory.path()));
+    assert_eq!(stream.len() as u64, ledger.get_reader().get_byte_count());
+    assert_eq!(
+        Digest::hash_bytes(&stream).to_string(),
+        "b9dc323980561a541e69f1c6b92ff118f57b193f96cdda43ef32ac6943f57337"
+    );
+}
+
+#[test]
+fn commit_of_an_unbuilt_head_changes_nothing() {
+    let mut test = TestLedger::new(2);
+    let error = test.ledger.commit(&TestLedger::new(4).ledger.get_head().unwrap()).unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::NotFound);
+    assert!(test.ledger.commit(&TestLedger::new(1).ledger.get_head().unwrap()).unwrap().is_empty());
+    test.commit_blocks(1);
+    assert_contents(&test.ledger, &test.blocks);
+}
+
+#[test]
+fn directory_of_another_ledger_is_refused_and_left_intact() {
+    let (directory, blocks) = TestLedger::new(3).close_ledger();
+    let other = TestConsortium::new(5, 1);
+    let error = Ledger::open(directory.path(), &other.genesis, other.committee, build_options());
+    assert!(error.unwrap_err().to_string().contains("holds ledger"));
+    assert_contents(&open_ledger(directory.path(), build_options()), &blocks);
+}
