@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use kiravale_consensus::{Event, Status};
 use kiravale_types::Request;
-use tokio::sync::{OwnedSemaphorePermit, watch};
+use parking_lot::Mutex;
+use tokio::sync::OwnedSemaphorePermit;
 
 use crate::queue::WorkQueue;
 
@@ -12,7 +13,7 @@ use crate::queue::WorkQueue;
 #[derive(Clone)]
 pub struct CoreHandle {
     pub(crate) inbox: Arc<WorkQueue<QueuedEvent>>,
-    status: watch::Sender<Arc<Status>>,
+    status: Arc<Mutex<Arc<Status>>>,
 }
 
 /// An event that waits for the core.
@@ -25,7 +26,7 @@ pub(crate) struct QueuedEvent {
 impl CoreHandle {
     /// Returns a handle with an empty event queue.
     pub fn new(status: Status) -> Self {
-        Self { inbox: Arc::new(WorkQueue::new()), status: watch::Sender::new(Arc::new(status)) }
+        Self { inbox: Arc::new(WorkQueue::new()), status: Arc::new(Mutex::new(Arc::new(status))) }
     }
 
     /// Offers verified requests to this validator's lane. The caller bounds the bytes in flight.
@@ -40,12 +41,7 @@ impl CoreHandle {
 
     /// Returns the last published status.
     pub fn get_status(&self) -> Arc<Status> {
-        self.status.borrow().clone()
-    }
-
-    /// Returns a receiver that is notified when the phase, epoch, mode or refusal changes.
-    pub fn watch_status(&self) -> watch::Receiver<Arc<Status>> {
-        self.status.subscribe()
+        self.status.lock().clone()
     }
 
     pub(crate) fn push_event(&self, event: Event) {
@@ -53,10 +49,6 @@ impl CoreHandle {
     }
 
     pub(crate) fn publish_status(&self, status: Arc<Status>) {
-        let summarize = |status: &Status| (status.phase, status.epoch, status.mode, status.refusal);
-        self.status.send_if_modified(|published| {
-            let previous = std::mem::replace(published, status);
-            summarize(&previous) != summarize(published)
-        });
+        *self.status.lock() = status;
     }
 }

@@ -25,7 +25,7 @@ pub struct FaultSettings {
     /// The conditions of the links to its peers, and its bandwidth.
     pub network: NetworkConditions,
     /// The `host:port` that it dials for a peer instead of the one in the genesis file, which
-    /// directs it to a duplicated instance of that peer.
+    /// directs it to a duplicated instance of that peer. It dials only peers with a higher index.
     pub peer_addresses: BTreeMap<ValidatorIndex, String>,
     /// The faults of the vote log's and the ledger's disk.
     pub disk: DiskFaults,
@@ -96,6 +96,7 @@ pub(crate) fn apply_fault_changes(
 ) -> impl Future<Output = ()> {
     let apply_settings = move |settings: &FaultSettings| {
         transport.get_emulator().set_conditions(&settings.network);
+        transport.set_address_overrides(&settings.peer_addresses);
         api.set_false_replies(settings.sends_false_replies);
     };
     apply_settings(&settings.borrow_and_update());
