@@ -20,6 +20,10 @@ pub struct BenchOptions {
     /// Keep the client, auditor and ledger logs in this directory (docs/history-format.md)
     #[arg(long, value_name = "DIR")]
     pub history: Option<PathBuf>,
+    /// Keep the validators' logs in this directory [default: only after a failure, in a temporary
+    /// directory]
+    #[arg(long, value_name = "DIR")]
+    pub log_directory: Option<PathBuf>,
     /// `bft` pins BFT mode, as the plain-BFT baseline
     #[arg(long, value_enum, default_value_t)]
     pub mode: BenchMode,

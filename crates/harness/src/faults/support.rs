@@ -1,0 +1,49 @@
+//! Refuses the keys and faults that the harness cannot honor, before anything starts.
+
+use anyhow::{Context, Result, bail, ensure};
+
+use crate::workload::{AuditorMode, BehaviorName, Fault, FaultKind, Workload};
+
+/// The most that [`kiravale_consensus::Behavior::RequestSwitches`] sends.
+const MAX_SWITCH_REQUEST_RATE: f64 = 1000.0;
+
+/// Fails with the first key or fault of `workload` that cannot be honored.
+pub fn check_support(workload: &Workload) -> Result<()> {
+    ensure!(workload.preload_bytes == 0, "preload_bytes is not supported");
+    let auditors = &workload.auditors;
+    ensure!(
+        auditors.count == 0 || auditors.mode == AuditorMode::Tail,
+        "auditors.mode {:?} is not supported, only \"tail\" is",
+        format!("{:?}", auditors.mode).to_lowercase()
+    );
+    for (index, fault) in workload.faults.iter().enumerate() {
+        check_fault(fault).with_context(|| format!("fault[{index}]"))?;
+    }
+    Ok(())
+}
+
+fn check_fault(fault: &Fault) -> Result<()> {
+    match &fault.kind {
+        FaultKind::EditHistory { .. } => bail!("kind edit_history is not supported"),
+        FaultKind::OldDisk { .. } => ensure!(
+            fault.repeat_count.unwrap_or(1) == 1,
+            "repeat_count is not supported for old_disk; write one table per injection"
+        ),
+        FaultKind::Byzantine(keys) => {
+            use BehaviorName::{FalseAccusation, ServeFalseHistory, SplitView};
+            let behavior = keys.behavior;
+            ensure!(
+                !matches!(behavior, SplitView | ServeFalseHistory | FalseAccusation),
+                "behavior {behavior} is not supported"
+            );
+            keys.check_unused_keys()?;
+            let rate = keys.rate.unwrap_or_default().0;
+            ensure!(
+                rate <= MAX_SWITCH_REQUEST_RATE,
+                "rate is {rate}, expected at most {MAX_SWITCH_REQUEST_RATE}"
+            );
+        }
+        _ => {}
+    }
+    Ok(())
+}

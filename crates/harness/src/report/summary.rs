@@ -1,0 +1,87 @@
+//! The text form of a report. Its last lines hold the headline figures.
+
+use std::fmt::{self, Display, Formatter};
+
+use super::{CatchUp, Injection, IntervalReport, ModeSwitchReport, Report, ScheduleLag};
+
+/// The number of faults, switches or catch-ups that are listed. The report holds all.
+const MAX_LISTED_COUNT: usize = 12;
+
+impl Display for Report {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        write_list(formatter, &self.faults)?;
+        write_list(formatter, &self.mode_switches)?;
+        write_list(formatter, &self.catch_ups)?;
+        let ScheduleLag { p50_ms, p99_ms, max_ms } = self.schedule_lag;
+        writeln!(formatter, "schedule lag: p50 {p50_ms:.1}, p99 {p99_ms:.1}, max {max_ms:.1} ms")?;
+        for (index, phase) in self.phases.iter().enumerate() {
+            writeln!(formatter, "phase {index}: {phase}")?;
+        }
+        write!(
+            formatter,
+            "{} {:?}: certified {} of {}, mode switches {}, max commit gap {:.2} s, violations {}",
+            if self.list_failures().is_empty() { "PASS" } else { "FAIL" },
+            self.workload,
+            self.certified_count,
+            self.offered_count,
+            self.mode_switches.len(),
+            self.verdict.max_commit_gap_s,
+            self.verdict.violations.len(),
+        )
+    }
+}
+
+impl Display for IntervalReport {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        let [p50, p99, p999] = [self.p50_ms, self.p99_ms, self.p999_ms]
+            .map(|latency| latency.map_or("-".to_owned(), |latency| format!("{latency:.1}")));
+        write!(
+            formatter,
+            "offered {:.0} tx/s, goodput {:.0} tx/s, p50 {p50} ms, p99 {p99} ms, p999 {p999} ms, \
+             validators {:.1} cores, generator {:.1} cores, max RSS {:.0} MB",
+            self.offered_tx_s,
+            self.goodput_tx_s,
+            self.validator_cpu_cores,
+            self.generator_cpu_cores,
+            self.max_validator_rss_mb,
+        )
+    }
+}
+
+impl Display for Injection {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        write!(formatter, "fault at {:.2} s: {}, ", self.at_s, self.kind)?;
+        let validators: Vec<_> = self.validators.iter().map(|validator| validator.0).collect();
+        match self.operation_count {
+            Some(count) => write!(formatter, "{count} operations"),
+            None => write!(formatter, "validators {validators:?}"),
+        }
+    }
+}
+
+impl Display for ModeSwitchReport {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        let Self { at_s, to, in_flight_count, cause, .. } = self;
+        write!(formatter, "switch at {at_s:.2} s: to {to}, {in_flight_count} requests in flight")?;
+        cause.as_ref().map_or(Ok(()), |cause| write!(formatter, ", cause {cause}"))
+    }
+}
+
+impl Display for CatchUp {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        let Self { validator, at_s, bytes, duration_s, .. } = self;
+        let megabytes = *bytes as f64 / 1e6;
+        write!(
+            formatter,
+            "catch-up at {at_s:.2} s: validator {validator}, {megabytes:.1} MB in {duration_s:.2} s"
+        )
+    }
+}
+
+fn write_list(formatter: &mut Formatter<'_>, items: &[impl Display]) -> fmt::Result {
+    items.iter().take(MAX_LISTED_COUNT).try_for_each(|item| writeln!(formatter, "{item}"))?;
+    match items.len().saturating_sub(MAX_LISTED_COUNT) {
+        0 => Ok(()),
+        omitted_count => writeln!(formatter, "... and {omitted_count} more"),
+    }
+}

@@ -1,0 +1,81 @@
+use super::*;
+
+fn build_sample(scheduled_ms: u64, lag_ms: u64, latency_ms: Option<u64>) -> RequestSample {
+    RequestSample {
+        scheduled_at: Duration::from_millis(scheduled_ms),
+        sent_at: Duration::from_millis(scheduled_ms + lag_ms),
+        completed_at: Duration::from_millis(scheduled_ms + latency_ms.unwrap_or(60_000)),
+        is_certified: latency_ms.is_some(),
+        is_rejected: false,
+    }
+}
+
+fn summarize_phases(
+    samples: Vec<RequestSample>,
+    resources: &ResourceSeries,
+) -> Vec<IntervalReport> {
+    let requests = RequestStatistics::new(samples);
+    IntervalReport::summarize_phases(&Workload::build_example(), &requests, resources)
+}
+
+#[test]
+fn goodput_follows_certificates_and_latency_follows_the_schedule() {
+    let samples = vec![build_sample(9_900, 50, Some(300)), build_sample(1_000, 0, Some(100))];
+    let phases = summarize_phases(samples, &ResourceSeries::default());
+    assert_eq!((phases[0].offered_tx_s, phases[0].goodput_tx_s), (0.2, 0.1));
+    assert_eq!((phases[0].p50_ms, phases[0].p99_ms), (Some(100.0), Some(300.0)));
+    assert_eq!((phases[1].start_s, phases[1].goodput_tx_s, phases[1].p50_ms), (10.0, 0.2, None));
+}
+
+#[test]
+fn an_uncertified_request_has_infinite_latency() {
+    let get_latency = |index: u64| (index < 998).then_some(index + 1);
+    let samples = (0..1000).map(|index| build_sample(index, 0, get_latency(index))).collect();
+    let phase = &summarize_phases(samples, &ResourceSeries::default())[0];
+    assert_eq!((phase.p50_ms, phase.p99_ms, phase.p999_ms), (Some(500.0), Some(990.0), None));
+    assert_eq!(phase.goodput_tx_s, 99.8);
+}
+
+#[test]
+fn counts_requests_between_their_transmission_and_their_end() {
+    let requests = RequestStatistics::new(vec![
+        build_sample(0, 0, Some(99)),
+        build_sample(0, 0, None),
+        build_sample(50, 0, Some(100)),
+        build_sample(90, 20, Some(100)),
+    ]);
+    assert_eq!(requests.count_in_flight(Duration::from_millis(100)), 2);
+}
+
+#[test]
+fn the_schedule_is_missed_when_over_one_percent_is_late() {
+    let compute_lag = |late_count: u64| {
+        let get_lag = |index| if index < late_count { 251 } else { 1 };
+        let samples = (0..1000).map(|index| build_sample(index, get_lag(index), Some(300)));
+        RequestStatistics::new(samples.collect()).compute_schedule_lag()
+    };
+    assert_eq!(compute_lag(10), ScheduleLag { p50_ms: 1.0, p99_ms: 1.0, max_ms: 251.0 });
+    assert!(compute_lag(10).describe_missed_schedule().is_none());
+    assert!(compute_lag(11).describe_missed_schedule().is_some());
+}
+
+#[test]
+fn interpolates_cpu_time_at_phase_boundaries() {
+    let build_resources = |(time_s, validator_cpu_s, rss_mb): (u64, f64, u64)| ResourceSample {
+        time: Duration::from_secs(time_s),
+        validator_cpu_s,
+        generator_cpu_s: time_s as f64,
+        max_validator_rss_bytes: rss_mb * 1_000_000,
+    };
+    let samples = [(0, 100.0, 10), (8, 116.0, 30), (12, 156.0, 20), (30, 192.0, 25)];
+    let phases = summarize_phases(Vec::new(), &ResourceSeries(samples.map(build_resources).into()));
+    assert_eq!((phases[0].validator_cpu_cores, phases[0].generator_cpu_cores), (3.6, 1.0));
+    assert_eq!((phases[0].max_validator_rss_mb, phases[1].max_validator_rss_mb), (30.0, 20.0));
+}
+
+#[test]
+fn samples_a_live_process() {
+    let sample = ResourceSampler::default().take_sample(Duration::ZERO, &[std::process::id()]);
+    assert!(sample.validator_cpu_s > 0.0 && sample.generator_cpu_s >= sample.validator_cpu_s);
+    assert!(sample.max_validator_rss_bytes > 0);
+}
