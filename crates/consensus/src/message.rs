@@ -144,6 +144,11 @@ impl Message {
     /// Upper bound of an encoded message that an honest validator sends.
     pub const MAX_BYTES: usize = 512 << 10;
 
+    /// Computes the bytes that the message occupies, roughly.
+    pub(crate) fn compute_size(&self) -> usize {
+        size_of::<Self>() + borsh::object_length(self).unwrap_or(Self::MAX_BYTES)
+    }
+
     /// Returns the vote that the message is or carries.
     pub fn get_vote(&self) -> Option<&Signed<Vote>> {
         match self {

@@ -10,6 +10,7 @@ mod certificates;
 mod proposals;
 mod proposer;
 mod schedule;
+mod timeouts;
 mod validation;
 mod voting;
 
@@ -24,6 +25,7 @@ use self::certificates::ViewCertificates;
 use self::proposals::Proposals;
 use self::schedule::LeaderSchedule;
 pub use self::schedule::get_leader_order;
+use self::timeouts::Timeouts;
 use crate::handover::HandoverState;
 use crate::instance::{Abort, Context, Instance, InstanceSummary};
 use crate::readiness::{NotReady, Readiness};
@@ -32,6 +34,7 @@ use crate::{BuildId, FetchItem, Message};
 
 /// Votes and proposals for views further ahead are dropped. Certificates are not.
 const MAX_VIEWS_AHEAD: u64 = 8;
+const MAX_UNFINALIZED_BLOCK_COUNT: u64 = 32;
 
 pub(crate) struct Bft {
     epoch: Epoch,
@@ -42,8 +45,7 @@ pub(crate) struct Bft {
     certificates: ViewCertificates,
     proposals: Proposals,
     current: CurrentView,
-    /// B7: the views entered by nullification since the last finalization.
-    nullified_view_count: u32,
+    timeouts: Timeouts,
     /// Since when a notarized block has waited with no finalization.
     unfinalized_since: Option<Duration>,
     propose_at: Duration,
@@ -90,13 +92,17 @@ impl Bft {
             handover: abort.map(|abort| HandoverState::new(abort, committed)),
             certificates: ViewCertificates::new(epoch),
             proposals: Proposals::default(),
-            nullified_view_count: 0,
+            timeouts: Timeouts::default(),
             unfinalized_since: None,
             propose_at: Duration::ZERO,
         }
     }
 
     fn handle_vote(&mut self, context: &mut Context, vote: &Signed<Vote>) {
+        if vote.signer == context.env.config.own_index && vote.body.round == self.current.view.0 {
+            // The timeout does not count this validator's own fsync.
+            self.current.progressed_at = context.env.get_time();
+        }
         let view = View(vote.body.round);
         if self.is_view_relevant(view)
             && self.certificates.insert_vote(&mut context.env, vote)
@@ -116,10 +122,11 @@ impl Bft {
     /// Enters the view after the highest one that has a certificate.
     fn advance_view(&mut self, context: &mut Context) {
         if self.certificates.adopt_finalization(&context.chain) {
-            self.nullified_view_count = 0;
+            self.timeouts.record_finalization();
             self.unfinalized_since = None;
         }
         let now = context.env.get_time();
+        let was_unfinalized = self.unfinalized_since.is_some();
         let has_unfinalized_block = self.certificates.has_unfinalized_block(&context.chain);
         self.unfinalized_since =
             has_unfinalized_block.then(|| self.unfinalized_since.unwrap_or(now));
@@ -129,7 +136,14 @@ impl Bft {
         }
         if notarized_head.is_none() {
             context.env.count_branch("view_nullified");
-            self.nullified_view_count += 1;
+            self.timeouts.record_nullification();
+        } else if was_unfinalized
+            && self.current.selected_proposer.is_some()
+            && self.get_own_vote(context, VoteKind::Nullify).is_some()
+        {
+            // One faulty leader can delay one notarization, so only a repeat counts.
+            context.env.count_branch("timeout_premature");
+            self.timeouts.record_premature_timeout(now);
         }
         let is_open = notarized_head.is_none_or(|head| self.is_work_overdue(context, &head));
         if is_open && notarized_head.is_some() {
@@ -159,16 +173,29 @@ impl Bft {
 
     /// B3: timers run and leaders propose exactly while this holds.
     fn has_pending_work(&self, context: &Context) -> bool {
-        let has_voted = |kind| {
-            let vote = context.voter.get_last_vote(kind, self.epoch);
-            vote.filter(|vote| vote.round == self.current.view.0)
-        };
         let committed = context.chain.get_committed();
         self.handover.is_some()
             || self.unfinalized_since.is_some()
             || context.lanes.get_oldest_pending_time(&committed.cut).is_some()
             || context.switch_policy.get_seal_permitted_since().is_some()
-            || has_voted(VoteKind::Notarize).is_some_and(|vote| vote.digest != committed.head)
+            || self
+                .get_own_vote(context, VoteKind::Notarize)
+                .is_some_and(|vote| vote.digest != committed.head)
+    }
+
+    /// Returns this validator's vote of `kind` in the current view.
+    fn get_own_vote(&self, context: &Context, kind: VoteKind) -> Option<Vote> {
+        context
+            .voter
+            .get_last_vote(kind, self.epoch)
+            .filter(|vote| vote.round == self.current.view.0)
+    }
+
+    /// Returns whether proposals on `parent` are empty: after a seal (B8), and while so many blocks
+    /// are unfinalized that more would only use memory.
+    fn is_chain_closed(&self, context: &Context, parent: &ChainState) -> bool {
+        let unfinalized_count = parent.header.height.0.saturating_sub(context.chain.get_height().0);
+        parent.epoch > self.epoch || unfinalized_count >= MAX_UNFINALIZED_BLOCK_COUNT
     }
 
     /// Returns the state that a proposal on `parent_view` extends, or `None` if the proposal must

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kiravale_types::{
-    Block, Digest, Epoch, ValidatorIndex, ValidatorSet, View, Vote, VoteKind, VrfInput,
+    Block, Digest, Epoch, Timestamp, ValidatorIndex, ValidatorSet, View, Vote, VoteKind, VrfInput,
 };
 
 use crate::environment::Environment;
@@ -145,7 +145,8 @@ impl Proposals {
     }
 }
 
-/// Returns whether `block` is of `epoch`, and whether `proposer` signed its system entry, if any.
+/// Returns whether `block` is of `epoch`, and whether `proposer` signed its system entry, if any,
+/// with no condition that R1 would have to check.
 fn is_block_attributable(
     env: &Environment,
     block: &Block,
@@ -156,6 +157,7 @@ fn is_block_attributable(
     block.header.epoch == epoch
         && block.inputs.system_entry.as_ref().is_none_or(|entry| {
             committee.get_public_key(proposer) == Some(&entry.get_client())
+                && (entry.get_expires_at(), entry.get_after()) == (Timestamp(u64::MAX), None)
                 && entry.verify(committee.get_ledger_id()).is_ok()
         })
 }

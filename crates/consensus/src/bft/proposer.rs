@@ -58,7 +58,7 @@ impl Bft {
         }
     }
 
-    /// Returns the state to extend, and the inputs of the block. They are empty after a seal (B8).
+    /// Returns the state to extend, and the inputs of the block.
     fn select_inputs(
         &mut self,
         context: &mut Context,
@@ -66,13 +66,15 @@ impl Bft {
     ) -> Readiness<(Arc<ChainState>, BlockInputs)> {
         let mut inputs = BlockInputs::default();
         let parent = if let Some(parent) = self.resolve_parent_state(context, parent_view)? {
-            if parent.epoch > self.epoch {
+            if self.is_chain_closed(context, &parent) {
                 return Ok((parent, inputs));
             }
-            let seal = context.switch_policy.build_seal(&context.env, &parent);
-            inputs.system_entry =
-                seal.map(|seal| context.env.sign_epoch_entry(EntryKind::Seal, self.epoch, &seal));
             inputs.failed_leader = self.get_failed_leader(parent_view, &parent);
+            if let Some(seal) = context.switch_policy.build_seal(&context.env, &parent) {
+                inputs.system_entry =
+                    Some(context.env.sign_epoch_entry(EntryKind::Seal, self.epoch, &seal));
+                return Ok((parent, inputs));
+            }
             parent
         } else {
             let handover_state = self.handover.as_mut().ok_or(NotReady::Invalid)?;

@@ -11,6 +11,7 @@ use super::Bft;
 use crate::BftProposal;
 use crate::instance::Context;
 use crate::readiness::{NotReady, Readiness, require};
+use crate::switch_policy::is_seal_valid;
 
 /// B5: the margin, beyond two round trips, before an available batch counts as omitted.
 const OMISSION_MARGIN: Duration = Duration::from_millis(300);
@@ -45,17 +46,16 @@ impl Bft {
         };
         require(block.header.parent == parent.head)?;
         require(context.env.is_timestamp_current(block.header.timestamp, parent.header.timestamp))?;
-        self.check_omission(context, &parent, &block.inputs.tips)?;
-
+        if let Some(seal) = seal {
+            // A lane could hold a Rejoin, which would be later than its validator's Match (S3).
+            require(block.inputs.tips.is_empty())?;
+            require(is_seal_valid(context, &parent, block.header.timestamp, &seal, vote.signer))?;
+        } else {
+            self.check_omission(context, &parent, &block.inputs.tips)?;
+        }
         let Context { env, lanes, chain, .. } = context;
         chain.tree.insert_block(env, head, block);
-        let state = chain.tree.resolve_block(env, lanes, head, holders, false)?;
-        match seal {
-            Some(seal) => {
-                crate::switch_policy::check_seal(env, chain, (&parent, &state), &seal, vote.signer)
-            }
-            None => Ok(()),
-        }
+        chain.tree.resolve_block(env, lanes, head, holders, false).map(|_| ())
     }
 
     /// H1: returns the state that the handover in `block` must extend.
@@ -85,10 +85,10 @@ impl Bft {
         let margin =
             2 * peers.get_quorum_round_trip() + 4 * peers.get_pacing_interval() + OMISSION_MARGIN;
         let available_at = self.current.entered_at.checked_sub(margin);
-        let is_sealed = parent.epoch > self.epoch;
-        let is_omitted = !is_sealed
-            && available_at
-                .is_some_and(|time| context.lanes.is_batch_omitted(&parent.cut, tips, time));
+        let is_omitted = !self.is_chain_closed(context, parent)
+            && available_at.is_some_and(|time| {
+                context.lanes.is_batch_omitted(&parent.cut, tips, time, peers.get_healthy())
+            });
         if is_omitted {
             context.env.count_branch("proposal_omits_batch");
         }

@@ -1,6 +1,6 @@
 //! B2, B3, B6, B7: which proposal gets this validator's notarize vote, and when it votes nullify.
 
-use std::time::Duration;
+use std::sync::Arc;
 
 use kiravale_types::{Digest, ValidatorSet, VoteKind};
 
@@ -11,20 +11,13 @@ use crate::instance::Context;
 use crate::readiness::{NotReady, Readiness};
 use crate::voter::Attachment;
 
-/// The part of the view timeout that does not depend on round trips: verification, building, fsync.
-const VIEW_TIMEOUT_MARGIN: Duration = Duration::from_millis(400);
-const COLLECTION_MARGIN: Duration = Duration::from_millis(50);
-/// B7: growth never takes a timeout above this.
-const MAX_GROWN_TIMEOUT: Duration = Duration::from_secs(2);
-
 impl Bft {
     pub(super) fn poll_voter(&mut self, context: &mut Context) {
         let round = self.current.view.0;
         if context.voter.can_cast(VoteKind::Notarize, self.epoch, round) {
             if self.current.is_open {
                 self.vote_in_open_view(context);
-            } else if let Some(leader) = self.current.leader
-                && let Some(proposal) = self.proposals.get(self.current.view, leader).cloned()
+            } else if let Some(proposal) = self.get_leader_proposal()
                 && self.evaluate_proposal(context, &proposal).is_ok()
             {
                 self.vote_notarize(context, &proposal);
@@ -50,7 +43,7 @@ impl Bft {
             self.current.collection_started_at.get_or_insert(env.get_time());
         }
         let Some(started_at) = self.current.collection_started_at else { return };
-        let collection_timeout = self.grow_timeout(env, get_exchange_timeout(env));
+        let collection_timeout = self.timeouts.get_exchange_timeout(env);
         let is_complete = proposers.len() >= env.get_committee().get_quorum()
             && env.peers.get_healthy().difference(proposers).is_empty();
         // Most proposals arrive in the first half, and each new lowest one costs a build.
@@ -59,6 +52,16 @@ impl Bft {
         }
         let is_collected = is_complete || env.is_due(started_at + collection_timeout);
         let is_data_late = env.is_due(started_at + 3 * collection_timeout);
+        // Only a few validators found work overdue, and the others follow the leader.
+        if proposers.len() < env.get_committee().get_quorum()
+            && let Some(proposal) = self.get_leader_proposal()
+            && !is_data_late
+        {
+            if self.evaluate_proposal(context, &proposal).is_ok() && is_collected {
+                self.vote_notarize(context, &proposal);
+            }
+            return;
+        }
         let input = self.get_vrf_input(self.current.view);
         let mut excluded = ValidatorSet::default();
         while let Some(proposal) = self.proposals.find_lowest(&mut context.env, &input, excluded) {
@@ -73,6 +76,10 @@ impl Bft {
                 _ => return,
             }
         }
+    }
+
+    fn get_leader_proposal(&self) -> Option<Arc<BftProposal>> {
+        self.proposals.get(self.current.view, self.current.leader?).cloned()
     }
 
     /// Checks `proposal`, and rejects it for good if it is invalid.
@@ -120,14 +127,11 @@ impl Bft {
         if self.is_vote_split(env) {
             return Some("nullify_vote_split");
         }
-        let step_timeout = 2 * env.peers.get_quorum_round_trip()
-            + 6 * env.peers.get_pacing_interval()
-            + VIEW_TIMEOUT_MARGIN;
         let mut started_at = pending_since.max(self.current.progressed_at);
         if self.current.is_open && self.current.selected_proposer.is_none() {
-            started_at += 3 * self.grow_timeout(env, get_exchange_timeout(env));
+            started_at += 3 * self.timeouts.get_exchange_timeout(env);
         }
-        env.is_due(started_at + self.grow_timeout(env, step_timeout)).then_some("nullify_timeout")
+        env.is_due(started_at + self.timeouts.get_step_timeout(env)).then_some("nullify_timeout")
     }
 
     /// Returns whether a quorum has voted, and the others cannot or do not complete a notarization.
@@ -140,21 +144,6 @@ impl Bft {
         let split_at = *self.current.split_at.get_or_insert(env.get_time());
         let outstanding_count = env.peers.get_alive().difference(voters).len();
         votes.get_leading_count(round) + outstanding_count < quorum
-            || env.is_due(split_at + self.grow_timeout(env, get_exchange_timeout(env)))
+            || env.is_due(split_at + self.timeouts.get_exchange_timeout(env))
     }
-
-    /// B7: doubles `timeout` for each nullified view beyond f since the last finalization.
-    fn grow_timeout(&self, env: &Environment, timeout: Duration) -> Duration {
-        let excess =
-            self.nullified_view_count.saturating_sub(env.get_committee().get_fault_limit() as u32);
-        (timeout * (1 << excess.min(8))).min(MAX_GROWN_TIMEOUT.max(timeout))
-    }
-}
-
-/// Returns the time in which a message that every honest validator sends at the same step arrives:
-/// they reach the step up to one delay apart.
-fn get_exchange_timeout(env: &Environment) -> Duration {
-    env.peers.get_quorum_round_trip() * 3 / 2
-        + 2 * env.peers.get_pacing_interval()
-        + COLLECTION_MARGIN
 }

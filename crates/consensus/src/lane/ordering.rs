@@ -74,12 +74,25 @@ impl Lanes {
         self.iter_pending_tips(cut).map(|(_, tip)| tip.since).min()
     }
 
-    /// B5: returns whether a block with `tips` on `cut` omits a batch that was available at `time`.
-    /// A lane with a fork is exempt, because the proposer may have chosen the other branch.
-    pub fn is_batch_omitted(&self, cut: &Cut, tips: &[BatchId], time: Duration) -> bool {
+    /// B5: returns whether a block with `tips` on `cut` omits a batch that was available at `time`
+    /// and that all of `holders` have. Faulty validators can make one voter alone count a quorum of
+    /// holders. A lane with a fork is exempt, because the proposer may have chosen the other branch.
+    pub fn is_batch_omitted(
+        &self,
+        cut: &Cut,
+        tips: &[BatchId],
+        time: Duration,
+        holders: ValidatorSet,
+    ) -> bool {
         self.iter_pending_tips(cut).any(|(lane, PendingTip { id, since })| {
             let covers = |tip: &BatchId| tip.owner == id.owner && tip.get_slot() >= id.get_slot();
-            since <= time && !tips.iter().any(covers) && !lane.has_fork()
+            since <= time
+                && !tips.iter().any(covers)
+                && lane
+                    .slots
+                    .get(&id)
+                    .is_some_and(|slot| holders.difference(slot.holders).is_empty())
+                && !lane.has_fork()
         })
     }
 

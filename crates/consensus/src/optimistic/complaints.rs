@@ -109,7 +109,10 @@ fn find_causes(
     }
     // A batch in an accepted block waits for the voters, not for the sequencer.
     let accepted = chain.tree.get_state(&tip).unwrap_or(chain.get_committed());
-    if lanes.get_oldest_pending_time(&accepted.cut).is_some_and(|since| env.is_due(since + timeout))
+    // `pending_since` excludes the wait for the seal, which is not the sequencer's doing.
+    let batch_since = lanes.get_oldest_pending_time(&accepted.cut).zip(pending_since);
+    if batch_since
+        .is_some_and(|(since, pending_since)| env.is_due(since.max(pending_since) + timeout))
     {
         causes.push(ComplaintCause::BatchDelayed);
     }

@@ -16,7 +16,7 @@ use kiravale_types::{
 };
 
 pub(crate) use self::observation::Observation;
-pub(crate) use self::seal::check_seal;
+pub(crate) use self::seal::is_seal_valid;
 use self::seal::{are_matches_sufficient, is_min_duration_over};
 use self::sequencer_choice::choose_sequencer;
 use crate::chain::Chain;

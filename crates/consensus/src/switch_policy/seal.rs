@@ -8,9 +8,7 @@ use kiravale_types::{
 
 use super::get_seed_input;
 use super::sequencer_choice::choose_sequencer;
-use crate::chain::Chain;
-use crate::environment::Environment;
-use crate::readiness::{NotReady, Readiness, require};
+use crate::instance::Context;
 
 /// S3: the age up to which a Match is recent. It covers the clock errors of two validators (R5).
 const MATCH_LIFETIME: Duration = Duration::from_secs(15);
@@ -18,31 +16,29 @@ const MATCH_LIFETIME: Duration = Duration::from_secs(15);
 const BASE_EPOCH_DURATION: Duration = Duration::from_millis(500);
 const MAX_EPOCH_DURATION: Duration = Duration::from_secs(60);
 
-/// Checks the seal of the block that leads from `parent` to `state`.
-pub(crate) fn check_seal(
-    env: &Environment,
-    chain: &Chain,
-    (parent, state): (&ChainState, &ChainState),
+/// Returns whether `seal` may be the only entry of a block on `parent` with `timestamp`.
+pub(crate) fn is_seal_valid(
+    Context { env, chain, .. }: &Context,
+    parent: &ChainState,
+    timestamp: Timestamp,
     seal: &Seal,
     proposer: ValidatorIndex,
-) -> Readiness<()> {
-    let (committee, timestamp) = (env.get_committee(), state.header.timestamp);
-    // A Rejoin in the seal's own block is later than every Match.
-    let has_rejoin = state
-        .validators
-        .iter()
-        .any(|record| record.rejoin.is_some_and(|rejoin| rejoin.height == state.header.height));
-    require(!has_rejoin && is_min_duration_over(parent, timestamp))?;
-    require(are_matches_sufficient(committee, parent, timestamp, seal.matches.iter()))?;
-    for Signed { body, .. } in &seal.matches {
-        require(body.height <= parent.header.height)?;
-        require(chain.get_recent_head(body.height).ok_or(NotReady::Pending)? == body.head)?;
-    }
-    require(
-        seal.matches.iter().all(|statement| committee.verify(statement))
-            && seal.sequencer == choose_sequencer(committee, parent, &seal.matches)
-            && committee.verify_vrf(proposer, &get_seed_input(parent), &seal.seed_proof),
-    )
+) -> bool {
+    let committee = env.get_committee();
+    // A validator that restarted or caught up does not know every recent head. An honest signer
+    // names only committed ones, and a faulty one could name the true hash in any case.
+    let is_on_chain = |body: &LedgerMatch| {
+        body.height <= parent.header.height
+            && chain.get_recent_head(body.height).is_none_or(|head| head == body.head)
+    };
+    is_min_duration_over(parent, timestamp)
+        && are_matches_sufficient(committee, parent, timestamp, seal.matches.iter())
+        && seal
+            .matches
+            .iter()
+            .all(|statement| is_on_chain(&statement.body) && committee.verify(statement))
+        && seal.sequencer == choose_sequencer(committee, parent, &seal.matches)
+        && committee.verify_vrf(proposer, &get_seed_input(parent), &seal.seed_proof)
 }
 
 pub(super) fn is_min_duration_over(state: &ChainState, now: Timestamp) -> bool {

@@ -24,7 +24,7 @@ impl DeferredMessages {
     pub fn insert(&mut self, epoch: Epoch, from: ValidatorIndex, message: Message) {
         let byte_count = self.byte_counts.entry(from).or_default();
         if from == self.own_index || *byte_count < MAX_BYTES_PER_PEER {
-            *byte_count += compute_size(&message);
+            *byte_count += message.compute_size();
             self.messages.entry(epoch).or_default().push((from, message));
         }
     }
@@ -38,12 +38,8 @@ impl DeferredMessages {
         let later = self.messages.split_off(&epoch.next());
         let mut removed = std::mem::replace(&mut self.messages, later);
         for (from, message) in removed.values().flatten() {
-            *self.byte_counts.entry(*from).or_default() -= compute_size(message);
+            *self.byte_counts.entry(*from).or_default() -= message.compute_size();
         }
         removed.remove(&epoch).unwrap_or_default()
     }
-}
-
-fn compute_size(message: &Message) -> usize {
-    size_of::<Message>() + borsh::object_length(message).unwrap_or(Message::MAX_BYTES)
 }

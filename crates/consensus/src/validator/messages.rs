@@ -30,7 +30,7 @@ impl Validator {
             }
             Message::RecoveryQuery { nonce } => {
                 let (head, votes) = (chain.get_head().cloned(), self.witness.get_last_votes(from));
-                env.send(Recipient::One(from), Message::RecoveryAnswer { nonce, head, votes });
+                self.send_answer(from, Message::RecoveryAnswer { nonce, head, votes });
             }
             // The remaining messages cost signature verifications.
             _ if env.peers.is_ignored(from) => {}
@@ -68,23 +68,27 @@ impl Validator {
 
     fn answer_fetch(&mut self, peer: ValidatorIndex, item: &FetchItem) {
         let Context { env, lanes, chain, .. } = &mut self.context;
-        let recipient = Recipient::One(peer);
-        match item {
+        let messages = match item {
             FetchItem::Batch(id) => {
-                if let Some(batch) = lanes.get_batch(id) {
-                    env.push_action(Action::SendBatch(recipient, batch.clone()));
+                if let Some(batch) = lanes.get_batch(id)
+                    && self.answer_budget.try_spend(peer, batch.as_bytes().len(), env.get_time())
+                {
+                    env.push_action(Action::SendBatch(Recipient::One(peer), batch.clone()));
                 }
+                return;
             }
             FetchItem::Block(hash) => {
-                if let Some(block) = chain.tree.get_block(hash) {
-                    env.send(recipient, Message::Block(block.clone()));
-                }
+                chain.tree.get_block(hash).cloned().map(Message::Block).into_iter().collect()
             }
-            _ => self
-                .instance
-                .get_fetched(item)
-                .into_iter()
-                .for_each(|message| env.send(recipient, message)),
+            _ => self.instance.get_fetched(item),
+        };
+        messages.into_iter().for_each(|message| self.send_answer(peer, message));
+    }
+
+    fn send_answer(&mut self, peer: ValidatorIndex, message: Message) {
+        let env = &mut self.context.env;
+        if self.answer_budget.try_spend(peer, message.compute_size(), env.get_time()) {
+            env.send(Recipient::One(peer), message);
         }
     }
 

@@ -1,5 +1,6 @@
 //! One validator: it routes events, runs the rules in order, and moves from epoch to epoch.
 
+mod answer_budget;
 mod deferred;
 mod messages;
 mod restore;
@@ -10,6 +11,7 @@ use std::time::Duration;
 
 use kiravale_types::{AbortCause, Mode};
 
+use self::answer_budget::AnswerBudget;
 use self::deferred::DeferredMessages;
 use self::retransmission::Retransmission;
 use crate::bft::Bft;
@@ -30,6 +32,7 @@ pub struct Validator {
     own_lane: OwnLane,
     recovery: Recovery,
     witness: Witness,
+    answer_budget: AnswerBudget,
     catch_up: CatchUp,
     retransmission: Retransmission,
     is_rotation_requested: bool,

@@ -1,5 +1,6 @@
 //! Converts between the vote log and the validator's state.
 
+use super::answer_budget::AnswerBudget;
 use super::deferred::DeferredMessages;
 use super::retransmission::Retransmission;
 use super::{Validator, create_committed_instance};
@@ -41,6 +42,7 @@ impl Validator {
             own_lane: OwnLane::default(),
             recovery: Recovery::new(&mut context.env, replay.start_counter, replay.is_state_lost),
             witness: Witness::new(&committee),
+            answer_budget: AnswerBudget::new(&committee),
             catch_up: CatchUp::default(),
             retransmission: Retransmission::new(&committee),
             is_rotation_requested: false,
