@@ -75,6 +75,10 @@ impl Fetcher {
         self.fetches.retain(|item, _| is_needed(item));
     }
 
+    pub fn count_items(&self) -> usize {
+        self.fetches.len()
+    }
+
     pub fn get_deadline(&self) -> Duration {
         self.deadline
     }

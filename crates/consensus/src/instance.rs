@@ -35,6 +35,9 @@ pub(crate) trait Instance: Send {
     /// Returns the answers to a peer's fetch.
     fn get_fetched(&self, item: &FetchItem) -> Vec<Message>;
 
+    /// Returns this instance's share of `Validator::count_buffered_items`.
+    fn count_items(&self) -> usize;
+
     /// Returns whether the epoch should be committing, so that a lack of commits calls for a resend.
     fn is_work_pending(&self) -> bool;
 

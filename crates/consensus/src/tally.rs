@@ -80,6 +80,10 @@ impl Tally {
         rounds.into_iter().find_map(|round| self.certify(env, round, threshold))
     }
 
+    pub fn count_items(&self) -> usize {
+        self.rounds.len()
+    }
+
     /// Forgets the rounds up to and including `round`.
     pub fn prune(&mut self, round: u64) {
         while self.rounds.first_key_value().is_some_and(|(&first, _)| first <= round) {

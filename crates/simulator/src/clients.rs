@@ -61,7 +61,8 @@ impl Clients {
         after: Option<RequestId>,
         world: &mut World,
     ) -> Request {
-        let content = TestConsortium::build_content(self.issued.len() as u128, b"payload");
+        let payload = vec![0; world.settings.payload_bytes];
+        let content = TestConsortium::build_content(self.issued.len() as u128, &payload);
         let request =
             world.consortium.sign_request(client_index, &RequestContent { after, ..content });
         world.invariants.entries.record_submission(request.get_key());

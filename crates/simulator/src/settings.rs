@@ -15,6 +15,8 @@ pub struct Settings {
     pub parameters: Parameters,
     /// The per-lane quota (L5).
     pub lane_quota_bytes: usize,
+    /// The payload length of every request.
+    pub payload_bytes: usize,
     /// The one-way delay of a link, drawn once per pair of nodes.
     pub max_link_delay: Duration,
     /// From an event to the poll that handles it. Events in between share the poll.
@@ -43,6 +45,7 @@ impl Settings {
                 ..Parameters::default()
             },
             lane_quota_bytes: kiravale_types::limits::DEFAULT_LANE_QUOTA_BYTES as usize,
+            payload_bytes: 8,
             max_link_delay: Duration::from_millis(10),
             max_poll_latency: Duration::from_millis(1),
             max_sync_latency: Duration::from_millis(3),

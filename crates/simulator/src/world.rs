@@ -1,10 +1,10 @@
 //! Everything in a cluster that is outside its nodes.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
 use kiravale_types::fixtures::TestConsortium;
-use kiravale_types::{Batch, Digest};
+use kiravale_types::{Batch, Digest, RequestKey};
 
 use crate::invariants::Invariants;
 use crate::network::Network;
@@ -26,6 +26,8 @@ pub(crate) struct World {
     pub(crate) branch_counts: BranchCounts,
     /// The nodes that have refused a request since the clients last looked.
     pub(crate) refusing_nodes: Vec<NodeId>,
+    /// The requests that any node has ever refused.
+    pub(crate) refused_keys: HashSet<RequestKey>,
     batch_validity: HashMap<Digest, bool>,
 }
 
@@ -38,6 +40,7 @@ impl World {
             trace: Trace::new(settings.trace_line_count),
             branch_counts: BranchCounts::new(),
             refusing_nodes: Vec::new(),
+            refused_keys: HashSet::new(),
             batch_validity: HashMap::new(),
             settings,
             consortium,

@@ -196,6 +196,13 @@ impl ViewCertificates {
         certificates.cloned().map(Message::Certificate)
     }
 
+    pub fn count_items(&self) -> usize {
+        let tallies = [&self.notarize_votes, &self.nullify_votes, &self.finalize_votes];
+        self.notarizations.len()
+            + self.nullifications.len()
+            + tallies.map(Tally::count_items).iter().sum::<usize>()
+    }
+
     pub fn iter_messages(&self) -> impl Iterator<Item = Message> {
         self.notarizations
             .values()

@@ -307,6 +307,12 @@ impl Instance for Bft {
         }
     }
 
+    fn count_items(&self) -> usize {
+        self.certificates.count_items()
+            + self.proposals.count_items()
+            + self.handover.as_ref().map_or(0, HandoverState::count_items)
+    }
+
     fn is_work_pending(&self) -> bool {
         self.current.pending_since.is_some()
             || self.certificates.count_nullify_votes(self.current.view) > 0

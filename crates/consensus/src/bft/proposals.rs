@@ -139,6 +139,10 @@ impl Proposals {
         }
     }
 
+    pub fn count_items(&self) -> usize {
+        self.views.values().map(BTreeMap::len).sum()
+    }
+
     /// Forgets the views up to and including `view`.
     pub fn prune(&mut self, view: View) {
         self.views = self.views.split_off(&view.next());

@@ -245,6 +245,10 @@ impl BlockTree {
         committed
     }
 
+    pub(super) fn count_items(&self) -> usize {
+        self.nodes.len() + self.builds.len()
+    }
+
     pub(super) fn append_records(&self, records: &mut Vec<Record>) {
         let logged_nodes = self.nodes.values().filter(|node| node.is_logged);
         records

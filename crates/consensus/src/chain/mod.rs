@@ -166,6 +166,10 @@ impl Chain {
         true
     }
 
+    pub fn count_items(&self) -> usize {
+        self.pending.len() + self.tree.count_items()
+    }
+
     pub fn append_records(&self, records: &mut Vec<Record>) {
         self.tree.append_records(records);
         let committed = self.head.iter().map(|head| Arc::new(head.votes.clone()));

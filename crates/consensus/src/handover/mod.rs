@@ -169,6 +169,10 @@ impl HandoverState {
         chain.tree.resolve_block(env, lanes, self.init_heads[keys], holders, true)
     }
 
+    pub fn count_items(&self) -> usize {
+        self.histories.len() + self.init_heads.len()
+    }
+
     pub fn get_history(&self, signer: ValidatorIndex, digest: Digest) -> Option<Message> {
         self.histories.get(&(signer, digest)).cloned().map(Message::AbortHistory)
     }

@@ -199,6 +199,11 @@ impl Lanes {
         send_announcements(env, recipient, announcements);
     }
 
+    pub fn count_items(&self) -> usize {
+        let slot_count: usize = self.lanes.iter().map(|lane| lane.slots.len()).sum();
+        slot_count + self.unannounced.len() + self.verification_deadlines.len()
+    }
+
     pub fn append_records(&self, records: &mut Vec<Record>) {
         let slots = self.lanes.iter().flat_map(|lane| lane.slots.values());
         records.extend(slots.filter_map(|slot| slot.batch.clone()).map(Record::Batch));

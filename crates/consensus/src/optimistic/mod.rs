@@ -265,6 +265,10 @@ impl Instance for Optimistic {
         proposal.cloned().map(Message::OptimisticProposal).into_iter().collect()
     }
 
+    fn count_items(&self) -> usize {
+        self.proposals.len() + self.accept_votes.count_items() + self.commit_votes.count_items()
+    }
+
     fn is_work_pending(&self) -> bool {
         self.pending_since.is_some()
     }

@@ -29,6 +29,10 @@ impl DeferredMessages {
         }
     }
 
+    pub fn count_items(&self) -> usize {
+        self.messages.values().map(Vec::len).sum()
+    }
+
     pub fn has_own_messages(&self) -> bool {
         self.byte_counts.get(&self.own_index).is_some_and(|&byte_count| byte_count > 0)
     }

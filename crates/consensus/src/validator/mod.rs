@@ -107,6 +107,17 @@ impl Validator {
         &self.context.env.diagnostics
     }
 
+    /// Returns the number of batches, blocks, votes, certificates and fetches that are held outside
+    /// fixed-size caches. Tests check that it stays bounded.
+    pub fn count_buffered_items(&self) -> usize {
+        let Context { env, lanes, chain, .. } = &self.context;
+        env.fetcher.count_items()
+            + lanes.count_items()
+            + chain.count_items()
+            + self.instance.count_items()
+            + self.deferred.count_items()
+    }
+
     /// Returns a snapshot of the state at the last event or poll.
     pub fn get_status(&self, _now: Now) -> Status {
         let Context { env, chain, switch_policy, .. } = &self.context;

@@ -15,12 +15,7 @@ impl Cluster {
         }
         self.record_fault(|| format!("n{node} starts"));
         self.nodes[node].start(&mut self.world)?;
-        for peer in
-            self.iter_nodes().filter(|&peer| self.nodes[peer].index != self.nodes[node].index)
-        {
-            self.world.network.schedule_reconnect(node, peer, &mut self.world.scheduler);
-            self.world.network.schedule_reconnect(peer, node, &mut self.world.scheduler);
-        }
+        self.reconnect_node(node);
         Ok(())
     }
 
@@ -67,6 +62,12 @@ impl Cluster {
             self.start_node(node)?;
         }
         Ok(())
+    }
+
+    /// Sets whether every check of the stored ledger of `node` fails, as after an edit (S1).
+    pub fn set_ledger_damaged(&mut self, node: NodeId, is_damaged: bool) {
+        self.record_fault(|| format!("n{node} is_ledger_damaged={is_damaged}"));
+        self.nodes[node].disk.is_ledger_damaged = is_damaged;
     }
 
     /// Takes a backup of the disk of `node`.
@@ -158,6 +159,15 @@ impl Cluster {
             self.start_node(node)?;
         }
         Ok(())
+    }
+
+    pub(super) fn reconnect_node(&mut self, node: NodeId) {
+        for peer in
+            self.iter_nodes().filter(|&peer| self.nodes[peer].index != self.nodes[node].index)
+        {
+            self.world.network.schedule_reconnect(node, peer, &mut self.world.scheduler);
+            self.world.network.schedule_reconnect(peer, node, &mut self.world.scheduler);
+        }
     }
 
     pub(crate) fn record_fault(&mut self, describe: impl FnOnce() -> String) {

@@ -11,7 +11,9 @@ use std::time::Duration;
 
 use kiravale_consensus::{Event, Phase, Status};
 use kiravale_types::fixtures::TestConsortium;
-use kiravale_types::{ChainState, Header, Mode, Position, Request, RequestKey, ValidatorIndex};
+use kiravale_types::{
+    ChainState, Header, Height, Mode, Position, Request, RequestKey, ValidatorIndex,
+};
 use rand::RngExt;
 
 use crate::clients::{self, CLIENT_KEY_COUNT, Clients};
@@ -149,6 +151,22 @@ impl Cluster {
     /// Returns the position of `key` in the ledger of `node`, unless that is down.
     pub fn find_position(&self, node: NodeId, key: &RequestKey) -> Option<Position> {
         self.nodes[node].find_position(key)
+    }
+
+    /// Returns the header at `height`, from 1, in the ledger of `node`.
+    pub fn get_header(&self, node: NodeId, height: Height) -> Option<&Header> {
+        let stored = self.nodes[node].disk.get_blocks().get(height.0.checked_sub(1)? as usize)?;
+        Some(stored.block.get_header())
+    }
+
+    /// Returns whether any node has refused the request with `key`.
+    pub fn is_refused(&self, key: &RequestKey) -> bool {
+        self.world.refused_keys.contains(key)
+    }
+
+    /// Returns `Validator::count_buffered_items` of `node`, or 0 if it is down.
+    pub fn count_buffered_items(&self, node: NodeId) -> usize {
+        self.nodes[node].count_buffered_items()
     }
 
     /// Returns the highest header for which a commit certificate could be assembled.

@@ -15,9 +15,10 @@ impl Cluster {
         self.world.network.filter = Some(Box::new(filter));
     }
 
-    /// Removes the filter. Held packets stay held.
+    /// Removes the filter and reconnects every link. Held packets stay held.
     pub fn remove_filter(&mut self) {
         self.world.network.filter = None;
+        self.iter_nodes().for_each(|node| self.reconnect_node(node));
     }
 
     /// Returns the held packets in the order in which they were sent.

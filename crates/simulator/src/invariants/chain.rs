@@ -1,6 +1,6 @@
 //! Commit order, abort order and init order, over every block that was ever built.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use kiravale_types::{BatchId, Digest, Epoch, Header};
 
@@ -12,6 +12,9 @@ pub(crate) struct BlockTree {
     blocks: HashMap<Digest, BuiltBlock>,
     /// By height: the hashes of the blocks for which a commit certificate could be assembled.
     committed: Vec<Digest>,
+    /// Per epoch, the highest block that its own votes certify. A handover also commits the rest
+    /// of its init history, which a competing handover may omit (H1).
+    certified_heights: BTreeMap<Epoch, usize>,
 }
 
 pub(super) struct BuiltBlock {
@@ -23,7 +26,11 @@ impl BlockTree {
     pub(super) fn new(genesis: Header) -> Self {
         let hash = genesis.compute_hash();
         let block = BuiltBlock { header: genesis, batches: Vec::new() };
-        Self { blocks: HashMap::from([(hash, block)]), committed: vec![hash] }
+        Self {
+            blocks: HashMap::from([(hash, block)]),
+            committed: vec![hash],
+            certified_heights: BTreeMap::new(),
+        }
     }
 
     pub(crate) fn insert_block(
@@ -46,8 +53,11 @@ impl BlockTree {
         &self.blocks[&self.committed[self.committed.len() - 1]].header
     }
 
-    /// Checks that `head` is on the committed chain or extends it.
-    pub(crate) fn commit_head(&mut self, head: Digest) -> Result<(), Violation> {
+    /// Checks that `head`, which votes of `epoch` certify, is on the committed chain or extends it.
+    pub(super) fn commit_head(&mut self, head: Digest, epoch: Epoch) -> Result<(), Violation> {
+        let height = self.get_block(&head)?.header.height.0 as usize;
+        let certified_height = self.certified_heights.entry(epoch).or_default();
+        *certified_height = height.max(*certified_height);
         let (mut hash, mut extension) = (head, Vec::new());
         loop {
             let header = &self.get_block(&hash)?.header;
@@ -67,8 +77,8 @@ impl BlockTree {
     /// Checks that `head`, which an honest validator supports in `epoch`, extends everything that
     /// earlier epochs may have committed.
     pub(super) fn check_init_order(&self, head: Digest, epoch: Epoch) -> Result<(), Violation> {
-        let count = self.committed.partition_point(|hash| self.blocks[hash].header.epoch < epoch);
-        let Some(required_height) = count.checked_sub(1) else { return Ok(()) };
+        let required_height =
+            self.certified_heights.range(..epoch).map(|(_, &height)| height).max().unwrap_or(0);
         let mut hash = head;
         loop {
             let header = &self.get_block(&hash)?.header;

@@ -118,7 +118,7 @@ impl Invariants {
         if let Some(vote) = head.votes.get_signed(validator) {
             self.check_vote(&vote, durable)?;
         }
-        self.tree.commit_head(head.votes.body.digest)
+        self.tree.commit_head(head.votes.body.digest, head.votes.body.epoch)
     }
 
     fn check_vote(&mut self, vote: &Signed<Vote>, durable: &DurableState) -> Result<(), Violation> {
@@ -134,7 +134,7 @@ impl Invariants {
         let signers = self.signers.entry(vote.body).or_default();
         signers.insert(vote.signer);
         if signers.union(self.faulty).len() >= threshold {
-            self.tree.commit_head(digest)?;
+            self.tree.commit_head(digest, epoch)?;
         }
         Ok(())
     }

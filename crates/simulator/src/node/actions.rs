@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use kiravale_consensus::{Action, Event, Recipient, Record, StateRecord};
+use kiravale_consensus::{Action, Event, Message, Recipient, Record, StateRecord};
 
 use super::ledger::LedgerOperation;
 use super::log_writer::LogOperation;
@@ -14,8 +14,9 @@ use crate::network::{Packet, Payload};
 use crate::trace::describe_action;
 use crate::world::World;
 
-/// The most blocks that a builder may hold: the accept window (O2), and as many again for forks.
-const MAX_BUILT_BLOCK_COUNT: usize = 2 * kiravale_consensus::Parameters::ACCEPT_WINDOW as usize;
+/// Per validator of the committee: the items that a core and its builder may hold. The protocol's
+/// own limits are higher, but no simulated load approaches them.
+const MAX_ITEMS_PER_VALIDATOR: usize = 1024;
 
 impl Node {
     pub(super) fn poll_process(&mut self, world: &mut World) -> Result<(), Violation> {
@@ -62,7 +63,8 @@ impl Node {
         if let Some(peer) = accused.iter().next() {
             return Err(Violation::FalseAccusation { observer: self.index, peer });
         }
-        let (count, limit) = (process.ledger.get_built_count(), MAX_BUILT_BLOCK_COUNT);
+        let count = process.count_buffered_items();
+        let limit = MAX_ITEMS_PER_VALIDATOR * world.settings.validator_count;
         if count > limit {
             return Err(Violation::MemoryBound { validator: self.index, count, limit });
         }
@@ -85,8 +87,7 @@ impl Node {
                 Err(Violation::Contract(format!("validator {peer} sends to itself")))
             }
             Action::Send(_, message) => {
-                self.is_state_lost &=
-                    message.get_vote().is_none_or(|vote| vote.signer != self.index);
+                self.is_state_lost &= !matches!(message, Message::Vote(_));
                 invariants.check_message(self.index, message, &durable)
             }
             Action::SendBatch(_, batch) => invariants.check_batch(self.index, batch.get_id()),
@@ -134,7 +135,10 @@ impl Node {
                 process.commit_height = process.commit_height.max(head.header.height);
                 process.push_ledger_operation(LedgerOperation::Commit(head), world);
             }
-            Action::Refuse(..) => world.refusing_nodes.push(self.id),
+            Action::Refuse(requests, _) => {
+                world.refusing_nodes.push(self.id);
+                world.refused_keys.extend(requests.iter().map(|request| request.get_key()));
+            }
             Action::CatchUp { sources, .. } => {
                 if !std::mem::replace(&mut process.is_downloading, true) {
                     let latency = 4 * world.settings.max_link_delay;

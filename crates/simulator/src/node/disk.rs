@@ -17,6 +17,8 @@ pub struct Disk {
     pub(super) blocks: Vec<StoredBlock>,
     pub(super) synced_block_count: usize,
     pub(super) faults: DiskFaults,
+    /// Whether every check of the stored ledger fails (S1).
+    pub(crate) is_ledger_damaged: bool,
 }
 
 #[derive(Debug, Clone)]
@@ -32,6 +34,7 @@ impl Disk {
             file_system: MemoryFileSystem::default(),
             blocks: Vec::new(),
             synced_block_count: 0,
+            is_ledger_damaged: false,
             faults: DiskFaults::default(),
         }
     }
@@ -54,6 +57,7 @@ impl Disk {
             file_system: self.file_system.copy_files(),
             blocks: self.blocks.clone(),
             synced_block_count: self.blocks.len(),
+            is_ledger_damaged: self.is_ledger_damaged,
             faults: DiskFaults::default(),
         }
     }

@@ -144,6 +144,10 @@ impl Node {
         Some(&self.process.as_ref()?.validator.get_diagnostics().branch_counts)
     }
 
+    pub(crate) fn count_buffered_items(&self) -> usize {
+        self.process.as_deref().map_or(0, Process::count_buffered_items)
+    }
+
     pub(crate) fn find_position(&self, key: &RequestKey) -> Option<Position> {
         self.process.as_ref()?.ledger.find_position(key)
     }

@@ -142,6 +142,10 @@ impl Process {
         Ok(Some(actions))
     }
 
+    pub(super) fn count_buffered_items(&self) -> usize {
+        self.validator.count_buffered_items() + self.ledger.get_built_count()
+    }
+
     pub(super) fn schedule_job(&self, max_delay: Duration, job: Job, world: &mut World) {
         world.scheduler.schedule_within(max_delay, Task::Run(self.node, self.start_count, job));
     }

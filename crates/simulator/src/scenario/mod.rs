@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use kiravale_consensus::Parameters;
 use kiravale_types::ValidatorIndex;
+use kiravale_types::limits::{MAX_BATCH_BYTES, MAX_PAYLOAD_BYTES};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -42,6 +43,8 @@ pub(crate) fn draw_settings(validator_count: usize, seed: u64) -> Settings {
     rng.set_stream(1);
     let rotation_record_count = *[10, 40, 200].choose(&mut rng).expect("the list is not empty");
     let proposal_window = *[2, 8, 128].choose(&mut rng).expect("the list is not empty");
+    // Large payloads fill the smallest quota and the lane windows (L5).
+    let is_overloaded = validator_count <= 7 && rng.random_bool(0.02);
     let mut draw_ms =
         |values: &[u64]| Duration::from_millis(values[rng.random_range(0..values.len())]);
     let defaults = Settings::new(validator_count, seed);
@@ -56,6 +59,8 @@ pub(crate) fn draw_settings(validator_count: usize, seed: u64) -> Settings {
         max_sync_latency: draw_ms(&[1, 5, 20]),
         max_compute_latency: draw_ms(&[0, 1, 10]),
         max_ledger_sync_latency: draw_ms(&[10, 500, 3000]),
+        lane_quota_bytes: MAX_BATCH_BYTES,
+        payload_bytes: if is_overloaded { MAX_PAYLOAD_BYTES / 2 } else { defaults.payload_bytes },
         rotation_record_count,
         trace_line_count: 0,
         ..defaults
