@@ -9,10 +9,8 @@
 //! | A probe commits and the silence lasts | All of the silent validator's requests are resent. |
 //! | `expires_at` passes | f + 1 validators are asked for the outcome (R3). |
 //! | The home validator is no longer avoided | If it reports itself ready, new requests go there. |
-//!
-//! A probe distinguishes a faulty validator from a mode switch, in which nobody commits, at the
-//! cost of one duplicate instead of the whole backlog.
 
+mod probes;
 mod queue;
 mod router;
 
@@ -25,21 +23,18 @@ use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 use kiravale_proto::{MAX_STREAM_REQUEST_COUNT, v1};
-use kiravale_types::{CommitCertificate, Request, Timestamp, ValidatorIndex, ValidatorSet};
+use kiravale_types::{CommitCertificate, Request, Timestamp, ValidatorIndex};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use self::probes::{Probe, Probes};
 pub(crate) use self::queue::{Chain, Job};
 use self::queue::{PendingQueue, Transmission};
 use self::router::{Router, add_jitter};
 use crate::reads::Reader;
 use crate::verifier::{SubmitReply, check_content};
-use crate::{Error, Phase, RefusalReason, RejectionReason, RequestOutcome, ValidatorClient};
+use crate::{Error, Phase, RefusalReason, RejectionReason, RequestOutcome};
 
-/// How much later than a probed validator an honest one may answer: a long round trip.
-const PROBE_GRACE_PERIOD: Duration = Duration::from_millis(400);
-/// The most probes in flight. A further one replaces them.
-const MAX_PROBE_COUNT: usize = 4;
 /// The limit of unanswered requests after an overload refusal. Each certificate raises it by one.
 const OVERLOAD_WINDOW: usize = 32;
 /// The most expired requests whose outcomes are queried at once.
@@ -56,10 +51,7 @@ pub(crate) struct Submitter {
     current: Option<ValidatorIndex>,
     /// The limit of unanswered requests at the current validator.
     window: usize,
-    probes: Tasks,
-    /// The targets of `probes`.
-    probed: ValidatorSet,
-    suspicion: Option<Suspicion>,
+    probes: Probes,
     expiry_queries: Tasks,
     /// At most one status query to the home validator.
     home_checks: Tasks,
@@ -74,20 +66,8 @@ struct SubmitStream {
     /// The window bounds this queue.
     requests: mpsc::UnboundedSender<v1::SubmitRequest>,
     replies: BoxStream<'static, Result<(u64, SubmitReply), Error>>,
-}
-
-/// A request that was sent to `target` at `started_at`, because `suspect` was silent.
-struct Probe {
-    sequence: u64,
-    suspect: ValidatorIndex,
-    target: ValidatorClient,
-    started_at: Instant,
-}
-
-/// A probe has committed, so its suspect must answer all older requests by `deadline`.
-struct Suspicion {
-    probe: Probe,
-    deadline: Instant,
+    /// The replies that the validator still owes. It cannot occupy the task with further ones.
+    expected_reply_count: usize,
 }
 
 enum Event {
@@ -107,9 +87,7 @@ impl Submitter {
             streams: Vec::new(),
             current: None,
             window: MAX_STREAM_REQUEST_COUNT,
-            probes: Tasks::new(),
-            probed: ValidatorSet::default(),
-            suspicion: None,
+            probes: Probes::default(),
             expiry_queries: Tasks::new(),
             home_checks: Tasks::new(),
             next_check_at: None,
@@ -144,7 +122,7 @@ impl Submitter {
     }
 
     fn poll_event(&mut self, context: &mut Context<'_>) -> Poll<Event> {
-        for tasks in [&mut self.probes, &mut self.expiry_queries, &mut self.home_checks] {
+        for tasks in [&mut self.probes.tasks, &mut self.expiry_queries, &mut self.home_checks] {
             if !tasks.is_empty()
                 && let Poll::Ready(Some(event)) = tasks.poll_next_unpin(context)
             {
@@ -153,6 +131,13 @@ impl Submitter {
         }
         for stream in &mut self.streams {
             if let Poll::Ready(Some(reply)) = stream.replies.poll_next_unpin(context) {
+                let reply = reply.and_then(|reply| {
+                    let error =
+                        || Error::new_invalid_response(stream.validator, "unsolicited reply");
+                    let remaining_count = stream.expected_reply_count.checked_sub(1);
+                    stream.expected_reply_count = remaining_count.ok_or_else(error)?;
+                    Ok(reply)
+                });
                 return Poll::Ready(Event::Reply(stream.validator, reply));
             }
         }
@@ -161,8 +146,7 @@ impl Submitter {
 
     fn get_deadline(&self, now: Instant) -> Option<Instant> {
         let resume_at = Some(self.router.get_resume_time()).filter(|&time| time > now);
-        let suspicion_deadline = self.suspicion.as_ref().map(|suspicion| suspicion.deadline);
-        [resume_at, suspicion_deadline, self.next_check_at].into_iter().flatten().min()
+        [resume_at, self.probes.get_deadline(), self.next_check_at].into_iter().flatten().min()
     }
 
     fn handle_event(&mut self, event: Event) {
@@ -201,8 +185,7 @@ impl Submitter {
         let Some(request) = self.queue.get_request(sequence) else { return };
         match reply.verify_outcome(Some(request)) {
             outcome @ (Ok(_) | Err(Error::Conflict(_))) => {
-                self.window = (self.window + 1).min(MAX_STREAM_REQUEST_COUNT);
-                self.queue.complete_request(sequence, outcome);
+                self.complete_recorded_request(sequence, outcome, now);
             }
             Err(Error::Refused { .. } | Error::Rejected { .. }) if !is_current_attempt => {}
             Err(Error::Refused { reason, retry_after, alternatives, .. }) => {
@@ -232,63 +215,34 @@ impl Submitter {
         }
     }
 
-    fn handle_probe_result(
+    /// `outcome` is a certificate or a conflict.
+    fn complete_recorded_request(
         &mut self,
-        probe: Probe,
+        sequence: u64,
         outcome: Result<CommitCertificate, Error>,
         now: Instant,
     ) {
-        let target = probe.target.get_validator();
-        self.probed.remove(target);
-        match outcome {
-            Ok(_) | Err(Error::Conflict(_)) => {
-                self.cancel_probes();
-                self.queue.complete_request(probe.sequence, outcome);
-                self.suspicion = Some(Suspicion { probe, deadline: now + PROBE_GRACE_PERIOD });
-            }
-            Err(Error::Refused { retry_after, alternatives, .. }) => {
-                self.router.record_refusal(target, retry_after, alternatives, now);
-            }
-            Err(_) => {
-                let is_new_fault = !self.router.is_avoided(target, now);
-                self.router.record_fault(target, now);
-                if is_new_fault {
-                    self.next_check_at = Some(now);
-                }
-            }
+        if let Some(sent) = self.queue.get_transmission(sequence) {
+            self.probes.record_certificate(now >= sent.sent_at + self.get_response_timeout(), now);
         }
+        self.window = (self.window + 1).min(MAX_STREAM_REQUEST_COUNT);
+        self.queue.complete_request(sequence, outcome);
     }
 
     fn handle_deadlines(&mut self, now: Instant) {
-        if let Some(Suspicion { probe, .. }) = self.suspicion.take_if(|it| it.deadline <= now) {
-            let is_overdue = |sent: Transmission| {
-                sent.validator == probe.suspect && sent.sent_at < probe.started_at
-            };
-            if self.queue.iter_sent().any(|(_, sent)| is_overdue(sent)) {
-                let error = Error::new_unavailable(probe.suspect, "requests are unanswered");
-                self.abandon_validator(probe.suspect, &error, now);
-                if self.current.is_none() {
-                    self.set_current_validator(probe.target.get_validator());
-                }
-            }
-        }
-        let response_timeout = self.reader.pool.identity.config.response_timeout;
+        self.check_committed_probe(now);
+        let first_check_at = now + self.get_response_timeout();
         if self.queue.is_empty() {
             self.next_check_at = None;
-            self.cancel_probes();
-        } else if *self.next_check_at.get_or_insert(now + response_timeout) <= now {
+            self.probes.cancel_all();
+        } else if *self.next_check_at.get_or_insert(first_check_at) <= now {
             self.query_expired_requests();
-            let oldest = self.queue.iter_sent().min_by_key(|(_, sent)| sent.sent_at);
-            let timeout_at = oldest.map_or(now, |(_, sent)| sent.sent_at) + response_timeout;
-            self.next_check_at = Some(timeout_at);
-            match oldest.filter(|_| timeout_at <= now) {
-                Some((sequence, sent)) => {
-                    self.next_check_at = Some(now + add_jitter(response_timeout));
-                    self.start_probe(sequence, sent.validator, now);
-                }
-                None => self.cancel_probes(),
-            }
+            self.next_check_at = Some(self.check_silence(now));
         }
+    }
+
+    fn get_response_timeout(&self) -> Duration {
+        self.reader.pool.identity.config.response_timeout
     }
 
     fn send_requests(&mut self, now: Instant) {
@@ -300,6 +254,7 @@ impl Submitter {
                 && let Some(message) =
                     self.queue.send_next(Transmission { validator, sent_at: now })
             {
+                self.streams[stream_index].expected_reply_count += 1;
                 // If the stream has failed, its replies report that.
                 let _ = self.streams[stream_index].requests.send(message);
             }
@@ -318,7 +273,12 @@ impl Submitter {
             let (requests, mut receiver) = mpsc::unbounded_channel();
             let messages = stream::poll_fn(move |context| receiver.poll_recv(context));
             let replies = self.reader.pool.select_validator(validator).open_submit_stream(messages);
-            self.streams.push(SubmitStream { validator, requests, replies });
+            self.streams.push(SubmitStream {
+                validator,
+                requests,
+                replies,
+                expected_reply_count: 0,
+            });
             self.streams.len() - 1
         })
     }
@@ -338,31 +298,6 @@ impl Submitter {
         }
     }
 
-    fn start_probe(&mut self, sequence: u64, suspect: ValidatorIndex, now: Instant) {
-        if self.probes.len() >= MAX_PROBE_COUNT {
-            self.cancel_probes();
-        }
-        let is_eligible = |validator| validator != suspect && !self.probed.contains(validator);
-        if self.suspicion.is_none()
-            && let Some(target) = self.router.choose_validator(is_eligible, now)
-            && let Some(request) = self.queue.get_request(sequence).cloned()
-        {
-            self.probed.insert(target);
-            let target = self.reader.pool.select_validator(target);
-            self.probes.push(Box::pin(async move {
-                let outcome = target.submit_signed(&request).await;
-                Event::ProbeEnded(Probe { sequence, suspect, target, started_at: now }, outcome)
-            }));
-        }
-    }
-
-    fn cancel_probes(&mut self) {
-        if !self.probes.is_empty() {
-            self.probes.clear();
-            self.probed = ValidatorSet::default();
-        }
-    }
-
     fn start_home_check(&mut self, now: Instant) {
         let home = &self.reader.pool.home;
         if self.current == Some(home.get_validator())
@@ -371,7 +306,7 @@ impl Submitter {
         {
             return;
         }
-        let (home, limit) = (home.clone(), self.reader.pool.identity.config.response_timeout);
+        let (home, limit) = (home.clone(), self.get_response_timeout());
         self.home_checks.push(Box::pin(async move {
             let status = timeout(2 * limit, home.get_status()).await.ok().and_then(Result::ok);
             let is_ready =

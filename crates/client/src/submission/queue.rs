@@ -64,6 +64,15 @@ impl Chain {
     }
 }
 
+impl Pending {
+    fn get_transmission(&self) -> Option<Transmission> {
+        match self.state {
+            State::Sent(transmission) => Some(transmission),
+            State::Unsent | State::Withdrawn => None,
+        }
+    }
+}
+
 impl PendingQueue {
     pub fn is_empty(&self) -> bool {
         self.requests.is_empty()
@@ -88,6 +97,10 @@ impl PendingQueue {
         Some(&self.requests.get(&sequence)?.job.request)
     }
 
+    pub fn get_transmission(&self, sequence: u64) -> Option<Transmission> {
+        self.requests.get(&sequence)?.get_transmission()
+    }
+
     /// Returns the sequence number in `tag`, and whether `tag` names the unanswered transmission of
     /// that request to `validator`.
     pub fn decode_tag(&self, tag: u64, validator: ValidatorIndex) -> (u64, bool) {
@@ -109,10 +122,8 @@ impl PendingQueue {
 
     /// Iterates over the unanswered transmissions in the order of submission.
     pub fn iter_sent(&self) -> impl Iterator<Item = (u64, Transmission)> {
-        self.requests.iter().filter_map(|(&sequence, pending)| match pending.state {
-            State::Sent(transmission) => Some((sequence, transmission)),
-            State::Unsent | State::Withdrawn => None,
-        })
+        let requests = self.requests.iter();
+        requests.filter_map(|(&sequence, pending)| Some((sequence, pending.get_transmission()?)))
     }
 
     /// Marks the first unsent request as sent and returns its message. A request with `after`

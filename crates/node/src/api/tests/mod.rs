@@ -1,1 +1,10 @@
 //! The server and the SDK together, over TLS on loopback, with a fake consensus core.
+
+mod authentication;
+mod cluster;
+mod failover;
+mod lying_server;
+mod reads;
+mod submission;
+mod throughput;
+mod window;

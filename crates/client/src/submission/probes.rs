@@ -1,0 +1,138 @@
+//! The detection of a validator that is silent while the others commit.
+//!
+//! Silence alone does not distinguish a faulty validator from a mode switch, in which nobody
+//! commits. A probe sends only the oldest request to another validator, so a mode switch costs one
+//! duplicate per timeout instead of the whole backlog.
+
+use std::time::Duration;
+
+use kiravale_types::{CommitCertificate, ValidatorIndex, ValidatorSet};
+use tokio::time::Instant;
+
+use super::queue::Transmission;
+use super::router::add_jitter;
+use super::{Event, Submitter, Tasks};
+use crate::{Error, ValidatorClient};
+
+/// How much later than a probed validator an honest one may answer: a long round trip.
+const GRACE_PERIOD: Duration = Duration::from_millis(400);
+/// The most probes in flight. A further one replaces them.
+const MAX_PROBE_COUNT: usize = 4;
+
+#[derive(Default)]
+pub(super) struct Probes {
+    pub tasks: Tasks,
+    targets: ValidatorSet,
+    /// A probe that has committed, and the time by which its suspect must answer older requests.
+    committed: Option<(Probe, Instant)>,
+    /// When the last certificate arrived, if it came after the response timeout.
+    late_certificate_at: Option<Instant>,
+}
+
+/// A request that was sent to `target` at `started_at`, because `suspect` was silent.
+pub(super) struct Probe {
+    sequence: u64,
+    suspect: ValidatorIndex,
+    target: ValidatorClient,
+    started_at: Instant,
+}
+
+impl Probes {
+    pub fn get_deadline(&self) -> Option<Instant> {
+        self.committed.as_ref().map(|&(_, deadline)| deadline)
+    }
+
+    pub fn record_certificate(&mut self, is_late: bool, now: Instant) {
+        self.late_certificate_at = is_late.then_some(now);
+    }
+
+    pub fn cancel_all(&mut self) {
+        if !self.tasks.is_empty() {
+            self.tasks.clear();
+            self.targets = ValidatorSet::default();
+        }
+    }
+}
+
+impl Submitter {
+    /// Probes if the oldest transmission has timed out, and returns when to check again.
+    pub(super) fn check_silence(&mut self, now: Instant) -> Instant {
+        let response_timeout = self.get_response_timeout();
+        let oldest = self.queue.iter_sent().min_by_key(|(_, sent)| sent.sent_at);
+        let timeout_at = oldest.map_or(now, |(_, sent)| sent.sent_at) + response_timeout;
+        let Some((sequence, sent)) = oldest.filter(|_| timeout_at <= now) else {
+            self.probes.cancel_all();
+            return timeout_at;
+        };
+        // A validator that drops requests, and answers them once a probe commits them, is never
+        // overdue. It shows as two timeouts in a row, with no timely certificate between them.
+        let is_repeated = self.probes.late_certificate_at.is_some_and(|time| time <= sent.sent_at);
+        if is_repeated && self.current == Some(sent.validator) {
+            self.router.record_fault(sent.validator, now);
+            self.leave_current_validator(now);
+        }
+        self.start_probe(sequence, sent.validator, now);
+        now + add_jitter(response_timeout)
+    }
+
+    pub(super) fn handle_probe_result(
+        &mut self,
+        probe: Probe,
+        outcome: Result<CommitCertificate, Error>,
+        now: Instant,
+    ) {
+        let target = probe.target.get_validator();
+        self.probes.targets.remove(target);
+        match outcome {
+            Ok(_) | Err(Error::Conflict(_)) => {
+                self.probes.cancel_all();
+                self.complete_recorded_request(probe.sequence, outcome, now);
+                self.probes.committed = Some((probe, now + GRACE_PERIOD));
+            }
+            Err(Error::Refused { retry_after, alternatives, .. }) => {
+                self.router.record_refusal(target, retry_after, alternatives, now);
+            }
+            Err(_) => {
+                // Only a new fault repeats the probe at once, which bounds the rate of attempts.
+                if !self.router.is_avoided(target, now) {
+                    self.next_check_at = Some(now);
+                }
+                self.router.record_fault(target, now);
+            }
+        }
+    }
+
+    /// Abandons a suspect that has not answered the requests sent before a committed probe.
+    pub(super) fn check_committed_probe(&mut self, now: Instant) {
+        let due = self.probes.committed.take_if(|(_, deadline)| *deadline <= now);
+        let Some((Probe { suspect, target, started_at, .. }, _)) = due else { return };
+        let is_overdue =
+            |sent: Transmission| sent.validator == suspect && sent.sent_at < started_at;
+        if self.queue.iter_sent().any(|(_, sent)| is_overdue(sent)) {
+            let error = Error::new_unavailable(suspect, "requests are unanswered");
+            self.abandon_validator(suspect, &error, now);
+            if self.current.is_none() {
+                self.set_current_validator(target.get_validator());
+            }
+        }
+    }
+
+    fn start_probe(&mut self, sequence: u64, suspect: ValidatorIndex, now: Instant) {
+        if self.probes.tasks.len() >= MAX_PROBE_COUNT {
+            self.probes.cancel_all();
+        }
+        let targets = self.probes.targets;
+        let is_eligible = |validator| validator != suspect && !targets.contains(validator);
+        if self.probes.committed.is_none()
+            && let Some(target) = self.router.choose_validator(is_eligible, now)
+            && let Some(request) = self.queue.get_request(sequence).cloned()
+        {
+            self.probes.targets.insert(target);
+            let target = self.reader.pool.select_validator(target);
+            self.probes.tasks.push(Box::pin(async move {
+                let outcome = target.submit_signed(&request).await;
+                Event::ProbeEnded(Probe { sequence, suspect, target, started_at: now }, outcome)
+            }));
+        }
+    }
+}

@@ -1,0 +1,236 @@
+//! A server that alters honest responses, and the SDK's reaction to each alteration.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt};
+use kiravale_client::{Client, Consortium, Error, RequestOutcome};
+use kiravale_proto::v1::ledger_server::Ledger;
+use kiravale_proto::v1::{self, lookup_response, submit_response};
+use kiravale_types::{Position, ValidatorIndex};
+use parking_lot::Mutex;
+use tonic::{Request, Response, Result, Streaming};
+
+use super::cluster::{Cluster, build_config, wait_for};
+use crate::api::grpc::GrpcService;
+
+pub struct LyingService {
+    pub honest: GrpcService,
+    pub tampering: Arc<Mutex<Option<Tampering>>>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum Tampering {
+    /// Corrupts the last vote's signature.
+    Vote,
+    Proof,
+    Timestamp,
+    Payload,
+    /// Serves genuine entries from the position after the requested one.
+    Offset,
+    /// Opens a `Follow` stream and sends nothing.
+    Withholding,
+}
+
+impl Tampering {
+    fn alter_fields(self, timestamp_ms: &mut u64, [head, proof, request]: [&mut Bytes; 3]) {
+        let field = match self {
+            Self::Vote => head,
+            Self::Proof => proof,
+            Self::Payload => request,
+            Self::Timestamp => return *timestamp_ms += 1,
+            Self::Offset | Self::Withholding => return,
+        };
+        let mut bytes = field.to_vec();
+        match bytes.last_mut() {
+            Some(byte) => *byte ^= 1,
+            None => bytes.push(0),
+        }
+        *field = bytes.into();
+    }
+}
+
+fn alter_certificate(tampering: Option<Tampering>, message: &mut v1::Certificate) {
+    if let Some(tampering) = tampering {
+        let fields = [&mut message.head, &mut message.merkle_path, &mut message.request];
+        tampering.alter_fields(&mut message.timestamp_ms, fields);
+    }
+}
+
+fn alter_outcome(
+    tampering: Option<Tampering>,
+    mut message: v1::SubmitResponse,
+) -> v1::SubmitResponse {
+    if let Some(submit_response::Outcome::Committed(certificate)) = &mut message.outcome {
+        alter_certificate(tampering, certificate);
+    }
+    message
+}
+
+fn alter_range(tampering: Option<Tampering>, mut message: v1::EntryRange) -> v1::EntryRange {
+    if let (Some(tampering), Some(entry)) = (tampering, message.entries.last_mut()) {
+        let fields = [&mut message.head, &mut message.range_proof, &mut entry.request];
+        tampering.alter_fields(&mut entry.timestamp_ms, fields);
+    }
+    message
+}
+
+impl LyingService {
+    fn get_tampering(&self) -> Option<Tampering> {
+        *self.tampering.lock()
+    }
+
+    fn get_offset(&self) -> u64 {
+        u64::from(self.get_tampering() == Some(Tampering::Offset))
+    }
+}
+
+#[tonic::async_trait]
+impl Ledger for LyingService {
+    type SubmitStreamStream = BoxStream<'static, Result<v1::SubmitResponse>>;
+    type FollowStream = BoxStream<'static, Result<v1::EntryRange>>;
+
+    async fn submit(
+        &self,
+        call: Request<v1::SubmitRequest>,
+    ) -> Result<Response<v1::SubmitResponse>> {
+        Ok(self.honest.submit(call).await?.map(|it| alter_outcome(self.get_tampering(), it)))
+    }
+
+    async fn submit_stream(
+        &self,
+        call: Request<Streaming<v1::SubmitRequest>>,
+    ) -> Result<Response<Self::SubmitStreamStream>> {
+        let (responses, tampering) = (self.honest.submit_stream(call).await?, self.get_tampering());
+        Ok(responses.map(|stream| stream.map_ok(move |it| alter_outcome(tampering, it)).boxed()))
+    }
+
+    async fn get_outcome(
+        &self,
+        call: Request<v1::GetOutcomeRequest>,
+    ) -> Result<Response<v1::LookupResponse>> {
+        self.honest.get_outcome(call).await
+    }
+
+    async fn get_entry(
+        &self,
+        mut call: Request<v1::GetEntryRequest>,
+    ) -> Result<Response<v1::LookupResponse>> {
+        call.get_mut().position += self.get_offset();
+        let mut response = self.honest.get_entry(call).await?;
+        if let Some(lookup_response::Result::Found(certificate)) = &mut response.get_mut().result {
+            alter_certificate(self.get_tampering(), certificate);
+        }
+        Ok(response)
+    }
+
+    async fn read_range(
+        &self,
+        mut call: Request<v1::ReadRangeRequest>,
+    ) -> Result<Response<v1::EntryRange>> {
+        call.get_mut().start_position += self.get_offset();
+        Ok(self.honest.read_range(call).await?.map(|it| alter_range(self.get_tampering(), it)))
+    }
+
+    async fn follow(
+        &self,
+        mut call: Request<v1::FollowRequest>,
+    ) -> Result<Response<Self::FollowStream>> {
+        let tampering = self.get_tampering();
+        if tampering == Some(Tampering::Withholding) {
+            return Ok(Response::new(futures::stream::pending().boxed()));
+        }
+        call.get_mut().start_position.iter_mut().for_each(|start| *start += self.get_offset());
+        let responses = self.honest.follow(call).await?;
+        Ok(responses.map(|stream| stream.map_ok(move |it| alter_range(tampering, it)).boxed()))
+    }
+
+    async fn get_status(
+        &self,
+        call: Request<v1::GetStatusRequest>,
+    ) -> Result<Response<v1::ValidatorStatus>> {
+        self.honest.get_status(call).await
+    }
+}
+
+/// Returns client 0 with an empty cache of verified heads.
+fn create_isolated_client(cluster: &Cluster) -> Client {
+    let consortium = Consortium::new(cluster.fixture.genesis.clone());
+    let key = Arc::new(cluster.fixture.client_keys[0].clone());
+    Client::new(consortium, key, build_config()).unwrap()
+}
+
+#[tokio::test]
+async fn altered_reads_are_detected_and_repeated_elsewhere() {
+    use Tampering::*;
+    let cluster = Cluster::start().await;
+    let mut expected = cluster.submit_records(&cluster.create_client(1), 8).await;
+    expected.sort_by_key(|certificate| certificate.entry.position);
+    let expected: Vec<_> = expected.into_iter().map(|certificate| certificate.entry).collect();
+    for tampering in [Vote, Proof, Timestamp, Payload, Offset] {
+        *cluster.validators[0].tampering.lock() = Some(tampering);
+        let client = create_isolated_client(&cluster);
+        let liar = client.select_validator(ValidatorIndex(0));
+        let errors = [
+            liar.get_entry(Position(2)).await.err(),
+            liar.read_range(Position(2), 3).await.err(),
+            liar.follow(Some(Position(2))).next().await.unwrap().err(),
+        ];
+        for error in errors {
+            assert!(
+                matches!(error, Some(Error::InvalidResponse { .. })),
+                "{tampering:?}: {error:?}"
+            );
+        }
+        let mut ranges = create_isolated_client(&cluster).follow(Some(Position(2)));
+        assert_eq!(wait_for(ranges.next()).await.unwrap().unwrap().entries, expected[2..]);
+        assert_eq!(client.get_entry(Position(2)).await.unwrap().unwrap().entry, expected[2]);
+        assert_eq!(client.read_range(Position(2), 3).await.unwrap().entries, expected[2..5]);
+    }
+}
+
+#[tokio::test]
+async fn altered_certificates_are_replaced_by_valid_ones() {
+    use Tampering::*;
+    let cluster = Cluster::start().await;
+    for tampering in [Vote, Proof, Timestamp, Payload] {
+        *cluster.validators[0].tampering.lock() = Some(tampering);
+        cluster.submit_records(&create_isolated_client(&cluster), 5).await;
+    }
+    assert_eq!(cluster.get_entry_count(), 20);
+}
+
+#[tokio::test]
+async fn cached_header_with_forged_votes_yields_the_verified_votes() {
+    let cluster = Cluster::start().await;
+    let client = cluster.create_client(1);
+    cluster.submit_records(&client, 1).await;
+    client.get_head().await.unwrap();
+    *cluster.validators[0].tampering.lock() = Some(Tampering::Vote);
+    let certificate = client.select_validator(ValidatorIndex(0)).get_entry(Position(0)).await;
+    certificate.unwrap().unwrap().verify(&cluster.fixture.committee).unwrap();
+}
+
+#[tokio::test]
+async fn false_rejections_conflicts_and_absence_are_not_believed() {
+    let cluster = Cluster::start().await;
+    let first = cluster.submit_records(&cluster.create_client(1), 1).await.remove(0);
+    cluster.validators[0].api.set_false_replies(true);
+    // Each new client starts at the lying validator and gets the next kind of false reply.
+    for _ in 0..4 {
+        cluster.submit_records(&cluster.create_client(0), 1).await;
+    }
+    assert_eq!(cluster.get_entry_count(), 5);
+    let outcome = cluster.create_client(0).get_outcome(first.entry.request.get_key()).await;
+    assert!(matches!(outcome, Ok(RequestOutcome::Committed(found)) if found.entry == first.entry));
+}
+
+#[tokio::test]
+async fn follower_leaves_a_validator_that_withholds() {
+    let cluster = Cluster::start().await;
+    *cluster.validators[0].tampering.lock() = Some(Tampering::Withholding);
+    let certificate = cluster.submit_records(&cluster.create_client(1), 1).await.remove(0);
+    let mut ranges = cluster.create_client(0).follow(Some(Position(0)));
+    assert_eq!(wait_for(ranges.next()).await.unwrap().unwrap().entries, [certificate.entry]);
+}

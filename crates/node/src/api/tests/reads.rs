@@ -1,0 +1,105 @@
+//! Reads from honest validators.
+
+use futures::StreamExt;
+use kiravale_client::{ClientConfig, Error, Record, RequestOutcome};
+use kiravale_consensus::Phase;
+use kiravale_types::limits::MAX_PAYLOAD_BYTES;
+use kiravale_types::{
+    AbortCause, ComplaintCause, Digest, EntryKind, Epoch, Mode, Position, ValidatorIndex,
+};
+
+use super::cluster::{Cluster, build_config, wait_for};
+
+#[tokio::test]
+async fn empty_ledger_has_no_head_and_no_entry() {
+    let cluster = Cluster::start().await;
+    let auditor = cluster.create_configured_client(&cluster.auditor_key, build_config());
+    let key = cluster.sign_request(1, b"a").get_key();
+    assert_eq!(auditor.get_head().await.unwrap(), None);
+    assert_eq!(auditor.get_entry(Position(0)).await.unwrap(), None);
+    assert_eq!(auditor.get_outcome(key).await.unwrap(), RequestOutcome::Absent(None));
+    assert!(auditor.read_range(Position(0), 10).await.unwrap().entries.is_empty());
+}
+
+#[tokio::test]
+async fn auditor_reads_what_clients_recorded() {
+    let cluster = Cluster::start().await;
+    let certificates = cluster.submit_records(&cluster.create_client_without_timeout(0), 20).await;
+    let entries: Vec<_> = certificates.into_iter().map(|certificate| certificate.entry).collect();
+    let auditor = cluster.create_configured_client(&cluster.auditor_key, build_config());
+    assert_eq!(auditor.read_range(Position(3), 5).await.unwrap().entries, entries[3..8]);
+    assert_eq!(auditor.read_range(Position(18), u32::MAX).await.unwrap().entries, entries[18..]);
+    assert!(auditor.read_range(Position(u64::MAX), 5).await.unwrap().entries.is_empty());
+    assert_eq!(auditor.get_entry(Position(20)).await.unwrap(), None);
+    let certificate = auditor.get_entry(Position(7)).await.unwrap().unwrap();
+    certificate.verify(&cluster.fixture.committee).unwrap();
+    let outcome = auditor.get_outcome(entries[7].request.get_key()).await.unwrap();
+    assert_eq!(outcome, RequestOutcome::Committed(certificate));
+}
+
+#[tokio::test]
+async fn follower_gets_every_entry_once_across_a_crash() {
+    let cluster = Cluster::start().await;
+    let writer = cluster.create_client(1);
+    let config = ClientConfig { home: Some(ValidatorIndex(0)), ..build_config() };
+    let auditor = cluster.create_configured_client(&cluster.auditor_key, config);
+    let (mut ranges, mut heads) = (auditor.follow(Some(Position(2))), auditor.follow(None));
+    let mut positions = Vec::new();
+    for round in 1..=3 {
+        cluster.submit_records(&writer, 10).await;
+        while positions.len() < round * 10 - 2 {
+            let range = wait_for(ranges.next()).await.unwrap().unwrap();
+            positions.extend(range.entries.iter().map(|entry| entry.position.0));
+        }
+        let range = wait_for(heads.next()).await.unwrap().unwrap();
+        assert!(range.entries.is_empty() && range.head.is_some());
+        if round == 2 {
+            cluster.crash_validator(0).await;
+        }
+    }
+    assert_eq!(positions, Vec::from_iter(2..30));
+}
+
+#[tokio::test]
+async fn stalled_follower_delays_no_submission_and_loses_no_entry() {
+    let cluster = Cluster::start().await;
+    let client = cluster.create_client_without_timeout(0);
+    let mut ranges = client.select_validator(ValidatorIndex(0)).follow(Some(Position(0)));
+    assert!(ranges.next().await.unwrap().unwrap().entries.is_empty());
+    // 12 MiB exceed the stream's HTTP/2 window.
+    for _ in 0..48 {
+        let record = Record::new(EntryKind::PaymentRelease, "P-1", vec![0; MAX_PAYLOAD_BYTES]);
+        wait_for(client.submit(record)).await.unwrap();
+    }
+    let mut entry_count = 0;
+    while entry_count < 48 {
+        let entries = wait_for(ranges.next()).await.unwrap().unwrap().entries;
+        assert!(entries.len() <= 4, "a range exceeds 1 MiB");
+        entry_count += entries.len();
+    }
+}
+
+#[tokio::test]
+async fn starting_validator_serves_only_its_status() {
+    let cluster = Cluster::start().await;
+    let client = cluster.create_client(0);
+    let key = cluster.submit_records(&client, 1).await[0].entry.request.get_key();
+    let mode = Mode::Optimistic { sequencer: ValidatorIndex(2) };
+    let abort = AbortCause::Complaints(ComplaintCause::ValidatorStalled(ValidatorIndex(3)));
+    cluster.validators[0].update_status(|status| {
+        (status.phase, status.epoch, status.mode) = (Phase::Starting, Epoch(5), mode);
+        (status.last_abort, status.seed) = (Some(abort), Digest([9; 32]));
+    });
+    let validator = client.select_validator(ValidatorIndex(0));
+    let status = validator.get_status().await.unwrap();
+    assert_eq!((status.phase, status.epoch), (kiravale_client::Phase::Starting, Epoch(5)));
+    assert_eq!((status.mode, status.last_abort, status.seed), (mode, Some(abort), Digest([9; 32])));
+    let errors = [
+        validator.get_head().await.err(),
+        validator.get_entry(Position(0)).await.err(),
+        validator.get_outcome(key).await.err(),
+        validator.follow(None).next().await.unwrap().err(),
+    ];
+    assert!(errors.iter().all(|error| matches!(error, Some(Error::Unavailable { .. }))));
+    assert!(client.get_entry(Position(0)).await.unwrap().is_some());
+}
