@@ -1,6 +1,7 @@
 //! The choice of validators after refusals and failures. It does no I/O.
 
 use std::collections::HashMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use kiravale_types::ValidatorIndex;
@@ -14,11 +15,10 @@ const MAX_BACKOFF: Duration = Duration::from_secs(1);
 const BACKOFF_RESET_INTERVAL: Duration = Duration::from_secs(3);
 /// Hints can name accomplices, so only this many consecutive changes follow them.
 const MAX_HINTED_CHANGE_COUNT: u32 = 2;
-/// How long a validator is avoided after its first fault. It doubles with each further one.
-const MIN_AVOIDANCE: Duration = Duration::from_secs(4);
-const MAX_AVOIDANCE: Duration = Duration::from_secs(64);
-/// Bounds the effect of a hint's delay.
-const MAX_RETRY_AFTER: Duration = Duration::from_secs(10);
+/// How long a validator is avoided after a fault. The duration doubles with each repetition.
+const FAULT_AVOIDANCE: RangeInclusive<Duration> = Duration::from_secs(4)..=Duration::from_secs(64);
+/// The same after a refusal. It bounds the effect of a hint's delay.
+const REFUSAL_AVOIDANCE: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(8);
 
 pub(super) struct Router {
     home: ValidatorIndex,
@@ -35,8 +35,8 @@ pub(super) struct Router {
 #[derive(Clone, Copy)]
 struct Avoidance {
     until: Instant,
-    /// The duration that the last fault caused, without jitter.
-    fault_duration: Duration,
+    /// Without jitter.
+    duration: Duration,
 }
 
 impl Router {
@@ -61,11 +61,7 @@ impl Router {
 
     /// Records that `validator` was unreachable, silent or wrong.
     pub fn record_fault(&mut self, validator: ValidatorIndex, now: Instant) {
-        let recent = self.avoided.get(&validator).filter(|last| now < last.until + MAX_AVOIDANCE);
-        let doubled = recent.map_or(Duration::ZERO, |last| last.fault_duration * 2);
-        let fault_duration = doubled.clamp(MIN_AVOIDANCE, MAX_AVOIDANCE);
-        let until = now + add_jitter(fault_duration);
-        self.avoided.insert(validator, Avoidance { until, fault_duration });
+        self.avoid_validator(validator, FAULT_AVOIDANCE, now);
     }
 
     pub fn record_refusal(
@@ -75,10 +71,8 @@ impl Router {
         alternatives: Vec<ValidatorIndex>,
         now: Instant,
     ) {
-        let until = now + add_jitter(retry_after.clamp(MAX_BACKOFF, MAX_RETRY_AFTER));
-        let avoidance = Avoidance { until, fault_duration: Duration::ZERO };
-        let avoidance = self.avoided.entry(validator).or_insert(avoidance);
-        avoidance.until = avoidance.until.max(until);
+        let (shortest, longest) = REFUSAL_AVOIDANCE.into_inner();
+        self.avoid_validator(validator, retry_after.clamp(shortest, longest)..=longest, now);
         self.hints = alternatives;
     }
 
@@ -112,6 +106,20 @@ impl Router {
             .or_else(|| hinted.choose(random))
             .or_else(|| usable.choose(random))
             .or_else(|| eligible.choose(random))
+    }
+
+    /// A failure is a repetition if it comes within the longest duration after the last avoidance.
+    fn avoid_validator(
+        &mut self,
+        validator: ValidatorIndex,
+        durations: RangeInclusive<Duration>,
+        now: Instant,
+    ) {
+        let (shortest, longest) = durations.into_inner();
+        let last = self.avoided.get(&validator).filter(|last| now < last.until + longest);
+        let duration = last.map_or(shortest, |last| (last.duration * 2).clamp(shortest, longest));
+        let until = last.map_or(now, |last| last.until).max(now + add_jitter(duration));
+        self.avoided.insert(validator, Avoidance { until, duration });
     }
 }
 
