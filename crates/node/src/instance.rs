@@ -46,14 +46,14 @@ pub(crate) struct Environment {
 pub(crate) struct Instance {
     pub core: CoreHandle,
     report_failure: Arc<dyn Fn(anyhow::Error) + Send + Sync>,
-    /// Each thread follows those that it sends work to, and they stop in reverse order.
+    /// They stop in reverse order, so the log and the ledger finish the work of the core.
     workers: Vec<Worker>,
     runtime: Runtime,
 }
 
 struct Worker {
     close_input: Box<dyn FnOnce()>,
-    thread: Option<JoinHandle<()>>,
+    thread: JoinHandle<()>,
 }
 
 impl Instance {
@@ -174,12 +174,7 @@ impl Instance {
     fn spawn_ledger_threads(&mut self, ledger: Ledger, api: Api) -> io::Result<Arc<LedgerQueue>> {
         let (log_pruners, checks) = (Arc::new(WorkQueue::new()), Arc::new(WorkQueue::new()));
         let (syncer, reader, core) = (ledger.get_syncer(), ledger.get_reader(), self.core.clone());
-        self.spawn_worker(
-            "log-pruner",
-            log_pruners.clone(),
-            |queue| queue.close(),
-            |queue| run_pruner_thread(&queue, syncer),
-        )?;
+        // A check ends early once the ledger is closed, so its thread is the last to stop.
         self.spawn_worker(
             "ledger-check",
             checks.clone(),
@@ -189,17 +184,25 @@ impl Instance {
                 Ok(())
             },
         )?;
-        // A check only reads and can take hours, so a stop does not wait for it.
-        if let Some(check_worker) = self.workers.last_mut() {
-            check_worker.thread = None;
-        }
         let queue = Arc::new(LedgerQueue::new());
-        let thread = LedgerThread { ledger, core: self.core.clone(), api, log_pruners, checks };
+        let thread = LedgerThread {
+            ledger,
+            core: self.core.clone(),
+            api,
+            log_pruners: log_pruners.clone(),
+            checks,
+        };
         self.spawn_worker(
             "ledger",
             queue.clone(),
             |queue| queue.close(),
             |queue| thread.run(&queue),
+        )?;
+        self.spawn_worker(
+            "log-pruner",
+            log_pruners,
+            |queue| queue.close(),
+            |queue| run_pruner_thread(&queue, syncer),
         )?;
         Ok(queue)
     }
@@ -241,7 +244,7 @@ impl Instance {
             }
         })?;
         let close_input = Box::new(move || close(&input));
-        self.workers.push(Worker { close_input, thread: Some(thread) });
+        self.workers.push(Worker { close_input, thread });
         Ok(())
     }
 }
@@ -251,7 +254,7 @@ impl Drop for Instance {
         while let Some(Worker { close_input, thread }) = self.workers.pop() {
             close_input();
             // The panic hook has already reported a panic.
-            let _ = thread.map(JoinHandle::join);
+            let _ = thread.join();
         }
     }
 }

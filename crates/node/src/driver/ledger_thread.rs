@@ -101,13 +101,14 @@ pub fn run_pruner_thread(pruners: &WorkQueue<LogPruner>, syncer: LedgerSyncer) -
 /// Re-reads the ledger (S1). One check answers all the requests that precede its start.
 pub fn run_check_thread(checks: &WorkQueue<bool>, reader: LedgerReader, core: CoreHandle) {
     super::lower_thread_priority();
-    while let Some(requests) = checks.take_all(None).filter(|_| !checks.is_closed()) {
+    while let Some(requests) = checks.take_all(None) {
         let is_full = requests.contains(&true);
         match reader.check_ledger(is_full) {
             Ok(CheckReport { height, head, read_bytes }) => {
                 tracing::debug!(is_full, %height, read_bytes, "the stored ledger is intact");
                 core.push_event(Event::LedgerChecked { height, head });
             }
+            Err(_) if core.inbox.is_closed() => return,
             Err(error) => tracing::error!(
                 %error,
                 "the stored ledger failed its check; this validator signs no Match until it is repaired"
