@@ -5,7 +5,7 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 use kiravale_client::ValidatorClient;
 use kiravale_harness::cluster::{
-    BackgroundLoad, ClusterDirectory, ClusterOptions, LocalCluster, ModeKind,
+    BackgroundLoad, ClusterDirectory, ClusterOptions, LocalCluster, ModeKind, check_ledgers,
 };
 use kiravale_types::{Entry, Position};
 
@@ -47,7 +47,9 @@ async fn certificates_keep_their_positions_after_sigkill_of_all_31_validators() 
 
     let reader = cluster.create_client(&cluster.get_directory().get_auditor_keys()[0])?;
     requests.sort_by_key(|request| request.certificate.entry.position);
-    let expected: Vec<_> = requests.into_iter().map(|request| request.certificate.entry).collect();
+    let certificates: Vec<_> = requests.into_iter().map(|request| request.certificate).collect();
+    let expected: Vec<_> =
+        certificates.iter().map(|certificate| certificate.entry.clone()).collect();
     let entry_count = expected.last().unwrap().position.0 + 1;
     let status = cluster.wait_for_equal_heights(entry_count, TIMEOUT).await?;
     for validator in validators {
@@ -57,7 +59,9 @@ async fn certificates_keep_their_positions_after_sigkill_of_all_31_validators() 
         let difference = records.iter().zip(&expected).find(|(record, entry)| record != entry);
         assert_eq!((difference, records.len()), (None, expected.len()), "validator {validator}");
     }
+    cluster.stop_all().await?;
     cluster.check_processes()?;
+    check_ledgers(cluster.get_directory(), &certificates)?;
     path.disable_cleanup(false);
     Ok(())
 }

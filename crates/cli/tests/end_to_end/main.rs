@@ -3,6 +3,7 @@
 mod crash_recovery;
 mod demo;
 mod devnet;
+mod local_cluster;
 mod member_workflow;
 mod setup_files;
 mod support;

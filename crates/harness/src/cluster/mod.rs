@@ -5,6 +5,7 @@
 
 mod background_load;
 mod directory;
+mod ledger_check;
 mod options;
 mod ports;
 mod process;
@@ -26,6 +27,7 @@ use tokio::sync::OnceCell;
 
 pub use background_load::{BackgroundLoad, CertifiedRequest};
 pub use directory::ClusterDirectory;
+pub use ledger_check::check_ledgers;
 pub use options::ClusterOptions;
 pub use ports::PortReservation;
 use process::ProcessGroup;

@@ -1,6 +1,5 @@
 //! `kiravale demo`.
 
-mod ledger_check;
 mod results;
 mod scenario;
 

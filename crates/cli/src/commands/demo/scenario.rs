@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use kiravale_client::Record;
-use kiravale_harness::cluster::{BackgroundLoad, CertifiedRequest, LocalCluster, ModeKind};
+use kiravale_harness::cluster::{
+    BackgroundLoad, CertifiedRequest, LocalCluster, ModeKind, check_ledgers,
+};
 use kiravale_types::{CommitCertificate, EntryKind, Mode, ValidatorIndex};
 use tokio::time::Instant;
 
-use super::ledger_check::check_ledgers;
 use crate::output::print_line;
 use crate::record::format_kind;
 

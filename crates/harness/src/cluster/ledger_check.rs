@@ -4,10 +4,11 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use kiravale_harness::cluster::ClusterDirectory;
 use kiravale_ledger::LedgerScanner;
 use kiravale_node::DataDirectory;
 use kiravale_types::{CommitCertificate, Committee, Digest, Entry, Position, ValidatorIndex};
+
+use super::ClusterDirectory;
 
 /// Verifies that the ledgers of the stopped validators are prefixes of one another, and that each
 /// holds exactly the records of `certificates`, at their positions. Returns the common block count.
