@@ -1,0 +1,9 @@
+//! Tests of the formats, through the public API.
+
+mod certificate;
+mod frozen;
+mod genesis;
+mod key_file;
+mod merkle;
+mod parsing;
+mod support;

@@ -1,0 +1,92 @@
+//! Requests and batches from untrusted bytes.
+
+use kiravale_types::encoding::decode;
+use kiravale_types::fixtures::TestConsortium;
+use kiravale_types::limits::{
+    MAX_BATCH_BYTES, MAX_PAYLOAD_BYTES, MAX_REQUEST_BYTES, MAX_TRADE_ID_BYTES,
+};
+use kiravale_types::{
+    Batch, Block, CertifiedHead, Digest, Handover, Request, RequestContent, RequestError, Seal,
+};
+use proptest::prelude::*;
+use proptest::sample::Index;
+
+use crate::support::{CONSORTIUM, sign_batch, sign_request};
+
+fn mutate_bytes(original: &[u8]) -> impl Strategy<Value = Vec<u8>> + use<> {
+    let original = original.to_vec();
+    let edits = prop::collection::vec(any::<(Index, u8)>(), 1..6);
+    (edits, any::<Option<Index>>()).prop_map(move |(edits, length)| {
+        let mut bytes = original.clone();
+        edits.into_iter().for_each(|(index, byte)| *index.get_mut(&mut bytes) = byte);
+        bytes.truncate(length.map_or(usize::MAX, |length| length.index(original.len())));
+        bytes
+    })
+}
+
+#[test]
+fn request_with_any_changed_or_missing_byte_is_refused() {
+    let ledger_id = CONSORTIUM.committee.get_ledger_id();
+    for request in [0, 1].map(sign_request) {
+        request.verify(ledger_id).unwrap();
+        assert!(matches!(request.verify(&Digest::ZERO), Err(RequestError::OtherLedger(_))));
+        let bytes = request.as_bytes();
+        for offset in 0..bytes.len() {
+            assert_eq!(Request::parse(bytes.slice(..offset)), Err(RequestError::Truncated));
+            let mut changed = bytes.to_vec();
+            changed[offset] ^= 1;
+            let result =
+                Request::parse(changed.into()).and_then(|request| request.verify(ledger_id));
+            assert!(result.is_err(), "offset {offset}");
+        }
+        let extended = [bytes, &[0][..]].concat();
+        assert_eq!(Request::parse(extended.into()), Err(RequestError::TrailingBytes(1)));
+    }
+}
+
+#[test]
+fn request_limits_are_inclusive() {
+    let sign_sized = |trade_id_bytes, payload_bytes| {
+        let content = TestConsortium::build_content(1, &vec![0; payload_bytes]);
+        let (trade_id, after) = ("x".repeat(trade_id_bytes), Some(content.request_id));
+        let content = RequestContent { trade_id, after, ..content };
+        Request::sign(Digest::ZERO, &CONSORTIUM.client_keys[0], &content)
+    };
+    let largest = sign_sized(MAX_TRADE_ID_BYTES, MAX_PAYLOAD_BYTES).unwrap();
+    assert!(largest.as_bytes().len() <= MAX_REQUEST_BYTES);
+    assert!(matches!(sign_sized(MAX_TRADE_ID_BYTES + 1, 0), Err(RequestError::TradeIdTooLong(_))));
+    assert!(matches!(sign_sized(0, MAX_PAYLOAD_BYTES + 1), Err(RequestError::PayloadTooLarge(_))));
+    assert!(Batch::parse(vec![1; MAX_BATCH_BYTES + 1].into()).is_err());
+}
+
+proptest! {
+    #[test]
+    fn parsed_request_is_canonical(bytes in mutate_bytes(sign_request(1).as_bytes())) {
+        if let Ok(request) = Request::parse(bytes.into()) {
+            let (envelope, signature) = (request.to_envelope(), request.get_signature());
+            prop_assert_eq!(Request::assemble(&envelope, &signature, request.get_payload()), Ok(request));
+        }
+    }
+
+    #[test]
+    fn changed_batch_is_invalid_and_has_another_id(bytes in mutate_bytes(sign_batch().as_bytes())) {
+        let original = sign_batch();
+        let is_unchanged = bytes == original.as_bytes()[..];
+        if let Ok(batch) = Batch::parse(bytes.into()) {
+            prop_assert_eq!(batch.get_id() == original.get_id(), is_unchanged);
+            let validity = Batch::verify_each(&[original, batch], &CONSORTIUM.committee);
+            prop_assert_eq!(validity, [true, is_unchanged]);
+        }
+    }
+
+    #[test]
+    fn random_bytes_are_refused(bytes in prop::collection::vec(any::<u8>(), 0..600)) {
+        prop_assert!(decode::<Block>(&bytes).is_err() && decode::<CertifiedHead>(&bytes).is_err());
+        prop_assert!(decode::<Handover>(&bytes).is_err() && decode::<Seal>(&bytes).is_err());
+        let versioned = [&[1], &bytes[..]].concat();
+        prop_assert!(Request::parse(versioned.clone().into()).is_err());
+        if let Ok(batch) = Batch::parse(versioned.into()) {
+            prop_assert_eq!(Batch::verify_each(&[batch], &CONSORTIUM.committee), [false]);
+        }
+    }
+}
