@@ -1,0 +1,119 @@
+//! Measures the CPU time of the store per request, background threads included.
+//!
+//! Usage: `store_benchmark PARENT_DIRECTORY increasing|random BLOCK_COUNT`
+
+use std::error::Error;
+use std::time::{Duration, Instant};
+
+use kiravale_ledger::{Ledger, LedgerOptions, LedgerScanner};
+use kiravale_types::fixtures::TestConsortium;
+use kiravale_types::{
+    Batch, BatchHeader, BlockDraft, BlockInputs, ChainState, Digest, Envelope, Epoch, Incarnation,
+    Position, Request, RequestId, Signature, Timestamp, ValidatorIndex,
+};
+use rustix::time::{ClockId, clock_gettime};
+
+const CLIENT_COUNT: usize = 2000;
+const REQUESTS_PER_BLOCK: u64 = 400;
+const PAYLOAD: [u8; 512] = [7; 512];
+const READ_COUNT: u64 = 20_000;
+
+fn main() -> Result<(), Box<dyn Error>> {
+    let arguments: Vec<_> = std::env::args().skip(1).collect();
+    let [parent_directory, id_order, block_count] = &arguments[..] else {
+        return Err("usage: store_benchmark PARENT_DIRECTORY increasing|random BLOCK_COUNT".into());
+    };
+    let consortium = TestConsortium::new(31, CLIENT_COUNT);
+    let directory = tempfile::TempDir::with_prefix_in("ledger-benchmark-", parent_directory)?;
+    let (path, committee) = (directory.path(), &consortium.committee);
+    let open_ledger =
+        || Ledger::open(path, &consortium.genesis, committee.clone(), LedgerOptions::default());
+
+    let mut ledger = open_ledger()?;
+    let (mut build_time, mut commit_time) = (Duration::ZERO, Duration::ZERO);
+    let background_start = read_background_time();
+    for _ in 0..block_count.parse()? {
+        let draft = build_draft(&consortium, &ledger.get_chain_state(), id_order == "random");
+        let state =
+            measure_cpu_time(&mut build_time, || ledger.build(&draft))?.ok_or("no block")?;
+        let head = consortium.certify_header(state.header).into();
+        measure_cpu_time(&mut commit_time, || ledger.commit(&head))?;
+    }
+    let (reader, head) = (ledger.get_reader(), ledger.get_head().ok_or("no head")?);
+    let entry_count = head.header.entry_count;
+    let background_time = read_background_time() - background_start;
+    print_cost("build", build_time, entry_count);
+    print_cost("commit", commit_time, entry_count);
+    print_cost("background", background_time, entry_count);
+
+    for (name, window) in
+        [("recent certificate", REQUESTS_PER_BLOCK), ("old certificate", entry_count)]
+    {
+        let mut read_time = Duration::ZERO;
+        measure_cpu_time(&mut read_time, || {
+            (0..READ_COUNT).try_for_each(|_| {
+                let position = Position(entry_count - 1 - rand::random_range(0..window));
+                reader.read_certificate(position, &head).map(drop)
+            })
+        })?;
+        print_cost(name, read_time, READ_COUNT);
+    }
+
+    drop(ledger);
+    let start = Instant::now();
+    drop(open_ledger()?);
+    println!("open: {:.0?}", start.elapsed());
+    let mut scan_time = Duration::ZERO;
+    let mut scanner = LedgerScanner::open(path, committee.clone())?;
+    measure_cpu_time(&mut scan_time, || scanner.try_for_each(|block| block.map(drop)))?;
+    println!("scan: {:.0} MB/s", reader.get_byte_count() as f64 / 1e6 / scan_time.as_secs_f64());
+    Ok(())
+}
+
+/// The store verifies no signature, so the requests have none.
+fn build_draft(consortium: &TestConsortium, parent: &ChainState, is_random: bool) -> BlockDraft {
+    let ledger_id = *consortium.committee.get_ledger_id();
+    let content = TestConsortium::build_content(0, &PAYLOAD);
+    let client = consortium.client_keys[0].get_public_key();
+    let mut envelope = Envelope::new(ledger_id, client, &content).expect("the content is valid");
+    let build_request = |position: u64| {
+        envelope.client =
+            consortium.client_keys[rand::random_range(0..CLIENT_COUNT)].get_public_key();
+        let id = if is_random { rand::random() } else { u128::from(position) };
+        envelope.request_id = RequestId(id.to_be_bytes());
+        Request::assemble(&envelope, &Signature([0; 64]), &PAYLOAD).expect("the content is valid")
+    };
+    let first = parent.header.entry_count;
+    let requests: Vec<_> = (first..first + REQUESTS_PER_BLOCK).map(build_request).collect();
+    let header = BatchHeader {
+        owner: ValidatorIndex(0),
+        incarnation: Incarnation::default(),
+        sequence: parent.header.height.0,
+        parent: Digest::ZERO,
+        recent_head: parent.head,
+    };
+    let batch = Batch::sign(header, &requests, &ledger_id, &consortium.validator_keys[0]);
+    let inputs = BlockInputs { tips: vec![*batch.get_id()], ..BlockInputs::default() };
+    let (epoch, timestamp) = (Epoch(0), Timestamp(0));
+    BlockDraft { parent: parent.head, epoch, timestamp, inputs, batches: vec![batch] }
+}
+
+fn read_clock(clock: ClockId) -> Duration {
+    clock_gettime(clock).try_into().expect("CPU time is not negative")
+}
+
+fn read_background_time() -> Duration {
+    let thread_time = read_clock(ClockId::ThreadCPUTime);
+    read_clock(ClockId::ProcessCPUTime).saturating_sub(thread_time)
+}
+
+fn measure_cpu_time<T>(total: &mut Duration, run: impl FnOnce() -> T) -> T {
+    let start = read_clock(ClockId::ThreadCPUTime);
+    let result = run();
+    *total += read_clock(ClockId::ThreadCPUTime) - start;
+    result
+}
+
+fn print_cost(name: &str, time: Duration, count: u64) {
+    println!("{name}: {:.2} us", time.as_secs_f64() * 1e6 / count as f64);
+}
