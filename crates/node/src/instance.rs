@@ -164,9 +164,10 @@ impl Instance {
         #[cfg(feature = "fault-injection")]
         let emulator = transport.get_emulator().clone();
         #[cfg(feature = "fault-injection")]
-        tokio::spawn(api.serve_wrapped(api_listener, move |stream| emulator.wrap_stream(stream)));
+        let wrap_stream = move |stream| emulator.wrap_stream(stream);
         #[cfg(not(feature = "fault-injection"))]
-        tokio::spawn(api.serve(api_listener));
+        let wrap_stream = std::convert::identity;
+        tokio::spawn(api.serve_wrapped(api_listener, wrap_stream));
         tokio::spawn(transport.run(peer_listener, peer_input));
         Ok(instance)
     }

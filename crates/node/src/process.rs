@@ -1,12 +1,13 @@
-//! Runs a validator as the whole process: signals, standard input and panics.
+//! Runs a validator as the whole process: signals, standard input, logs and panics.
 
+use std::io::{self, IsTerminal};
 use std::path::Path;
-use std::{io, panic, process, thread};
+use std::{panic, process, thread};
 
 use anyhow::Result;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use signal_hook::consts::{SIGINT, SIGTERM, SIGUSR1};
 use signal_hook::iterator::Signals;
+use tracing_subscriber::filter::{EnvFilter, LevelFilter};
 
 use crate::Node;
 
@@ -19,12 +20,12 @@ pub struct RunOptions {
 }
 
 /// Runs the validator of `data_directory` until SIGTERM or SIGINT. It creates its own threads and
-/// tokio runtime, and makes a panic in any thread end the process.
+/// tokio runtime, logs to standard error, and makes a panic in any thread end the process.
 pub fn run_node(data_directory: &Path, options: RunOptions) -> Result<()> {
     // The handlers come first, so that a signal during a long recovery waits for its end.
     let mut signals = Signals::new([SIGTERM, SIGINT, SIGUSR1])?;
     abort_on_panic();
-    raise_open_file_limit();
+    install_log_subscriber();
     if options.exit_on_stdin_close {
         let signals = signals.handle();
         thread::Builder::new().name("stdin".to_owned()).spawn(move || {
@@ -42,12 +43,14 @@ pub fn run_node(data_directory: &Path, options: RunOptions) -> Result<()> {
     Ok(())
 }
 
-/// The usual soft limit of 1,024 is below the API's limit of connections.
-fn raise_open_file_limit() {
-    let limit = getrlimit(Resource::Nofile);
-    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }) {
-        tracing::warn!(%error, limit.current, "cannot raise the limit of open files");
-    }
+/// Logs to standard error, at the levels that `RUST_LOG` names or else from `info`. A subscriber
+/// that the caller has installed stays.
+fn install_log_subscriber() {
+    let filter =
+        EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).from_env_lossy();
+    // Reporting a failed write to standard error would panic, and a full disk can cause one.
+    let subscriber = tracing_subscriber::fmt().with_writer(io::stderr).log_internal_errors(false);
+    let _ = subscriber.with_ansi(io::stderr().is_terminal()).with_env_filter(filter).try_init();
 }
 
 /// A validator that has lost one thread would look alive without doing its work.

@@ -69,7 +69,7 @@ impl Downloader {
         let frame = encode(&BulkMessage::Request(RangeRequest { request_id, start_offset }));
         self.transport.send_bulk(peer, frame.into()).await.or(Err(DownloadError::Unavailable))?;
         let header = match responses.recv().await {
-            Some(Response::Header(header)) => header,
+            Some(Response::Header(header)) => *header,
             Some(Response::Chunk(_)) => {
                 Err(DownloadError::Protocol("a chunk precedes the header"))?
             }

@@ -71,7 +71,7 @@ struct RangeRequest {
 
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Response {
-    Header(RangeHeader),
+    Header(Box<RangeHeader>),
     Chunk(Bytes),
     /// The server's ledger ends before the range, or it cannot serve the range now.
     Unavailable,

@@ -88,7 +88,9 @@ impl RangeSender {
         let header = header.await?.ok_or(io::Error::from(io::ErrorKind::UnexpectedEof))?;
         let (first_offset, end_offset) =
             (header.start_offset, header.start_offset + header.byte_count);
-        self.transport.send_bulk(peer, Response::Header(header).encode_frame(request_id)).await?;
+        self.transport
+            .send_bulk(peer, Response::Header(header.into()).encode_frame(request_id))
+            .await?;
         #[cfg(feature = "fault-injection")]
         let is_corrupted = self.faults.borrow().draw_catch_up_corruption();
         for offset in (first_offset..end_offset).step_by(CHUNK_BYTES as usize) {

@@ -7,7 +7,7 @@
 //! | `ledger` | `Build`, `Commit`, imports | `BlockBuilt`, `CaughtUp` |
 //! | `log-pruner` | completed rotations | |
 //! | `ledger-check` | `CheckLedger` | `LedgerChecked` |
-//! | tokio workers | peers' frames | `Message`, `Batch`, `PeerConnected` |
+//! | `transport` | peers' frames | `Message`, `Batch`, `PeerConnected` |
 
 pub mod core_thread;
 pub mod ledger_thread;

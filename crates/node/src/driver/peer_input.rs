@@ -7,7 +7,7 @@ use kiravale_consensus::{Event, Message};
 use kiravale_network::{Channel, FrameHandler};
 use kiravale_types::encoding::decode;
 use kiravale_types::{Batch, DecodeError, ValidatorIndex};
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::catch_up::BulkRouter;
 use crate::core_handle::{CoreHandle, QueuedEvent};
@@ -23,18 +23,22 @@ const BATCH_BYTES_PER_PERMIT: usize = 32 << 10;
 pub struct PeerInput {
     core: CoreHandle,
     bulk_router: BulkRouter,
+    message_limit: InputLimit,
+    batch_limit: InputLimit,
+}
+
+/// The permits of each peer's connection on one channel.
+struct InputLimit {
     /// By validator index.
-    message_permits: Vec<Arc<Semaphore>>,
-    batch_permits: Vec<Arc<Semaphore>>,
+    semaphores: Vec<Arc<Semaphore>>,
+    bytes_per_permit: usize,
 }
 
 impl PeerInput {
     pub fn new(core: CoreHandle, bulk_router: BulkRouter, validator_count: usize) -> Self {
-        let create_semaphores = || {
-            (0..validator_count).map(|_| Arc::new(Semaphore::new(PERMITS_PER_CONNECTION))).collect()
-        };
-        let (message_permits, batch_permits) = (create_semaphores(), create_semaphores());
-        Self { core, bulk_router, message_permits, batch_permits }
+        let message_limit = InputLimit::new(validator_count, MESSAGE_BYTES_PER_PERMIT);
+        let batch_limit = InputLimit::new(validator_count, BATCH_BYTES_PER_PERMIT);
+        Self { core, bulk_router, message_limit, batch_limit }
     }
 
     async fn handle_frame(
@@ -44,21 +48,15 @@ impl PeerInput {
         frame: Bytes,
     ) -> Result<(), DecodeError> {
         let frame_bytes = frame.len();
-        let (event, semaphores, bytes_per_permit) = match channel {
+        let (event, limit) = match channel {
             Channel::Control => {
-                let event = Event::Message(peer, decode_message(&frame)?);
-                (event, &self.message_permits, MESSAGE_BYTES_PER_PERMIT)
+                (Event::Message(peer, decode_message(&frame)?), &self.message_limit)
             }
-            Channel::Lane => {
-                let event = Event::Batch(peer, Batch::parse(frame)?);
-                (event, &self.batch_permits, BATCH_BYTES_PER_PERMIT)
-            }
+            Channel::Lane => (Event::Batch(peer, Batch::parse(frame)?), &self.batch_limit),
             Channel::Bulk => return self.bulk_router.route_frame(peer, &frame).await,
         };
-        let permit_count = (1 + frame_bytes / bytes_per_permit).min(PERMITS_PER_CONNECTION);
-        let semaphore = semaphores[peer.as_usize()].clone();
-        let permit = semaphore.acquire_many_owned(permit_count as u32).await.ok();
-        self.core.inbox.push(QueuedEvent { event, _permit: permit });
+        let permit = limit.acquire_permits(peer, frame_bytes).await;
+        self.core.inbox.push(QueuedEvent { event, _permit: Some(permit) });
         Ok(())
     }
 }
@@ -80,10 +78,47 @@ impl FrameHandler for PeerInput {
     }
 }
 
+impl InputLimit {
+    fn new(validator_count: usize, bytes_per_permit: usize) -> Self {
+        let semaphores =
+            (0..validator_count).map(|_| Semaphore::new(PERMITS_PER_CONNECTION).into());
+        Self { semaphores: semaphores.collect(), bytes_per_permit }
+    }
+
+    async fn acquire_permits(
+        &self,
+        peer: ValidatorIndex,
+        frame_bytes: usize,
+    ) -> OwnedSemaphorePermit {
+        let permit_count = (1 + frame_bytes / self.bytes_per_permit).min(PERMITS_PER_CONNECTION);
+        let semaphore = self.semaphores[peer.as_usize()].clone();
+        semaphore.acquire_many_owned(permit_count as u32).await.expect("it is never closed")
+    }
+}
+
 fn decode_message(frame: &[u8]) -> Result<Message, DecodeError> {
     let (length, limit) = (frame.len(), Message::MAX_BYTES);
     if length > limit {
         return Err(DecodeError(format!("message has {length} bytes, expected at most {limit}")));
     }
     decode(frame)
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn a_flooding_peer_waits_without_delaying_another() {
+        let limit = InputLimit::new(2, MESSAGE_BYTES_PER_PERMIT);
+        let try_acquire =
+            |peer, bytes| limit.acquire_permits(ValidatorIndex(peer), bytes).now_or_never();
+        let queued: Vec<_> = std::iter::from_fn(|| try_acquire(0, 100)).collect();
+        assert_eq!(queued.len(), PERMITS_PER_CONNECTION);
+        assert!(try_acquire(1, Message::MAX_BYTES).is_some());
+        drop(queued);
+        assert!(try_acquire(0, Message::MAX_BYTES).is_some());
+    }
 }
