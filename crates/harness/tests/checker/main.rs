@@ -4,3 +4,4 @@ mod files;
 mod liveness;
 mod run;
 mod safety;
+mod stored_ledger;
