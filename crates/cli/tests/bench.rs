@@ -1,0 +1,148 @@
+//! Runs `kiravale bench` as a user does.
+#![cfg(feature = "fault-injection")]
+
+use std::fs;
+use std::path::Path;
+use std::process::{Command, Output};
+
+use kiravale_harness::checker::check_histories;
+use kiravale_harness::history::read_histories;
+use serde_json::Value;
+
+const WORKLOAD: &str = r#"
+name = "test"
+seed = 1
+duration_s = 8
+load = [{ duration_s = 2, rate = 50 }, { duration_s = 6, rate = 100 }]
+payload = [{ bytes = 300, weight = 50 }, { bytes = 100_000, weight = 1 }]
+
+[topology]
+sites = ["east", "west"]
+validators_per_site = [2, 2]
+round_trip_ms = [[2, 40], [40, 2]]
+jitter_ms = 1
+loss_percent = 0.1
+
+[clients]
+count = 12
+member_skew = 1.0
+trade_count = 100
+retry_duplicate_percent = 2
+dependent_percent = 5
+
+[auditors]
+count = 1
+mode = "tail"
+"#;
+
+/// Runs `WORKLOAD` with `faults` in `directory`, and asserts that no validator data remains.
+fn run_bench(directory: &Path, faults: &str, arguments: &[&str]) -> Output {
+    fs::write(directory.join("workload.toml"), format!("{WORKLOAD}\n{faults}")).unwrap();
+    let data_directory = directory.join("data");
+    fs::create_dir(&data_directory).unwrap();
+    fs::write(data_directory.join("unrelated"), "").unwrap();
+    let output = Command::new(env!("CARGO_BIN_EXE_kiravale"))
+        .current_dir(directory)
+        .args(["bench", "workload.toml", "--data-directory", "data", "--report", "report.json"])
+        .args(["--log-directory", "logs"])
+        .args(arguments)
+        .output()
+        .unwrap();
+    let names = fs::read_dir(data_directory).unwrap().map(|entry| entry.unwrap().file_name());
+    assert_eq!(names.collect::<Vec<_>>(), ["unrelated"]);
+    output
+}
+
+/// Reads the report, and asserts that the run kept every promise and certified every request.
+fn read_correct_report(directory: &Path, output: &Output) -> Value {
+    let text = fs::read_to_string(directory.join("report.json"));
+    let report: Value =
+        serde_json::from_str(&text.unwrap_or_else(|_| panic!("{output:?}"))).unwrap();
+    assert_eq!(report["violations"], Value::Array(Vec::new()));
+    assert_eq!(report["errors"], Value::Array(Vec::new()));
+    assert_eq!(report["certified_count"], report["offered_count"]);
+    // An overloaded test machine can make the generator miss its schedule.
+    let is_valid = report["invalid_reasons"] == Value::Array(Vec::new());
+    assert_eq!(output.status.success(), is_valid, "{output:?}");
+    report
+}
+
+#[test]
+fn survives_a_crash_of_the_sequencer() {
+    let directory = tempfile::tempdir().unwrap();
+    let faults = r#"
+        [[fault]]
+        at_s = 2
+        kind = "crash"
+        target = ["leader"]
+        duration_s = 4
+
+        [[fault]]
+        at_s = 1
+        kind = "invalid_requests"
+        target = ["clients:2"]
+        duration_s = 2
+        rate = 30
+
+        [[fault]]
+        at_s = 1
+        kind = "conflicting_requests"
+        target = ["clients:1"]
+        duration_s = 2
+        rate = 10
+    "#;
+    let arguments = ["--history", "history", "--data-directory", "3=data"];
+    let output = run_bench(directory.path(), faults, &arguments);
+    let report = read_correct_report(directory.path(), &output);
+
+    let offered_count = report["offered_count"].as_u64().unwrap();
+    assert!((600..800).contains(&offered_count));
+    assert_eq!(report["phases"].as_array().unwrap().len(), 2);
+    assert_eq!(report["mode_switches"][0]["to"], "bft");
+    let faults = report["faults"].as_array().unwrap();
+    let crash = faults.iter().find(|fault| fault["kind"] == "crash").unwrap();
+    assert_eq!(report["catch_ups"][0]["validator"], crash["validators"][0]);
+    assert!(report["catch_ups"][0]["bytes"].as_u64().unwrap() > 0);
+    assert!(report["auditors"][0]["entry_count"].as_u64().unwrap() > offered_count);
+
+    let histories = read_histories(&directory.path().join("history")).unwrap();
+    assert_eq!(histories[0].ledgers.len(), 4);
+    assert!(histories[0].submissions.len() as u64 > offered_count);
+    assert_eq!(check_histories(&histories).unwrap().violations, []);
+}
+
+#[test]
+fn an_unfired_trigger_makes_a_pinned_run_invalid() {
+    let directory = tempfile::tempdir().unwrap();
+    let faults = r#"
+        [[fault]]
+        at_s = 0
+        kind = "pause"
+        target = ["random:1"]
+        duration_s = 1
+        trigger = "optimistic_mode_entered"
+    "#;
+    let output = run_bench(directory.path(), faults, &["--mode", "bft", "--load-scale", "0.1"]);
+    let report = read_correct_report(directory.path(), &output);
+    assert!(report["offered_count"].as_u64().unwrap() < 120);
+    assert_eq!(report["mode_switches"], Value::Array(Vec::new()));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("the trigger did not fire"));
+}
+
+#[test]
+fn refuses_an_unsupported_fault_before_it_starts() {
+    let directory = tempfile::tempdir().unwrap();
+    let faults = r#"
+        [[fault]]
+        at_s = 1
+        kind = "byzantine"
+        target = ["random:1"]
+        duration_s = 1
+        behavior = "split_view"
+    "#;
+    let output = run_bench(directory.path(), faults, &[]);
+    assert!(!output.status.success());
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(message.contains("behavior split_view is not supported"), "{message}");
+    assert!(!directory.path().join("logs").exists());
+}
