@@ -167,7 +167,7 @@ impl Instance {
         let wrap_stream = move |stream| emulator.wrap_stream(stream);
         #[cfg(not(feature = "fault-injection"))]
         let wrap_stream = std::convert::identity;
-        tokio::spawn(api.serve_wrapped(api_listener, wrap_stream));
+        tokio::spawn(api.serve(api_listener, wrap_stream));
         tokio::spawn(transport.run(peer_listener, peer_input));
         Ok(instance)
     }

@@ -18,6 +18,7 @@ use crate::{Error, ValidatorClient};
 const GRACE_PERIOD: Duration = Duration::from_millis(400);
 /// The most probes in flight. A further one replaces them.
 const MAX_PROBE_COUNT: usize = 4;
+const MAX_TIMEOUT_EXPONENT: u32 = 3;
 
 #[derive(Default)]
 pub(super) struct Probes {
@@ -25,8 +26,13 @@ pub(super) struct Probes {
     targets: ValidatorSet,
     /// A probe that has committed, and the time by which its suspect must answer older requests.
     committed: Option<(Probe, Instant)>,
+    /// The last target. While certificates stay late, its connection saves a handshake per probe.
+    last_target: Option<ValidatorClient>,
     /// When the last certificate arrived, if it came after the response timeout.
     late_certificate_at: Option<Instant>,
+    /// The changes of validator that silence has caused since the last timely certificate. Each
+    /// doubles the timeout, so that clients do not sustain an overload by resending.
+    change_count: u32,
 }
 
 /// A request that was sent to `target` at `started_at`, because `suspect` was silent.
@@ -44,6 +50,9 @@ impl Probes {
 
     pub fn record_certificate(&mut self, is_late: bool, now: Instant) {
         self.late_certificate_at = is_late.then_some(now);
+        if !is_late {
+            (self.last_target, self.change_count) = (None, 0);
+        }
     }
 
     pub fn cancel_all(&mut self) {
@@ -57,17 +66,20 @@ impl Probes {
 impl Submitter {
     /// Probes if the oldest transmission has timed out, and returns when to check again.
     pub(super) fn check_silence(&mut self, now: Instant) -> Instant {
-        let response_timeout = self.get_response_timeout();
+        let exponent = self.probes.change_count.min(MAX_TIMEOUT_EXPONENT);
+        let response_timeout = self.get_response_timeout() * (1 << exponent);
         let oldest = self.queue.iter_sent().min_by_key(|(_, sent)| sent.sent_at);
         let timeout_at = oldest.map_or(now, |(_, sent)| sent.sent_at) + response_timeout;
         let Some((sequence, sent)) = oldest.filter(|_| timeout_at <= now) else {
             self.probes.cancel_all();
-            return timeout_at;
+            // A timely certificate may shorten the timeout before `timeout_at`.
+            return timeout_at.min(now + self.get_response_timeout());
         };
         // A validator that drops requests, and answers them once a probe commits them, is never
         // overdue. It shows as two timeouts in a row, with no timely certificate between them.
         let is_repeated = self.probes.late_certificate_at.is_some_and(|time| time <= sent.sent_at);
         if is_repeated && self.current == Some(sent.validator) {
+            self.probes.change_count += 1;
             self.router.record_fault(sent.validator, now);
             self.leave_current_validator(now);
         }
@@ -110,6 +122,7 @@ impl Submitter {
             |sent: Transmission| sent.validator == suspect && sent.sent_at < started_at;
         if self.queue.iter_sent().any(|(_, sent)| is_overdue(sent)) {
             let error = Error::new_unavailable(suspect, "requests are unanswered");
+            self.probes.change_count += 1;
             self.abandon_validator(suspect, &error, now);
             if self.current.is_none() {
                 self.set_current_validator(target.get_validator());
@@ -123,12 +136,17 @@ impl Submitter {
         }
         let targets = self.probes.targets;
         let is_eligible = |validator| validator != suspect && !targets.contains(validator);
+        let last_target = self.probes.last_target.as_ref().map(ValidatorClient::get_validator);
+        let last_target = last_target
+            .filter(|&target| is_eligible(target) && !self.router.is_avoided(target, now));
         if self.probes.committed.is_none()
-            && let Some(target) = self.router.choose_validator(is_eligible, now)
+            && let Some(target) =
+                last_target.or_else(|| self.router.choose_validator(is_eligible, now))
             && let Some(request) = self.queue.get_request(sequence).cloned()
         {
             self.probes.targets.insert(target);
             let target = self.reader.pool.select_validator(target);
+            self.probes.last_target = Some(target.clone());
             self.probes.tasks.push(Box::pin(async move {
                 let outcome = target.submit_signed(&request).await;
                 Event::ProbeEnded(Probe { sequence, suspect, target, started_at: now }, outcome)

@@ -32,7 +32,6 @@ impl FalseReplies {
                 submitted: request.clone(),
                 position: Position(head.header.entry_count.saturating_sub(1)),
                 head,
-                committed_at: None,
             },
             (1, _) => Decision::Rejected(Rejection::Invalid(RequestError::Signature)),
             (2, _) => Decision::Rejected(Rejection::UnauthorizedAuthor),

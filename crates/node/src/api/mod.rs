@@ -85,13 +85,9 @@ impl Api {
         }))
     }
 
-    /// Serves clients. Dropping the future closes every connection.
-    pub async fn serve(self, listener: TcpListener) {
-        self.serve_wrapped(listener, |stream| stream).await;
-    }
-
-    /// Serves like [`Api::serve`], with `wrap_stream` applied to each socket below TLS.
-    pub async fn serve_wrapped<S: AsyncRead + AsyncWrite + Send + Unpin + 'static>(
+    /// Serves clients, with `wrap_stream` applied to each socket below TLS. Dropping the future
+    /// closes every connection.
+    pub async fn serve<S: AsyncRead + AsyncWrite + Send + Unpin + 'static>(
         self,
         listener: TcpListener,
         wrap_stream: impl Fn(TcpStream) -> S,

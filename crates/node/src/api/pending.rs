@@ -39,7 +39,6 @@ impl PendingTable {
 
     /// Answers the waiters whose requests `blocks` record or skip. `head` covers the blocks.
     pub fn resolve_blocks(&self, blocks: &[Arc<LedgerBlock>], head: &Arc<CertifiedHead>) {
-        let committed_at = Some(Instant::now());
         for block in blocks {
             let mut waiters = self.0.lock();
             let entries = (block.get_first_position().0..).map(Position).zip(&block.entries);
@@ -50,7 +49,7 @@ impl PendingTable {
             let recorded: Vec<_> = recorded.collect();
             drop(waiters);
             for (position, waiters) in recorded {
-                send_recorded(waiters, position, head, committed_at);
+                send_recorded(waiters, position, head);
             }
             for skipped in &block.skipped {
                 let decision = match skipped.reason {
@@ -70,7 +69,7 @@ impl PendingTable {
     /// Answers every waiter of `key`, which is recorded at `position` below `head`.
     pub fn resolve_key(&self, key: &RequestKey, position: Position, head: &Arc<CertifiedHead>) {
         let waiters = self.0.lock().remove(key);
-        send_recorded(waiters.unwrap_or_default(), position, head, None);
+        send_recorded(waiters.unwrap_or_default(), position, head);
     }
 
     /// Answers the oldest waiter that submitted exactly `request`.
@@ -99,14 +98,9 @@ impl PendingTable {
     }
 }
 
-fn send_recorded(
-    waiters: Vec<Waiter>,
-    position: Position,
-    head: &Arc<CertifiedHead>,
-    committed_at: Option<Instant>,
-) {
+fn send_recorded(waiters: Vec<Waiter>, position: Position, head: &Arc<CertifiedHead>) {
     for Waiter { request: submitted, ticket, .. } in waiters {
         let head = head.clone();
-        ticket.send_decision(Decision::Recorded { submitted, position, head, committed_at });
+        ticket.send_decision(Decision::Recorded { submitted, position, head });
     }
 }

@@ -1,7 +1,7 @@
 //! One caller's sequence of submissions, and their outcomes.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use kiravale_consensus::RefusalReason;
@@ -16,8 +16,10 @@ use super::Handlers;
 
 /// The most request bytes of one session without an outcome.
 const MAX_SESSION_BYTES: usize = 16 << 20;
-/// For this long after its commit, an entry and its proof are expected to be in memory.
-const CACHE_RESIDENCE_TIME: Duration = Duration::from_secs(1);
+/// This many of the newest entries, 26 s at peak load, are expected in memory or in the page cache
+/// and are read without a change of thread. The backlog of a mode switch and its duplicates must
+/// not take the slower path (`journal/client-failover.md`).
+const CACHED_ENTRY_COUNT: u64 = 1 << 20;
 /// A hint names this many validators, drawn from the nearest ones.
 const ALTERNATIVE_COUNT: usize = 3;
 /// A peer that lags more than this is not named in a hint.
@@ -56,8 +58,6 @@ pub(super) enum Decision {
         submitted: Request,
         position: Position,
         head: Arc<CertifiedHead>,
-        /// `None` if the entry may be old.
-        committed_at: Option<Instant>,
     },
     Refused(RefusalCause),
     Rejected(Rejection),
@@ -134,8 +134,11 @@ impl Session {
 
     pub async fn build_outcome(&self, decided: Decided) -> Outcome {
         match decided.decision {
-            Decision::Recorded { submitted, position, head, committed_at } => {
-                let is_cached = committed_at.is_some_and(|at| at.elapsed() < CACHE_RESIDENCE_TIME);
+            Decision::Recorded { submitted, position, head } => {
+                let entry_count = self.handlers.context.core.get_status().entry_count;
+                let newer_count =
+                    entry_count.max(head.header.entry_count).saturating_sub(position.0);
+                let is_cached = newer_count <= CACHED_ENTRY_COUNT;
                 let read = self.handlers.read_certificate(position, head, is_cached);
                 let Ok(Some(certificate)) = read.await else {
                     return self.build_refusal(RefusalCause::NotReady);

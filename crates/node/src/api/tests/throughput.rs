@@ -1,6 +1,7 @@
-//! The measurement behind the CPU figures in `docs/api.md`.
+//! The measurements behind the figures in `docs/api.md`.
 
 use std::fs;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use futures::StreamExt;
@@ -10,17 +11,44 @@ use kiravale_types::Request;
 use kiravale_types::fixtures::TestConsortium;
 use tokio::runtime::{Builder, Runtime};
 
-use super::cluster::Cluster;
+use super::cluster::{Cluster, LaneBehavior};
 
 const CLIENT_COUNT: usize = 2000;
 const CLIENT_RATE: f64 = 20.0;
 const DURATION_S: f64 = 8.0;
+const FAULT_START: Duration = Duration::from_secs(2);
 
 #[test]
 #[ignore = "a measurement that needs about 10 cores and Linux"]
-fn measure_cpu_at_peak_load() {
+fn measure_without_faults() {
+    measure_peak_load(async |_| {});
+}
+
+#[test]
+#[ignore = "a measurement that needs about 10 cores and Linux"]
+fn measure_crashed_validator() {
+    measure_peak_load(async |cluster| cluster.crash_validator(0).await);
+}
+
+#[test]
+#[ignore = "a measurement that needs about 10 cores and Linux"]
+fn measure_dropping_validator() {
+    measure_peak_load(async |cluster| *cluster.validators[0].behavior.lock() = LaneBehavior::Drop);
+}
+
+#[test]
+#[ignore = "a measurement that needs about 10 cores and Linux"]
+fn measure_stalled_ledger() {
+    measure_peak_load(async |cluster| {
+        cluster.is_stalled.store(true, Ordering::Relaxed);
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        cluster.is_stalled.store(false, Ordering::Relaxed);
+    });
+}
+
+fn measure_peak_load(inject_fault: impl AsyncFnOnce(&Cluster)) {
     let (server_runtime, client_runtime) =
-        (build_runtime("api-server"), build_runtime("api-client"));
+        (build_runtime("api-server", 16), build_runtime("api-client", 4));
     let cluster = server_runtime.block_on(Cluster::start_sized(31, CLIENT_COUNT));
     let _context = client_runtime.enter();
     let request_count = (CLIENT_RATE * DURATION_S) as u128;
@@ -36,6 +64,10 @@ fn measure_cpu_at_peak_load() {
     let threads = ["api-client", "api-server"].map(|name| (name, read_cpu_seconds(name)));
     let tasks: Vec<_> =
         workloads.into_iter().map(|it| tokio::spawn(drive_client(it.0, it.1))).collect();
+    server_runtime.block_on(async {
+        tokio::time::sleep(FAULT_START).await;
+        inject_fault(&cluster).await;
+    });
     let results = client_runtime.block_on(futures::future::try_join_all(tasks)).unwrap();
     let mut latencies = results.concat();
     latencies.sort();
@@ -45,7 +77,10 @@ fn measure_cpu_at_peak_load() {
         println!("{name}: {request_us:.1} us per request");
     }
     let [p50, p99] = [50, 99].map(|percent| latencies[latencies.len() * percent / 100]);
-    println!("{} requests, p50 {p50:?}, p99 {p99:?}", latencies.len());
+    let (request_count, maximum) = (latencies.len(), latencies.last().unwrap());
+    let resent_count = cluster.get_lane_request_counts().iter().sum::<usize>() - request_count;
+    println!("{request_count} requests, {resent_count} resent to a lane");
+    println!("latency p50 {p50:?}, p99 {p99:?}, maximum {maximum:?}");
 }
 
 /// Submits with Poisson arrivals, and returns the latencies from the scheduled times.
@@ -67,8 +102,13 @@ async fn drive_client(client: Client, requests: Vec<Request>) -> Vec<Duration> {
     }
 }
 
-fn build_runtime(name: &str) -> Runtime {
-    Builder::new_multi_thread().worker_threads(4).thread_name(name).enable_all().build().unwrap()
+fn build_runtime(name: &str, thread_count: usize) -> Runtime {
+    Builder::new_multi_thread()
+        .worker_threads(thread_count)
+        .thread_name(name)
+        .enable_all()
+        .build()
+        .unwrap()
 }
 
 /// Sums the user and system time, in ticks of 10 ms, of the threads with `thread_name`.
