@@ -76,7 +76,14 @@ pub(super) async fn execute_workload(
         recorder: recorder.clone(),
         has_random_ids: options.random_request_ids,
     };
-    let wait_for_mode = async || cluster.wait_for_mode(mode, START_TIMEOUT).await.map(drop);
+    let wait_for_mode = async || {
+        let epoch = cluster.wait_for_mode(mode, START_TIMEOUT).await?.epoch;
+        // An epoch that the monitor sees only after time 0 would count as a switch.
+        monitor
+            .wait_until(|view| view.epochs.last().filter(|it| it.epoch >= epoch).map(drop))
+            .await;
+        Ok(())
+    };
     let auditors = TailAuditors::start(consortium, &auditors, &recorder, Position(0))?;
     let generator = LoadGenerator::start(workload, schedule, load_setup, wait_for_mode).await?;
     let start = generator.get_start();

@@ -8,7 +8,7 @@ use anyhow::{Result, bail};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt};
-use kiravale_client::{Client, Consortium, ValidatorClient};
+use kiravale_client::{Client, Consortium, Error, ValidatorClient};
 use kiravale_types::limits::MAX_PAYLOAD_BYTES;
 use kiravale_types::{
     Digest, EntryKind, Envelope, Position, PublicKey, Request, RequestContent, RequestId,
@@ -17,7 +17,7 @@ use kiravale_types::{
 use rand::{Rng, RngExt};
 use strum::VariantArray;
 use tokio::task::JoinSet;
-use tokio::time::{sleep, sleep_until, timeout};
+use tokio::time::{sleep, sleep_until, timeout, timeout_at};
 
 use crate::bench::Monitor;
 use crate::history::{Purpose, Recorder};
@@ -26,7 +26,7 @@ use crate::workload::{ClientFault, FaultKind, InvalidVariant};
 
 /// An arrival is skipped while this many operations of the fault are unfinished.
 const MAX_OPERATION_COUNT: usize = 10_000;
-const SUBMISSION_TIMEOUT: Duration = Duration::from_secs(10);
+const INVALID_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const REQUEST_LIFETIME: Duration = Duration::from_secs(3600);
 const PAYLOAD_BYTES: usize = 512;
 
@@ -41,9 +41,10 @@ pub(super) struct FaultClients<'a> {
 struct FaultClient {
     key: SecretKey,
     client: Client,
-    home: ValidatorIndex,
-    /// Its own validator and the next one.
-    validators: [ValidatorClient; 2],
+    /// Has the same key and prefers the next validator.
+    second_client: Client,
+    /// Its own validator, without failover.
+    validator: ValidatorClient,
 }
 
 type Operation = BoxFuture<'static, ()>;
@@ -58,19 +59,23 @@ impl<'a> FaultClients<'a> {
         let validator_count = consortium.get_committee().get_size() as u16;
         let create_client = |participant: &Participant| {
             let (client, home) = (participant.create_client(consortium)?, participant.home);
-            let validators = [home, ValidatorIndex((home.0 + 1) % validator_count)]
-                .map(|validator| client.select_validator(validator));
-            Ok(FaultClient { key: participant.key.clone(), client, home, validators })
+            let next = ValidatorIndex((home.0 + 1) % validator_count);
+            let second_client =
+                Participant { home: next, ..participant.clone() }.create_client(consortium)?;
+            let (key, validator) = (participant.key.clone(), client.select_validator(home));
+            Ok(FaultClient { key, client, second_client, validator })
         };
         let clients = participants.iter().map(create_client).collect::<Result<_>>()?;
         Ok(Self { consortium, recorder, monitor, clients })
     }
 
-    /// Starts operations at Poisson arrivals until `end`, and returns their number.
+    /// Starts operations at Poisson arrivals until `end`, and returns their number. It cancels
+    /// those that are unfinished at `cancel_time`.
     pub async fn run_fault(
         &self,
         kind: &FaultKind,
         end: Instant,
+        cancel_time: Instant,
         mut rng: impl Rng,
     ) -> Result<u64> {
         let (rate, min_age) = match kind {
@@ -105,19 +110,21 @@ impl<'a> FaultClients<'a> {
                     let variants = variants.as_deref().unwrap_or(InvalidVariant::VARIANTS);
                     let variant = variants[rng.random_range(0..variants.len())];
                     let bytes = self.build_invalid_request(client, variant, &mut rng)?;
-                    self.submit_bytes(&client.validators[0], bytes, Purpose::Invalid)
+                    submit_invalid(self.recorder.clone(), client.validator.clone(), bytes).boxed()
                 }
                 FaultKind::ConflictingRequests(_) => {
                     self.submit_conflict(client, min_age, &mut rng)?
                 }
                 FaultKind::ReplayRequests(_) if old_entry_count == 0 => continue,
                 FaultKind::ReplayRequests(_) => self.replay_entry(client, old_position),
-                _ => stall_stream(&client.validators[0], old_position, end),
+                _ => stall_stream(&client.validator, old_position, end),
             });
             operation_count += 1;
         }
         sleep_until(end.into()).await;
-        operations.join_all().await;
+        let wait_for_all = async { while operations.join_next().await.is_some() {} };
+        _ = timeout_at((cancel_time + min_age).into(), wait_for_all).await;
+        operations.shutdown().await;
         Ok(operation_count)
     }
 
@@ -157,7 +164,7 @@ impl<'a> FaultClients<'a> {
     /// Returns a registered key of another member: a client's if there is one.
     fn find_foreign_key(&self, client: &FaultClient) -> PublicKey {
         let members = &self.consortium.get_genesis().members;
-        let member = &members[usize::from(client.home.0 == 0)];
+        let member = &members[usize::from(client.validator.get_validator().0 == 0)];
         member.clients.first().copied().unwrap_or(member.validator.public_key)
     }
 
@@ -169,43 +176,28 @@ impl<'a> FaultClients<'a> {
         rng: &mut impl Rng,
     ) -> Result<Operation> {
         let request_id = RequestId::generate();
-        let mut build_submission = |validator| {
+        let mut build_submission = |sender: &Client| {
             let content = build_content(request_id, rng);
             let request = Request::sign(self.get_ledger_id(), &client.key, &content)?;
-            anyhow::Ok(self.submit_bytes(
-                validator,
-                request.as_bytes().clone(),
-                Purpose::Conflicting,
-            ))
+            let (recorder, sender) = (self.recorder.clone(), sender.clone());
+            anyhow::Ok(submit_valid(recorder, sender, request, Purpose::Conflicting))
         };
-        let first = build_submission(&client.validators[0])?;
-        let second = build_submission(&client.validators[1])?;
+        let first = build_submission(&client.client)?;
+        let second = build_submission(&client.second_client)?;
         Ok(futures::future::join(first, sleep(delay).then(|()| second)).map(drop).boxed())
     }
 
     /// Reads the entry at `position` and submits its bytes again.
     fn replay_entry(&self, client: &FaultClient, position: Position) -> Operation {
-        let (reader, validator) = (client.client.clone(), client.validators[0].clone());
-        let recorder = self.recorder.clone();
+        let (recorder, client) = (self.recorder.clone(), client.client.clone());
         let replay = async move {
-            let certificate = timeout(SUBMISSION_TIMEOUT, reader.get_entry(position)).await;
-            let Ok(Ok(Some(certificate))) = certificate else { return };
+            let Ok(Some(certificate)) = client.get_entry(position).await else { return };
             let request = certificate.entry.request;
             if !request.get_kind().is_system() {
-                submit_bytes(recorder, validator, request.as_bytes().clone(), Purpose::Replay)
-                    .await;
+                submit_valid(recorder, client, request, Purpose::Replay).await;
             }
         };
         replay.boxed()
-    }
-
-    fn submit_bytes(
-        &self,
-        validator: &ValidatorClient,
-        bytes: Bytes,
-        purpose: Purpose,
-    ) -> Operation {
-        submit_bytes(self.recorder.clone(), validator.clone(), bytes, purpose).boxed()
     }
 
     fn get_ledger_id(&self) -> Digest {
@@ -213,18 +205,22 @@ impl<'a> FaultClients<'a> {
     }
 }
 
-async fn submit_bytes(
-    recorder: Recorder,
-    validator: ValidatorClient,
-    bytes: Bytes,
-    purpose: Purpose,
-) {
+/// It fails over, because the checker demands an answer to every valid request.
+async fn submit_valid(recorder: Recorder, client: Client, request: Request, purpose: Purpose) {
+    let pending = recorder.start_submission(&request, purpose, Instant::now());
+    record_result(pending, &client.submit_signed(request).await);
+}
+
+/// It bypasses the SDK's own checks.
+async fn submit_invalid(recorder: Recorder, validator: ValidatorClient, bytes: Bytes) {
     let pending = match Request::parse(bytes.clone()) {
-        Ok(request) => recorder.start_submission(&request, purpose, Instant::now()),
+        Ok(request) => recorder.start_submission(&request, Purpose::Invalid, Instant::now()),
         Err(_) => recorder.start_malformed_submission(&bytes, Instant::now()),
     };
-    if let Ok(result) = timeout(SUBMISSION_TIMEOUT, validator.submit_bytes(bytes)).await {
-        record_result(pending, &result);
+    match timeout(INVALID_REQUEST_TIMEOUT, validator.submit_bytes(bytes)).await {
+        Ok(Err(error @ Error::Rejected { .. })) => pending.finish_rejected(error.to_string()),
+        Ok(result) => record_result(pending, &result),
+        Err(_) => drop(pending),
     }
 }
 
@@ -232,7 +228,7 @@ async fn submit_bytes(
 fn stall_stream(validator: &ValidatorClient, start: Position, end: Instant) -> Operation {
     let mut stream = validator.follow(Some(start));
     let stall = async move {
-        _ = tokio::time::timeout_at(end.into(), stream.next()).await;
+        _ = timeout_at(end.into(), stream.next()).await;
         sleep_until(end.into()).await;
     };
     stall.boxed()

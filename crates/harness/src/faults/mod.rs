@@ -30,7 +30,7 @@ pub use environment::Environment;
 pub use support::check_support;
 use targets::{Leadership, TargetContext};
 
-use crate::bench::{ClusterView, Monitor};
+use crate::bench::{ClusterView, Monitor, PROGRESS_TIMEOUT};
 use crate::history::Recorder;
 use crate::load::Participant;
 use crate::report::{CatchUp, Injection};
@@ -170,7 +170,8 @@ impl Injector<'_> {
         let consortium = environment.get_cluster().get_consortium();
         let started_at = Instant::now();
         let clients = FaultClients::new(participants, consortium, recorder, monitor)?;
-        let operation_count = clients.run_fault(&fault.kind, end, rng).await?;
+        let operation_count =
+            clients.run_fault(&fault.kind, end, self.end + PROGRESS_TIMEOUT, rng).await?;
         self.record_injection(fault_index, started_at, Vec::new(), Some(operation_count));
         Ok(())
     }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt};
-use kiravale_client::{Client, Consortium, ValidatorClient};
+use kiravale_client::{Client, Consortium};
 use kiravale_types::{SecretKey, Timestamp, ValidatorIndex};
 use rand::RngExt;
 use tokio::sync::SetOnce;
@@ -25,7 +25,6 @@ const CLIENTS_PER_THREAD: usize = 1000;
 const CONCURRENT_CONNECT_COUNT: usize = 128;
 /// Without `request_deadline_s`, a request outlives the run by this much.
 const LIFETIME_MARGIN: Duration = Duration::from_secs(3600);
-const DUPLICATE_TIMEOUT: Duration = Duration::from_secs(15);
 /// The number of requests whose signing time predicts that of all.
 const SIGNING_SAMPLE_COUNT: usize = 10_000;
 
@@ -60,8 +59,8 @@ struct LoadState {
 
 struct LoadClient {
     client: Client,
-    /// Where its duplicates go. It connects on first use.
-    duplicate_target: ValidatorClient,
+    /// Has the same key and prefers another validator. It connects on first use.
+    duplicate_client: Client,
     worker_index: usize,
 }
 
@@ -205,10 +204,8 @@ impl LoadState {
         let arrival = &self.arrivals[index];
         let request = self.requests.build_request(index, arrival);
         let pending = self.recorder.start_submission(&request, Purpose::Duplicate, scheduled_at);
-        let target = &self.clients[arrival.client as usize].duplicate_target;
-        if let Ok(result) = timeout(DUPLICATE_TIMEOUT, target.submit_signed(&request)).await {
-            record_result(pending, &result);
-        }
+        let client = &self.clients[arrival.client as usize].duplicate_client;
+        record_result(pending, &client.submit_signed(request).await);
     }
 }
 
@@ -228,8 +225,10 @@ async fn connect_clients(
         let task = workers.get_handle(worker_index).spawn(async move {
             let client = participant.create_client(&consortium)?;
             client.connect().await?;
-            let duplicate_target = client.select_validator(ValidatorIndex(other as u16));
-            anyhow::Ok(LoadClient { client, duplicate_target, worker_index })
+            let home = ValidatorIndex(other as u16);
+            let duplicate_client =
+                Participant { home, ..participant }.create_client(&consortium)?;
+            anyhow::Ok(LoadClient { client, duplicate_client, worker_index })
         });
         task.await?.with_context(|| format!("client {index} cannot connect"))
     };
