@@ -1,0 +1,123 @@
+//! Views that could deadlock or waste time. `z` leads view 1; `a`, `b` and `c` are honest.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use kiravale_consensus::{Behavior, Message, get_leader_order};
+use kiravale_simulator::{LinkFaults, Packet};
+use kiravale_types::VoteKind::{Accept, Finalize, Notarize, Nullify};
+use kiravale_types::{Epoch, View};
+
+use crate::script::{has_kind, run_bft, run_optimistic, run_with_settings};
+
+/// B2: `c` never votes notarize in view 1 and `a` cannot vote nullify, so only the certificate in
+/// the log of `a` can end it.
+#[test]
+fn notarization_survives_the_restart_of_its_only_holder() {
+    run_bft(|script| {
+        let [a, b, c, z] = script.assign_roles();
+        let is_proposal_for_c = move |packet: &Packet| {
+            matches!(packet.get_message(), Some(Message::BftProposal(proposal))
+                if packet.destination == c && proposal.vote.body.round == 1)
+        };
+        script.drop_packets(move |packet| {
+            is_proposal_for_c(packet)
+                || (has_kind(packet, Notarize) && packet.destination != a)
+                || (has_kind(packet, Nullify) && packet.source == z)
+        });
+        script.submit_new_request(a);
+        script.wait_for_votes(&[a], Finalize, Epoch(0))?;
+        script.kill_node(z);
+        script.cut_power(a);
+        script.wait_for_votes(&[b, c], Nullify, Epoch(0))?;
+        assert_eq!([b, c].map(|node| script.read_status(node).view), [View(1); 2]);
+        script.drop_packets(is_proposal_for_c);
+        script.start_node(a)?;
+        script.require_progress(&[a, b, c])
+    });
+}
+
+/// B6, and T2: notarize and nullify in one view are legal.
+#[test]
+fn validators_that_enter_a_view_differently_agree_afterwards() {
+    run_bft(|script| {
+        let [a, b, c, z] = script.assign_roles();
+        let ends_view_1 = |packet: &Packet| {
+            packet
+                .get_vote()
+                .is_some_and(|vote| vote.round == 1 && matches!(vote.kind, Notarize | Nullify))
+        };
+        script.hold_packets(ends_view_1);
+        script.submit_new_request(a);
+        script.wait_for_votes(&[a, b, c, z], Notarize, Epoch(0))?;
+        script.wait_for_votes(&[a, b, c, z], Nullify, Epoch(0))?;
+        script.kill_node(z);
+        script.release_packets(|packet| {
+            has_kind(packet, if packet.destination == a { Notarize } else { Nullify })
+        });
+        script.wait_until("all enter view 2", |script| {
+            [a, b, c].iter().all(|&node| script.read_status(node).view == View(2))
+        })?;
+        script.run_for_ms(100)?;
+        script.deliver_all();
+        script.require_progress(&[a, b, c])
+    });
+}
+
+/// B5, B6.
+#[test]
+fn ten_adjacent_leaders_with_late_empty_proposals_delay_no_commit_beyond_the_limit() {
+    run_with_settings(
+        31,
+        |settings| settings.parameters.pin_bft_mode = true,
+        |script| {
+            let order = get_leader_order(&script.get_consortium().committee, Epoch(0));
+            let order: Vec<_> = order.into_iter().map(|validator| validator.as_usize()).collect();
+            let (byzantine, honest) = (&order[1..=10], &order[11..]);
+            assert_eq!(
+                script.read_status(0).leader.map(|leader| leader.as_usize()),
+                Some(byzantine[0])
+            );
+            byzantine
+                .iter()
+                .for_each(|&node| script.set_behavior(node, Some(Behavior::ProposeEmpty)));
+            let added_delay = Duration::from_millis(350);
+            script.set_link_faults(
+                byzantine,
+                &order,
+                LinkFaults { added_delay, ..LinkFaults::default() },
+            );
+            script.require_progress(honest)?;
+            assert!(script.read_status(honest[0]).view > View(2));
+            Ok(())
+        },
+    );
+}
+
+/// The behavior must split the honest vote, or tests that use it would prove nothing.
+#[test]
+fn split_vote_divides_the_votes_of_a_view() {
+    run_bft(|script| {
+        let [a, b, c, z] = script.assign_roles();
+        script.set_behavior(z, Some(Behavior::SplitVote));
+        script.submit_new_request(a);
+        script.wait_for_votes(&[a, b, c], Notarize, Epoch(0))?;
+        let votes = [a, b, c].map(|node| script.find_last_vote(node, Notarize).unwrap());
+        assert!(votes.iter().all(|vote| vote.round == 1));
+        assert_eq!(BTreeSet::from(votes).len(), 2);
+        script.require_progress(&[a, b, c])
+    });
+}
+
+#[test]
+fn split_vote_divides_the_votes_of_an_optimistic_block() {
+    run_optimistic(|script| {
+        let [a, b, c, z] = script.assign_roles();
+        script.set_behavior(z, Some(Behavior::SplitVote));
+        script.submit_new_request(a);
+        script.wait_for_votes(&[a, b, c], Accept, Epoch(1))?;
+        let votes = [a, b, c].map(|node| script.find_last_vote(node, Accept).unwrap());
+        assert_eq!(BTreeSet::from(votes).len(), 2);
+        script.require_progress(&[a, b, c])
+    });
+}

@@ -1,0 +1,92 @@
+//! What lanes may carry, and what block building makes of it.
+
+use std::time::Duration;
+
+use kiravale_consensus::Message;
+use kiravale_simulator::Payload;
+use kiravale_types::{
+    Batch, BatchHeader, Digest, Epoch, Incarnation, Mode, Seal, ValidatorIndex, VoteKind, VrfProof,
+};
+
+use crate::script::{is_protocol_packet_from, run_bft, run_optimistic};
+
+/// L2: the batch that is not ordered must not count as pending work.
+#[test]
+fn second_batch_with_one_sequence_number_is_not_pending() {
+    run_bft(|script| {
+        let [z, a, b, c] = script.assign_roles();
+        script.drop_packets(move |packet| {
+            is_protocol_packet_from(packet, z) && packet.get_vote().is_none()
+        });
+        let consortium = script.get_consortium().clone();
+        let header = BatchHeader {
+            owner: ValidatorIndex(z as u16),
+            incarnation: Incarnation::default(),
+            sequence: 0,
+            parent: Digest::ZERO,
+            recent_head: Digest::ZERO,
+        };
+        let requests = [script.create_request(), script.create_request()];
+        for request in requests.chunks(1) {
+            let batch = Batch::sign(
+                header,
+                request,
+                consortium.committee.get_ledger_id(),
+                &consortium.validator_keys[z],
+            );
+            script.inject_payload(z, &[a, b, c], Payload::Batch(batch));
+        }
+        script.run_for(Duration::from_secs(2))?;
+        let committed =
+            requests.iter().filter_map(|request| script.find_position(a, &request.get_key()));
+        assert_eq!(committed.count(), 1);
+        let view = script.read_status(a).view;
+        script.run_for(Duration::from_secs(5))?;
+        assert_eq!((script.read_status(a).view, script.count_branch("view_nullified")), (view, 0));
+        script.require_progress(&[a, b, c])
+    });
+}
+
+/// R2.
+#[test]
+fn retry_in_a_pipelined_block_is_skipped() {
+    run_optimistic(|script| {
+        let [a, b, c, sequencer] = script.assign_roles();
+        let before = script.read_state(a).header;
+        script.hold_packets(|packet| matches!(packet.get_message(), Some(Message::Vote(_))));
+        let request = script.submit_new_request(a);
+        script.wait_for_votes(&[sequencer], VoteKind::Accept, Epoch(1))?;
+        script.submit_request(b, &request);
+        script.wait_until("the retry is accepted", |script| {
+            script
+                .find_last_vote(c, VoteKind::Accept)
+                .is_some_and(|vote| vote.round == before.height.0 + 2)
+        })?;
+        assert_eq!(script.read_state(a).header, before);
+        script.deliver_all();
+        script.release_packets(|_| true);
+        script.wait_until("both blocks commit", |script| {
+            script.read_state(a).header.height.0 == before.height.0 + 2
+        })?;
+        assert_eq!(script.read_state(a).header.entry_count, before.entry_count + 1);
+        Ok(())
+    });
+}
+
+/// R1.
+#[test]
+fn seal_in_a_lane_is_skipped() {
+    run_bft(|script| {
+        let [a, _, _, z] = script.assign_roles();
+        let sequencer = ValidatorIndex(z as u16);
+        let seal = Seal { sequencer, seed_proof: VrfProof([0; 48]), matches: Vec::new() };
+        let entry = script.sign_seal_entry(z, &seal);
+        script.submit_request(z, &entry);
+        script.wait_until("the batch commits", |script| {
+            script.read_state(a).cut.get_tip(sequencer).is_some()
+        })?;
+        let state = script.read_state(a);
+        assert_eq!((state.header.entry_count, state.epoch, state.mode), (0, Epoch(0), Mode::Bft));
+        Ok(())
+    });
+}

@@ -1,0 +1,93 @@
+//! Restarts, power loss and state loss.
+
+use std::time::Duration;
+
+use kiravale_consensus::{Behavior, Message, Phase};
+use kiravale_simulator::Disk;
+use kiravale_types::{Epoch, Height, VoteKind};
+
+use crate::script::{run_bft, run_optimistic, run_with_settings};
+
+/// D4.
+#[test]
+fn pruned_vote_shown_after_a_full_restart_is_no_state_loss() {
+    run_with_settings(
+        4,
+        |settings| settings.rotation_record_count = 10,
+        |script| {
+            let [a, b, c, z] = script.assign_roles();
+            script.set_behavior(z, Some(Behavior::Replay));
+            script.set_request_rate(20.0);
+            script.run_for(Duration::from_secs(4))?;
+            script.restart_after_power_loss(&[a, b, c], Duration::ZERO)?;
+            script.require_progress(&[a, b, c])?;
+            assert_eq!(script.count_branch("state_loss_detected"), 0);
+            Ok(())
+        },
+    );
+}
+
+/// D4.
+#[test]
+fn state_loss_outlasts_a_second_crash() {
+    run_bft(|script| {
+        let [a, b, c, d] = script.assign_roles();
+        script.set_request_rate(10.0);
+        script.run_for(Duration::from_secs(1))?;
+        // Without these votes in the answers, only its own record tells `a` of the loss.
+        script.replace_disk(a, Disk::new_empty());
+        script.restart_after_power_loss(&[b, c, d], Duration::ZERO)?;
+        script.require_progress(&[b, c, d])?;
+        script.drop_packets(|packet| matches!(packet.get_message(), Some(Message::Rejoin(_))));
+        let last_vote = script.find_last_vote(a, VoteKind::Notarize);
+        script.start_node(a)?;
+        script.wait_for_phase(a, Phase::Rejoining)?;
+        script.restart_after_power_loss(&[a], Duration::ZERO)?;
+        script.run_for(Duration::from_secs(3))?;
+        assert_eq!(script.read_status(a).phase, Phase::Rejoining);
+        assert_eq!(script.find_last_vote(a, VoteKind::Notarize), last_vote);
+        script.deliver_all();
+        script.wait_for_phase(a, Phase::Voting)
+    });
+}
+
+/// D1: each power loss tears the unsynced records, or leaves a hole in them, on every validator.
+#[test]
+fn torn_logs_on_all_validators_are_no_state_loss() {
+    run_with_settings(
+        4,
+        |settings| settings.max_sync_latency = Duration::from_millis(40),
+        |script| {
+            let nodes = script.list_nodes();
+            script.set_request_rate(50.0);
+            for round in 0..25 {
+                script.require_progress(&nodes)?;
+                script.run_for_ms(7 * round)?;
+                script.restart_after_power_loss(&nodes, Duration::ZERO)?;
+            }
+            script.drain_clients()?;
+            assert_eq!(script.count_branch("state_loss_detected"), 0);
+            Ok(())
+        },
+    );
+}
+
+/// D1: no validator ever sees the votes, and the sequencer stays down.
+#[test]
+fn block_with_every_accept_vote_survives_power_loss_on_all_validators() {
+    run_optimistic(|script| {
+        let [a, b, c, sequencer] = script.assign_roles();
+        script.drop_packets(|packet| {
+            matches!(packet.get_message(), Some(Message::Vote(vote)) if vote.body.kind == VoteKind::Accept)
+        });
+        script.submit_new_request(sequencer);
+        script.wait_for_votes(&[a, b, c], VoteKind::Accept, Epoch(1))?;
+        let header = *script.get_certifiable_head();
+        assert_eq!(header.height, Height(2));
+        script.cut_power(sequencer);
+        script.restart_after_power_loss(&[a, b, c], Duration::ZERO)?;
+        script.require_progress(&[a, b, c])?;
+        assert_eq!(script.get_header(a, header.height), Some(&header));
+        Ok(())
+    });
+}
