@@ -155,6 +155,7 @@ impl Bft {
             is_open,
             ..CurrentView::default()
         };
+        self.propose_at = self.propose_at.max(now + self.timeouts.get_proposal_delay(&context.env));
         self.proposals.prune(ended_view);
     }
 

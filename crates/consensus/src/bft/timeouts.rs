@@ -7,8 +7,16 @@ use crate::environment::Environment;
 /// The part of the step timeout that does not depend on round trips: verification and fsync.
 const STEP_MARGIN: Duration = Duration::from_millis(400);
 const EXCHANGE_MARGIN: Duration = Duration::from_millis(50);
-/// Growth never takes a timeout above this.
-const MAX_GROWN_TIMEOUT: Duration = Duration::from_secs(3);
+/// The most that doubling adds to a timeout. The view that is under way when the network recovers
+/// can last three exchange timeouts and two step timeouts, and the next must commit within 5 s.
+const MAX_EXCHANGE_GROWTH: Duration = Duration::from_millis(200);
+const MAX_STEP_GROWTH: Duration = Duration::from_millis(600);
+/// The same after premature timeouts, which show that a quorum needs the time.
+const MAX_PREMATURE_STEP_GROWTH: Duration = Duration::from_millis(2600);
+/// After this many nullified views beyond f, more than f validators are probably faulty. Each view
+/// then starts with [`FAILING_VIEW_DELAY`], because its certificate is kept until a finalization.
+const MAX_UNDELAYED_VIEW_COUNT: u32 = 16;
+const FAILING_VIEW_DELAY: Duration = Duration::from_millis(250);
 const MAX_DOUBLING_COUNT: u32 = 6;
 /// How long one premature timeout keeps the timeouts doubled.
 const PREMATURE_TIMEOUT_MEMORY: Duration = Duration::from_secs(20);
@@ -41,32 +49,42 @@ impl Timeouts {
     /// Returns the time from one of this validator's steps in a view to its next.
     pub fn get_step_timeout(&self, env: &Environment) -> Duration {
         let peers = &env.peers;
-        self.grow(
-            env,
-            2 * peers.get_quorum_round_trip() + 6 * peers.get_pacing_interval() + STEP_MARGIN,
-        )
+        let base =
+            2 * peers.get_quorum_round_trip() + 6 * peers.get_pacing_interval() + STEP_MARGIN;
+        grow(base, self.count_excess_views(env), MAX_STEP_GROWTH).max(grow(
+            base,
+            self.count_premature_timeouts(env),
+            MAX_PREMATURE_STEP_GROWTH,
+        ))
     }
 
     /// Returns the time in which a message that every honest validator sends at the same step
     /// arrives. They reach the step up to one delay apart.
     pub fn get_exchange_timeout(&self, env: &Environment) -> Duration {
         let peers = &env.peers;
-        self.grow(
-            env,
-            peers.get_quorum_round_trip() * 3 / 2
-                + 2 * peers.get_pacing_interval()
-                + EXCHANGE_MARGIN,
-        )
+        let base = peers.get_quorum_round_trip() * 3 / 2
+            + 2 * peers.get_pacing_interval()
+            + EXCHANGE_MARGIN;
+        let doubling_count = self.count_excess_views(env).max(self.count_premature_timeouts(env));
+        grow(base, doubling_count, MAX_EXCHANGE_GROWTH)
     }
 
-    fn grow(&self, env: &Environment, timeout: Duration) -> Duration {
-        let fault_limit = env.get_committee().get_fault_limit() as u32;
-        let remaining = self.doubled_until.saturating_sub(env.get_time());
-        let premature_count =
-            remaining.as_millis().div_ceil(PREMATURE_TIMEOUT_MEMORY.as_millis()) as u32;
-        let doubling_count =
-            self.nullified_view_count.saturating_sub(fault_limit).max(premature_count);
-        (timeout * (1 << doubling_count.min(MAX_DOUBLING_COUNT)))
-            .min(MAX_GROWN_TIMEOUT.max(timeout))
+    /// Returns the time from entering a view to proposing in it.
+    pub fn get_proposal_delay(&self, env: &Environment) -> Duration {
+        let is_failing = self.count_excess_views(env) > MAX_UNDELAYED_VIEW_COUNT;
+        if is_failing { FAILING_VIEW_DELAY } else { Duration::ZERO }
     }
+
+    fn count_excess_views(&self, env: &Environment) -> u32 {
+        self.nullified_view_count.saturating_sub(env.get_committee().get_fault_limit() as u32)
+    }
+
+    fn count_premature_timeouts(&self, env: &Environment) -> u32 {
+        let remaining = self.doubled_until.saturating_sub(env.get_time());
+        remaining.as_millis().div_ceil(PREMATURE_TIMEOUT_MEMORY.as_millis()) as u32
+    }
+}
+
+fn grow(timeout: Duration, doubling_count: u32, max_growth: Duration) -> Duration {
+    (timeout * (1 << doubling_count.min(MAX_DOUBLING_COUNT))).min(timeout + max_growth)
 }

@@ -75,6 +75,7 @@ impl Bft {
     }
 
     /// B5. The age counts up to the view's start, so a proposer's build time does not add to it.
+    /// An open view is exempt (B6): voters that disagree about one proposal would split their votes.
     fn check_omission(
         &self,
         context: &mut Context,
@@ -85,7 +86,8 @@ impl Bft {
         let margin =
             2 * peers.get_quorum_round_trip() + 4 * peers.get_pacing_interval() + OMISSION_MARGIN;
         let available_at = self.current.entered_at.checked_sub(margin);
-        let is_omitted = !self.is_chain_closed(context, parent)
+        let is_omitted = !self.current.is_open
+            && !self.is_chain_closed(context, parent)
             && available_at.is_some_and(|time| {
                 context.lanes.is_batch_omitted(&parent.cut, tips, time, peers.get_healthy())
             });

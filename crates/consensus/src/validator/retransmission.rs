@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kiravale_types::{Committee, Epoch, Height, ValidatorIndex, View};
+use kiravale_types::{Committee, Epoch, Height, ValidatorIndex, View, VoteKind};
 
 use super::Validator;
 use crate::instance::Context;
@@ -11,6 +11,8 @@ use crate::{Heartbeat, Message, Recipient};
 /// How long a validator, or a peer behind it, makes no progress before messages are resent. The
 /// quorum round trip is added.
 const RESEND_TIMEOUT: Duration = Duration::from_millis(400);
+/// Older nullifications are not resent. A peer that lacks them fetches them (B1).
+const RESENT_VIEW_COUNT: u64 = 16;
 
 pub(super) struct Retransmission {
     heartbeat_at: Duration,
@@ -102,7 +104,12 @@ impl Validator {
     }
 
     pub(super) fn resend_instance_messages(&mut self, recipient: Recipient) {
-        let retained = self.instance.get_retained_messages(&self.context);
+        let mut retained = self.instance.get_retained_messages(&self.context);
+        let first_round = self.instance.get_summary().view.0.saturating_sub(RESENT_VIEW_COUNT);
+        retained.retain(|message| {
+            !matches!(message, Message::Certificate(votes)
+                if votes.body.kind == VoteKind::Nullify && votes.body.round < first_round)
+        });
         let Context { env, voter, .. } = &mut self.context;
         for message in
             retained.into_iter().chain(voter.iter_resendable(self.instance.get_summary().epoch))
