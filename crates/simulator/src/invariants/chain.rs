@@ -48,7 +48,12 @@ impl BlockTree {
         self.blocks.get(hash).ok_or_else(|| Violation::UnknownBlock(shorten(hash)))
     }
 
-    /// Returns the header of the highest block that may be committed.
+    pub(super) fn is_committed(&self, hash: &Digest) -> bool {
+        let height = self.blocks.get(hash).map(|block| block.header.height.0 as usize);
+        height.and_then(|height| self.committed.get(height)) == Some(hash)
+    }
+
+/// Returns the header of the highest block that may be committed.
     pub(crate) fn get_head(&self) -> &Header {
         &self.blocks[&self.committed[self.committed.len() - 1]].header
     }

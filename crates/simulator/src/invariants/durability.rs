@@ -52,17 +52,22 @@ impl DurableState<'_> {
         if !matches!(vote.kind, VoteKind::Accept | VoteKind::Notarize) {
             return Ok(());
         }
-        let mut hash = vote.digest;
-        loop {
-            let block = tree.get_block(&hash)?;
-            if block.header.height <= self.ledger_height {
-                return Ok(());
-            }
+        let (mut hash, mut unsynced_blocks) = (vote.digest, Vec::new());
+        while let block = tree.get_block(&hash)?
+            && block.header.height > self.ledger_height
+        {
+            unsynced_blocks.push((std::mem::replace(&mut hash, block.header.parent), block));
+        }
+        // A vote that waited for its sync may name a block that the ledger has since ruled out.
+        if !tree.is_committed(&hash) {
+            return Ok(());
+        }
+        for (hash, block) in unsynced_blocks {
             require(Item::Block(hash), &|| format!("block {}", shorten(&hash)))?;
             for id in &block.batches {
                 require(Item::Batch(*id), &|| describe_batch(id))?;
             }
-            hash = block.header.parent;
         }
+        Ok(())
     }
 }
