@@ -108,6 +108,18 @@ impl Cluster {
         Err(Violation::Timeout(format!("one of nodes {nodes:?} commits a request ({timeout:?})")))
     }
 
+    /// Runs until each of `nodes` has every block that one of them has now.
+    pub fn require_equal_ledgers(
+        &mut self,
+        nodes: &[NodeId],
+        timeout: Duration,
+    ) -> Result<(), Violation> {
+        let height = self.get_max_height(nodes);
+        self.run_until(&format!("nodes {nodes:?} reach height {height}"), timeout, |cluster| {
+            nodes.iter().all(|&node| cluster.get_max_height(&[node]) >= height)
+        })
+    }
+
     /// Sets how many new requests per second the retrying clients issue.
     pub fn set_request_rate(&mut self, request_rate: f64) {
         self.clients.request_rate = request_rate;
@@ -146,6 +158,12 @@ impl Cluster {
     /// Returns the state after the last block in the ledger of `node`, unless it is down.
     pub fn get_chain_state(&self, node: NodeId) -> Option<&Arc<ChainState>> {
         self.nodes[node].get_chain_state()
+    }
+
+    /// Returns the height of the longest ledger among `nodes`.
+    pub fn get_max_height(&self, nodes: &[NodeId]) -> Height {
+        let block_counts = nodes.iter().map(|&node| self.nodes[node].disk.get_blocks().len());
+        Height(block_counts.max().unwrap_or(0) as u64)
     }
 
     /// Returns the position of `key` in the ledger of `node`, unless that is down.

@@ -53,7 +53,7 @@ impl BlockTree {
         height.and_then(|height| self.committed.get(height)) == Some(hash)
     }
 
-/// Returns the header of the highest block that may be committed.
+    /// Returns the header of the highest block that may be committed.
     pub(crate) fn get_head(&self) -> &Header {
         &self.blocks[&self.committed[self.committed.len() - 1]].header
     }

@@ -164,8 +164,11 @@ impl Process {
         let count = self.log.count_due_operations();
         if count > 0 {
             self.is_writing_log = true;
-            let latency = world.settings.max_sync_latency + disk.faults.fsync_delay;
-            self.schedule_job(latency, Job::WriteLog(count), world);
+            let latency = world.scheduler.draw_duration(world.settings.max_sync_latency);
+            let time = world.scheduler.get_now() + latency + disk.faults.fsync_delay;
+            world
+                .scheduler
+                .schedule_at(time, Task::Run(self.node, self.start_count, Job::WriteLog(count)));
         }
     }
 

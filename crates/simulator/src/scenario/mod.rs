@@ -4,7 +4,7 @@ mod faults;
 
 use std::time::Duration;
 
-use kiravale_consensus::Parameters;
+use kiravale_consensus::{Parameters, RefusalReason};
 use kiravale_types::ValidatorIndex;
 use kiravale_types::limits::{MAX_BATCH_BYTES, MAX_PAYLOAD_BYTES};
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -19,6 +19,9 @@ pub const COMMIT_RESUME_TIMEOUT: Duration = Duration::from_secs(5);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(60);
 /// Covers the longest observation window and minimum epoch duration of these settings (S4).
 const SWITCH_BACK_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Fills the smallest quota and the lane windows (L5).
+const OVERLOAD_PAYLOAD_BYTES: usize = MAX_PAYLOAD_BYTES / 2;
 
 /// The faults of one run, drawn as it proceeds so that they can aim at its current leader.
 pub(crate) struct Scenario<'a> {
@@ -43,7 +46,7 @@ pub(crate) fn draw_settings(validator_count: usize, seed: u64) -> Settings {
     rng.set_stream(1);
     let rotation_record_count = *[10, 40, 200].choose(&mut rng).expect("the list is not empty");
     let proposal_window = *[2, 8, 128].choose(&mut rng).expect("the list is not empty");
-    // Large payloads fill the smallest quota and the lane windows (L5).
+
     let is_overloaded = validator_count <= 7 && rng.random_bool(0.02);
     let mut draw_ms =
         |values: &[u64]| Duration::from_millis(values[rng.random_range(0..values.len())]);
@@ -60,7 +63,7 @@ pub(crate) fn draw_settings(validator_count: usize, seed: u64) -> Settings {
         max_compute_latency: draw_ms(&[0, 1, 10]),
         max_ledger_sync_latency: draw_ms(&[10, 500, 3000]),
         lane_quota_bytes: MAX_BATCH_BYTES,
-        payload_bytes: if is_overloaded { MAX_PAYLOAD_BYTES / 2 } else { defaults.payload_bytes },
+        payload_bytes: if is_overloaded { OVERLOAD_PAYLOAD_BYTES } else { defaults.payload_bytes },
         rotation_record_count,
         trace_line_count: 0,
         ..defaults
@@ -154,21 +157,38 @@ impl<'a> Scenario<'a> {
                 others.iter().filter(|&&node| !faulty.contains(ValidatorIndex(node as u16)));
             honest_others.for_each(|&node| self.cluster.cut_power(node));
         }
+        if self.cluster.world.settings.payload_bytes == OVERLOAD_PAYLOAD_BYTES {
+            self.require_backlog_to_commit(quorum)?;
+        }
         self.cluster.require_commit(quorum, COMMIT_RESUME_TIMEOUT)?;
         self.cluster.set_request_rate(0.0);
         self.cluster.run_until("every request is certified", DRAIN_TIMEOUT, |cluster| {
             cluster.get_pending_count() == 0
         })?;
-        let height = quorum
-            .iter()
-            .filter_map(|&node| self.cluster.get_chain_state(node))
-            .map(|state| state.header.height)
-            .max();
-        self.cluster.run_until("the quorum's ledgers match", COMMIT_RESUME_TIMEOUT, |cluster| {
-            quorum.iter().all(|&node| {
-                cluster.get_chain_state(node).map(|state| state.header.height) >= height
-            })
-        })
+        self.cluster.require_equal_ledgers(quorum, COMMIT_RESUME_TIMEOUT)
+    }
+
+    /// A full lane may refuse a new request for any length of time (L5), so while one is full, the
+    /// time limit applies to each next block instead.
+    fn require_backlog_to_commit(&mut self, quorum: &[NodeId]) -> Result<(), Violation> {
+        self.cluster.set_request_rate(0.0);
+        let is_full = |cluster: &Cluster, node| {
+            cluster
+                .get_status(node)
+                .is_some_and(|status| status.refusal == Some(RefusalReason::WindowFull))
+        };
+        let deadline = self.cluster.get_now() + DRAIN_TIMEOUT;
+        while self.cluster.get_now() < deadline
+            && quorum.iter().any(|&node| is_full(self.cluster, node))
+        {
+            let height = self.cluster.get_max_height(quorum);
+            self.cluster.run_until(
+                "the backlog's next block commits",
+                COMMIT_RESUME_TIMEOUT,
+                |cluster| cluster.get_max_height(quorum) > height,
+            )?;
+        }
+        Ok(())
     }
 
     /// Repairs every faulty validator as an operator would: from its ledger, without its vote log.

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use kiravale_consensus::{Behavior, Message, get_leader_order};
+use kiravale_ledger::DiskFaults;
 use kiravale_simulator::{LinkFaults, Packet};
 use kiravale_types::VoteKind::{Accept, Finalize, Notarize, Nullify};
 use kiravale_types::{Epoch, View};
@@ -92,6 +93,55 @@ fn ten_adjacent_leaders_with_late_empty_proposals_delay_no_commit_beyond_the_lim
             Ok(())
         },
     );
+}
+
+/// B7: each view is notarized only after the other two have given it up.
+#[test]
+fn quorum_that_needs_a_slow_disk_keeps_committing() {
+    run_bft(|script| {
+        let [a, b, slow, down] = script.assign_roles();
+        script.kill_node(down);
+        let fsync_delay = Duration::from_millis(600);
+        script.set_disk_faults(slow, DiskFaults { fsync_delay, ..DiskFaults::default() })?;
+        script.set_request_rate(5.0);
+        script.wait_until("blocks commit", |script| script.get_max_height(&[a, b]).0 >= 3)?;
+        assert!(script.count_branch("timeout_premature") > 0);
+        script.drain_clients()
+    });
+}
+
+#[test]
+fn hundreds_of_views_without_a_finalization_leave_the_chain_extensible() {
+    run_bft(|script| {
+        let nodes = script.assign_roles();
+        script.drop_packets(|packet| has_kind(packet, Finalize));
+        for view in 1..=550 {
+            script.submit_new_request(view % 4);
+            script.wait_until("the view ends", |script| {
+                script.read_status(0).view > View(view as u64)
+            })?;
+        }
+        assert_eq!(script.get_max_height(&nodes).0, 0);
+        script.deliver_all();
+        script.require_progress(&nodes)
+    });
+}
+
+/// B7: `c` and the others reject each other's timestamps, so every view fails without a timeout.
+#[test]
+fn minute_of_failing_views_neither_spins_nor_delays_the_recovery() {
+    run_bft(|script| {
+        let [a, b, c, down] = script.assign_roles();
+        script.remove_filter();
+        script.kill_node(down);
+        script.set_clock_offset(c, 60_000);
+        script.submit_new_request(a);
+        script.run_for(Duration::from_secs(60))?;
+        assert!((20..300).contains(&script.read_status(a).view.0));
+        script.set_clock_offset(c, 0);
+        script.restart_after_power_loss(&[b], Duration::ZERO)?;
+        script.require_progress(&[a, b, c])
+    });
 }
 
 /// The behavior must split the honest vote, or tests that use it would prove nothing.

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use kiravale_consensus::{AbortHistory, Message, Parameters};
-use kiravale_simulator::{NodeId, Packet};
+use kiravale_simulator::{NodeId, Packet, Violation};
 use kiravale_types::{Epoch, Height, Timestamp, VoteKind};
 
 use crate::script::{
@@ -175,6 +175,25 @@ fn window_of_stale_blocks_after_an_outage_causes_an_abort() {
         script.heal_nodes(&[a, b, c, z])?;
         script.require_progress(&[a, b, c, z])?;
         assert_eq!(script.read_state(a).header.epoch, Epoch(2));
+        Ok(())
+    });
+}
+
+/// Two Byzantine validators of four can fork the ledger. The invariants must notice, although no
+/// honest validator ever holds both certificates.
+#[test]
+fn invariants_detect_a_fork_by_more_than_f_validators() {
+    run_optimistic(|script| {
+        let [a, b, y, z] = script.assign_roles();
+        script.drop_packets(|_| true);
+        let now = script.read_wall_clock(z);
+        for (offset_ms, node) in [(0, a), (1, b)] {
+            let chain = script.build_chain(z, Timestamp(now.0 + offset_ms), 1);
+            script.inject_proposals(z, &[node], &chain);
+            let vote = script.sign(y, build_vote(VoteKind::Accept, &chain[0]));
+            script.inject_message(y, &[node], Message::Vote(vote));
+        }
+        assert!(matches!(script.run_for_ms(100), Err(Violation::CommitOrder { .. })));
         Ok(())
     });
 }

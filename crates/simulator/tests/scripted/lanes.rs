@@ -2,11 +2,10 @@
 
 use std::time::Duration;
 
-use kiravale_consensus::Message;
+use kiravale_consensus::{Announcement, Message};
 use kiravale_simulator::Payload;
-use kiravale_types::{
-    Batch, BatchHeader, Digest, Epoch, Incarnation, Mode, Seal, ValidatorIndex, VoteKind, VrfProof,
-};
+use kiravale_types::encoding::encode;
+use kiravale_types::{EntryKind, Epoch, Mode, Seal, ValidatorIndex, VoteKind, VrfProof};
 
 use crate::script::{is_protocol_packet_from, run_bft, run_optimistic};
 
@@ -18,23 +17,10 @@ fn second_batch_with_one_sequence_number_is_not_pending() {
         script.drop_packets(move |packet| {
             is_protocol_packet_from(packet, z) && packet.get_vote().is_none()
         });
-        let consortium = script.get_consortium().clone();
-        let header = BatchHeader {
-            owner: ValidatorIndex(z as u16),
-            incarnation: Incarnation::default(),
-            sequence: 0,
-            parent: Digest::ZERO,
-            recent_head: Digest::ZERO,
-        };
         let requests = [script.create_request(), script.create_request()];
         for request in requests.chunks(1) {
-            let batch = Batch::sign(
-                header,
-                request,
-                consortium.committee.get_ledger_id(),
-                &consortium.validator_keys[z],
-            );
-            script.inject_payload(z, &[a, b, c], Payload::Batch(batch));
+            let batch = script.sign_batch(z, 0, request);
+            script.inject_payload(z, &[a, b, c], batch);
         }
         script.run_for(Duration::from_secs(2))?;
         let committed =
@@ -80,13 +66,35 @@ fn seal_in_a_lane_is_skipped() {
         let [a, _, _, z] = script.assign_roles();
         let sequencer = ValidatorIndex(z as u16);
         let seal = Seal { sequencer, seed_proof: VrfProof([0; 48]), matches: Vec::new() };
-        let entry = script.sign_seal_entry(z, &seal);
+        let entry = script.sign_system_entry(z, EntryKind::Seal, &encode(&seal));
         script.submit_request(z, &entry);
         script.wait_until("the batch commits", |script| {
             script.read_state(a).cut.get_tip(sequencer).is_some()
         })?;
         let state = script.read_state(a);
         assert_eq!((state.header.entry_count, state.epoch, state.mode), (0, Epoch(0), Mode::Bft));
+        Ok(())
+    });
+}
+
+/// B5: only `a` counts a quorum of holders, because the lane of `z` has no room at `c`.
+#[test]
+fn batch_that_one_validator_counts_as_available_blocks_no_proposal() {
+    run_bft(|script| {
+        let [z, a, c, b] = script.assign_roles();
+        script.drop_packets(move |packet| is_protocol_packet_from(packet, z));
+        for sequence in 10..1100 {
+            let unorderable = script.sign_batch(z, sequence, &[]);
+            script.inject_payload(z, &[c], unorderable);
+        }
+        let payload = script.sign_batch(z, 0, &[]);
+        let Payload::Batch(batch) = &payload else { unreachable!() };
+        let announcement = Announcement { id: *batch.get_id(), is_verified: true };
+        script.inject_payload(z, &[a, b], payload);
+        script.inject_message(z, &[a], Message::Announcements(vec![announcement]));
+        script.run_for(Duration::from_secs(1))?;
+        (0..5).try_for_each(|_| script.require_progress(&[b, c, a]))?;
+        assert_eq!(script.count_branch("proposal_omits_batch"), 0);
         Ok(())
     });
 }

@@ -15,9 +15,9 @@ use kiravale_simulator::{
 use kiravale_types::encoding::encode;
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::{
-    AbortCertificate, Block, BlockDraft, BlockInputs, ChainState, EntryKind, Epoch, FaultReport,
-    Request, RequestContent, Seal, Signable, Signed, Timestamp, ValidatorIndex, View, Vote,
-    VoteKind,
+    AbortCertificate, Batch, BatchHeader, Block, BlockDraft, BlockInputs, ChainState, Digest,
+    EntryKind, Epoch, FaultReport, Incarnation, Request, RequestContent, Seal, Signable, Signed,
+    Timestamp, ValidatorIndex, View, Vote, VoteKind,
 };
 
 pub type Outcome = Result<(), Violation>;
@@ -208,10 +208,7 @@ impl Script {
     /// Requires a commit among `nodes` within the promised time, and waits until all have it.
     pub fn require_progress(&mut self, nodes: &[NodeId]) -> Outcome {
         self.require_commit(nodes, COMMIT_RESUME_TIMEOUT)?;
-        let height = nodes.iter().map(|&node| self.read_state(node).header.height).max();
-        self.wait_until("the ledgers match", |script| {
-            nodes.iter().all(|&node| Some(script.read_state(node).header.height) >= height)
-        })
+        self.require_equal_ledgers(nodes, COMMIT_RESUME_TIMEOUT)
     }
 
     /// Stops the load, and waits until every client has its certificates.
@@ -294,12 +291,30 @@ impl Script {
         self.inject_message(signer, destinations, message);
     }
 
-    pub fn sign_seal_entry(&self, signer: NodeId, seal: &Seal) -> Request {
-        let content = TestConsortium::build_content(u128::MAX, &encode(seal));
+    pub fn sign_system_entry(&self, signer: NodeId, kind: EntryKind, payload: &[u8]) -> Request {
+        let content = TestConsortium::build_content(u128::MAX, payload);
         let consortium = self.get_consortium();
         let (ledger_id, key) =
             (*consortium.committee.get_ledger_id(), &consortium.validator_keys[signer]);
-        Request::sign(ledger_id, key, &RequestContent { kind: EntryKind::Seal, ..content }).unwrap()
+        Request::sign(ledger_id, key, &RequestContent { kind, ..content }).unwrap()
+    }
+
+    /// Signs a batch of `owner` with a zero parent digest, which only sequence number 0 may have.
+    pub fn sign_batch(&self, owner: NodeId, sequence: u64, requests: &[Request]) -> Payload {
+        let header = BatchHeader {
+            owner: ValidatorIndex(owner as u16),
+            incarnation: Incarnation::default(),
+            sequence,
+            parent: Digest::ZERO,
+            recent_head: Digest::ZERO,
+        };
+        let TestConsortium { committee, validator_keys, .. } = &**self.get_consortium();
+        Payload::Batch(Batch::sign(
+            header,
+            requests,
+            committee.get_ledger_id(),
+            &validator_keys[owner],
+        ))
     }
 
     /// Proposes `seal` as the first block of the ledger, in view 1.
@@ -311,7 +326,7 @@ impl Script {
         timestamp: Timestamp,
     ) -> Arc<Block> {
         let ChainState { head: parent, epoch, .. } = *self.read_state(leader);
-        let system_entry = Some(self.sign_seal_entry(leader, seal));
+        let system_entry = Some(self.sign_system_entry(leader, EntryKind::Seal, &encode(seal)));
         let inputs = BlockInputs { system_entry, ..BlockInputs::default() };
         let draft = BlockDraft { parent, epoch, timestamp, inputs, batches: Vec::new() };
         let block = self.build_block(leader, &draft).expect("the seal decodes");

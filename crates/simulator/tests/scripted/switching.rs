@@ -6,7 +6,8 @@ use kiravale_consensus::Message;
 use kiravale_simulator::NodeId;
 use kiravale_types::encoding::decode;
 use kiravale_types::{
-    Digest, Epoch, Height, Mode, Seal, Timestamp, ValidatorIndex, View, VoteKind, VrfInput,
+    Digest, EntryKind, Epoch, Height, LedgerMatch, Mode, Seal, Timestamp, ValidatorIndex, View,
+    VoteKind, VrfInput,
 };
 
 use crate::script::{Outcome, Script, has_kind, is_protocol_packet_from, run_with_settings};
@@ -82,6 +83,42 @@ fn seal_without_a_match_from_every_validator_is_rejected() {
 #[test]
 fn seal_with_a_forged_match_is_rejected() {
     require_rejection(|_, z, seal| seal.matches[(z + 1) % 4].body.checked_at.0 += 1);
+}
+
+/// S3: every proposer holds all Matches and a batch with a Rejoin, which invalidates one of them.
+#[test]
+fn rejoin_beside_a_permitted_seal_does_not_halt_the_ledger() {
+    run_before_first_seal(|script, [a, b, c, z]| {
+        script.drop_packets(|packet| has_kind(packet, VoteKind::Propose));
+        let rejoin = script.sign_system_entry(z, EntryKind::Rejoin, &[]);
+        script.submit_request(z, &rejoin);
+        script.run_for(Duration::from_secs(3))?;
+        script.deliver_all();
+        script.require_progress(&[a, b, c])
+    });
+}
+
+/// S3: `z` abstains, so the seal needs the vote of `a`.
+#[test]
+fn match_for_a_head_that_a_restarted_validator_forgot_permits_a_seal() {
+    run_before_first_seal(|script, [a, b, c, z]| {
+        script.drop_packets(move |packet| is_protocol_packet_from(packet, z));
+        (0..3).try_for_each(|_| script.require_progress(&[a, b, c]))?;
+        script.run_for(Duration::from_secs(1))?;
+        script.restart_after_power_loss(&[a], Duration::ZERO)?;
+        script.run_for(Duration::from_secs(3))?;
+        let statement = LedgerMatch {
+            epoch: Epoch(0),
+            height: Height(1),
+            head: script.get_header(b, Height(1)).unwrap().compute_hash(),
+            checked_at: script.read_wall_clock(z),
+            is_ready: true,
+            round_trips_ms: vec![1; 4],
+        };
+        let message = Message::Match(script.sign(z, statement));
+        script.inject_message(z, &[a, b, c], message);
+        script.wait_until("a seal commits", |script| script.read_state(a).epoch == Epoch(1))
+    });
 }
 
 fn run_before_first_seal(script: impl Fn(&mut Script, [NodeId; 4]) -> Outcome) {
