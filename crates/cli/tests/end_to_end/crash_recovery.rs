@@ -11,8 +11,8 @@ use kiravale_types::{Entry, Position};
 
 use crate::support::{EXECUTABLE, TIMEOUT, lock_cluster_tests};
 
-const REQUESTS_PER_SECOND: u32 = 100;
-const REQUESTS_PER_STAGE: usize = 150;
+const REQUESTS_PER_SECOND: u32 = 300;
+const REQUESTS_PER_STAGE: usize = 300;
 
 #[tokio::test]
 async fn certificates_keep_their_positions_after_sigkill_of_all_31_validators() -> Result<()> {
