@@ -15,6 +15,7 @@ mod propose_empty;
 mod rebuilder;
 mod replay;
 mod request_switches;
+mod skip_recovery;
 mod split_vote;
 mod stall_when_leader;
 mod vote_for_everything;
@@ -70,6 +71,9 @@ pub enum Behavior {
     FalseHeights,
     /// Sends old messages again, and answers recovery queries with old votes.
     Replay,
+    /// Votes after a start without a quorum of recovery answers (D3), and ignores the proof that its
+    /// state is old (D4). A second instance of a key needs this to run beside the first.
+    SkipRecovery,
 }
 
 /// Rewrites the events and actions of one validator according to a [`Behavior`].
@@ -171,5 +175,6 @@ fn create_strategy(behavior: &Behavior, config: &Config) -> Box<dyn Strategy> {
         Behavior::InvalidBatches => Box::new(invalid_batches::InvalidBatches),
         Behavior::FalseHeights => Box::new(false_heights::FalseHeights),
         Behavior::Replay => Box::<replay::Replay>::default(),
+        Behavior::SkipRecovery => Box::new(skip_recovery::SkipRecovery::new(config)),
     }
 }
