@@ -101,6 +101,7 @@ impl Injector<'_> {
             let mut settings = self.setup.environment.get_settings(target);
             block_links(&mut settings, &honest[..second_start]);
             settings.peer_addresses = addresses.clone();
+            settings.behavior = Some(Behavior::SkipRecovery);
             duplicates.push(self.start_duplicate(target, &settings).await?);
         }
         let unreached_by_originals = honest[first_count..].to_vec();
