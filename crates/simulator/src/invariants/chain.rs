@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use kiravale_types::{BatchId, Digest, Epoch, Header};
+use kiravale_types::{BatchId, Digest, Epoch, Header, Vote, VoteKind};
 
 use super::Violation;
 use crate::trace::shorten;
@@ -12,9 +12,9 @@ pub(crate) struct BlockTree {
     blocks: HashMap<Digest, BuiltBlock>,
     /// By height: the hashes of the blocks for which a commit certificate could be assembled.
     committed: Vec<Digest>,
-    /// Per epoch, the highest block that its own votes certify. A handover also commits the rest
+    /// By epoch and round, the height of the block that its votes certify. A handover also commits the rest
     /// of its init history, which a competing handover may omit (H1).
-    certified_heights: BTreeMap<Epoch, usize>,
+    certified_heights: BTreeMap<(Epoch, u64), usize>,
 }
 
 pub(super) struct BuiltBlock {
@@ -58,12 +58,11 @@ impl BlockTree {
         &self.blocks[&self.committed[self.committed.len() - 1]].header
     }
 
-    /// Checks that `head`, which votes of `epoch` certify, is on the committed chain or extends it.
-    pub(super) fn commit_head(&mut self, head: Digest, epoch: Epoch) -> Result<(), Violation> {
-        let height = self.get_block(&head)?.header.height.0 as usize;
-        let certified_height = self.certified_heights.entry(epoch).or_default();
-        *certified_height = height.max(*certified_height);
-        let (mut hash, mut extension) = (head, Vec::new());
+    /// Checks that the block that `vote` certifies is on the committed chain or extends it.
+    pub(super) fn commit_head(&mut self, vote: &Vote) -> Result<(), Violation> {
+        let height = self.get_block(&vote.digest)?.header.height.0 as usize;
+        self.certified_heights.insert(vote.get_slot(), height);
+        let (mut hash, mut extension) = (vote.digest, Vec::new());
         loop {
             let header = &self.get_block(&hash)?.header;
             match self.committed.get(header.height.0 as usize) {
@@ -79,11 +78,13 @@ impl BlockTree {
         Ok(())
     }
 
-    /// Checks that `head`, which an honest validator supports in `epoch`, extends everything that
-    /// earlier epochs may have committed.
-    pub(super) fn check_init_order(&self, head: Digest, epoch: Epoch) -> Result<(), Violation> {
+    /// Checks that an honest accept or notarize vote extends everything that earlier epochs, and
+    /// earlier views of its own epoch, may have committed.
+    pub(super) fn check_init_order(&self, vote: &Vote) -> Result<(), Violation> {
+        let Vote { kind, epoch, round, digest: head } = *vote;
+        let slot = (epoch, if kind == VoteKind::Notarize { round } else { 0 });
         let required_height =
-            self.certified_heights.range(..epoch).map(|(_, &height)| height).max().unwrap_or(0);
+            self.certified_heights.range(..slot).next_back().map_or(0, |(_, &height)| height);
         let mut hash = head;
         loop {
             let header = &self.get_block(&hash)?.header;

@@ -118,23 +118,23 @@ impl Invariants {
         if let Some(vote) = head.votes.get_signed(validator) {
             self.check_vote(&vote, durable)?;
         }
-        self.tree.commit_head(head.votes.body.digest, head.votes.body.epoch)
+        self.tree.commit_head(&head.votes.body)
     }
 
     fn check_vote(&mut self, vote: &Signed<Vote>, durable: &DurableState) -> Result<(), Violation> {
         if self.faulty.contains(vote.signer) || !self.signatures.insert_vote(vote)? {
             return Ok(());
         }
-        let Vote { kind, epoch, digest, .. } = vote.body;
+        let kind = vote.body.kind;
         durable.check_vote(&vote.body, &self.tree)?;
         if matches!(kind, VoteKind::Accept | VoteKind::Notarize) {
-            self.tree.check_init_order(digest, epoch)?;
+            self.tree.check_init_order(&vote.body)?;
         }
         let Some(threshold) = kind.get_commit_threshold(&self.committee) else { return Ok(()) };
         let signers = self.signers.entry(vote.body).or_default();
         signers.insert(vote.signer);
         if signers.union(self.faulty).len() >= threshold {
-            self.tree.commit_head(digest, epoch)?;
+            self.tree.commit_head(&vote.body)?;
         }
         Ok(())
     }

@@ -179,12 +179,16 @@ impl<'a> Scenario<'a> {
         Ok(())
     }
 
-    /// Twins: the two instances of each key reach different parts of the cluster, once both have
-    /// passed the start-up query (D3).
+    /// Twins: the two instances of each key reach different parts of the cluster.
     fn duplicate_validators(&mut self) -> Result<(), Violation> {
         let originals = self.choose_targets_within_fault_limit();
         let duplicates = originals.iter().map(|&node| self.cluster.duplicate_node(node));
         let duplicates = duplicates.collect::<Result<Vec<_>, _>>()?;
+        if self.rng.random() {
+            duplicates
+                .iter()
+                .for_each(|&node| self.cluster.set_behavior(node, Some(Behavior::SkipRecovery)));
+        }
         self.cluster.run_for(3 * self.cluster.world.settings.max_link_delay)?;
         let mut others = self.shuffle_nodes();
         others.retain(|node| !originals.contains(node));

@@ -57,7 +57,7 @@ pub(crate) fn draw_settings(validator_count: usize, seed: u64) -> Settings {
             proposal_window,
             ..defaults.parameters
         },
-        max_link_delay: draw_ms(&[1, 10, 10, 40, 100]),
+        max_link_delay: draw_ms(&[1, 10, 10, 40, 150]),
         max_poll_latency: if validator_count > 7 { draw_ms(&[5, 10]) } else { draw_ms(&[0, 1, 5]) },
         max_sync_latency: draw_ms(&[1, 5, 20]),
         max_compute_latency: draw_ms(&[0, 1, 10]),

@@ -7,9 +7,11 @@ use kiravale_consensus::{Behavior, Message, get_leader_order};
 use kiravale_ledger::DiskFaults;
 use kiravale_simulator::{LinkFaults, Packet};
 use kiravale_types::VoteKind::{Accept, Finalize, Notarize, Nullify};
-use kiravale_types::{Epoch, View};
+use kiravale_types::{BlockInputs, Epoch, View};
 
-use crate::script::{has_kind, run_bft, run_optimistic, run_with_settings};
+use crate::script::{
+    has_kind, is_protocol_packet_from, run_bft, run_optimistic, run_with_settings,
+};
 
 /// B2: `c` never votes notarize in view 1 and `a` cannot vote nullify, so only the certificate in
 /// the log of `a` can end it.
@@ -63,6 +65,36 @@ fn validators_that_enter_a_view_differently_agree_afterwards() {
         script.deliver_all();
         script.require_progress(&[a, b, c])
     });
+}
+
+/// B1: view 1 could be finalized, although no validator knows it. The leader of view 2 omits its
+/// block, by naming an older parent view or by naming view 1 and extending something else.
+#[test]
+fn proposal_that_omits_a_notarized_block_gets_no_vote() {
+    for parent_view in [View(0), View(1)] {
+        run_bft(|script| {
+            let order = get_leader_order(&script.get_consortium().committee, Epoch(0));
+            let [a, b, z, c] = [0, 1, 2, 3].map(|index| order[index].as_usize());
+            script.drop_packets(move |packet| {
+                has_kind(packet, Finalize) || is_protocol_packet_from(packet, z)
+            });
+            script.submit_new_request(a);
+            script.wait_for_votes(&[a, b, c], Finalize, Epoch(0))?;
+            assert_eq!(script.read_status(a).leader, Some(order[2]));
+            let failed_leader = (parent_view == View(0)).then_some(order[1]);
+            let inputs = BlockInputs { failed_leader, ..BlockInputs::default() };
+            let timestamp = script.read_wall_clock(z);
+            script.inject_first_block(z, (parent_view, View(2)), timestamp, inputs);
+            script.run_for_ms(200)?;
+            assert!(
+                [a, b, c]
+                    .iter()
+                    .all(|&node| script.find_last_vote(node, Notarize).unwrap().round != 2)
+            );
+            script.deliver_all();
+            script.require_progress(&[a, b, c])
+        });
+    }
 }
 
 /// B5, B6.

@@ -141,6 +141,57 @@ fn first_block_with_every_accept_vote_survives_an_immediate_abort() {
     });
 }
 
+/// O2: `a` can fetch Y1 from `b`, but has accepted X1.
+#[test]
+fn validator_does_not_leave_its_accepted_chain() {
+    run_optimistic(|script| {
+        let [a, b, _, z] = script.assign_roles();
+        script.drop_packets(move |packet| {
+            is_protocol_packet_from(packet, z)
+                || has_kind(packet, VoteKind::Accept) && packet.get_vote().unwrap().round == 2
+        });
+        let now = script.read_wall_clock(z);
+        let (x, y) =
+            (script.build_chain(z, now, 1), script.build_chain(z, Timestamp(now.0 + 1), 2));
+        script.inject_proposals(z, &[b], &y);
+        script.inject_proposals(z, &[a], &[x[0].clone(), y[1].clone()]);
+        script.run_for_ms(500)?;
+        assert_eq!(
+            script.find_last_vote(b, VoteKind::Accept),
+            Some(build_vote(VoteKind::Accept, &y[1]))
+        );
+        assert_eq!(
+            script.find_last_vote(a, VoteKind::Accept),
+            Some(build_vote(VoteKind::Accept, &x[0]))
+        );
+        Ok(())
+    });
+}
+
+/// O2, A3: with the vote of `z`, the commit votes of `a` and `b` certify the block.
+#[test]
+fn prepare_certificate_survives_power_loss() {
+    run_optimistic(|script| {
+        let [a, b, c, z] = script.assign_roles();
+        script.drop_packets(move |packet| {
+            let is_hidden = has_kind(packet, VoteKind::Accept) && packet.destination == c;
+            is_protocol_packet_from(packet, z) || has_kind(packet, VoteKind::Commit) || is_hidden
+        });
+        let now = script.read_wall_clock(z);
+        let chain = script.build_chain(z, now, 1);
+        script.inject_proposals(z, &[a, b], &chain);
+        script.wait_for_votes(&[a, b], VoteKind::Commit, Epoch(1))?;
+        script.drop_packets(|packet| {
+            has_kind(packet, VoteKind::Accept) || has_kind(packet, VoteKind::Commit)
+        });
+        script.restart_after_power_loss(&[a, b], Duration::ZERO)?;
+        script.inject_abort(z);
+        script.require_progress(&[a, b, c])?;
+        assert!(script.get_last_history(a).prepare.is_some() && script.has_committed(c, &chain[0]));
+        Ok(())
+    });
+}
+
 /// R5.
 #[test]
 fn blocks_dated_in_the_year_2100_get_no_vote() {

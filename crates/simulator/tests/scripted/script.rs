@@ -12,11 +12,10 @@ use kiravale_consensus::{
 use kiravale_simulator::{
     COMMIT_RESUME_TIMEOUT, Cluster, NodeId, Packet, Payload, Settings, Verdict, Violation,
 };
-use kiravale_types::encoding::encode;
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::{
     AbortCertificate, Batch, BatchHeader, Block, BlockDraft, BlockInputs, ChainState, Digest,
-    EntryKind, Epoch, FaultReport, Incarnation, Request, RequestContent, Seal, Signable, Signed,
+    EntryKind, Epoch, FaultReport, Incarnation, Request, RequestContent, Signable, Signed,
     Timestamp, ValidatorIndex, View, Vote, VoteKind,
 };
 
@@ -274,8 +273,7 @@ impl Script {
 
     /// Aborts the current epoch at every other node.
     pub fn inject_abort(&mut self, reporter: NodeId) {
-        let peers: Vec<_> = self.iter_nodes().filter(|&node| node != reporter).collect();
-        self.inject_message(reporter, &peers, self.sign_abort(reporter));
+        self.inject_message(reporter, &self.list_peers(reporter), self.sign_abort(reporter));
     }
 
     pub fn inject_history(
@@ -317,26 +315,33 @@ impl Script {
         ))
     }
 
-    /// Proposes `seal` as the first block of the ledger, in view 1.
-    pub fn inject_seal(
+    /// Proposes a block without batches as the first of the ledger, in `view` of epoch 0.
+    pub fn inject_first_block(
         &mut self,
         leader: NodeId,
-        destinations: &[NodeId],
-        seal: &Seal,
+        (parent_view, view): (View, View),
         timestamp: Timestamp,
+        inputs: BlockInputs,
     ) -> Arc<Block> {
         let ChainState { head: parent, epoch, .. } = *self.read_state(leader);
-        let system_entry = Some(self.sign_system_entry(leader, EntryKind::Seal, &encode(seal)));
-        let inputs = BlockInputs { system_entry, ..BlockInputs::default() };
         let draft = BlockDraft { parent, epoch, timestamp, inputs, batches: Vec::new() };
-        let block = self.build_block(leader, &draft).expect("the seal decodes");
-        let (parent_view, head) = (View(0), block.header.compute_hash());
+        let block = self.build_block(leader, &draft).expect("the inputs decode");
+        let head = block.header.compute_hash();
         let digest = BftProposal::compute_digest(parent_view, head, true, None);
-        let vote = self.sign(leader, Vote { kind: VoteKind::Propose, epoch, round: 1, digest });
+        let vote =
+            self.sign(leader, Vote { kind: VoteKind::Propose, epoch, round: view.0, digest });
         let proposal =
             BftProposal { parent_view, head, block: Some(block.clone()), vrf_proof: None, vote };
-        self.inject_message(leader, destinations, Message::BftProposal(Arc::new(proposal)));
+        self.inject_message(
+            leader,
+            &self.list_peers(leader),
+            Message::BftProposal(Arc::new(proposal)),
+        );
         block
+    }
+
+    fn list_peers(&self, node: NodeId) -> Vec<NodeId> {
+        self.iter_nodes().filter(|&peer| peer != node).collect()
     }
 }
 

@@ -1,13 +1,14 @@
 //! The seal into optimistic mode. `z` leads view 1, in which an idle ledger's first seal is due.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use kiravale_consensus::Message;
 use kiravale_simulator::NodeId;
-use kiravale_types::encoding::decode;
+use kiravale_types::encoding::{decode, encode};
 use kiravale_types::{
-    Digest, EntryKind, Epoch, Height, LedgerMatch, Mode, Seal, Timestamp, ValidatorIndex, View,
-    VoteKind, VrfInput,
+    Block, BlockInputs, Digest, EntryKind, Epoch, Height, LedgerMatch, Mode, Seal, Timestamp,
+    ValidatorIndex, View, VoteKind, VrfInput,
 };
 
 use crate::script::{Outcome, Script, has_kind, is_protocol_packet_from, run_with_settings};
@@ -46,10 +47,10 @@ fn notarized_seal_finalizes_after_an_outage_longer_than_the_clock_check() {
 /// B6.
 #[test]
 fn timestamp_of_a_seal_does_not_change_the_seed() {
-    run_before_first_seal(|script, [a, b, c, z]| {
+    run_before_first_seal(|script, [a, _, _, z]| {
         let seal = intercept_seal(script, z)?;
         let timestamp = Timestamp(script.read_wall_clock(z).0 + 1234);
-        let block = script.inject_seal(z, &[a, b, c], &seal, timestamp);
+        let block = inject_seal(script, z, &seal, timestamp);
         script.wait_until("the seal commits", |script| script.has_committed(a, &block))?;
         assert_eq!(script.read_state(a).seed, seal.seed_proof.get_output());
         Ok(())
@@ -150,12 +151,23 @@ fn intercept_seal(
     Ok(decode(entry.expect("an idle ledger's first block is a seal").get_payload()).unwrap())
 }
 
+fn inject_seal(
+    script: &mut Script,
+    leader: NodeId,
+    seal: &Seal,
+    timestamp: Timestamp,
+) -> Arc<Block> {
+    let system_entry = Some(script.sign_system_entry(leader, EntryKind::Seal, &encode(seal)));
+    let inputs = BlockInputs { system_entry, ..BlockInputs::default() };
+    script.inject_first_block(leader, (View(0), View(1)), timestamp, inputs)
+}
+
 fn require_rejection(falsify_seal: impl Fn(&Script, NodeId, &mut Seal)) {
     run_before_first_seal(|script, [a, b, c, z]| {
         let mut seal = intercept_seal(script, z)?;
         falsify_seal(script, z, &mut seal);
         let timestamp = script.read_wall_clock(z);
-        let block = script.inject_seal(z, &[a, b, c], &seal, timestamp);
+        let block = inject_seal(script, z, &seal, timestamp);
         script.require_progress(&[a, b, c])?;
         assert!(script.count_branch("proposal_rejected") >= 3 && !script.has_committed(a, &block));
         Ok(())
