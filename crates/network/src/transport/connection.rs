@@ -108,15 +108,16 @@ impl<H: FrameHandler> Link<H> {
 
     async fn serve_connection(&self, stream: PeerStream) {
         let Self { peer, channel, .. } = *self;
+        // `reader` outlives `queue`, so the link counts as disconnected before the socket closes.
+        let (mut reader, writer) = tokio::io::split(stream);
         let queue = self.transport.get_queue(peer, channel).open();
         tracing::debug!(%peer, ?channel, "link connected");
         self.handler.handle_connected(peer, channel);
-        let (reader, writer) = tokio::io::split(stream);
         // The writer goes first: the reader may use up the task's cooperative budget.
         let Err(error) = tokio::select! {
             biased;
             result = self.write_frames(writer, &queue) => result,
-            result = self.read_frames(reader) => result,
+            result = self.read_frames(&mut reader) => result,
         };
         if error.kind() == io::ErrorKind::InvalidData {
             tracing::warn!(%peer, ?channel, %error, "peer violated the link protocol");
@@ -149,7 +150,7 @@ impl<H: FrameHandler> Link<H> {
         }
     }
 
-    async fn read_frames(&self, stream: ReadHalf<PeerStream>) -> io::Result<Infallible> {
+    async fn read_frames(&self, stream: &mut ReadHalf<PeerStream>) -> io::Result<Infallible> {
         let decoder = FrameDecoder::new(self.channel.get_max_frame_bytes());
         let mut reader = FrameReader { stream, decoder, buffer: vec![0; RECORD_BYTES] };
         // The timer is periodic, because resetting it on every read would take the runtime's lock.
@@ -180,13 +181,13 @@ impl<H: FrameHandler> Link<H> {
     }
 }
 
-struct FrameReader {
-    stream: ReadHalf<PeerStream>,
+struct FrameReader<'a> {
+    stream: &'a mut ReadHalf<PeerStream>,
     decoder: FrameDecoder,
     buffer: Vec<u8>,
 }
 
-impl FrameReader {
+impl FrameReader<'_> {
     /// Decodes the available input, up to [`READ_BUDGET_BYTES`], and returns its size.
     fn poll_frames(
         &mut self,
