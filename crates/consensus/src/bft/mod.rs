@@ -104,7 +104,7 @@ impl Bft {
             self.current.progressed_at = context.env.get_time();
         }
         let view = View(vote.body.round);
-        if self.is_view_relevant(view)
+        if self.is_view_relevant(context, vote)
             && self.certificates.insert_vote(&mut context.env, vote)
             && vote.body.kind == VoteKind::Notarize
             && view >= self.current.view
@@ -114,9 +114,13 @@ impl Bft {
         }
     }
 
-    fn is_view_relevant(&self, view: View) -> bool {
-        self.certificates.get_finalized_view() < view
-            && view.0 <= self.current.view.0 + MAX_VIEWS_AHEAD
+    /// This validator's own votes have no upper limit, because after a restart they are replayed
+    /// before the view is known, and no peer sends them again.
+    fn is_view_relevant(&self, context: &Context, vote: &Signed<Vote>) -> bool {
+        let is_own = vote.signer == context.env.config.own_index
+            && !context.voter.is_above_mark(vote.body.kind, vote.body.get_slot());
+        self.certificates.get_finalized_view().0 < vote.body.round
+            && (is_own || vote.body.round <= self.current.view.0 + MAX_VIEWS_AHEAD)
     }
 
     /// Enters the view after the highest one that has a certificate.
@@ -252,7 +256,7 @@ impl Instance for Bft {
             }
             Message::BftProposal(proposal) => {
                 let view = View(proposal.vote.body.round);
-                if view >= self.current.view && self.is_view_relevant(view) {
+                if view >= self.current.view && self.is_view_relevant(context, &proposal.vote) {
                     self.proposals.insert(&mut context.env, from, proposal);
                 }
             }

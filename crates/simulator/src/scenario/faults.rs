@@ -264,8 +264,10 @@ impl<'a> Scenario<'a> {
     fn choose_targets_within_fault_limit(&mut self) -> Vec<NodeId> {
         let mut nodes = self.choose_targets();
         let faulty = self.cluster.get_faulty_validators();
-        nodes.extend(faulty.iter().map(ValidatorIndex::as_usize).take(1));
-        nodes.dedup();
+        // With f faults in place, only a validator that is already faulty is eligible.
+        let eligible =
+            faulty.iter().map(ValidatorIndex::as_usize).find(|node| !nodes.contains(node));
+        nodes.extend(eligible);
         self.restrict_to_fault_limit(nodes)
     }
 

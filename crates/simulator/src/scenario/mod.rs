@@ -45,6 +45,8 @@ pub(crate) fn draw_settings(validator_count: usize, seed: u64) -> Settings {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     rng.set_stream(1);
     let rotation_record_count = *[10, 40, 200].choose(&mut rng).expect("the list is not empty");
+    // A pinned cluster reaches high views.
+    let pin_bft_mode = rng.random_bool(0.1);
     let proposal_window = *[2, 8, 128].choose(&mut rng).expect("the list is not empty");
 
     let is_overloaded = validator_count <= 7 && rng.random_bool(0.02);
@@ -55,6 +57,7 @@ pub(crate) fn draw_settings(validator_count: usize, seed: u64) -> Settings {
         parameters: Parameters {
             observation_window: draw_ms(&[200, 400]),
             proposal_window,
+            pin_bft_mode,
             ..defaults.parameters
         },
         max_link_delay: draw_ms(&[1, 10, 10, 40, 150]),
@@ -90,7 +93,8 @@ impl<'a> Scenario<'a> {
             self.run_round()?;
         }
         self.require_progress_of_quorum()?;
-        if self.rng.random_bool(if is_large { 0.2 } else { 0.4 }) {
+        let is_pinned = self.cluster.world.settings.parameters.pin_bft_mode;
+        if !is_pinned && self.rng.random_bool(if is_large { 0.2 } else { 0.4 }) {
             self.require_switch_back()?;
         }
         Ok(())
@@ -172,20 +176,17 @@ impl<'a> Scenario<'a> {
     /// time limit applies to each next block instead.
     fn require_backlog_to_commit(&mut self, quorum: &[NodeId]) -> Result<(), Violation> {
         self.cluster.set_request_rate(0.0);
-        let is_full = |cluster: &Cluster, node| {
-            cluster
-                .get_status(node)
-                .is_some_and(|status| status.refusal == Some(RefusalReason::WindowFull))
+        let is_any_lane_full = |cluster: &Cluster| {
+            let mut statuses = quorum.iter().filter_map(|&node| cluster.get_status(node));
+            statuses.any(|status| status.refusal == Some(RefusalReason::WindowFull))
         };
         let deadline = self.cluster.get_now() + DRAIN_TIMEOUT;
-        while self.cluster.get_now() < deadline
-            && quorum.iter().any(|&node| is_full(self.cluster, node))
-        {
+        while self.cluster.get_now() < deadline && is_any_lane_full(self.cluster) {
             let height = self.cluster.get_max_height(quorum);
             self.cluster.run_until(
                 "the backlog's next block commits",
                 COMMIT_RESUME_TIMEOUT,
-                |cluster| cluster.get_max_height(quorum) > height,
+                |cluster| cluster.get_max_height(quorum) > height || !is_any_lane_full(cluster),
             )?;
         }
         Ok(())

@@ -40,6 +40,23 @@ fn notarization_survives_the_restart_of_its_only_holder() {
     });
 }
 
+/// D1: a restarted validator replays its log before it knows its view. With exactly a quorum up,
+/// the view ends only if each counts its own logged vote.
+#[test]
+fn own_vote_in_a_late_view_counts_after_a_restart() {
+    run_bft(|script| {
+        let nodes @ [a, b, c, down] = script.assign_roles();
+        (0..12).try_for_each(|_| script.require_progress(&nodes))?;
+        script.kill_node(down);
+        script.drop_packets(|packet| packet.get_vote().is_some());
+        script.submit_new_request(a);
+        script.wait_for_votes(&[a, b, c], Nullify, Epoch(0))?;
+        script.restart_after_power_loss(&[a, b, c], Duration::ZERO)?;
+        script.deliver_all();
+        script.require_progress(&[a, b, c])
+    });
+}
+
 /// B6, and T2: notarize and nullify in one view are legal.
 #[test]
 fn validators_that_enter_a_view_differently_agree_afterwards() {
