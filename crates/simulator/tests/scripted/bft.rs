@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kiravale_consensus::{Behavior, Message, get_leader_order};
 use kiravale_ledger::DiskFaults;
-use kiravale_simulator::{LinkFaults, Packet};
+use kiravale_simulator::{LinkFaults, Packet, Settings};
 use kiravale_types::VoteKind::{Accept, Finalize, Notarize, Nullify};
 use kiravale_types::{BlockInputs, Epoch, View};
 
@@ -44,13 +44,18 @@ fn notarization_survives_the_restart_of_its_only_holder() {
 /// the view ends only if each counts its own logged vote.
 #[test]
 fn own_vote_in_a_late_view_counts_after_a_restart() {
-    run_bft(|script| {
+    // Rotation removes the earlier views' certificates, which would reveal the view during replay.
+    let edit_settings = |settings: &mut Settings| {
+        (settings.parameters.pin_bft_mode, settings.rotation_record_count) = (true, 1)
+    };
+    run_with_settings(4, edit_settings, |script| {
         let nodes @ [a, b, c, down] = script.assign_roles();
         (0..12).try_for_each(|_| script.require_progress(&nodes))?;
         script.kill_node(down);
         script.drop_packets(|packet| packet.get_vote().is_some());
         script.submit_new_request(a);
         script.wait_for_votes(&[a, b, c], Nullify, Epoch(0))?;
+        script.run_for_ms(600)?;
         script.restart_after_power_loss(&[a, b, c], Duration::ZERO)?;
         script.deliver_all();
         script.require_progress(&[a, b, c])
