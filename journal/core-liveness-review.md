@@ -1,7 +1,7 @@
 # Five liveness gaps that a review of the first core found
 
 A model-made review of the core, by reading, found no safety bug and these executions. Z is faulty.
-The simulator's random seeds had not reached any of them.
+The simulator's first 5,000 seeds had not reached any of them. Later seeds reached the first.
 
 | Execution | Effect | Fix |
 |---|---|---|

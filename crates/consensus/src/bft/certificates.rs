@@ -52,8 +52,8 @@ impl ViewCertificates {
         &self.notarize_votes
     }
 
-    pub fn count_nullify_votes(&self, view: View) -> usize {
-        self.nullify_votes.get_voters(view.0).len()
+    pub fn get_nullify_voters(&self, view: View) -> ValidatorSet {
+        self.nullify_votes.get_voters(view.0)
     }
 
     /// Returns the highest view with a certificate, and its head if it is notarized.

@@ -320,7 +320,7 @@ impl Instance for Bft {
 
     fn is_work_pending(&self) -> bool {
         self.current.pending_since.is_some()
-            || self.certificates.count_nullify_votes(self.current.view) > 0
+            || !self.certificates.get_nullify_voters(self.current.view).is_empty()
     }
 
     fn get_retained_messages(&self, _: &Context) -> Vec<Message> {

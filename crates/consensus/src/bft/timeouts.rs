@@ -46,14 +46,17 @@ impl Timeouts {
         self.doubled_until = extended.min(now + MAX_DOUBLING_COUNT * PREMATURE_TIMEOUT_MEMORY);
     }
 
-    /// Returns the time from one of this validator's steps in a view to its next.
-    pub fn get_step_timeout(&self, env: &Environment) -> Duration {
+    /// Returns the time from one of this validator's steps in a view to its next. Premature
+    /// timeouts extend only the wait for the others' votes (`has_voted`), because faulty leaders can
+    /// provoke them and could then stall for longer.
+    pub fn get_step_timeout(&self, env: &Environment, has_voted: bool) -> Duration {
         let peers = &env.peers;
         let base =
             2 * peers.get_quorum_round_trip() + 6 * peers.get_pacing_interval() + STEP_MARGIN;
+        let premature_count = if has_voted { self.count_premature_timeouts(env) } else { 0 };
         grow(base, self.count_excess_views(env), MAX_STEP_GROWTH).max(grow(
             base,
-            self.count_premature_timeouts(env),
+            premature_count,
             MAX_PREMATURE_STEP_GROWTH,
         ))
     }
@@ -65,8 +68,7 @@ impl Timeouts {
         let base = peers.get_quorum_round_trip() * 3 / 2
             + 2 * peers.get_pacing_interval()
             + EXCHANGE_MARGIN;
-        let doubling_count = self.count_excess_views(env).max(self.count_premature_timeouts(env));
-        grow(base, doubling_count, MAX_EXCHANGE_GROWTH)
+        grow(base, self.count_excess_views(env), MAX_EXCHANGE_GROWTH)
     }
 
     /// Returns the time from entering a view to proposing in it.

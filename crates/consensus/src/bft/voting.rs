@@ -108,7 +108,8 @@ impl Bft {
     /// B3, B5: returns the name of the first reason to give up the view.
     fn find_nullify_reason(&mut self, env: &mut Environment) -> Option<&'static str> {
         let view = self.current.view;
-        if self.certificates.count_nullify_votes(view) >= env.get_committee().get_weak_quorum() {
+        if self.certificates.get_nullify_voters(view).len() >= env.get_committee().get_weak_quorum()
+        {
             return Some("nullify_joined");
         }
         let pending_since = self.current.pending_since?;
@@ -128,17 +129,20 @@ impl Bft {
             return Some("nullify_vote_split");
         }
         let mut started_at = pending_since.max(self.current.progressed_at);
-        if self.current.is_open && self.current.selected_proposer.is_none() {
+        let has_voted = self.current.selected_proposer.is_some();
+        if self.current.is_open && !has_voted {
             started_at += 3 * self.timeouts.get_exchange_timeout(env);
         }
-        env.is_due(started_at + self.timeouts.get_step_timeout(env)).then_some("nullify_timeout")
+        env.is_due(started_at + self.timeouts.get_step_timeout(env, has_voted))
+            .then_some("nullify_timeout")
     }
 
-    /// Returns whether a quorum has voted, and the others cannot or do not complete a notarization.
+    /// Returns whether a quorum has voted, notarize or nullify, and the others cannot or do not
+    /// complete a notarization.
     fn is_vote_split(&mut self, env: &mut Environment) -> bool {
         let (votes, round) = (self.certificates.get_notarize_votes(), self.current.view.0);
         let (voters, quorum) = (votes.get_voters(round), env.get_committee().get_quorum());
-        if voters.len() < quorum {
+        if voters.union(self.certificates.get_nullify_voters(self.current.view)).len() < quorum {
             return false;
         }
         let split_at = *self.current.split_at.get_or_insert(env.get_time());

@@ -6,11 +6,11 @@ use std::time::Duration;
 use kiravale_consensus::{Behavior, Message, get_leader_order};
 use kiravale_ledger::DiskFaults;
 use kiravale_simulator::{LinkFaults, Packet, Settings};
-use kiravale_types::VoteKind::{Accept, Finalize, Notarize, Nullify};
-use kiravale_types::{BlockInputs, Epoch, View};
+use kiravale_types::VoteKind::{Accept, Finalize, Notarize, Nullify, Propose};
+use kiravale_types::{BlockInputs, Digest, Epoch, View, Vote};
 
 use crate::script::{
-    has_kind, is_protocol_packet_from, run_bft, run_optimistic, run_with_settings,
+    Script, has_kind, is_protocol_packet_from, run_bft, run_optimistic, run_with_settings,
 };
 
 /// B2: `c` never votes notarize in view 1 and `a` cannot vote nullify, so only the certificate in
@@ -161,6 +161,53 @@ fn quorum_that_needs_a_slow_disk_keeps_committing() {
         script.wait_until("blocks commit", |script| script.get_max_height(&[a, b]).0 >= 3)?;
         assert!(script.count_branch("timeout_premature") > 0);
         script.drain_clients()
+    });
+}
+
+/// B7: faulty leaders can provoke premature timeouts, and must gain no time by it.
+#[test]
+fn premature_timeouts_do_not_extend_the_wait_for_a_stalling_leader() {
+    run_bft(|script| {
+        let nodes = script.list_nodes();
+        let added_delay = Duration::from_millis(100);
+        script.set_link_faults(&nodes, &nodes, LinkFaults { added_delay, ..LinkFaults::default() });
+        script.hold_packets(|packet| has_kind(packet, Notarize) || has_kind(packet, Nullify));
+        script.submit_new_request(0);
+        for view in 1..=4 {
+            let is_given_up = |script: &Script| {
+                nodes.iter().all(|&node| {
+                    script.find_last_vote(node, Nullify).is_some_and(|vote| vote.round == view)
+                })
+            };
+            script.wait_until("all give the view up", is_given_up)?;
+            script.release_packets(|packet| has_kind(packet, Notarize));
+        }
+        script.deliver_all();
+        script.require_progress(&nodes)?;
+        script.run_for(Duration::from_secs(2))?;
+        assert!(script.count_branch("timeout_premature") >= 8);
+        let [a, b, c, z] = script.assign_roles();
+        script.set_behavior(z, Some(Behavior::StallWhenLeader));
+        script.require_commit(&[a, b, c], Duration::from_secs(3))
+    });
+}
+
+/// B3: `c` alone has given the view up, and the quorum needs its vote.
+#[test]
+fn view_that_a_needed_validator_gave_up_ends_before_the_step_timeout() {
+    run_bft(|script| {
+        let [a, down, c, leader] = script.assign_roles();
+        script.run_for(Duration::from_secs(1))?;
+        script.kill_node(down);
+        script.drop_packets(move |packet| packet.destination == c && has_kind(packet, Propose));
+        script.submit_new_request(a);
+        script.wait_for_votes(&[a, leader], Notarize, Epoch(0))?;
+        let nullify = Vote { kind: Nullify, epoch: Epoch(0), round: 1, digest: Digest::ZERO };
+        let message = Message::Vote(script.sign(c, nullify));
+        script.inject_message(c, &[a, leader], message);
+        script.run_until("view 1 ends", Duration::from_millis(300), |cluster| {
+            cluster.get_status(a).is_some_and(|status| status.view > View(1))
+        })
     });
 }
 

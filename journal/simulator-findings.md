@@ -1,0 +1,48 @@
+# What the simulator found in the first core
+
+No seed broke a safety invariant. The first large campaign had 12 real failures in 30,000 seeds, all of
+liveness or memory. After the fixes in `core-liveness-review.md`, 13 of 55,000 seeds (n = 4 and 7) still failed.
+
+| Finding | Execution | Fix |
+|---|---|---|
+| Grown timeouts outlast the fault | Views fail during a partition, so every timeout doubles to its cap of 2 or 3 s. An open view waits up to three collection timeouts and then a step timeout, so the view under way at the recovery could take 8 to 12 s. | Doubling adds at most 200 ms to the collection and 600 ms to a step. Only premature timeouts, which prove that a quorum needs the time, add up to 2.6 s to a step. |
+| B5 splits open views | A validator that has just restarted proposes few batches. Some voters reject that as an omission and take the next lowest output, and the others do not. | The omission check does not apply to open views, as B6 always said. |
+| Failed views spin | One validator is down and another has a wrong clock. Every view splits and is nullified without a timeout: 760 views in 7.5 s. All the certificates are kept, and were resent on every timeout. | After f + 16 nullified views, proposals wait 250 ms. Only the last 16 nullifications are resent. |
+| A seal beside a Rejoin | Every proposer combines them, and every block is invalid. | Found by the review at the same time. |
+
+With the first three fixes together, those 13 seeds passed and no other began to fail. We did not measure
+each fix alone.
+
+## A permanent halt after a restart
+
+Two of the next 40,000 seeds never committed again. A validator replays its log before its first poll
+adopts the last finalization, so it is still in view 1, and it dropped its own votes beyond view 9 as too
+far ahead. It resent them to its peers but never counted them. With exactly a quorum up, and all of them
+restarted, everyone held q - 1 nullify votes. Own votes now have no upper limit.
+
+It was rare because any notarization in the log reveals the view, so a rotation had to come first, and
+because few runs stayed in one BFT epoch for ten views. Our first script for it passed without the fix, for
+the first reason. One seed in ten is now pinned to BFT mode.
+
+## Premature timeouts made other waits longer
+
+One of the next 100,000 seeds, at n = 31 with exactly 21 up, needed just over 5 s. One validator had
+entered a view as closed, found its leader down and voted nullify. The other 20 voted notarize, and waited
+2 s, because premature timeouts during the preceding fault had doubled the step timeout twice. A review
+noted at the same time that faulty leaders can provoke those doublings and then stall for longer. A script
+confirmed it: with a 200 ms round trip, one stalling leader delayed a commit by over 3 s.
+
+Premature timeouts now extend only the wait after the validator's own notarize vote, which is the wait that
+was too short. And a nullify vote counts towards the q votes after which a view without a notarization is
+given up within one exchange timeout. Faulty validators gain nothing by that, because notarize votes for
+an invented head already had the same effect.
+
+## Rejected
+
+One lower cap for all timeouts would bring back the halt with a slow disk in the quorum. Resetting the
+growth when a peer reconnects would let one faulty peer prevent all growth.
+
+## Still open
+
+- While more than f validators are faulty, views can fail for ever, and B2 keeps a certificate for each:
+  four per second, or about 20 MB per hour at n = 31.

@@ -1,0 +1,71 @@
+# The simulator's design, and whether it finds bugs
+
+## Problem
+
+The protocol had three reviews on paper and no execution. We wanted 100,000 seeds in about 10 minutes on
+32 cores, which is 190 ms per seed, with 5% of them at 31 validators.
+
+## Choices
+
+**Real cryptography.** We expected signatures and VRF proofs to break the budget, and considered a Cargo
+feature with fake ones. Feature unification could put that into a release binary, so we measured first.
+With one committee per thread, whose cache verifies each signature once for all validators, and batch
+validity memoized by digest, the mix took 76 ms per seed (30,000 seeds, 10 threads, 229 s). No fake was
+needed, and we did not profile further.
+
+**Judge the votes, not the ledgers.** Comparing ledgers finds a fork only if two validators receive
+conflicting certificates. The invariants instead count every vote when it is sent, and assume that faulty
+validators sign everything. An honest vote that omits a certifiable block fails at once. That check is
+the one that caught planted bugs 1, 3 and 16 below.
+
+**The weakest driver.** A sync covers nothing after its ticket, and old log files are deleted at the
+earliest permitted moment. A real driver is usually more generous, which would hide a missing sync.
+
+**Behaviors wrap the real core.** Separately implemented Byzantine validators could do more, but would not run in
+real nodes under load, and would decay as the protocol changes. The price is that a wrapper only distorts
+what an honest core would do. Scripts that sign arbitrary messages cover the rest.
+
+**Faults are drawn during the run**, so that they can aim at the leader and at the moment after a switch.
+A schedule drawn in advance could be shrunk automatically, but traces were short enough to read.
+
+## Mutation test
+
+The first 200 seeds found almost nothing, which says as much about a simulator as about a core. So we
+planted 19 bugs, one at a time, and ran 1,000 seeds at n = 4 and the 44 scripts of that time.
+
+| | Planted bug | Failed seeds | Failed scripts |
+|---|---|---|---|
+| 1 | H2 extends only with q histories | 3 | 1 |
+| 2 | H2 extends with one history | 12 | 1 |
+| 3 | H2 ignores prepare certificates | 5 | 1 |
+| 4 | A history's parent links are not checked | 0 | 1 |
+| 5 | A history's certificates may be of any epoch | 0 | 1 |
+| 6 | Votes leave before their sync | 993 | 44 |
+| 7 | Finalize after nullify | 376 | 10 |
+| 8 | Log rotation drops the last votes | 413 | 1 |
+| 9 | Log rotation drops batches | 704 | 7 |
+| 10 | A missing log is not state loss | 0 | 1 |
+| 11 | Skipped views need no nullification | 0 | 0 |
+| 12 | View certificates are not logged | 0 | 2 |
+| 13 | Deduplication ignores uncommitted ancestors | 427 | 13 |
+| 14 | A block need not extend its proposal's parent | 0 | 0 |
+| 15 | One verification statement suffices | 14 | 0 |
+| 16 | n - 1 accept votes commit | 7 | 2 |
+| 17 | A validator leaves its accepted chain | 0 | 0 |
+| 18 | Prepare certificates are not logged | 0 | 0 |
+| 19 | Commit votes are never pruned | 0 | 1 |
+
+Four survived. We added three scripts, which fail for those four, and extended the init order check from
+earlier epochs to earlier views. Random seeds alone caught 10 of 19. They are weak where a bug needs one
+exact Byzantine message, so a new validity check needs a script, however many seeds pass.
+
+## Checks that were wrong
+
+- Init order first required every committed block of an earlier epoch. A handover also commits the rest of
+  its init history, which a competing handover may legally omit (H1).
+- Durability failed for a proposal that left after a slow sync, when the ledger had already ruled its block
+  out and a rotation had dropped it. Such blocks are now exempt.
+- A rejoining validator relayed a proposal that it had signed before its loss. We took that for a vote,
+  injected one more fault, and exceeded f.
+- Under overload, blocks committed steadily while full lanes refused the probe request for over 5 s, as L5
+  permits. While a lane is full, the limit now applies to each next block.
