@@ -67,3 +67,15 @@ average above 120 from other work.
 - One test assumed that opening notices a shortened segment below the checkpoint. It cannot, without work
   that grows with the ledger; S1 and verified reads find it. The test now cuts the whole stream below the
   checkpoint, and leaves gaps only above it.
+
+## Review of that test change
+
+Model-made, by a tester who did not write the change. The first version of the test was never committed, so
+the review rests on the description above and on the code.
+
+The old expectation was wrong: opening would have to examine every segment, against D2. But the replacement
+was less strict, because no test opened a ledger with a shortened segment below the checkpoint any more. Only
+a deleted first segment and edits to a running ledger were covered.
+`gap_at_every_byte_below_the_checkpoint_is_recovered_or_reported` restores those inputs. For each length,
+opening either falls back to a prefix that is fully readable, or keeps the head while S1 fails and no read or
+look-up gives a wrong answer. It passed without a change to the store.

@@ -58,6 +58,42 @@ fn gap_at_every_byte_above_the_checkpoint_recovers() {
     assert_recovery_from_every_cut(1 << 20, true);
 }
 
+/// Opening does not read what the checkpoint covers (D2), so it may keep the head. The check (S1)
+/// and the reads must then find the gap.
+#[test]
+fn gap_at_every_byte_below_the_checkpoint_is_recovered_or_reported() {
+    let options = LedgerOptions {
+        segment_bytes: 1024,
+        certificate_interval_bytes: 1,
+        checkpoint_interval_bytes: 1000,
+        ..build_options()
+    };
+    let (directory, blocks) = TestLedger::with_options(4, options.clone()).close_ledger();
+    let mut reported_count = 0;
+    for length in 0..read_stream(directory.path()).len() as u64 {
+        let copy = copy_directory(directory.path());
+        truncate_file(&get_segment_path(copy.path(), length / 1024), length % 1024);
+        let ledger = open_ledger(copy.path(), options.clone());
+        let kept_count = ledger.get_chain_state().header.height.0 as usize;
+        if kept_count < blocks.len() {
+            assert_contents(&ledger, &blocks[..kept_count]);
+            continue;
+        }
+        reported_count += 1;
+        let (reader, head) = (ledger.get_reader(), ledger.get_head().unwrap());
+        assert!(reader.check_ledger(false).is_err(), "length {length}");
+        for entry in blocks.iter().flat_map(|block| block.iter_entries()) {
+            if let Ok(position) = reader.find_request(&entry.request.get_key(), &head.header) {
+                assert_eq!(position, Some(entry.position), "length {length}");
+            }
+            if let Ok(certificate) = reader.read_certificate(entry.position, &head) {
+                assert_eq!(certificate.unwrap().entry, entry, "length {length}");
+            }
+        }
+    }
+    assert!(reported_count > 0);
+}
+
 #[test]
 fn torn_certificates_fall_back_to_an_earlier_one_and_keep_the_discarded_blocks() {
     let options = LedgerOptions { segment_bytes: SEGMENT_BYTES, ..LedgerOptions::default() };
