@@ -69,3 +69,24 @@ exact Byzantine message, so a new validity check needs a script, however many se
   injected one more fault, and exceeded f.
 - Under overload, blocks committed steadily while full lanes refused the probe request for over 5 s, as L5
   permits. While a lane is full, the limit now applies to each next block.
+
+## Review of the changed checks
+
+Model-made, by a tester who wrote none of them, from every change to `crates/simulator` after `eeb3f8f`.
+Four changes had lost strictness without a reason, and the list above names none of those losses.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| `1cefa4b` | Init order requires only blocks that an epoch's own votes certify | Right: H1 lets handovers compete. Commit order still covers the rest. |
+| `1cefa4b` | Only a plain vote ends a state loss | Right: a validator relays proposals that it signed earlier. |
+| `1cefa4b` | One limit of 1,024 n items replaces the builder's limit of 512 blocks | **Weaker** for the builder, 8 to 62 times. Both limits now apply. |
+| `8bc6cb3` | Durability exempts a block that conflicts with the synced ledger | Right: it cannot commit, and the vote's own record is still required. |
+| `da9483e` | While a lane is full, the 5 s apply to each next block | Right (L5). It covers only the overloaded 2% of runs, and every request is still due within 60 s. |
+| `da9483e` | A slow fsync takes 600 ms instead of 0 to 800 ms | **Weaker** at the maximum, though stricter on average. It now takes 800 ms. |
+| `da9483e` | Scripts wait 5 s for equal ledgers instead of 20 s | Stricter. |
+| `a07739a` | Init order covers earlier views, and links reach 150 ms | Stricter, but it took the last certified height in place of the highest. That is **weaker** exactly when a later view certifies an ancestor. It is the highest again. |
+| `81a145d` | The wait for the backlog's next block also ends when no lane is full | Needed, because a lane can drain without a new block. But the probe request then got another 5 s, so a commit gap of 10 s passed: **weaker**. It now gets the remainder. |
+| `81a145d` | One seed in ten is pinned to BFT mode and skips the switch back | Right. The extra draw changed every seed's run, so the two seeds that had failed no longer test the fix. The script does: it catches the mutant `own_late_vote_is_dropped`. |
+| `3aa78f5` | That script rotates the log | Stricter. |
+
+With the four restored, seeds 0 to 1,999 and all scripts pass.

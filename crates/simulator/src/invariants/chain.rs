@@ -84,7 +84,7 @@ impl BlockTree {
         let Vote { kind, epoch, round, digest: head } = *vote;
         let slot = (epoch, if kind == VoteKind::Notarize { round } else { 0 });
         let required_height =
-            self.certified_heights.range(..slot).next_back().map_or(0, |(_, &height)| height);
+            self.certified_heights.range(..slot).map(|(_, &height)| height).max().unwrap_or(0);
         let mut hash = head;
         loop {
             let header = &self.get_block(&hash)?.header;

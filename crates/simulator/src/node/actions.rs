@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use kiravale_consensus::{Action, Event, Message, Recipient, Record, StateRecord};
+use kiravale_consensus::{Action, Event, Message, Parameters, Recipient, Record, StateRecord};
 
 use super::ledger::LedgerOperation;
 use super::log_writer::LogOperation;
@@ -17,6 +17,8 @@ use crate::world::World;
 /// Per validator of the committee: the items that a core and its builder may hold. The protocol's
 /// own limits are higher, but no simulated load approaches them.
 const MAX_ITEMS_PER_VALIDATOR: usize = 1024;
+/// The most blocks that a builder may hold: the accept window (O2), and as many again for forks.
+const MAX_BUILT_BLOCK_COUNT: usize = 2 * Parameters::ACCEPT_WINDOW as usize;
 
 impl Node {
     pub(super) fn poll_process(&mut self, world: &mut World) -> Result<(), Violation> {
@@ -63,10 +65,14 @@ impl Node {
         if let Some(peer) = accused.iter().next() {
             return Err(Violation::FalseAccusation { observer: self.index, peer });
         }
-        let count = process.count_buffered_items();
-        let limit = MAX_ITEMS_PER_VALIDATOR * world.settings.validator_count;
-        if count > limit {
-            return Err(Violation::MemoryBound { validator: self.index, count, limit });
+        let max_item_count = MAX_ITEMS_PER_VALIDATOR * world.settings.validator_count;
+        for (count, limit) in [
+            (process.count_buffered_items(), max_item_count),
+            (process.ledger.get_built_count(), MAX_BUILT_BLOCK_COUNT),
+        ] {
+            if count > limit {
+                return Err(Violation::MemoryBound { validator: self.index, count, limit });
+            }
         }
         Ok(())
     }

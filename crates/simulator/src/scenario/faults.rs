@@ -149,7 +149,7 @@ impl<'a> Scenario<'a> {
         let faults = self.choose(&[
             DiskFaults { is_full: true, ..DiskFaults::default() },
             DiskFaults { is_fsync_failing: true, ..DiskFaults::default() },
-            DiskFaults { fsync_delay: Duration::from_millis(600), ..DiskFaults::default() },
+            DiskFaults { fsync_delay: Duration::from_millis(800), ..DiskFaults::default() },
         ]);
         let nodes =
             if self.rng.random_bool(0.2) { self.shuffle_nodes() } else { self.choose_targets() };

@@ -161,10 +161,12 @@ impl<'a> Scenario<'a> {
                 others.iter().filter(|&&node| !faulty.contains(ValidatorIndex(node as u16)));
             honest_others.for_each(|&node| self.cluster.cut_power(node));
         }
-        if self.cluster.world.settings.payload_bytes == OVERLOAD_PAYLOAD_BYTES {
-            self.require_backlog_to_commit(quorum)?;
-        }
-        self.cluster.require_commit(quorum, COMMIT_RESUME_TIMEOUT)?;
+        let timeout = if self.cluster.world.settings.payload_bytes == OVERLOAD_PAYLOAD_BYTES {
+            self.require_backlog_to_commit(quorum)?
+        } else {
+            COMMIT_RESUME_TIMEOUT
+        };
+        self.cluster.require_commit(quorum, timeout)?;
         self.cluster.set_request_rate(0.0);
         self.cluster.run_until("every request is certified", DRAIN_TIMEOUT, |cluster| {
             cluster.get_pending_count() == 0
@@ -173,8 +175,9 @@ impl<'a> Scenario<'a> {
     }
 
     /// A full lane may refuse a new request for any length of time (L5), so while one is full, the
-    /// time limit applies to each next block instead.
-    fn require_backlog_to_commit(&mut self, quorum: &[NodeId]) -> Result<(), Violation> {
+    /// time limit applies to each next block instead. Returns what remains of the limit, which only
+    /// a new block resets.
+    fn require_backlog_to_commit(&mut self, quorum: &[NodeId]) -> Result<Duration, Violation> {
         self.cluster.set_request_rate(0.0);
         let is_any_lane_full = |cluster: &Cluster| {
             let mut statuses = quorum.iter().filter_map(|&node| cluster.get_status(node));
@@ -183,13 +186,17 @@ impl<'a> Scenario<'a> {
         let deadline = self.cluster.get_now() + DRAIN_TIMEOUT;
         while self.cluster.get_now() < deadline && is_any_lane_full(self.cluster) {
             let height = self.cluster.get_max_height(quorum);
+            let commit_deadline = self.cluster.get_now() + COMMIT_RESUME_TIMEOUT;
             self.cluster.run_until(
                 "the backlog's next block commits",
                 COMMIT_RESUME_TIMEOUT,
                 |cluster| cluster.get_max_height(quorum) > height || !is_any_lane_full(cluster),
             )?;
+            if self.cluster.get_max_height(quorum) <= height {
+                return Ok(commit_deadline.saturating_sub(self.cluster.get_now()));
+            }
         }
-        Ok(())
+        Ok(COMMIT_RESUME_TIMEOUT)
     }
 
     /// Repairs every faulty validator as an operator would: from its ledger, without its vote log.
