@@ -3,8 +3,11 @@
 
 mod bft;
 mod field_failures;
+mod forgeries;
 mod handover;
+mod invalid_blocks;
 mod lanes;
 mod recovery;
 mod script;
+mod startup;
 mod switching;

@@ -1,5 +1,7 @@
 //! The seal into optimistic mode. `z` leads view 1, in which an idle ledger's first seal is due.
 
+mod matches;
+
 use std::sync::Arc;
 use std::time::Duration;
 

@@ -1,0 +1,233 @@
+//! Correctly signed proposals of the Byzantine validator `z` that each break one validity rule.
+
+use std::sync::Arc;
+
+use kiravale_consensus::{AbortHistory, Announcement, BftProposal, Message, get_leader_order};
+use kiravale_simulator::{NodeId, Payload};
+use kiravale_types::encoding::encode;
+use kiravale_types::fixtures::TestConsortium;
+use kiravale_types::{
+    Batch, BatchHeader, Block, BlockDraft, BlockInputs, Digest, EntryKind, Epoch, Handover,
+    Incarnation, Request, Timestamp, ValidatorIndex, View, Vote, VoteKind, VrfInput, VrfProof,
+};
+
+use crate::script::{
+    Outcome, Script, build_vote, has_kind, is_protocol_packet_from, run_bft, run_optimistic,
+    run_with_settings,
+};
+
+/// O1.
+#[test]
+fn block_from_a_validator_other_than_the_sequencer_gets_no_vote() {
+    run_optimistic(|script| {
+        let [a, b, z, sequencer] = script.assign_roles();
+        let now = script.read_wall_clock(z);
+        let chain = script.build_chain(z, now, 1);
+        script.inject_proposals(z, &[a, b, sequencer], &chain);
+        require_last_accepted(script, &[a, b, sequencer], None)
+    });
+}
+
+/// R5: both timestamps pass the clock check.
+#[test]
+fn block_older_than_its_parent_gets_no_vote() {
+    run_with_scripted_sequencer(|script, honest, z| {
+        let draft = build_draft(script, z);
+        let parent = script.build_block(z, &draft).unwrap();
+        let mut draft = build_child_draft(script, z, &parent);
+        draft.timestamp.0 -= 1;
+        let child = script.build_block(z, &draft).unwrap();
+        script.inject_proposals(z, &honest, &[parent.clone(), child]);
+        require_last_accepted(script, &honest, Some(&parent))
+    });
+}
+
+/// L2: the second block's tip has the next sequence number, but its parent was not ordered.
+#[test]
+fn tip_from_the_other_fork_of_a_lane_gets_no_vote() {
+    run_with_scripted_sequencer(|script, honest, z| {
+        let requests = [script.create_request(), script.create_request()];
+        let ordered = sign_batch(script, z, None, &requests[..1]);
+        let other_fork = sign_batch(script, z, None, &requests[1..]);
+        let tip = sign_batch(script, z, Some(&other_fork), &[]);
+        let draft = add_batch(build_draft(script, z), &ordered);
+        let parent = script.build_block(z, &draft).unwrap();
+        let draft = add_batch(build_child_draft(script, z, &parent), &tip);
+        let child = script.build_block(z, &draft).unwrap();
+        for batch in [ordered, other_fork, tip] {
+            script.inject_payload(z, &honest, Payload::Batch(batch));
+        }
+        script.inject_proposals(z, &honest, &[parent.clone(), child]);
+        require_last_accepted(script, &honest, Some(&parent))
+    });
+}
+
+/// L4: the statement of `z` and the proposal arrive before a local verification can start.
+#[test]
+fn invalid_batch_with_f_verification_statements_gets_no_vote() {
+    run_with_scripted_sequencer(|script, honest, z| {
+        let (key, content) =
+            (&script.get_consortium().client_keys[0], TestConsortium::build_content(1, b""));
+        let request_for_other_ledger = Request::sign(Digest::ZERO, key, &content).unwrap();
+        let batch = sign_batch(script, z, None, &[request_for_other_ledger]);
+        let draft = add_batch(build_draft(script, z), &batch);
+        let block = script.build_block(z, &draft).unwrap();
+        let statement = Announcement { id: *batch.get_id(), is_verified: true };
+        script.inject_message(z, &honest, Message::Announcements(vec![statement]));
+        script.inject_proposals(z, &honest, &[block]);
+        script.inject_payload(z, &honest, Payload::Batch(batch));
+        require_last_accepted(script, &honest, None)?;
+        assert_eq!(script.count_branch("batch_invalid"), 3);
+        Ok(())
+    });
+}
+
+/// R5.
+#[test]
+fn bft_block_gets_a_vote_only_within_ten_seconds_of_the_clock() {
+    for (offset_ms, is_valid) in [(-10_500, false), (-9_500, true), (9_500, true), (10_500, false)]
+    {
+        run_bft(|script| {
+            let [a, b, c, z] = script.assign_roles();
+            script.drop_packets(move |packet| is_protocol_packet_from(packet, z));
+            let timestamp = Timestamp(script.read_wall_clock(z).0.strict_add_signed(offset_ms));
+            let block =
+                script.inject_first_block(z, (View(0), View(1)), timestamp, BlockInputs::default());
+            script.require_progress(&[a, b, c])?;
+            assert_eq!(script.has_committed(a, &block), is_valid, "offset_ms {offset_ms}");
+            Ok(())
+        });
+    }
+}
+
+/// B8: the seal of view 1 is notarized but not finalized, and `z` leads view 2.
+#[test]
+fn block_that_extends_a_seal_in_its_epoch_gets_no_vote() {
+    run_with_settings(
+        4,
+        |_| {},
+        |script| {
+            let order = get_leader_order(&script.get_consortium().committee, Epoch(0));
+            let [a, b, z, c] = [0, 1, 2, 3].map(|index| order[index].as_usize());
+            script.drop_packets(move |packet| {
+                has_kind(packet, VoteKind::Finalize)
+                    || (packet.source == z && has_kind(packet, VoteKind::Propose))
+            });
+            script.wait_for_votes(&[a, b, c, z], VoteKind::Finalize, Epoch(0))?;
+            let seal_hash = script.find_last_vote(a, VoteKind::Finalize).unwrap().digest;
+            let draft = BlockDraft { parent: seal_hash, ..build_draft(script, z) };
+            inject_bft_proposal(script, z, (View(1), View(2)), &draft, None);
+            script.run_for_ms(100)?;
+            for node in [a, b, c] {
+                let vote = script.find_last_vote(node, VoteKind::Notarize).unwrap();
+                assert_eq!(vote.digest, seal_hash);
+            }
+            assert_eq!(script.count_branch("proposal_rejected"), 3);
+            Ok(())
+        },
+    );
+}
+
+/// H1: `z` has the lowest VRF output, and every history of the idle epoch is empty.
+#[test]
+fn handover_needs_the_histories_of_a_quorum_of_distinct_validators() {
+    for (indexes, is_valid) in [(&[0, 1, 2][..], true), (&[0, 1], false), (&[0, 1, 1], false)] {
+        run_optimistic(|script| {
+            let input =
+                VrfInput { epoch: Epoch(2), view: View(1), seed: script.read_state(0).seed };
+            let TestConsortium { committee, validator_keys, .. } = &**script.get_consortium();
+            let proofs =
+                validator_keys.iter().map(|key| key.prove_vrf(committee.get_ledger_id(), &input));
+            let (z, proof) =
+                proofs.enumerate().min_by_key(|(_, proof)| proof.get_output()).unwrap();
+            let honest: Vec<_> = script.iter_nodes().filter(|&node| node != z).collect();
+            script.drop_packets(move |packet| is_protocol_packet_from(packet, z));
+
+            let digest =
+                AbortHistory { commit: None, prepare: None, accepted: Vec::new() }.compute_digest();
+            let histories =
+                indexes.iter().map(|&index| (ValidatorIndex(honest[index] as u16), digest));
+            let Message::Abort(abort) = script.sign_abort(z) else { unreachable!() };
+            let handover = Handover { abort: (*abort).clone(), histories: histories.collect() };
+            let mut draft = BlockDraft { epoch: input.epoch, ..build_draft(script, z) };
+            draft.inputs.system_entry =
+                Some(script.sign_system_entry(z, EntryKind::Handover, &encode(&handover)));
+            script.inject_abort(z);
+            let block = inject_bft_proposal(script, z, (View(0), View(1)), &draft, Some(proof));
+            script.wait_for_votes(&honest, VoteKind::Abort, Epoch(1))?;
+            script.require_progress(&honest)?;
+            assert_eq!(script.has_committed(honest[0], &block), is_valid, "indexes {indexes:?}");
+            Ok(())
+        });
+    }
+}
+
+/// Passes the honest nodes and the sequencer, whose own core reaches nobody.
+fn run_with_scripted_sequencer(run: impl Fn(&mut Script, [NodeId; 3], NodeId) -> Outcome) {
+    run_optimistic(|script| {
+        let [a, b, c, z] = script.assign_roles();
+        script.drop_packets(move |packet| is_protocol_packet_from(packet, z));
+        run(script, [a, b, c], z)
+    });
+}
+
+fn require_last_accepted(script: &mut Script, nodes: &[NodeId], block: Option<&Block>) -> Outcome {
+    script.run_for_ms(300)?;
+    let expected = block.map(|block| build_vote(VoteKind::Accept, block));
+    for &node in nodes {
+        assert_eq!(script.find_last_vote(node, VoteKind::Accept), expected, "node {node}");
+    }
+    Ok(())
+}
+
+/// Returns the draft of an empty block on the committed head of `node`.
+fn build_draft(script: &Script, node: NodeId) -> BlockDraft {
+    let (state, timestamp) = (script.read_state(node), script.read_wall_clock(node));
+    let (inputs, batches) = (BlockInputs::default(), Vec::new());
+    BlockDraft { parent: state.head, epoch: state.epoch, timestamp, inputs, batches }
+}
+
+fn build_child_draft(script: &Script, node: NodeId, parent: &Block) -> BlockDraft {
+    BlockDraft { parent: parent.header.compute_hash(), ..build_draft(script, node) }
+}
+
+fn add_batch(mut draft: BlockDraft, batch: &Batch) -> BlockDraft {
+    draft.inputs.tips.push(*batch.get_id());
+    draft.batches.push(batch.clone());
+    draft
+}
+
+fn sign_batch(
+    script: &Script,
+    owner: NodeId,
+    parent: Option<&Batch>,
+    requests: &[Request],
+) -> Batch {
+    let header = BatchHeader {
+        owner: ValidatorIndex(owner as u16),
+        incarnation: Incarnation::default(),
+        sequence: parent.map_or(0, |parent| parent.get_id().sequence + 1),
+        parent: parent.map_or(Digest::ZERO, |parent| parent.get_id().digest),
+        recent_head: Digest::ZERO,
+    };
+    let TestConsortium { committee, validator_keys, .. } = &**script.get_consortium();
+    Batch::sign(header, requests, committee.get_ledger_id(), &validator_keys[owner])
+}
+
+fn inject_bft_proposal(
+    script: &mut Script,
+    proposer: NodeId,
+    (parent_view, view): (View, View),
+    draft: &BlockDraft,
+    vrf_proof: Option<VrfProof>,
+) -> Arc<Block> {
+    let block = script.build_block(proposer, draft).expect("the parent is built");
+    let head = block.header.compute_hash();
+    let digest = BftProposal::compute_digest(parent_view, head, true, vrf_proof);
+    let vote = Vote { kind: VoteKind::Propose, epoch: draft.epoch, round: view.0, digest };
+    let vote = script.sign(proposer, vote);
+    let proposal = BftProposal { parent_view, head, block: Some(block.clone()), vrf_proof, vote };
+    let peers: Vec<_> = script.iter_nodes().filter(|&node| node != proposer).collect();
+    script.inject_message(proposer, &peers, Message::BftProposal(Arc::new(proposal)));
+    block
+}

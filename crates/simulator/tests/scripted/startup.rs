@@ -1,0 +1,96 @@
+//! Which answers to the start-up query count (D3), and which Rejoin ends a state loss (D4).
+
+use std::time::Duration;
+
+use kiravale_consensus::{Message, Phase};
+use kiravale_simulator::{Disk, Packet};
+use kiravale_types::{Digest, Epoch, Signed, ValidatorIndex, Vote, VoteKind};
+
+use crate::script::run_bft;
+
+/// D3: `b` answers each start, and the answers of `c` and `d` are for the previous one.
+#[test]
+fn start_waits_for_a_quorum_of_answers_with_its_own_nonce() {
+    run_bft(|script| {
+        let [a, b, _, _] = script.assign_roles();
+        let is_withheld = move |packet: &Packet| is_answer(packet) && packet.source != b;
+        script.hold_packets(is_withheld);
+        script.restart_after_power_loss(&[a], Duration::ZERO)?;
+        script.run_for(Duration::from_secs(2))?;
+        assert_eq!(script.read_status(a).phase, Phase::Starting);
+
+        script.drop_packets(is_withheld);
+        script.restart_after_power_loss(&[a], Duration::ZERO)?;
+        script.run_for(Duration::from_secs(1))?;
+        script.release_packets(|_| true);
+        script.run_for(Duration::from_secs(1))?;
+        assert_eq!(script.read_status(a).phase, Phase::Starting);
+        script.deliver_all();
+        script.wait_for_phase(a, Phase::Voting)
+    });
+}
+
+/// D4: `z` shows a vote of `a` that `z` itself signed.
+#[test]
+fn forged_vote_in_an_answer_is_no_state_loss() {
+    run_bft(|script| {
+        let [a, _, _, z] = script.assign_roles();
+        script.hold_packets(move |packet| is_answer(packet) && packet.source == z);
+        script.restart_after_power_loss(&[a], Duration::ZERO)?;
+        script.wait_until("z answers", |script| !script.get_held_packets().is_empty())?;
+        let Some(&Message::RecoveryAnswer { nonce, .. }) =
+            script.get_held_packets()[0].get_message()
+        else {
+            unreachable!("only answers are held");
+        };
+        let vote =
+            Vote { kind: VoteKind::Nullify, epoch: Epoch(0), round: 99, digest: Digest::ZERO };
+        let votes = vec![Signed { signer: ValidatorIndex(a as u16), ..script.sign(z, vote) }];
+        script.inject_message(z, &[a], Message::RecoveryAnswer { nonce, head: None, votes });
+        script.run_for(Duration::from_secs(1))?;
+        assert_eq!(script.count_branch("state_loss_detected"), 0);
+        assert_eq!(script.read_status(a).phase, Phase::Voting);
+        Ok(())
+    });
+}
+
+/// D4: the Rejoin raises the marks above the lost votes, which `d` shows only afterwards.
+#[test]
+fn lost_vote_shown_after_the_rejoin_is_no_second_state_loss() {
+    run_bft(|script| {
+        let nodes @ [a, _, _, d] = script.assign_roles();
+        script.require_progress(&nodes)?;
+        script.hold_packets(move |packet| is_answer(packet) && packet.source == d);
+        script.replace_disk(a, Disk::new_empty());
+        script.start_node(a)?;
+        script.wait_until("d answers", |script| !script.get_held_packets().is_empty())?;
+        script.wait_for_phase(a, Phase::Voting)?;
+        script.release_packets(|_| true);
+        script.run_for(Duration::from_secs(1))?;
+        assert_eq!(script.count_branch("state_loss_detected"), 0);
+        Ok(())
+    });
+}
+
+/// D4.
+#[test]
+fn second_state_loss_needs_a_second_rejoin() {
+    run_bft(|script| {
+        let nodes @ [a, ..] = script.assign_roles();
+        for _ in 0..2 {
+            script.require_progress(&nodes)?;
+            script.drop_packets(|packet| matches!(packet.get_message(), Some(Message::Rejoin(_))));
+            script.replace_disk(a, Disk::new_empty());
+            script.start_node(a)?;
+            script.run_for(Duration::from_secs(3))?;
+            assert_eq!(script.read_status(a).phase, Phase::Rejoining);
+            script.deliver_all();
+            script.wait_for_phase(a, Phase::Voting)?;
+        }
+        Ok(())
+    });
+}
+
+fn is_answer(packet: &Packet) -> bool {
+    matches!(packet.get_message(), Some(Message::RecoveryAnswer { .. }))
+}
