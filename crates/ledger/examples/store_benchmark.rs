@@ -1,7 +1,9 @@
-//! Measures the CPU time of the store per request, background threads included.
+//! Measures the CPU time of the store per request, background threads included. Each build and
+//! commit starts with cold processor caches, as on a machine that runs many validators.
 //!
 //! Usage: `store_benchmark PARENT_DIRECTORY increasing|random BLOCK_COUNT`
 
+use std::collections::VecDeque;
 use std::error::Error;
 use std::time::{Duration, Instant};
 
@@ -14,7 +16,10 @@ use kiravale_types::{
 use rustix::time::{ClockId, clock_gettime};
 
 const CLIENT_COUNT: usize = 2000;
-const REQUESTS_PER_BLOCK: u64 = 400;
+const REQUESTS_PER_BLOCK: u64 = 1000;
+const UNCOMMITTED_BLOCK_COUNT: usize = 20;
+/// Larger than the last-level cache.
+const EVICTION_BYTES: usize = 48 << 20;
 const PAYLOAD: [u8; 512] = [7; 512];
 const READ_COUNT: u64 = 20_000;
 
@@ -32,12 +37,22 @@ fn main() -> Result<(), Box<dyn Error>> {
     let mut ledger = open_ledger()?;
     let (mut build_time, mut commit_time) = (Duration::ZERO, Duration::ZERO);
     let background_start = read_background_time();
-    for _ in 0..block_count.parse()? {
-        let draft = build_draft(&consortium, &ledger.get_chain_state(), id_order == "random");
-        let state =
-            measure_cpu_time(&mut build_time, || ledger.build(&draft))?.ok_or("no block")?;
-        let head = consortium.certify_header(state.header).into();
-        measure_cpu_time(&mut commit_time, || ledger.commit(&head))?;
+    let mut eviction_buffer = vec![0; EVICTION_BYTES];
+    let mut parent = ledger.get_chain_state();
+    let mut heads = VecDeque::new();
+    let block_count: usize = block_count.parse()?;
+    for index in 0..block_count + UNCOMMITTED_BLOCK_COUNT {
+        if index < block_count {
+            let draft = build_draft(&consortium, &parent, id_order == "random");
+            evict_caches(&mut eviction_buffer);
+            parent =
+                measure_cpu_time(&mut build_time, || ledger.build(&draft))?.ok_or("no block")?;
+            heads.push_back(consortium.certify_header(parent.header).into());
+        }
+        if let Some(head) = heads.pop_front_if(|_| index >= UNCOMMITTED_BLOCK_COUNT) {
+            evict_caches(&mut eviction_buffer);
+            measure_cpu_time(&mut commit_time, || ledger.commit(&head))?;
+        }
     }
     let (reader, head) = (ledger.get_reader(), ledger.get_head().ok_or("no head")?);
     let entry_count = head.header.entry_count;
@@ -58,6 +73,10 @@ fn main() -> Result<(), Box<dyn Error>> {
         })?;
         print_cost(name, read_time, READ_COUNT);
     }
+
+    let mut check_time = Duration::ZERO;
+    measure_cpu_time(&mut check_time, || reader.check_ledger(true))?;
+    print_cost("check", check_time, entry_count);
 
     drop(ledger);
     let start = Instant::now();
@@ -96,6 +115,11 @@ fn build_draft(consortium: &TestConsortium, parent: &ChainState, is_random: bool
     let inputs = BlockInputs { tips: vec![*batch.get_id()], ..BlockInputs::default() };
     let (epoch, timestamp) = (Epoch(0), Timestamp(0));
     BlockDraft { parent: parent.head, epoch, timestamp, inputs, batches: vec![batch] }
+}
+
+fn evict_caches(buffer: &mut [u8]) {
+    buffer.iter_mut().step_by(64).for_each(|byte| *byte = byte.wrapping_add(1));
+    std::hint::black_box(buffer);
 }
 
 fn read_clock(clock: ClockId) -> Duration {
