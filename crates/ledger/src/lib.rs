@@ -6,6 +6,7 @@ mod block;
 mod builder;
 mod checksum;
 mod file_system;
+mod position_table;
 mod store;
 mod vote_log;
 

@@ -16,7 +16,7 @@ use parking_lot::{Mutex, RwLock};
 use super::block_codec::{HEADER_BYTES, LENGTH_BYTES};
 use super::certificates::{Certificates, StoredHead};
 use super::checkpoint::Catalog;
-use super::index::{ClientTable, EntryLocation, Memtable, Run, RunDirectory, Tables};
+use super::index::{ClientTable, EntryLocation, IndexKey, Memtable, Run, RunDirectory, Tables};
 use super::layout::is_damage;
 use super::scan::ScanStart;
 use super::segments::{SegmentWriter, Segments};
@@ -141,6 +141,19 @@ impl Shared {
         })
     }
 
+    fn find_index_key(&self, key: &IndexKey) -> io::Result<Option<Position>> {
+        let state = self.state.read();
+        if let Some(position) = state.search_memtables(|table| table.positions.get(key).copied()) {
+            return Ok(Some(position));
+        }
+        let runs = state.runs.clone();
+        drop(state);
+        let hasher = &self.run_directory.hasher;
+        let hash = hasher.hash_key(key);
+        let mut results = runs.iter().rev().map(|run| run.find_position(key, hash, hasher));
+        self.check_derived(results.find_map(Result::transpose).transpose())
+    }
+
     fn get_block_offset(&self, height: Height) -> io::Result<u64> {
         let offset = self.state.read().search_memtables(|table| table.get_block_offset(height));
         offset.map_or_else(|| self.check_derived(self.tables.read_block_offset(height)), Ok)
@@ -149,17 +162,19 @@ impl Shared {
 
 impl RequestIndex for Shared {
     fn find_position(&self, key: &RequestKey) -> io::Result<Option<Position>> {
+        let candidate = self.state.read().clients.find_candidate(key);
+        candidate.map_or(Ok(None), |key| self.find_index_key(&key))
+    }
+
+    fn find_positions(&self, keys: &[RequestKey]) -> io::Result<Vec<Option<Position>>> {
         let state = self.state.read();
-        let Some(key) = state.clients.find_candidate(key) else { return Ok(None) };
-        if let Some(position) = state.search_memtables(|table| table.positions.get(&key).copied()) {
-            return Ok(Some(position));
-        }
-        let runs = state.runs.clone();
+        let candidates: Vec<_> = keys.iter().map(|key| state.clients.find_candidate(key)).collect();
         drop(state);
-        let hasher = &self.run_directory.hasher;
-        let hash = hasher.hash_key(&key);
-        let mut results = runs.iter().rev().map(|run| run.find_position(&key, hash, hasher));
-        self.check_derived(results.find_map(Result::transpose).transpose())
+        let mut positions = Vec::with_capacity(keys.len());
+        for candidate in candidates {
+            positions.push(candidate.map_or(Ok(None), |key| self.find_index_key(&key))?);
+        }
+        Ok(positions)
     }
 }
 

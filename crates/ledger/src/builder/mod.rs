@@ -1,0 +1,217 @@
+//! Block building (R1, R2) on a tree of uncommitted blocks. It performs no I/O of its own.
+
+mod pending;
+mod selection;
+
+use std::io;
+use std::sync::Arc;
+
+use ahash::AHashMap;
+use kiravale_types::merkle::Frontier;
+use kiravale_types::{
+    Block, BlockDraft, ChainState, Committee, Digest, Genesis, Header, Height, Position,
+    PublicKey, RequestKey, Role,
+};
+use pending::PendingIndex;
+use selection::Selection;
+
+use crate::block::TreeExtension;
+use crate::LedgerBlock;
+
+/// Builds blocks on the committed head and on the blocks built since.
+#[derive(Debug)]
+pub struct BlockBuilder {
+    committee: Arc<Committee>,
+    roles: AHashMap<PublicKey, Role>,
+    head: Arc<ChainState>,
+    frontier: Frontier,
+    /// The uncommitted blocks by hash. Each descends from `head`.
+    built: AHashMap<Digest, BuiltBlock>,
+    pending: PendingIndex,
+}
+
+/// The requests in the committed ledger (R2).
+pub trait RequestIndex {
+    /// Returns the position of `key`. A failed look-up is an error, never `None`.
+    fn find_position(&self, key: &RequestKey) -> io::Result<Option<Position>>;
+
+    /// Returns the result of [`RequestIndex::find_position`] for each of `keys`.
+    fn find_positions(&self, keys: &[RequestKey]) -> io::Result<Vec<Option<Position>>> {
+        keys.iter().map(|key| self.find_position(key)).collect()
+    }
+}
+
+/// A [`RequestIndex`] in memory.
+#[derive(Debug, Default, Clone)]
+pub struct MemoryIndex(AHashMap<RequestKey, Position>);
+
+/// A block that is neither in the ledger nor a known descendant of its head.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[error("block {hash} at height {height} is not a known descendant of the committed head")]
+pub struct UnknownBlock {
+    /// The height of the block.
+    pub height: Height,
+    /// The hash of its header.
+    pub hash: Digest,
+}
+
+#[derive(Debug)]
+struct BuiltBlock {
+    block: Arc<LedgerBlock>,
+    state: Arc<ChainState>,
+}
+
+impl BlockBuilder {
+    /// Returns a builder whose committed head is the genesis header.
+    pub fn new(genesis: &Genesis, committee: Arc<Committee>) -> Self {
+        Self {
+            roles: genesis.build_role_map().into_iter().collect(),
+            head: Arc::new(ChainState::new_genesis(&committee)),
+            committee,
+            frontier: Frontier::default(),
+            built: AHashMap::new(),
+            pending: PendingIndex::default(),
+        }
+    }
+
+    /// Returns the state after the committed head.
+    pub fn get_chain_state(&self) -> &Arc<ChainState> {
+        &self.head
+    }
+
+    /// Returns the number of uncommitted blocks.
+    pub fn get_built_count(&self) -> usize {
+        self.built.len()
+    }
+
+    /// Builds a block and returns the state after it. `index` must hold exactly the entries up to
+    /// the committed head.
+    ///
+    /// It returns `None` if the parent is unknown, if the system entry is a duplicate or is neither
+    /// a handover nor a seal, or if [`ChainState::apply_block`] refuses the block.
+    pub fn build(
+        &mut self,
+        draft: &BlockDraft,
+        index: &impl RequestIndex,
+    ) -> io::Result<Option<Arc<ChainState>>> {
+        let (parent, frontier) = match self.built.get(&draft.parent) {
+            Some(parent) => (parent.state.clone(), parent.block.tree.frontier.clone()),
+            None if draft.parent == self.head.head => (self.head.clone(), self.frontier.clone()),
+            None => return Ok(None),
+        };
+        let mut ancestors: Vec<_> =
+            iter_chain(&self.built, draft.parent).map(Arc::as_ref).collect();
+        ancestors.reverse();
+        let mut selection = Selection {
+            roles: &self.roles,
+            index,
+            pending: &mut self.pending,
+            ancestors,
+            first_uncommitted_position: Position(self.head.header.entry_count),
+            first_position: Position(parent.header.entry_count),
+            entries: Vec::new(),
+            skipped: Vec::new(),
+        };
+        if !selection.select_entries(draft)? {
+            return Ok(None);
+        }
+
+        let Selection { entries, skipped, .. } = selection;
+        let entries: Vec<_> = entries.into_iter().cloned().collect();
+        let height = parent.header.height.next();
+        let tree = TreeExtension::compute(frontier, height, draft.timestamp, &entries);
+        let header = Header {
+            height,
+            parent: draft.parent,
+            epoch: draft.epoch,
+            timestamp: draft.timestamp,
+            inputs_digest: draft.inputs.compute_digest(),
+            entry_count: tree.frontier.get_leaf_count(),
+            tree_root: tree.frontier.compute_root(),
+            validator_set_hash: self.committee.get_hash(),
+        };
+        let block = Block { header, inputs: draft.inputs.clone() };
+        let state = parent.apply_block(&self.committee, &block, &entries).map(Arc::new);
+        if let Some(state) = &state {
+            let hash = state.head;
+            self.built.entry(hash).or_insert_with(|| BuiltBlock {
+                block: Arc::new(LedgerBlock { block, hash, entries, skipped, tree }),
+                state: state.clone(),
+            });
+        }
+        Ok(state)
+    }
+
+    /// Makes the built block with `header` the committed head, and returns the newly committed
+    /// blocks in order: none if the head is already at or above its height. Built blocks that do
+    /// not descend from it are discarded. The caller adds the result to its [`RequestIndex`].
+    pub fn commit(&mut self, header: &Header) -> Result<Vec<Arc<LedgerBlock>>, UnknownBlock> {
+        if header.height <= self.head.header.height {
+            return Ok(Vec::new());
+        }
+        let hash = header.compute_hash();
+        let built = self.built.get(&hash).ok_or(UnknownBlock { height: header.height, hash })?;
+        let (state, frontier) = (built.state.clone(), built.block.tree.frontier.clone());
+        let mut blocks: Vec<_> = iter_chain(&self.built, hash).cloned().collect();
+        blocks.reverse();
+        self.set_head(state, frontier);
+        Ok(blocks)
+    }
+
+    /// Commits `block`, a certified child of the head that catch-up fetched (D5). Built blocks that
+    /// descend from it stay usable. It returns this builder's own copy if it has one, because that
+    /// lists the skipped requests. The caller adds the result to its [`RequestIndex`].
+    pub fn import_block(
+        &mut self,
+        block: Arc<LedgerBlock>,
+    ) -> Result<Arc<LedgerBlock>, UnknownBlock> {
+        let header = block.get_header();
+        let is_child = header.parent == self.head.head
+            && block.get_first_position().0 == self.head.header.entry_count;
+        let state = is_child
+            .then(|| self.head.apply_block(&self.committee, &block.block, &block.entries))
+            .flatten()
+            .ok_or(UnknownBlock { height: header.height, hash: block.hash })?;
+        let block = self.built.get(&block.hash).map_or(block, |built| built.block.clone());
+        self.set_head(Arc::new(state), block.tree.frontier.clone());
+        Ok(block)
+    }
+
+    /// Replaces the committed head, and discards the built blocks that do not descend from it.
+    pub(crate) fn set_head(&mut self, state: Arc<ChainState>, frontier: Frontier) {
+        (self.head, self.frontier) = (state, frontier);
+        let mut blocks: Vec<_> =
+            self.built.iter().map(|(hash, built)| (built.state.header.height, *hash)).collect();
+        // Parents come first, so a discarded block's children find no parent.
+        blocks.sort_unstable();
+        for (_, hash) in blocks {
+            let parent = self.built[&hash].block.get_header().parent;
+            if parent != self.head.head && !self.built.contains_key(&parent) {
+                self.built.remove(&hash);
+            }
+        }
+        self.pending.release_positions(self.head.header.entry_count);
+    }
+}
+
+impl MemoryIndex {
+    /// Adds the entries of a committed block.
+    pub fn insert_block(&mut self, block: &LedgerBlock) {
+        self.0.extend(block.iter_entries().map(|entry| (entry.request.get_key(), entry.position)));
+    }
+}
+
+impl RequestIndex for MemoryIndex {
+    fn find_position(&self, key: &RequestKey) -> io::Result<Option<Position>> {
+        Ok(self.0.get(key).copied())
+    }
+}
+
+/// Iterates from the built block `hash` through its uncommitted ancestors.
+fn iter_chain(
+    built: &AHashMap<Digest, BuiltBlock>,
+    hash: Digest,
+) -> impl Iterator<Item = &Arc<LedgerBlock>> {
+    let get_block = |hash: &Digest| built.get(hash).map(|built| &built.block);
+    std::iter::successors(get_block(&hash), move |block| get_block(&block.get_header().parent))
+}

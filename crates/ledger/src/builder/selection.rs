@@ -1,0 +1,135 @@
+//! The choice of one block's entries (R1, R2).
+
+use std::io;
+
+use ahash::AHashMap;
+use kiravale_types::{BlockDraft, EntryKind, Position, PublicKey, Request, RequestKey, Role};
+
+use super::RequestIndex;
+use super::pending::PendingIndex;
+use crate::position_table::ShortHash;
+use crate::{LedgerBlock, SkipReason, SkippedRequest};
+
+/// The requests that pass through each step together. A step is a short loop without atomic
+/// instructions, so that its cache misses overlap.
+const CHUNK_LENGTH: usize = 256;
+const CACHE_LINE_BYTES: usize = 64;
+
+/// The block under construction.
+pub struct Selection<'a, Index> {
+    pub roles: &'a AHashMap<PublicKey, Role>,
+    pub index: &'a Index,
+    pub pending: &'a mut PendingIndex,
+    /// The uncommitted ancestors, the oldest first.
+    pub ancestors: Vec<&'a LedgerBlock>,
+    pub first_uncommitted_position: Position,
+    pub first_position: Position,
+    pub entries: Vec<&'a Request>,
+    pub skipped: Vec<SkippedRequest>,
+}
+
+impl<'a, Index: RequestIndex> Selection<'a, Index> {
+    /// Returns `false` if the system entry cannot be recorded.
+    pub fn select_entries(&mut self, draft: &'a BlockDraft) -> io::Result<bool> {
+        let (handover, seal) = match &draft.inputs.system_entry {
+            None => (None, None),
+            Some(entry) if entry.get_kind() == EntryKind::Handover => (Some(entry), None),
+            Some(entry) if entry.get_kind() == EntryKind::Seal => (None, Some(entry)),
+            Some(_) => return Ok(false),
+        };
+        if !self.record_system_entry(handover)? {
+            return Ok(false);
+        }
+        let requests: Vec<_> =
+            draft.batches.iter().flat_map(|batch| batch.get_requests()).collect();
+        self.entries.reserve(requests.len() + 1);
+        for chunk in requests.chunks(CHUNK_LENGTH) {
+            self.select_requests(chunk, draft)?;
+        }
+        self.record_system_entry(seal)
+    }
+
+    /// Returns `false` if `entry` is a duplicate.
+    fn record_system_entry(&mut self, entry: Option<&'a Request>) -> io::Result<bool> {
+        let Some(entry) = entry else { return Ok(true) };
+        let is_new = self.find_position(&entry.get_key())?.is_none();
+        if is_new {
+            self.record_entry(entry, self.pending.hash_key(&entry.get_key()));
+        }
+        Ok(is_new)
+    }
+
+    fn select_requests(&mut self, requests: &[&'a Request], draft: &BlockDraft) -> io::Result<()> {
+        requests.iter().for_each(|request| prefetch_bytes(request.get_signed_envelope()));
+        let keys: Vec<_> = requests.iter().map(|request| request.get_key()).collect();
+        let hashes: Vec<_> = keys.iter().map(|key| self.pending.hash_key(key)).collect();
+        let roles: Vec<_> = keys.iter().map(|key| self.roles.get(&key.client).copied()).collect();
+        let committed_positions = self.index.find_positions(&keys)?;
+        for (index, &request) in requests.iter().enumerate() {
+            let (key, hash) = (&keys[index], hashes[index]);
+            let position = committed_positions[index].or_else(|| self.find_pending(key, hash));
+            let reason = if let Some(position) = position {
+                SkipReason::Duplicate(position)
+            } else if !is_authorized(roles[index], request) {
+                SkipReason::Unauthorized
+            } else if request.get_expires_at() < draft.timestamp {
+                SkipReason::Expired
+            } else if let Some(request_id) = request.get_after()
+                && self.find_position(&RequestKey { request_id, ..*key })?.is_none()
+            {
+                SkipReason::AfterMissing
+            } else {
+                self.record_entry(request, hash);
+                continue;
+            };
+            self.skipped.push(SkippedRequest { request: request.clone(), reason });
+        }
+        Ok(())
+    }
+
+    /// Looks `key` up in the whole chain, this block included.
+    fn find_position(&self, key: &RequestKey) -> io::Result<Option<Position>> {
+        match self.find_pending(key, self.pending.hash_key(key)) {
+            None => self.index.find_position(key),
+            position => Ok(position),
+        }
+    }
+
+    /// Looks `key` up in the uncommitted ancestors and this block.
+    fn find_pending(&self, key: &RequestKey, hash: ShortHash) -> Option<Position> {
+        self.pending.find_position(hash, self.first_uncommitted_position, |position| {
+            self.get_entry(position).is_some_and(|entry| entry.get_key() == *key)
+        })
+    }
+
+    /// `position` must be at least `first_uncommitted_position`.
+    fn get_entry(&self, Position(position): Position) -> Option<&'a Request> {
+        if let Some(index) = position.checked_sub(self.first_position.0) {
+            return self.entries.get(index as usize).copied();
+        }
+        let index =
+            self.ancestors.partition_point(|block| block.get_header().entry_count <= position);
+        let block = self.ancestors[index];
+        Some(&block.entries[(position - block.get_first_position().0) as usize])
+    }
+
+    fn record_entry(&mut self, request: &'a Request, hash: ShortHash) {
+        let position = Position(self.first_position.0 + self.entries.len() as u64);
+        self.pending.insert_position(hash, position);
+        self.entries.push(request);
+    }
+}
+
+fn is_authorized(role: Option<Role>, request: &Request) -> bool {
+    match (role, request.get_kind()) {
+        (Some(Role::Client { .. }), kind) => !kind.is_system(),
+        (Some(Role::Validator(_)), EntryKind::Rejoin) => request.get_payload().is_empty(),
+        _ => false,
+    }
+}
+
+/// Loads each cache line of `bytes`. The prefetch instruction would need unsafe code.
+fn prefetch_bytes(bytes: &[u8]) {
+    let samples = bytes.iter().step_by(CACHE_LINE_BYTES).chain(bytes.last());
+    std::hint::black_box(samples.fold(0, |sum, byte| sum ^ byte));
+}
