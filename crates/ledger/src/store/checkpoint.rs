@@ -74,7 +74,7 @@ impl Shared {
             shared.sync_head()?;
             shared.tables.append_memtable(&memtable)?;
             let id = shared.catalog.lock().allocate_run_id();
-            let run = (!memtable.positions.is_empty())
+            let run = (!memtable.keys.is_empty())
                 .then(|| shared.run_directory.write_memtable(id, &memtable).map(Arc::new))
                 .transpose()?;
 

@@ -143,7 +143,7 @@ impl Shared {
 
     fn find_index_key(&self, key: &IndexKey) -> io::Result<Option<Position>> {
         let state = self.state.read();
-        if let Some(position) = state.search_memtables(|table| table.positions.get(key).copied()) {
+        if let Some(position) = state.search_memtables(|table| table.find_position(key)) {
             return Ok(Some(position));
         }
         let runs = state.runs.clone();

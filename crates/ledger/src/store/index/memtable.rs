@@ -1,11 +1,11 @@
 //! The indexes of consecutive recent blocks.
 
-use ahash::AHashMap;
 use kiravale_types::merkle::{self, Frontier, Subtree};
-use kiravale_types::{Digest, Header, Height, Position};
+use kiravale_types::{Digest, Header, Height, Position, Request};
 
 use super::{ClientTable, EntryLocation, IndexKey};
 use crate::LedgerBlock;
+use crate::position_table::{PositionTable, ShortHasher};
 use crate::store::block_codec::count_prefix_bytes;
 
 #[derive(Debug)]
@@ -17,7 +17,10 @@ pub struct Memtable {
     /// The start of each block.
     pub block_offsets: Vec<u64>,
     pub locations: Vec<EntryLocation>,
-    pub positions: AHashMap<IndexKey, Position>,
+    /// The key of each entry.
+    pub keys: Vec<IndexKey>,
+    positions: PositionTable,
+    hasher: ShortHasher,
     /// The subtree hashes by level. A level starts at an even index, with a hash of the parent's
     /// frontier if need be, so the proof of an entry here needs no other source.
     levels: Vec<Vec<Digest>>,
@@ -38,7 +41,9 @@ impl Memtable {
             end_offset: offset,
             block_offsets: Vec::new(),
             locations: Vec::with_capacity(entry_capacity),
-            positions: AHashMap::with_capacity(entry_capacity),
+            keys: Vec::with_capacity(entry_capacity),
+positions: PositionTable::with_capacity(entry_capacity),
+hasher: ShortHasher::default(),
             levels,
         }
     }
@@ -47,15 +52,30 @@ impl Memtable {
         let Header { height, timestamp, .. } = *block.get_header();
         self.block_offsets.push(self.end_offset);
         self.end_offset += count_prefix_bytes(block);
-        for (position, entry) in (block.get_first_position().0..).zip(&block.entries) {
+        for entry in &block.entries {
             let (offset, length) = (self.end_offset, entry.as_bytes().len() as u32);
             self.locations.push(EntryLocation { offset, length, height, timestamp });
-            self.positions.insert(clients.insert_key(entry.get_key()), Position(position));
             self.end_offset += u64::from(length);
+        }
+        // Each step is a short loop of its own, so that its cache misses overlap.
+        let request_keys: Vec<_> = block.entries.iter().map(Request::get_key).collect();
+        let first_index = self.keys.len();
+        self.keys.extend(request_keys.into_iter().map(|key| clients.insert_key(key)));
+        let hashes: Vec<_> =
+            self.keys[first_index..].iter().map(|key| self.hasher.hash_key(key)).collect();
+        for (position, hash) in (block.get_first_position().0..).zip(hashes) {
+            self.positions.insert_position(hash, Position(position));
         }
         for &(level, hash) in &block.tree.subtrees {
             self.levels[level as usize].push(hash);
         }
+    }
+
+    pub fn find_position(&self, key: &IndexKey) -> Option<Position> {
+        let start = self.parent.entry_count;
+        self.positions.find_position(self.hasher.hash_key(key), Position(start), |position| {
+            self.keys.get((position.0 - start) as usize) == Some(key)
+        })
     }
 
     pub fn get_byte_count(&self) -> u64 {
