@@ -16,7 +16,7 @@ use kiravale_types::{
 use rustix::time::{ClockId, clock_gettime};
 
 const CLIENT_COUNT: usize = 2000;
-const REQUESTS_PER_BLOCK: u64 = 1000;
+const REQUESTS_PER_BLOCK: u64 = 700;
 const UNCOMMITTED_BLOCK_COUNT: usize = 20;
 /// Larger than the last-level cache.
 const EVICTION_BYTES: usize = 48 << 20;
