@@ -43,8 +43,8 @@ pub enum SkipReason {
 /// What a block adds to the Merkle tree.
 #[derive(Debug, Clone)]
 pub(crate) struct TreeExtension {
-    /// The level and hash of each subtree that the block completes, in order of completion.
-    pub subtrees: Vec<(u32, Digest)>,
+    /// The hashes of the subtrees that the block completes, by level.
+    pub levels: Vec<Vec<Digest>>,
     /// The tree after the block.
     pub frontier: Frontier,
 }
@@ -84,11 +84,7 @@ impl TreeExtension {
         timestamp: Timestamp,
         entries: &[Request],
     ) -> Self {
-        let mut subtrees = Vec::with_capacity(2 * entries.len());
-        for entry in entries {
-            let leaf_hash = Entry::hash_leaf(height, timestamp, entry);
-            frontier.append_leaf(leaf_hash, |subtree, hash| subtrees.push((subtree.level, *hash)));
-        }
-        Self { subtrees, frontier }
+        let levels = frontier.append_leaves(Entry::hash_leaves(height, timestamp, entries));
+        Self { levels, frontier }
     }
 }

@@ -50,9 +50,8 @@ impl PositionTable {
         start: Position,
         is_match: impl Fn(Position) -> bool,
     ) -> Option<Position> {
-        let get_position = |slot: &Slot| {
-            Position(start.0 + u64::from(slot.position.wrapping_sub(start.0 as u32)))
-        };
+        let get_position =
+            |slot: &Slot| Position(start.0 + u64::from(slot.position.wrapping_sub(start.0 as u32)));
         let is_match = |slot: &Slot| slot.hash == hash && is_match(get_position(slot));
         self.0.find(hash.widen(), is_match).map(get_position)
     }

@@ -157,12 +157,21 @@ impl Entry {
     /// Computes the leaf hash of `request` in a block with the given height and timestamp. A leaf
     /// covers the payload through the digest in the envelope.
     pub fn hash_leaf(height: Height, timestamp: Timestamp, request: &Request) -> Digest {
-        let (height, timestamp) = (height.0.to_le_bytes(), timestamp.0.to_le_bytes());
-        Digest::hash_parts(&[
-            &[merkle::LEAF_PREFIX],
-            &height,
-            &timestamp,
-            request.get_signed_envelope(),
-        ])
+        Digest::hash_parts(&[&encode_leaf_prefix(height, timestamp), request.get_signed_envelope()])
     }
+
+    /// Computes [`Entry::hash_leaf`] for each of `requests`.
+    pub fn hash_leaves(height: Height, timestamp: Timestamp, requests: &[Request]) -> Vec<Digest> {
+        let prefix = encode_leaf_prefix(height, timestamp);
+        Digest::hash_messages(
+            requests.iter().map(|request| [&prefix, request.get_signed_envelope()]),
+        )
+    }
+}
+
+fn encode_leaf_prefix(height: Height, timestamp: Timestamp) -> [u8; 17] {
+    let mut prefix = [merkle::LEAF_PREFIX; 17];
+    prefix[1..9].copy_from_slice(&height.0.to_le_bytes());
+    prefix[9..].copy_from_slice(&timestamp.0.to_le_bytes());
+    prefix
 }

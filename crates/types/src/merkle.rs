@@ -29,7 +29,7 @@ pub struct Frontier {
 
 /// Hashes an interior node.
 pub fn hash_node(left: &Digest, right: &Digest) -> Digest {
-    Digest::hash_parts(&[&[NODE_PREFIX], &left.0, &right.0])
+    Digest::hash_parts(&get_node_parts(left, right))
 }
 
 /// Splits the leaves from `start` to `end` into the fewest complete subtrees, left to right.
@@ -142,6 +142,25 @@ impl Frontier {
         self.append_subtree(0, leaf_hash, visit);
     }
 
+    /// Appends leaves, and returns the hashes of the subtrees that they complete, by level from 0.
+    pub fn append_leaves(&mut self, leaf_hashes: Vec<Digest>) -> Vec<Vec<Digest>> {
+        let old_count = self.leaf_count;
+        self.leaf_count += leaf_hashes.len() as u64;
+        let (mut levels, mut unpaired) = (Vec::new(), Vec::new());
+        let mut hashes = leaf_hashes;
+        while !hashes.is_empty() {
+            let left = ((old_count >> levels.len()) % 2 == 1)
+                .then(|| self.hashes.pop().expect("one hash per set bit"));
+            let children = [left.as_slice(), &hashes].concat();
+            let (pairs, remainder) = children.as_chunks();
+            unpaired.extend_from_slice(remainder);
+            let nodes = pairs.iter().map(|[left, right]| get_node_parts(left, right));
+            levels.push(std::mem::replace(&mut hashes, Digest::hash_messages(nodes)));
+        }
+        self.hashes.extend(unpaired.iter().rev());
+        levels
+    }
+
     /// Computes the root.
     pub fn compute_root(&self) -> Digest {
         fold_right(&self.hashes)
@@ -164,6 +183,10 @@ impl Frontier {
         }
         self.hashes.push(hash);
     }
+}
+
+fn get_node_parts<'a>(left: &'a Digest, right: &'a Digest) -> [&'a [u8]; 3] {
+    [&[NODE_PREFIX], &left.0, &right.0]
 }
 
 /// Iterates over the leaf ranges of the siblings on the path from leaf `index` to the root.

@@ -294,6 +294,15 @@ impl Request {
         if is_match { Ok(()) } else { Err(RequestError::PayloadMismatch) }
     }
 
+    /// Returns the index of the first of `requests` that fails [`Request::verify_payload`].
+    pub fn find_payload_mismatch(requests: &[Self]) -> Option<usize> {
+        let digests = Digest::hash_messages(requests.iter().map(|request| [request.get_payload()]));
+        requests
+            .iter()
+            .zip(digests)
+            .position(|(request, digest)| request.get_payload_digest() != digest)
+    }
+
     /// Returns whether `other` records the same thing, so that it is a retry and not a conflict
     /// (R2). `expires_at` and `after` only say when a request may commit, and may differ.
     pub fn has_same_content(&self, other: &Self) -> bool {

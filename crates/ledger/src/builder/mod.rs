@@ -9,14 +9,14 @@ use std::sync::Arc;
 use ahash::AHashMap;
 use kiravale_types::merkle::Frontier;
 use kiravale_types::{
-    Block, BlockDraft, ChainState, Committee, Digest, Genesis, Header, Height, Position,
-    PublicKey, RequestKey, Role,
+    Block, BlockDraft, ChainState, Committee, Digest, Genesis, Header, Height, Position, PublicKey,
+    RequestKey, Role,
 };
 use pending::PendingIndex;
 use selection::Selection;
 
-use crate::block::TreeExtension;
 use crate::LedgerBlock;
+use crate::block::TreeExtension;
 
 /// Builds blocks on the committed head and on the blocks built since.
 #[derive(Debug)]

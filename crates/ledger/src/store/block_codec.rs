@@ -5,7 +5,9 @@ use borsh::BorshDeserialize;
 use bytes::{Buf, Bytes};
 use kiravale_types::encoding::encode;
 use kiravale_types::merkle::Frontier;
-use kiravale_types::{Block, CertifiedHead, Committee, Digest, Header, Height, Position, Request};
+use kiravale_types::{
+    Block, CertifiedHead, Committee, Digest, Header, Height, Position, Request, RequestError,
+};
 
 use crate::LedgerBlock;
 use crate::block::TreeExtension;
@@ -84,12 +86,15 @@ impl ChainVerifier {
             return Err(self.report_damage(0, "inputs do not match inputs_digest"));
         }
         let mut entries = Vec::new();
-        while body.has_remaining() {
-            let entry = Request::parse_prefix(&mut body)
-                .and_then(|entry| entry.verify_payload().map(|()| entry))
-                .map_err(|error| self.report_damage(entries.len(), error))?;
-            entries.push(entry);
+        let mut parse_result = Ok(());
+        while body.has_remaining() && parse_result.is_ok() {
+            parse_result = Request::parse_prefix(&mut body).map(|entry| entries.push(entry));
         }
+        // A damaged payload length also breaks the parsing of later entries, so this comes first.
+        if let Some(index) = Request::find_payload_mismatch(&entries) {
+            return Err(self.report_damage(index, RequestError::PayloadMismatch));
+        }
+        parse_result.map_err(|error| self.report_damage(entries.len(), error))?;
         if self.header.entry_count.checked_add(entries.len() as u64) != Some(header.entry_count) {
             return Err(self.report_damage(0, "entries do not match entry_count"));
         }

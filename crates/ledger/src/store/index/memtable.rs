@@ -42,8 +42,8 @@ impl Memtable {
             block_offsets: Vec::new(),
             locations: Vec::with_capacity(entry_capacity),
             keys: Vec::with_capacity(entry_capacity),
-positions: PositionTable::with_capacity(entry_capacity),
-hasher: ShortHasher::default(),
+            positions: PositionTable::with_capacity(entry_capacity),
+            hasher: ShortHasher::default(),
             levels,
         }
     }
@@ -66,8 +66,8 @@ hasher: ShortHasher::default(),
         for (position, hash) in (block.get_first_position().0..).zip(hashes) {
             self.positions.insert_position(hash, Position(position));
         }
-        for &(level, hash) in &block.tree.subtrees {
-            self.levels[level as usize].push(hash);
+        for (level, hashes) in self.levels.iter_mut().zip(&block.tree.levels) {
+            level.extend_from_slice(hashes);
         }
     }
 

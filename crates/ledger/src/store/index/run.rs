@@ -118,8 +118,12 @@ impl RunDirectory {
     /// Durably writes the keys of `memtable`, which has at least one, as run `id`.
     pub fn write_memtable(&self, id: u64, memtable: &Memtable) -> io::Result<Run> {
         let positions = (memtable.parent.entry_count..).map(Position);
-        let mut records: Vec<_> =
-            memtable.keys.iter().zip(positions).map(|(key, position)| (self.hasher.hash_key(key), *key, position)).collect();
+        let mut records: Vec<_> = memtable
+            .keys
+            .iter()
+            .zip(positions)
+            .map(|(key, position)| (self.hasher.hash_key(key), *key, position))
+            .collect();
         records.sort_unstable_by_key(|record| record.0);
         self.write_run(id, records.len() as u64, records.into_iter().map(Ok))
     }
