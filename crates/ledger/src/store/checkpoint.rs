@@ -85,7 +85,7 @@ impl Shared {
             catalog.checkpoint.clients = clients;
             shared.store_checkpoint(&mut catalog, &runs)?;
             let mut state = shared.state.write();
-            (state.runs, state.frozen) = (runs, None);
+            (state.runs, state.flushed) = (runs, state.frozen.take());
             drop(state);
             shared.start_merges(&mut catalog)
         })

@@ -25,7 +25,6 @@ pub struct Ledger {
     pub(super) shared: Arc<Shared>,
     pub(super) builder: BlockBuilder,
     checkpoint_thread: Option<JoinHandle<()>>,
-    cached_bytes: u64,
 }
 
 /// Syncs a [`Ledger`] from any thread, without blocking its appends.
@@ -114,7 +113,7 @@ impl Ledger {
     }
 
     pub(super) fn new(shared: Shared, builder: BlockBuilder) -> Self {
-        Self { shared: Arc::new(shared), builder, checkpoint_thread: None, cached_bytes: 0 }
+        Self { shared: Arc::new(shared), builder, checkpoint_thread: None }
     }
 
     /// Freezes the active memtable, whose last block is the builder's head, and starts its
@@ -131,7 +130,9 @@ impl Ledger {
         let mut state = self.shared.state.write();
         let frozen = Arc::new(std::mem::replace(&mut state.active, active));
         state.frozen = Some(frozen.clone());
+        let flushed = state.flushed.take();
         drop(state);
+        drop(flushed);
         let thread = self.shared.start_checkpoint(frozen, self.get_chain_state(), clients)?;
         self.checkpoint_thread = Some(thread);
         Ok(())
@@ -157,9 +158,8 @@ impl Ledger {
         });
         let offset = shared.state.read().active.end_offset;
         shared.segment_writer.append_parts(offset, parts)?;
-        let lengths: Vec<_> = blocks.iter().map(|block| count_block_bytes(block)).collect();
-        let byte_count: u64 = lengths.iter().sum();
-        let head = StoredHead { end_offset: offset + byte_count, head: head.clone() };
+        let end_offset = offset + blocks.iter().map(|block| count_block_bytes(block)).sum::<u64>();
+        let head = StoredHead { end_offset, head: head.clone() };
         shared.certificates.store_head(head.clone())?;
 
         let mut guard = shared.state.write();
@@ -168,15 +168,10 @@ impl Ledger {
             state.active.append_block(block, &mut state.clients);
         }
         state.head = Some(head);
-        state.cache.extend(blocks.iter().cloned().zip(lengths));
-        self.cached_bytes += byte_count;
-        let mut evicted = Vec::new();
-        while self.cached_bytes > shared.options.cache_bytes
-            && let Some((block, length)) = state.cache.pop_front()
-        {
-            self.cached_bytes -= length;
-            evicted.push(block);
-        }
+        state.cache.extend(blocks.iter().map(|block| (block.clone(), end_offset)));
+        let evicted_count = (state.cache)
+            .partition_point(|(_, offset)| end_offset - offset >= shared.options.cache_bytes);
+        let evicted: Vec<_> = state.cache.drain(..evicted_count).collect();
         let interval_count =
             state.active.get_byte_count() / shared.options.checkpoint_interval_bytes;
         let is_checkpoint_running = state.frozen.is_some();

@@ -39,7 +39,7 @@ pub struct LedgerOptions {
     pub certificate_interval_bytes: u64,
     /// The block bytes between two checkpoints. It bounds start-up time and index memory.
     pub checkpoint_interval_bytes: u64,
-    /// The bytes of the newest blocks that are served from memory.
+    /// A commit is served from memory until this many bytes follow it, whatever its own size.
     pub cache_bytes: u64,
     /// The memory for Bloom filters of the request index. Larger filters are read from disk.
     pub filter_cache_bytes: u64,

@@ -125,6 +125,7 @@ impl Recovery<'_> {
             clients: ClientTable::new(checkpoint.clients.clone()),
             active: Memtable::new(header, &frontier, offset, 0),
             frozen: None,
+            flushed: None,
             runs: runs.collect::<io::Result<_>>()?,
             cache: Default::default(),
         };

@@ -50,9 +50,12 @@ pub struct State {
     pub active: Memtable,
     /// The predecessor of `active`, until its checkpoint is written.
     pub frozen: Option<Arc<Memtable>>,
+    /// The predecessor of `active`, after its checkpoint is written. It serves only subtree hashes,
+    /// so that the proofs of cached entries need no disk reads.
+    pub flushed: Option<Arc<Memtable>>,
     /// The request index of the blocks before the memtables.
     pub runs: Arc<[Arc<Run>]>,
-    /// The newest blocks with their lengths, up to the head.
+    /// The newest blocks, up to the head, each with the end offset of its commit.
     pub cache: VecDeque<(Arc<LedgerBlock>, u64)>,
 }
 
@@ -91,7 +94,10 @@ impl Shared {
     }
 
     pub fn get_subtree_hash(&self, subtree: Subtree) -> io::Result<Digest> {
-        let hash = self.state.read().search_memtables(|table| table.get_subtree_hash(subtree));
+        let state = self.state.read();
+        let get_hash = |table: &Memtable| table.get_subtree_hash(subtree);
+        let hash = state.search_memtables(get_hash).or_else(|| get_hash(state.flushed.as_ref()?));
+        drop(state);
         hash.map_or_else(|| self.check_derived(self.tables.read_subtree_hash(subtree)), Ok)
     }
 

@@ -11,6 +11,9 @@ use kiravale_types::{
     Handover, Mode, Position, Request, RequestContent, RequestId, RequestKey, Seal, SecretKey,
     Timestamp, ValidatorIndex, VrfProof,
 };
+use proptest::collection::vec;
+use proptest::prelude::*;
+use proptest::sample::Index;
 
 use crate::support::{CONSORTIUM, build_draft, sign_record};
 
@@ -284,4 +287,34 @@ fn import_keeps_descendants_and_the_skipped_requests() {
     assert!(chain.builder.import_block(fetched).is_err());
     let third = chain.build_block(&second, &[1, 2, 3].map(|number| sign_record(0, number)));
     assert_eq!(chain.commit_state(&third)[1].entries, [sign_record(0, 3)]);
+}
+
+proptest! {
+    #[test]
+    fn random_forks_and_commits_deduplicate_like_a_list(
+        steps in vec((any::<Index>(), any::<bool>(), vec(0..40u128, 0..5)), 1..60),
+    ) {
+        let mut chain = Chain::new();
+        // Each usable parent, with the hashes of its chain and the ids that the chain records.
+        let mut parents = vec![(chain.get_head(), Vec::new(), Vec::new())];
+        for (index, is_commit, numbers) in steps {
+            let (parent, mut hashes, mut recorded) = index.get(&parents).clone();
+            let requests: Vec<_> = numbers.iter().map(|&number| sign_record(0, number)).collect();
+            let state = chain.build_block(&parent, &requests);
+            for number in numbers {
+                if !recorded.contains(&number) {
+                    recorded.push(number);
+                }
+            }
+            prop_assert_eq!(state.header.entry_count, recorded.len() as u64);
+            hashes.push(state.head);
+            parents.push((state, hashes, recorded));
+            if is_commit {
+                let head = parents[index.index(parents.len()) / 2].0.clone();
+                if !chain.commit_state(&head).is_empty() {
+                    parents.retain(|(_, hashes, _)| hashes.contains(&head.head));
+                }
+            }
+        }
+    }
 }

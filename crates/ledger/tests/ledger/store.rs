@@ -152,3 +152,21 @@ fn directory_of_another_ledger_is_refused_and_left_intact() {
     assert!(error.unwrap_err().to_string().contains("holds ledger"));
     assert_contents(&open_ledger(directory.path(), build_options()), &blocks);
 }
+
+#[test]
+fn commit_larger_than_the_cache_stays_in_memory_until_cache_bytes_follow_it() {
+    let mut test = TestLedger::new(0);
+    let parent = test.ledger.get_chain_state();
+    let state = (0..20).fold(parent, |state, _| build_next_block(&mut test.ledger, &state));
+    let head = certify_state(&state);
+    test.ledger.commit(&head).unwrap();
+    let reader = test.ledger.get_reader();
+    assert!(reader.get_byte_count() > 3 * build_options().cache_bytes);
+    let eviction_offset = reader.get_byte_count() + build_options().cache_bytes;
+    std::fs::write(get_segment_path(test.directory.path(), 0), []).unwrap();
+    while reader.get_byte_count() < eviction_offset {
+        reader.read_certificate(Position(0), &head).unwrap().unwrap().verify_inclusion().unwrap();
+        test.commit_blocks(1);
+    }
+    assert!(reader.read_certificate(Position(0), &head).is_err());
+}

@@ -130,3 +130,24 @@ proptest! {
         prop_assert!(!verify_range_proof(&[leaf], index, &proof, count, &Digest::ZERO));
     }
 }
+
+#[test]
+fn append_leaves_equals_repeated_append_leaf() {
+    let hash_leaf = |index: u8| Digest::hash_bytes(&[index]);
+    let mut start = Frontier::default();
+    for start_count in 0..40 {
+        let (mut expected, mut expected_levels) = (start.clone(), Vec::<Vec<Digest>>::new());
+        for end_count in start_count..80 {
+            let mut frontier = start.clone();
+            let levels = frontier.append_leaves((start_count..end_count).map(hash_leaf).collect());
+            assert_eq!((&frontier, &levels), (&expected, &expected_levels));
+            expected.append_leaf(hash_leaf(end_count), |subtree, hash| {
+                match expected_levels.get_mut(subtree.level as usize) {
+                    Some(hashes) => hashes.push(*hash),
+                    None => expected_levels.push(vec![*hash]),
+                }
+            });
+        }
+        start.append_leaf(hash_leaf(start_count), |_, _| {});
+    }
+}
