@@ -41,32 +41,29 @@ impl Lanes {
         holders: ValidatorSet,
         is_certified: bool,
     ) -> Readiness<Vec<Batch>> {
-        let mut is_pending = false;
-        for tip in tips {
-            let mut visit = |slot: &Slot| is_pending |= !is_certified && !slot.is_valid();
-            match self.lanes[tip.owner.as_usize()].walk_back(env, parent, tip, &mut visit) {
-                Ok(()) => {}
-                Err(WalkError::Missing(id)) => {
-                    is_pending = true;
-                    env.fetch(FetchItem::Batch(id), holders);
+        let mut slots = Vec::new();
+        let mut pending_tips = Vec::new();
+        for tip in tips.iter().rev() {
+            let start = slots.len();
+            match self.lanes[tip.owner.as_usize()]
+                .walk_back(env, parent, tip, &mut |slot| slots.push(slot))
+            {
+                Ok(()) if is_certified || slots[start..].iter().all(|slot| slot.is_valid()) => {
+                    continue;
                 }
+                Ok(()) => {}
+                Err(WalkError::Missing(id)) => env.fetch(FetchItem::Batch(id), holders),
                 Err(WalkError::Invalid) => return Err(NotReady::Invalid),
             }
+            pending_tips.push(tip);
         }
-        if is_pending {
-            for tip in tips {
-                self.expedite_batches(env, &parent.cut, tip, holders);
-            }
-            return Err(NotReady::Pending);
+        if pending_tips.is_empty() {
+            return Ok(slots.iter().rev().filter_map(|slot| slot.batch.clone()).collect());
         }
-        let mut batches = Vec::new();
-        for tip in tips.iter().rev() {
-            let visit = &mut |slot: &Slot| batches.extend(slot.batch.clone());
-            let result = self.lanes[tip.owner.as_usize()].walk_back(env, parent, tip, visit);
-            debug_assert!(result.is_ok());
+        for tip in pending_tips {
+            self.expedite_batches(env, &parent.cut, tip, holders);
         }
-        batches.reverse();
-        Ok(batches)
+        Err(NotReady::Pending)
     }
 
     /// Returns since when an available batch has been uncommitted, and is not in `cut`.
@@ -105,9 +102,12 @@ impl Lanes {
             if !std::mem::take(&mut lane.has_changed) {
                 continue;
             }
-            let is_orderable =
-                |tip: PendingTip| lane.walk_back(env, committed, &tip.id, &mut |_| {}).is_ok();
-            if !lane.pending_tip.is_some_and(is_orderable) {
+            if std::mem::take(&mut lane.is_pruned) {
+                let is_orderable =
+                    |tip: &PendingTip| lane.walk_back(env, committed, &tip.id, &mut |_| {}).is_ok();
+                lane.pending_tip = lane.pending_tip.filter(is_orderable);
+            }
+            if lane.pending_tip.is_none() {
                 let tip = lane.select_tip(env, committed, owner, |slot| slot.is_available(quorum));
                 lane.pending_tip = tip.map(|id| PendingTip { id, since: env.get_time() });
             }
@@ -165,12 +165,12 @@ enum WalkError {
 
 impl Lane {
     /// Visits the batches from `tip` back to the cut of `parent`, and checks L2 and the quota.
-    fn walk_back(
-        &self,
+    fn walk_back<'a>(
+        &'a self,
         env: &Environment,
         parent: &ChainState,
         tip: &BatchId,
-        visit: &mut impl FnMut(&Slot),
+        visit: &mut impl FnMut(&'a Slot),
     ) -> Result<(), WalkError> {
         if !is_incarnation_permitted(parent, tip) {
             return Err(WalkError::Invalid);

@@ -23,6 +23,8 @@ pub(super) struct Lane {
     pub pending_tip: Option<PendingTip>,
     /// Whether `pending_tip` may be out of date.
     pub has_changed: bool,
+    /// Whether the committed tip has moved since `pending_tip` was checked against it.
+    pub is_pruned: bool,
     /// Until this time the sequencer orders only available batches of this lane (O1).
     pub late_until: Duration,
     held_count: usize,
@@ -84,6 +86,7 @@ impl Lane {
             slots: BTreeMap::new(),
             pending_tip: None,
             has_changed: false,
+            is_pruned: false,
             late_until: Duration::ZERO,
             held_count: 0,
             held_bytes: 0,
@@ -180,6 +183,7 @@ impl Lane {
     /// Removes the slots up to and including that of `tip`, and returns their batches.
     pub fn prune(&mut self, tip: &BatchId) -> Vec<Batch> {
         self.has_changed = true;
+        self.is_pruned = true;
         let mut batches = Vec::new();
         while let Some(entry) = self.slots.first_entry()
             && entry.key().get_slot() <= tip.get_slot()
