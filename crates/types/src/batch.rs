@@ -190,8 +190,8 @@ impl Batch {
     ) -> bool {
         let Some(owner_key) = committee.get_public_key(self.0.id.owner) else { return false };
         let ledger_id = committee.get_ledger_id();
-        let message = self.0.content.get_signing_message(ledger_id);
-        signatures.push(owner_key, &message, &self.0.signature);
+        let body = self.0.content.get_signed_body(ledger_id);
+        signatures.push(owner_key, BatchContent::DOMAIN, &body, &self.0.signature);
         let mut requests = self.get_requests().iter();
         requests.all(|request| request.queue_verification(ledger_id, signatures).is_ok())
     }

@@ -4,6 +4,7 @@ use std::collections::HashSet;
 
 use parking_lot::Mutex;
 
+use crate::signed::frame_message;
 use crate::{
     Digest, Genesis, PublicKey, Signable, Signature, SignatureBatch, Signed, SignedByMany,
     ValidatorIndex, VrfInput, VrfProof, VrfPublicKey,
@@ -105,7 +106,8 @@ impl Committee {
         body: &T,
         signatures: &[(ValidatorIndex, Signature)],
     ) -> Vec<ValidatorIndex> {
-        let message = body.get_signing_message(&self.ledger_id);
+        let body = body.get_signed_body(&self.ledger_id);
+        let message = frame_message(T::DOMAIN, &body);
         let mut invalid_signers = Vec::new();
         let mut batch = SignatureBatch::default();
         let mut batched = Vec::new();
@@ -116,7 +118,7 @@ impl Committee {
             };
             let cache_key = Digest::hash_parts(&[&key.0, &signature.0, &message]);
             if !self.is_cached(&cache_key) {
-                batch.push(key, &message, signature);
+                batch.push(key, T::DOMAIN, &body, signature);
                 batched.push((*signer, cache_key));
             }
         }

@@ -26,10 +26,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{MAX_PAYLOAD_BYTES, MAX_TRADE_ID_BYTES};
+use crate::signed::frame_message;
 use crate::{Digest, PublicKey, RequestId, SecretKey, Signature, SignatureBatch, Timestamp};
 
 const VERSION: u8 = 1;
-const DOMAIN: &[u8] = b"kiravale/request/v1\0";
+const DOMAIN: &str = "kiravale/request/v1";
 const LEDGER_ID_OFFSET: usize = 1;
 const CLIENT_OFFSET: usize = 33;
 const REQUEST_ID_OFFSET: usize = 65;
@@ -185,7 +186,7 @@ impl Envelope {
 
     /// Returns the bytes that the client signs.
     pub fn get_signing_message(&self) -> Vec<u8> {
-        let mut message = DOMAIN.to_vec();
+        let mut message = frame_message(DOMAIN, &[]);
         self.write_to(&mut message);
         message
     }
@@ -282,8 +283,7 @@ impl Request {
         self.verify_payload()?;
         let (envelope, signature) =
             self.get_signed_envelope().split_at(self.envelope_length.into());
-        let message = [DOMAIN, envelope].concat();
-        signatures.push(&self.get_client(), &message, &Signature(read_array(signature, 0)));
+        signatures.push(&self.get_client(), DOMAIN, envelope, &Signature(read_array(signature, 0)));
         Ok(())
     }
 

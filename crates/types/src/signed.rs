@@ -11,10 +11,20 @@ pub trait Signable: BorshSerialize {
     /// The tag, unique among all signed types.
     const DOMAIN: &str;
 
-    /// Returns the signed bytes: the tag, a zero byte, the ledger id and the canonical encoding.
-    fn get_signing_message(&self, ledger_id: &Digest) -> Vec<u8> {
-        [Self::DOMAIN.as_bytes(), &[0], &ledger_id.0, &encode(self)].concat()
+    /// Returns what follows the tag in the signed bytes: the ledger id and the canonical encoding.
+    fn get_signed_body(&self, ledger_id: &Digest) -> Vec<u8> {
+        encode(&(ledger_id, self))
     }
+
+    /// Returns the signed bytes.
+    fn get_signing_message(&self, ledger_id: &Digest) -> Vec<u8> {
+        frame_message(Self::DOMAIN, &self.get_signed_body(ledger_id))
+    }
+}
+
+/// Returns the length of `domain` as one byte, `domain`, which is under 128 bytes, and `body`.
+pub(crate) fn frame_message(domain: &str, body: &[u8]) -> Vec<u8> {
+    [&[domain.len() as u8], domain.as_bytes(), body].concat()
 }
 
 /// A statement with one validator's signature, which [`crate::Committee::verify`] checks.

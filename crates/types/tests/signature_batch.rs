@@ -7,7 +7,10 @@ use kiravale_types::{PublicKey, SecretKey, Signature, SignatureBatch};
 use proptest::prelude::*;
 use sha2::{Digest, Sha512};
 
-const MESSAGE: &[u8] = b"message";
+const MESSAGE: &[u8] = b"\x03tagbody";
+/// Batches of these sizes reach the single, the portable and, where the processor has it, the
+/// vectorized verifier.
+const BATCH_SIZES: [usize; 3] = [1, 2, 9];
 
 fn join_signature(commitment: [u8; 32], response: [u8; 32]) -> Signature {
     Signature::try_from(&[commitment, response].concat()[..]).unwrap()
@@ -20,11 +23,19 @@ fn verify_both_ways(cases: &[(PublicKey, Signature)]) -> Vec<bool> {
     let valid_key = SecretKey::from_seed([1; 32]);
     let mut whole_batch = SignatureBatch::default();
     for ((key, signature), &is_valid) in cases.iter().zip(&expected) {
-        let mut batch = SignatureBatch::default();
-        batch.push(&valid_key.get_public_key(), MESSAGE, &valid_key.sign(MESSAGE));
-        batch.push(key, MESSAGE, signature);
-        assert_eq!(batch.verify_all(), is_valid, "key {key}, signature {signature}");
-        whole_batch.push(key, MESSAGE, signature);
+        for size in BATCH_SIZES {
+            let mut batch = SignatureBatch::default();
+            batch.push(key, "tag", b"body", signature);
+            while batch.len() < size {
+                batch.push(&valid_key.get_public_key(), "tag", b"body", &valid_key.sign(MESSAGE));
+            }
+            assert_eq!(
+                batch.verify_all(),
+                is_valid,
+                "size {size}, key {key}, signature {signature}"
+            );
+        }
+        whole_batch.push(key, "tag", b"body", signature);
     }
     assert_eq!(whole_batch.verify_each(), expected);
     expected
@@ -99,7 +110,8 @@ fn errors_that_cancel_are_refused() {
             join_signature(*signature.first_chunk().unwrap(), response.to_bytes()),
         )
     });
-    assert_eq!(verify_both_ways(&cases), [false, false]);
+    assert_eq!(verify_both_ways(&cases), [false; 2]);
+    assert_eq!(verify_both_ways(&cases.repeat(4)), [false; 8]);
 }
 
 proptest! {

@@ -18,7 +18,7 @@ MAX_PAYLOAD_BYTES = 262_144
 MAX_TRADE_ID_BYTES = 128
 SIGNATURE_BYTES = 64
 COMMITTING_VOTE_KINDS = {"accept": 0, "commit": 1, "finalize": 5}
-REQUEST_TAG = b"kiravale/request/v1\0"
+REQUEST_TAG = b"\x13kiravale/request/v1"
 ENVELOPE_PREFIX = struct.Struct("<B32s48sQBI32sB")
 
 
@@ -46,7 +46,7 @@ class Genesis:
         return self.validator_count - self.max_faulty_count
 
     def encode_statement(self, tag: str, body: bytes) -> bytes:
-        return tag.encode() + b"\0" + self.ledger_id + body
+        return bytes([len(tag)]) + tag.encode() + self.ledger_id + body
 
     def verify_statement(self, tag: str, body: bytes, signer: int, signature: bytes) -> None:
         if not 0 <= signer < self.validator_count:

@@ -254,7 +254,7 @@ fn build_oversized_request(mut envelope: Envelope, key: &SecretKey) -> Bytes {
     envelope.payload_length = payload.len() as u32;
     envelope.payload_digest = Digest::hash_bytes(&payload);
     let message = envelope.get_signing_message();
-    // The signing message is a domain tag, a zero byte and the encoded envelope.
-    let encoding = message.splitn(2, |&byte| byte == 0).nth(1).unwrap_or_default();
+    // The signing message is the length of a domain tag, the tag and the encoded envelope.
+    let encoding = &message[1 + usize::from(message[0])..];
     [encoding, &key.sign(&message).0, &payload].concat().into()
 }

@@ -1,0 +1,42 @@
+# Batch verification of client signatures
+
+## Problem
+
+The first run of `peak.toml` saturated 32 virtual cores. Verification took 7.4 of them, for about 14
+verifications per request, and a third of that was the square root that decompresses each signature's
+R, which curve25519-dalek does one point at a time in scalar code.
+
+## Options
+
+Microseconds per signature, best of seven, on one core of a busy AMD EPYC (Zen 5) virtual machine. The
+machine's speed varied by a third between runs, so compare within a row.
+
+| Signatures, keys | ed25519-zebra, IFMA | own equation, keys decompressed once | the same with a table per key | commonware-cryptography-curve25519 |
+|---|---|---|---|---|
+| 1, 1 | 33 | 32 | 30 | 85 |
+| 4, 4 | 20 | 17 | 15 | 22 |
+| 8, 8 | 20 | 15 | 13 | 11.5 |
+| 21, 21 | 19 | 13 | 12 | 9.0 |
+| 90, 60 | 16 | 11.7 | 11.0 | 5.5 |
+| 256, 128 | 12 | 9.2 | 12.7 | 4.8 |
+| 1,024, 256 | 10 | 8.7 | 12.8 | 3.2 |
+
+curve25519-dalek's IFMA backend alone gave 10 to 30% over AVX2. It is not compiled by default, so
+`.cargo/config.toml` turns it on. `ed25519-simd` has no run-time dispatch: the whole binary would need
+AVX-512.
+
+## Choice
+
+We first shipped the second column (commit 9096ea7): 40 lines of our own on top of dalek. The wrong
+guess was that decompressing keys was the avoidable part. The gain is in doing eight decompressions and
+eight additions per instruction, and dalek has no public way to build a point from coordinates.
+
+Now batches of five or more go to commonware's verifier on processors with IFMA, and everything else to
+ed25519-zebra. No signature arithmetic is ours. Costs:
+
+- The library signs `length(namespace) || namespace || message` and has no raw entry point, so our
+  domain tags became length-prefixed instead of zero-terminated. No format had been released.
+- Its authors mark it alpha. The version is pinned, and `crates/types/tests/signature_batch.rs`
+  compares all three paths on ZIP-215's 196 small-order cases, torsion components, a non-canonical
+  scalar, errors that cancel, and flipped bits.
+- It brings many dependencies that we do not use.
