@@ -37,6 +37,16 @@ was too short. And a nullify vote counts towards the q votes after which a view 
 given up within one exchange timeout. Faulty validators gain nothing by that, because notarize votes for
 an invented head already had the same effect.
 
+## Two more in 480,000 seeds
+
+- A permitted seal always went first, and is alone in its block. After an outage, requests waited for the
+  seal's views, then 1 s for the epoch to abort, then for the handover: just over 5 s. A proposer
+  now first orders batches that have waited half the progress timeout.
+- A faulty validator drew the lowest output three views in a row, each time with data that some voters
+  could not fetch. One of them waited for it while the others voted for the next proposal, and the quorum
+  needed its vote. A voter now stops waiting once f + 1 have voted for another head. This seed is the only
+  test of that change. A deliberate split still costs the view, as B6 accepts.
+
 ## Rejected
 
 One lower cap for all timeouts would bring back the halt with a slow disk in the quorum. Resetting the

@@ -39,6 +39,13 @@ impl Tally {
         self.rounds.get(&round).map(|round| round.voters).unwrap_or_default()
     }
 
+    pub fn count_votes(&self, vote: &Vote) -> usize {
+        self.rounds
+            .get(&vote.round)
+            .and_then(|round| round.signatures.get(vote))
+            .map_or(0, Vec::len)
+    }
+
     /// Returns the number of votes for the most voted digest of `round`.
     pub fn get_leading_count(&self, round: u64) -> usize {
         let signatures =

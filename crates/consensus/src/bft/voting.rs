@@ -69,13 +69,24 @@ impl Bft {
                 Ok(()) if is_collected => return self.vote_notarize(context, &proposal),
                 Err(NotReady::Invalid) => {}
                 Err(NotReady::Pending)
-                    if is_data_late && !context.chain.tree.is_building(&proposal.head) =>
+                    if (is_data_late
+                        || (is_collected && self.is_outvoted(&context.env, &proposal)))
+                        && !context.chain.tree.is_building(&proposal.head) =>
                 {
                     excluded.insert(proposal.vote.signer);
                 }
                 _ => return,
             }
         }
+    }
+
+    /// Returns whether an honest validator has voted for another head, and none is known to have
+    /// voted for `proposal`. Its data is then not worth waiting for.
+    fn is_outvoted(&self, env: &Environment, proposal: &BftProposal) -> bool {
+        let (votes, threshold) =
+            (self.certificates.get_notarize_votes(), env.get_committee().get_weak_quorum());
+        let vote = self.build_vote(VoteKind::Notarize, proposal.head);
+        votes.count_votes(&vote) < threshold && votes.get_leading_count(vote.round) >= threshold
     }
 
     fn get_leader_proposal(&self) -> Option<Arc<BftProposal>> {

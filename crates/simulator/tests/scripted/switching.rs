@@ -88,6 +88,21 @@ fn seal_with_a_forged_match_is_rejected() {
     require_rejection(|_, z, seal| seal.matches[(z + 1) % 4].body.checked_at.0 += 1);
 }
 
+/// B8: a seal is alone in its block, and the new sequencer may then stall.
+#[test]
+fn overdue_request_commits_before_a_permitted_seal() {
+    run_before_first_seal(|script, [a, ..]| {
+        script.drop_packets(|packet| has_kind(packet, VoteKind::Propose));
+        script.run_for(Duration::from_secs(1))?;
+        let request = script.submit_new_request(a);
+        script.run_for(Duration::from_secs(3))?;
+        script.deliver_all();
+        script.wait_for_optimistic_mode()?;
+        assert_eq!(script.find_position(a, &request.get_key()).map(|position| position.0), Some(0));
+        Ok(())
+    });
+}
+
 /// S3: every proposer holds all Matches and a batch with a Rejoin, which invalidates one of them.
 #[test]
 fn rejoin_beside_a_permitted_seal_does_not_halt_the_ledger() {
