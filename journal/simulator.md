@@ -68,7 +68,11 @@ exact Byzantine message, so a new validity check needs a script, however many se
 - A rejoining validator relayed a proposal that it had signed before its loss. We took that for a vote,
   injected one more fault, and exceeded f.
 - Under overload, blocks committed steadily while full lanes refused the probe request for over 5 s, as L5
-  permits. While a lane is full, the limit now applies to each next block.
+  permits. Applying the limit to each next block only while a lane is full was wrong too: lanes refill, and
+  an admitted request can wait behind a whole window. It now applies to each next block until a first probe
+  commits. After the clients are served, a second probe gets the plain 5 s.
+- Durability failed for a vote that was logged before a kill, and first left inside a certificate after a
+  rotation had replaced its record by a higher mark. A durable higher mark of its kind now suffices.
 
 ## Review of the changed checks
 

@@ -91,21 +91,36 @@ impl Cluster {
     /// Submits one new request to all of `nodes` until one of them commits it.
     pub fn require_commit(&mut self, nodes: &[NodeId], timeout: Duration) -> Result<(), Violation> {
         let request = self.create_request();
-        let (key, deadline) = (request.get_key(), self.get_now() + timeout);
+        let is_committed = |cluster: &Self| {
+            nodes.iter().any(|&node| cluster.find_position(node, &request.get_key()).is_some())
+        };
+        if self.submit_until(&request, nodes, timeout, is_committed)? {
+            return Ok(());
+        }
+        Err(Violation::Timeout(format!("one of nodes {nodes:?} commits a request ({timeout:?})")))
+    }
+
+    /// Submits `request` to each of `nodes` in turn until `condition` holds or `timeout` has passed,
+    /// and returns whether it holds.
+    pub(crate) fn submit_until(
+        &mut self,
+        request: &Request,
+        nodes: &[NodeId],
+        timeout: Duration,
+        condition: impl Fn(&Self) -> bool,
+    ) -> Result<bool, Violation> {
+        let deadline = self.get_now() + timeout;
         for &node in nodes.iter().cycle() {
-            self.submit_request(node, &request);
+            self.submit_request(node, request);
             let interval = Duration::from_millis(250).min(deadline - self.get_now());
-            let is_committed = |cluster: &Self| {
-                nodes.iter().any(|&node| cluster.find_position(node, &key).is_some())
-            };
-            if self.try_run_until(interval, is_committed)? {
-                return Ok(());
+            if self.try_run_until(interval, &condition)? {
+                return Ok(true);
             }
             if self.get_now() >= deadline {
                 break;
             }
         }
-        Err(Violation::Timeout(format!("one of nodes {nodes:?} commits a request ({timeout:?})")))
+        Ok(false)
     }
 
     /// Runs until each of `nodes` has every block that one of them has now.

@@ -48,7 +48,16 @@ impl DurableState<'_> {
                 || Violation::NotDurable { vote: describe_vote(vote), item: describe() };
             is_durable.then_some(()).ok_or_else(violation)
         };
-        require(Item::Vote(*vote), &|| "its record".to_owned())?;
+        // A vote that was logged but not sent before a crash can first appear in a certificate, after
+        // a rotation has replaced its record by a higher mark.
+        let has_higher_mark = |file: &LogIndex| {
+            file.0.iter().any(|item| matches!(item, Item::Vote(later) if later.kind == vote.kind && later.get_slot() > vote.get_slot()))
+        };
+        if let Err(violation) = require(Item::Vote(*vote), &|| "its record".to_owned())
+            && !self.log_files.iter().any(has_higher_mark)
+        {
+            return Err(violation);
+        }
         if !matches!(vote.kind, VoteKind::Accept | VoteKind::Notarize) {
             return Ok(());
         }

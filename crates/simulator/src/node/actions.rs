@@ -93,7 +93,8 @@ impl Node {
                 Err(Violation::Contract(format!("validator {peer} sends to itself")))
             }
             Action::Send(_, message) => {
-                self.is_state_lost &= !matches!(message, Message::Vote(_));
+                self.is_state_lost &=
+                    self.behavior.is_some() || !matches!(message, Message::Vote(_));
                 invariants.check_message(self.index, message, &durable)
             }
             Action::SendBatch(_, batch) => invariants.check_batch(self.index, batch.get_id()),

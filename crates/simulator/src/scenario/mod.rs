@@ -4,7 +4,7 @@ mod faults;
 
 use std::time::Duration;
 
-use kiravale_consensus::{Parameters, RefusalReason};
+use kiravale_consensus::Parameters;
 use kiravale_types::ValidatorIndex;
 use kiravale_types::limits::{MAX_BATCH_BYTES, MAX_PAYLOAD_BYTES};
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -161,42 +161,42 @@ impl<'a> Scenario<'a> {
                 others.iter().filter(|&&node| !faulty.contains(ValidatorIndex(node as u16)));
             honest_others.for_each(|&node| self.cluster.cut_power(node));
         }
-        let timeout = if self.cluster.world.settings.payload_bytes == OVERLOAD_PAYLOAD_BYTES {
-            self.require_backlog_to_commit(quorum)?
-        } else {
-            COMMIT_RESUME_TIMEOUT
-        };
-        self.cluster.require_commit(quorum, timeout)?;
-        self.cluster.set_request_rate(0.0);
-        self.cluster.run_until("every request is certified", DRAIN_TIMEOUT, |cluster| {
-            cluster.get_pending_count() == 0
-        })?;
+        if self.cluster.world.settings.payload_bytes == OVERLOAD_PAYLOAD_BYTES {
+            self.require_backlog_to_commit(quorum)?;
+        }
+        self.cluster.require_commit(quorum, COMMIT_RESUME_TIMEOUT)?;
+        self.drain_clients()?;
         self.cluster.require_equal_ledgers(quorum, COMMIT_RESUME_TIMEOUT)
     }
 
-    /// A full lane may refuse a new request for any length of time (L5), so while one is full, the
-    /// time limit applies to each next block instead. Returns what remains of the limit, which only
-    /// a new block resets.
-    fn require_backlog_to_commit(&mut self, quorum: &[NodeId]) -> Result<Duration, Violation> {
+    /// Under overload a new request may be refused, or wait behind a window of others (L5). So until
+    /// one has committed, the time limit applies to each next block.
+    fn require_backlog_to_commit(&mut self, quorum: &[NodeId]) -> Result<(), Violation> {
         self.cluster.set_request_rate(0.0);
-        let is_any_lane_full = |cluster: &Cluster| {
-            let mut statuses = quorum.iter().filter_map(|&node| cluster.get_status(node));
-            statuses.any(|status| status.refusal == Some(RefusalReason::WindowFull))
-        };
+        let request = self.cluster.create_request();
         let deadline = self.cluster.get_now() + DRAIN_TIMEOUT;
-        while self.cluster.get_now() < deadline && is_any_lane_full(self.cluster) {
+        while quorum
+            .iter()
+            .all(|&node| self.cluster.find_position(node, &request.get_key()).is_none())
+        {
             let height = self.cluster.get_max_height(quorum);
-            let commit_deadline = self.cluster.get_now() + COMMIT_RESUME_TIMEOUT;
-            self.cluster.run_until(
-                "the backlog's next block commits",
-                COMMIT_RESUME_TIMEOUT,
-                |cluster| cluster.get_max_height(quorum) > height || !is_any_lane_full(cluster),
-            )?;
-            if self.cluster.get_max_height(quorum) <= height {
-                return Ok(commit_deadline.saturating_sub(self.cluster.get_now()));
+            let timeout = COMMIT_RESUME_TIMEOUT.min(deadline - self.cluster.get_now());
+            if !self.cluster.submit_until(&request, quorum, timeout, |cluster| {
+                cluster.get_max_height(quorum) > height
+            })? {
+                return Err(Violation::Timeout(format!(
+                    "the backlog's next block commits ({timeout:?})"
+                )));
             }
         }
-        Ok(COMMIT_RESUME_TIMEOUT)
+        self.drain_clients()
+    }
+
+    fn drain_clients(&mut self) -> Result<(), Violation> {
+        self.cluster.set_request_rate(0.0);
+        self.cluster.run_until("every request is certified", DRAIN_TIMEOUT, |cluster| {
+            cluster.get_pending_count() == 0
+        })
     }
 
     /// Repairs every faulty validator as an operator would: from its ledger, without its vote log.
