@@ -11,7 +11,9 @@ use anyhow::{Context, Result};
 use clap::Parser;
 use kiravale_harness::bench::{BenchOptions, run_bench};
 
-use commands::{demo, devnet, genesis, get, init, keygen, run, status, submit, verify};
+use commands::{
+    demo, devnet, genesis, get, init, keygen, reconstruct_log, run, status, submit, verify,
+};
 
 // Validators free most buffers on another thread than the allocating one, which glibc does slowly.
 #[global_allocator]
@@ -29,6 +31,8 @@ enum Command {
     Init(init::Arguments),
     /// Run a validator until SIGTERM or SIGINT
     Run(run::Arguments),
+    /// Replace a lost vote log, after more than f validators have lost theirs
+    ReconstructLog(reconstruct_log::Arguments),
     /// Sign and submit a record, and wait for its commit certificate
     Submit(submit::Arguments),
     /// Read and verify one entry, by position or by request id
@@ -61,6 +65,7 @@ fn execute_command(command: Command) -> Result<()> {
         Command::Genesis(arguments) => genesis::build_genesis_file(&arguments),
         Command::Init(arguments) => init::initialize_validator(&arguments),
         Command::Run(arguments) => run::run_validator(&arguments),
+        Command::ReconstructLog(arguments) => reconstruct_log::reconstruct_log(&arguments),
         Command::Submit(arguments) => run_async(submit::submit_record(&arguments)),
         Command::Get(arguments) => run_async(get::get_record(&arguments)),
         Command::Status(arguments) => run_async(status::print_statuses(&arguments)),

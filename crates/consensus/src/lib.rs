@@ -41,5 +41,6 @@ pub use message::{
     SignedHistory,
 };
 pub use record::{Record, StateRecord};
+pub use recovery::{ReconstructionError, is_state_lost, reconstruct_log};
 pub use status::{PeerStatus, Phase, Status};
 pub use validator::Validator;

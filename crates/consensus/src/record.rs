@@ -5,12 +5,14 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use kiravale_types::encoding::{decode, encode};
-use kiravale_types::{Batch, Block, DecodeError, Epoch, View};
+use kiravale_types::{Batch, Block, Committee, DecodeError, Epoch, View, Vote};
 
 use crate::Message;
 
 const BATCH_TAG: &[u8] = &[0];
 const STATE_TAG: &[u8] = &[1];
+/// No ledger reaches this height or view, and the core's arithmetic cannot overflow below it.
+const MAX_ROUND: u64 = 1 << 62;
 
 /// One record of the vote log.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -34,6 +36,13 @@ pub enum StateRecord {
     Block(Arc<Block>),
     /// A verified certificate or abort certificate, or a message that carries its own vote.
     Message(Message),
+    /// The log was derived from other validators' logs (D6).
+    Reconstructed {
+        /// The highest epoch and round in those logs. Only an abort vote may be at or below it.
+        slot: (Epoch, u64),
+        /// Their highest accept vote, which this validator's abort history reports as its own.
+        accepted: Option<Vote>,
+    },
 }
 
 impl From<Message> for Record {
@@ -51,12 +60,33 @@ impl Record {
         }
     }
 
-    /// Decodes the concatenated parts.
-    pub fn decode(bytes: Bytes) -> Result<Self, DecodeError> {
-        match bytes.split_at_checked(1) {
+    /// Decodes the concatenated parts. The core replays records without verifying their signatures,
+    /// so this refuses the values that only a signature check keeps from it otherwise.
+    pub fn decode(bytes: Bytes, committee: &Committee) -> Result<Self, DecodeError> {
+        let record = match bytes.split_at_checked(1) {
             Some((BATCH_TAG, _)) => Batch::parse(bytes.slice(1..)).map(Self::Batch),
             Some((STATE_TAG, body)) => decode(body).map(Self::State),
             _ => Err(DecodeError("vote log record has an unknown tag".to_owned())),
+        }?;
+        if !record.is_in_range(committee) {
+            let message = "vote log record has a validator index or round that is out of range";
+            return Err(DecodeError(message.to_owned()));
+        }
+        Ok(record)
+    }
+
+    fn is_in_range(&self, committee: &Committee) -> bool {
+        match self {
+            Self::Batch(batch) => committee.contains(batch.get_id().owner),
+            Self::State(StateRecord::Block(block)) => block.is_well_formed(committee),
+            Self::State(StateRecord::Message(Message::Certificate(certificate))) => {
+                certificate.body.round <= MAX_ROUND
+                    && certificate.iter_signers().all(|signer| committee.contains(signer))
+            }
+            Self::State(StateRecord::Message(message)) => message
+                .get_vote()
+                .is_none_or(|vote| vote.body.round <= MAX_ROUND && committee.contains(vote.signer)),
+            Self::State(_) => true,
         }
     }
 }

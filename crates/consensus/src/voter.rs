@@ -23,6 +23,8 @@ pub(crate) struct Voter {
     last_votes: BTreeMap<VoteKind, (Vote, Message)>,
     /// The view in which the last Rejoin took effect. A lost log may have held any vote up to it.
     rejoin_slot: Option<(Epoch, View)>,
+    /// The fields of [`StateRecord::Reconstructed`] (D6).
+    reconstruction: Option<((Epoch, u64), Option<Vote>)>,
     unsynced: VecDeque<(SyncTicket, Message)>,
 }
 
@@ -84,7 +86,10 @@ impl Voter {
 
     /// Returns the last vote of `kind` if it is of `epoch`.
     pub fn get_last_vote(&self, kind: VoteKind, epoch: Epoch) -> Option<Vote> {
-        self.last_votes.get(&kind).map(|(vote, _)| *vote).filter(|vote| vote.epoch == epoch)
+        let adopted =
+            self.reconstruction.and_then(|(_, vote)| vote).filter(|vote| vote.kind == kind);
+        let last_vote = self.last_votes.get(&kind).map(|(vote, _)| *vote).or(adopted);
+        last_vote.filter(|vote| vote.epoch == epoch)
     }
 
     /// Iterates over the durable last votes that the instance of `epoch` handles.
@@ -105,6 +110,7 @@ impl Voter {
     pub fn is_above_mark(&self, kind: VoteKind, slot: (Epoch, u64)) -> bool {
         self.last_votes.get(&kind).is_none_or(|(vote, _)| vote.get_slot() < slot)
             && self.rejoin_slot.is_none_or(|(epoch, view)| (epoch, view.0) < slot)
+            && self.reconstruction.is_none_or(|(mark, _)| mark < slot || kind == VoteKind::Abort)
     }
 
     /// Raises the marks to a logged message, if it carries a vote.
@@ -120,6 +126,10 @@ impl Voter {
         self.rejoin_slot = self.rejoin_slot.max(Some((epoch, view)));
     }
 
+    pub fn set_reconstruction(&mut self, slot: (Epoch, u64), accepted: Option<Vote>) {
+        self.reconstruction = Some((slot, accepted));
+    }
+
     pub fn get_rejoin_epoch(&self) -> Option<Epoch> {
         self.rejoin_slot.map(|(epoch, _)| epoch)
     }
@@ -127,7 +137,10 @@ impl Voter {
     /// Appends the records that restore the marks, and the votes that wait for a sync.
     pub fn append_records(&self, records: &mut Vec<Record>) {
         let rejoined = self.rejoin_slot.map(|(epoch, view)| StateRecord::Rejoined(epoch, view));
-        records.extend(rejoined.map(Record::State));
+        let reconstructed = self
+            .reconstruction
+            .map(|(slot, accepted)| StateRecord::Reconstructed { slot, accepted });
+        records.extend(rejoined.into_iter().chain(reconstructed).map(Record::State));
         records.extend(self.unsynced.iter().map(|(_, message)| message.clone().into()));
         records.extend(self.last_votes.values().map(|(_, message)| message.clone().into()));
     }

@@ -70,7 +70,7 @@ impl Instance {
         let ledger = Ledger::open(&ledger_path, genesis, committee.clone(), options)
             .with_context(|| format!("cannot open the ledger in {}", ledger_path.display()))?;
         let log_path = path.join(DataDirectory::VOTE_LOG_DIRECTORY);
-        let (log, records) = recover_log(disk.clone(), &log_path)
+        let (log, records) = recover_log(disk.clone(), &log_path, &committee)
             .with_context(|| format!("cannot open the vote log in {}", log_path.display()))?;
         let recovered = RecoveredState {
             chain_state: ledger.get_chain_state(),

@@ -14,6 +14,7 @@ mod instance;
 mod node;
 mod process;
 mod queue;
+mod reconstruction;
 mod verification;
 
 pub use config::NodeConfig;
@@ -22,3 +23,4 @@ pub use data_directory::{DataDirectory, init_data_directory};
 pub use faults::FaultSettings;
 pub use node::Node;
 pub use process::{RunOptions, run_node};
+pub use reconstruction::reconstruct_vote_log;

@@ -7,6 +7,7 @@ pub mod genesis;
 pub mod get;
 pub mod init;
 pub mod keygen;
+pub mod reconstruct_log;
 pub mod run;
 pub mod status;
 pub mod submit;

@@ -5,6 +5,7 @@
 //! - The log is missing, or a peer shows a vote above its marks: the state is lost. Abort optimistic
 //!   mode, commit a Rejoin entry, and vote only in views after the one that finalizes it (D4).
 
+mod reconstruction;
 mod witness;
 
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use kiravale_types::{
     Signed, ValidatorIndex, ValidatorSet, View, Vote, VoteKind,
 };
 
+pub use self::reconstruction::{ReconstructionError, is_state_lost, reconstruct_log};
 pub(crate) use self::witness::Witness;
 use crate::environment::Environment;
 use crate::instance::{Context, InstanceSummary};

@@ -96,6 +96,9 @@ impl Replay {
                 self.is_state_lost = false;
                 voter.set_rejoin_slot(epoch, view);
             }
+            Record::State(StateRecord::Reconstructed { slot, accepted }) => {
+                voter.set_reconstruction(slot, accepted)
+            }
             Record::State(StateRecord::Block(block)) => chain.tree.restore_block(block),
             Record::State(StateRecord::Message(Message::Certificate(certificate)))
                 if certificate.is_committing(env.get_committee()) =>

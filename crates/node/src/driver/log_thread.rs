@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use bytes::Bytes;
 use kiravale_consensus::{Event, Record, SyncTicket};
 use kiravale_ledger::{Disk, Recovery, VoteLog};
+use kiravale_types::Committee;
 
 use super::ledger_thread::{LedgerCommand, LedgerQueue};
 use crate::core_handle::CoreHandle;
@@ -38,10 +39,15 @@ pub struct LogQueue {
 /// Opens the log in `directory`, and returns it with [`RecoveredState::records`].
 ///
 /// [`RecoveredState::records`]: kiravale_consensus::RecoveredState::records
-pub fn recover_log(disk: Disk, directory: &Path) -> io::Result<(VoteLog, Option<Vec<Record>>)> {
+pub fn recover_log(
+    disk: Disk,
+    directory: &Path,
+    committee: &Committee,
+) -> io::Result<(VoteLog, Option<Vec<Record>>)> {
     let (mut log, recovery) = VoteLog::open(disk, directory)?;
+    let decode_record = |bytes| Record::decode(bytes, committee);
     let reason = match recovery {
-        Recovery::Records(records) => match records.into_iter().map(Record::decode).collect() {
+        Recovery::Records(records) => match records.into_iter().map(decode_record).collect() {
             Ok(records) => return Ok((log, Some(records))),
             Err(error) => format!("a record does not decode: {error}"),
         },

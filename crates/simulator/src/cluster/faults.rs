@@ -1,8 +1,9 @@
 //! The faults of nodes, disks, clocks and links.
 
-use kiravale_consensus::{Action, Behavior};
+use kiravale_consensus::{Action, Behavior, Record, StateRecord, reconstruct_log};
 use kiravale_ledger::DiskFaults;
 use kiravale_types::ValidatorSet;
+use kiravale_types::fixtures::TestConsortium;
 
 use super::Cluster;
 use crate::{Disk, LinkFaults, NodeId, Violation};
@@ -88,6 +89,27 @@ impl Cluster {
         }
         self.nodes[node].is_state_lost = true;
         self.nodes[node].disk = disk;
+    }
+
+    /// Replaces the vote log of `node` with one derived from those of `donors` (D6). Every node must
+    /// be down, and no packet in flight. The invariants still require every block that was
+    /// certifiable.
+    pub fn reconstruct_log(&mut self, node: NodeId, donors: &[NodeId]) {
+        self.record_fault(|| format!("n{node} gets a vote log from {donors:?}"));
+        let TestConsortium { committee, validator_keys, .. } = &*self.world.consortium;
+        let read_log = |&donor: &NodeId| self.nodes[donor].disk.read_log(committee);
+        let logs: Option<Vec<_>> = donors.iter().map(read_log).collect();
+        let index = self.nodes[node].index;
+        let identity = (index, &validator_keys[index.as_usize()]);
+        let records = reconstruct_log(committee, identity, &logs.expect("each donor has a log"));
+        let records = records.expect("the donors suffice");
+        self.nodes[node].disk.replace_log(&records);
+        self.nodes[node].is_state_lost = false;
+        for record in records {
+            if let Record::State(StateRecord::Reconstructed { slot, .. }) = record {
+                self.world.invariants.remove_votes(index, slot);
+            }
+        }
     }
 
     /// Sets the Byzantine behavior of `node`, which outlasts restarts.

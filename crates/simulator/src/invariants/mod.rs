@@ -121,6 +121,13 @@ impl Invariants {
         self.tree.commit_head(&head.votes.body)
     }
 
+    /// D6 assumes that nobody keeps the abort votes of `signer`, or its votes above `slot`.
+    pub(crate) fn remove_votes(&mut self, signer: ValidatorIndex, slot: (Epoch, u64)) {
+        self.signatures.remove_votes(signer, slot);
+        let later_votes = self.signers.iter_mut().filter(|(vote, _)| vote.get_slot() > slot);
+        later_votes.for_each(|(_, signers)| signers.remove(signer));
+    }
+
     fn check_vote(&mut self, vote: &Signed<Vote>, durable: &DurableState) -> Result<(), Violation> {
         if self.faulty.contains(vote.signer) || !self.signatures.insert_vote(vote)? {
             return Ok(());

@@ -30,6 +30,12 @@ impl SignatureLog {
         Err(Violation::Equivocation { signer, first, second: describe_vote(&vote.body) })
     }
 
+    pub(super) fn remove_votes(&mut self, signer: ValidatorIndex, slot: (Epoch, u64)) {
+        self.votes.retain(|&(author, kind, epoch, round), _| {
+            author != signer || (kind != VoteKind::Abort && (epoch, round) <= slot)
+        });
+    }
+
     pub(super) fn insert_batch(&mut self, id: &BatchId) -> Result<(), Violation> {
         match self.batches.insert((id.owner, id.incarnation, id.sequence), id.digest) {
             Some(digest) if digest != id.digest => Err(Violation::Equivocation {

@@ -3,9 +3,12 @@
 use std::path::Path;
 use std::sync::Arc;
 
+use kiravale_consensus::Record;
 use kiravale_ledger::{DiskFaults, LedgerBlock, MemoryFileSystem, VoteLog};
-use kiravale_types::{CertifiedHead, Height};
+use kiravale_types::{CertifiedHead, Committee, Height};
 use rand::{Rng, RngExt};
+
+use super::log_writer::LogWriter;
 
 pub(super) const LOG_DIRECTORY: &str = "vote-log";
 
@@ -65,6 +68,17 @@ impl Disk {
     pub(crate) fn has_vote_log(&self) -> bool {
         let recovery = VoteLog::open(self.file_system.copy_files(), Path::new(LOG_DIRECTORY));
         matches!(recovery, Ok((_, kiravale_ledger::Recovery::Records(_))))
+    }
+
+    pub(crate) fn read_log(&self, committee: &Committee) -> Option<Vec<Record>> {
+        LogWriter::open(self, committee).ok()?.1
+    }
+
+    pub(crate) fn replace_log(&mut self, records: &[Record]) {
+        self.file_system = MemoryFileSystem::default();
+        VoteLog::create(self.file_system.clone(), Path::new(LOG_DIRECTORY))
+            .and_then(|mut log| log.rotate(records.iter().map(Record::encode)))
+            .expect("a new file system has no faults");
     }
 
     pub(crate) fn set_faults(&mut self, faults: DiskFaults) {

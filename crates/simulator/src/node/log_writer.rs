@@ -7,7 +7,7 @@ use std::path::Path;
 
 use kiravale_consensus::{Record, SyncTicket};
 use kiravale_ledger::{LogPruner, MemoryFileSystem, Recovery, VoteLog};
-use kiravale_types::Height;
+use kiravale_types::{Committee, Height};
 
 use super::disk::{Disk, LOG_DIRECTORY};
 use crate::invariants::LogIndex;
@@ -31,11 +31,14 @@ pub(super) enum LogOperation {
 
 impl LogWriter {
     /// Recovers the log. The records are `None` if it is lost.
-    pub(super) fn open(disk: &Disk) -> io::Result<(Self, Option<Vec<Record>>)> {
+    pub(super) fn open(
+        disk: &Disk,
+        committee: &Committee,
+    ) -> io::Result<(Self, Option<Vec<Record>>)> {
         let (log, recovery) = VoteLog::open(disk.file_system.clone(), Path::new(LOG_DIRECTORY))?;
         let records: Option<Vec<_>> = match recovery {
             Recovery::Records(records) => {
-                let records = records.into_iter().map(Record::decode);
+                let records = records.into_iter().map(|bytes| Record::decode(bytes, committee));
                 Some(records.map(|record| record.expect("a recovered record decodes")).collect())
             }
             Recovery::Lost(_) => None,

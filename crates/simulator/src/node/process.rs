@@ -52,7 +52,9 @@ impl Process {
         wall: Timestamp,
         world: &mut World,
     ) -> Result<Option<Self>, Violation> {
-        let Ok((log, records)) = LogWriter::open(&node.disk) else { return Ok(None) };
+        let Ok((log, records)) = LogWriter::open(&node.disk, &world.consortium.committee) else {
+            return Ok(None);
+        };
         if records.is_none() && !node.is_state_lost {
             return Err(Violation::FalseStateLoss(node.index));
         }

@@ -7,6 +7,7 @@ mod forgeries;
 mod handover;
 mod invalid_blocks;
 mod lanes;
+mod reconstruction;
 mod recovery;
 mod script;
 mod startup;

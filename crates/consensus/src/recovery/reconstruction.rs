@@ -1,0 +1,132 @@
+//! D6: the offline replacement of a lost vote log, for when too many are lost for a Rejoin to commit.
+//!
+//! Every quorum contains one of any f + 1 validators. So the logs of f + 1 donors hold the
+//! certificates and the data behind every block that can have committed. A validator that adopts
+//! them, and votes only above them, cannot contradict a commit.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use kiravale_types::{
+    AbortCertificate, Committee, Digest, FaultReport, SecretKey, Signed, ValidatorIndex,
+    ValidatorSet, Vote, VoteKind,
+};
+
+use crate::{Message, Record, StateRecord};
+
+/// Why donors' logs cannot replace a lost one. A donor is named by its index in the argument.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum ReconstructionError {
+    #[error("donor log {0} records a state loss of its own")]
+    DonorLostState(usize),
+    #[error("donor log {0} has a vote or certificate that does not verify on this ledger")]
+    InvalidSignature(usize),
+    #[error("donor log {0} is this validator's own, and may be out of date")]
+    OwnLog(usize),
+    #[error(
+        "the donor logs hold votes of {found} distinct validators, expected at least {expected}"
+    )]
+    TooFewDonors { found: usize, expected: usize },
+}
+
+/// Returns whether `records` hold a state loss that no Rejoin has ended (D4).
+pub fn is_state_lost(records: &[Record]) -> bool {
+    let last_change = records.iter().rev().find_map(|record| match record {
+        Record::State(StateRecord::StateLost) => Some(true),
+        Record::State(StateRecord::Rejoined(..)) => Some(false),
+        _ => None,
+    });
+    last_change.unwrap_or(false)
+}
+
+/// Returns the records of a new log for `own_index`, from the logs of all validators that kept
+/// theirs. It is safe only under the assumptions of D6.
+pub fn reconstruct_log(
+    committee: &Committee,
+    (own_index, key): (ValidatorIndex, &SecretKey),
+    donor_logs: &[Vec<Record>],
+) -> Result<Vec<Record>, ReconstructionError> {
+    let mut merged = MergedLog::default();
+    for (log_index, records) in donor_logs.iter().enumerate() {
+        if is_state_lost(records) {
+            return Err(ReconstructionError::DonorLostState(log_index));
+        }
+        if !records.iter().all(|record| merged.insert_record(committee, record)) {
+            return Err(ReconstructionError::InvalidSignature(log_index));
+        }
+        if merged.donors.contains(own_index) {
+            return Err(ReconstructionError::OwnLog(log_index));
+        }
+    }
+    let (found, expected) = (merged.donors.len(), committee.get_weak_quorum());
+    if found < expected {
+        return Err(ReconstructionError::TooFewDonors { found, expected });
+    }
+
+    let MergedLog { mut records, certificates, accepted, .. } = merged;
+    let slots = certificates.keys().chain(&accepted).map(Vote::get_slot);
+    let slot = slots.max().unwrap_or_default();
+    records.push(Record::State(StateRecord::Reconstructed { slot, accepted }));
+    records.extend(certificates.into_values());
+    // The sequencer's proposals may be lost, so an optimistic epoch with votes cannot continue.
+    if let Some(Vote { epoch, .. }) = accepted {
+        let report = Signed::sign(FaultReport { epoch }, committee.get_ledger_id(), own_index, key);
+        records.push(Message::Abort(Arc::new(AbortCertificate::FaultReport(report))).into());
+    }
+    Ok(records)
+}
+
+#[derive(Default)]
+struct MergedLog {
+    donors: ValidatorSet,
+    /// Batches, blocks and abort certificates.
+    records: Vec<Record>,
+    /// Of the batches and blocks in `records`.
+    digests: BTreeSet<Digest>,
+    certificates: BTreeMap<Vote, Record>,
+    /// The highest accept vote. Its chain holds every block of its epoch with n accept votes (O3).
+    accepted: Option<Vote>,
+}
+
+impl MergedLog {
+    /// Returns whether the signatures in `record` are valid. The core verifies batches itself.
+    fn insert_record(&mut self, committee: &Committee, record: &Record) -> bool {
+        let digest = match record {
+            Record::Batch(batch) => batch.get_id().digest,
+            Record::State(StateRecord::Block(block)) => block.header.compute_hash(),
+            Record::State(StateRecord::Message(message)) => {
+                return self.insert_message(committee, message);
+            }
+            Record::State(StateRecord::Reconstructed { accepted, .. }) => {
+                self.accepted = self.accepted.max(*accepted);
+                return true;
+            }
+            Record::State(_) => return true,
+        };
+        if self.digests.insert(digest) {
+            self.records.push(record.clone());
+        }
+        true
+    }
+
+    fn insert_message(&mut self, committee: &Committee, message: &Message) -> bool {
+        match message {
+            Message::Certificate(certificate) => {
+                self.certificates.insert(certificate.body, message.clone().into());
+                committee.verify_threshold(certificate, committee.get_quorum())
+            }
+            Message::Abort(abort) => {
+                self.records.push(message.clone().into());
+                abort.verify(committee)
+            }
+            _ => message.get_vote().is_some_and(|vote| {
+                self.donors.insert(vote.signer);
+                if vote.body.kind == VoteKind::Accept {
+                    self.accepted = self.accepted.max(Some(vote.body));
+                }
+                committee.verify(vote)
+            }),
+        }
+    }
+}

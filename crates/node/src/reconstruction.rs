@@ -1,0 +1,39 @@
+//! The offline replacement of a lost vote log (D6).
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use kiravale_consensus::{Record, is_state_lost, reconstruct_log};
+use kiravale_ledger::Disk;
+use kiravale_types::Committee;
+
+use crate::DataDirectory;
+use crate::driver::log_thread::recover_log;
+
+/// Replaces the lost vote log in `data_directory` with one derived from the vote log directories
+/// `donor_paths`. `docs/operations.md` states when that is safe. It truncates a donor's torn tail.
+pub fn reconstruct_vote_log(data_directory: &Path, donor_paths: &[PathBuf]) -> Result<()> {
+    let directory = DataDirectory::open(data_directory)?;
+    let committee = Committee::new(&directory.genesis);
+    let open_log = |path: &Path| {
+        recover_log(Disk::default(), path, &committee)
+            .with_context(|| format!("cannot open the vote log in {}", path.display()))
+    };
+    let log_path = data_directory.join(DataDirectory::VOTE_LOG_DIRECTORY);
+    let (mut log, own_records) = open_log(&log_path)?;
+    ensure!(
+        own_records.is_none_or(|records| is_state_lost(&records)),
+        "{} records no state loss; if it is from a backup, move it away first",
+        log_path.display()
+    );
+    let read_donor_log = |path: &PathBuf| {
+        open_log(path)?.1.with_context(|| format!("{} holds no intact vote log", path.display()))
+    };
+    let donor_logs = donor_paths.iter().map(read_donor_log).collect::<Result<Vec<_>>>()?;
+    let records = reconstruct_log(&committee, (directory.own_index, &directory.key), &donor_logs)
+        .with_context(|| format!("cannot use the donor logs {donor_paths:?}"))?;
+    log.mark_lost();
+    log.rotate(records.iter().map(Record::encode))
+        .with_context(|| format!("cannot write the vote log in {}", log_path.display()))?;
+    Ok(())
+}
