@@ -3,8 +3,13 @@
 mod crash_recovery;
 mod demo;
 mod devnet;
+#[cfg(feature = "fault-injection")]
+mod injected_faults;
+mod loaded_cluster;
 mod local_cluster;
 mod member_workflow;
 mod setup_files;
+mod slow_consumers;
+mod state_loss;
 mod support;
 mod verify;
