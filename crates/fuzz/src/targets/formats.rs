@@ -1,0 +1,146 @@
+//! Decoders without state. What they accept must be canonical, and only originals may verify.
+
+use std::fs;
+
+use bytes::Bytes;
+use kiravale_consensus::Message;
+use kiravale_node::NodeConfig;
+use kiravale_types::encoding::{decode, encode, format_json, parse_json};
+use kiravale_types::fixtures::TestConsortium;
+use kiravale_types::key_file::{read_key_file, write_key_file};
+use kiravale_types::{
+    Batch, CommitCertificate, Committee, Genesis, Position, Request, RequestContent, RequestId,
+};
+use tempfile::TempDir;
+
+use crate::Target;
+use crate::samples::{self, CONSORTIUM};
+
+pub struct RequestTarget;
+pub struct BatchTarget;
+pub struct MessageTarget;
+pub struct GenesisTarget;
+pub struct CertificateTarget;
+pub struct KeyFileTarget(TempDir);
+pub struct ConfigTarget;
+
+impl Target for RequestTarget {
+    fn build_seeds(&self) -> Vec<Vec<u8>> {
+        let after = Some(RequestId([1; 16]));
+        let dependent = RequestContent { after, ..TestConsortium::build_content(2, b"") };
+        let requests = [samples::sign_request(0), CONSORTIUM.sign_request(0, &dependent)];
+        requests.iter().map(|request| request.as_bytes().to_vec()).collect()
+    }
+
+    fn process_input(&mut self, input: &[u8]) -> bool {
+        let Ok(request) = Request::parse(Bytes::copy_from_slice(input)) else { return false };
+        assert_eq!(parse_json::<Request>(&format_json(&request)).unwrap(), request);
+        let is_valid = request.verify(CONSORTIUM.committee.get_ledger_id()).is_ok();
+        assert!(!is_valid || self.build_seeds().contains(&input.to_vec()), "a forgery verifies");
+        is_valid
+    }
+}
+
+impl Target for BatchTarget {
+    fn build_seeds(&self) -> Vec<Vec<u8>> {
+        let requests = [0, 1].map(samples::sign_request);
+        let batches = [samples::sign_batch(0, &[]), samples::sign_batch(1, &requests)];
+        batches.iter().map(|batch| batch.as_bytes().to_vec()).collect()
+    }
+
+    fn process_input(&mut self, input: &[u8]) -> bool {
+        let Ok(batch) = Batch::parse(Bytes::copy_from_slice(input)) else { return false };
+        assert_eq!(batch.get_parent_id().is_none(), batch.get_id().sequence == 0);
+        let is_valid = Batch::verify_each(&[batch], &CONSORTIUM.committee)[0];
+        assert!(!is_valid || self.build_seeds().contains(&input.to_vec()), "a forgery verifies");
+        is_valid
+    }
+}
+
+impl Target for MessageTarget {
+    fn build_seeds(&self) -> Vec<Vec<u8>> {
+        samples::build_messages(3).iter().map(encode).collect()
+    }
+
+    fn process_input(&mut self, input: &[u8]) -> bool {
+        decode::<Message>(input).inspect(|message| assert_eq!(encode(message), input)).is_ok()
+    }
+}
+
+impl Target for GenesisTarget {
+    fn build_seeds(&self) -> Vec<Vec<u8>> {
+        vec![include_bytes!("../../../types/tests/formats/fixtures/genesis.json").into()]
+    }
+
+    fn process_input(&mut self, input: &[u8]) -> bool {
+        let Ok(genesis) = Genesis::from_json(&String::from_utf8_lossy(input)) else { return false };
+        assert_eq!(Genesis::from_json(&genesis.to_json()).unwrap(), genesis);
+        assert!(genesis.build_role_map().len() >= Committee::new(&genesis).get_size());
+        true
+    }
+}
+
+impl Target for CertificateTarget {
+    fn build_seeds(&self) -> Vec<Vec<u8>> {
+        let (ledger, _directory) = samples::create_ledger(4);
+        let head = ledger.get_head().unwrap();
+        let certificate = ledger.get_reader().read_certificate(Position(2), &head).unwrap();
+        vec![format_json(&certificate).into()]
+    }
+
+    fn process_input(&mut self, input: &[u8]) -> bool {
+        let text = String::from_utf8_lossy(input);
+        let Ok(certificate) = parse_json::<CommitCertificate>(&text) else { return false };
+        let is_included = certificate.verify_inclusion().is_ok();
+        let is_valid = certificate.verify(&CONSORTIUM.committee).is_ok();
+        if is_valid {
+            assert!(is_included);
+            let entry = certificate.entry;
+            assert_eq!(entry.request, samples::sign_request(entry.position.0));
+        }
+        is_valid
+    }
+}
+
+impl KeyFileTarget {
+    pub fn new() -> Self {
+        let directory = samples::create_directory();
+        for name in ["seed", "input"] {
+            write_key_file(&directory.path().join(name), &CONSORTIUM.client_keys[0]).unwrap();
+        }
+        Self(directory)
+    }
+}
+
+impl Target for KeyFileTarget {
+    fn build_seeds(&self) -> Vec<Vec<u8>> {
+        vec![fs::read(self.0.path().join("seed")).unwrap()]
+    }
+
+    fn process_input(&mut self, input: &[u8]) -> bool {
+        let path = self.0.path().join("input");
+        fs::write(&path, input).unwrap();
+        let Ok(key) = read_key_file(&path) else { return false };
+        assert!(key.get_public_key().verify(input, &key.sign(input)));
+        true
+    }
+}
+
+impl Target for ConfigTarget {
+    fn build_seeds(&self) -> Vec<Vec<u8>> {
+        let config = NodeConfig {
+            peer_listen_address: "127.0.0.1:7100".parse().ok(),
+            api_listen_address: "[::1]:7200".parse().ok(),
+            pin_bft_mode: true,
+        };
+        vec![config.to_toml().into()]
+    }
+
+    fn process_input(&mut self, input: &[u8]) -> bool {
+        let Ok(config) = NodeConfig::from_toml(&String::from_utf8_lossy(input)) else {
+            return false;
+        };
+        assert_eq!(NodeConfig::from_toml(&config.to_toml()).unwrap(), config);
+        true
+    }
+}

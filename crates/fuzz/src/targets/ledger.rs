@@ -1,0 +1,191 @@
+//! The ledger's files, and the ranges that catch-up imports.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use arbitrary::Arbitrary;
+use borsh::BorshDeserialize;
+use bytes::Bytes;
+use kiravale_ledger::{Ledger, LedgerScanner, RangeHeader, VerifiedRange};
+use kiravale_types::encoding::encode;
+use kiravale_types::{Entry, Position};
+
+use super::vote_log::start_core;
+use crate::Target;
+use crate::mutation::{IntegerEdit, generate_programs, parse_program};
+use crate::samples::{self, CONSORTIUM};
+
+const CHECKSUM_BYTES: usize = 4;
+const STORED_BLOCK_COUNT: usize = 14;
+
+/// Edits the files of a ledger, then opens, reads, checks and extends it, and starts a core on it.
+pub struct LedgerFileTarget(Vec<StoredFile>);
+
+/// The input is an encoded [`RangeHeader`] and the bytes of its range.
+pub struct RangeTarget;
+
+#[derive(Clone)]
+struct StoredFile {
+    path: PathBuf,
+    bytes: Vec<u8>,
+    /// The length of a record with its checksum, or `None` in a file without checksums.
+    record_bytes: Option<usize>,
+}
+
+#[derive(Debug, Arbitrary)]
+struct FileEdit {
+    file_index: u8,
+    offset: u16,
+    change: FileChange,
+}
+
+#[derive(Debug, Arbitrary)]
+enum FileChange {
+    Truncate,
+    Overwrite(u8),
+    /// These also repair the checksum, so that the value reaches the code behind it.
+    EditByte(IntegerEdit),
+    EditInteger(IntegerEdit),
+    EditAlignedInteger(IntegerEdit),
+}
+
+impl LedgerFileTarget {
+    pub fn new() -> Self {
+        let (ledger, directory) = samples::create_ledger(STORED_BLOCK_COUNT);
+        drop(ledger);
+        let mut files = Vec::new();
+        read_files(directory.path(), Path::new(""), &mut files);
+        files.sort_by(|first, second| first.path.cmp(&second.path));
+        Self(files)
+    }
+}
+
+impl Target for LedgerFileTarget {
+    fn build_seeds(&self) -> Vec<Vec<u8>> {
+        generate_programs(300, 14)
+    }
+
+    fn process_input(&mut self, input: &[u8]) -> bool {
+        let mut files = self.0.clone();
+        for edit in parse_program::<FileEdit>(input) {
+            files[usize::from(edit.file_index) % self.0.len()].apply_edit(&edit);
+        }
+        let directory = samples::create_directory();
+        for file in files {
+            let path = directory.path().join(file.path);
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(path, file.bytes).unwrap();
+        }
+        if let Ok(scanner) = LedgerScanner::open(directory.path(), CONSORTIUM.committee.clone()) {
+            scanner.map_while(Result::ok).for_each(drop);
+        }
+        if let Ok(mut ledger) = samples::open_ledger(directory.path()) {
+            read_ledger(&ledger);
+            start_core(ledger.get_chain_state(), Vec::new());
+            let _ = samples::commit_blocks(&mut ledger, 4);
+        }
+        true
+    }
+}
+
+impl Target for RangeTarget {
+    fn build_seeds(&self) -> Vec<Vec<u8>> {
+        let (ledger, _directory) = samples::create_ledger(5);
+        let reader = ledger.get_reader();
+        let export_range = |(offset, length)| {
+            let header = reader.export_range(offset, length).unwrap().unwrap();
+            let bytes = reader.read_chunk(header.start_offset, header.byte_count).unwrap();
+            [encode(&header), bytes.into()].concat()
+        };
+        [(0, 1), (1000, u64::MAX)].map(export_range).into()
+    }
+
+    fn process_input(&mut self, mut input: &[u8]) -> bool {
+        let Ok(header) = RangeHeader::deserialize(&mut input) else { return false };
+        let header = RangeHeader { byte_count: input.len() as u64, ..header };
+        let bytes = Bytes::copy_from_slice(input);
+        let Ok(range) = VerifiedRange::verify(&CONSORTIUM.committee, header, bytes) else {
+            return false;
+        };
+        let (mut ledger, _directory) = samples::create_ledger(1);
+        let is_imported = ledger.import(range).is_ok();
+        assert!(read_ledger(&ledger), "a read fails after an import");
+        is_imported
+    }
+}
+
+impl StoredFile {
+    fn apply_edit(&mut self, FileEdit { offset, change, .. }: &FileEdit) {
+        let Some(offset) = usize::from(*offset).checked_rem(self.bytes.len()) else { return };
+        let (edit, offset, width) = match *change {
+            FileChange::Truncate => return self.bytes.truncate(offset),
+            FileChange::Overwrite(byte) => return self.bytes[offset] = byte,
+            FileChange::EditByte(edit) => (edit, offset, 1),
+            FileChange::EditInteger(edit) => (edit, offset, 8),
+            FileChange::EditAlignedInteger(edit) => {
+                (edit, offset - offset % self.record_bytes.unwrap_or(usize::MAX) % 8, 8)
+            }
+        };
+        let end = self.bytes.len().min(offset + width);
+        edit.apply_to(&mut self.bytes[offset..end]);
+        let Some(record_bytes) = self.record_bytes else { return };
+        let index = offset / record_bytes;
+        if let Some(record) = self.bytes.chunks_exact_mut(record_bytes).nth(index) {
+            repair_checksum(record, index);
+        }
+    }
+}
+
+/// Overwrites the CRC-32 at the end of `record`, which is at `address` (`docs/formats.md`).
+pub fn repair_checksum(record: &mut [u8], address: usize) {
+    let (content, checksum) = record.split_last_chunk_mut().expect("a record has a checksum");
+    *checksum = (crc32fast::hash(content) ^ address as u32).to_le_bytes();
+}
+
+/// Performs every kind of read, and returns whether all succeed. None may return a wrong entry.
+fn read_ledger(ledger: &Ledger) -> bool {
+    let reader = ledger.get_reader();
+    let Some(head) = reader.get_head() else { return true };
+    let assert_original = |entry: &Entry| {
+        assert_eq!(entry.request.get_key().request_id.0, u128::from(entry.position.0).to_be_bytes())
+    };
+    let mut results = Vec::new();
+    for position in (0..head.header.entry_count).map(Position) {
+        let certificate = reader.read_certificate(position, &head);
+        results.push(certificate.is_ok());
+        if let Ok(Some(certificate)) = certificate {
+            certificate.verify_inclusion().unwrap();
+            assert_original(&certificate.entry);
+            let key = certificate.entry.request.get_key();
+            results.push(reader.find_request(&key, &head.header).is_ok());
+        }
+    }
+    let range = reader.read_range(Position(0), u64::MAX, u64::MAX, &head.header);
+    results.push(range.map(|range| range.entries.iter().for_each(assert_original)).is_ok());
+    for offset in (0..16).map(|index| index * 1000) {
+        results.push(reader.export_range(offset, 2000).is_ok());
+    }
+    results.push(reader.read_chunk(0, u64::MAX).is_ok());
+    results.push(reader.check_ledger(true).is_ok());
+    !results.contains(&false)
+}
+
+fn read_files(root: &Path, directory: &Path, files: &mut Vec<StoredFile>) {
+    for entry in fs::read_dir(root.join(directory)).unwrap().map(Result::unwrap) {
+        let path = directory.join(entry.file_name());
+        if entry.path().is_dir() {
+            read_files(root, &path, files);
+        } else if let bytes = fs::read(entry.path()).unwrap()
+            && !bytes.is_empty()
+            && path.extension().is_none_or(|extension| extension != "synced")
+        {
+            let is_record = |&length: &usize| {
+                let mut record = bytes[..length].to_vec();
+                repair_checksum(&mut record, 0);
+                bytes.len().is_multiple_of(length) && bytes.starts_with(&record)
+            };
+            let record_bytes = (CHECKSUM_BYTES + 1..=bytes.len()).find(is_record);
+            files.push(StoredFile { path, bytes, record_bytes });
+        }
+    }
+}

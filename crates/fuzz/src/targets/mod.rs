@@ -1,0 +1,33 @@
+//! The targets, by name.
+
+mod client;
+mod consensus;
+mod formats;
+mod ledger;
+mod validator;
+mod vote_log;
+
+use crate::Target;
+
+/// Returns the target called `name`.
+pub fn create_target(name: &str) -> Option<Box<dyn Target>> {
+    Some(match name {
+        "request" => Box::new(formats::RequestTarget),
+        "batch" => Box::new(formats::BatchTarget),
+        "message" => Box::new(formats::MessageTarget),
+        "genesis_file" => Box::new(formats::GenesisTarget),
+        "certificate_file" => Box::new(formats::CertificateTarget),
+        "key_file" => Box::new(formats::KeyFileTarget::new()),
+        "config_file" => Box::new(formats::ConfigTarget),
+        "consensus" => Box::new(consensus::ConsensusTarget),
+        "vote_log_files" => Box::new(vote_log::LogFileTarget::new()),
+        "vote_log_records" => Box::new(vote_log::LogRecordTarget::new()),
+        "ledger_files" => Box::new(ledger::LedgerFileTarget::new()),
+        "range_import" => Box::new(ledger::RangeTarget),
+        "peer_stream" => Box::new(validator::PeerStreamTarget::new()),
+        "peer_frame" => Box::new(validator::PeerFrameTarget::new()),
+        "api_call" => Box::new(validator::ApiTarget::new()),
+        "api_response" => Box::new(client::ResponseTarget::new()),
+        _ => return None,
+    })
+}
