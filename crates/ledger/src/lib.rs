@@ -6,7 +6,9 @@ mod block;
 mod builder;
 mod checksum;
 mod file_system;
+mod key_table;
 mod position_table;
+mod prefetch;
 mod store;
 mod vote_log;
 

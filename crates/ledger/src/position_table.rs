@@ -56,6 +56,12 @@ impl PositionTable {
         self.0.find(hash.widen(), is_match).map(get_position)
     }
 
+    /// Loads the control bytes that a look-up or insertion of each of `hashes` reads first.
+    pub fn prefetch_slots(&self, hashes: &[ShortHash]) {
+        let is_tag_present = |hash: &&ShortHash| self.0.find(hash.widen(), |_| true).is_some();
+        std::hint::black_box(hashes.iter().filter(is_tag_present).count());
+    }
+
     /// Removes every slot, and frees the memory beyond about `max_capacity` slots.
     pub fn clear_slots(&mut self, max_capacity: usize) {
         self.0.clear();

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use ahash::AHashMap;
 use kiravale_types::merkle::Frontier;
 use kiravale_types::{
-    Block, BlockDraft, ChainState, Committee, Digest, Genesis, Header, Height, Position, PublicKey,
+    Block, BlockDraft, ChainState, Committee, Digest, Genesis, Header, Height, Position,
     RequestKey, Role,
 };
 use pending::PendingIndex;
@@ -17,12 +17,13 @@ use selection::Selection;
 
 use crate::LedgerBlock;
 use crate::block::TreeExtension;
+use crate::key_table::KeyTable;
 
 /// Builds blocks on the committed head and on the blocks built since.
 #[derive(Debug)]
 pub struct BlockBuilder {
     committee: Arc<Committee>,
-    roles: AHashMap<PublicKey, Role>,
+    roles: KeyTable<Role>,
     head: Arc<ChainState>,
     frontier: Frontier,
     /// The uncommitted blocks by hash. Each descends from `head`.
@@ -65,7 +66,7 @@ impl BlockBuilder {
     /// Returns a builder whose committed head is the genesis header.
     pub fn new(genesis: &Genesis, committee: Arc<Committee>) -> Self {
         Self {
-            roles: genesis.build_role_map().into_iter().collect(),
+            roles: KeyTable::new(genesis.build_role_map()),
             head: Arc::new(ChainState::new_genesis(&committee)),
             committee,
             frontier: Frontier::default(),

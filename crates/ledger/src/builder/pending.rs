@@ -46,6 +46,11 @@ impl PendingIndex {
             .or_else(|| self.previous.table.find_position(hash, start, &is_match))
     }
 
+    pub fn prefetch_slots(&self, hashes: &[ShortHash]) {
+        self.current.table.prefetch_slots(hashes);
+        self.previous.table.prefetch_slots(hashes);
+    }
+
     /// Starts a new generation if the previous one holds only positions below `end_position`.
     pub fn release_positions(&mut self, end_position: u64) {
         if self.previous.end_position <= end_position {

@@ -2,22 +2,18 @@
 
 use std::io;
 
-use ahash::AHashMap;
-use kiravale_types::{BlockDraft, EntryKind, Position, PublicKey, Request, RequestKey, Role};
+use kiravale_types::{BlockDraft, EntryKind, Position, Request, RequestKey, Role};
 
 use super::RequestIndex;
 use super::pending::PendingIndex;
+use crate::key_table::KeyTable;
 use crate::position_table::ShortHash;
+use crate::prefetch::{CHUNK_LENGTH, prefetch_slices};
 use crate::{LedgerBlock, SkipReason, SkippedRequest};
-
-/// The requests that pass through each step together. A step is a short loop without atomic
-/// instructions, so that its cache misses overlap.
-const CHUNK_LENGTH: usize = 256;
-const CACHE_LINE_BYTES: usize = 64;
 
 /// The block under construction.
 pub struct Selection<'a, Index> {
-    pub roles: &'a AHashMap<PublicKey, Role>,
+    pub roles: &'a KeyTable<Role>,
     pub index: &'a Index,
     pub pending: &'a mut PendingIndex,
     /// The uncommitted ancestors, the oldest first.
@@ -60,17 +56,19 @@ impl<'a, Index: RequestIndex> Selection<'a, Index> {
     }
 
     fn select_requests(&mut self, requests: &[&'a Request], draft: &BlockDraft) -> io::Result<()> {
-        requests.iter().for_each(|request| prefetch_bytes(request.get_signed_envelope()));
+        prefetch_slices(requests.iter().map(|request| request.get_signed_envelope()));
         let keys: Vec<_> = requests.iter().map(|request| request.get_key()).collect();
         let hashes: Vec<_> = keys.iter().map(|key| self.pending.hash_key(key)).collect();
-        let roles: Vec<_> = keys.iter().map(|key| self.roles.get(&key.client).copied()).collect();
+        let signer_numbers = self.roles.find_numbers(keys.iter().map(|key| &key.client));
+        self.pending.prefetch_slots(&hashes);
         let committed_positions = self.index.find_positions(&keys)?;
         for (index, &request) in requests.iter().enumerate() {
             let (key, hash) = (&keys[index], hashes[index]);
             let position = committed_positions[index].or_else(|| self.find_pending(key, hash));
+            let role = signer_numbers[index].map(|number| *self.roles.get_value(number));
             let reason = if let Some(position) = position {
                 SkipReason::Duplicate(position)
-            } else if !is_authorized(roles[index], request) {
+            } else if !is_authorized(role, request) {
                 SkipReason::Unauthorized
             } else if request.get_expires_at() < draft.timestamp {
                 SkipReason::Expired
@@ -126,10 +124,4 @@ fn is_authorized(role: Option<Role>, request: &Request) -> bool {
         (Some(Role::Validator(_)), EntryKind::Rejoin) => request.get_payload().is_empty(),
         _ => false,
     }
-}
-
-/// Loads each cache line of `bytes`. The prefetch instruction would need unsafe code.
-fn prefetch_bytes(bytes: &[u8]) {
-    let samples = bytes.iter().step_by(CACHE_LINE_BYTES).chain(bytes.last());
-    std::hint::black_box(samples.fold(0, |sum, byte| sum ^ byte));
 }

@@ -173,9 +173,7 @@ impl RequestIndex for Shared {
     }
 
     fn find_positions(&self, keys: &[RequestKey]) -> io::Result<Vec<Option<Position>>> {
-        let state = self.state.read();
-        let candidates: Vec<_> = keys.iter().map(|key| state.clients.find_candidate(key)).collect();
-        drop(state);
+        let candidates = self.state.read().clients.find_candidates(keys);
         let mut positions = Vec::with_capacity(keys.len());
         for candidate in candidates {
             positions.push(candidate.map_or(Ok(None), |key| self.find_index_key(&key))?);

@@ -1,67 +1,53 @@
 //! The clients that have entries, each with its highest request id (R2).
 
-use ahash::RandomState;
-use borsh::{BorshDeserialize, BorshSerialize};
-use hashbrown::HashTable;
 use kiravale_types::{PublicKey, RequestId, RequestKey};
 
 use super::IndexKey;
+use crate::key_table::KeyTable;
 
-#[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub struct ClientRecord {
-    key: PublicKey,
-    highest_id: RequestId,
-}
+/// A client and its highest request id.
+pub type ClientRecord = (PublicKey, RequestId);
 
 /// Numbers clients in the order of their first entries.
 #[derive(Debug)]
-pub struct ClientTable {
-    /// Indexes into `records`. Without a copy of the keys, a look-up reads one record and little else.
-    numbers: HashTable<u32>,
-    hasher: RandomState,
-    records: Vec<ClientRecord>,
-}
+pub struct ClientTable(KeyTable<RequestId>);
 
 impl ClientTable {
     pub fn new(records: Vec<ClientRecord>) -> Self {
-        let mut table =
-            Self { numbers: HashTable::new(), hasher: RandomState::new(), records: Vec::new() };
-        for record in records {
-            table.append_record(record);
-        }
-        table
+        Self(KeyTable::new(records))
     }
 
     pub fn get_records(&self) -> &[ClientRecord] {
-        &self.records
+        self.0.get_records()
     }
 
     /// Returns the key to look up, or `None` if `key` is certainly not in the ledger.
     pub fn find_candidate(&self, key: &RequestKey) -> Option<IndexKey> {
-        let client_number = self.find_number(&key.client)?;
-        (key.request_id <= self.records[client_number as usize].highest_id)
-            .then_some(IndexKey { client_number, request_id: key.request_id })
+        self.build_candidate(self.0.find_number(&key.client)?, key.request_id)
     }
 
-    pub fn insert_key(&mut self, RequestKey { client, request_id }: RequestKey) -> IndexKey {
-        let client_number = self.find_number(&client).unwrap_or_else(|| {
-            self.append_record(ClientRecord { key: client, highest_id: request_id })
-        });
-        let highest_id = &mut self.records[client_number as usize].highest_id;
-        *highest_id = request_id.max(*highest_id);
-        IndexKey { client_number, request_id }
+    /// Returns the result of [`ClientTable::find_candidate`] for each of `keys`.
+    pub fn find_candidates(&self, keys: &[RequestKey]) -> Vec<Option<IndexKey>> {
+        let numbers = self.0.find_numbers(keys.iter().map(|key| &key.client));
+        let pairs = numbers.into_iter().zip(keys);
+        pairs.map(|(number, key)| self.build_candidate(number?, key.request_id)).collect()
     }
 
-    fn find_number(&self, client: &PublicKey) -> Option<u32> {
-        let is_match = |&number: &u32| self.records[number as usize].key == *client;
-        self.numbers.find(self.hasher.hash_one(client), is_match).copied()
+    /// Inserts `keys` in order, and appends their index keys to `output`.
+    pub fn insert_keys(&mut self, keys: &[RequestKey], output: &mut Vec<IndexKey>) {
+        let numbers = self.0.find_numbers(keys.iter().map(|key| &key.client));
+        for (number, &RequestKey { client, request_id }) in numbers.into_iter().zip(keys) {
+            // An earlier element of `keys` may have added the client.
+            let client_number = (number.or_else(|| self.0.find_number(&client)))
+                .unwrap_or_else(|| self.0.append_record(client, request_id));
+            let highest_id = self.0.get_value_mut(client_number);
+            *highest_id = request_id.max(*highest_id);
+            output.push(IndexKey { client_number, request_id });
+        }
     }
 
-    fn append_record(&mut self, record: ClientRecord) -> u32 {
-        let number = self.records.len() as u32;
-        self.records.push(record);
-        let hash_number = |&number: &u32| self.hasher.hash_one(self.records[number as usize].key);
-        self.numbers.insert_unique(hash_number(&number), number, hash_number);
-        number
+    fn build_candidate(&self, client_number: u32, request_id: RequestId) -> Option<IndexKey> {
+        (request_id <= *self.0.get_value(client_number))
+            .then_some(IndexKey { client_number, request_id })
     }
 }

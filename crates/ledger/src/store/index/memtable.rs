@@ -6,6 +6,7 @@ use kiravale_types::{Digest, Header, Height, Position, Request};
 use super::{ClientTable, EntryLocation, IndexKey};
 use crate::LedgerBlock;
 use crate::position_table::{PositionTable, ShortHasher};
+use crate::prefetch::CHUNK_LENGTH;
 use crate::store::block_codec::count_prefix_bytes;
 
 #[derive(Debug)]
@@ -57,14 +58,18 @@ impl Memtable {
             self.locations.push(EntryLocation { offset, length, height, timestamp });
             self.end_offset += u64::from(length);
         }
-        // Each step is a short loop of its own, so that its cache misses overlap.
-        let request_keys: Vec<_> = block.entries.iter().map(Request::get_key).collect();
-        let first_index = self.keys.len();
-        self.keys.extend(request_keys.into_iter().map(|key| clients.insert_key(key)));
-        let hashes: Vec<_> =
-            self.keys[first_index..].iter().map(|key| self.hasher.hash_key(key)).collect();
-        for (position, hash) in (block.get_first_position().0..).zip(hashes) {
-            self.positions.insert_position(hash, Position(position));
+        let mut position = block.get_first_position().0;
+        for entries in block.entries.chunks(CHUNK_LENGTH) {
+            let request_keys: Vec<_> = entries.iter().map(Request::get_key).collect();
+            let first_index = self.keys.len();
+            clients.insert_keys(&request_keys, &mut self.keys);
+            let hashes: Vec<_> =
+                self.keys[first_index..].iter().map(|key| self.hasher.hash_key(key)).collect();
+            self.positions.prefetch_slots(&hashes);
+            for hash in hashes {
+                self.positions.insert_position(hash, Position(position));
+                position += 1;
+            }
         }
         for (level, hashes) in self.levels.iter_mut().zip(&block.tree.levels) {
             level.extend_from_slice(hashes);
