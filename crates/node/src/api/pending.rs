@@ -1,10 +1,10 @@
 //! The requests that are in the lane and await an outcome.
 
-use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::time::Instant;
 
+use ahash::AHashMap;
 use kiravale_ledger::{LedgerBlock, SkipReason};
 use kiravale_types::{CertifiedHead, Position, Request, RequestKey};
 use parking_lot::Mutex;
@@ -15,7 +15,7 @@ use super::window::Reservation;
 /// The reservations bound its size. A key has several waiters if it was submitted several times;
 /// each of them has its own copy in the lane.
 #[derive(Default)]
-pub(super) struct PendingTable(Mutex<HashMap<RequestKey, Vec<Waiter>>>);
+pub(super) struct PendingTable(Mutex<AHashMap<RequestKey, Vec<Waiter>>>);
 
 struct Waiter {
     request: Request,
