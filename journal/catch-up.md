@@ -15,24 +15,46 @@ peers of which f may lie, stall or send slowly. A gap of a few blocks should tak
 
 Only the second was built.
 
+## The first design failed on large blocks
+
+It requested whole ranges at 4 MiB strides, each from one source, under one timeout. The wrong guess
+was that blocks are smaller than a range. After the outage of `ten_crashes.toml` they have 20 to
+150 MB, and ten restarted validators needed 33 to 105 s for 800 MB:
+
+- Every stride inside a block downloaded the whole block, and servers finished cancelled ranges.
+- A block that needed over 1 s timed out on source after source, each time from its first byte.
+- The servers read at low priority on a saturated machine.
+
+A timeout on progress, with a cancel message, was considered and not built: a block would still come
+from one source, at a speed of that source's choice.
+
 ## Design
 
-- A range is 4 MiB, extended to a block boundary and a certificate. It verifies by itself, so
-  verification is parallel and only the import is serial.
-- The window starts at one range and grows by one per full range, up to 16. A small gap is one
-  request.
-- No height or length that a peer claims is used for scheduling. A peer's offsets are checked by
-  their effect: after the import the ledger must be as long as the peer said.
-- Each failure, and each range that ends early, excludes its source for the session. So a session
-  ends even if the target is unreachable, and a peer that sends one block at a time gets one turn.
-- The timeout counts only the time that the import waits, so that parallel downloads that share the
-  local link do not time out together. It starts at 1 s, and doubles only after f + 1 consecutive
-  timeouts, one of which is an honest peer's. A success never raises it.
-- A source that keeps the import waiting for 500 ms is a last choice for a minute. Without that, a
-  source just inside the timeout would limit the rate to one window per second.
+- Headers and bytes are separate requests. A range is 8 MiB, extended to a certificate, and starts
+  where the previous one ends, so ranges do not overlap. It verifies by itself, so verification is
+  parallel and only the import is serial. A range of at most one chunk comes with its header.
+- Bytes come in chunks of 512 KiB from any source, one response per request. A timeout loses one
+  chunk, and a cancelled download leaves at most one window of requests. A server discards a request
+  whose timeout has passed.
+- A chunk goes to the source with the least product of last latency and requests in flight. A slow
+  source therefore gets no more chunks until its sample expires after a minute.
+- The window is 4 to 64 chunks and shrinks when a chunk takes half the timeout, so that requests that
+  share a slow local link do not time out together. The timeout starts at 2 s and doubles after f + 1
+  sequential timeouts. A success never raises it.
+- A header that claims over 16 MiB is replaced by the shortest of f + 1 offers, so a source cannot
+  inflate a range. Buffered ranges total at most 512 MiB, or one range of at most 1 GiB.
+- A range from several sources that fails verification is downloaded again from the source of its
+  header alone, within 8 s. Either that source fails, or a comparison identifies the wrong chunks.
+  This costs a second download and a second buffer, and excludes a source for the session.
+- A source whose range ends early is not asked for another header. So a session ends even if the
+  target is unreachable, and a peer that sends one block at a time gets one turn.
+- Servers read at normal priority, two reads at a time.
 - The ledger is synced before `CaughtUp`, because the vote log has no copy of imported blocks.
 
-## Measurements
+`catch_up/tests.rs` asserts that 68 MB in blocks of 34 MB cost under 105% of their size, also with a
+source that announces 1 GiB. The changes were not measured separately.
+
+## Measurements of the first design, with small blocks
 
 4 validator processes, loopback, tmpfs, 512 B payloads, on a shared 32-core machine with a load
 average of 60 to 70. One validator is killed, and restarted after 15 s while the load continues.

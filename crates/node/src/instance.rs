@@ -159,7 +159,7 @@ impl Instance {
             goal,
             #[cfg(feature = "fault-injection")]
             faults: environment.faults.clone(),
-        })?;
+        });
         let peer_input = PeerInput::new(core, bulk_router, committee.get_size());
         #[cfg(feature = "fault-injection")]
         let emulator = transport.get_emulator().clone();

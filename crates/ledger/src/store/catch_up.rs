@@ -1,7 +1,7 @@
 //! Export and verification of block ranges (D5).
 //!
 //! Ranges are named by offsets in the block stream, which are the same on every validator. So a
-//! validator can ask several peers for adjacent ranges of one size, without knowing any heights.
+//! validator can download the chunks of one range from several peers.
 
 use std::io;
 use std::sync::Arc;
@@ -9,7 +9,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use kiravale_types::merkle::Frontier;
-use kiravale_types::{CertifiedHead, Committee, Digest, Header, Position};
+use kiravale_types::{CertifiedHead, Committee, Digest, Header, Height, Position};
 
 use super::block_codec::ChainVerifier;
 use crate::{Corruption, LedgerBlock, LedgerReader, UnknownBlock};
@@ -58,12 +58,21 @@ impl RangeHeader {
 }
 
 impl LedgerReader {
+    /// Returns the length of the block stream and the height of its last block, read atomically.
+    pub fn get_stream_end(&self) -> (u64, Height) {
+        let state = self.0.state.read();
+        state
+            .head
+            .as_ref()
+            .map_or((0, Height(0)), |last| (last.end_offset, last.head.header.height))
+    }
+
     /// Describes the blocks from the one that contains byte `start_offset` to the first stored
     /// certificate that is at least `byte_count` (at most 64 MiB) further on, or else to the head.
     /// It returns `None` if the ledger ends at or before `start_offset`.
     ///
-    /// To catch up, ask peers for `(get_byte_count() + i * size, size)` for i = 0, 1, ..., verify
-    /// the ranges in parallel and import them in order. Import skips their overlaps.
+    /// To catch up, start each range at the end of the previous one, verify the ranges in parallel
+    /// and import them in order. Import skips the blocks that the ledger already has.
     pub fn export_range(
         &self,
         start_offset: u64,

@@ -1,60 +1,64 @@
-//! Downloads ranges from several peers in parallel and imports them in order.
-//!
-//! The only progress that it keeps is the ledger's length, so it resumes after a crash. A session
-//! starts with one download, which closes a small gap in one round trip, and widens its window with
-//! each full range.
+//! Divides the missing blocks into adjacent ranges, downloads them in parallel and imports them in
+//! order. The only progress that it keeps is the ledger's length, so it resumes after a crash.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use kiravale_ledger::RangeHeader;
-use kiravale_types::{Height, ValidatorIndex};
-use tokio::sync::oneshot;
+use futures::StreamExt;
+use futures::future::ready;
+use futures::stream::FuturesUnordered;
+use kiravale_types::{Height, ValidatorIndex, ValidatorSet};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::task::JoinHandle;
 
-use super::download::{DownloadError, DownloadedRange, Downloader};
-use super::sources::SourceSelector;
+use super::download::{DownloadError, DownloadedRange, download_range};
+use super::requests::{RangeOffer, Requester};
 use super::{CatchUpContext, RANGE_BYTES};
 use crate::driver::ledger_thread::LedgerCommand;
 
-/// The most ranges in flight or waiting for their import.
-const MAX_WINDOW: usize = 16;
-/// The limit of a range that is not the next to import. It bounds the memory of the window.
-const MAX_PREFETCH_BYTES: u64 = 8 * RANGE_BYTES;
-/// A source that keeps the import waiting for longer than this is demoted.
-const SLOW_SOURCE_DELAY: Duration = Duration::from_millis(500);
+/// The most ranges that wait for their import.
+const MAX_QUEUED_RANGE_COUNT: usize = 16;
+/// The limit of the total length of those ranges. A longer range is downloaded alone.
+const MAX_BUFFERED_BYTES: u64 = 512 << 20;
+/// A longer range is compared with the offers of other sources before it is downloaded.
+const MAX_UNCONFIRMED_BYTES: u64 = 2 * RANGE_BYTES;
 
 pub(super) struct Client {
     context: CatchUpContext,
-    downloader: Arc<Downloader>,
-    selector: SourceSelector,
-    /// In increasing order of offset.
-    downloads: VecDeque<Download>,
-    window: usize,
+    requester: Arc<Requester>,
+}
+
+/// The end of a block in the block stream.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Boundary {
+    offset: u64,
+    height: Height,
 }
 
 /// A download in progress. Dropping it cancels it.
 struct Download {
+    /// The source of the range header.
     source: ValidatorIndex,
-    start_offset: u64,
-    is_prefetch: bool,
+    /// It is confirmed once the previous download is imported.
+    start: Boundary,
+    /// The height that the range header claims for `start`.
+    parent_height: Height,
     task: JoinHandle<Result<DownloadedRange, DownloadError>>,
+    _buffer_permit: OwnedSemaphorePermit,
 }
 
 impl Client {
-    pub fn new(context: CatchUpContext, downloader: Arc<Downloader>) -> Self {
-        let selector = SourceSelector::new(context.committee.get_weak_quorum());
-        Self { context, downloader, selector, downloads: VecDeque::new(), window: 1 }
+    pub fn new(context: CatchUpContext, requester: Arc<Requester>) -> Self {
+        Self { context, requester }
     }
 
     /// Runs one session at a time. A repeated action only updates the goal of the current one.
     pub async fn run(mut self) {
         while self.context.goal.changed().await.is_ok() {
-            let (started_at, start_offset) = (Instant::now(), self.get_ledger_bytes());
+            let (started_at, start) = (Instant::now(), self.get_ledger_end());
             self.run_session().await;
-            let byte_count = self.get_ledger_bytes() - start_offset;
-            let (height, duration) = (self.get_height(), started_at.elapsed());
+            let Boundary { offset, height } = self.get_ledger_end();
+            let (byte_count, duration) = (offset - start.offset, started_at.elapsed());
             if byte_count >= RANGE_BYTES {
                 tracing::info!(%height, byte_count, ?duration, "catch-up session ended");
             }
@@ -62,99 +66,117 @@ impl Client {
     }
 
     /// Returns at the target, or once every source has failed or has nothing more.
-    async fn run_session(&mut self) {
-        self.selector.start_session();
-        self.window = 1;
-        // After a full range the sources have more, even if the target is out of date.
-        while self.window > 1 || self.get_height() < self.context.goal.borrow().target_height {
-            let Some(mut download) = self.schedule_downloads() else { break };
-            if let Err(error) = self.import_download(&mut download).await {
-                self.handle_failure(&download, error);
+    async fn run_session(&self) {
+        self.requester.lock_selector().start_session();
+        loop {
+            let (sender, receiver) = mpsc::channel(MAX_QUEUED_RANGE_COUNT);
+            let schedule = async {
+                self.schedule_downloads(sender).await;
+                Ok(())
+            };
+            // A failure excludes a source and cancels the later ranges, whose offsets came from it.
+            if tokio::try_join!(schedule, self.import_downloads(receiver)).is_ok() {
+                return;
             }
         }
-        self.downloads.clear();
     }
 
-    /// Fills the window, and takes the download that continues the ledger.
-    fn schedule_downloads(&mut self) -> Option<Download> {
-        let ledger_bytes = self.get_ledger_bytes();
-        self.downloads.retain(|download| download.start_offset + RANGE_BYTES > ledger_bytes);
-        if self.downloads.front().is_none_or(|download| download.start_offset > ledger_bytes) {
-            let download = self.start_download(ledger_bytes, false).or_else(|| {
-                self.downloads.clear();
-                self.start_download(ledger_bytes, false)
-            })?;
-            self.downloads.push_front(download);
+    async fn schedule_downloads(&self, downloads: mpsc::Sender<Download>) {
+        let buffer = Arc::new(Semaphore::new(MAX_BUFFERED_BYTES as usize));
+        let mut exhausted = ValidatorSet::default();
+        let mut start = self.get_ledger_end();
+        // After a full range the sources have more, even if the target is out of date.
+        let mut is_full_range = false;
+        while is_full_range || start.height < self.context.goal.borrow().target_height {
+            let Ok(slot) = downloads.reserve().await else { return };
+            start = start.max(self.get_ledger_end());
+            let mut sources = self.get_sources();
+            sources.retain(|&source| !exhausted.contains(source));
+            let source = self.requester.lock_selector().select_source(sources.iter().copied());
+            let Some(source) = source else { return };
+            let Some(offer) = self.requester.fetch_offer(source, start.offset).await else {
+                exhausted.insert(source);
+                is_full_range = false;
+                continue;
+            };
+            let offer = self.confirm_offer(offer, &sources).await;
+            let (source, header) = (offer.source, &offer.header);
+            is_full_range = header.byte_count >= RANGE_BYTES;
+            if !is_full_range {
+                exhausted.insert(source);
+            }
+            let parent_height = header.parent.height;
+            let end = Boundary {
+                offset: start.offset + header.byte_count,
+                height: header.heads[header.heads.len() - 1].header.height,
+            };
+            let permit_count = header.byte_count.min(MAX_BUFFERED_BYTES) as u32;
+            let Ok(permit) = buffer.clone().acquire_many_owned(permit_count).await else { return };
+            let (requester, committee) = (self.requester.clone(), self.context.committee.clone());
+            let task =
+                tokio::spawn(download_range(requester, committee, offer, self.get_sources()));
+            slot.send(Download { source, start, parent_height, task, _buffer_permit: permit });
+            start = end;
         }
-        while self.downloads.len() < self.window
-            && let Some(last) = self.downloads.back()
-            && let Some(download) = self.start_download(last.start_offset + RANGE_BYTES, true)
-        {
-            self.downloads.push_back(download);
-        }
-        self.downloads.pop_front()
     }
 
-    fn start_download(&self, start_offset: u64, is_prefetch: bool) -> Option<Download> {
-        let count_downloads =
-            |source| self.downloads.iter().filter(|download| download.source == source).count();
-        let source =
-            self.selector.select_source(&self.context.goal.borrow().sources, count_downloads)?;
-        let max_bytes = if is_prefetch { MAX_PREFETCH_BYTES } else { RangeHeader::MAX_RANGE_BYTES };
-        let future = self.downloader.clone().download_range(source, start_offset, max_bytes);
-        Some(Download { source, start_offset, is_prefetch, task: tokio::spawn(future) })
+    /// Replaces a long `offer` by the shortest of f + 1 offers. One of them is honest, so a lying
+    /// source cannot inflate a range.
+    async fn confirm_offer(&self, offer: RangeOffer, sources: &[ValidatorIndex]) -> RangeOffer {
+        if offer.header.byte_count <= MAX_UNCONFIRMED_BYTES {
+            return offer;
+        }
+        let requests: FuturesUnordered<_> = sources
+            .iter()
+            .filter(|&&source| source != offer.source)
+            .map(|&source| self.requester.fetch_offer(source, offer.header.start_offset))
+            .collect();
+        let others = requests.filter_map(ready).take(self.context.committee.get_weak_quorum() - 1);
+        let select_shorter = |best: RangeOffer, other: RangeOffer| {
+            ready(if other.header.byte_count < best.header.byte_count { other } else { best })
+        };
+        others.fold(offer, select_shorter).await
     }
 
-    async fn import_download(&mut self, download: &mut Download) -> Result<(), DownloadError> {
-        let started_at = Instant::now();
-        let result = tokio::time::timeout(self.selector.get_timeout(), &mut download.task).await;
-        let DownloadedRange { range, end_offset, duration } =
-            result.or(Err(DownloadError::Timeout))?.or(Err(DownloadError::Unavailable))??;
-        if started_at.elapsed() > SLOW_SOURCE_DELAY {
-            self.selector.demote_source(download.source);
-        }
-        let (reply_sender, reply) = oneshot::channel();
-        self.context.ledger_queue.push(LedgerCommand::Import(range, reply_sender));
-        let is_connected = reply.await.or(Err(DownloadError::Unavailable))?;
-        if !is_connected || self.get_ledger_bytes() < end_offset {
-            return Err(DownloadError::Protocol("the blocks are not those at the stated offset"));
-        }
-        if end_offset < download.start_offset + RANGE_BYTES {
-            // The source's ledger ends here.
-            self.selector.exclude_source(download.source);
-            self.window = 1;
-        } else {
-            self.selector.record_success(duration);
-            self.window = (self.window + 1).min(MAX_WINDOW);
+    async fn import_downloads(&self, mut downloads: mpsc::Receiver<Download>) -> Result<(), ()> {
+        while let Some(mut download) = downloads.recv().await {
+            let result = self.import_download(&mut download).await;
+            result.map_err(|error| self.exclude_source(download.source, download.start, &error))?;
         }
         Ok(())
     }
 
-    fn handle_failure(&mut self, download: &Download, error: DownloadError) {
-        let Download { source, start_offset, is_prefetch, .. } = *download;
-        match error {
-            // The range is requested again as the next one, with the larger limit.
-            DownloadError::Oversized(_) if is_prefetch => return,
-            DownloadError::Unavailable => self.window = self.window.div_ceil(2),
-            _ => {
-                tracing::warn!(%source, start_offset, %error, "dropped a catch-up source");
-                self.selector.demote_source(source);
-            }
+    async fn import_download(&self, download: &mut Download) -> Result<(), DownloadError> {
+        // Certified blocks that follow the right height are the bytes at the right offset (D2).
+        if download.parent_height != download.start.height {
+            return Err(DownloadError::WrongOffset);
         }
-        if matches!(error, DownloadError::Timeout) {
-            self.selector.record_timeout();
-            self.window = self.window.div_ceil(2);
+        let DownloadedRange { range, conflicting_sources } =
+            (&mut download.task).await.or(Err(DownloadError::Unavailable))??;
+        for source in conflicting_sources.iter() {
+            self.exclude_source(source, download.start, &DownloadError::WrongChunk);
         }
-        self.selector.exclude_source(source);
-        self.downloads.retain(|other| other.source != source || other.task.is_finished());
+        let (reply_sender, reply) = oneshot::channel();
+        self.context.ledger_queue.push(LedgerCommand::Import(range, reply_sender));
+        let is_connected = reply.await.or(Err(DownloadError::Unavailable))?;
+        is_connected.then_some(()).ok_or(DownloadError::WrongOffset)
     }
 
-    fn get_ledger_bytes(&self) -> u64 {
-        self.context.reader.get_byte_count()
+    fn exclude_source(&self, source: ValidatorIndex, start: Boundary, error: &DownloadError) {
+        tracing::warn!(%source, start_offset = start.offset, %error, "dropped a catch-up source");
+        self.requester.lock_selector().exclude_source(source);
     }
 
-    fn get_height(&self) -> Height {
-        self.context.reader.get_head().map_or(Height(0), |head| head.header.height)
+    fn get_sources(&self) -> Vec<ValidatorIndex> {
+        let mut sources = self.context.goal.borrow().sources.clone();
+        let selector = self.requester.lock_selector();
+        sources.retain(|&source| !selector.is_excluded(source));
+        sources
+    }
+
+    fn get_ledger_end(&self) -> Boundary {
+        let (offset, height) = self.context.reader.get_stream_end();
+        Boundary { offset, height }
     }
 }
 

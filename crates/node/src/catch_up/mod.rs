@@ -1,15 +1,17 @@
 //! Catch-up (D5): the transfer of certified blocks over [`Channel::Bulk`].
 //!
-//! The stream of blocks has the same bytes on every validator (D2), so a client names a range by
-//! its byte offset. A server answers with a [`Response::Header`] and then the range in chunks. Each
-//! range ends at a certificate and verifies without its predecessors.
+//! The stream of blocks has the same bytes on every validator (D2). So a client asks one peer for
+//! the header of the range at a byte offset, and any peers for the chunks of that range. Each range
+//! ends at a certificate and verifies without its predecessors.
 
 mod client;
 mod download;
+mod requests;
 mod server;
 mod sources;
+#[cfg(test)]
+mod tests;
 
-use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -21,14 +23,16 @@ use kiravale_types::{Committee, DecodeError, Height, ValidatorIndex};
 use tokio::sync::watch;
 
 use self::client::Client;
-use self::download::Downloader;
+use self::requests::Requester;
 use self::server::Server;
 use crate::driver::ledger_thread::LedgerQueue;
 #[cfg(feature = "fault-injection")]
 use crate::faults::FaultSettings;
 
 /// The nominal length of a range. A server extends it to block and certificate boundaries.
-const RANGE_BYTES: u64 = 4 << 20;
+const RANGE_BYTES: u64 = 8 << 20;
+/// The unit of transfer, of retries and of the timeout.
+const CHUNK_BYTES: u64 = 512 << 10;
 
 /// The last [`kiravale_consensus::Action::CatchUp`].
 #[derive(Debug, Default, Clone)]
@@ -49,49 +53,62 @@ pub struct CatchUpContext {
     pub faults: watch::Receiver<FaultSettings>,
 }
 
-/// Passes each frame of [`Channel::Bulk`] to the server or to the download that awaits it.
+/// Passes each frame of [`Channel::Bulk`] to the server or to the request that awaits it.
 pub struct BulkRouter {
     server: Server,
-    downloader: Arc<Downloader>,
+    requester: Arc<Requester>,
 }
 
 /// A frame. The transport's handshake carries the version of this format.
 #[derive(BorshSerialize, BorshDeserialize)]
 enum BulkMessage {
-    Request(RangeRequest),
+    Request(Request),
     Response { request_id: u64, response: Response },
 }
 
-/// Asks for the [`RANGE_BYTES`] at `start_offset`.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-struct RangeRequest {
+struct Request {
     request_id: u64,
-    start_offset: u64,
+    /// The server discards a request that has been queued for this long.
+    timeout_ms: u32,
+    query: Query,
+}
+
+#[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
+enum Query {
+    /// Asks for the header of the [`RANGE_BYTES`] at `start_offset`.
+    Header { start_offset: u64 },
+    /// Asks for at most [`CHUNK_BYTES`] of the block stream.
+    Chunk { offset: u64, byte_count: u64 },
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Response {
-    Header(Box<RangeHeader>),
+    /// `bytes` holds a range that fits in one chunk, so that a small gap takes one round trip.
+    Header {
+        header: Box<RangeHeader>,
+        bytes: Option<Bytes>,
+    },
     Chunk(Bytes),
     /// The server's ledger ends before the range, or it cannot serve the range now.
     Unavailable,
 }
 
 /// Spawns the client and the server on the current tokio runtime.
-pub fn spawn_catch_up(context: CatchUpContext) -> io::Result<BulkRouter> {
-    let server = Server::spawn(&context)?;
-    let downloader =
-        Arc::new(Downloader::new(context.transport.clone(), context.committee.clone()));
-    tokio::spawn(Client::new(context, downloader.clone()).run());
-    Ok(BulkRouter { server, downloader })
+pub fn spawn_catch_up(context: CatchUpContext) -> BulkRouter {
+    let server = Server::spawn(&context);
+    let weak_quorum = context.committee.get_weak_quorum();
+    let requester = Arc::new(Requester::new(context.transport.clone(), weak_quorum));
+    tokio::spawn(Client::new(context, requester.clone()).run());
+    BulkRouter { server, requester }
 }
 
 impl BulkRouter {
-    pub async fn route_frame(&self, peer: ValidatorIndex, frame: &[u8]) -> Result<(), DecodeError> {
+    pub fn route_frame(&self, peer: ValidatorIndex, frame: &[u8]) -> Result<(), DecodeError> {
         match decode(frame)? {
             BulkMessage::Request(request) => self.server.queue_request(peer, request),
             BulkMessage::Response { request_id, response } => {
-                self.downloader.deliver_response(peer, request_id, response).await;
+                self.requester.deliver_response(peer, request_id, response);
             }
         }
         Ok(())
@@ -104,4 +121,4 @@ impl Response {
     }
 }
 
-const _: () = assert!((server::CHUNK_BYTES as usize) < Channel::Bulk.get_max_frame_bytes());
+const _: () = assert!((CHUNK_BYTES as usize) < Channel::Bulk.get_max_frame_bytes());

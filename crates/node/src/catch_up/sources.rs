@@ -1,33 +1,50 @@
-//! Chooses the source of each range, and the time that it may take.
+//! Chooses the source of each request, the number of requests in flight and their timeout.
 
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use kiravale_types::{ValidatorIndex, ValidatorSet};
 
-const MIN_TIMEOUT: Duration = Duration::from_secs(1);
+/// The most chunk requests in flight, over all sources.
+pub(super) const MAX_WINDOW: usize = 64;
+const INITIAL_WINDOW: usize = 16;
+const MIN_WINDOW: usize = 4;
+const MIN_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_TIMEOUT: Duration = Duration::from_secs(256);
-/// How long a slow or lying source is chosen only if no other is available.
-const DEMOTION_DURATION: Duration = Duration::from_secs(60);
-/// At most half of what a server queues, which leaves room for cancelled requests.
-const MAX_DOWNLOADS_PER_SOURCE: usize = 4;
+const MIN_REPAIR_TIMEOUT: Duration = Duration::from_secs(8);
+/// The latency assumed for a source without a recent sample.
+const DEFAULT_LATENCY: Duration = Duration::from_millis(100);
+const SAMPLE_LIFETIME: Duration = Duration::from_secs(60);
 
 pub(super) struct SourceSelector {
     /// The sources that the current session no longer asks. It only grows, so a session ends.
     excluded: ValidatorSet,
-    demoted_at: HashMap<ValidatorIndex, Instant>,
+    sources: HashMap<ValidatorIndex, SourceState>,
+    window: usize,
     timeout: Duration,
     consecutive_timeout_count: usize,
+    last_timeout_at: Option<Instant>,
+    repair_timeout_count: usize,
     weak_quorum: usize,
+}
+
+#[derive(Default)]
+struct SourceState {
+    request_count: usize,
+    /// The latency of the last chunk, or the penalty of the last failure, and its time.
+    sample: Option<(Duration, Instant)>,
 }
 
 impl SourceSelector {
     pub fn new(weak_quorum: usize) -> Self {
         Self {
             excluded: ValidatorSet::default(),
-            demoted_at: HashMap::new(),
+            sources: HashMap::new(),
+            window: INITIAL_WINDOW,
             timeout: MIN_TIMEOUT,
             consecutive_timeout_count: 0,
+            last_timeout_at: None,
+            repair_timeout_count: 0,
             weak_quorum,
         }
     }
@@ -36,44 +53,95 @@ impl SourceSelector {
         self.excluded = ValidatorSet::default();
     }
 
-    /// Returns the best of `sources`, which are in order of distance, for one more download.
+    /// Returns the candidate that should answer first. Ties go to the earlier candidate.
     pub fn select_source(
         &self,
-        sources: &[ValidatorIndex],
-        count_downloads: impl Fn(ValidatorIndex) -> usize,
+        candidates: impl IntoIterator<Item = ValidatorIndex>,
     ) -> Option<ValidatorIndex> {
-        let candidates = sources.iter().copied().filter(|&source| !self.excluded.contains(source));
-        let get_demotion =
-            |source| self.demoted_at.get(&source).filter(|time| time.elapsed() < DEMOTION_DURATION);
-        let best = candidates.min_by_key(|&source| (get_demotion(source), count_downloads(source)));
-        best.filter(|&source| count_downloads(source) < MAX_DOWNLOADS_PER_SOURCE)
+        let candidates = candidates.into_iter().filter(|&source| !self.is_excluded(source));
+        candidates.min_by_key(|source| {
+            let state = self.sources.get(source);
+            state.map_or(DEFAULT_LATENCY, |state| {
+                state.get_latency() * (state.request_count as u32 + 1)
+            })
+        })
     }
 
-    /// Returns how long the import may wait for the next range.
+    pub fn is_excluded(&self, source: ValidatorIndex) -> bool {
+        self.excluded.contains(source)
+    }
+
+    pub fn is_window_full(&self) -> bool {
+        self.sources.values().map(|state| state.request_count).sum::<usize>() >= self.window
+    }
+
     pub fn get_timeout(&self) -> Duration {
         self.timeout
     }
 
+    /// Returns the time in which one source must send a whole range that failed verification.
+    pub fn get_repair_timeout(&self) -> Duration {
+        MIN_REPAIR_TIMEOUT * (1 << (self.repair_timeout_count / self.weak_quorum).min(10))
+    }
+
+    pub fn start_request(&mut self, source: ValidatorIndex) {
+        self.sources.entry(source).or_default().request_count += 1;
+    }
+
+    pub fn end_request(&mut self, source: ValidatorIndex) {
+        self.sources.entry(source).or_default().request_count -= 1;
+    }
+
+    /// Excludes `source` for this session, and makes it the last choice for [`SAMPLE_LIFETIME`].
     pub fn exclude_source(&mut self, source: ValidatorIndex) {
         self.excluded.insert(source);
+        self.set_latency(source, MAX_TIMEOUT);
     }
 
-    pub fn demote_source(&mut self, source: ValidatorIndex) {
-        self.demoted_at.insert(source, Instant::now());
-    }
-
-    /// A success never raises the timeout, so a slow source cannot.
-    pub fn record_success(&mut self, duration: Duration) {
+    /// Records a full chunk. It never raises the timeout, so a slow source cannot. The window
+    /// shrinks before requests that share a slow local link reach the timeout.
+    pub fn record_chunk(&mut self, source: ValidatorIndex, latency: Duration) {
+        if !self.is_excluded(source) {
+            self.set_latency(source, latency);
+        }
+        let window = if latency < self.timeout / 2 { self.window + 1 } else { self.window - 1 };
+        self.window = window.clamp(MIN_WINDOW, MAX_WINDOW);
         self.consecutive_timeout_count = 0;
-        self.timeout = (4 * duration).clamp(MIN_TIMEOUT, self.timeout);
+        self.timeout = (4 * latency).clamp(MIN_TIMEOUT, self.timeout);
     }
 
-    /// Of f + 1 sources one is honest, so that many timeouts show that the timeout is too short.
-    pub fn record_timeout(&mut self) {
+    pub fn record_failure(&mut self, source: ValidatorIndex) {
+        let latency = self.sources.entry(source).or_default().get_latency();
+        self.set_latency(source, latency.max(self.timeout));
+    }
+
+    /// Doubles the timeout after f + 1 chunk timeouts without a success. Concurrent requests count
+    /// once, because one stall expires them all.
+    pub fn record_timeout(&mut self, started_at: Instant) {
+        if self.last_timeout_at.is_some_and(|time| started_at < time) {
+            return;
+        }
+        self.last_timeout_at = Some(Instant::now());
+        self.window = (self.window / 2).max(MIN_WINDOW);
         self.consecutive_timeout_count += 1;
         if self.consecutive_timeout_count.is_multiple_of(self.weak_quorum) {
             self.timeout = (2 * self.timeout).min(MAX_TIMEOUT);
         }
+    }
+
+    pub fn record_repair(&mut self, is_timed_out: bool) {
+        self.repair_timeout_count = if is_timed_out { self.repair_timeout_count + 1 } else { 0 };
+    }
+
+    fn set_latency(&mut self, source: ValidatorIndex, latency: Duration) {
+        self.sources.entry(source).or_default().sample = Some((latency, Instant::now()));
+    }
+}
+
+impl SourceState {
+    fn get_latency(&self) -> Duration {
+        let sample = self.sample.filter(|(_, time)| time.elapsed() < SAMPLE_LIFETIME);
+        sample.map_or(DEFAULT_LATENCY, |(latency, _)| latency)
     }
 }
 
@@ -84,37 +152,37 @@ mod tests {
     const SOURCES: [ValidatorIndex; 3] = [ValidatorIndex(2), ValidatorIndex(0), ValidatorIndex(1)];
 
     #[test]
-    fn selects_the_nearest_source_with_the_fewest_downloads() {
-        let selector = SourceSelector::new(2);
-        assert_eq!(selector.select_source(&SOURCES, |_| 0), Some(SOURCES[0]));
-        let count_downloads = |source| usize::from(source == SOURCES[0]);
-        assert_eq!(selector.select_source(&SOURCES, count_downloads), Some(SOURCES[1]));
-        assert_eq!(selector.select_source(&SOURCES, |_| MAX_DOWNLOADS_PER_SOURCE), None);
+    fn selects_by_latency_and_request_count() {
+        let mut selector = SourceSelector::new(2);
+        assert_eq!(selector.select_source(SOURCES), Some(SOURCES[0]));
+        selector.start_request(SOURCES[0]);
+        assert_eq!(selector.select_source(SOURCES), Some(SOURCES[1]));
+        selector.record_chunk(SOURCES[1], MIN_TIMEOUT / 2);
+        selector.record_failure(SOURCES[2]);
+        assert_eq!(selector.select_source(SOURCES), Some(SOURCES[0]));
     }
 
     #[test]
-    fn demotion_outlasts_a_session_and_exclusion_does_not() {
+    fn an_excluded_source_is_the_last_choice_of_the_next_session() {
         let mut selector = SourceSelector::new(2);
-        selector.demote_source(SOURCES[0]);
-        selector.exclude_source(SOURCES[1]);
-        selector.exclude_source(SOURCES[2]);
-        assert_eq!(selector.select_source(&SOURCES, |_| 0), Some(SOURCES[0]));
         selector.exclude_source(SOURCES[0]);
-        assert_eq!(selector.select_source(&SOURCES, |_| 0), None);
+        assert_eq!(selector.select_source([SOURCES[0]]), None);
         selector.start_session();
-        assert_eq!(selector.select_source(&SOURCES, |_| 0), Some(SOURCES[1]));
+        assert_eq!(selector.select_source([SOURCES[0]]), Some(SOURCES[0]));
+        assert_eq!(selector.select_source(SOURCES), Some(SOURCES[1]));
     }
 
     #[test]
-    fn only_a_weak_quorum_of_timeouts_raises_the_timeout() {
+    fn only_a_weak_quorum_of_sequential_timeouts_raises_the_timeout() {
         let mut selector = SourceSelector::new(2);
-        selector.record_timeout();
-        selector.record_success(MAX_TIMEOUT);
-        selector.record_timeout();
+        selector.record_timeout(Instant::now());
+        selector.record_chunk(SOURCES[0], MAX_TIMEOUT);
+        selector.record_timeout(Instant::now());
+        selector.record_timeout(Instant::now() - MIN_TIMEOUT);
         assert_eq!(selector.get_timeout(), MIN_TIMEOUT);
-        selector.record_timeout();
+        selector.record_timeout(Instant::now());
         assert_eq!(selector.get_timeout(), 2 * MIN_TIMEOUT);
-        selector.record_success(Duration::from_millis(10));
+        selector.record_chunk(SOURCES[0], Duration::from_millis(10));
         assert_eq!(selector.get_timeout(), MIN_TIMEOUT);
     }
 }

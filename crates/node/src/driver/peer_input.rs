@@ -53,7 +53,7 @@ impl PeerInput {
                 (Event::Message(peer, decode_message(&frame)?), &self.message_limit)
             }
             Channel::Lane => (Event::Batch(peer, Batch::parse(frame)?), &self.batch_limit),
-            Channel::Bulk => return self.bulk_router.route_frame(peer, &frame).await,
+            Channel::Bulk => return self.bulk_router.route_frame(peer, &frame),
         };
         let permit = limit.acquire_permits(peer, frame_bytes).await;
         self.core.inbox.push(QueuedEvent { event, _permit: Some(permit) });

@@ -1,0 +1,200 @@
+//! One client and three servers on loopback, with blocks much larger than a range.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use kiravale_ledger::{Ledger, LedgerOptions};
+use kiravale_network::{FrameHandler, TransportConfig};
+use kiravale_types::fixtures::TestConsortium;
+use kiravale_types::{
+    Batch, BatchHeader, BlockDraft, BlockInputs, Digest, Epoch, Incarnation, Timestamp,
+};
+use tokio::net::TcpListener;
+
+use super::*;
+use crate::driver::ledger_thread::LedgerCommand;
+
+/// It only turns a hang into a failure.
+const TEST_TIMEOUT: Duration = Duration::from_secs(120);
+const PAYLOAD_BYTES: usize = 100_000;
+/// The entries of each block. The large blocks are four times [`RANGE_BYTES`].
+const ENTRY_COUNTS: [u64; 5] = [1, 340, 2, 340, 1];
+const SOURCES: [ValidatorIndex; 3] = [ValidatorIndex(0), ValidatorIndex(1), ValidatorIndex(2)];
+
+/// Rewrites a response of the nearest source, or drops it.
+type ResponseFilter = fn(Response) -> Option<Response>;
+
+struct CountingHandler {
+    router: BulkRouter,
+    /// By sender.
+    received_bytes: Arc<[AtomicU64; 4]>,
+    filter: ResponseFilter,
+}
+
+struct Transfer {
+    ledger_bytes: u64,
+    sent_bytes: [u64; 3],
+    excluded_sources: Vec<ValidatorIndex>,
+}
+
+impl FrameHandler for CountingHandler {
+    async fn handle_frames(&self, peer: ValidatorIndex, _: Channel, frames: Vec<Bytes>) {
+        for mut frame in frames {
+            self.received_bytes[peer.as_usize()].fetch_add(frame.len() as u64, Ordering::Relaxed);
+            if peer == SOURCES[0]
+                && let BulkMessage::Response { request_id, response } = decode(&frame).unwrap()
+            {
+                let Some(response) = (self.filter)(response) else { continue };
+                frame = response.encode_frame(request_id);
+            }
+            self.router.route_frame(peer, &frame).unwrap();
+        }
+    }
+
+    fn handle_connected(&self, _: ValidatorIndex, _: Channel) {}
+}
+
+fn commit_block(fixture: &TestConsortium, ledger: &mut Ledger, entry_count: u64) {
+    let parent = ledger.get_chain_state();
+    let sign_batch = |position: u64| {
+        let content = TestConsortium::build_content(position.into(), &[7; PAYLOAD_BYTES]);
+        let header = BatchHeader {
+            owner: ValidatorIndex(0),
+            incarnation: Incarnation::default(),
+            sequence: position,
+            parent: Digest::ZERO,
+            recent_head: Digest::ZERO,
+        };
+        let (ledger_id, key) = (fixture.committee.get_ledger_id(), &fixture.validator_keys[0]);
+        Batch::sign(header, &[fixture.sign_request(0, &content)], ledger_id, key)
+    };
+    let first_position = parent.header.entry_count;
+    let batches: Vec<_> = (first_position..first_position + entry_count).map(sign_batch).collect();
+    let tips = vec![*batches[batches.len() - 1].get_id()];
+    let draft = BlockDraft {
+        parent: parent.head,
+        epoch: Epoch(0),
+        timestamp: Timestamp(1000 + parent.header.height.0),
+        inputs: BlockInputs { tips, ..BlockInputs::default() },
+        batches,
+    };
+    let state = ledger.build(&draft).unwrap().unwrap();
+    ledger.commit(&Arc::new(fixture.certify_header(state.header))).unwrap();
+}
+
+/// Copies the ledger of the sources to validator 3.
+async fn run_transfer(filter: ResponseFilter) -> Transfer {
+    let fixture = TestConsortium::new(4, 1);
+    let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [mut source, mut destination] = directories.each_ref().map(|directory| {
+        let (committee, options) = (fixture.committee.clone(), LedgerOptions::default());
+        Ledger::open(directory.path(), &fixture.genesis, committee, options).unwrap()
+    });
+    ENTRY_COUNTS.into_iter().for_each(|count| commit_block(&fixture, &mut source, count));
+    let (ledger_bytes, target_height) = source.get_reader().get_stream_end();
+    assert!(ledger_bytes > 8 * RANGE_BYTES);
+
+    let (mut listeners, mut validators) = (Vec::new(), Vec::new());
+    for key in &fixture.validator_keys {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        validators.push((key.get_public_key(), listener.local_addr().unwrap().to_string()));
+        listeners.push(listener);
+    }
+    let received_bytes = Arc::<[AtomicU64; 4]>::default();
+    let ledger_queue = Arc::new(LedgerQueue::default());
+    let mut nodes = Vec::new();
+    for (own_index, listener) in fixture.committee.iter_validators().zip(listeners) {
+        let transport = Transport::new(TransportConfig {
+            ledger_id: *fixture.committee.get_ledger_id(),
+            own_index,
+            key: fixture.validator_keys[own_index.as_usize()].clone(),
+            validators: validators.clone(),
+        });
+        let goal = watch::Sender::new(CatchUpGoal::default());
+        let router = spawn_catch_up(CatchUpContext {
+            committee: fixture.committee.clone(),
+            transport: transport.clone(),
+            reader: if SOURCES.contains(&own_index) { &source } else { &destination }.get_reader(),
+            ledger_queue: ledger_queue.clone(),
+            goal: goal.subscribe(),
+            #[cfg(feature = "fault-injection")]
+            faults: watch::channel(FaultSettings::default()).1,
+        });
+        nodes.push((transport.clone(), goal, router.requester.clone()));
+        let handler = CountingHandler { router, received_bytes: received_bytes.clone(), filter };
+        tokio::spawn(transport.run(listener, handler));
+    }
+    let (transport, goal, requester) = &nodes[3];
+    let is_connected = |transport: &Transport| {
+        transport.get_connected_peers(Channel::Bulk).iter().count() == SOURCES.len()
+    };
+    let connect = async {
+        while !is_connected(transport) {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(TEST_TIMEOUT, connect).await.unwrap();
+    goal.send_replace(CatchUpGoal { target_height, sources: SOURCES.to_vec() });
+
+    let import = tokio::task::spawn_blocking(move || {
+        while destination.get_reader().get_byte_count() < ledger_bytes {
+            let deadline = std::time::Instant::now() + TEST_TIMEOUT;
+            let Some(LedgerCommand::Import(range, reply)) = ledger_queue.take_first(Some(deadline))
+            else {
+                panic!("no import within {TEST_TIMEOUT:?}");
+            };
+            let _ = reply.send(destination.import(range).is_ok());
+        }
+        destination.get_chain_state()
+    });
+    assert_eq!(import.await.unwrap(), source.get_chain_state());
+    let is_excluded = |source: &ValidatorIndex| requester.lock_selector().is_excluded(*source);
+    Transfer {
+        ledger_bytes,
+        sent_bytes: SOURCES.map(|source| received_bytes[source.as_usize()].load(Ordering::Relaxed)),
+        excluded_sources: SOURCES.into_iter().filter(is_excluded).collect(),
+    }
+}
+
+impl Transfer {
+    #[track_caller]
+    fn assert_total_below(&self, ledger_percent: u64) {
+        let (total_bytes, ledger_bytes) = (self.sent_bytes.iter().sum::<u64>(), self.ledger_bytes);
+        let limit = ledger_bytes * ledger_percent / 100;
+        assert!(total_bytes < limit, "sent {total_bytes} bytes for a ledger of {ledger_bytes}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn downloads_large_blocks_once_from_several_sources() {
+    let transfer = run_transfer(Some).await;
+    transfer.assert_total_below(105);
+    assert!(transfer.sent_bytes.iter().all(|&byte_count| byte_count >= CHUNK_BYTES));
+    assert_eq!(transfer.excluded_sources, []);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_stalled_source_costs_only_its_own_chunks() {
+    let filter = |response| (!matches!(response, Response::Chunk(_))).then_some(response);
+    run_transfer(filter).await.assert_total_below(150);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn does_not_download_an_inflated_range() {
+    let filter = |mut response| {
+        if let Response::Header { header, .. } = &mut response {
+            header.byte_count = RangeHeader::MAX_RANGE_BYTES;
+        }
+        Some(response)
+    };
+    run_transfer(filter).await.assert_total_below(105);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn excludes_only_the_source_of_corrupt_chunks() {
+    let filter = |response| match response {
+        Response::Chunk(chunk) => Some(Response::Chunk(vec![0; chunk.len()].into())),
+        other => Some(other),
+    };
+    assert_eq!(run_transfer(filter).await.excluded_sources, [SOURCES[0]]);
+}
