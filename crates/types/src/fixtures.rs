@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use crate::limits::DEFAULT_LANE_QUOTA_BYTES;
 use crate::{
     CertifiedHead, Committee, Digest, EntryKind, Genesis, Header, Member, Request, RequestContent,
     RequestId, SecretKey, Signable, Signed, SignedByMany, Timestamp, ValidatorDescriptor,
@@ -46,7 +45,7 @@ impl TestConsortium {
         let genesis = Genesis {
             version: Genesis::VERSION,
             name: "test".to_owned(),
-            lane_quota_bytes: DEFAULT_LANE_QUOTA_BYTES,
+            lane_quota_bytes: 4 << 20,
             members: members.collect(),
             auditors: Vec::new(),
         };

@@ -15,6 +15,6 @@ pub const MAX_REQUEST_BYTES: usize = MAX_PAYLOAD_BYTES + 512;
 /// Largest encoded batch. It holds at least one request of any size.
 pub const MAX_BATCH_BYTES: usize = 512 << 10;
 /// Default for the batch bytes that one lane contributes to one block (L5).
-pub const DEFAULT_LANE_QUOTA_BYTES: u32 = 4 << 20;
+pub const DEFAULT_LANE_QUOTA_BYTES: u32 = 8 << 20;
 /// Largest permitted per-lane quota.
 pub const MAX_LANE_QUOTA_BYTES: u32 = 16 << 20;

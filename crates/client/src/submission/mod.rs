@@ -223,7 +223,8 @@ impl Submitter {
         now: Instant,
     ) {
         if let Some(sent) = self.queue.get_transmission(sequence) {
-            self.probes.record_certificate(now >= sent.sent_at + self.get_response_timeout(), now);
+            let base_timeout = self.reader.pool.identity.config.response_timeout;
+            self.probes.record_certificate(now - sent.sent_at, base_timeout, now);
         }
         self.window = (self.window + 1).min(MAX_STREAM_REQUEST_COUNT);
         self.queue.complete_request(sequence, outcome);
@@ -231,7 +232,7 @@ impl Submitter {
 
     fn handle_deadlines(&mut self, now: Instant) {
         self.check_committed_probe(now);
-        let first_check_at = now + self.get_response_timeout();
+        let first_check_at = now + self.get_response_timeout(now);
         if self.queue.is_empty() {
             self.next_check_at = None;
             self.probes.cancel_all();
@@ -241,8 +242,8 @@ impl Submitter {
         }
     }
 
-    fn get_response_timeout(&self) -> Duration {
-        self.reader.pool.identity.config.response_timeout
+    fn get_response_timeout(&self, now: Instant) -> Duration {
+        self.probes.get_response_timeout(self.reader.pool.identity.config.response_timeout, now)
     }
 
     fn send_requests(&mut self, now: Instant) {
@@ -306,7 +307,7 @@ impl Submitter {
         {
             return;
         }
-        let (home, limit) = (home.clone(), self.get_response_timeout());
+        let (home, limit) = (home.clone(), self.get_response_timeout(now));
         self.home_checks.push(Box::pin(async move {
             let status = timeout(2 * limit, home.get_status()).await.ok().and_then(Result::ok);
             let is_ready =

@@ -18,7 +18,11 @@ use crate::{Error, ValidatorClient};
 const GRACE_PERIOD: Duration = Duration::from_millis(400);
 /// The most probes in flight. A further one replaces them.
 const MAX_PROBE_COUNT: usize = 4;
+const LATENCY_HALF_LIFE: Duration = Duration::from_secs(5);
 const MAX_TIMEOUT_EXPONENT: u32 = 3;
+/// The most that slow certificates multiply the response timeout. It bounds what a validator gains
+/// by answering ever later.
+const MAX_TIMEOUT_FACTOR: f32 = 2.5;
 
 #[derive(Default)]
 pub(super) struct Probes {
@@ -33,6 +37,8 @@ pub(super) struct Probes {
     /// The changes of validator that silence has caused since the last timely certificate. Each
     /// doubles the timeout, so that clients do not sustain an overload by resending.
     change_count: u32,
+    /// The highest recent latency of a certificate. It halves every [`LATENCY_HALF_LIFE`].
+    peak_latency: Option<(Duration, Instant)>,
 }
 
 /// A request that was sent to `target` at `started_at`, because `suspect` was silent.
@@ -48,11 +54,28 @@ impl Probes {
         self.committed.as_ref().map(|&(_, deadline)| deadline)
     }
 
-    pub fn record_certificate(&mut self, is_late: bool, now: Instant) {
+    /// Returns twice the recent peak latency, at least `base`. When the whole ledger is slow, probes
+    /// and changes of validator only add load.
+    pub fn get_response_timeout(&self, base: Duration, now: Instant) -> Duration {
+        (2 * self.get_peak_latency(now)).clamp(base, base.mul_f32(MAX_TIMEOUT_FACTOR))
+    }
+
+    /// `latency` is from the request's last transmission to its certificate.
+    pub fn record_certificate(&mut self, latency: Duration, base_timeout: Duration, now: Instant) {
+        let is_late = latency >= self.get_response_timeout(base_timeout, now);
+        if latency > self.get_peak_latency(now) {
+            self.peak_latency = Some((latency, now));
+        }
         self.late_certificate_at = is_late.then_some(now);
         if !is_late {
             (self.last_target, self.change_count) = (None, 0);
         }
+    }
+
+    fn get_peak_latency(&self, now: Instant) -> Duration {
+        self.peak_latency.map_or(Duration::ZERO, |(latency, measured_at)| {
+            latency.mul_f32(0.5f32.powf((now - measured_at).div_duration_f32(LATENCY_HALF_LIFE)))
+        })
     }
 
     pub fn cancel_all(&mut self) {
@@ -67,13 +90,13 @@ impl Submitter {
     /// Probes if the oldest transmission has timed out, and returns when to check again.
     pub(super) fn check_silence(&mut self, now: Instant) -> Instant {
         let exponent = self.probes.change_count.min(MAX_TIMEOUT_EXPONENT);
-        let response_timeout = self.get_response_timeout() * (1 << exponent);
+        let response_timeout = self.get_response_timeout(now) * (1 << exponent);
         let oldest = self.queue.iter_sent().min_by_key(|(_, sent)| sent.sent_at);
         let timeout_at = oldest.map_or(now, |(_, sent)| sent.sent_at) + response_timeout;
         let Some((sequence, sent)) = oldest.filter(|_| timeout_at <= now) else {
             self.probes.cancel_all();
             // A timely certificate may shorten the timeout before `timeout_at`.
-            return timeout_at.min(now + self.get_response_timeout());
+            return timeout_at.min(now + self.get_response_timeout(now));
         };
         // A validator that drops requests, and answers them once a probe commits them, is never
         // overdue. It shows as two timeouts in a row, with no timely certificate between them.

@@ -47,7 +47,7 @@ pub(crate) struct Lanes {
 
 /// Returns the most uncommitted batch bytes of a lane (L5).
 pub(crate) fn get_window_bytes(config: &Config) -> usize {
-    4 * config.lane_quota_bytes
+    3 * config.lane_quota_bytes
 }
 
 impl Lanes {

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use kiravale_types::{Batch, BatchHeader, BatchId, ChainState, Digest, Incarnation, Request};
+use kiravale_types::{Batch, BatchHeader, BatchId, ChainState, Digest, Incarnation, Mode, Request};
 
 use super::{Lanes, get_window_bytes};
 use crate::environment::Environment;
@@ -23,9 +23,9 @@ pub(crate) struct OwnLane {
     uncommitted: VecDeque<SentBatch>,
     /// The request bytes in `queue` and `uncommitted`.
     window_used_bytes: usize,
-    /// The age of the oldest uncommitted batch at the last commit. It measures overload and not an
-    /// outage, during which nothing commits.
-    queueing_delay: Duration,
+    /// Whether the oldest uncommitted batch was too old at the last commit. That measures overload
+    /// and not an outage, during which nothing commits.
+    is_queue_too_long: bool,
     batch_at: Duration,
     is_empty_batch_requested: bool,
     empty_batch_at: Duration,
@@ -45,13 +45,11 @@ impl OwnLane {
     }
 
     pub fn get_refusal(&self, env: &Environment) -> Option<RefusalReason> {
-        let max_queueing_delay =
-            env.config.parameters.progress_timeout / 2 + 3 * env.peers.get_quorum_round_trip();
         if self.incarnation.is_none() {
             Some(RefusalReason::NotReady)
         } else if !env.peers.has_quorum() {
             Some(RefusalReason::NoQuorum)
-        } else if self.get_free_bytes(env) == 0 || self.queueing_delay > max_queueing_delay {
+        } else if self.get_free_bytes(env) == 0 || self.is_queue_too_long {
             Some(RefusalReason::WindowFull)
         } else {
             None
@@ -88,7 +86,13 @@ impl OwnLane {
             self.window_used_bytes -= batch.request_bytes;
         }
         let oldest = self.uncommitted.front();
-        self.queueing_delay = oldest.map_or(Duration::ZERO, |batch| env.get_time() - batch.sent_at);
+        // In optimistic mode a longer queue would look like a faulty sequencer (A1). BFT mode is
+        // slower, has no such limit, and must work off the backlog of the switch.
+        let factor = if state.mode == Mode::Bft { 3 } else { 1 };
+        let max_delay = factor
+            * (env.config.parameters.progress_timeout / 2 + 3 * env.peers.get_quorum_round_trip());
+        self.is_queue_too_long =
+            oldest.is_some_and(|batch| batch.sent_at + max_delay < env.get_time());
     }
 
     /// Signs and sends the batches that are due.
