@@ -1,6 +1,7 @@
 //! L3: fetches missing data from its nearest holder, and from the next if no answer arrives.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use kiravale_types::{ValidatorIndex, ValidatorSet};
@@ -12,6 +13,8 @@ use crate::peers::Peers;
 pub(crate) const MAX_FETCH_ITEM_COUNT: usize = 1024;
 /// A fetch that no rule requests again within this time is dropped.
 const FETCH_LIFETIME: Duration = Duration::from_secs(2);
+/// The most that repeated timeouts add to the wait for a holder.
+const MAX_BACKOFF: Duration = Duration::from_millis(600);
 /// The pause before holders that did not answer are asked again.
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
@@ -27,6 +30,8 @@ struct Fetch {
     due_at: Duration,
     /// When the holder that was asked last counts as not answering.
     timeout_at: Option<Duration>,
+    /// The requests that have timed out.
+    timeout_count: u32,
     expires_at: Duration,
 }
 
@@ -50,6 +55,7 @@ impl Fetcher {
             asked: ValidatorSet::default(),
             due_at: Duration::MAX,
             timeout_at: None,
+            timeout_count: 0,
             expires_at: now,
         });
         if fetch.timeout_at.is_none() {
@@ -60,6 +66,13 @@ impl Fetcher {
         fetch.holders = fetch.holders.union(holders);
         fetch.expires_at = now + FETCH_LIFETIME;
         self.deadline = self.deadline.min(fetch.due_at);
+    }
+
+    /// Delays the next request for each of `items` until `due_at` at the earliest.
+    pub fn postpone(&mut self, items: RangeInclusive<FetchItem>, due_at: Duration) {
+        for (_, fetch) in self.fetches.range_mut(items) {
+            fetch.due_at = fetch.due_at.max(due_at);
+        }
     }
 
     /// Ends a fetch, and returns whether there was one.
@@ -118,7 +131,9 @@ impl Fetch {
             |peer| now + peers.get_round_trip(peer) + 2 * peers.get_pacing_interval();
         if let Some(timeout_at) = self.timeout_at.filter(|&timeout_at| now < timeout_at) {
             // An answer is outstanding. A new holder is asked only if it is much nearer.
-            if nearest.is_none_or(|peer| get_timeout_at(peer) - now > (timeout_at - now) / 2) {
+            if self.timeout_count > 0
+                || nearest.is_none_or(|peer| get_timeout_at(peer) - now > (timeout_at - now) / 2)
+            {
                 self.due_at = timeout_at;
                 return None;
             }
@@ -128,8 +143,13 @@ impl Fetch {
             self.due_at = now + RETRY_DELAY;
             return None;
         };
+        if self.timeout_at.is_some_and(|timeout_at| timeout_at <= now) {
+            self.timeout_count += 1;
+        }
         self.asked.insert(peer);
-        self.due_at = get_timeout_at(peer);
+        // An answer that is late because of overload still arrives, and each further request adds a copy.
+        let backoff = 4 * peers.get_pacing_interval() * ((1 << self.timeout_count.min(6)) - 1);
+        self.due_at = get_timeout_at(peer) + backoff.min(MAX_BACKOFF);
         self.timeout_at = Some(self.due_at);
         Some(peer)
     }

@@ -69,7 +69,8 @@ pub struct ValidatorRecord {
     pub rejoin: Option<RejoinRecord>,
     /// Raised by each abort that it causes. It scales its observation window (S4).
     pub abort_backoff: Backoff,
-    /// Raised by each view that it fails to lead, and when it fails as sequencer (B5).
+    /// Raised by each view that it fails to lead, when it causes an abort, and when a
+    /// handover lacks its abort history (B5).
     pub leader_backoff: Backoff,
 }
 
@@ -155,6 +156,15 @@ impl ChainState {
         let record = self.validators.get_mut(culprit.as_usize())?;
         record.abort_backoff.raise(self.header.timestamp);
         record.leader_backoff.raise(self.header.timestamp);
+        // Validators that crashed with the culprit would otherwise each cost a view (B5). Their skip
+        // ends just before the culprit's, so that a proven failure takes precedence.
+        let suspected_at = Timestamp(self.header.timestamp.0.saturating_sub(1));
+        for (validator, record) in (0..).map(ValidatorIndex).zip(&mut self.validators) {
+            let is_absent = handover.histories.iter().all(|&(signer, _)| signer != validator);
+            if is_absent && record.leader_backoff.get_level(suspected_at) == 0 {
+                record.leader_backoff.raise(suspected_at);
+            }
+        }
         self.abort_backoff.raise(self.header.timestamp);
         self.last_abort = Some(cause);
         self.start_epoch(Mode::Bft);

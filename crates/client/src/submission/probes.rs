@@ -18,6 +18,7 @@ use crate::{Error, ValidatorClient};
 const GRACE_PERIOD: Duration = Duration::from_millis(400);
 /// The most probes in flight. A further one replaces them.
 const MAX_PROBE_COUNT: usize = 4;
+const MAX_GRACE_PERIOD: Duration = Duration::from_millis(1500);
 const LATENCY_HALF_LIFE: Duration = Duration::from_secs(5);
 const MAX_TIMEOUT_EXPONENT: u32 = 3;
 /// The most that slow certificates multiply the response timeout. It bounds what a validator gains
@@ -122,7 +123,9 @@ impl Submitter {
             Ok(_) | Err(Error::Conflict(_)) => {
                 self.probes.cancel_all();
                 self.complete_recorded_request(probe.sequence, outcome, now);
-                self.probes.committed = Some((probe, now + GRACE_PERIOD));
+                // A probe that was slow itself shows a backlog, in which lanes advance unevenly.
+                let grace_period = (now - probe.started_at).clamp(GRACE_PERIOD, MAX_GRACE_PERIOD);
+                self.probes.committed = Some((probe, now + grace_period));
             }
             Err(Error::Refused { retry_after, alternatives, .. }) => {
                 self.router.record_refusal(target, retry_after, alternatives, now);

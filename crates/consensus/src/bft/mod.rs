@@ -167,7 +167,14 @@ impl Bft {
     fn is_work_overdue(&self, context: &Context, notarized_head: &Digest) -> bool {
         let Context { env, lanes, chain, switch_policy, .. } = context;
         let notarized = chain.tree.get_state(notarized_head);
-        let batch_since = notarized.and_then(|state| lanes.get_oldest_pending_time(&state.cut));
+        // Only a leader can neglect a batch, and only one that was available when its view began.
+        // Otherwise a backlog would open every view, and the small blocks of open views keep it.
+        let batch_since = notarized
+            .and_then(|state| lanes.get_oldest_pending_time(&state.cut))
+            .filter(|&since| {
+                !self.current.is_open
+                    && since + env.peers.get_quorum_round_trip() < self.current.entered_at
+            });
         let seal_since = switch_policy
             .get_seal_permitted_since()
             .filter(|_| notarized.is_some_and(|state| state.epoch == self.epoch));

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use kiravale_types::limits::MAX_BATCH_BYTES;
 use kiravale_types::{Block, BlockInputs, ChainState, Digest, EntryKind, View, VoteKind};
 
 use super::Bft;
@@ -94,7 +95,13 @@ impl Bft {
                 Some(context.env.sign_epoch_entry(EntryKind::Handover, self.epoch, &handover));
             parent
         };
-        inputs.tips = context.lanes.select_available_tips(&context.env, &parent);
+        // Every validator builds its own block and the winner's in an open view, so those are small.
+        let max_lane_bytes = if self.current.is_open {
+            MAX_BATCH_BYTES
+        } else {
+            context.env.config.lane_quota_bytes
+        };
+        inputs.tips = context.lanes.select_available_tips(&context.env, &parent, max_lane_bytes);
         Ok((parent, inputs))
     }
 

@@ -47,7 +47,7 @@ pub(crate) struct Lanes {
 
 /// Returns the most uncommitted batch bytes of a lane (L5).
 pub(crate) fn get_window_bytes(config: &Config) -> usize {
-    3 * config.lane_quota_bytes
+    2 * config.lane_quota_bytes
 }
 
 impl Lanes {
@@ -74,6 +74,12 @@ impl Lanes {
     pub fn handle_batch(&mut self, env: &mut Environment, from: ValidatorIndex, batch: Batch) {
         let id = *batch.get_id();
         let was_fetched = env.fetcher.complete(&FetchItem::Batch(id));
+        if from == id.owner {
+            // The owner's link delivers, so its later batches are queued behind this one and not lost.
+            let lane_end = BatchId { sequence: u64::MAX, ..id };
+            let due_at = env.get_time() + self.get_fetch_delay(env);
+            env.fetcher.postpone(FetchItem::Batch(id)..=FetchItem::Batch(lane_end), due_at);
+        }
         let is_admitted =
             was_fetched || (from == id.owner && self.lanes[from.as_usize()].has_room());
         if !is_admitted || !self.store(env, batch.clone()) {
@@ -110,6 +116,7 @@ impl Lanes {
         if !env.require_valid(from, is_in_range) || !self.committed_cut.is_below(&id) {
             return;
         }
+        let delay = self.get_fetch_delay(env);
         let lane = &mut self.lanes[id.owner.as_usize()];
         let has_room = lane.has_room();
         let Some(slot) = lane.add_holder(env, id, from, is_verified) else { return };
@@ -118,8 +125,6 @@ impl Lanes {
         let is_credible = slot.holders.contains(id.owner)
             || slot.holders.len() >= env.get_committee().get_weak_quorum();
         if slot.is_missing() && is_credible && has_room && !self.is_catching_up {
-            let pacing_intervals = if self.is_sequencer { 1 } else { 8 };
-            let delay = pacing_intervals * env.peers.get_pacing_interval();
             env.fetcher.request(FetchItem::Batch(id), slot.holders, delay, env.get_time());
         }
     }
@@ -220,6 +225,11 @@ impl Lanes {
             self.verification_deadlines.insert((env.get_time() + delay, id));
         }
         is_new
+    }
+
+    /// Returns how long to wait for an announced batch that no block needs yet.
+    fn get_fetch_delay(&self, env: &Environment) -> Duration {
+        env.peers.get_pacing_interval() * if self.is_sequencer { 1 } else { 6 }
     }
 
     fn verify_locally(&mut self, env: &mut Environment, id: &BatchId) {

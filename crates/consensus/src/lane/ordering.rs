@@ -13,15 +13,20 @@ use crate::readiness::{NotReady, Readiness};
 
 impl Lanes {
     /// B1: selects the tips that a quorum holds.
-    pub fn select_available_tips(&self, env: &Environment, parent: &ChainState) -> Vec<BatchId> {
+    pub fn select_available_tips(
+        &self,
+        env: &Environment,
+        parent: &ChainState,
+        max_lane_bytes: usize,
+    ) -> Vec<BatchId> {
         let quorum = env.get_committee().get_quorum();
-        self.select_tips(env, parent, |_, slot| slot.is_available(quorum))
+        self.select_tips(env, parent, max_lane_bytes, |_, slot| slot.is_available(quorum))
     }
 
     /// O1: selects every valid batch on receipt, except in lanes that were recently late.
     pub fn select_received_tips(&self, env: &Environment, parent: &ChainState) -> Vec<BatchId> {
         let quorum = env.get_committee().get_quorum();
-        self.select_tips(env, parent, |lane, slot| {
+        self.select_tips(env, parent, env.config.lane_quota_bytes, |lane, slot| {
             if env.get_time() < lane.late_until {
                 slot.is_available(quorum)
             } else {
@@ -108,7 +113,9 @@ impl Lanes {
                 lane.pending_tip = lane.pending_tip.filter(is_orderable);
             }
             if lane.pending_tip.is_none() {
-                let tip = lane.select_tip(env, committed, owner, |slot| slot.is_available(quorum));
+                let tip = lane.select_tip(committed, owner, env.config.lane_quota_bytes, |slot| {
+                    slot.is_available(quorum)
+                });
                 lane.pending_tip = tip.map(|id| PendingTip { id, since: env.get_time() });
             }
         }
@@ -123,12 +130,18 @@ impl Lanes {
         &self,
         env: &Environment,
         parent: &ChainState,
+        max_lane_bytes: usize,
         is_eligible: impl Fn(&Lane, &Slot) -> bool,
     ) -> Vec<BatchId> {
         let lanes = env.get_committee().iter_validators().zip(&self.lanes);
         lanes
             .filter_map(|(owner, lane)| {
-                lane.select_tip(env, parent, owner, |slot| is_eligible(lane, slot))
+                lane.select_tip(
+                    parent,
+                    owner,
+                    max_lane_bytes.min(env.config.lane_quota_bytes),
+                    |slot| is_eligible(lane, slot),
+                )
             })
             .collect()
     }
@@ -201,12 +214,12 @@ impl Lane {
         }
     }
 
-    /// Returns the highest tip within the quota whose unordered batches are all eligible.
+    /// Returns the highest tip within `max_bytes` whose unordered batches are all eligible.
     fn select_tip(
         &self,
-        env: &Environment,
         parent: &ChainState,
         owner: ValidatorIndex,
+        max_bytes: usize,
         is_eligible: impl Fn(&Slot) -> bool,
     ) -> Option<BatchId> {
         let ordered_tip = parent.cut.get_tip(owner);
@@ -223,7 +236,7 @@ impl Lane {
                 _ => continue,
             };
             let total_bytes = base_bytes + batch.as_bytes().len();
-            if total_bytes <= env.config.lane_quota_bytes && is_incarnation_permitted(parent, id) {
+            if total_bytes <= max_bytes && is_incarnation_permitted(parent, id) {
                 (tip, byte_count) = (Some(*id), total_bytes);
             }
         }

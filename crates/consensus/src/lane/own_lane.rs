@@ -88,7 +88,7 @@ impl OwnLane {
         let oldest = self.uncommitted.front();
         // In optimistic mode a longer queue would look like a faulty sequencer (A1). BFT mode is
         // slower, has no such limit, and must work off the backlog of the switch.
-        let factor = if state.mode == Mode::Bft { 3 } else { 1 };
+        let factor = if state.mode == Mode::Bft { 2 } else { 1 };
         let max_delay = factor
             * (env.config.parameters.progress_timeout / 2 + 3 * env.peers.get_quorum_round_trip());
         self.is_queue_too_long =

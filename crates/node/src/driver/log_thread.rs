@@ -14,8 +14,8 @@ use super::ledger_thread::{LedgerCommand, LedgerQueue};
 use crate::core_handle::CoreHandle;
 use crate::queue::WorkQueue;
 
-/// A file is rotated once it has grown by this much. It bounds the time of recovery.
-const ROTATION_BYTES: u64 = 64 << 20;
+/// A file is rotated once it has grown by at least this much. It bounds the time of recovery.
+const ROTATION_BYTES: u64 = 128 << 20;
 /// Appended records wake the thread only at this total, or with a sync.
 const WAKE_BYTES: usize = 1 << 20;
 /// The core stops taking input while more than this waits for the disk.
@@ -76,7 +76,10 @@ pub fn run_log_thread(
                 LogCommand::Sync(ticket) => last_ticket = Some(ticket),
                 LogCommand::Rotate(records) => {
                     ledger_queue.push(LedgerCommand::PruneLog(log.rotate(records)?));
-                    rotation_bytes = Some(log.get_file_bytes() + ROTATION_BYTES);
+                    // A rotation rewrites everything uncommitted. With a large backlog it must be
+                    // rare, or the rewriting keeps the backlog large.
+                    let snapshot_bytes = log.get_file_bytes();
+                    rotation_bytes = Some(snapshot_bytes + ROTATION_BYTES.max(4 * snapshot_bytes));
                 }
             }
         }
