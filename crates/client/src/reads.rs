@@ -8,7 +8,7 @@ use futures::stream::{self, BoxStream, FuturesUnordered};
 use kiravale_types::{Height, Position, RequestKey, Timestamp, ValidatorIndex};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::validator_client::ConnectionPool;
 use crate::{EntryRange, Error, RequestOutcome, ValidatorClient};
@@ -22,6 +22,14 @@ pub(crate) struct Reader {
     pub pool: ConnectionPool,
     /// The validator that answered last, which is asked first.
     preferred: Mutex<ValidatorClient>,
+    /// The f + 1 validators that reported the last absence, which are asked next. Their connections
+    /// stay open, because f handshakes per expired request would saturate a client after an outage.
+    absence_reporters: Mutex<Vec<ValidatorClient>>,
+    /// The order of the others. It is random but fixed, so concurrent reads share connections.
+    fallback_order: Vec<ValidatorIndex>,
+    /// The latest certified timestamp that [`Self::wait_for_expiry`] has seen. Its lock lets only
+    /// one expired request poll.
+    ledger_time: tokio::sync::Mutex<Timestamp>,
 }
 
 struct Follower {
@@ -36,7 +44,16 @@ struct Follower {
 
 impl Reader {
     pub fn new(pool: ConnectionPool) -> Self {
-        Self { preferred: Mutex::new(pool.home.clone()), pool }
+        let committee = pool.identity.consortium.get_committee();
+        let mut fallback_order: Vec<_> = committee.iter_validators().collect();
+        fallback_order.shuffle(&mut rand::rng());
+        Self {
+            preferred: Mutex::new(pool.home.clone()),
+            absence_reporters: Mutex::default(),
+            fallback_order,
+            ledger_time: tokio::sync::Mutex::new(Timestamp(0)),
+            pool,
+        }
     }
 
     /// Returns the first verified answer to `read`.
@@ -56,10 +73,9 @@ impl Reader {
     ) -> Result<T, Error> {
         let identity = &self.pool.identity;
         let weak_quorum = identity.consortium.get_committee().get_weak_quorum();
-        let first = self.preferred.lock().get_validator();
-        let mut validators = [first].into_iter().chain(self.shuffle_other_validators(first));
+        let mut validators = self.order_validators().into_iter();
         let mut calls = FuturesUnordered::new();
-        let (mut unproven_count, mut start_count) = (0, 1);
+        let (mut reporters, mut start_count) = (Vec::new(), 1);
         let mut first_error = None;
         loop {
             for validator in validators.by_ref().take(start_count) {
@@ -72,12 +88,14 @@ impl Reader {
                     *self.preferred.lock() = client;
                     return Ok(answer);
                 }
-                Ok(Some((Ok(answer), _))) => {
-                    unproven_count += 1;
-                    if unproven_count == weak_quorum {
+                Ok(Some((Ok(answer), client))) => {
+                    reporters.push(client);
+                    if reporters.len() == weak_quorum {
+                        *self.preferred.lock() = reporters[0].clone();
+                        *self.absence_reporters.lock() = reporters;
                         return Ok(answer);
                     }
-                    (weak_quorum - unproven_count).saturating_sub(calls.len())
+                    (weak_quorum - reporters.len()).saturating_sub(calls.len())
                 }
                 Ok(Some((Err(error), _))) => {
                     first_error.get_or_insert(error);
@@ -109,6 +127,35 @@ impl Reader {
             .await
     }
 
+    /// Waits until `key` is recorded or a head later than `expires_at` is certified (R3).
+    ///
+    /// It asks one validator per timeout. Without a quorum no validator has such a head, and
+    /// [`Self::get_outcome`] would connect to all of them on every attempt.
+    pub async fn wait_for_expiry(&self, key: RequestKey, expires_at: Timestamp) {
+        let mut ledger_time = self.ledger_time.lock().await;
+        let mut validators = self.order_validators().into_iter().cycle();
+        while *ledger_time <= expires_at
+            && let Some(validator) = validators.next()
+        {
+            let client = self.pool.select_validator(validator);
+            let deadline = Instant::now() + self.pool.identity.config.response_timeout;
+            match timeout_at(deadline, client.query_outcome(key, Some(expires_at))).await {
+                Ok(Ok(RequestOutcome::Committed(_))) => {}
+                Ok(Ok(RequestOutcome::Absent(Some(head))))
+                    if head.header.timestamp > expires_at =>
+                {
+                    *ledger_time = head.header.timestamp;
+                }
+                _ => {
+                    sleep_until(deadline).await;
+                    continue;
+                }
+            }
+            *self.preferred.lock() = client;
+            break;
+        }
+    }
+
     /// Streams ranges without a gap or a repetition, from whichever validator serves them.
     pub fn follow(self: Arc<Self>, start: Option<Position>) -> BoxStream<'static, EntryRange> {
         let client = self.preferred.lock().clone();
@@ -123,6 +170,17 @@ impl Reader {
             Some((follower.receive_range().await, follower))
         });
         ranges.boxed()
+    }
+
+    /// Returns the preferred validator, the last reporters of an absence, and then the others.
+    fn order_validators(&self) -> Vec<ValidatorIndex> {
+        let first = self.preferred.lock().get_validator();
+        let reporters = self.absence_reporters.lock();
+        let mut validators = self.fallback_order.clone();
+        validators.sort_by_key(|&validator| {
+            (validator != first, !reporters.iter().any(|it| it.get_validator() == validator))
+        });
+        validators
     }
 
     fn shuffle_other_validators(&self, excluded: ValidatorIndex) -> Vec<ValidatorIndex> {

@@ -110,6 +110,7 @@ impl Submitter {
             }
             let now = Instant::now();
             self.handle_deadlines(now);
+            self.query_expired_requests();
             self.send_requests(now);
             // A timer that fires early is harmless, so it is reset only to an earlier time.
             if let Some(deadline) = self.get_deadline(now)
@@ -159,9 +160,6 @@ impl Submitter {
             Event::ProbeEnded(probe, outcome) => self.handle_probe_result(probe, outcome, now),
             Event::ExpiryResolved(sequence, outcome) => {
                 self.queue.complete_request(sequence, outcome);
-                if self.expiry_queries.is_empty() {
-                    self.query_expired_requests();
-                }
             }
             Event::HomeChecked { is_ready } => {
                 let home = self.reader.pool.home.get_validator();
@@ -206,7 +204,7 @@ impl Submitter {
                 if let Err(cause) = request.verify(ledger_id) {
                     self.queue.complete_request(sequence, Err(cause.into()));
                 } else if is_expired && reason == RejectionReason::Expired {
-                    self.query_expired_requests();
+                    self.queue.mark_expired(sequence);
                 } else {
                     self.abandon_validator(validator, &error, now);
                 }
@@ -237,7 +235,7 @@ impl Submitter {
             self.next_check_at = None;
             self.probes.cancel_all();
         } else if *self.next_check_at.get_or_insert(first_check_at) <= now {
-            self.query_expired_requests();
+            self.queue.mark_all_expired(Timestamp::read_system_clock());
             self.next_check_at = Some(self.check_silence(now));
         }
     }
@@ -317,9 +315,8 @@ impl Submitter {
     }
 
     fn query_expired_requests(&mut self) {
-        let max_count = MAX_EXPIRY_QUERY_COUNT - self.expiry_queries.len();
-        for (sequence, request) in
-            self.queue.take_expired(Timestamp::read_system_clock(), max_count)
+        while self.expiry_queries.len() < MAX_EXPIRY_QUERY_COUNT
+            && let Some((sequence, request)) = self.queue.take_expired()
         {
             let outcome = resolve_expired_request(self.reader.clone(), request);
             let event = outcome.map(move |outcome| Event::ExpiryResolved(sequence, outcome));
@@ -333,6 +330,7 @@ async fn resolve_expired_request(
     reader: Arc<Reader>,
     request: Request,
 ) -> Result<CommitCertificate, Error> {
+    reader.wait_for_expiry(request.get_key(), request.get_expires_at()).await;
     loop {
         match reader.get_outcome(request.get_key(), Some(request.get_expires_at())).await {
             Ok(RequestOutcome::Committed(certificate)) => {

@@ -32,6 +32,8 @@ pub(super) struct PendingQueue {
     requests: BTreeMap<u64, Pending>,
     /// The requests in [`State::Unsent`].
     unsent: BTreeSet<u64>,
+    /// The requests in [`State::Expired`].
+    expired: BTreeSet<u64>,
     /// The number of requests in [`State::Sent`] per validator, if it is not zero.
     sent_counts: HashMap<ValidatorIndex, usize>,
     next_sequence: u64,
@@ -54,7 +56,9 @@ struct Pending {
 enum State {
     Unsent,
     Sent(Transmission),
-    /// It is not sent again: it is past `expires_at` (R3), or is being removed.
+    /// It is past `expires_at`, so it is not sent again, and waits for its outcome query (R3).
+    Expired,
+    /// Its outcome is being queried, or it is being removed.
     Withdrawn,
 }
 
@@ -68,7 +72,7 @@ impl Pending {
     fn get_transmission(&self) -> Option<Transmission> {
         match self.state {
             State::Sent(transmission) => Some(transmission),
-            State::Unsent | State::Withdrawn => None,
+            State::Unsent | State::Expired | State::Withdrawn => None,
         }
     }
 }
@@ -162,17 +166,27 @@ impl PendingQueue {
         }
     }
 
-    /// Stops sending at most `max_count` requests that are expired at `now`, and returns them.
-    pub fn take_expired(&mut self, now: Timestamp, max_count: usize) -> Vec<(u64, Request)> {
+    /// Stops sending a request, and frees its part of the window for those that can still commit.
+    pub fn mark_expired(&mut self, sequence: u64) {
+        self.set_state(sequence, State::Expired);
+    }
+
+    /// Marks every request that is expired at `now`.
+    pub fn mark_all_expired(&mut self, now: Timestamp) {
         let expired = self.requests.iter().filter(|(_, pending)| {
-            pending.job.request.get_expires_at() < now && !matches!(pending.state, State::Withdrawn)
+            matches!(pending.state, State::Unsent | State::Sent(_))
+                && pending.job.request.get_expires_at() < now
         });
-        let expired = expired.map(|(&sequence, pending)| (sequence, pending.job.request.clone()));
-        let expired: Vec<_> = expired.take(max_count).collect();
-        for &(sequence, _) in &expired {
-            self.set_state(sequence, State::Withdrawn);
+        for sequence in expired.map(|(&sequence, _)| sequence).collect::<Vec<_>>() {
+            self.mark_expired(sequence);
         }
-        expired
+    }
+
+    /// Returns the oldest expired request whose outcome has not been queried.
+    pub fn take_expired(&mut self) -> Option<(u64, Request)> {
+        let sequence = *self.expired.first()?;
+        self.set_state(sequence, State::Withdrawn);
+        Some((sequence, self.get_request(sequence)?.clone()))
     }
 
     /// Delivers the final outcome of a request, if it is still pending.
@@ -204,11 +218,12 @@ impl PendingQueue {
         Some(self.requests.remove(&sequence)?.job)
     }
 
-    /// Keeps `unsent` and `sent_counts` consistent.
+    /// Keeps `unsent`, `expired` and `sent_counts` consistent.
     fn set_state(&mut self, sequence: u64, state: State) {
         let Some(pending) = self.requests.get_mut(&sequence) else { return };
         match std::mem::replace(&mut pending.state, state) {
             State::Unsent => _ = self.unsent.remove(&sequence),
+            State::Expired => _ = self.expired.remove(&sequence),
             State::Sent(Transmission { validator, .. }) => match self.get_sent_count(validator) {
                 1 => _ = self.sent_counts.remove(&validator),
                 count => _ = self.sent_counts.insert(validator, count - 1),
@@ -217,6 +232,7 @@ impl PendingQueue {
         }
         match state {
             State::Unsent => _ = self.unsent.insert(sequence),
+            State::Expired => _ = self.expired.insert(sequence),
             State::Sent(sent) => *self.sent_counts.entry(sent.validator).or_default() += 1,
             State::Withdrawn => {}
         }

@@ -2,12 +2,13 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use futures::future::{self, BoxFuture};
-use kiravale_client::{ClientConfig, Connector, TcpConnector, Transport};
-use kiravale_types::ValidatorIndex;
+use kiravale_client::{ClientConfig, Connector, Error, TcpConnector, Transport};
+use kiravale_types::fixtures::TestConsortium;
+use kiravale_types::{RequestContent, Timestamp, ValidatorIndex};
 
 use super::cluster::{Cluster, LaneBehavior, RESPONSE_TIMEOUT, build_config, wait_for, wait_until};
 
@@ -145,4 +146,34 @@ async fn client_backs_off_while_every_validator_refuses() {
         cluster.validators.iter().for_each(|it| *it.behavior.lock() = LaneBehavior::Order);
     };
     tokio::join!(cluster.submit_records(&client, 1), resume);
+}
+
+#[derive(Default)]
+struct CountingConnector(AtomicUsize);
+
+impl Connector for CountingConnector {
+    fn connect<'a>(
+        &'a self,
+        validator: ValidatorIndex,
+        address: &'a str,
+    ) -> BoxFuture<'a, io::Result<Box<dyn Transport>>> {
+        self.0.fetch_add(1, Ordering::Relaxed);
+        TcpConnector.connect(validator, address)
+    }
+}
+
+#[tokio::test]
+async fn consecutive_expired_requests_reuse_their_connections() {
+    let cluster = Cluster::start().await;
+    let connector = Arc::new(CountingConnector::default());
+    let response_timeout = Duration::from_secs(60);
+    let config = ClientConfig { connector: connector.clone(), response_timeout, ..build_config() };
+    let client = cluster.create_configured_client(&cluster.fixture.client_keys[0], config);
+    for number in 0..10 {
+        let content = TestConsortium::build_content(number, b"a");
+        let content = RequestContent { expires_at: Timestamp(1), ..content };
+        let submission = client.submit_signed(cluster.fixture.sign_request(0, &content));
+        assert!(matches!(wait_for(submission).await, Err(Error::Expired)));
+    }
+    assert_eq!(connector.0.load(Ordering::Relaxed), 2, "expected one to each of f + 1 validators");
 }
