@@ -50,5 +50,9 @@ fn finish_client_config(mut config: ClientConfig, protocol: &[u8]) -> Arc<Client
 }
 
 fn build_provider() -> Arc<CryptoProvider> {
-    Arc::new(aws_lc_rs::default_provider())
+    use aws_lc_rs::kx_group::{SECP256R1, SECP384R1, X25519, X25519MLKEM768};
+    // A client also sends a share of the first classical group. That of X25519 is part of the
+    // hybrid share, whereas the default order costs a P-384 key per handshake.
+    let kx_groups = vec![X25519MLKEM768, X25519, SECP256R1, SECP384R1];
+    Arc::new(CryptoProvider { kx_groups, ..aws_lc_rs::default_provider() })
 }
