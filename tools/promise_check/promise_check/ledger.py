@@ -68,7 +68,9 @@ def check_ledgers(history: History, findings: Findings) -> Ledger:
         if hashes != expected_hashes[: len(hashes)]:
             description = f"validator {validator} differs from the blocks of {longest['validator']}"
             findings.add_violation(Promise.LEDGER_PREFIX, description)
-        elif validator not in still_faulty:
+        elif validator in still_faulty:
+            findings.statistics["honest ledgers that may lag: still faulty at the end"] += 1
+        else:
             ledger.current_entry_counts[validator] = ledger.headers[len(hashes)].entry_count
     _check_after_fields(ledger, findings)
     return ledger
