@@ -94,3 +94,12 @@ Four changes had lost strictness without a reason, and the list above names none
 | `3aa78f5` | That script rotates the log | Stricter. |
 
 With the four restored, seeds 0 to 1,999 and all scripts pass.
+
+A second review, also model-made and not by the author, covers the later changes.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| `b819a39` | Under overload the 5 s apply to each next block until a first probe commits | Right, and it replaces the remainder above. No commit gap over 5 s passes, that probe is due within 60 s, and a second one within 5 s. |
+| `b819a39` | A durable higher mark of its kind stands in for a vote's record | Right: the mark forbids every conflicting vote. The highest vote of each kind still needs its own record, and every vote its blocks and batches. Both mutants that send a vote before its fsync are still caught. |
+| `b819a39` | A validator with a Byzantine behavior does not end its state loss by voting | Right: it is already exempt as faulty. |
+| `1702087` | Log reconstruction removes some of the validator's votes from the invariants | Right as a model of D6, and only its scripts call it. Those scripts therefore assume, and do not show, that nobody kept such a vote. |
