@@ -55,7 +55,7 @@ impl Default for Parameters {
     fn default() -> Self {
         Self {
             pin_bft_mode: false,
-            min_pacing_interval: Duration::from_millis(10),
+            min_pacing_interval: Duration::from_millis(20),
             heartbeat_interval: Duration::from_millis(200),
             silence_timeout: Duration::from_millis(750),
             progress_timeout: Duration::from_secs(1),

@@ -126,7 +126,7 @@ impl Peers {
         let alive_peers = self.alive.iter().map(|peer| &self.peers[peer.as_usize()]);
         let queueing_delays = alive_peers.map(|peer| peer.get_queueing_delay().unwrap_or_default());
         let target =
-            self.parameters.min_pacing_interval + compute_median(queueing_delays.collect());
+            self.parameters.min_pacing_interval + 2 * compute_median(queueing_delays.collect());
         self.pacing_interval = ((self.pacing_interval + target) / 2).min(MAX_PACING_INTERVAL);
     }
 
@@ -144,9 +144,23 @@ impl Peers {
 
     /// A1, B6: returns how long pending work may wait. Long links and queueing extend it.
     pub fn get_progress_timeout(&self) -> Duration {
-        let queueing_delay =
-            self.pacing_interval.saturating_sub(self.parameters.min_pacing_interval);
-        self.parameters.progress_timeout.max(4 * self.quorum_round_trip) + 8 * queueing_delay
+        self.parameters.progress_timeout.max(4 * self.quorum_round_trip)
+            + self.get_overload_margin()
+    }
+
+    /// A1: returns how long a validator may be silent or lag. Queueing extends it.
+    pub fn get_stall_timeout(&self) -> Duration {
+        self.parameters.stall_timeout + 2 * self.get_overload_margin()
+    }
+
+    /// Returns whether most links queue, so that fewer packets are worth a short delay.
+    pub fn is_congested(&self) -> bool {
+        self.pacing_interval > self.parameters.min_pacing_interval * 5 / 4
+    }
+
+    /// L5: overload must not look like a fault. f liars cannot move the median that this follows.
+    fn get_overload_margin(&self) -> Duration {
+        8 * self.pacing_interval.saturating_sub(self.parameters.min_pacing_interval)
     }
 
     pub fn get_round_trip(&self, peer: ValidatorIndex) -> Duration {

@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use kiravale_types::{Block, Digest, Epoch, Signed, View, Vote, VoteKind, VrfProof};
 
@@ -25,7 +26,9 @@ pub(crate) struct Voter {
     rejoin_slot: Option<(Epoch, View)>,
     /// The fields of [`StateRecord::Reconstructed`] (D6).
     reconstruction: Option<((Epoch, u64), Option<Vote>)>,
+    /// The votes that have not left yet, in log order.
     unsynced: VecDeque<(SyncTicket, Message)>,
+    released_at: Duration,
 }
 
 /// What travels with a vote.
@@ -79,7 +82,24 @@ impl Voter {
 
     /// Broadcasts the next vote that has become durable, and returns it for local delivery.
     pub fn release_synced(&mut self, env: &mut Environment) -> Option<Message> {
+        // A socket write costs far more than its bytes. Under congestion, commit votes wait up to one
+        // pacing interval for an accept vote to share a packet with.
+        let mut synced =
+            self.unsynced.iter().take_while(|(ticket, _)| env.is_synced(*ticket)).peekable();
+        let is_commit_vote = |message: &Message| {
+            message.get_vote().is_some_and(|vote| vote.body.kind == VoteKind::Commit)
+        };
+        let is_deferrable =
+            synced.peek().is_some() && synced.all(|(_, message)| is_commit_vote(message));
+        if is_deferrable
+            && env.peers.is_congested()
+            && self.released_at != env.get_time()
+            && !env.is_due(self.released_at + env.peers.get_pacing_interval() * 5 / 4)
+        {
+            return None;
+        }
         let (_, message) = self.unsynced.pop_front_if(|(ticket, _)| env.is_synced(*ticket))?;
+        self.released_at = env.get_time();
         env.send(Recipient::All, message.clone());
         Some(message)
     }

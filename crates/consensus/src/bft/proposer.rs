@@ -71,11 +71,12 @@ impl Bft {
                 return Ok((parent, inputs));
             }
             inputs.failed_leader = self.get_failed_leader(parent_view, &parent);
-            // A seal is alone in its block, so batches that have waited long go first.
+            // A seal is alone in its block, so after a failure, batches that have waited long go first.
             let Context { env, lanes, switch_policy, .. } = &*context;
-            let is_batch_late = lanes
-                .get_oldest_pending_time(&parent.cut)
-                .is_some_and(|since| since + env.peers.get_progress_timeout() / 2 < env.get_time());
+            let is_batch_late = self.current.is_open
+                && lanes.get_oldest_pending_time(&parent.cut).is_some_and(|since| {
+                    since + env.peers.get_progress_timeout() / 2 < env.get_time()
+                });
             if !is_batch_late && let Some(seal) = switch_policy.build_seal(env, &parent) {
                 inputs.system_entry =
                     Some(context.env.sign_epoch_entry(EntryKind::Seal, self.epoch, &seal));

@@ -184,7 +184,8 @@ impl Lanes {
             }
         }
         if !self.unannounced.is_empty() && (is_broadcasting || env.is_due(self.announce_at)) {
-            self.announce_at = env.get_time() + env.peers.get_pacing_interval();
+            // Votes come once per interval, and the margin lets the next one carry the announcements.
+            self.announce_at = env.get_time() + env.peers.get_pacing_interval() * 5 / 4;
             let entries = std::mem::take(&mut self.unannounced).into_iter();
             let announcements = entries.map(|(id, is_verified)| Announcement { id, is_verified });
             send_announcements(env, Recipient::All, announcements.collect());

@@ -119,7 +119,7 @@ fn find_causes(
     let stalled = env
         .get_committee()
         .iter_validators()
-        .filter(|&validator| env.peers.get_delay(validator) > env.config.parameters.stall_timeout);
+        .filter(|&validator| env.peers.get_delay(validator) > env.peers.get_stall_timeout());
     causes.extend(stalled.map(ComplaintCause::ValidatorStalled));
     causes
 }

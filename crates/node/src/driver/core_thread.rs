@@ -26,7 +26,7 @@ use crate::verification::VerificationPool;
 
 /// The shortest time between the starts of two rounds. Under load the thread then wakes once for
 /// many messages; an event that finds it idle is handled at once.
-const ROUND_INTERVAL: Duration = Duration::from_millis(1);
+const ROUND_INTERVAL: Duration = Duration::from_millis(2);
 
 /// The core with its clocks.
 pub struct CoreThread {

@@ -24,7 +24,7 @@ use crate::queue::WorkQueue;
 const ROUND_SIGNATURE_COUNT: usize = 384;
 /// The shortest time between the starts of two rounds of the primary worker. A job that finds the
 /// pool idle starts at once.
-const ROUND_INTERVAL: Duration = Duration::from_millis(3);
+const ROUND_INTERVAL: Duration = Duration::from_millis(6);
 /// The limit of unverified admission work, as [`estimate_cost`] counts it: about 4,000 requests.
 /// It bounds how long admission can delay a peer's batch.
 const MAX_ADMISSION_BACKLOG: usize = 4096;
