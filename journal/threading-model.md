@@ -60,3 +60,6 @@ measured again there and on idle hardware.
 - Background threads first ran at nice 10. In two of three runs under load on the oversubscribed
   machine, optimistic mode returned only as the load ended. A starved ledger check is the suspected
   cause, not a confirmed one. They now run at nice 5; that change is not measured.
+
+With 31 validators at peak load we later doubled both intervals, to 2 ms and 6 ms, together with the
+pacing interval. `peak-load.md` has those runs.
