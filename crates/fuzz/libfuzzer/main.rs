@@ -13,13 +13,15 @@ thread_local! {
     };
 }
 
-fn write_seeds() {
+fn initialize_process() {
+    // Rust's `main` would do this. A write to a closed socket would otherwise end the process.
+    signal_hook::flag::register(signal_hook::consts::SIGPIPE, std::sync::Arc::default()).unwrap();
     let corpus_directory = env::var("FUZZ_CORPUS").expect("FUZZ_CORPUS is set");
     for (index, seed) in TARGET.with_borrow(|target| target.build_seeds()).iter().enumerate() {
         fs::write(format!("{corpus_directory}/seed-{index}"), seed).unwrap();
     }
 }
 
-libfuzzer_sys::fuzz_target!(init: write_seeds(), |input: &[u8]| {
+libfuzzer_sys::fuzz_target!(init: initialize_process(), |input: &[u8]| {
     TARGET.with_borrow_mut(|target| run_input(&mut **target, input));
 });
