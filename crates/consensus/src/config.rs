@@ -41,6 +41,8 @@ pub struct Parameters {
     pub stall_timeout: Duration,
     /// S4: the observation window of a validator that has caused no abort.
     pub observation_window: Duration,
+    /// How long a faulty peer is neither followed as a leader nor listened to.
+    pub fault_penalty: Duration,
     /// O1: the most uncommitted blocks of a sequencer. At most [`Parameters::ACCEPT_WINDOW`].
     pub proposal_window: u64,
 }
@@ -61,6 +63,7 @@ impl Default for Parameters {
             progress_timeout: Duration::from_secs(1),
             stall_timeout: Duration::from_secs(2),
             observation_window: Duration::from_secs(5),
+            fault_penalty: Duration::from_secs(30),
             proposal_window: 128,
         }
     }

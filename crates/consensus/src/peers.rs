@@ -16,8 +16,6 @@ const MAX_ROUND_TRIP: Duration = Duration::from_secs(1);
 /// change.
 const BASE_ROUND_TRIP_DRIFT: Duration = Duration::from_micros(500);
 const MAX_PACING_INTERVAL: Duration = Duration::from_millis(150);
-/// How long a faulty peer is neither followed as a leader nor listened to.
-const FAULT_PENALTY: Duration = Duration::from_secs(30);
 
 pub(crate) struct Peers {
     own_index: ValidatorIndex,
@@ -72,7 +70,7 @@ impl Peers {
     }
 
     pub fn set_faulty(&mut self, peer: ValidatorIndex, now: Duration) {
-        self.peers[peer.as_usize()].faulty_until = now + FAULT_PENALTY;
+        self.peers[peer.as_usize()].faulty_until = now + self.parameters.fault_penalty;
     }
 
     pub fn record_heartbeat(

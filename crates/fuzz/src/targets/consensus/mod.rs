@@ -76,7 +76,8 @@ impl Run {
     fn start(seed: u8) -> Self {
         let mut settings = Settings::new(VALIDATOR_COUNT, seed.into());
         settings.parameters.observation_window = Duration::from_millis(100);
-        settings.trace_line_count = 0;
+        // The peers would otherwise ignore everything after the first invalid message.
+        settings.parameters.fault_penalty = Duration::ZERO;
         let mut cluster = Cluster::new(settings).unwrap();
         let faulty_node = usize::from(seed) % VALIDATOR_COUNT;
         let samples = samples::build_messages(1).into_iter().map(Payload::Message);
