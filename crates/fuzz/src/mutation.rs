@@ -30,8 +30,8 @@ pub enum IntegerEdit {
     /// Negative values are those just below the maximum.
     SetSmall(i8),
     SetPowerOfTwo(u8),
-    SetMaximum,
     SetZero,
+    SetMaximum,
 }
 
 /// A change to one primitive field of a value.

@@ -62,7 +62,11 @@ impl LedgerFileTarget {
 
 impl Target for LedgerFileTarget {
     fn build_seeds(&self) -> Vec<Vec<u8>> {
-        generate_programs(300, 14)
+        // Bytes of 0xff select the last variants, which set an aligned integer to its maximum.
+        let set_maximum = |index, offset| [[index, offset, 0].as_slice(), &[0xff; 8]].concat();
+        let file_indexes = 0..self.0.len() as u8;
+        let extremes = file_indexes.flat_map(|index| [0, 8, 40].map(|at| set_maximum(index, at)));
+        extremes.chain(generate_programs(200, 14)).collect()
     }
 
     fn process_input(&mut self, input: &[u8]) -> bool {

@@ -17,7 +17,7 @@ use super::block_codec::{HEADER_BYTES, LENGTH_BYTES};
 use super::certificates::{Certificates, StoredHead};
 use super::checkpoint::Catalog;
 use super::index::{ClientTable, EntryLocation, IndexKey, Memtable, Run, RunDirectory, Tables};
-use super::layout::is_damage;
+use super::layout::{is_damage, new_damage_error};
 use super::scan::ScanStart;
 use super::segments::{SegmentWriter, Segments};
 use crate::{LedgerBlock, LedgerOptions, RequestIndex};
@@ -134,7 +134,12 @@ impl Shared {
         // The header comes from a segment, so its entry count may be damaged.
         let leaf_count = parent.entry_count.min(head.head.header.entry_count);
         let frontier = Frontier::load(leaf_count, |subtree| self.get_subtree_hash(subtree))?;
-        Ok(ScanStart { offset: self.get_block_offset(Height(low))?, parent, frontier })
+        let start = self.get_block_offset(Height(low))?;
+        if start > offset {
+            let message = format!("block {low} has offset {start}, expected at most {offset}");
+            return self.check_derived(Err(new_damage_error(message)));
+        }
+        Ok(ScanStart { offset: start, parent, frontier })
     }
 
     /// Passes on the result of reading a derived file. If the file is damaged, it stops the writer
