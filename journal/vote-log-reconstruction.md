@@ -32,5 +32,5 @@ was then left out in turn:
 | Left out | Result |
 |---|---|
 | The accept vote | Two tests fail: a handover omits a certifiable block |
-| The mark | All four fail, but on the simulator's bookkeeping, which reads the same mark. That is no evidence for the rule |
+| The mark | All four fail: D3 finds the validator's signature in the head, and declares the loss again. No test isolates the mark's other purpose, which is to forbid votes in earlier views |
 | The certificates | Nothing fails: the donors resend them. They stay, because the argument for D6 should not depend on delivery |
