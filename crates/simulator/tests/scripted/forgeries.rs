@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use kiravale_consensus::{AbortHistory, Message};
+use kiravale_consensus::{AbortHistory, Message, SignedHistory};
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::{
-    AbortCertificate, Complaint, ComplaintCause, Digest, Epoch, FaultReport, Height, Signed,
-    SignedByMany, ValidatorIndex, Vote, VoteCertificate, VoteKind,
+    AbortCertificate, CertifiedHead, Complaint, ComplaintCause, Digest, Epoch, FaultReport, Height,
+    Signed, SignedByMany, ValidatorIndex, Vote, VoteCertificate, VoteKind,
 };
 
 use crate::script::{build_vote, has_kind, is_protocol_packet_from, run_optimistic};
@@ -33,6 +33,28 @@ fn certificate_with_a_forged_signature_has_no_effect() {
             Ok(())
         });
     }
+}
+
+/// D5.
+#[test]
+fn head_with_a_forged_certificate_does_not_commit() {
+    run_optimistic(|script| {
+        let [a, _, _, z] = script.assign_roles();
+        script.drop_packets(move |packet| {
+            is_protocol_packet_from(packet, z) || has_kind(packet, VoteKind::Accept)
+        });
+        let now = script.read_wall_clock(z);
+        let chain = script.build_chain(z, now, 1);
+        script.inject_proposals(z, &[a], &chain);
+        script.wait_for_votes(&[a], VoteKind::Accept, Epoch(1))?;
+        let vote = build_vote(VoteKind::Commit, &chain[0]);
+        let votes = (*forge_certificate(script.get_consortium(), vote)).clone();
+        let head = CertifiedHead { header: chain[0].header, votes };
+        script.inject_message(z, &[a], Message::Head(Arc::new(head)));
+        script.run_for_ms(200)?;
+        assert!(!script.has_committed(a, &chain[0]));
+        Ok(())
+    });
 }
 
 /// O3: the accept vote of `z` is the only one that the block lacks.
@@ -73,6 +95,25 @@ fn invalid_abort_certificate_ends_no_epoch() {
         }
         script.run_for_ms(200)?;
         assert_eq!(script.count_branch("aborted"), 0);
+        Ok(())
+    });
+}
+
+/// A3.
+#[test]
+fn history_with_an_invalid_signature_is_rejected() {
+    run_optimistic(|script| {
+        let [a, _, _, z] = script.assign_roles();
+        script.drop_packets(move |packet| is_protocol_packet_from(packet, z));
+        let history = AbortHistory { commit: None, prepare: None, accepted: Vec::new() };
+        let digest = history.compute_digest();
+        let body = Vote { kind: VoteKind::Abort, epoch: Epoch(1), round: 0, digest };
+        let vote = Signed { body, ..script.sign(z, Vote { digest: Digest::ZERO, ..body }) };
+        script.inject_abort(z);
+        let message = Message::AbortHistory(Arc::new(SignedHistory { history, vote }));
+        script.inject_message(z, &[a], message);
+        script.run_for_ms(200)?;
+        assert_eq!(script.count_branch("history_invalid"), 1);
         Ok(())
     });
 }

@@ -1,14 +1,17 @@
-//! Correctly signed proposals of the Byzantine validator `z` that each break one validity rule.
+//! Proposals of the Byzantine validator `z` that each break one validity rule.
 
 use std::sync::Arc;
 
-use kiravale_consensus::{AbortHistory, Announcement, BftProposal, Message, get_leader_order};
+use kiravale_consensus::{
+    AbortHistory, Announcement, BftProposal, Message, OptimisticProposal, get_leader_order,
+};
 use kiravale_simulator::{NodeId, Payload};
 use kiravale_types::encoding::encode;
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::{
-    Batch, BatchHeader, Block, BlockDraft, BlockInputs, Digest, EntryKind, Epoch, Handover,
-    Incarnation, Request, Timestamp, ValidatorIndex, View, Vote, VoteKind, VrfInput, VrfProof,
+    AbortCertificate, Batch, BatchHeader, Block, BlockDraft, BlockInputs, Digest, EntryKind, Epoch,
+    Handover, Incarnation, Request, RequestContent, Seal, Timestamp, ValidatorIndex, View, Vote,
+    VoteKind, VrfInput, VrfProof,
 };
 
 use crate::script::{
@@ -25,6 +28,49 @@ fn block_from_a_validator_other_than_the_sequencer_gets_no_vote() {
         let chain = script.build_chain(z, now, 1);
         script.inject_proposals(z, &[a, b, sequencer], &chain);
         require_last_accepted(script, &[a, b, sequencer], None)
+    });
+}
+
+/// O1: `z` relays a proposal that it signed itself in the name of the sequencer.
+#[test]
+fn block_with_a_forged_sequencer_signature_gets_no_vote() {
+    run_optimistic(|script| {
+        let [a, b, z, sequencer] = script.assign_roles();
+        let draft = build_draft(script, z);
+        let block = script.build_block(z, &draft).unwrap();
+        let mut vote = script.sign(z, build_vote(VoteKind::Accept, &block));
+        vote.signer = ValidatorIndex(sequencer as u16);
+        let proposal = OptimisticProposal { block, vote };
+        script.inject_message(z, &[a, b], Message::OptimisticProposal(proposal));
+        require_last_accepted(script, &[a, b], None)
+    });
+}
+
+/// O2, B8: the sequencer would start an epoch of its choice.
+#[test]
+fn optimistic_block_with_a_seal_gets_no_vote() {
+    run_with_scripted_sequencer(|script, honest, z| {
+        let sequencer = ValidatorIndex(z as u16);
+        let seal = Seal { sequencer, seed_proof: VrfProof([0; 48]), matches: Vec::new() };
+        let mut draft = build_draft(script, z);
+        draft.inputs.system_entry =
+            Some(script.sign_system_entry(z, EntryKind::Seal, &encode(&seal)));
+        let block = script.build_block(z, &draft).unwrap();
+        script.inject_proposals(z, &honest, &[block]);
+        require_last_accepted(script, &honest, None)
+    });
+}
+
+/// O2.
+#[test]
+fn header_that_names_another_epoch_gets_no_vote() {
+    run_with_scripted_sequencer(|script, honest, z| {
+        let draft = BlockDraft { epoch: Epoch(2), ..build_draft(script, z) };
+        let block = script.build_block(z, &draft).unwrap();
+        let vote = script.sign(z, Vote { epoch: Epoch(1), ..build_vote(VoteKind::Accept, &block) });
+        let proposal = OptimisticProposal { block, vote };
+        script.inject_message(z, &honest, Message::OptimisticProposal(proposal));
+        require_last_accepted(script, &honest, None)
     });
 }
 
@@ -116,7 +162,8 @@ fn block_that_extends_a_seal_in_its_epoch_gets_no_vote() {
             script.wait_for_votes(&[a, b, c, z], VoteKind::Finalize, Epoch(0))?;
             let seal_hash = script.find_last_vote(a, VoteKind::Finalize).unwrap().digest;
             let draft = BlockDraft { parent: seal_hash, ..build_draft(script, z) };
-            inject_bft_proposal(script, z, (View(1), View(2)), &draft, None);
+            let proposal = sign_bft_proposal(script, z, (View(1), View(2)), &draft, None);
+            script.inject_message(z, &[a, b, c], Message::BftProposal(Arc::new(proposal)));
             script.run_for_ms(100)?;
             for node in [a, b, c] {
                 let vote = script.find_last_vote(node, VoteKind::Notarize).unwrap();
@@ -128,38 +175,108 @@ fn block_that_extends_a_seal_in_its_epoch_gets_no_vote() {
     );
 }
 
-/// H1: `z` has the lowest VRF output, and every history of the idle epoch is empty.
+/// B1: `z` relays a proposal that it signed itself in the name of the leader.
+#[test]
+fn bft_proposal_with_a_forged_signature_gets_no_vote() {
+    run_bft(|script| {
+        let [a, _, z, leader] = script.assign_roles();
+        let draft = build_draft(script, z);
+        let mut proposal = sign_bft_proposal(script, z, (View(0), View(1)), &draft, None);
+        proposal.vote.signer = ValidatorIndex(leader as u16);
+        script.inject_message(z, &[a], Message::BftProposal(Arc::new(proposal)));
+        script.run_for_ms(200)?;
+        assert_eq!(script.find_last_vote(a, VoteKind::Notarize), None);
+        Ok(())
+    });
+}
+
+/// B1: a vote would notarize a block that nobody has checked.
+#[test]
+fn empty_proposal_with_a_head_other_than_its_parents_gets_no_vote() {
+    run_bft(|script| {
+        let [a, _, _, z] = script.assign_roles();
+        let draft = build_draft(script, z);
+        let mut proposal = sign_bft_proposal(script, z, (View(0), View(1)), &draft, None);
+        let digest = BftProposal::compute_digest(View(0), proposal.head, false, None);
+        proposal.block = None;
+        proposal.vote = script.sign(z, Vote { digest, ..proposal.vote.body });
+        script.inject_message(z, &[a], Message::BftProposal(Arc::new(proposal)));
+        script.run_for_ms(200)?;
+        assert_eq!(script.find_last_vote(a, VoteKind::Notarize), None);
+        assert_eq!(script.count_branch("proposal_rejected"), 1);
+        Ok(())
+    });
+}
+
+/// H1.
 #[test]
 fn handover_needs_the_histories_of_a_quorum_of_distinct_validators() {
-    for (indexes, is_valid) in [(&[0, 1, 2][..], true), (&[0, 1], false), (&[0, 1, 1], false)] {
-        run_optimistic(|script| {
-            let input =
-                VrfInput { epoch: Epoch(2), view: View(1), seed: script.read_state(0).seed };
-            let TestConsortium { committee, validator_keys, .. } = &**script.get_consortium();
-            let proofs =
-                validator_keys.iter().map(|key| key.prove_vrf(committee.get_ledger_id(), &input));
-            let (z, proof) =
-                proofs.enumerate().min_by_key(|(_, proof)| proof.get_output()).unwrap();
-            let honest: Vec<_> = script.iter_nodes().filter(|&node| node != z).collect();
-            script.drop_packets(move |packet| is_protocol_packet_from(packet, z));
+    assert_handover_outcome(true, sign_handover);
+    assert_handover_outcome(false, |script, z, mut handover| {
+        handover.histories.pop();
+        sign_handover(script, z, handover)
+    });
+    assert_handover_outcome(false, |script, z, mut handover| {
+        handover.histories[2] = handover.histories[1];
+        sign_handover(script, z, handover)
+    });
+}
 
-            let digest =
-                AbortHistory { commit: None, prepare: None, accepted: Vec::new() }.compute_digest();
-            let histories =
-                indexes.iter().map(|&index| (ValidatorIndex(honest[index] as u16), digest));
-            let Message::Abort(abort) = script.sign_abort(z) else { unreachable!() };
-            let handover = Handover { abort: (*abort).clone(), histories: histories.collect() };
-            let mut draft = BlockDraft { epoch: input.epoch, ..build_draft(script, z) };
-            draft.inputs.system_entry =
-                Some(script.sign_system_entry(z, EntryKind::Handover, &encode(&handover)));
-            script.inject_abort(z);
-            let block = inject_bft_proposal(script, z, (View(0), View(1)), &draft, Some(proof));
-            script.wait_for_votes(&honest, VoteKind::Abort, Epoch(1))?;
-            script.require_progress(&honest)?;
-            assert_eq!(script.has_committed(honest[0], &block), is_valid, "indexes {indexes:?}");
-            Ok(())
-        });
-    }
+/// H1, S4: the ledger would blame an honest validator for the abort.
+#[test]
+fn handover_with_a_forged_abort_certificate_does_not_commit() {
+    assert_handover_outcome(false, |script, z, mut handover| {
+        let AbortCertificate::FaultReport(report) = &mut handover.abort else { unreachable!() };
+        report.signer = handover.histories[0].0;
+        sign_handover(script, z, handover)
+    });
+}
+
+/// R1: the entry's commit certificate would not verify.
+#[test]
+fn handover_entry_signed_for_another_ledger_does_not_commit() {
+    assert_handover_outcome(false, |script, z, handover| {
+        let content = TestConsortium::build_content(u128::MAX, &encode(&handover));
+        let content = RequestContent { kind: EntryKind::Handover, ..content };
+        Request::sign(Digest::ZERO, &script.get_consortium().validator_keys[z], &content).unwrap()
+    });
+}
+
+/// Aborts an idle epoch, whose histories are all empty. The validator with the lowest VRF output
+/// proposes the entry that `build_entry` derives from a valid handover.
+fn assert_handover_outcome(
+    is_commit_expected: bool,
+    build_entry: impl Fn(&Script, NodeId, Handover) -> Request,
+) {
+    run_optimistic(|script| {
+        let input = VrfInput { epoch: Epoch(2), view: View(1), seed: script.read_state(0).seed };
+        let TestConsortium { committee, validator_keys, .. } = &**script.get_consortium();
+        let proofs =
+            validator_keys.iter().map(|key| key.prove_vrf(committee.get_ledger_id(), &input));
+        let (z, proof) = proofs.enumerate().min_by_key(|(_, proof)| proof.get_output()).unwrap();
+        let honest: Vec<_> = script.iter_nodes().filter(|&node| node != z).collect();
+        script.drop_packets(move |packet| is_protocol_packet_from(packet, z));
+
+        let digest =
+            AbortHistory { commit: None, prepare: None, accepted: Vec::new() }.compute_digest();
+        let histories = honest.iter().map(|&node| (ValidatorIndex(node as u16), digest));
+        let Message::Abort(abort) = script.sign_abort(z) else { unreachable!() };
+        let handover = Handover { abort: (*abort).clone(), histories: histories.collect() };
+        let mut draft = BlockDraft { epoch: input.epoch, ..build_draft(script, z) };
+        draft.inputs.system_entry = Some(build_entry(script, z, handover));
+        let proposal = sign_bft_proposal(script, z, (View(0), View(1)), &draft, Some(proof));
+        let block = proposal.block.clone().unwrap();
+        script.inject_abort(z);
+        script.inject_message(z, &honest, Message::BftProposal(Arc::new(proposal)));
+        script.wait_for_votes(&honest, VoteKind::Abort, Epoch(1))?;
+        script.require_progress(&honest)?;
+        assert_eq!(script.has_committed(honest[0], &block), is_commit_expected);
+        Ok(())
+    });
+}
+
+fn sign_handover(script: &Script, signer: NodeId, handover: Handover) -> Request {
+    script.sign_system_entry(signer, EntryKind::Handover, &encode(&handover))
 }
 
 /// Passes the honest nodes and the sequencer, whose own core reaches nobody.
@@ -214,20 +331,17 @@ fn sign_batch(
     Batch::sign(header, requests, committee.get_ledger_id(), &validator_keys[owner])
 }
 
-fn inject_bft_proposal(
+fn sign_bft_proposal(
     script: &mut Script,
     proposer: NodeId,
     (parent_view, view): (View, View),
     draft: &BlockDraft,
     vrf_proof: Option<VrfProof>,
-) -> Arc<Block> {
+) -> BftProposal {
     let block = script.build_block(proposer, draft).expect("the parent is built");
     let head = block.header.compute_hash();
     let digest = BftProposal::compute_digest(parent_view, head, true, vrf_proof);
     let vote = Vote { kind: VoteKind::Propose, epoch: draft.epoch, round: view.0, digest };
     let vote = script.sign(proposer, vote);
-    let proposal = BftProposal { parent_view, head, block: Some(block.clone()), vrf_proof, vote };
-    let peers: Vec<_> = script.iter_nodes().filter(|&node| node != proposer).collect();
-    script.inject_message(proposer, &peers, Message::BftProposal(Arc::new(proposal)));
-    block
+    BftProposal { parent_view, head, block: Some(block), vrf_proof, vote }
 }
