@@ -53,7 +53,8 @@ fn parse_edited(original: &str, replacement: &str) -> Result<Workload> {
 
 #[test]
 fn parses_every_bundled_workload() {
-    let entries = std::fs::read_dir(get_workload_directory()).unwrap();
+    let directories = [get_workload_directory(), get_workload_directory().join("promises")];
+    let entries = directories.iter().flat_map(|directory| std::fs::read_dir(directory).unwrap());
     let paths: Vec<_> = (entries.map(|entry| entry.unwrap().path()))
         .filter(|path| path.extension().is_some_and(|extension| extension == "toml"))
         .collect();
