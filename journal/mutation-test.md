@@ -20,7 +20,7 @@ Passing seeds do not show that the tests can fail. The simulator's author had pl
 | 1: across all rules | `3aa78f5` | 41 | 17 |
 | The bug that `81a145d` fixed | `b41aa47` | 1 | 0 |
 | 2: only checks that seemed untested, after round 1's new tests | `9f0f49e` | 9 | 9 |
-| All, with 27 new tests | the commit that adds this file | 51 | 0 |
+| All, with 27 new tests | `67ee792` | 51 | 0 |
 
 The mutants were chosen by reading the code for weak coverage, so these rates do not estimate the whole.
 No new test found a bug in the unmodified code.
