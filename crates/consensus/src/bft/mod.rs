@@ -18,7 +18,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kiravale_types::{
-    ChainState, Digest, Epoch, Mode, Signed, ValidatorIndex, View, Vote, VoteKind, VrfInput,
+    ChainState, Digest, Epoch, Mode, Signed, ValidatorIndex, ValidatorSet, View, Vote, VoteKind,
+    VrfInput,
 };
 
 use self::certificates::ViewCertificates;
@@ -26,6 +27,7 @@ use self::proposals::Proposals;
 use self::schedule::LeaderSchedule;
 pub use self::schedule::get_leader_order;
 use self::timeouts::Timeouts;
+use crate::environment::Environment;
 use crate::handover::HandoverState;
 use crate::instance::{Abort, Context, Instance, InstanceSummary};
 use crate::readiness::{NotReady, Readiness};
@@ -46,6 +48,8 @@ pub(crate) struct Bft {
     proposals: Proposals,
     current: CurrentView,
     timeouts: Timeouts,
+    /// The highest notarized view that [`Bft::detect_premature_timeout`] has seen.
+    notarized_view: View,
     /// Since when a notarized block has waited with no finalization.
     unfinalized_since: Option<Duration>,
     propose_at: Duration,
@@ -69,8 +73,12 @@ struct CurrentView {
     collection_started_at: Option<Duration>,
     /// The proposer whose proposal this validator voted for.
     selected_proposer: Option<ValidatorIndex>,
+    /// B6: the proposer that failed the previous view, and is passed over in this one.
+    failed_proposer: Option<ValidatorIndex>,
     /// When a quorum had voted without notarizing anything.
     split_at: Option<Duration>,
+    /// The peers that have voted or proposed in a later view, and when the first did.
+    peers_ahead: Option<(ValidatorSet, Duration)>,
 }
 
 impl Bft {
@@ -93,6 +101,7 @@ impl Bft {
             certificates: ViewCertificates::new(epoch),
             proposals: Proposals::default(),
             timeouts: Timeouts::default(),
+            notarized_view: View(0),
             unfinalized_since: None,
             propose_at: Duration::ZERO,
         }
@@ -134,6 +143,7 @@ impl Bft {
         let has_unfinalized_block = self.certificates.has_unfinalized_block(&context.chain);
         self.unfinalized_since =
             has_unfinalized_block.then(|| self.unfinalized_since.unwrap_or(now));
+        self.detect_premature_timeout(context, was_unfinalized);
         let (ended_view, notarized_head) = self.certificates.get_last_ended_view();
         if ended_view < self.current.view {
             return;
@@ -141,13 +151,6 @@ impl Bft {
         if notarized_head.is_none() {
             context.env.count_branch("view_nullified");
             self.timeouts.record_nullification();
-        } else if was_unfinalized
-            && self.current.selected_proposer.is_some()
-            && self.get_own_vote(context, VoteKind::Nullify).is_some()
-        {
-            // One faulty leader can delay one notarization, so only a repeat counts.
-            context.env.count_branch("timeout_premature");
-            self.timeouts.record_premature_timeout(now);
         }
         let is_open = notarized_head.is_none_or(|head| self.is_work_overdue(context, &head));
         if is_open && notarized_head.is_some() {
@@ -157,10 +160,43 @@ impl Bft {
             view: ended_view.next(),
             entered_at: now,
             is_open,
+            failed_proposer: self
+                .find_failed_proposer(&context.env)
+                .filter(|_| notarized_head.is_none()),
             ..CurrentView::default()
         };
         self.propose_at = self.propose_at.max(now + self.timeouts.get_proposal_delay(&context.env));
         self.proposals.prune(ended_view);
+    }
+
+    /// B7: a timeout was premature if the view is notarized afterwards, even if it has ended by then.
+    /// One faulty leader can delay one notarization, so it counts only if an earlier block
+    /// `was_unfinalized` too.
+    fn detect_premature_timeout(&mut self, context: &mut Context, was_unfinalized: bool) {
+        let Some(notarization) = self.certificates.iter_unfinalized().next_back() else { return };
+        let view = View(notarization.body.round);
+        let has_voted = |kind| {
+            context.voter.get_last_vote(kind, self.epoch).is_some_and(|vote| vote.round >= view.0)
+        };
+        if std::mem::replace(&mut self.notarized_view, view) < view
+            && was_unfinalized
+            && has_voted(VoteKind::Notarize)
+            && has_voted(VoteKind::Nullify)
+        {
+            context.env.count_branch("timeout_premature");
+            self.timeouts.record_premature_timeout(context.env.get_time());
+        }
+    }
+
+    /// Only a validator that combines a certificate broadcasts it, and that one may be faulty.
+    fn fetch_ending_certificate(&self, env: &mut Environment) {
+        if let Some((peers, since)) = self.current.peers_ahead
+            && env.is_due(
+                since + env.peers.get_quorum_round_trip() / 2 + 4 * env.peers.get_pacing_interval(),
+            )
+        {
+            env.fetch(FetchItem::ViewCertificates(self.epoch, self.current.view), peers);
+        }
     }
 
     /// B6: returns whether the leaders have left work undone for longer than the progress timeout.
@@ -255,6 +291,10 @@ impl Instance for Bft {
     }
 
     fn handle_message(&mut self, context: &mut Context, from: ValidatorIndex, message: Message) {
+        if message.get_vote().is_some_and(|vote| vote.body.round > self.current.view.0) {
+            let now = context.env.get_time();
+            self.current.peers_ahead.get_or_insert((ValidatorSet::default(), now)).0.insert(from);
+        }
         match message {
             Message::Vote(vote) => self.handle_vote(context, &vote),
             Message::Certificate(certificate) => {
@@ -286,6 +326,7 @@ impl Instance for Bft {
         }
         self.certificates.certify_votes(context);
         self.advance_view(context);
+        self.fetch_ending_certificate(&mut context.env);
         for notarization in self.certificates.iter_unfinalized() {
             let vote = Vote { kind: VoteKind::Finalize, ..notarization.body };
             context.voter.cast(&mut context.env, vote, Attachment::None);

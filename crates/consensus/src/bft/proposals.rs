@@ -97,6 +97,20 @@ impl Proposals {
         self.views.get(&view).into_iter().flat_map(BTreeMap::keys).copied().collect()
     }
 
+    /// Returns how many proposers consider `view` open.
+    pub fn count_open(&self, view: View) -> usize {
+        let candidates = self.views.get(&view).into_iter().flat_map(BTreeMap::values);
+        candidates.filter(|candidate| candidate.vrf_output.is_some()).count()
+    }
+
+    /// Returns whether `proposer` has the lowest VRF output in `view`, rejected proposals included.
+    pub fn has_lowest_output(&self, view: View, proposer: ValidatorIndex) -> bool {
+        let candidates = self.views.get(&view).into_iter().flatten();
+        let outputs =
+            candidates.filter_map(|(&signer, candidate)| Some((candidate.vrf_output?, signer)));
+        outputs.min().is_some_and(|(_, signer)| signer == proposer)
+    }
+
     pub fn find_by_head(
         &self,
         view: View,

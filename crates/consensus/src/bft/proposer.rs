@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use kiravale_types::limits::MAX_BATCH_BYTES;
-use kiravale_types::{Block, BlockInputs, ChainState, Digest, EntryKind, View, VoteKind};
+use kiravale_types::{
+    Block, BlockInputs, ChainState, Digest, EntryKind, ValidatorSet, View, VoteKind,
+};
 
 use super::Bft;
 use crate::BftProposal;
@@ -87,11 +89,8 @@ impl Bft {
             let handover_state = self.handover.as_mut().ok_or(NotReady::Invalid)?;
             let quorum = context.env.get_committee().get_quorum();
             let handover = handover_state.build_handover(quorum).ok_or(NotReady::Pending)?;
-            let parent = handover_state.resolve_init_state(
-                context,
-                &handover,
-                context.env.config.own_index,
-            )?;
+            let parent =
+                handover_state.resolve_init_state(context, &handover, ValidatorSet::default())?;
             inputs.system_entry =
                 Some(context.env.sign_epoch_entry(EntryKind::Handover, self.epoch, &handover));
             parent

@@ -39,6 +39,11 @@ impl Timeouts {
         self.nullified_view_count += 1;
     }
 
+    /// A view that follows a nullification is open (B6).
+    pub fn has_open_view_failed(&self) -> bool {
+        self.nullified_view_count > 1
+    }
+
     /// Records that this validator gave up a view that was then notarized, and so could not
     /// finalize it.
     pub fn record_premature_timeout(&mut self, now: Duration) {

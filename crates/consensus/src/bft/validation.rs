@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use borsh::BorshDeserialize;
 use kiravale_types::encoding::decode;
-use kiravale_types::{BatchId, Block, ChainState, EntryKind, Handover, Seal};
+use kiravale_types::{BatchId, Block, ChainState, EntryKind, Handover, Seal, ValidatorSet};
 
 use super::Bft;
 use crate::BftProposal;
@@ -42,7 +42,7 @@ impl Bft {
                 require(parent.epoch == self.epoch && block.inputs.failed_leader == failed_leader)?;
                 (parent, decode_system_entry::<Seal>(block, EntryKind::Seal)?)
             }
-            None => (self.check_handover(context, proposal, block)?, None),
+            None => (self.check_handover(context, block, holders)?, None),
         };
         require(block.header.parent == parent.head)?;
         require(context.env.is_timestamp_current(block.header.timestamp, parent.header.timestamp))?;
@@ -62,13 +62,13 @@ impl Bft {
     fn check_handover(
         &mut self,
         context: &mut Context,
-        proposal: &BftProposal,
         block: &Block,
+        holders: ValidatorSet,
     ) -> Readiness<Arc<ChainState>> {
         let handover = decode_system_entry::<Handover>(block, EntryKind::Handover)?;
         match (handover, &mut self.handover) {
             (Some(handover), Some(state)) if block.inputs.failed_leader.is_none() => {
-                state.resolve_init_state(context, &handover, proposal.vote.signer)
+                state.resolve_init_state(context, &handover, holders)
             }
             _ => Err(NotReady::Invalid),
         }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kiravale_types::{Digest, ValidatorSet, VoteKind};
+use kiravale_types::{Digest, ValidatorIndex, ValidatorSet, VoteKind};
 
 use super::Bft;
 use crate::BftProposal;
@@ -44,8 +44,14 @@ impl Bft {
         }
         let Some(started_at) = self.current.collection_started_at else { return };
         let collection_timeout = self.timeouts.get_exchange_timeout(env);
+        // Voters may disagree on who is healthy, so after a failed open view they wait for the relays.
+        let awaited = if self.timeouts.has_open_view_failed() {
+            env.get_committee().iter_validators().collect()
+        } else {
+            env.peers.get_healthy()
+        };
         let is_complete = proposers.len() >= env.get_committee().get_quorum()
-            && env.peers.get_healthy().difference(proposers).is_empty();
+            && awaited.difference(proposers).is_empty();
         // Most proposals arrive in the first half, and each new lowest one costs a build.
         if !is_complete && !env.is_due(started_at + collection_timeout / 2) {
             return;
@@ -53,7 +59,7 @@ impl Bft {
         let is_collected = is_complete || env.is_due(started_at + collection_timeout);
         let is_data_late = env.is_due(started_at + 3 * collection_timeout);
         // Only a few validators found work overdue, and the others follow the leader.
-        if proposers.len() < env.get_committee().get_quorum()
+        if self.proposals.count_open(self.current.view) < env.get_committee().get_quorum()
             && let Some(proposal) = self.get_leader_proposal()
             && !is_data_late
         {
@@ -63,7 +69,7 @@ impl Bft {
             return;
         }
         let input = self.get_vrf_input(self.current.view);
-        let mut excluded = ValidatorSet::default();
+        let mut excluded: ValidatorSet = self.current.failed_proposer.into_iter().collect();
         while let Some(proposal) = self.proposals.find_lowest(&mut context.env, &input, excluded) {
             match self.evaluate_proposal(context, &proposal) {
                 Ok(()) if is_collected => return self.vote_notarize(context, &proposal),
@@ -78,6 +84,18 @@ impl Bft {
                 _ => return,
             }
         }
+    }
+
+    /// Returns the proposer with the lowest output if this validator voted for it and an honest one
+    /// did not, which may have found it faulty. The votes would split again if it won the next view.
+    pub(super) fn find_failed_proposer(&self, env: &Environment) -> Option<ValidatorIndex> {
+        let (view, proposer) = (self.current.view, self.current.selected_proposer?);
+        let votes = self.certificates.get_notarize_votes();
+        let vote = self.build_vote(VoteKind::Notarize, self.proposals.get(view, proposer)?.head);
+        let dissent_count = votes.get_voters(view.0).len() - votes.count_votes(&vote);
+        (dissent_count >= env.get_committee().get_weak_quorum()
+            && self.proposals.has_lowest_output(view, proposer))
+        .then_some(proposer)
     }
 
     /// Returns whether an honest validator has voted for another head, and none is known to have
@@ -157,7 +175,9 @@ impl Bft {
             return false;
         }
         let split_at = *self.current.split_at.get_or_insert(env.get_time());
-        let outstanding_count = env.peers.get_alive().difference(voters).len();
+        let outstanding = env.peers.get_alive().difference(voters);
+        let outstanding_count =
+            outstanding.iter().filter(|&peer| !env.peers.is_ignored(peer)).count();
         votes.get_leading_count(round) + outstanding_count < quorum
             || env.is_due(split_at + self.timeouts.get_exchange_timeout(env))
     }

@@ -107,12 +107,12 @@ impl HandoverState {
     }
 
     /// H1: checks `handover`, and returns the state at the end of its init history, which the
-    /// handover block must extend. `proposer` holds the histories.
+    /// handover block must extend. `holders` have the histories.
     pub fn resolve_init_state(
         &mut self,
         context: &mut Context,
         handover: &Handover,
-        proposer: ValidatorIndex,
+        holders: ValidatorSet,
     ) -> Readiness<Arc<ChainState>> {
         let Context { env, lanes, chain, .. } = context;
         let committee = env.config.committee.clone();
@@ -125,8 +125,7 @@ impl HandoverState {
         if !is_well_formed {
             return Err(NotReady::Invalid);
         }
-        let holders: ValidatorSet =
-            keys.iter().map(|&(signer, _)| signer).chain([proposer]).collect();
+        let block_holders = holders.union(keys.iter().map(|&(signer, _)| signer).collect());
         if !self.init_heads.contains_key(keys) {
             let histories: Vec<_> =
                 keys.iter().filter_map(|key| Some(&self.histories.get(key)?.history)).collect();
@@ -135,7 +134,7 @@ impl HandoverState {
                 {
                     env.fetch(
                         FetchItem::AbortHistory(signer, digest),
-                        [signer, proposer].into_iter().collect(),
+                        holders.union([signer].into_iter().collect()),
                     );
                 }
                 return Err(NotReady::Pending);
@@ -161,12 +160,12 @@ impl HandoverState {
                     && height > chain.get_height()
                     && chain.tree.get_block(&hash).is_none()
                 {
-                    env.fetch(FetchItem::Block(hash), holders);
+                    env.fetch(FetchItem::Block(hash), block_holders);
                 }
             }
             self.init_heads.insert(keys.clone(), init_head);
         }
-        chain.tree.resolve_block(env, lanes, self.init_heads[keys], holders, true)
+        chain.tree.resolve_block(env, lanes, self.init_heads[keys], block_holders, true)
     }
 
     pub fn count_items(&self) -> usize {

@@ -211,6 +211,33 @@ fn view_that_a_needed_validator_gave_up_ends_before_the_step_timeout() {
     });
 }
 
+/// B1: `z` combines the only notarization and gives it to `a` alone.
+#[test]
+fn certificate_that_one_validator_received_reaches_the_others_before_a_timeout() {
+    run_bft(|script| {
+        let [a, b, c, z] = script.assign_roles();
+        script.run_for(Duration::from_secs(1))?;
+        script.drop_packets(move |packet| match packet.get_message() {
+            Some(Message::Vote(vote)) if vote.body.round == 1 => packet.destination != z,
+            _ => {
+                is_protocol_packet_from(packet, z)
+                    && packet.destination != a
+                    && !has_kind(packet, Propose)
+            }
+        });
+        script.submit_new_request(a);
+        script.wait_until("a enters view 2", |script| script.read_status(a).view == View(2))?;
+        let nullify = Vote { kind: Nullify, epoch: Epoch(0), round: 2, digest: Digest::ZERO };
+        let vote = Message::Vote(script.sign(a, nullify));
+        script.inject_message(a, &[b, c], vote);
+        script.run_until("b and c follow", Duration::from_millis(150), |cluster| {
+            [b, c]
+                .iter()
+                .all(|&node| cluster.get_status(node).is_some_and(|status| status.view > View(1)))
+        })
+    });
+}
+
 #[test]
 fn hundreds_of_views_without_a_finalization_leave_the_chain_extensible() {
     run_bft(|script| {
