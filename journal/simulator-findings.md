@@ -47,12 +47,37 @@ an invented head already had the same effect.
   needed its vote. A voter now stops waiting once f + 1 have voted for another head. This seed is the only
   test of that change. A deliberate split still costs the view, as B6 accepts.
 
+## The tail beyond 5 s
+
+The next 640,000 seeds had 11 runs in which commits resumed late. Each lost several views in a row.
+
+| Cause | Fix |
+|---|---|
+| Voters stop collecting when every *healthy* validator has proposed, but disagree on who that is. Some vote before a lower output is relayed. | After a failed open view, they wait for all validators or for the collection timeout. |
+| Some voters have found the winner faulty and pass it over, and the others vote for it. | Only the first open view passes such proposers over. |
+| A split view waited for the vote of a validator whose messages are ignored. | It does not count as outstanding. |
+| Only the validator that combines a certificate broadcasts it. If that one is faulty, the others learned of the next view from heartbeats, 0.85 s later. | A validator that sees a vote of a later view fetches the certificate. |
+| The leader's proposal for a closed view counted towards the q that make the others treat it as open. | Only proposals with a VRF proof count. |
+| Abort histories were fetched only from their signer and the proposer. | Also from the voters. |
+
+The first fix broke the slow-disk script: views were now nullified before their late notarization arrived,
+which did not count as a premature timeout. It does now. It also let near validators give every view up
+while a distant one was still collecting (one seed, at n = 5). A voter therefore stops collecting once f + 1
+have voted for one head, and premature timeouts extend the wait for the votes beyond q. The script that we
+wrote for this passes without those two changes, so they have no regression test. Of the six in the table,
+only the certificate fetch has a script. We measured them together, by campaigns.
+
 ## Rejected
+
+We let a voter pass over the previous view's winner if it had voted for it and f + 1 had not. That fixed its
+seed, but three of the five failures in the next 480,000 seeds were splits that this rule had caused.
 
 One lower cap for all timeouts would bring back the halt with a slow disk in the quorum. Resetting the
 growth when a peer reconnects would let one faulty peer prevent all growth.
 
 ## Still open
 
+- The 5 s limit is not a guarantee (B6). A faulty validator that draws the lowest output costs a view, and
+  with exactly q validators up, so does one honest validator's late vote. `docs/testing.md` has the rate.
 - While more than f validators are faulty, views can fail for ever, and B2 keeps a certificate for each:
   four per second, or about 20 MB per hour at n = 31.

@@ -73,8 +73,6 @@ struct CurrentView {
     collection_started_at: Option<Duration>,
     /// The proposer whose proposal this validator voted for.
     selected_proposer: Option<ValidatorIndex>,
-    /// B6: the proposer that failed the previous view, and is passed over in this one.
-    failed_proposer: Option<ValidatorIndex>,
     /// When a quorum had voted without notarizing anything.
     split_at: Option<Duration>,
     /// The peers that have voted or proposed in a later view, and when the first did.
@@ -160,9 +158,6 @@ impl Bft {
             view: ended_view.next(),
             entered_at: now,
             is_open,
-            failed_proposer: self
-                .find_failed_proposer(&context.env)
-                .filter(|_| notarized_head.is_none()),
             ..CurrentView::default()
         };
         self.propose_at = self.propose_at.max(now + self.timeouts.get_proposal_delay(&context.env));

@@ -103,14 +103,6 @@ impl Proposals {
         candidates.filter(|candidate| candidate.vrf_output.is_some()).count()
     }
 
-    /// Returns whether `proposer` has the lowest VRF output in `view`, rejected proposals included.
-    pub fn has_lowest_output(&self, view: View, proposer: ValidatorIndex) -> bool {
-        let candidates = self.views.get(&view).into_iter().flatten();
-        let outputs =
-            candidates.filter_map(|(&signer, candidate)| Some((candidate.vrf_output?, signer)));
-        outputs.min().is_some_and(|(_, signer)| signer == proposer)
-    }
-
     pub fn find_by_head(
         &self,
         view: View,
@@ -136,7 +128,6 @@ impl Proposals {
                 !candidate.is_rejected
                     && candidate.vrf_output.is_some()
                     && !excluded.contains(**proposer)
-                    && !env.peers.is_ignored(**proposer)
             });
             let (&proposer, lowest) = eligible.min_by_key(|(_, candidate)| candidate.vrf_output)?;
             if !lowest.is_vrf_verified {

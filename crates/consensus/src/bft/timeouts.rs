@@ -69,11 +69,18 @@ impl Timeouts {
     /// Returns the time in which a message that every honest validator sends at the same step
     /// arrives. They reach the step up to one delay apart.
     pub fn get_exchange_timeout(&self, env: &Environment) -> Duration {
-        let peers = &env.peers;
-        let base = peers.get_quorum_round_trip() * 3 / 2
-            + 2 * peers.get_pacing_interval()
-            + EXCHANGE_MARGIN;
-        grow(base, self.count_excess_views(env), MAX_EXCHANGE_GROWTH)
+        grow(get_base_exchange_timeout(env), self.count_excess_views(env), MAX_EXCHANGE_GROWTH)
+    }
+
+    /// Returns the wait for the remaining votes after a quorum has voted. The measured quorum may
+    /// include faulty validators that are nearer than the honest ones that are still missing.
+    pub fn get_split_timeout(&self, env: &Environment) -> Duration {
+        let doubling_count = self.count_premature_timeouts(env);
+        self.get_exchange_timeout(env).max(grow(
+            get_base_exchange_timeout(env),
+            doubling_count,
+            MAX_STEP_GROWTH,
+        ))
     }
 
     /// Returns the time from entering a view to proposing in it.
@@ -90,6 +97,12 @@ impl Timeouts {
         let remaining = self.doubled_until.saturating_sub(env.get_time());
         remaining.as_millis().div_ceil(PREMATURE_TIMEOUT_MEMORY.as_millis()) as u32
     }
+}
+
+fn get_base_exchange_timeout(env: &Environment) -> Duration {
+    env.peers.get_quorum_round_trip() * 3 / 2
+        + 2 * env.peers.get_pacing_interval()
+        + EXCHANGE_MARGIN
 }
 
 fn grow(timeout: Duration, doubling_count: u32, max_growth: Duration) -> Duration {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kiravale_types::{Digest, ValidatorIndex, ValidatorSet, VoteKind};
+use kiravale_types::{Digest, ValidatorSet, VoteKind};
 
 use super::Bft;
 use crate::BftProposal;
@@ -52,6 +52,12 @@ impl Bft {
         };
         let is_complete = proposers.len() >= env.get_committee().get_quorum()
             && awaited.difference(proposers).is_empty();
+        // A distant validator stops collecting once nearer ones have voted, or they would give up.
+        let leading_count =
+            self.certificates.get_notarize_votes().get_leading_count(self.current.view.0);
+        let is_complete = is_complete
+            || leading_count >= env.get_committee().get_weak_quorum()
+                && self.timeouts.has_open_view_failed();
         // Most proposals arrive in the first half, and each new lowest one costs a build.
         if !is_complete && !env.is_due(started_at + collection_timeout / 2) {
             return;
@@ -69,7 +75,11 @@ impl Bft {
             return;
         }
         let input = self.get_vrf_input(self.current.view);
-        let mut excluded: ValidatorSet = self.current.failed_proposer.into_iter().collect();
+        // Voters may also disagree on who is faulty, so only the first open view passes those over.
+        let is_excluded = |&proposer: &_| {
+            !self.timeouts.has_open_view_failed() && context.env.peers.is_ignored(proposer)
+        };
+        let mut excluded: ValidatorSet = proposers.iter().filter(is_excluded).collect();
         while let Some(proposal) = self.proposals.find_lowest(&mut context.env, &input, excluded) {
             match self.evaluate_proposal(context, &proposal) {
                 Ok(()) if is_collected => return self.vote_notarize(context, &proposal),
@@ -84,18 +94,6 @@ impl Bft {
                 _ => return,
             }
         }
-    }
-
-    /// Returns the proposer with the lowest output if this validator voted for it and an honest one
-    /// did not, which may have found it faulty. The votes would split again if it won the next view.
-    pub(super) fn find_failed_proposer(&self, env: &Environment) -> Option<ValidatorIndex> {
-        let (view, proposer) = (self.current.view, self.current.selected_proposer?);
-        let votes = self.certificates.get_notarize_votes();
-        let vote = self.build_vote(VoteKind::Notarize, self.proposals.get(view, proposer)?.head);
-        let dissent_count = votes.get_voters(view.0).len() - votes.count_votes(&vote);
-        (dissent_count >= env.get_committee().get_weak_quorum()
-            && self.proposals.has_lowest_output(view, proposer))
-        .then_some(proposer)
     }
 
     /// Returns whether an honest validator has voted for another head, and none is known to have
@@ -179,6 +177,6 @@ impl Bft {
         let outstanding_count =
             outstanding.iter().filter(|&peer| !env.peers.is_ignored(peer)).count();
         votes.get_leading_count(round) + outstanding_count < quorum
-            || env.is_due(split_at + self.timeouts.get_exchange_timeout(env))
+            || env.is_due(split_at + self.timeouts.get_split_timeout(env))
     }
 }

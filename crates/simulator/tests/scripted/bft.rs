@@ -238,6 +238,23 @@ fn certificate_that_one_validator_received_reaches_the_others_before_a_timeout()
     });
 }
 
+/// B3, B6: `a` and `b` measure short round trips to a quorum that includes `z`, which votes against
+/// every proposal. The quorum that agrees needs the distant validator.
+#[test]
+fn distant_validator_completes_the_quorum_despite_a_near_faulty_one() {
+    run_bft(|script| {
+        let [a, b, distant, z] = script.assign_roles();
+        let faults =
+            LinkFaults { added_delay: Duration::from_millis(150), ..LinkFaults::default() };
+        script.set_link_faults(&[distant], &[a, b], faults);
+        script.set_link_faults(&[a, b], &[distant], faults);
+        script.partition_nodes(&[distant], &[z]);
+        script.set_clock_offset(z, 60_000);
+        script.run_for(Duration::from_secs(2))?;
+        (0..10).try_for_each(|_| script.require_progress(&[a, b, distant]))
+    });
+}
+
 #[test]
 fn hundreds_of_views_without_a_finalization_leave_the_chain_extensible() {
     run_bft(|script| {
