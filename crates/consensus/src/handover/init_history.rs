@@ -46,10 +46,7 @@ pub fn select_init_head(
     seal: BlockReference,
     histories: &[&AbortHistory],
 ) -> BlockReference {
-    let certificates =
-        histories.iter().flat_map(|history| history.commit.iter().chain(&history.prepare));
-    let start =
-        certificates.map(|certificate| get_certified_block(certificate)).max().unwrap_or(seal);
+    let start = find_start_block(seal, histories);
     // Parent links are verified, so histories that agree on a block agree on the whole extension.
     let mut support_counts = BTreeMap::<BlockReference, usize>::new();
     for history in histories {
@@ -61,6 +58,16 @@ pub fn select_init_head(
     let threshold = committee.get_quorum() - committee.get_fault_limit();
     let supported = support_counts.into_iter().rfind(|&(_, count)| count >= threshold);
     supported.map_or(start, |(block, _)| block)
+}
+
+/// H2: returns the highest block with a certificate in `histories`, or with none, `seal`.
+pub(super) fn find_start_block(
+    seal: BlockReference,
+    histories: &[&AbortHistory],
+) -> BlockReference {
+    let certificates =
+        histories.iter().flat_map(|history| history.commit.iter().chain(&history.prepare));
+    certificates.map(|certificate| get_certified_block(certificate)).max().unwrap_or(seal)
 }
 
 fn get_certified_block(certificate: &VoteCertificate) -> BlockReference {

@@ -10,6 +10,7 @@ use kiravale_types::{
     ChainState, Digest, Epoch, Handover, ValidatorIndex, ValidatorSet, Vote, VoteKind,
 };
 
+use self::init_history::find_start_block;
 pub use self::init_history::{BlockReference, select_init_head};
 use crate::instance::{Abort, Context};
 use crate::readiness::{NotReady, Readiness};
@@ -140,14 +141,7 @@ impl HandoverState {
                 return Err(NotReady::Pending);
             }
             let (init_height, init_head) = select_init_head(&committee, self.seal, &histories);
-            if histories.iter().all(|history| {
-                history
-                    .prepare
-                    .iter()
-                    .chain(&history.commit)
-                    .all(|certificate| certificate.body.round < init_height.0)
-            }) && init_head != self.seal.1
-            {
+            if init_height > find_start_block(self.seal, &histories).0 {
                 env.count_branch("init_history_extended");
             }
             // Parent links alone would reveal the missing blocks one round trip at a time.

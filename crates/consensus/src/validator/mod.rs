@@ -119,7 +119,7 @@ impl Validator {
     }
 
     /// Returns a snapshot of the state at the last event or poll.
-    pub fn get_status(&self, _now: Now) -> Status {
+    pub fn get_status(&self) -> Status {
         let Context { env, chain, switch_policy, .. } = &self.context;
         let (committed, instance) = (chain.get_committed(), self.instance.get_summary());
         let peers = env.get_committee().iter_validators().map(|peer| PeerStatus {

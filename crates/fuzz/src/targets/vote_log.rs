@@ -161,7 +161,7 @@ pub fn start_core(chain_state: Arc<ChainState>, records: Vec<Record>) {
             };
             validator.handle_event(event, now);
         }
-        validator.get_status(now);
+        validator.get_status();
         validator.request_log_rotation();
         now.monotonic += Duration::from_millis(700);
     }

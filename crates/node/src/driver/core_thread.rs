@@ -64,7 +64,7 @@ impl CoreThread {
     }
 
     pub fn get_status(&self) -> Status {
-        self.validator.get_status(self.read_clocks())
+        self.validator.get_status()
     }
 
     /// Runs rounds until the inbox of `handle` is closed.
@@ -100,7 +100,7 @@ impl CoreThread {
             self.validator.handle_event(event, now);
         }
         let actions = self.validator.poll_actions(now);
-        let status = self.validator.get_status(now);
+        let status = self.validator.get_status();
         #[cfg(feature = "fault-injection")]
         let actions = self.faults.adversary.filter_actions(actions, &status, now);
         (actions, status)

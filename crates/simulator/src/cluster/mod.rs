@@ -167,7 +167,7 @@ impl Cluster {
 
     /// Returns the status of `node`, unless it is down.
     pub fn get_status(&self, node: NodeId) -> Option<Status> {
-        self.nodes[node].get_status(&self.world)
+        self.nodes[node].get_status()
     }
 
     /// Returns the state after the last block in the ledger of `node`, unless it is down.

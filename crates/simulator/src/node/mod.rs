@@ -131,9 +131,8 @@ impl Node {
         self.process.as_mut().map(|process| process.push_event(event, world)).is_some()
     }
 
-    pub(crate) fn get_status(&self, world: &World) -> Option<Status> {
-        let process = self.process.as_ref()?;
-        Some(process.validator.get_status(self.read_clocks(process, world)))
+    pub(crate) fn get_status(&self) -> Option<Status> {
+        Some(self.process.as_ref()?.validator.get_status())
     }
 
     pub(crate) fn get_chain_state(&self) -> Option<&Arc<ChainState>> {

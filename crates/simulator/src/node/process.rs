@@ -131,7 +131,7 @@ impl Process {
         }
         let mut actions = self.validator.poll_actions(now);
         if is_byzantine {
-            actions = self.adversary.filter_actions(actions, &self.validator.get_status(now), now);
+            actions = self.adversary.filter_actions(actions, &self.validator.get_status(), now);
         }
         let deadline = self.validator.get_deadline();
         self.immediate_poll_count =
