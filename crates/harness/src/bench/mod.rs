@@ -7,7 +7,6 @@ mod evaluation;
 #[cfg(feature = "fault-injection")]
 mod execution;
 #[cfg(feature = "fault-injection")]
-mod memory_warm_up;
 mod monitor;
 mod options;
 #[cfg(feature = "fault-injection")]

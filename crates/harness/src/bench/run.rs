@@ -11,7 +11,6 @@ use tokio::signal::unix::{SignalKind, signal};
 use super::directories::{RunDirectories, prepare_output_directory, save_logs};
 use super::evaluation::{HISTORY_NAME, evaluate_run};
 use super::execution::{assign_client_members, execute_workload};
-use super::memory_warm_up::warm_up_memory;
 use super::{BenchMode, BenchOptions};
 use crate::cluster::{ClusterDirectory, ClusterOptions, LocalCluster};
 use crate::faults::check_support;
@@ -45,8 +44,6 @@ pub(super) fn run_workload(
     let _runtime_guard = runtime.enter();
     let interruption = listen_for_interruption()?;
     let directory = ClusterDirectory::create(directories.get_cluster_path(), &cluster_options)?;
-    warm_up_memory(directories.get_cluster_path(), &schedule, validator_count)
-        .context("cannot warm up the memory")?;
     let cluster = Arc::new(LocalCluster::new(directory, executable)?);
 
     let execute_and_evaluate = async {
