@@ -15,7 +15,7 @@ use crate::core_handle::CoreHandle;
 use crate::queue::WorkQueue;
 
 /// A file is rotated once it has grown by at least this much. It bounds the time of recovery.
-const ROTATION_BYTES: u64 = 128 << 20;
+const ROTATION_BYTES: u64 = 64 << 20;
 /// Appended records wake the thread only at this total, or with a sync.
 const WAKE_BYTES: usize = 1 << 20;
 /// The core stops taking input while more than this waits for the disk.
