@@ -30,7 +30,12 @@ A second, slower machine of the same size, at 70e22a6, the two modes alternately
 | 2 | 40,008, 789 / 1,749 | 39,971, 857 / 1,820 |
 | 3 | 40,107, 699 / 1,553 | 40,104, 827 / 1,647 |
 
-The first run on a fresh machine failed both times that we had one. We suspect the first use of 40 GB of
+`ten_crashes.toml` on seeds 1 to 10, at e2e9e5b on a fresh machine: every run certified every request and
+returned to optimistic mode, and the longest commit gap was 0.82 s. Seeds 2 to 10 handed over with 46,000
+to 51,000 requests in flight, had 39,923 to 40,891 tx/s with ten down, and caught up 750 MB in 8 to 15 s.
+Seed 1, the machine's first run, was invalid (generator lag 1.8 s) and had 39,264 tx/s.
+
+The first run on a fresh machine failed all three times that we had one. We suspect the first use of 40 GB of
 memory, which faults to the hypervisor. Commit 7279ebe wrote that memory before the run. It was never
 tried on a fresh machine, and runs with it on the first machine were slower, so it was removed. Whether it
 or other tenants of the host caused that is unknown. Those runs:
