@@ -157,7 +157,22 @@ impl Entry {
     /// Computes the leaf hash of `request` in a block with the given height and timestamp. A leaf
     /// covers the payload through the digest in the envelope.
     pub fn hash_leaf(height: Height, timestamp: Timestamp, request: &Request) -> Digest {
-        Digest::hash_parts(&[&encode_leaf_prefix(height, timestamp), request.get_signed_envelope()])
+        Self::hash_envelope(height, timestamp, request.get_signed_envelope())
+    }
+
+    /// Computes [`Entry::hash_leaf`] from [`Request::get_signed_envelope`].
+    pub fn hash_envelope(height: Height, timestamp: Timestamp, signed_envelope: &[u8]) -> Digest {
+        Digest::hash_parts(&[&encode_leaf_prefix(height, timestamp), signed_envelope])
+    }
+
+    /// Computes [`Entry::compute_leaf_hash`] for each of `entries`.
+    pub fn compute_leaf_hashes(entries: &[Self]) -> Vec<Digest> {
+        let prefixes: Vec<_> =
+            entries.iter().map(|entry| encode_leaf_prefix(entry.height, entry.timestamp)).collect();
+        let pairs = prefixes.iter().zip(entries);
+        Digest::hash_messages(
+            pairs.map(|(prefix, entry)| [prefix, entry.request.get_signed_envelope()]),
+        )
     }
 
     /// Computes [`Entry::hash_leaf`] for each of `requests`.

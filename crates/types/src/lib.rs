@@ -18,6 +18,7 @@ pub mod key_file;
 mod keys;
 pub mod limits;
 pub mod merkle;
+pub mod receipt;
 mod request;
 mod signature_batch;
 mod signed;

@@ -99,19 +99,48 @@ pub fn verify_range_proof(
     leaf_count: u64,
     root: &Digest,
 ) -> bool {
-    let end = start.checked_add(leaf_hashes.len() as u64);
-    let Some(end) = end.filter(|&end| end <= leaf_count) else { return false };
+    start.checked_add(leaf_hashes.len() as u64).is_some_and(|end| {
+        verify_subtrees(start..end, &hash_subtrees(leaf_hashes, start), proof, leaf_count, root)
+    })
+}
+
+/// Returns the hashes of the subtrees of [`split_range`] over `leaf_hashes` from index `start`.
+pub fn hash_subtrees(mut leaf_hashes: &[Digest], start: u64) -> Vec<Digest> {
+    let subtrees = split_range(start, start.saturating_add(leaf_hashes.len() as u64));
+    let hash_subtree = |subtree: Subtree| {
+        let mut hashes = leaf_hashes.split_off(..1 << subtree.level).expect("in range").to_vec();
+        while hashes.len() > 1 {
+            let pairs = hashes.as_chunks().0.iter();
+            hashes = Digest::hash_messages(pairs.map(|[left, right]| get_node_parts(left, right)));
+        }
+        hashes[0]
+    };
+    subtrees.map(hash_subtree).collect()
+}
+
+/// Returns whether `proof` proves that `subtree_hashes` are those of [`split_range`] over `leaves`
+/// in the tree of `leaf_count` and `root`.
+pub fn verify_subtrees(
+    leaves: std::ops::Range<u64>,
+    subtree_hashes: &[Digest],
+    proof: &[Digest],
+    leaf_count: u64,
+    root: &Digest,
+) -> bool {
+    let (start, end) = (leaves.start, leaves.end);
     let Some((before, after)) = proof.split_at_checked(start.count_ones() as usize) else {
         return false;
     };
-    if split_range(end, leaf_count).count() != after.len() {
+    if start > end
+        || end > leaf_count
+        || split_range(start, end).count() != subtree_hashes.len()
+        || split_range(end, leaf_count).count() != after.len()
+    {
         return false;
     }
     let mut frontier = Frontier { leaf_count: start, hashes: before.to_vec() };
-    for &leaf_hash in leaf_hashes {
-        frontier.append_leaf(leaf_hash, |_, _| {});
-    }
-    for (subtree, &hash) in split_range(end, leaf_count).zip(after) {
+    let subtrees = split_range(start, end).chain(split_range(end, leaf_count));
+    for (subtree, &hash) in subtrees.zip(subtree_hashes.iter().chain(after)) {
         frontier.append_subtree(subtree.level, hash, |_, _| {});
     }
     frontier.compute_root() == *root

@@ -191,6 +191,13 @@ impl Envelope {
         message
     }
 
+    /// Returns the canonical encoding.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        self.write_to(&mut bytes);
+        bytes
+    }
+
     fn write_to(&self, output: &mut Vec<u8>) {
         let fields = (
             (VERSION, self.ledger_id, self.client, self.request_id, self.expires_at),
@@ -395,6 +402,38 @@ impl Request {
 impl std::fmt::Debug for Request {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(formatter, "Request({:?}, {:?})", self.kind, self.get_key())
+    }
+}
+
+impl BorshSerialize for Envelope {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        writer.write_all(&self.to_bytes())
+    }
+}
+
+impl BorshDeserialize for Envelope {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (version, ledger_id, client, request_id, expires_at): (u8, _, _, _, _) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let (kind, payload_length, payload_digest, after, trade_id_length): (_, _, _, _, u8) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        if version != VERSION {
+            return Err(io::Error::other(RequestError::Version(version)));
+        }
+        let mut trade_id = vec![0; trade_id_length.into()];
+        reader.read_exact(&mut trade_id)?;
+        let trade_id = String::from_utf8(trade_id).map_err(io::Error::other)?;
+        Ok(Self {
+            ledger_id,
+            client,
+            request_id,
+            expires_at,
+            after,
+            kind,
+            trade_id,
+            payload_length,
+            payload_digest,
+        })
     }
 }
 

@@ -6,4 +6,5 @@ mod genesis;
 mod key_file;
 mod merkle;
 mod parsing;
+mod receipt;
 mod support;

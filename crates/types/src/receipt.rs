@@ -1,0 +1,332 @@
+//! Read receipts (T1): a server's signed statement of what it served, and their offline judgment.
+//!
+//! A receipt names entries by their *served leaves* ([`hash_served_entries`]), which cover every
+//! served byte and equal the Merkle leaves for certified history. So an honest server signs hashes
+//! that it already has, and a false receipt proves the fault without the entries, in a few KiB.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    CertificateError, CertifiedHead, CommitCertificate, Committee, Digest, Entry, Envelope, Height,
+    Position, PublicKey, RequestKey, SecretKey, Signable, Signature, Timestamp, merkle,
+};
+
+/// The first byte of the served leaf of an entry whose payload does not match its envelope.
+const PAYLOAD_MISMATCH_PREFIX: u8 = 2;
+
+/// The statement of one read response.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ReadReceipt {
+    /// The header hash that the reader sent. The receipt is younger than that header.
+    pub recent_head: Digest,
+    /// The head that was served, or `None` at height 0.
+    pub head: Option<Arc<CertifiedHead>>,
+    /// What was served under `head`.
+    pub content: ServedContent,
+}
+
+/// The part of a response that its head must prove.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, rename_all = "snake_case")]
+pub enum ServedContent {
+    /// No entry.
+    Head,
+    /// Consecutive entries.
+    Range(ServedRange),
+    /// One entry.
+    Entry(ServedEntry),
+    /// The result of an index look-up.
+    Search(ServedSearch),
+}
+
+/// Consecutive entries with their range proof.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ServedRange {
+    /// The position of the first entry.
+    pub start: Position,
+    /// The position after the last entry.
+    pub end: Position,
+    /// The hashes of the subtrees of `merkle::split_range(start, end)` over the served leaves.
+    pub subtree_hashes: Vec<Digest>,
+    /// The result of [`merkle::build_range_proof`].
+    pub proof: Vec<Digest>,
+}
+
+/// One entry with its audit path.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ServedEntry {
+    /// The position of the entry.
+    pub position: Position,
+    /// Its served leaf.
+    pub leaf: Digest,
+    /// Its RFC 6962 audit path.
+    pub merkle_path: Vec<Digest>,
+}
+
+/// The claim that `positions` holds every entry from `start` to `end` that matches `query`. No
+/// proof supports it, but an [`OmittedEntry`] refutes it.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ServedSearch {
+    /// What was looked up.
+    pub query: SearchQuery,
+    /// The first position searched.
+    pub start: Position,
+    /// The position after the last one searched.
+    pub end: Position,
+    /// The positions found, in increasing order.
+    pub positions: Vec<Position>,
+    /// The entries served with them, if the reader asked for entries.
+    pub entries: Vec<ServedEntry>,
+}
+
+/// The key of an index look-up.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, rename_all = "snake_case")]
+pub enum SearchQuery {
+    /// The request with this client and id.
+    Request(RequestKey),
+    /// The records with this `trade_id`.
+    Trade(String),
+}
+
+/// A receipt with its server's signature. It names the signer by key, so that it needs no
+/// validator set and a read replica can sign one.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SignedReceipt {
+    /// The statement.
+    pub body: ReadReceipt,
+    /// The server's key.
+    pub signer: PublicKey,
+    /// The signature.
+    pub signature: Signature,
+}
+
+/// A commit certificate without the payload, which could exceed the size limit of evidence.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+#[allow(missing_docs)]
+pub struct OmittedEntry {
+    pub position: Position,
+    pub height: Height,
+    pub timestamp: Timestamp,
+    pub envelope: Envelope,
+    pub signature: Signature,
+    pub merkle_path: Vec<Digest>,
+    pub head: Arc<CertifiedHead>,
+}
+
+/// The accusation that a receipt is false (T2).
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FalseRead {
+    /// The receipt.
+    pub receipt: SignedReceipt,
+    /// An entry that its search omits. Other faults need only the receipt.
+    pub omitted: Option<Box<OmittedEntry>>,
+}
+
+/// The result of judging a receipt.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Verdict {
+    /// Nothing shows a fault of the signer.
+    Correct,
+    /// No honest server signs the receipt.
+    Faulty(ReadFault),
+    /// The signature is invalid, so the receipt proves nothing.
+    Unsigned,
+    /// A head names this validator set, which the verifier does not know.
+    Undecided(Digest),
+}
+
+/// Why a receipt is false.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum ReadFault {
+    #[error("the served head is not certified: {0}")]
+    Head(CertificateError),
+    #[error("the entries served for positions {} to {} are not certified history", .0.start, .0.end.saturating_sub(1))]
+    Entries(Range<u64>),
+    #[error("the search result omits the certified entry at position {0}")]
+    Omission(Position),
+}
+
+/// Returns the served leaves of `entries`: for each its leaf hash or, if its payload does not
+/// match its envelope, a hash of the leaf and of that payload.
+pub fn hash_served_entries(entries: &[Entry]) -> Vec<Digest> {
+    let payloads = entries.iter().map(|entry| [entry.request.get_payload()]);
+    let payload_digests = Digest::hash_messages(payloads);
+    let mut leaves = Entry::compute_leaf_hashes(entries);
+    for ((leaf, entry), digest) in leaves.iter_mut().zip(entries).zip(payload_digests) {
+        if digest != entry.request.get_payload_digest() {
+            *leaf = Digest::hash_parts(&[&[PAYLOAD_MISMATCH_PREFIX], &leaf.0, &digest.0]);
+        }
+    }
+    leaves
+}
+
+impl Signable for ReadReceipt {
+    const DOMAIN: &str = "kiravale/read-receipt/v1";
+}
+
+impl ReadReceipt {
+    /// Signs the receipt. An honest server first calls [`ReadReceipt::verify_content`] (T3).
+    pub fn sign(self, ledger_id: &Digest, key: &SecretKey) -> SignedReceipt {
+        let signature = key.sign(&self.get_signing_message(ledger_id));
+        SignedReceipt { body: self, signer: key.get_public_key(), signature }
+    }
+
+    /// Verifies the proofs against the head's root, in logarithmic time. It verifies no vote.
+    pub fn verify_content(&self) -> Result<(), ReadFault> {
+        let header = self.head.as_ref().map(|head| &head.header);
+        let (entry_count, root) =
+            header.map_or((0, &Digest::ZERO), |header| (header.entry_count, &header.tree_root));
+        let verify_entry = |entry: &ServedEntry| {
+            let (index, path) = (entry.position.0, &entry.merkle_path);
+            merkle::verify_inclusion_proof(entry.leaf, index, path, entry_count, root)
+                .then_some(())
+                .ok_or(ReadFault::Entries(index..index.saturating_add(1)))
+        };
+        match &self.content {
+            ServedContent::Head => Ok(()),
+            ServedContent::Range(ServedRange { start, end, subtree_hashes, proof }) => {
+                merkle::verify_subtrees(start.0..end.0, subtree_hashes, proof, entry_count, root)
+                    .then_some(())
+                    .ok_or(ReadFault::Entries(start.0..end.0))
+            }
+            ServedContent::Entry(entry) => verify_entry(entry),
+            ServedContent::Search(search) => search.entries.iter().try_for_each(verify_entry),
+        }
+    }
+}
+
+impl ServedRange {
+    /// Describes `entries`, served from `start` with `proof`, by hashing all of their bytes.
+    pub fn hash_entries(start: Position, entries: &[Entry], proof: Vec<Digest>) -> Self {
+        let end = Position(start.0.saturating_add(entries.len() as u64));
+        let subtree_hashes = merkle::hash_subtrees(&hash_served_entries(entries), start.0);
+        Self { start, end, subtree_hashes, proof }
+    }
+}
+
+impl ServedEntry {
+    /// Describes `entry`, served with `merkle_path`, by hashing all of its bytes.
+    pub fn hash_entry(entry: &Entry, merkle_path: Vec<Digest>) -> Self {
+        let leaf = hash_served_entries(std::slice::from_ref(entry))[0];
+        Self { position: entry.position, leaf, merkle_path }
+    }
+}
+
+impl SearchQuery {
+    /// Returns whether a search must find the entry with `envelope`. System entries are exempt.
+    pub fn matches(&self, envelope: &Envelope) -> bool {
+        let Envelope { client, request_id, kind, trade_id, .. } = envelope;
+        !kind.is_system()
+            && match self {
+                Self::Request(key) => key.client == *client && key.request_id == *request_id,
+                Self::Trade(expected) => expected == trade_id,
+            }
+    }
+}
+
+impl SignedReceipt {
+    /// Returns whether `signer` signed the receipt for the ledger `ledger_id`.
+    pub fn verify_signature(&self, ledger_id: &Digest) -> bool {
+        self.signer.verify(&self.body.get_signing_message(ledger_id), &self.signature)
+    }
+}
+
+impl From<&CommitCertificate> for OmittedEntry {
+    fn from(CommitCertificate { entry, merkle_path, head, .. }: &CommitCertificate) -> Self {
+        Self {
+            position: entry.position,
+            height: entry.height,
+            timestamp: entry.timestamp,
+            envelope: entry.request.to_envelope(),
+            signature: entry.request.get_signature(),
+            merkle_path: merkle_path.clone(),
+            head: head.clone(),
+        }
+    }
+}
+
+impl OmittedEntry {
+    /// Returns whether `search` should list this entry and does not. It verifies no vote.
+    fn is_omitted_from(&self, search: &ServedSearch) -> bool {
+        let signed_envelope = [&self.envelope.to_bytes()[..], &self.signature.0].concat();
+        let leaf = Entry::hash_envelope(self.height, self.timestamp, &signed_envelope);
+        let (path, header) = (&self.merkle_path, &self.head.header);
+        (search.start..search.end).contains(&self.position)
+            && !search.positions.contains(&self.position)
+            && search.query.matches(&self.envelope)
+            && merkle::verify_inclusion_proof(
+                leaf,
+                self.position.0,
+                path,
+                header.entry_count,
+                &header.tree_root,
+            )
+    }
+}
+
+impl From<SignedReceipt> for FalseRead {
+    fn from(receipt: SignedReceipt) -> Self {
+        Self { receipt, omitted: None }
+    }
+}
+
+impl FalseRead {
+    /// Judges the receipt offline. `find_committee` returns the validator set with a given hash.
+    /// The caller decides whether the signer is a validator, and whether the evidence is new.
+    pub fn judge_receipt<'a>(
+        &self,
+        ledger_id: &Digest,
+        find_committee: impl Fn(&Digest) -> Option<&'a Committee>,
+    ) -> Verdict {
+        let receipt = &self.receipt.body;
+        if !self.receipt.verify_signature(ledger_id) {
+            return Verdict::Unsigned;
+        }
+        if let Err(fault) = receipt.verify_content() {
+            return Verdict::Faulty(fault);
+        }
+        let verify_head = |head: &CertifiedHead| {
+            let hash = head.header.validator_set_hash;
+            find_committee(&hash).map(|committee| head.verify(committee)).ok_or(hash)
+        };
+        match receipt.head.as_deref().map(verify_head) {
+            Some(Err(hash)) => return Verdict::Undecided(hash),
+            Some(Ok(Err(error))) => return Verdict::Faulty(ReadFault::Head(error)),
+            Some(Ok(Ok(()))) | None => {}
+        }
+        match (&receipt.content, &self.omitted) {
+            (ServedContent::Search(search), Some(omitted)) if omitted.is_omitted_from(search) => {
+                match verify_head(&omitted.head) {
+                    Ok(Ok(())) => Verdict::Faulty(ReadFault::Omission(omitted.position)),
+                    Ok(Err(_)) => Verdict::Correct,
+                    Err(hash) => Verdict::Undecided(hash),
+                }
+            }
+            _ => Verdict::Correct,
+        }
+    }
+}
+
+impl ReadFault {
+    /// Returns the positions that the signer must serve correctly before a switch back (S2).
+    pub fn get_positions(&self) -> Option<Range<u64>> {
+        match self {
+            Self::Head(_) => None,
+            Self::Entries(positions) => Some(positions.clone()),
+            Self::Omission(position) => Some(position.0..position.0 + 1),
+        }
+    }
+}
