@@ -10,10 +10,13 @@ use std::process::ExitCode;
 use anyhow::{Context, Result};
 use clap::Parser;
 use kiravale_harness::bench::{BenchOptions, run_bench};
+use tokio::runtime::Builder;
 
 use commands::{
     demo, devnet, genesis, get, init, keygen, reconstruct_log, run, status, submit, verify,
 };
+
+const MAX_WORKER_COUNT: usize = 8;
 
 // Validators free most buffers on another thread than the allocating one, which glibc does slowly.
 #[global_allocator]
@@ -33,7 +36,7 @@ enum Command {
     Run(run::Arguments),
     /// Replace a lost vote log, after more than f validators have lost theirs
     ReconstructLog(reconstruct_log::Arguments),
-    /// Sign and submit a record, and wait for its commit certificate
+    /// Sign and submit a record or a file of records, and wait for the commit certificates
     Submit(submit::Arguments),
     /// Read and verify one entry, by position or by request id
     Get(get::Arguments),
@@ -66,7 +69,7 @@ fn execute_command(command: Command) -> Result<()> {
         Command::Init(arguments) => init::initialize_validator(&arguments),
         Command::Run(arguments) => run::run_validator(&arguments),
         Command::ReconstructLog(arguments) => reconstruct_log::reconstruct_log(&arguments),
-        Command::Submit(arguments) => run_async(submit::submit_record(&arguments)),
+        Command::Submit(arguments) => run_parallel(submit::submit_record(&arguments)),
         Command::Get(arguments) => run_async(get::get_record(&arguments)),
         Command::Status(arguments) => run_async(status::print_statuses(&arguments)),
         Command::Verify(arguments) => verify::verify_certificate(&arguments),
@@ -77,7 +80,18 @@ fn execute_command(command: Command) -> Result<()> {
 }
 
 fn run_async(command: impl Future<Output = Result<()>>) -> Result<()> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    run_on_runtime(Builder::new_current_thread(), command)
+}
+
+/// Runs a command whose tasks need several cores.
+fn run_parallel(command: impl Future<Output = Result<()>>) -> Result<()> {
+    let mut builder = Builder::new_multi_thread();
+    builder.worker_threads(std::thread::available_parallelism()?.get().min(MAX_WORKER_COUNT));
+    run_on_runtime(builder, command)
+}
+
+fn run_on_runtime(mut builder: Builder, command: impl Future<Output = Result<()>>) -> Result<()> {
+    let runtime = builder.enable_all().build()?;
     let result = runtime.block_on(command);
     // Dropping the runtime would wait for a pending DNS query, beyond the command's timeout.
     runtime.shutdown_background();

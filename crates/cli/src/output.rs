@@ -5,6 +5,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
 use tempfile::NamedTempFile;
 
@@ -34,16 +35,40 @@ impl OutputFile {
     }
 
     /// Writes and syncs `content`, and moves the file to its path.
-    pub fn write_content(self, content: impl AsRef<[u8]>) -> Result<()> {
-        let Self { path, mut temporary_file } = self;
+    pub fn write_content(mut self, content: impl AsRef<[u8]>) -> Result<()> {
+        self.write_all(content.as_ref())?;
+        self.finish()
+    }
+
+    /// Syncs what was written, and moves the file to its path.
+    pub fn finish(self) -> Result<()> {
+        let Self { path, temporary_file } = self;
         let write = || -> io::Result<()> {
-            temporary_file.write_all(content.as_ref())?;
             temporary_file.as_file().sync_all()?;
             temporary_file.persist_noclobber(&path)?;
             Ok(())
         };
         write().with_context(|| format!("cannot write {path:?}"))
     }
+}
+
+impl Write for OutputFile {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.temporary_file.as_file().write(bytes).map_err(|error| {
+            io::Error::new(error.kind(), format!("cannot write {:?}: {error}", self.path))
+        })
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// Returns a bar on standard error that is drawn only on a terminal, and erased when dropped.
+pub fn create_progress_bar(record_count: u64) -> ProgressBar {
+    let template = "{wide_bar} {human_pos}/{human_len} records, {per_sec:0}, {eta} left";
+    let style = ProgressStyle::with_template(template).expect("the template is constant");
+    ProgressBar::new(record_count).with_style(style)
 }
 
 /// Prints a line to standard output. A closed pipe is no error, so the exit status still reports

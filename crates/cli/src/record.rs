@@ -23,7 +23,7 @@ pub struct RecordArguments {
     payload_output: Option<PathBuf>,
     /// Print the commit certificate as JSON instead of the record as text
     #[arg(long)]
-    json: bool,
+    pub json: bool,
 }
 
 /// The open destinations of a record.

@@ -24,6 +24,7 @@ mod connection;
 mod consortium;
 mod error;
 mod reads;
+pub mod record_file;
 mod status;
 mod submission;
 mod validator_client;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use kiravale_client::{Client, ClientConfig, Consortium};
-use kiravale_types::{Genesis, PublicKey, ValidatorIndex};
+use kiravale_types::{Genesis, PublicKey, SecretKey, ValidatorIndex};
 
 use super::GenesisArgument;
 use crate::signals::StopSignals;
@@ -33,14 +33,16 @@ pub struct Connection {
     /// The value of `--validator`.
     pub validator: Option<ValidatorIndex>,
     pub timeout: Duration,
+    pub config: ClientConfig,
     consortium: Arc<Consortium>,
+    key: Arc<SecretKey>,
 }
 
 impl ConnectionArguments {
     /// Reads the files. The client connects at its first call.
     pub fn open_connection(&self) -> Result<Connection> {
         let consortium = Consortium::new(self.genesis.read_genesis()?);
-        let key = super::read_key(&self.key)?;
+        let key = Arc::new(super::read_key(&self.key)?);
         let validator = self.validator.map(ValidatorIndex);
         if let Some(index) = validator {
             let committee = consortium.get_committee();
@@ -52,10 +54,10 @@ impl ConnectionArguments {
         }
         let public_key = key.get_public_key();
         let config = ClientConfig { home: validator, ..ClientConfig::default() };
-        let client = Client::new(consortium.clone(), Arc::new(key), config)
+        let client = Client::new(consortium.clone(), key.clone(), config.clone())
             .with_context(|| format!("cannot use key file {:?}", self.key))?;
         let timeout = Duration::from_secs(self.timeout_s);
-        Ok(Connection { client, public_key, validator, timeout, consortium })
+        Ok(Connection { client, public_key, validator, timeout, config, consortium, key })
     }
 }
 
@@ -64,13 +66,23 @@ impl Connection {
         self.consortium.get_genesis()
     }
 
+    /// Returns a further client of the same key, with its own connections.
+    pub fn create_client(&self, config: ClientConfig) -> Result<Client> {
+        Ok(Client::new(self.consortium.clone(), self.key.clone(), config)?)
+    }
+
+    /// Waits for `response` until the timeout.
+    pub async fn limit_wait<T>(&self, response: impl Future<Output = T>) -> Result<T> {
+        tokio::time::timeout(self.timeout, response).await.map_err(|_| {
+            anyhow!("timeout after {:?}; `kiravale status` shows the validators", self.timeout)
+        })
+    }
+
     /// Waits for `response` until the timeout or a stop signal.
     pub async fn wait_for_response<T>(&self, response: impl Future<Output = T>) -> Result<T> {
         let mut signals = StopSignals::install()?;
         tokio::select! {
-            result = tokio::time::timeout(self.timeout, response) => result.map_err(|_| {
-                anyhow!("timeout after {:?}; `kiravale status` shows the validators", self.timeout)
-            }),
+            result = self.limit_wait(response) => result,
             name = signals.receive_signal() => Err(anyhow!("interrupted by {name}")),
         }
     }

@@ -9,10 +9,10 @@ use crate::support::{
     BackgroundCommand, Workspace, assert_contains, lock_cluster_tests, wait_until,
 };
 
-const CLIENT: &str =
+pub const CLIENT: &str =
     "--genesis kiravale-devnet/genesis.json --key kiravale-devnet/keys/client-0.key";
 
-fn start_devnet(workspace: &Workspace, arguments: &str) -> BackgroundCommand {
+pub fn start_devnet(workspace: &Workspace, arguments: &str) -> BackgroundCommand {
     let mut devnet = workspace.start_command(&format!("devnet {arguments}"));
     devnet.wait_for_output("Press Ctrl-C");
     assert_eq!(workspace.find_processes().len(), 4);

@@ -1,10 +1,13 @@
 //! `kiravale submit`.
 
+mod file;
+
 use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
+use kiravale_client::record_file::parse_kind;
 use kiravale_client::{Error, Record};
 use kiravale_types::limits::MAX_PAYLOAD_BYTES;
 use kiravale_types::text_file::read_to_limit;
@@ -15,18 +18,21 @@ use crate::record::RecordArguments;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The kind of record
-    #[arg(long, value_enum, ignore_case = true)]
-    kind: RecordKind,
+    /// The kind of record: letter_of_credit, shipment_handoff or payment_release
+    #[arg(long, value_parser = parse_kind, required_unless_present = "file")]
+    kind: Option<EntryKind>,
     /// The trade that the record belongs to, at most 128 bytes
-    #[arg(long, value_name = "TEXT")]
-    trade_id: String,
+    #[arg(long, value_name = "TEXT", required_unless_present = "file")]
+    trade_id: Option<String>,
     #[command(flatten)]
     payload: PayloadArguments,
     /// A UUID that is unique for this key, such as a payment's UETR. Submitting the same record
     /// with the same id again returns the original position [default: a new UUIDv7]
     #[arg(long, value_name = "UUID")]
     request_id: Option<RequestId>,
+    /// With --file, write each row's line, request id and position to this new JSON Lines file
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["payload", "payload_file"])]
+    results_output: Option<PathBuf>,
     #[command(flatten)]
     connection: ConnectionArguments,
     #[command(flatten)]
@@ -42,23 +48,26 @@ struct PayloadArguments {
     /// The file that holds the payload, at most 256 KiB, or `-` for standard input
     #[arg(long, value_name = "FILE")]
     payload_file: Option<PathBuf>,
-}
-
-#[derive(Clone, Copy, clap::ValueEnum)]
-#[value(rename_all = "snake_case")]
-enum RecordKind {
-    #[value(alias = "letter-of-credit")]
-    LetterOfCredit,
-    #[value(alias = "shipment-handoff")]
-    ShipmentHandoff,
-    #[value(alias = "payment-release")]
-    PaymentRelease,
+    /// Submit every row of this JSON Lines or CSV file, or of standard input for `-`. The fields
+    /// are kind, trade_id, payload or payload_base64, and optionally request_id
+    #[arg(long, value_name = "FILE", conflicts_with_all = [
+        "kind", "trade_id", "request_id", "certificate_output", "payload_output"
+    ])]
+    file: Option<PathBuf>,
 }
 
 pub async fn submit_record(arguments: &Arguments) -> Result<()> {
+    if let Some(path) = &arguments.payload.file {
+        let connection = arguments.connection.open_connection()?;
+        let results_path = arguments.results_output.as_deref();
+        return file::submit_file(path, results_path, arguments.record.json, &connection).await;
+    }
+    let (Some(kind), Some(trade_id)) = (arguments.kind, &arguments.trade_id) else {
+        unreachable!("--kind and --trade-id are required without --file")
+    };
     let request_id = arguments.request_id.unwrap_or_else(RequestId::generate);
     let payload = arguments.payload.read_payload()?;
-    let record = Record::new(arguments.kind.into(), arguments.trade_id.clone(), payload);
+    let record = Record::new(kind, trade_id, payload);
     let connection = arguments.connection.open_connection()?;
     let output = arguments.record.open_output()?;
     let submission = connection.client.submit(record.with_request_id(request_id));
@@ -93,15 +102,5 @@ impl PayloadArguments {
             File::open(path).and_then(|file| read_to_limit(file, MAX_PAYLOAD_BYTES))
         };
         payload.with_context(|| format!("cannot read payload file {path:?}"))
-    }
-}
-
-impl From<RecordKind> for EntryKind {
-    fn from(kind: RecordKind) -> Self {
-        match kind {
-            RecordKind::LetterOfCredit => Self::LetterOfCredit,
-            RecordKind::ShipmentHandoff => Self::ShipmentHandoff,
-            RecordKind::PaymentRelease => Self::PaymentRelease,
-        }
     }
 }

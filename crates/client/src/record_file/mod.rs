@@ -1,0 +1,245 @@
+//! Reads records from JSON Lines or CSV. `docs/bulk.md` specifies both forms.
+
+mod csv;
+mod lines;
+#[cfg(test)]
+mod tests;
+
+use std::collections::HashMap;
+use std::io::BufRead;
+
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use kiravale_types::limits::{MAX_PAYLOAD_BYTES, MAX_TRADE_ID_BYTES};
+use kiravale_types::{EntryKind, RequestId};
+use serde_json::value::RawValue;
+use sha2::{Digest, Sha256};
+
+use self::csv::Header;
+use self::lines::LineReader;
+use crate::Record;
+
+/// The most rows of one file. The reader keeps about 50 bytes per row.
+pub const MAX_ROW_COUNT: usize = 20_000_000;
+/// It admits the largest payload with every byte as a JSON escape sequence.
+const MAX_ROW_BYTES: usize = 2 << 20;
+/// A CSV header must be among this many lines, after titles and blank lines.
+const MAX_HEADER_LINE_NUMBER: u64 = 20;
+
+/// An iterator over the rows of a file. After a malformed row it continues with the next one, if
+/// that can be located.
+///
+/// A row without a `request_id` gets one that depends only on its content and on the number of
+/// identical rows before it. Reading the file again, even with other rows corrected, added or
+/// reordered, therefore yields the same ids.
+pub struct RecordReader<R> {
+    lines: LineReader<R>,
+    format: Format,
+    /// The line of each request id so far.
+    line_numbers: HashMap<RequestId, u64>,
+    /// For content that has repeated: its first id, and its number of repetitions.
+    repetition_counts: HashMap<RequestId, u64>,
+}
+
+/// A record and the line on which it starts, from 1.
+#[derive(Debug, Clone, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub struct Row {
+    pub line_number: u64,
+    pub record: Record,
+}
+
+/// Why a row is not a record.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("line {line_number}: {message}")]
+#[allow(missing_docs)]
+pub struct RowError {
+    pub line_number: u64,
+    pub message: String,
+}
+
+enum Format {
+    Unknown,
+    JsonLines,
+    Csv(Header),
+    /// The start of the next row is unknown.
+    Failed,
+}
+
+struct Fields {
+    kind: String,
+    trade_id: String,
+    payload: Option<String>,
+    payload_base64: Option<String>,
+    request_id: Option<String>,
+}
+
+#[derive(serde::Deserialize)]
+#[serde(deny_unknown_fields)]
+struct JsonRow<'a> {
+    kind: String,
+    trade_id: String,
+    #[serde(borrow)]
+    payload: Option<&'a RawValue>,
+    payload_base64: Option<String>,
+    request_id: Option<String>,
+}
+
+impl<R: BufRead> RecordReader<R> {
+    /// `input` is UTF-8 without a byte-order mark. Its first lines decide the format.
+    pub fn new(input: R) -> Self {
+        Self {
+            lines: LineReader::new(input),
+            format: Format::Unknown,
+            line_numbers: HashMap::new(),
+            repetition_counts: HashMap::new(),
+        }
+    }
+
+    /// The outer error ends the file, and the inner one only its row.
+    fn read_row(&mut self) -> Result<Option<Result<Row, RowError>>, RowError> {
+        let mut has_title = false;
+        while let Some(line) = self.lines.read_line()? {
+            let line_number = self.lines.line_number;
+            let build_error = |message| RowError { line_number, message };
+            let fields = match &self.format {
+                _ if line.trim().is_empty() => continue,
+                Format::Unknown | Format::JsonLines if !has_title && is_json_object(&line) => {
+                    self.format = Format::JsonLines;
+                    parse_json_row(&line)
+                }
+                Format::JsonLines => Err("expected a JSON object".into()),
+                Format::Csv(header) => {
+                    let cells = header.read_cells(line, &mut self.lines)?;
+                    if cells.iter().all(|cell| cell.trim().is_empty()) {
+                        continue;
+                    }
+                    header.assign_fields(cells)
+                }
+                Format::Unknown | Format::Failed => {
+                    match Header::parse(&line).map_err(build_error)? {
+                        Some(header) => (self.format, has_title) = (Format::Csv(header), false),
+                        None if line_number < MAX_HEADER_LINE_NUMBER => has_title = true,
+                        None => return Err(build_format_error()),
+                    }
+                    continue;
+                }
+            };
+            if self.line_numbers.len() == MAX_ROW_COUNT {
+                return Err(build_error(format!("the file exceeds {MAX_ROW_COUNT} rows")));
+            }
+            let record = fields.and_then(|fields| self.build_record(fields, line_number));
+            return Ok(Some(record.map(|record| Row { line_number, record }).map_err(build_error)));
+        }
+        if has_title { Err(build_format_error()) } else { Ok(None) }
+    }
+
+    fn build_record(&mut self, fields: Fields, line_number: u64) -> Result<Record, String> {
+        let kind = parse_kind(&fields.kind)?;
+        let trade_id = fields.trade_id.trim().to_owned();
+        if !(1..=MAX_TRADE_ID_BYTES).contains(&trade_id.len()) {
+            let length = trade_id.len();
+            return Err(format!("trade_id has {length} bytes, expected 1 to {MAX_TRADE_ID_BYTES}"));
+        }
+        let payload = decode_payload(fields.payload, fields.payload_base64)?;
+        let request_id = match fields.request_id.as_deref().map(str::trim) {
+            None | Some("") => self.derive_request_id(kind, &trade_id, &payload),
+            Some(text) => text.parse().map_err(|_| format!("request_id {text:?} is not a UUID"))?,
+        };
+        if let Some(earlier) = self.line_numbers.insert(request_id, line_number) {
+            return Err(format!("request_id {request_id} is also that of line {earlier}"));
+        }
+        Ok(Record { request_id, kind, trade_id, payload: payload.into() })
+    }
+
+    fn derive_request_id(&mut self, kind: EntryKind, trade_id: &str, payload: &[u8]) -> RequestId {
+        let content = Sha256::new()
+            .chain_update(b"kiravale/row-id/v1\0")
+            .chain_update([kind as u8, trade_id.len() as u8])
+            .chain_update(trade_id)
+            .chain_update(payload);
+        let build_id = |repetition_count: u64| {
+            let digest = content.clone().chain_update(repetition_count.to_le_bytes()).finalize();
+            let bytes = digest[..16].try_into().expect("a digest has 32 bytes");
+            RequestId::from(uuid::Builder::from_custom_bytes(bytes).into_uuid())
+        };
+        let first_id = build_id(0);
+        if !self.line_numbers.contains_key(&first_id) {
+            return first_id;
+        }
+        let repetition_count = self.repetition_counts.entry(first_id).or_default();
+        *repetition_count += 1;
+        build_id(*repetition_count)
+    }
+}
+
+impl<R: BufRead> Iterator for RecordReader<R> {
+    type Item = Result<Row, RowError>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        if matches!(self.format, Format::Failed) {
+            return None;
+        }
+        self.read_row().unwrap_or_else(|error| {
+            self.format = Format::Failed;
+            Some(Err(error))
+        })
+    }
+}
+
+/// Parses the name of a kind that clients may author, in any letter case, with `_`, `-` or spaces.
+pub fn parse_kind(name: &str) -> Result<EntryKind, String> {
+    match normalize_name(name).as_str() {
+        "letter_of_credit" => Ok(EntryKind::LetterOfCredit),
+        "shipment_handoff" => Ok(EntryKind::ShipmentHandoff),
+        "payment_release" => Ok(EntryKind::PaymentRelease),
+        _ => Err(format!(
+            "kind is {name:?}, expected letter_of_credit, shipment_handoff or payment_release"
+        )),
+    }
+}
+
+fn normalize_name(name: &str) -> String {
+    name.trim().to_ascii_lowercase().replace([' ', '-'], "_")
+}
+
+fn is_json_object(line: &str) -> bool {
+    line.trim_start().starts_with('{')
+}
+
+fn build_format_error() -> RowError {
+    let message = "expected one JSON object per line, or a CSV header with the columns kind, \
+                   trade_id and payload";
+    RowError { line_number: 1, message: message.into() }
+}
+
+fn parse_json_row(line: &str) -> Result<Fields, String> {
+    // The parser sees one line, so the line number in its messages is always 1.
+    let describe = |error: serde_json::Error| error.to_string().replace(" at line 1 ", " at ");
+    let JsonRow { kind, trade_id, payload, payload_base64, request_id } =
+        serde_json::from_str(line.trim_end()).map_err(describe)?;
+    let payload = payload.map(RawValue::get).map(|json| {
+        if json.starts_with('"') { serde_json::from_str(json) } else { Ok(json.to_owned()) }
+    });
+    let payload = payload.transpose().map_err(describe)?;
+    Ok(Fields { kind, trade_id, payload, payload_base64, request_id })
+}
+
+fn decode_payload(text: Option<String>, base64: Option<String>) -> Result<Vec<u8>, String> {
+    let payload = match (text, base64) {
+        (None, None) => return Err("expected payload or payload_base64".into()),
+        (Some(text), base64) if base64.as_ref().is_none_or(String::is_empty) => text.into_bytes(),
+        (Some(text), _) if !text.is_empty() => {
+            return Err("expected only one of payload and payload_base64".into());
+        }
+        (_, base64) => (BASE64_STANDARD.decode(base64.unwrap_or_default().trim()))
+            .map_err(|error| format!("payload_base64 is not standard Base64: {error}"))?,
+    };
+    if payload.len() > MAX_PAYLOAD_BYTES {
+        let length = payload.len();
+        return Err(format!(
+            "the payload has {length} bytes, expected at most {MAX_PAYLOAD_BYTES}"
+        ));
+    }
+    Ok(payload)
+}

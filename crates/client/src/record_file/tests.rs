@@ -1,0 +1,108 @@
+use std::io::BufReader;
+
+use super::*;
+
+const CLEAN_CSV: &str = "kind,trade_id,payload\nletter_of_credit,LC-1,issued\n\
+                         payment_release,LC-1,\"a,\"\"b\"\";\r\nc\"\n";
+
+/// The buffer of one byte splits every CRLF and every multibyte character.
+fn read_rows(text: impl AsRef<[u8]>) -> Vec<Result<Row, RowError>> {
+    RecordReader::new(BufReader::with_capacity(1, text.as_ref())).collect()
+}
+
+fn read_records(text: &str) -> Vec<Record> {
+    read_rows(text).into_iter().map(|row| row.unwrap().record).collect()
+}
+
+fn read_errors(text: impl AsRef<[u8]>) -> Vec<String> {
+    read_rows(text).into_iter().filter_map(|row| Some(row.err()?.to_string())).collect()
+}
+
+#[test]
+fn every_spelling_of_a_file_yields_the_same_records_and_ids() {
+    let expected = read_records(CLEAN_CSV);
+    assert_eq!(expected[1].payload, "a,\"b\";\r\nc");
+    let quoted = "\"a,\"\"b\"\";\r\nc\"";
+    for text in [
+        format!("Report\r\n\r\nKind;Trade ID;Payload;\r\nLetter of Credit; LC-1 ;issued;\r\n;;;\r\nPAYMENT-RELEASE;LC-1;{quoted};"),
+        format!("payload\tkind\ttrade_id\rissued\tletter_of_credit\tLC-1\r{quoted}\tpayment_release\tLC-1\r"),
+        format!("sep=|\n\"kind\"|\"trade_id\"|\"payload\"|request_id\n\"letter_of_credit\"|LC-1|issued|\npayment_release|LC-1|{quoted}|\n\n"),
+        r#"
+        {"kind": "letter_of_credit", "trade_id": "LC-1", "payload_base64": "aXNzdWVk"}
+
+        {"kind": "payment_release", "trade_id": "LC-1", "payload": "a,\"b\";\r\nc", "request_id": null}"#.into(),
+    ] {
+        assert_eq!(read_records(&text), expected, "{text}");
+    }
+}
+
+#[test]
+fn derived_ids_are_frozen_and_survive_edits_of_other_rows() {
+    let header = "kind,trade_id,payload\n";
+    let (first, second) = ("letter_of_credit,LC-1,issued\n", "payment_release,LC-1,paid\n");
+    let read_ids = |rows: &[&str]| -> Vec<_> {
+        let records = read_records(&(header.to_owned() + &rows.concat()));
+        records.iter().map(|record| record.request_id.to_string()).collect()
+    };
+    let ids = read_ids(&[first, first, first]);
+    assert_eq!(
+        ids[..2],
+        ["e8a364f5-af7b-8b08-a412-d3722d6ab78f", "5629285b-c9b8-8725-805e-96d50ca21493"]
+    );
+    assert!(!ids[..2].contains(&ids[2]));
+    let edited_ids = read_ids(&[second, first, second, first]);
+    assert_eq!([&edited_ids[1], &edited_ids[3]], [&ids[0], &ids[1]]);
+}
+
+#[test]
+fn a_json_value_as_payload_keeps_its_exact_text() {
+    let row = r#"{"kind":"payment_release","trade_id":"é","payload": {"amount": 1.10, "a":1e999}}"#;
+    assert_eq!(read_records(row)[0].payload, r#"{"amount": 1.10, "a":1e999}"#);
+}
+
+#[test]
+fn each_bad_row_is_reported_with_its_line() {
+    let id = "eb6305c9-1f7f-49de-aed0-16487c27b42d";
+    let long_payload = "x".repeat(MAX_PAYLOAD_BYTES + 1);
+    let errors = read_errors(format!(
+        "kind,trade_id,payload,request_id\r\npayment_release,A,\"two\r\nlines\",{id}\r\n\
+         seal,A,x,\r\npayment_release,,x,\r\npayment_release,A,x,7\r\npayment_release,A\r\n\
+         payment_release,A,1,,000\r\npayment_release,A,x,{id}\r\npayment_release,A,{long_payload},\r\n\
+         payment_release,A,\"open,\r\npayment_release,A,x,\r\n"
+    ));
+    let expected = [
+        "line 4: kind is \"seal\"",
+        "line 5: trade_id has 0 bytes",
+        "line 6: request_id \"7\" is not a UUID",
+        "line 7: the row has 2 cells, expected 4",
+        "line 8: cell 5 has no column name",
+        "line 9: request_id eb6305c9-1f7f-49de-aed0-16487c27b42d is also that of line 2",
+        "line 10: the payload has 262145 bytes",
+        "line 11: a quoted cell has no closing quote",
+    ];
+    assert_eq!(errors.len(), expected.len(), "{errors:#?}");
+    for (error, expected) in errors.iter().zip(expected) {
+        assert!(error.starts_with(expected), "{error}");
+    }
+}
+
+#[test]
+fn a_file_that_cannot_be_read_unambiguously_is_refused() {
+    let long_line = vec![b'{'; MAX_ROW_BYTES + 1];
+    let cases: [(&[u8], &str); 10] = [
+        (b"kind,trade_id,payload,amount\n", "line 1: unknown column \"amount\""),
+        (b"kind,trade_id,payload,Payload\n", "line 1: column \"payload\" appears twice"),
+        (b"payment_release,A,x\n", "line 1: expected one JSON object per line, or a CSV header"),
+        (b"[\n{\"kind\": \"payment_release\"}\n]", "line 1: expected one JSON object per line"),
+        (b"kind, trade_id, payload\npayment_release, A, x", "line 2: the header has spaces"),
+        (b"kind,trade_id,payload\npayment_release,A,\"x\"y", "line 2: text follows a closing"),
+        (b"kind,trade_id,payload\npayment_release,A,caf\xe9", "line 2: the text is not UTF-8"),
+        (b"\n{\"kind\": \"payment_release\", \"amount\": 1}", "line 2: unknown field `amount`"),
+        (br#"{"kind": "payment_release", "trade_id": "A"}"#, "line 1: expected payload or"),
+        (&long_line, "line 1: the line exceeds"),
+    ];
+    for (text, expected) in cases {
+        let errors = read_errors(text);
+        assert!(errors.len() == 1 && errors[0].starts_with(expected), "{errors:?}: {expected}");
+    }
+}
