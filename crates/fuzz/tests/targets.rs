@@ -31,6 +31,7 @@ define_tests! {
     certificate_file: 5000,
     key_file: 3000,
     config_file: 10_000,
+    record_file: 20_000,
     consensus: 20,
     vote_log_files: 20_000,
     vote_log_records: 1000,

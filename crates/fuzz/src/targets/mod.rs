@@ -4,6 +4,7 @@ mod client;
 mod consensus;
 mod formats;
 mod ledger;
+mod record_file;
 mod validator;
 mod vote_log;
 
@@ -19,6 +20,7 @@ pub fn create_target(name: &str) -> Option<Box<dyn Target>> {
         "certificate_file" => Box::new(formats::CertificateTarget),
         "key_file" => Box::new(formats::KeyFileTarget::new()),
         "config_file" => Box::new(formats::ConfigTarget),
+        "record_file" => Box::new(record_file::RecordFileTarget),
         "consensus" => Box::new(consensus::ConsensusTarget),
         "vote_log_files" => Box::new(vote_log::LogFileTarget::new()),
         "vote_log_records" => Box::new(vote_log::LogRecordTarget::new()),
