@@ -55,7 +55,8 @@ pub struct PeerStatus {
 }
 
 impl ValidatorStatus {
-    pub(crate) fn decode_message(
+    /// Converts the response of `validator`.
+    pub fn decode_message(
         validator: ValidatorIndex,
         message: &v1::ValidatorStatus,
     ) -> Result<Self, DecodeError> {

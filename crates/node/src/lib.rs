@@ -1,4 +1,4 @@
-//! The validator runtime: consensus driver, catch-up and gRPC API.
+//! The validator runtime: consensus driver, catch-up and client API.
 //!
 //! [`init_data_directory`] creates a validator's files, and [`run_node`] runs it as a process.
 
@@ -11,6 +11,7 @@ mod driver;
 #[cfg(feature = "fault-injection")]
 mod faults;
 mod instance;
+mod monitoring;
 mod node;
 mod process;
 mod queue;

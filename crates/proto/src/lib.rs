@@ -12,6 +12,9 @@ pub mod v1 {
     tonic::include_proto!("kiravale.v1");
 }
 
+/// The encoded `FileDescriptorSet` of `proto/`, for reflection.
+pub const FILE_DESCRIPTOR_SET: &[u8] = tonic::include_file_descriptor_set!("descriptors");
+
 /// The most requests of one stream that a validator holds unanswered. It reads no further request
 /// until it has answered one.
 pub const MAX_STREAM_REQUEST_COUNT: usize = 4096;

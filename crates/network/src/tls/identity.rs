@@ -9,7 +9,7 @@ use rustls::sign::{CertifiedKey, Signer, SigningKey, SingleCertAndKey};
 use rustls::{ClientConfig, ServerConfig, SignatureAlgorithm, SignatureScheme};
 
 use super::{
-    API_PROTOCOL, PinnedKeyVerifier, SERVER_NAME, build_provider, finish_client_config,
+    HTTP2_PROTOCOL, PinnedKeyVerifier, SERVER_NAME, build_provider, finish_client_config,
     start_client_config,
 };
 
@@ -26,14 +26,14 @@ impl Identity {
         Self::from_signer(KeySigner { public_key: key.get_public_key(), key: key.clone() })
     }
 
-    /// Builds the configuration of the gRPC API. Clients are authenticated above TLS.
+    /// Builds the configuration of the client API. Clients are authenticated above TLS.
     pub fn build_api_server_config(&self) -> Arc<ServerConfig> {
-        self.build_server_config(Arc::new(NoClientAuth), API_PROTOCOL)
+        self.build_server_config(Arc::new(NoClientAuth), &[HTTP2_PROTOCOL, b"http/1.1"])
     }
 
     /// Builds the configuration that accepts links from the holders of `peer_keys` only.
     pub fn build_peer_server_config(&self, peer_keys: Vec<PublicKey>) -> Arc<ServerConfig> {
-        self.build_server_config(Arc::new(PinnedKeyVerifier(peer_keys)), PEER_PROTOCOL)
+        self.build_server_config(Arc::new(PinnedKeyVerifier(peer_keys)), &[PEER_PROTOCOL])
     }
 
     /// Builds the configuration of a link to the holder of `peer_key`.
@@ -55,14 +55,14 @@ impl Identity {
     fn build_server_config(
         &self,
         verifier: Arc<dyn ClientCertVerifier>,
-        protocol: &[u8],
+        protocols: &[&[u8]],
     ) -> Arc<ServerConfig> {
         let mut config = ServerConfig::builder_with_provider(build_provider())
             .with_protocol_versions(&[&rustls::version::TLS13])
             .expect("the provider supports TLS 1.3")
             .with_client_cert_verifier(verifier)
             .with_cert_resolver(self.0.clone());
-        config.alpn_protocols = vec![protocol.to_vec()];
+        config.alpn_protocols = protocols.iter().map(|protocol| protocol.to_vec()).collect();
         config.session_storage = Arc::new(NoServerSessionStorage {});
         config.send_tls13_tickets = 0;
         Arc::new(config)

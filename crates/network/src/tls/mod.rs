@@ -22,12 +22,12 @@ pub use verifier::parse_certificate_key;
 
 /// The DNS name in every validator's certificate.
 pub const SERVER_NAME: &str = "validator.kiravale.invalid";
-/// The ALPN protocol of the gRPC API.
-const API_PROTOCOL: &[u8] = b"h2";
+/// The ALPN protocol of gRPC.
+pub const HTTP2_PROTOCOL: &[u8] = b"h2";
 
 /// Builds the configuration of a gRPC connection to the validator that holds `validator_key`.
 pub fn build_api_client_config(validator_key: PublicKey) -> Arc<ClientConfig> {
-    finish_client_config(start_client_config(validator_key).with_no_client_auth(), API_PROTOCOL)
+    finish_client_config(start_client_config(validator_key).with_no_client_auth(), HTTP2_PROTOCOL)
 }
 
 /// Returns [`SERVER_NAME`] as the argument of `TlsConnector::connect`.

@@ -1,16 +1,15 @@
-//! Accepts connections, and runs TLS, HTTP/2 and authentication on each within fixed limits.
+//! Accepts connections, and runs TLS and HTTP/2 or HTTP/1.1 on each within fixed limits.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{self, Either};
-use hyper::body::Incoming;
-use hyper::server::conn::http2::Builder;
+use futures::future::Either;
+use hyper::server::conn::{http1, http2};
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use kiravale_network::{socket, tls};
-use kiravale_proto::v1::ledger_server::{Ledger, LedgerServer};
-use kiravale_proto::{AUTHORIZATION_HEADER, CONNECTION_WINDOW_BYTES, STREAM_WINDOW_BYTES};
+use kiravale_proto::v1::ledger_server::Ledger;
+use kiravale_proto::{CONNECTION_WINDOW_BYTES, STREAM_WINDOW_BYTES};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
@@ -18,11 +17,13 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
-use tonic::Status;
-use tonic::codegen::Service;
+use tokio_rustls::server::TlsStream;
+use tonic::{Code, Status};
 
 use super::Handlers;
 use super::authentication::{AuthenticationError, Authenticator, KeyConnections};
+use super::grpc::build_retry_status;
+use super::routing::Services;
 
 /// Four connections for each of 2,000 member systems. Further ones are closed at once.
 const MAX_CONNECTION_COUNT: usize = 8192;
@@ -32,13 +33,16 @@ const MAX_UNAUTHENTICATED_COUNT: usize = 1024;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_STREAM_COUNT: u32 = 64;
 /// Four times the largest request, so that an oversized one is rejected without ending its stream.
-const MAX_MESSAGE_BYTES: usize = 1 << 20;
+pub(super) const MAX_MESSAGE_BYTES: usize = 1 << 20;
+const MAX_HTTP1_HEADER_BYTES: usize = 64 << 10;
+/// An HTTP/1.1 connection is closed if the next request's headers take longer to arrive.
+const HTTP1_IDLE_TIMEOUT: Duration = Duration::from_secs(75);
 /// A silent connection is sent a ping after this long, and closed if that stays unanswered.
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(20);
 /// `accept` fails while the process has no free file descriptor.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
-/// Serves `service` to registered keys. Each call carries its caller's `Role` as an extension.
+/// Serves `service`, the standard gRPC services and HTTP/JSON.
 pub(super) async fn accept_connections<S: AsyncRead + AsyncWrite + Send + Unpin + 'static>(
     handlers: &Arc<Handlers>,
     service: impl Ledger,
@@ -47,7 +51,7 @@ pub(super) async fn accept_connections<S: AsyncRead + AsyncWrite + Send + Unpin 
 ) {
     let config = tls::Identity::new(&handlers.context.key).build_api_server_config();
     let acceptor = TlsAcceptor::from(config);
-    let server = LedgerServer::new(service).max_decoding_message_size(MAX_MESSAGE_BYTES);
+    let services = Arc::new(Services::new(handlers, service));
     let unauthenticated = Arc::new(Semaphore::new(MAX_UNAUTHENTICATED_COUNT));
     let key_connections = KeyConnections::default();
     let mut connections = JoinSet::new();
@@ -66,41 +70,43 @@ pub(super) async fn accept_connections<S: AsyncRead + AsyncWrite + Send + Unpin 
         }
         let authenticator = Authenticator::new(handlers.clone(), key_connections.clone(), slot);
         let handshake = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(wrap_stream(stream)));
-        let server = server.clone();
+        let services = services.clone();
         connections.spawn(async move {
             if let Ok(Ok(stream)) = handshake.await {
-                serve_connection(stream, server, authenticator).await;
+                serve_connection(stream, services, authenticator).await;
             }
         });
     }
 }
 
 async fn serve_connection(
-    stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
-    server: LedgerServer<impl Ledger>,
+    stream: TlsStream<impl AsyncRead + AsyncWrite + Send + Unpin + 'static>,
+    services: Arc<Services<impl Ledger>>,
     authenticator: Authenticator,
 ) {
     let authenticator = Arc::new(Mutex::new(authenticator));
     let call_authenticator = authenticator.clone();
-    let service = service_fn(move |mut request: hyper::Request<Incoming>| {
-        let token = request.headers().get(AUTHORIZATION_HEADER);
-        match call_authenticator.lock().authenticate_call(token) {
-            Ok(role) => {
-                request.extensions_mut().insert(role);
-                Either::Left(server.clone().call(request))
-            }
-            Err(error) => Either::Right(future::ok(Status::from(error).into_http())),
-        }
-    });
-    let connection = Builder::new(TokioExecutor::new())
-        .timer(TokioTimer::new())
-        .max_concurrent_streams(MAX_STREAM_COUNT)
-        .initial_stream_window_size(STREAM_WINDOW_BYTES)
-        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-        .keep_alive_interval(KEEP_ALIVE_INTERVAL)
-        .keep_alive_timeout(KEEP_ALIVE_INTERVAL)
-        .auto_date_header(false)
-        .serve_connection(TokioIo::new(stream), service);
+    let service =
+        service_fn(move |request| services.route_call(&mut call_authenticator.lock(), request));
+    let connection = if stream.get_ref().1.alpn_protocol() == Some(tls::HTTP2_PROTOCOL) {
+        let connection = http2::Builder::new(TokioExecutor::new())
+            .timer(TokioTimer::new())
+            .max_concurrent_streams(MAX_STREAM_COUNT)
+            .initial_stream_window_size(STREAM_WINDOW_BYTES)
+            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+            .keep_alive_interval(KEEP_ALIVE_INTERVAL)
+            .keep_alive_timeout(KEEP_ALIVE_INTERVAL)
+            .auto_date_header(false)
+            .serve_connection(TokioIo::new(stream), service);
+        Either::Left(connection)
+    } else {
+        let connection = http1::Builder::new()
+            .timer(TokioTimer::new())
+            .header_read_timeout(HTTP1_IDLE_TIMEOUT)
+            .max_buf_size(MAX_HTTP1_HEADER_BYTES)
+            .serve_connection(TokioIo::new(stream), service);
+        Either::Right(connection)
+    };
     let mut connection = std::pin::pin!(connection);
     if timeout(HANDSHAKE_TIMEOUT, &mut connection).await.is_err()
         && authenticator.lock().is_authenticated()
@@ -114,7 +120,9 @@ impl From<AuthenticationError> for Status {
     fn from(error: AuthenticationError) -> Self {
         match error {
             AuthenticationError::Token(_) => Self::unauthenticated(error.to_string()),
-            AuthenticationError::ConnectionLimit(_) => Self::resource_exhausted(error.to_string()),
+            AuthenticationError::ConnectionLimit(_) => {
+                build_retry_status(Code::ResourceExhausted, error)
+            }
         }
     }
 }

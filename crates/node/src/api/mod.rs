@@ -1,17 +1,20 @@
 //! The client API.
 //!
-//! `admission`, `session` and `reads` are the handlers, in terms of ledger types. `grpc` converts
-//! their arguments and results, and `listener` accepts and authenticates connections. The threads
-//! of consensus only move outcomes into queues; proofs are built when a client reads them.
+//! `admission`, `session` and `reads` are the handlers, in terms of ledger types. `grpc` and
+//! `http` convert their arguments and results. `listener` accepts connections, and `routing`
+//! authenticates their calls. The threads of consensus only move outcomes into queues; proofs are
+//! built when a client reads them.
 
 mod admission;
 mod authentication;
 #[cfg(any(test, feature = "fault-injection"))]
 mod false_replies;
 mod grpc;
+mod http;
 mod listener;
 mod pending;
 mod reads;
+mod routing;
 mod session;
 #[cfg(test)]
 mod tests;

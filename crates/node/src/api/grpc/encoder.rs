@@ -124,7 +124,7 @@ pub(super) fn encode_status(status: &Status, ledger_bytes: u64) -> v1::Validator
     }
 }
 
-fn encode_refusal(cause: RefusalCause) -> v1::RefusalReason {
+pub(in crate::api) fn encode_refusal(cause: RefusalCause) -> v1::RefusalReason {
     match cause {
         RefusalCause::NotReady => v1::RefusalReason::NotReady,
         RefusalCause::NoQuorum => v1::RefusalReason::NoQuorum,
@@ -134,7 +134,7 @@ fn encode_refusal(cause: RefusalCause) -> v1::RefusalReason {
     }
 }
 
-fn encode_rejection(rejection: &Rejection) -> v1::RejectionReason {
+pub(in crate::api) fn encode_rejection(rejection: &Rejection) -> v1::RejectionReason {
     match rejection {
         Rejection::UnauthorizedCaller | Rejection::UnauthorizedAuthor => {
             v1::RejectionReason::Unauthorized

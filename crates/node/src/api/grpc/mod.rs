@@ -1,6 +1,8 @@
 //! The gRPC service: it decodes arguments, calls the handlers and encodes their results.
 
 mod encoder;
+mod retry;
+mod standard_services;
 
 use std::sync::Arc;
 
@@ -8,9 +10,12 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use kiravale_proto::v1::{self, ledger_server::Ledger};
 use kiravale_types::{Position, PublicKey, RequestId, RequestKey, Role, Timestamp};
-use tonic::{Request, Response, Result, Status, Streaming};
+use tonic::{Code, Request, Response, Result, Status, Streaming};
 
 use self::encoder::{ResponseEncoder, encode_status};
+pub(super) use self::encoder::{encode_refusal, encode_rejection};
+pub(super) use self::retry::build_retry_status;
+pub(super) use self::standard_services::{build_standard_router, is_health_path};
 use super::Handlers;
 use super::reads::ReadError;
 use super::session::Session;
@@ -105,9 +110,13 @@ impl Ledger for GrpcService {
         &self,
         _call: Request<v1::GetStatusRequest>,
     ) -> Result<Response<v1::ValidatorStatus>> {
-        let context = &self.0.context;
-        let ledger_bytes = context.ledger.get_byte_count();
-        Ok(Response::new(encode_status(&context.core.get_status(), ledger_bytes)))
+        Ok(Response::new(self.0.build_status_message()))
+    }
+}
+
+impl Handlers {
+    pub(super) fn build_status_message(&self) -> v1::ValidatorStatus {
+        encode_status(&self.context.core.get_status(), self.context.ledger.get_byte_count())
     }
 }
 
@@ -143,7 +152,7 @@ impl SubmitStream {
 
 impl From<ReadError> for Status {
     fn from(error: ReadError) -> Self {
-        Self::unavailable(error.to_string())
+        build_retry_status(Code::Unavailable, error)
     }
 }
 

@@ -29,7 +29,7 @@ use crate::api::authentication::MAX_KEY_CONNECTION_COUNT;
 
 type Stub = LedgerClient<RawChannel>;
 
-struct RawChannel(http2::SendRequest<Body>);
+pub struct RawChannel(http2::SendRequest<Body>);
 
 impl tonic::codegen::Service<hyper::Request<Body>> for RawChannel {
     type Response = hyper::Response<hyper::body::Incoming>;
@@ -55,14 +55,21 @@ async fn open_tls_stream(cluster: &Cluster) -> tokio_rustls::client::TlsStream<T
     connector.connect(tls::get_server_name(), stream).await.unwrap()
 }
 
-async fn open_stub(cluster: &Cluster) -> Stub {
+pub async fn open_channel(cluster: &Cluster) -> RawChannel {
     let stream = TokioIo::new(open_tls_stream(cluster).await);
     let (sender, driver) = http2::handshake(TokioExecutor::new(), stream).await.unwrap();
     tokio::spawn(driver);
-    LedgerClient::with_origin(RawChannel(sender), hyper::Uri::from_static("https://kiravale"))
+    RawChannel(sender)
 }
 
-fn build_claims(cluster: &Cluster) -> AccessClaims {
+async fn open_stub(cluster: &Cluster) -> Stub {
+    LedgerClient::with_origin(
+        open_channel(cluster).await,
+        hyper::Uri::from_static("https://kiravale"),
+    )
+}
+
+pub fn build_claims(cluster: &Cluster) -> AccessClaims {
     AccessClaims {
         validator: cluster.fixture.validator_keys[0].get_public_key(),
         caller: cluster.fixture.client_keys[0].get_public_key(),
@@ -70,7 +77,7 @@ fn build_claims(cluster: &Cluster) -> AccessClaims {
     }
 }
 
-fn sign_token(claims: AccessClaims, key: &SecretKey, ledger_id: &Digest) -> String {
+pub fn sign_token(claims: AccessClaims, key: &SecretKey, ledger_id: &Digest) -> String {
     claims.encode_header(&key.sign(&claims.get_signing_message(ledger_id)))
 }
 

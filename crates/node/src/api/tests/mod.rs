@@ -3,6 +3,7 @@
 mod authentication;
 mod cluster;
 mod failover;
+mod http;
 mod lying_server;
 mod reads;
 mod submission;

@@ -1,0 +1,60 @@
+//! The HTTP/JSON API, on the handlers of the gRPC service. `docs/openapi.yaml` specifies it.
+//!
+//! Ledger types have the JSON forms of `docs/formats.md`, so a response body that holds a
+//! certificate is a certificate file.
+
+mod error;
+mod reads;
+mod submission;
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::extract::{DefaultBodyLimit, State};
+use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
+use axum::http::{HeaderValue, StatusCode};
+use axum::middleware::map_response;
+use axum::response::Response;
+use axum::routing::{get, post};
+
+pub(super) use self::error::HttpError;
+use super::Handlers;
+use super::listener::MAX_MESSAGE_BYTES;
+
+const OPENAPI_PATH: &str = "/openapi.yaml";
+const OPENAPI_DOCUMENT: &str = include_str!("../../../../../docs/openapi.yaml");
+
+type HandlersState = State<Arc<Handlers>>;
+
+/// Returns whether `path` is served without a token. It holds no ledger or cluster data.
+pub(super) fn is_public_path(path: &str) -> bool {
+    path == OPENAPI_PATH
+}
+
+/// Builds the routes. The listener has authenticated each request, and added its caller's `Role`.
+pub(super) fn build_router(handlers: Arc<Handlers>) -> Router {
+    Router::new()
+        .route("/v1/requests", post(submission::submit_request))
+        .route("/v1/batches", post(submission::submit_batch))
+        .route("/v1/requests/{client}/{request_id}", get(reads::get_outcome))
+        .route("/v1/entries", get(reads::read_range))
+        .route("/v1/entries/{position}", get(reads::get_entry))
+        .route("/v1/follow", get(reads::follow_ledger))
+        .route("/v1/status", get(reads::get_status))
+        .route(OPENAPI_PATH, get(([(CONTENT_TYPE, "application/yaml")], OPENAPI_DOCUMENT)))
+        .fallback(HttpError::new(StatusCode::NOT_FOUND, "no such path; see /openapi.yaml"))
+        .method_not_allowed_fallback(HttpError::new(
+            StatusCode::METHOD_NOT_ALLOWED,
+            "the path has no such method; see /openapi.yaml",
+        ))
+        .layer(DefaultBodyLimit::max(MAX_MESSAGE_BYTES))
+        .layer(map_response(add_common_headers))
+        .with_state(handlers)
+}
+
+async fn add_common_headers(mut response: Response) -> Response {
+    let headers = response.headers_mut();
+    headers.insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
+    headers.insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
+    response
+}

@@ -1,0 +1,116 @@
+//! The routes that submit signed requests.
+
+use std::time::Duration;
+
+use axum::extract::State;
+use axum::extract::rejection::BytesRejection;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
+use bytes::Bytes;
+use kiravale_proto::v1::{RefusalReason, RejectionReason};
+use kiravale_types::encoding::parse_json;
+use kiravale_types::{CommitCertificate, Request, Role, ValidatorIndex};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::error::set_retry_after;
+use super::{HandlersState, HttpError};
+use crate::api::grpc::{encode_refusal, encode_rejection};
+use crate::api::session::{Outcome, Session};
+
+/// Each certificate repeats its head, which has 5 KB of JSON with 31 validators.
+const MAX_BATCH_REQUEST_COUNT: usize = 256;
+
+#[derive(Serialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum OutcomeJson {
+    Committed(CommitCertificate),
+    Conflict(CommitCertificate),
+    Refused { reason: RefusalReason, retry_after_ms: u64, alternatives: Vec<ValidatorIndex> },
+    Rejected { reason: RejectionReason, message: String },
+}
+
+pub(super) async fn submit_request(
+    State(handlers): HandlersState,
+    Extension(role): Extension<Role>,
+    body: Result<Bytes, BytesRejection>,
+) -> Result<OutcomeJson, HttpError> {
+    let requests = [parse_body(&body?)?];
+    Ok(submit_in_order(Session::new(handlers, role), &requests).await.remove(0))
+}
+
+pub(super) async fn submit_batch(
+    State(handlers): HandlersState,
+    Extension(role): Extension<Role>,
+    body: Result<Bytes, BytesRejection>,
+) -> Result<Json<Vec<OutcomeJson>>, HttpError> {
+    let requests: Vec<Request> = parse_body(&body?)?;
+    let count = requests.len();
+    if count > MAX_BATCH_REQUEST_COUNT {
+        let message =
+            format!("batch has {count} requests, expected at most {MAX_BATCH_REQUEST_COUNT}");
+        return Err(HttpError::new(StatusCode::PAYLOAD_TOO_LARGE, message));
+    }
+    Ok(Json(submit_in_order(Session::new(handlers, role), &requests).await))
+}
+
+/// The content type is ignored: `curl --data` declares a form, and there are no cookies to protect.
+pub(super) fn parse_body<T: DeserializeOwned>(body: &[u8]) -> Result<T, HttpError> {
+    let build_error =
+        |cause: String| HttpError::new(StatusCode::BAD_REQUEST, format!("invalid body: {cause}"));
+    let text = str::from_utf8(body).map_err(|error| build_error(error.to_string()))?;
+    parse_json(text).map_err(|error| build_error(error.to_string()))
+}
+
+/// Returns the outcomes in the order of `requests`.
+async fn submit_in_order(mut session: Session, requests: &[Request]) -> Vec<OutcomeJson> {
+    for (tag, request) in (0..).zip(requests) {
+        session.submit_request(tag, request.as_bytes().clone());
+    }
+    let mut outcomes = Vec::with_capacity(requests.len());
+    while !session.is_idle() {
+        let decided = session.receive_decision().await;
+        outcomes.push((decided.tag, session.build_outcome(decided).await));
+    }
+    outcomes.sort_unstable_by_key(|&(tag, _)| tag);
+    outcomes.into_iter().map(|(_, outcome)| outcome.into()).collect()
+}
+
+impl From<Outcome> for OutcomeJson {
+    fn from(outcome: Outcome) -> Self {
+        match outcome {
+            Outcome::Committed { certificate, .. } => Self::Committed(certificate),
+            Outcome::Conflict(certificate) => Self::Conflict(certificate),
+            Outcome::Refused { cause, retry_after, alternatives } => Self::Refused {
+                reason: encode_refusal(cause),
+                retry_after_ms: retry_after.as_millis() as u64,
+                alternatives,
+            },
+            Outcome::Rejected(rejection) => Self::Rejected {
+                reason: encode_rejection(&rejection),
+                message: rejection.to_string(),
+            },
+        }
+    }
+}
+
+impl IntoResponse for OutcomeJson {
+    fn into_response(self) -> Response {
+        let status_code = match &self {
+            Self::Committed(certificate) => return Json(certificate).into_response(),
+            Self::Conflict(_) => StatusCode::CONFLICT,
+            Self::Refused { reason: RefusalReason::Overloaded, .. } => {
+                StatusCode::TOO_MANY_REQUESTS
+            }
+            Self::Refused { .. } => StatusCode::SERVICE_UNAVAILABLE,
+            Self::Rejected { reason: RejectionReason::Unauthorized, .. } => StatusCode::FORBIDDEN,
+            Self::Rejected { .. } => StatusCode::UNPROCESSABLE_ENTITY,
+        };
+        let mut response = (status_code, Json(&self)).into_response();
+        if let Self::Refused { retry_after_ms, .. } = self {
+            set_retry_after(&mut response, Duration::from_millis(retry_after_ms));
+        }
+        response
+    }
+}

@@ -1,0 +1,77 @@
+//! Authenticates each call of a connection, and passes it to gRPC or to HTTP/JSON by its path.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use axum::Router;
+use axum::response::IntoResponse;
+use futures::future::BoxFuture;
+use futures::{FutureExt, TryFutureExt, future};
+use hyper::body::Incoming;
+use hyper::header::CONTENT_TYPE;
+use hyper::{Request, Response};
+use kiravale_proto::AUTHORIZATION_HEADER;
+use kiravale_proto::v1::ledger_server::{Ledger, LedgerServer};
+use tonic::Status;
+use tonic::body::Body;
+use tonic::codegen::Service;
+
+use super::authentication::Authenticator;
+use super::listener::MAX_MESSAGE_BYTES;
+use super::{Handlers, grpc, http};
+
+const LEDGER_PATH_PREFIX: &str = "/kiravale.v1.Ledger/";
+
+/// Every service of the API port.
+pub(super) struct Services<L> {
+    /// It is outside `router`, whose matching and boxing its calls would otherwise pay for.
+    ledger: LedgerServer<L>,
+    router: Router,
+}
+
+impl<L: Ledger> Services<L> {
+    pub fn new(handlers: &Arc<Handlers>, ledger: L) -> Self {
+        let router = http::build_router(handlers.clone());
+        Self {
+            ledger: LedgerServer::new(ledger).max_decoding_message_size(MAX_MESSAGE_BYTES),
+            router: router.merge(grpc::build_standard_router(handlers.clone())),
+        }
+    }
+
+    /// Starts a call. An authenticated one carries its caller's `Role` as an extension.
+    pub fn route_call(
+        &self,
+        authenticator: &mut Authenticator,
+        mut request: Request<Incoming>,
+    ) -> BoxFuture<'static, Result<Response<Body>, Infallible>> {
+        let path = request.uri().path();
+        let is_ledger_call = path.starts_with(LEDGER_PATH_PREFIX);
+        let is_public = http::is_public_path(path) || grpc::is_health_path(path);
+        match authenticator.authenticate_call(request.headers().get(AUTHORIZATION_HEADER)) {
+            Ok(role) => drop(request.extensions_mut().insert(role)),
+            Err(_) if is_public => {}
+            Err(error) => return future::ok(refuse_call(&request, error.into())).boxed(),
+        }
+        if is_ledger_call {
+            return self.ledger.clone().call(request);
+        }
+        if is_grpc_call(&request) && !request.uri().path().starts_with("/grpc.") {
+            let status = Status::unimplemented("unknown service");
+            return future::ok(status.into_http()).boxed();
+        }
+        self.router.clone().call(request).map_ok(|response| response.map(Body::new)).boxed()
+    }
+}
+
+fn refuse_call(request: &Request<Incoming>, status: Status) -> Response<Body> {
+    if is_grpc_call(request) {
+        status.into_http()
+    } else {
+        http::HttpError::from(status).into_response().map(Body::new)
+    }
+}
+
+fn is_grpc_call(request: &Request<Incoming>) -> bool {
+    let content_type = request.headers().get(CONTENT_TYPE);
+    content_type.is_some_and(|value| value.as_bytes().starts_with(b"application/grpc"))
+}

@@ -1,0 +1,354 @@
+openapi: 3.1.0
+info:
+  title: Kiravale ledger
+  version: "1"
+  license: { name: Apache-2.0, identifier: Apache-2.0 }
+  description: |
+    Every validator serves this API at its `api_address`, beside gRPC. Trust the server by its
+    Ed25519 key, not by a certificate authority. `docs/http.md` has an example, and
+    `docs/formats.md` says how to sign requests and to verify what is returned.
+    Integers may exceed 2^53.
+servers:
+  - url: https://{api_address}
+    variables:
+      api_address: { default: "localhost:7200" }
+security:
+  - accessToken: []
+paths:
+  /v1/requests:
+    post:
+      operationId: Submit
+      summary: Submit a signed request and wait for its outcome
+      description: Submitting the same request again is always safe, at any validator.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/Request" }
+      responses:
+        "200": { $ref: "#/components/responses/Certificate" }
+        "403": { $ref: "#/components/responses/Rejected" }
+        "409":
+          description: The ledger holds this request id with other content.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Conflict" }
+        "422": { $ref: "#/components/responses/Rejected" }
+        "429": { $ref: "#/components/responses/Refused" }
+        "503": { $ref: "#/components/responses/Refused" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/batches:
+    post:
+      operationId: SubmitStream
+      summary: Submit up to 256 requests, which enter the lane in order
+      description: The batch is not atomic. Each request has its own outcome.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: array
+              maxItems: 256
+              items: { $ref: "#/components/schemas/Request" }
+      responses:
+        "200":
+          description: One outcome per request, in the same order.
+          content:
+            application/json:
+              schema:
+                type: array
+                items:
+                  oneOf:
+                    - $ref: "#/components/schemas/Committed"
+                    - $ref: "#/components/schemas/Conflict"
+                    - $ref: "#/components/schemas/Refused"
+                    - $ref: "#/components/schemas/Rejected"
+        default: { $ref: "#/components/responses/Error" }
+  /v1/requests/{client}/{request_id}:
+    get:
+      operationId: GetOutcome
+      summary: Look up a request by its signer and id
+      parameters:
+        - { name: client, in: path, required: true, schema: { $ref: "#/components/schemas/Hex32" } }
+        - { name: request_id, in: path, required: true, schema: { type: string, format: uuid } }
+        - name: expires_at_ms
+          in: query
+          description: If the request is absent and this time has passed, wait up to 3 s for a later head.
+          schema: { $ref: "#/components/schemas/U64" }
+      responses:
+        "200": { $ref: "#/components/responses/Certificate" }
+        "404": { $ref: "#/components/responses/Absent" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/entries/{position}:
+    get:
+      operationId: GetEntry
+      summary: Look up an entry by its position
+      parameters:
+        - { name: position, in: path, required: true, schema: { $ref: "#/components/schemas/U64" } }
+      responses:
+        "200": { $ref: "#/components/responses/Certificate" }
+        "404": { $ref: "#/components/responses/Absent" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/entries:
+    get:
+      operationId: ReadRange
+      summary: Read consecutive entries with one proof
+      parameters:
+        - { name: start_position, in: query, required: true, schema: { $ref: "#/components/schemas/U64" } }
+        - name: max_count
+          in: query
+          required: true
+          description: The response holds at most 1 MiB of requests. With 0 it holds only the head.
+          schema: { type: integer, minimum: 0, maximum: 4294967295 }
+      responses:
+        "200":
+          description: The entries.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Range" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/follow:
+    get:
+      operationId: Follow
+      summary: Stream the head as it advances, and optionally all entries from a position
+      parameters:
+        - { name: start_position, in: query, schema: { $ref: "#/components/schemas/U64" } }
+      responses:
+        "200":
+          description: One JSON value per line, without end. An error is the last line.
+          content:
+            application/x-ndjson:
+              schema:
+                oneOf:
+                  - $ref: "#/components/schemas/Range"
+                  - $ref: "#/components/schemas/Error"
+        default: { $ref: "#/components/responses/Error" }
+  /v1/status:
+    get:
+      operationId: GetStatus
+      summary: Get the validator's own, unproven view of its state
+      responses:
+        "200":
+          description: The `status` object of `kiravale status --json`.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Status" }
+        default: { $ref: "#/components/responses/Error" }
+components:
+  securitySchemes:
+    accessToken:
+      type: http
+      scheme: bearer
+      description: A signed token for this one validator. `kiravale token` prints one.
+  headers:
+    RetryAfter:
+      description: Seconds to wait before calling this validator again.
+      schema: { type: integer }
+  responses:
+    Certificate:
+      description: The commit certificate, which `kiravale verify` accepts as a file.
+      content:
+        application/json:
+          schema: { $ref: "#/components/schemas/Certificate" }
+    Absent:
+      description: The validator found nothing up to this head, which is null at height 0.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [absent_at_head]
+            properties:
+              absent_at_head: { $ref: "#/components/schemas/OptionalHead" }
+    Refused:
+      description: Submit the same request again, later or at another validator. It may still commit.
+      headers:
+        Retry-After: { $ref: "#/components/headers/RetryAfter" }
+      content:
+        application/json:
+          schema:
+            oneOf:
+              - $ref: "#/components/schemas/Refused"
+              - $ref: "#/components/schemas/Error"
+    Rejected:
+      description: This validator will not record the request. One validator's rejection proves nothing.
+      content:
+        application/json:
+          schema: { $ref: "#/components/schemas/Rejected" }
+    Error:
+      description: |
+        400 invalid parameter or body, 401 invalid token, 413 body above 1 MiB,
+        429 too many connections of this key, 503 the validator cannot serve this now.
+      headers:
+        Retry-After: { $ref: "#/components/headers/RetryAfter" }
+      content:
+        application/json:
+          schema: { $ref: "#/components/schemas/Error" }
+  schemas:
+    U64: { type: integer, minimum: 0, maximum: 18446744073709551615 }
+    ValidatorIndex: { type: integer, minimum: 0, maximum: 65535 }
+    Hex32: { type: string, pattern: "^[0-9a-fA-F]{64}$" }
+    Signature: { type: string, pattern: "^[0-9a-fA-F]{128}$" }
+    Proof: { type: array, items: { $ref: "#/components/schemas/Hex32" } }
+    Error:
+      type: object
+      required: [error]
+      properties:
+        error: { type: string }
+    Kind:
+      enum: [letter_of_credit, shipment_handoff, payment_release, handover, seal, rejoin, evidence, governance]
+    Request:
+      type: object
+      additionalProperties: false
+      required: [envelope, signature, payload_base64]
+      properties:
+        envelope:
+          type: object
+          additionalProperties: false
+          required: [ledger_id, client, request_id, expires_at, kind, trade_id, payload_length, payload_digest]
+          properties:
+            ledger_id: { $ref: "#/components/schemas/Hex32" }
+            client: { $ref: "#/components/schemas/Hex32" }
+            request_id: { type: string, format: uuid }
+            expires_at: { $ref: "#/components/schemas/U64", description: Unix milliseconds }
+            after: { type: [string, "null"], format: uuid }
+            kind: { $ref: "#/components/schemas/Kind" }
+            trade_id: { type: string, maxLength: 128, description: At most 128 bytes of UTF-8 }
+            payload_length: { type: integer, minimum: 0, maximum: 262144 }
+            payload_digest: { $ref: "#/components/schemas/Hex32" }
+        signature: { $ref: "#/components/schemas/Signature" }
+        payload_base64: { type: string, contentEncoding: base64 }
+    Entry:
+      type: object
+      required: [position, height, timestamp, request]
+      properties:
+        position: { $ref: "#/components/schemas/U64" }
+        height: { $ref: "#/components/schemas/U64" }
+        timestamp: { $ref: "#/components/schemas/U64" }
+        request: { $ref: "#/components/schemas/Request" }
+    Head:
+      type: object
+      required: [header, votes]
+      properties:
+        header:
+          type: object
+          required: [height, parent, epoch, timestamp, inputs_digest, entry_count, tree_root, validator_set_hash]
+          properties:
+            height: { $ref: "#/components/schemas/U64" }
+            parent: { $ref: "#/components/schemas/Hex32" }
+            epoch: { $ref: "#/components/schemas/U64" }
+            timestamp: { $ref: "#/components/schemas/U64" }
+            inputs_digest: { $ref: "#/components/schemas/Hex32" }
+            entry_count: { $ref: "#/components/schemas/U64" }
+            tree_root: { $ref: "#/components/schemas/Hex32" }
+            validator_set_hash: { $ref: "#/components/schemas/Hex32" }
+        votes:
+          type: object
+          required: [body, signatures]
+          properties:
+            body:
+              type: object
+              required: [kind, epoch, round, digest]
+              properties:
+                kind: { enum: [accept, commit, finalize] }
+                epoch: { $ref: "#/components/schemas/U64" }
+                round: { $ref: "#/components/schemas/U64" }
+                digest: { $ref: "#/components/schemas/Hex32" }
+            signatures:
+              type: array
+              items:
+                type: array
+                minItems: 2
+                maxItems: 2
+                prefixItems:
+                  - $ref: "#/components/schemas/ValidatorIndex"
+                  - $ref: "#/components/schemas/Signature"
+    OptionalHead:
+      oneOf:
+        - $ref: "#/components/schemas/Head"
+        - type: "null"
+    Certificate:
+      type: object
+      required: [version, entry, merkle_path, head]
+      properties:
+        version: { const: 1 }
+        entry: { $ref: "#/components/schemas/Entry" }
+        merkle_path: { $ref: "#/components/schemas/Proof" }
+        head: { $ref: "#/components/schemas/Head" }
+    Range:
+      type: object
+      required: [head, entries, range_proof]
+      properties:
+        head: { $ref: "#/components/schemas/OptionalHead" }
+        entries: { type: array, items: { $ref: "#/components/schemas/Entry" } }
+        range_proof: { $ref: "#/components/schemas/Proof" }
+    Committed:
+      type: object
+      required: [committed]
+      properties:
+        committed: { $ref: "#/components/schemas/Certificate" }
+    Conflict:
+      type: object
+      required: [conflict]
+      properties:
+        conflict: { $ref: "#/components/schemas/Certificate" }
+    RefusalReason:
+      enum: [not_ready, no_quorum, overloaded, predecessor_missing, timeout]
+    Refused:
+      type: object
+      required: [refused]
+      properties:
+        refused:
+          type: object
+          required: [reason, retry_after_ms, alternatives]
+          properties:
+            reason: { $ref: "#/components/schemas/RefusalReason" }
+            retry_after_ms: { $ref: "#/components/schemas/U64" }
+            alternatives: { type: array, items: { $ref: "#/components/schemas/ValidatorIndex" } }
+    Rejected:
+      type: object
+      required: [rejected]
+      properties:
+        rejected:
+          type: object
+          required: [reason, message]
+          properties:
+            reason: { enum: [malformed, oversized, unauthorized, other_ledger, bad_signature, expired] }
+            message: { type: string }
+    Status:
+      type: object
+      description: Later versions add properties.
+      required: [validator, phase, epoch, mode, height, entry_count, peers]
+      properties:
+        validator: { $ref: "#/components/schemas/ValidatorIndex" }
+        phase: { enum: [starting, rejoining, voting] }
+        epoch: { $ref: "#/components/schemas/U64" }
+        mode:
+          oneOf:
+            - const: bft
+            - type: object
+              required: [optimistic]
+              properties:
+                optimistic:
+                  type: object
+                  properties:
+                    sequencer: { $ref: "#/components/schemas/ValidatorIndex" }
+        view: { $ref: "#/components/schemas/U64" }
+        leader: { type: [integer, "null"] }
+        last_abort: { type: [object, "null"] }
+        height: { $ref: "#/components/schemas/U64" }
+        entry_count: { $ref: "#/components/schemas/U64" }
+        ledger_bytes: { $ref: "#/components/schemas/U64" }
+        refusal:
+          oneOf:
+            - $ref: "#/components/schemas/RefusalReason"
+            - type: "null"
+        free_window_bytes: { $ref: "#/components/schemas/U64" }
+        peers:
+          type: array
+          items:
+            type: object
+            properties:
+              is_alive: { type: boolean }
+              round_trip_ms: { type: [number, "null"] }
+              height: { $ref: "#/components/schemas/U64" }
+              lag_ms: { $ref: "#/components/schemas/U64" }
