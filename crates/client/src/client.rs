@@ -78,7 +78,7 @@ impl Client {
         let validator_count = consortium.get_committee().get_size() as u16;
         let home = match (config.home, consortium.get_role(&key).ok_or(Error::UnknownKey(key))?) {
             (Some(home), _) | (_, Role::Client { member: home } | Role::Validator(home)) => home,
-            (None, Role::Auditor) => ValidatorIndex(rand::random_range(0..validator_count)),
+            (None, _) => ValidatorIndex(rand::random_range(0..validator_count)),
         };
         if home.0 >= validator_count {
             return Err(Error::new_unavailable(home, "index is not in the genesis file"));

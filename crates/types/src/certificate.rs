@@ -6,7 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Committee, Digest, Entry, Header, Position, RequestError, VoteCertificate, VoteKind, merkle,
+    Committee, Digest, Entry, Header, Height, Position, RequestError, VoteCertificate, VoteKind,
+    merkle,
 };
 
 /// A header with the votes that commit it and its ancestors (O3, B4).
@@ -19,8 +20,9 @@ pub struct CertifiedHead {
     pub votes: VoteCertificate,
 }
 
-/// The proof that an entry is committed at its position. It verifies from the genesis file alone.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+/// The proof that an entry is committed at its position. It verifies from the genesis file and the
+/// validator-set changes before it.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct CommitCertificate {
     /// The format version, [`CommitCertificate::VERSION`].
@@ -39,8 +41,12 @@ pub struct CommitCertificate {
 pub enum CertificateError {
     #[error("unsupported certificate version {0}, expected {expected}", expected = CommitCertificate::VERSION)]
     Version(u8),
-    #[error("header names validator set {0}, which is not the set in this genesis file")]
+    #[error(
+        "header names validator set {0}, which is not the newest set of the genesis file and the known validator-set changes"
+    )]
     ValidatorSet(Digest),
+    #[error("header names a validator set that does not commit the block at height {0}")]
+    RetiredValidatorSet(Height),
     #[error("the votes are not for the header's hash")]
     OtherHeader,
     #[error("{count} {kind:?} votes do not commit a block")]
@@ -54,10 +60,18 @@ pub enum CertificateError {
 }
 
 impl CertifiedHead {
-    /// Verifies that the votes commit the header.
-    pub fn verify(&self, committee: &Committee) -> Result<(), CertificateError> {
-        if self.header.validator_set_hash != committee.get_hash() {
-            return Err(CertificateError::ValidatorSet(self.header.validator_set_hash));
+    /// Verifies that the votes commit the header, and are those of the set that is current at its height.
+    pub fn verify(&self, newest_set: &Committee) -> Result<(), CertificateError> {
+        let Header { height, validator_set_hash, .. } = self.header;
+        let committee = newest_set.get_set_at_height(height);
+        if validator_set_hash != committee.get_hash() {
+            // A later set may have the keys of a retired one, so only the height decides.
+            let may_be_later_set = height >= newest_set.get_first_height();
+            return Err(if may_be_later_set {
+                CertificateError::ValidatorSet(validator_set_hash)
+            } else {
+                CertificateError::RetiredValidatorSet(height)
+            });
         }
         if self.votes.body.digest != self.header.compute_hash() {
             return Err(CertificateError::OtherHeader);

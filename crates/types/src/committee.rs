@@ -1,36 +1,155 @@
-//! The validators of a ledger: quorum arithmetic and verification of their signatures.
+//! A validator set: quorum arithmetic, verification of its signatures, and the sets before it.
 
 use std::collections::HashSet;
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 
+use crate::governance::{Addresses, Registry, SetChange, SetChangeError};
 use crate::signed::frame_message;
 use crate::{
-    Digest, Genesis, PublicKey, Signable, Signature, SignatureBatch, Signed, SignedByMany,
-    ValidatorIndex, VrfInput, VrfProof, VrfPublicKey,
+    CommitCertificate, Digest, Epoch, Genesis, Height, PublicKey, Signable, Signature,
+    SignatureBatch, Signed, SignedByMany, ValidatorDescriptor, ValidatorIndex, VrfInput, VrfProof,
 };
 
 /// Entries per generation of the cache of verified signatures.
 const CACHE_GENERATION_SIZE: usize = 8192;
 
-/// The validators' public keys, with a cache of the signatures already verified: one vote arrives
-/// alone, in certificates and in abort histories.
+/// One validator set, linked to the verified changes that led to it from genesis. Methods that take
+/// a [`ValidatorIndex`] refer to this set; [`Committee::iter_sets`] reaches the earlier ones.
+///
+/// It caches the signatures already verified: one vote arrives alone, in certificates and in abort
+/// histories.
 #[derive(Debug)]
 pub struct Committee {
     ledger_id: Digest,
-    keys: Vec<(PublicKey, VrfPublicKey)>,
+    genesis_registry: Arc<Registry>,
+    number: u64,
+    validators: Vec<CommitteeMember>,
     hash: Digest,
+    /// The previous set and its certificate for the seal that retired it.
+    origin: Option<(Arc<Committee>, CommitCertificate)>,
     /// The current and the previous generation of digests of (key, signature, message).
     verified: Mutex<[HashSet<Digest>; 2]>,
 }
 
+/// One validator of a [`Committee`].
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct CommitteeMember {
+    /// The name of its member.
+    pub name: String,
+    /// Its keys and addresses.
+    pub validator: ValidatorDescriptor,
+}
+
 impl Committee {
-    /// Returns the committee that `genesis` defines.
+    /// Returns the set that `genesis` defines.
     pub fn new(genesis: &Genesis) -> Self {
-        let descriptors = genesis.members.iter().map(|member| &member.validator);
-        let keys: Vec<_> = descriptors.map(|keys| (keys.public_key, keys.vrf_key)).collect();
-        let hash = Digest::hash_value("kiravale/validator-set/v1", &keys);
-        Self { ledger_id: genesis.compute_ledger_id(), keys, hash, verified: Mutex::default() }
+        let members = genesis.members.iter().map(|member| CommitteeMember {
+            name: member.name.clone(),
+            validator: member.validator.clone(),
+        });
+        let validators: Vec<_> = members.collect();
+        Self {
+            ledger_id: genesis.compute_ledger_id(),
+            genesis_registry: Arc::new(Registry::new(genesis)),
+            number: 0,
+            hash: compute_set_hash(&validators),
+            validators,
+            origin: None,
+            verified: Mutex::default(),
+        }
+    }
+
+    /// Verifies that `certificate` proves the seal that retires this set, and returns the next set.
+    pub fn apply_change(
+        self: &Arc<Self>,
+        certificate: &CommitCertificate,
+    ) -> Result<Arc<Self>, SetChangeError> {
+        let SetChange { number, validators, .. } =
+            SetChange::verify_certificate(self, certificate)?;
+        let members = validators.into_iter().map(|member| {
+            let Addresses { peer_address, api_address } =
+                member.addresses.or_else(|| self.find_addresses(&member.name))?;
+            let (public_key, vrf_key) = (member.keys.public_key, member.keys.vrf_key);
+            let validator = ValidatorDescriptor { public_key, vrf_key, peer_address, api_address };
+            Some(CommitteeMember { name: member.name, validator })
+        });
+        let validators: Vec<_> =
+            members.collect::<Option<_>>().ok_or(SetChangeError::NotNextSet(number))?;
+        Ok(Arc::new(Self {
+            ledger_id: self.ledger_id,
+            genesis_registry: self.genesis_registry.clone(),
+            number,
+            hash: compute_set_hash(&validators),
+            validators,
+            origin: Some((self.clone(), certificate.clone())),
+            verified: Mutex::default(),
+        }))
+    }
+
+    /// Returns the number of changes since genesis.
+    pub fn get_number(&self) -> u64 {
+        self.number
+    }
+
+    /// Returns the validators, in order of index.
+    pub fn get_validators(&self) -> &[CommitteeMember] {
+        &self.validators
+    }
+
+    /// Returns the least height of a block that this set commits, or 0 for the first set.
+    pub fn get_first_height(&self) -> Height {
+        self.origin.as_ref().map_or(Height(0), |(_, seal)| seal.head.header.height.next())
+    }
+
+    /// Returns the first epoch in which this set votes.
+    pub fn get_first_epoch(&self) -> Epoch {
+        self.origin.as_ref().map_or(Epoch(0), |(_, seal)| seal.head.header.epoch.next())
+    }
+
+    /// Returns the set that this one replaced.
+    pub fn get_previous_set(&self) -> Option<&Arc<Self>> {
+        self.origin.as_ref().map(|(previous, _)| previous)
+    }
+
+    /// Iterates over this set and the earlier ones, the newest first.
+    pub fn iter_sets(&self) -> impl Iterator<Item = &Self> {
+        std::iter::successors(Some(self), |set| set.get_previous_set().map(Arc::as_ref))
+    }
+
+    /// Returns the set that commits the block at `height`, unless an unknown change precedes it.
+    pub fn get_set_at_height(&self, height: Height) -> &Self {
+        self.iter_sets().find(|set| set.get_first_height() <= height).unwrap_or(self)
+    }
+
+    /// Returns the set that votes in `epoch`, unless an unknown change precedes it.
+    pub fn get_set_at_epoch(&self, epoch: Epoch) -> &Self {
+        self.iter_sets().find(|set| set.get_first_epoch() <= epoch).unwrap_or(self)
+    }
+
+    /// Returns the known set with this number.
+    pub fn get_set_by_number(&self, number: u64) -> Option<&Self> {
+        self.iter_sets().find(|set| set.number == number)
+    }
+
+    /// Returns the newest known set with this hash.
+    pub fn find_set(&self, hash: &Digest) -> Option<&Self> {
+        self.iter_sets().find(|set| set.hash == *hash)
+    }
+
+    /// Returns, in order, the certificates of the changes that lead from set `number` to this set.
+    pub fn get_changes_after(&self, number: u64) -> Vec<CommitCertificate> {
+        let sets = self.iter_sets().take_while(|set| set.number > number);
+        let mut changes: Vec<_> =
+            sets.filter_map(|set| Some(set.origin.as_ref()?.1.clone())).collect();
+        changes.reverse();
+        changes
+    }
+
+    /// Returns the registry before the first entry.
+    pub fn get_genesis_registry(&self) -> &Arc<Registry> {
+        &self.genesis_registry
     }
 
     /// Returns the ledger id.
@@ -45,17 +164,17 @@ impl Committee {
 
     /// Returns n, the number of validators.
     pub fn get_size(&self) -> usize {
-        self.keys.len()
+        self.validators.len()
     }
 
     /// Returns f, the number of faulty validators that the ledger tolerates.
     pub fn get_fault_limit(&self) -> usize {
-        (self.get_size() - 1) / 3
+        self.get_size() - compute_quorum(self.get_size())
     }
 
     /// Returns q = n - f. Two sets of this size share an honest validator.
     pub fn get_quorum(&self) -> usize {
-        self.get_size() - self.get_fault_limit()
+        compute_quorum(self.get_size())
     }
 
     /// Returns f + 1. A set of this size contains an honest validator.
@@ -65,7 +184,7 @@ impl Committee {
 
     /// Iterates over all validators.
     pub fn iter_validators(&self) -> impl Iterator<Item = ValidatorIndex> + Clone + use<> {
-        (0..self.keys.len() as u16).map(ValidatorIndex)
+        (0..self.get_size() as u16).map(ValidatorIndex)
     }
 
     /// Returns whether `validator` is below the number of validators.
@@ -75,7 +194,7 @@ impl Committee {
 
     /// Returns the key of `validator`.
     pub fn get_public_key(&self, validator: ValidatorIndex) -> Option<&PublicKey> {
-        self.keys.get(validator.as_usize()).map(|(key, _)| key)
+        self.validators.get(validator.as_usize()).map(|member| &member.validator.public_key)
     }
 
     /// Returns the validator whose key is `key`.
@@ -139,7 +258,8 @@ impl Committee {
         input: &VrfInput,
         proof: &VrfProof,
     ) -> bool {
-        let Some((_, key)) = self.keys.get(validator.as_usize()) else { return false };
+        let Some(member) = self.validators.get(validator.as_usize()) else { return false };
+        let key = &member.validator.vrf_key;
         let message = input.get_signing_message(&self.ledger_id);
         let cache_key = Digest::hash_parts(&[&key.0, &proof.0, &message]);
         if self.is_cached(&cache_key) {
@@ -150,6 +270,12 @@ impl Committee {
             self.insert_cached(cache_key);
         }
         is_valid
+    }
+
+    fn find_addresses(&self, name: &str) -> Option<Addresses> {
+        let member = self.validators.iter().find(|member| member.name == name)?;
+        let ValidatorDescriptor { peer_address, api_address, .. } = member.validator.clone();
+        Some(Addresses { peer_address, api_address })
     }
 
     fn is_cached(&self, cache_key: &Digest) -> bool {
@@ -164,4 +290,15 @@ impl Committee {
         }
         generations[0].insert(cache_key);
     }
+}
+
+/// Returns q = n - f for `validator_count` validators.
+pub(crate) fn compute_quorum(validator_count: usize) -> usize {
+    validator_count - validator_count.saturating_sub(1) / 3
+}
+
+fn compute_set_hash(validators: &[CommitteeMember]) -> Digest {
+    // The canonical encoding of a descriptor holds its two keys only.
+    let descriptors: Vec<_> = validators.iter().map(|member| &member.validator).collect();
+    Digest::hash_value("kiravale/validator-set/v1", &descriptors)
 }

@@ -17,6 +17,7 @@ pub struct TestConsortium {
     pub genesis: Genesis,
     pub committee: Arc<Committee>,
     pub validator_keys: Vec<SecretKey>,
+    pub governance_keys: Vec<SecretKey>,
     pub client_keys: Vec<SecretKey>,
 }
 
@@ -28,11 +29,13 @@ impl TestConsortium {
             seeds.map(SecretKey::from_seed).collect()
         };
         let validator_keys = derive_keys("test validator", validator_count);
+        let governance_keys = derive_keys("test governance", validator_count);
         let client_keys = derive_keys("test client", client_count);
         let members = validator_keys.iter().enumerate().map(|(index, key)| {
             let own_client_keys = client_keys.iter().skip(index).step_by(validator_count);
             Member {
                 name: format!("member-{index}"),
+                governance_key: governance_keys[index].get_public_key(),
                 validator: ValidatorDescriptor {
                     public_key: key.get_public_key(),
                     vrf_key: key.get_vrf_public_key(),
@@ -49,7 +52,13 @@ impl TestConsortium {
             members: members.collect(),
             auditors: Vec::new(),
         };
-        Self { committee: Arc::new(Committee::new(&genesis)), genesis, validator_keys, client_keys }
+        Self {
+            committee: Arc::new(Committee::new(&genesis)),
+            genesis,
+            validator_keys,
+            governance_keys,
+            client_keys,
+        }
     }
 
     /// Returns a letter-of-credit event that never expires, with `number` as its id.

@@ -5,11 +5,12 @@ use std::collections::{HashMap, HashSet};
 use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
 
+use crate::governance::is_name_valid;
 use crate::limits::{
-    MAX_BATCH_BYTES, MAX_LANE_QUOTA_BYTES, MAX_REGISTERED_KEY_COUNT, MAX_VALIDATOR_COUNT,
-    MIN_VALIDATOR_COUNT,
+    MAX_BATCH_BYTES, MAX_LANE_QUOTA_BYTES, MAX_NAME_BYTES, MAX_REGISTERED_KEY_COUNT,
+    MAX_VALIDATOR_COUNT, MIN_VALIDATOR_COUNT,
 };
-use crate::{Digest, PublicKey, ValidatorIndex, VrfPublicKey};
+use crate::{Digest, PublicKey, Registry, Role, VrfPublicKey};
 
 /// The founding configuration of a ledger. Its hash is the ledger id.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
@@ -33,6 +34,8 @@ pub struct Genesis {
 pub struct Member {
     /// The member's name.
     pub name: String,
+    /// The key that signs its governance entries.
+    pub governance_key: PublicKey,
     /// Its validator.
     pub validator: ValidatorDescriptor,
     /// The keys of its member systems.
@@ -66,20 +69,6 @@ pub struct Auditor {
     pub public_key: PublicKey,
 }
 
-/// What a registered key may do. Every registered key may read.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Role {
-    /// Signs votes and system entries.
-    Validator(ValidatorIndex),
-    /// Submits records.
-    Client {
-        /// The member that the client belongs to.
-        member: ValidatorIndex,
-    },
-    /// Only reads.
-    Auditor,
-}
-
 /// Why a genesis file is refused.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs)]
@@ -100,6 +89,10 @@ pub enum GenesisError {
     WeakKey(PublicKey),
     #[error("vrf_key of member {0:?} is invalid or is registered twice")]
     VrfKey(String),
+    #[error("name {0:?} is not 1 to {MAX_NAME_BYTES} bytes without control characters")]
+    InvalidName(String),
+    #[error("two members or two auditors have the name {0:?}")]
+    DuplicateName(String),
 }
 
 impl Genesis {
@@ -129,12 +122,14 @@ impl Genesis {
         if !(MAX_BATCH_BYTES as u32..=MAX_LANE_QUOTA_BYTES).contains(&self.lane_quota_bytes) {
             return Err(GenesisError::LaneQuota(self.lane_quota_bytes));
         }
-        let key_count = self.iter_roles().count() - self.members.len();
+        let key_count = self.iter_keys().count() - 2 * self.members.len();
         if key_count > MAX_REGISTERED_KEY_COUNT {
             return Err(GenesisError::KeyCount(key_count));
         }
+        check_names(self.members.iter().map(|member| &member.name))?;
+        check_names(self.auditors.iter().map(|auditor| &auditor.name))?;
         let mut keys = HashSet::new();
-        for (key, _) in self.iter_roles() {
+        for key in self.iter_keys() {
             if !key.is_registrable() {
                 return Err(GenesisError::WeakKey(key));
             }
@@ -156,19 +151,30 @@ impl Genesis {
         Digest::hash_value("kiravale/genesis/v1", self)
     }
 
-    /// Builds a map from each registered key to its role.
+    /// Builds a map from each key of the genesis file to its initial role.
     pub fn build_role_map(&self) -> HashMap<PublicKey, Role> {
-        self.iter_roles().collect()
+        Registry::new(self).iter_roles().collect()
     }
 
-    fn iter_roles(&self) -> impl Iterator<Item = (PublicKey, Role)> {
-        let member_roles =
-            (0..).map(ValidatorIndex).zip(&self.members).flat_map(|(index, member)| {
-                let clients =
-                    member.clients.iter().map(move |&key| (key, Role::Client { member: index }));
-                std::iter::once((member.validator.public_key, Role::Validator(index)))
-                    .chain(clients)
-            });
-        member_roles.chain(self.auditors.iter().map(|auditor| (auditor.public_key, Role::Auditor)))
+    fn iter_keys(&self) -> impl Iterator<Item = PublicKey> {
+        let member_keys = self.members.iter().flat_map(|member| {
+            [member.validator.public_key, member.governance_key]
+                .into_iter()
+                .chain(member.clients.iter().copied())
+        });
+        member_keys.chain(self.auditors.iter().map(|auditor| auditor.public_key))
     }
+}
+
+fn check_names<'a>(names: impl Iterator<Item = &'a String>) -> Result<(), GenesisError> {
+    let mut seen = HashSet::new();
+    for name in names {
+        if !is_name_valid(name) {
+            return Err(GenesisError::InvalidName(name.clone()));
+        }
+        if !seen.insert(name) {
+            return Err(GenesisError::DuplicateName(name.clone()));
+        }
+    }
+    Ok(())
 }

@@ -18,3 +18,11 @@ pub const MAX_BATCH_BYTES: usize = 512 << 10;
 pub const DEFAULT_LANE_QUOTA_BYTES: u32 = 8 << 20;
 /// Largest permitted per-lane quota.
 pub const MAX_LANE_QUOTA_BYTES: u32 = 16 << 20;
+/// Longest name of a member or an auditor, in UTF-8 bytes.
+pub const MAX_NAME_BYTES: usize = 128;
+/// Longest `host:port` of a validator.
+pub const MAX_ADDRESS_BYTES: usize = 260;
+/// The keys that one member may register by governance entries, revoked ones included.
+pub const MAX_REGISTRATION_COUNT: u32 = 10_000;
+/// The proposals that one member may have open.
+pub const MAX_OPEN_PROPOSAL_COUNT: usize = 16;

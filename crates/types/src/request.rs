@@ -128,8 +128,10 @@ pub enum EntryKind {
     Rejoin = 130,
     /// Reserved for evidence of misbehavior. Block building skips it.
     Evidence = 131,
-    /// Reserved for changes to the registered keys. Block building skips it.
+    /// A change to the registry. The payload is a [`crate::governance::GovernanceEntry`].
     Governance = 132,
+    /// The end of a validator set (B8). The payload is a [`crate::governance::SetChange`].
+    SetChange = 133,
 }
 
 /// Why a request is malformed or invalid.

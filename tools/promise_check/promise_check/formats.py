@@ -137,7 +137,10 @@ def parse_genesis(value: Json) -> Genesis:
         + _encode_string(value["name"])
         + struct.pack("<I", value["lane_quota_bytes"])
         + _encode_list(
-            _encode_string(member["name"]) + validator + _encode_list(keys)
+            _encode_string(member["name"])
+            + bytes.fromhex(member["governance_key"])
+            + validator
+            + _encode_list(keys)
             for member, validator, keys in zip(members, validators, clients, strict=True)
         )
         + _encode_list(

@@ -27,6 +27,7 @@ GENESIS_JSON: Json = {
     "members": [
         {
             "name": f"member-{index}",
+            "governance_key": bytes([index]).hex() * 32,
             "validator": {"public_key": bytes(key.verify_key).hex(), "vrf_key": "00" * 96},
             "clients": [bytes(CLIENT_KEY.verify_key).hex()] if index == 0 else [],
         }

@@ -1,14 +1,14 @@
 //! `kiravale genesis`.
 
 use std::collections::HashSet;
-use std::net::Ipv6Addr;
-use std::num::NonZeroU16;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use kiravale_types::limits::DEFAULT_LANE_QUOTA_BYTES;
 use kiravale_types::text_file::parse_text_file;
-use kiravale_types::{Auditor, Genesis, Member, PublicKey, ValidatorDescriptor, VrfPublicKey};
+use kiravale_types::{
+    Addresses, Auditor, Genesis, Member, PublicKey, ValidatorDescriptor, VrfPublicKey,
+};
 use serde::Deserialize;
 
 use crate::output::{OutputFile, print_json, print_line};
@@ -39,6 +39,7 @@ struct Description {
 #[serde(deny_unknown_fields)]
 struct MemberDescription {
     name: String,
+    governance_key: PublicKey,
     public_key: PublicKey,
     vrf_key: VrfPublicKey,
     peer_address: String,
@@ -61,10 +62,17 @@ pub fn build_genesis_file(arguments: &Arguments) -> Result<()> {
 fn parse_description(text: &str) -> Result<Genesis> {
     let description: Description = toml::from_str(text)?;
     let members = description.members.into_iter().map(|member| {
-        let MemberDescription { name, public_key, vrf_key, peer_address, api_address, clients } =
-            member;
+        let MemberDescription {
+            name,
+            governance_key,
+            public_key,
+            vrf_key,
+            peer_address,
+            api_address,
+            clients,
+        } = member;
         let validator = ValidatorDescriptor { public_key, vrf_key, peer_address, api_address };
-        Member { name, validator, clients }
+        Member { name, governance_key, validator, clients }
     });
     let genesis = Genesis {
         version: Genesis::VERSION,
@@ -74,23 +82,17 @@ fn parse_description(text: &str) -> Result<Genesis> {
         auditors: description.auditors,
     };
     genesis.validate()?;
-    check_names_and_addresses(&genesis.members)?;
+    check_addresses(&genesis.members)?;
     Ok(genesis)
 }
 
-fn check_names_and_addresses(members: &[Member]) -> Result<()> {
-    let (mut names, mut addresses) = (HashSet::new(), HashSet::new());
+fn check_addresses(members: &[Member]) -> Result<()> {
+    let mut addresses = HashSet::new();
     for Member { name, validator, .. } in members {
-        ensure!(
-            !name.trim().is_empty(),
-            "the member with key {} has no name",
-            validator.public_key
-        );
-        ensure!(names.insert(name), "two members have the name {name:?}");
         for (key, address) in
             [("peer_address", &validator.peer_address), ("api_address", &validator.api_address)]
         {
-            let (host, port) = parse_address(address).with_context(|| {
+            let (host, port) = Addresses::parse_address(address).with_context(|| {
                 format!(
                     "{key} of member {name:?} is {address:?}, expected HOST:PORT or [IPV6]:PORT"
                 )
@@ -100,15 +102,4 @@ fn check_names_and_addresses(members: &[Member]) -> Result<()> {
         }
     }
     Ok(())
-}
-
-fn parse_address(address: &str) -> Option<(&str, NonZeroU16)> {
-    let (host, port) = address.rsplit_once(':')?;
-    let is_valid_host = match host.strip_prefix('[') {
-        Some(rest) => rest.strip_suffix(']')?.parse::<Ipv6Addr>().is_ok(),
-        None => {
-            !host.is_empty() && host.chars().all(|c| c.is_ascii_alphanumeric() || "-._".contains(c))
-        }
-    };
-    is_valid_host.then_some((host, port.parse().ok()?))
 }

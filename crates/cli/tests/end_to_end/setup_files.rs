@@ -51,14 +51,14 @@ fn genesis_names_the_file_and_the_cause_of_each_mistake() {
     let zero_key_line = format!("public_key = \"{}\"", "0".repeat(64));
     for (original, replacement, expected) in [
         ("clients =", "client =", "unknown field `client`"),
-        ("Bank 1", "", "has no name"),
-        ("Bank 1", "Bank 0", "two members have the name \"Bank 0\""),
+        ("Bank 1", "", "is not 1 to 128 bytes"),
+        ("Bank 1", "Bank 0", "two members or two auditors have the name \"Bank 0\""),
         (&first_address, "localhost", "peer_address of member \"Bank 0\""),
         (&first_address, "https://localhost:7000", "expected HOST:PORT"),
         (&first_address, &second_address, "is used twice"),
         (key_lines[1], key_lines[0], "is registered twice"),
         (key_lines[1], &zero_key_line, "small order"),
-        (key_lines[1], "public_key = \"abcd\"", "line 13"),
+        (key_lines[1], "public_key = \"abcd\"", "line 14"),
     ] {
         workspace.write_file("bad.toml", description.replacen(original, replacement, 1));
         let error = workspace.run_failing_command("genesis bad.toml --output bad.json");

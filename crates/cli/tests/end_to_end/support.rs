@@ -120,6 +120,8 @@ impl Workspace {
         for (index, pair) in addresses.chunks(2).enumerate() {
             let keys = self.run_command(&format!("keygen validator-{index}.key"));
             text += &format!("\n[[members]]\nname = \"Bank {index}\"\n{keys}");
+            let governance_keys = self.run_json_command(&format!("keygen governance-{index}.key"));
+            text += &format!("governance_key = {}\n", governance_keys["public_key"]);
             text += &format!("peer_address = \"{}\"\napi_address = \"{}\"\n", pair[0], pair[1]);
             if index == 0 {
                 let client_key = &self.run_json_command("keygen client.key")["public_key"];

@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use kiravale_types::{
-    Committee, Digest, Entry, Position, PublicKey, RequestError, RequestId, RequestKey, Role,
-    SignatureBatch,
+    Committee, Digest, Entry, EntryKind, Position, PublicKey, RequestError, RequestId, RequestKey,
+    Role, SignatureBatch,
 };
 use rayon::prelude::*;
 
@@ -164,6 +164,7 @@ fn find_invalid_entries(
         let is_authorized = match roles.get(&client) {
             Some(Role::Validator(_)) => kind.is_system(),
             Some(Role::Client { .. }) => !kind.is_system(),
+            Some(Role::Governance { .. } | Role::Candidate) => kind == EntryKind::Governance,
             Some(Role::Auditor) | None => false,
         };
         let reason = if !is_authorized {

@@ -75,11 +75,18 @@ impl ClusterDirectory {
         }
         let generate_keys = |count| (0..count).map(|_| SecretKey::generate()).collect::<Vec<_>>();
         let validator_keys = generate_keys(options.validator_count);
+        let governance_keys = generate_keys(options.validator_count);
         let client_keys = generate_keys(options.client_members.len());
         let auditor_keys = generate_keys(options.auditor_count);
         let monitor_key = SecretKey::generate();
-        let mut genesis =
-            build_genesis(options, &validator_keys, &client_keys, &auditor_keys, &monitor_key);
+        let mut genesis = build_genesis(
+            options,
+            &validator_keys,
+            &governance_keys,
+            &client_keys,
+            &auditor_keys,
+            &monitor_key,
+        );
         let ports = assign_ports(&mut genesis)?;
         genesis.validate()?;
         let manifest = Manifest::new(options)?;
@@ -94,7 +101,7 @@ impl ClusterDirectory {
             ports,
             _lock: lock,
         };
-        directory.write_files(options, &validator_keys)?;
+        directory.write_files(options, &validator_keys, &governance_keys)?;
         Ok(directory)
     }
 
@@ -199,7 +206,12 @@ impl ClusterDirectory {
         self.path.join(format!("logs/validator-{validator}.log"))
     }
 
-    fn write_files(&self, options: &ClusterOptions, validator_keys: &[SecretKey]) -> Result<()> {
+    fn write_files(
+        &self,
+        options: &ClusterOptions,
+        validator_keys: &[SecretKey],
+        governance_keys: &[SecretKey],
+    ) -> Result<()> {
         for subdirectory in ["keys", "logs"].map(|name| self.path.join(name)) {
             fs::create_dir(&subdirectory)
                 .with_context(|| format!("cannot create directory {subdirectory:?}"))?;
@@ -208,7 +220,11 @@ impl ClusterDirectory {
             let key_path = get_key_path(&self.path, name);
             write_key_file(&key_path, key).with_context(|| format!("cannot write {key_path:?}"))
         };
-        for (role, keys) in [("client", &self.client_keys), ("auditor", &self.auditor_keys)] {
+        for (role, keys) in [
+            ("governance", governance_keys),
+            ("client", &self.client_keys),
+            ("auditor", &self.auditor_keys),
+        ] {
             for (index, key) in keys.iter().enumerate() {
                 write_key(&format!("{role}-{index}"), key)?;
             }
@@ -245,12 +261,14 @@ impl Manifest {
 fn build_genesis(
     options: &ClusterOptions,
     validator_keys: &[SecretKey],
+    governance_keys: &[SecretKey],
     client_keys: &[SecretKey],
     auditor_keys: &[SecretKey],
     monitor_key: &SecretKey,
 ) -> Genesis {
     let members = validator_keys.iter().enumerate().map(|(index, key)| Member {
         name: format!("member-{index}"),
+        governance_key: governance_keys[index].get_public_key(),
         validator: ValidatorDescriptor {
             public_key: key.get_public_key(),
             vrf_key: key.get_vrf_public_key(),

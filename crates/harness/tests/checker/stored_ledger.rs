@@ -28,7 +28,7 @@ fn record_run(
     block_count: usize,
     directory: &Path,
 ) -> (History, Duration) {
-    let TestConsortium { genesis, committee, client_keys, validator_keys } = consortium;
+    let TestConsortium { genesis, committee, client_keys, validator_keys, .. } = consortium;
     let mut ledger =
         Ledger::open(directory, genesis, committee.clone(), LedgerOptions::default()).unwrap();
     let recorder = Recorder::new(genesis.clone(), false);

@@ -1,0 +1,180 @@
+//! The payload of a governance entry.
+
+use std::net::Ipv6Addr;
+use std::num::NonZeroU16;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::encoding::{decode, encode};
+use crate::limits::MAX_ADDRESS_BYTES;
+use crate::{DecodeError, Digest, Height, PublicKey, SecretKey, Signable, Signature, VrfPublicKey};
+
+const VERSION: u8 = 1;
+
+/// The payload of an entry of kind [`crate::EntryKind::Governance`].
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum GovernanceEntry {
+    /// A member acts on its own keys or addresses, which takes effect at once, or opens a proposal
+    /// with its own approval.
+    Propose(GovernanceAction),
+    /// A member approves the open proposal with this id.
+    Approve(Digest),
+    /// A member retracts its approval of the open proposal with this id.
+    Withdraw(Digest),
+    /// An added or reinstated validator states that it has re-read its whole ledger up to a block
+    /// that contains the approval (S1, S2). Its validator key signs the entry.
+    Match {
+        /// The height of the block.
+        height: Height,
+        /// Its header hash.
+        head: Digest,
+    },
+}
+
+/// A change to the registry. `member` and `auditor` are names.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[serde(rename_all = "snake_case", tag = "action")]
+#[allow(missing_docs)]
+pub enum GovernanceAction {
+    RegisterClient {
+        member: String,
+        key: ProvenKey,
+    },
+    RevokeClient {
+        member: String,
+        public_key: PublicKey,
+    },
+    ReplaceGovernanceKey {
+        member: String,
+        key: ProvenKey,
+    },
+    ChangeAddresses {
+        member: String,
+        addresses: Addresses,
+    },
+    AddValidator {
+        member: String,
+        governance_key: PublicKey,
+        keys: ValidatorKeys,
+        addresses: Addresses,
+    },
+    RemoveValidator {
+        member: String,
+    },
+    SuspendValidator {
+        member: String,
+    },
+    ReinstateValidator {
+        member: String,
+    },
+    RotateValidatorKey {
+        member: String,
+        keys: ValidatorKeys,
+    },
+    AddAuditor {
+        auditor: String,
+        public_key: PublicKey,
+    },
+    RemoveAuditor {
+        auditor: String,
+    },
+    SuspendAuditor {
+        auditor: String,
+    },
+    ReinstateAuditor {
+        auditor: String,
+    },
+}
+
+/// A key with its holder's consent to its registration by one member. Without that proof, a member
+/// could block another's registrations by registering each key first.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct ProvenKey {
+    /// The key.
+    pub public_key: PublicKey,
+    /// Its signature of the member's name.
+    pub proof: Signature,
+}
+
+/// The public keys of a validator.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct ValidatorKeys {
+    /// The key that signs votes and TLS handshakes.
+    pub public_key: PublicKey,
+    /// The key of the verifiable random function (B6).
+    pub vrf_key: VrfPublicKey,
+}
+
+/// The addresses of a validator, each `host:port`.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Addresses {
+    /// For other validators.
+    pub peer_address: String,
+    /// For clients.
+    pub api_address: String,
+}
+
+#[derive(BorshSerialize)]
+struct KeyPossession<'a> {
+    member: &'a str,
+}
+
+impl Signable for KeyPossession<'_> {
+    const DOMAIN: &'static str = "kiravale/key-possession/v1";
+}
+
+impl GovernanceEntry {
+    /// Returns the payload: a version byte and the canonical encoding.
+    pub fn encode(&self) -> Vec<u8> {
+        encode(&(VERSION, self))
+    }
+
+    /// Decodes a payload.
+    pub fn decode(payload: &[u8]) -> Result<Self, DecodeError> {
+        match payload.split_first() {
+            Some((&VERSION, body)) => decode(body),
+            _ => Err(DecodeError(format!("expected a governance entry of version {VERSION}"))),
+        }
+    }
+}
+
+impl ProvenKey {
+    /// Signs the consent of `key` to its registration by `member`.
+    pub fn prove_possession(key: &SecretKey, ledger_id: &Digest, member: &str) -> Self {
+        let proof = key.sign(&KeyPossession { member }.get_signing_message(ledger_id));
+        Self { public_key: key.get_public_key(), proof }
+    }
+
+    /// Returns whether the proof is for `member`.
+    pub fn verify_possession(&self, ledger_id: &Digest, member: &str) -> bool {
+        let message = KeyPossession { member }.get_signing_message(ledger_id);
+        self.public_key.verify(&message, &self.proof)
+    }
+}
+
+impl ValidatorKeys {
+    /// Returns the public keys of `key`.
+    pub fn derive(key: &SecretKey) -> Self {
+        Self { public_key: key.get_public_key(), vrf_key: key.get_vrf_public_key() }
+    }
+}
+
+impl Addresses {
+    /// Parses `HOST:PORT` or `[IPV6]:PORT`.
+    pub fn parse_address(address: &str) -> Option<(&str, NonZeroU16)> {
+        let (host, port) = address.rsplit_once(':')?;
+        let is_host_character = |c: char| c.is_ascii_alphanumeric() || "-._".contains(c);
+        let is_valid_host = match host.strip_prefix('[') {
+            Some(rest) => rest.strip_suffix(']')?.parse::<Ipv6Addr>().is_ok(),
+            None => !host.is_empty() && host.chars().all(is_host_character),
+        };
+        (is_valid_host && address.len() <= MAX_ADDRESS_BYTES).then_some((host, port.parse().ok()?))
+    }
+
+    pub(super) fn is_well_formed(&self) -> bool {
+        [&self.peer_address, &self.api_address]
+            .iter()
+            .all(|address| Self::parse_address(address).is_some())
+    }
+}

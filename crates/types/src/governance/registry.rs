@@ -1,0 +1,304 @@
+//! The members, the auditors and their keys, as the governance entries up to one position define
+//! them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::Serialize;
+
+use super::{Proposal, SetMember, ValidatorKeys};
+use crate::{Genesis, Height, Position, PublicKey, Timestamp, ValidatorIndex, ValidatorSet};
+
+/// The state of governance. It is a pure function of the genesis file and the ledger.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Registry {
+    pub(super) set_number: u64,
+    /// Every member that the ledger has ever had, in order of admission.
+    pub(super) members: Vec<MemberRecord>,
+    pub(super) auditors: Vec<AuditorRecord>,
+    /// Every key that was ever registered. It is shared until an entry changes it.
+    pub(super) keys: Arc<BTreeMap<PublicKey, KeyRecord>>,
+    pub(super) proposals: Vec<Proposal>,
+}
+
+/// What the registry records about one member.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct MemberRecord {
+    /// Its validator in the current set, or as approved if it is not in the set yet.
+    #[serde(flatten)]
+    pub validator: SetMember,
+    /// Its validator in the next set, after an approved change of keys or addresses.
+    pub next_validator: Option<SetMember>,
+    /// Its validator's index in the current set.
+    pub index: Option<ValidatorIndex>,
+    /// The key that signs its governance entries.
+    pub governance_key: PublicKey,
+    /// Its relation to the current set and the next.
+    pub status: MemberStatus,
+    /// `None` unless its validator is suspended (S6).
+    pub suspension: Option<Suspension>,
+    /// The client and governance keys that it has registered by entries, revoked ones included.
+    #[serde(skip)]
+    pub(super) registration_count: u32,
+    #[serde(skip)]
+    pub(super) addresses_changed_at: Option<Timestamp>,
+}
+
+/// A member's relation to the current validator set and the next.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MemberStatus {
+    /// A quorum added it in the block at this height, and its Match is outstanding.
+    Candidate(Height),
+    /// It is in the next set only.
+    Joining,
+    /// It is in both sets.
+    Active,
+    /// It is in the current set only.
+    Leaving,
+    /// It is in neither set.
+    Removed,
+}
+
+/// The stages of a suspension (S6).
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Suspension {
+    /// A quorum suspended the validator.
+    Suspended,
+    /// A quorum reinstated it in the block at this height, and its Match is outstanding.
+    Reinstating(Height),
+}
+
+/// An auditor that has not been removed.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[allow(missing_docs)]
+pub struct AuditorRecord {
+    pub name: String,
+    pub public_key: PublicKey,
+    pub is_suspended: bool,
+}
+
+/// What a registered key may do. Every key with a role may read.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    /// Signs votes and system entries.
+    Validator(ValidatorIndex),
+    /// Submits records.
+    Client {
+        /// The member that the client belongs to.
+        member: ValidatorIndex,
+    },
+    /// Only reads.
+    Auditor,
+    /// Submits a member's governance entries.
+    Governance {
+        /// The member.
+        member: ValidatorIndex,
+    },
+    /// A validator key that is approved and not in the set yet. It catches up and submits its Match.
+    Candidate,
+}
+
+/// The holder of a key. Numbers are indexes of [`Registry::members`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) enum KeyRecord {
+    Validator(u32),
+    Governance(u32),
+    Client(u32),
+    Auditor {
+        is_suspended: bool,
+    },
+    /// The entry at this position revoked it. It can never be registered again.
+    Revoked(Position),
+}
+
+impl Registry {
+    /// Returns the registry before the first entry.
+    pub fn new(genesis: &Genesis) -> Self {
+        let mut keys = BTreeMap::new();
+        let mut members = Vec::new();
+        for (number, member) in (0..).zip(&genesis.members) {
+            let (public_key, vrf_key) = (member.validator.public_key, member.validator.vrf_key);
+            keys.insert(public_key, KeyRecord::Validator(number));
+            keys.insert(member.governance_key, KeyRecord::Governance(number));
+            keys.extend(member.clients.iter().map(|&key| (key, KeyRecord::Client(number))));
+            let (name, keys) = (member.name.clone(), ValidatorKeys { public_key, vrf_key });
+            let validator = SetMember { name, keys, addresses: None };
+            members.push(MemberRecord {
+                index: Some(ValidatorIndex(number as u16)),
+                ..MemberRecord::new(validator, member.governance_key, MemberStatus::Active)
+            });
+        }
+        let auditors = genesis.auditors.iter().map(|auditor| {
+            keys.insert(auditor.public_key, KeyRecord::Auditor { is_suspended: false });
+            let (name, public_key) = (auditor.name.clone(), auditor.public_key);
+            AuditorRecord { name, public_key, is_suspended: false }
+        });
+        let auditors = auditors.collect();
+        Self { set_number: 0, members, auditors, keys: Arc::new(keys), proposals: Vec::new() }
+    }
+
+    /// Returns the number of the current validator set.
+    pub fn get_set_number(&self) -> u64 {
+        self.set_number
+    }
+
+    /// Returns every member that the ledger has ever had, in order of admission.
+    pub fn get_members(&self) -> &[MemberRecord] {
+        &self.members
+    }
+
+    /// Returns the auditors.
+    pub fn get_auditors(&self) -> &[AuditorRecord] {
+        &self.auditors
+    }
+
+    /// Returns the role of `key`, or `None` if it is unknown, revoked or suspended.
+    pub fn get_role(&self, key: &PublicKey) -> Option<Role> {
+        self.resolve_role(key, *self.keys.get(key)?)
+    }
+
+    /// Iterates over the keys that have a role.
+    pub fn iter_roles(&self) -> impl Iterator<Item = (PublicKey, Role)> {
+        self.keys.iter().filter_map(|(key, &record)| Some((*key, self.resolve_role(key, record)?)))
+    }
+
+    /// Returns whether `other` is known to give every key the same role. It takes constant time.
+    pub fn shares_roles(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.keys, &other.keys) && self.set_number == other.set_number
+    }
+
+    /// Returns the position of the entry that revoked `key`.
+    pub fn find_revocation(&self, key: &PublicKey) -> Option<Position> {
+        match self.keys.get(key)? {
+            KeyRecord::Revoked(position) => Some(*position),
+            _ => None,
+        }
+    }
+
+    /// Returns the suspended validators (S6).
+    pub fn get_suspended(&self) -> ValidatorSet {
+        let suspended = self.members.iter().filter(|member| member.suspension.is_some());
+        suspended.filter_map(|member| member.index).collect()
+    }
+
+    /// Returns the least height that a Match signed by `key` must name, if one is outstanding.
+    pub fn find_match_height(&self, key: &PublicKey) -> Option<Height> {
+        let KeyRecord::Validator(number) = *self.keys.get(key)? else { return None };
+        let member = &self.members[number as usize];
+        match (member.status, member.suspension) {
+            _ if member.validator.keys.public_key != *key => None,
+            (MemberStatus::Candidate(height), _) | (_, Some(Suspension::Reinstating(height))) => {
+                Some(height)
+            }
+            _ => None,
+        }
+    }
+
+    /// Returns whether the next seal must change the validator set (B8).
+    pub fn is_set_change_due(&self) -> bool {
+        self.members.iter().any(|member| {
+            matches!(member.status, MemberStatus::Joining | MemberStatus::Leaving)
+                || member.next_validator.is_some()
+        })
+    }
+
+    /// Returns the set that results from the entries so far (B8).
+    pub fn compute_next_set(&self) -> Vec<SetMember> {
+        let members = self.members.iter().filter(|member| member.is_in_next_set());
+        members.map(|member| member.get_next_validator().clone()).collect()
+    }
+
+    /// Starts the next set at the seal at `position`. For each new index it returns the validator's
+    /// previous index, or `None` if its key is new.
+    pub fn start_next_set(&mut self, position: Position) -> Vec<Option<ValidatorIndex>> {
+        self.set_number += 1;
+        let mut previous_indexes = Vec::new();
+        for number in 0..self.members.len() {
+            let member = &mut self.members[number];
+            if member.status == MemberStatus::Leaving {
+                self.retire_member(number, position);
+            } else if member.is_in_next_set() {
+                let old_key = member.validator.keys.public_key;
+                if let Some(validator) = member.next_validator.take() {
+                    member.validator = validator;
+                }
+                let is_rotated = member.validator.keys.public_key != old_key;
+                let index = ValidatorIndex(previous_indexes.len() as u16);
+                previous_indexes.push(member.index.replace(index).filter(|_| !is_rotated));
+                member.status = MemberStatus::Active;
+                if is_rotated {
+                    self.set_key(old_key, KeyRecord::Revoked(position));
+                }
+            }
+        }
+        previous_indexes
+    }
+
+    /// Removes a member and revokes all of its keys.
+    pub(super) fn retire_member(&mut self, number: usize, position: Position) {
+        let member = &mut self.members[number];
+        (member.status, member.index) = (MemberStatus::Removed, None);
+        (member.next_validator, member.suspension) = (None, None);
+        for record in Arc::make_mut(&mut self.keys).values_mut() {
+            if let KeyRecord::Validator(owner)
+            | KeyRecord::Governance(owner)
+            | KeyRecord::Client(owner) = *record
+                && owner as usize == number
+            {
+                *record = KeyRecord::Revoked(position);
+            }
+        }
+    }
+
+    pub(super) fn set_key(&mut self, key: PublicKey, record: KeyRecord) {
+        Arc::make_mut(&mut self.keys).insert(key, record);
+    }
+
+    fn resolve_role(&self, key: &PublicKey, record: KeyRecord) -> Option<Role> {
+        let get_member = |number: u32| &self.members[number as usize];
+        match record {
+            KeyRecord::Validator(number) => {
+                let member = get_member(number);
+                let index = member.index.filter(|_| member.validator.keys.public_key == *key);
+                Some(index.map_or(Role::Candidate, Role::Validator))
+            }
+            KeyRecord::Governance(number) => {
+                Some(Role::Governance { member: get_member(number).index? })
+            }
+            KeyRecord::Client(number) => Some(Role::Client { member: get_member(number).index? }),
+            KeyRecord::Auditor { is_suspended } => (!is_suspended).then_some(Role::Auditor),
+            KeyRecord::Revoked(_) => None,
+        }
+    }
+}
+
+impl MemberRecord {
+    pub(super) fn new(
+        validator: SetMember,
+        governance_key: PublicKey,
+        status: MemberStatus,
+    ) -> Self {
+        Self {
+            validator,
+            next_validator: None,
+            index: None,
+            governance_key,
+            status,
+            suspension: None,
+            registration_count: 0,
+            addresses_changed_at: None,
+        }
+    }
+
+    pub(super) fn is_in_next_set(&self) -> bool {
+        matches!(self.status, MemberStatus::Joining | MemberStatus::Active)
+    }
+
+    pub(super) fn get_next_validator(&self) -> &SetMember {
+        self.next_validator.as_ref().unwrap_or(&self.validator)
+    }
+}

@@ -1,0 +1,383 @@
+//! Which governance entries are valid at a position, and what they change (G1 to G5).
+
+use std::time::Duration;
+
+use super::registry::KeyRecord;
+use super::{
+    AuditorRecord, GovernanceAction, GovernanceEntry, MemberRecord, MemberStatus, ProvenKey,
+    Registry, SetMember, Suspension, ValidatorKeys,
+};
+use crate::committee::compute_quorum;
+use crate::limits::{
+    MAX_NAME_BYTES, MAX_OPEN_PROPOSAL_COUNT, MAX_REGISTRATION_COUNT, MAX_VALIDATOR_COUNT,
+    MIN_VALIDATOR_COUNT,
+};
+use crate::{Digest, Height, Position, PublicKey, Request, Timestamp};
+
+/// Each change of addresses costs a seal, so a member makes at most one per interval on its own.
+const ADDRESS_CHANGE_INTERVAL: Duration = Duration::from_secs(24 * 3600);
+
+/// Where in which ledger an entry is recorded.
+#[derive(Debug, Clone, Copy)]
+#[allow(missing_docs)]
+pub struct EntryLocation {
+    pub ledger_id: Digest,
+    pub position: Position,
+    pub height: Height,
+    pub timestamp: Timestamp,
+}
+
+/// Why a governance entry is not recorded at a position.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum GovernanceError {
+    #[error("the payload is not a governance entry")]
+    Malformed,
+    #[error("the signer is not the governance key of an active member")]
+    NotMember,
+    #[error(
+        "the signer has no outstanding Match, or height is not between its approval and the head"
+    )]
+    UnexpectedMatch,
+    #[error("no open proposal has this id: it was executed or withdrawn, or has expired")]
+    UnknownProposal,
+    #[error("the member has already approved the proposal")]
+    AlreadyApproved,
+    #[error("the member has not approved the proposal")]
+    NotApproved,
+    #[error("the member has {MAX_OPEN_PROPOSAL_COUNT} open proposals")]
+    ProposalLimit,
+    #[error("no active member has this name")]
+    UnknownMember,
+    #[error("no auditor has this name")]
+    UnknownAuditor,
+    #[error("the key is not a client key of the member")]
+    UnknownClient,
+    #[error("the name is taken, or is not 1 to {MAX_NAME_BYTES} bytes without control characters")]
+    InvalidName,
+    #[error("an address is not HOST:PORT or [IPV6]:PORT")]
+    InvalidAddress,
+    #[error("a key is registered already, was revoked, or has small order")]
+    InvalidKey,
+    #[error("the proof of possession is not the key's signature for this member and ledger")]
+    InvalidProof,
+    #[error("the member has registered {MAX_REGISTRATION_COUNT} keys")]
+    RegistrationLimit,
+    #[error("the validator count would be outside {MIN_VALIDATOR_COUNT} to {MAX_VALIDATOR_COUNT}")]
+    ValidatorCount,
+    #[error("more than f validators would be suspended")]
+    SuspensionLimit,
+    #[error("the validator or auditor is already suspended")]
+    AlreadySuspended,
+    #[error("the validator or auditor is not suspended")]
+    NotSuspended,
+}
+
+impl Registry {
+    /// Applies a governance entry. After an error the registry is unchanged.
+    pub fn apply_entry(
+        &mut self,
+        request: &Request,
+        location: &EntryLocation,
+    ) -> Result<(), GovernanceError> {
+        let entry = GovernanceEntry::decode(request.get_payload());
+        let signer = request.get_client();
+        match entry.map_err(|_| GovernanceError::Malformed)? {
+            GovernanceEntry::Match { height, .. } => self.apply_match(&signer, height, location),
+            GovernanceEntry::Propose(action) => {
+                let member = self.find_governing_member(&signer)?;
+                let name = member.validator.name.clone();
+                if !is_own_action(member, &action, location.timestamp) {
+                    return self.open_proposal(name, action, location);
+                }
+                self.check_action(&action, location)?;
+                self.execute_action(action, location);
+                Ok(())
+            }
+            GovernanceEntry::Approve(id) => {
+                let name = self.find_governing_member(&signer)?.validator.name.clone();
+                self.approve_proposal(name, &id, location)
+            }
+            GovernanceEntry::Withdraw(id) => {
+                let name = self.find_governing_member(&signer)?.validator.name.clone();
+                self.withdraw_approval(&name, &id, location.timestamp)
+            }
+        }
+    }
+
+    /// Returns the active member whose governance key is `key`.
+    pub fn find_governing_member(&self, key: &PublicKey) -> Result<&MemberRecord, GovernanceError> {
+        let mut members = self.members.iter();
+        members
+            .find(|member| member.governance_key == *key && member.status == MemberStatus::Active)
+            .ok_or(GovernanceError::NotMember)
+    }
+
+    fn apply_match(
+        &mut self,
+        signer: &PublicKey,
+        height: Height,
+        location: &EntryLocation,
+    ) -> Result<(), GovernanceError> {
+        let least_height = self.find_match_height(signer);
+        let is_expected =
+            least_height.is_some_and(|least| (least..location.height).contains(&height));
+        let mut members = self.members.iter_mut();
+        let member = members.find(|member| member.validator.keys.public_key == *signer);
+        let member = member.filter(|_| is_expected).ok_or(GovernanceError::UnexpectedMatch)?;
+        match member.status {
+            MemberStatus::Candidate(_) => member.status = MemberStatus::Joining,
+            _ => member.suspension = None,
+        }
+        Ok(())
+    }
+
+    pub(super) fn check_action(
+        &self,
+        action: &GovernanceAction,
+        location: &EntryLocation,
+    ) -> Result<(), GovernanceError> {
+        use GovernanceAction as Action;
+        use GovernanceError as Error;
+        match action {
+            Action::RegisterClient { member, key } => {
+                let count = self.find_active_member(member)?.registration_count;
+                require(count < MAX_REGISTRATION_COUNT, Error::RegistrationLimit)?;
+                self.check_proven_key(member, key, location)
+            }
+            Action::RevokeClient { member, public_key } => {
+                let owner = KeyRecord::Client(self.find_member_number(member)? as u32);
+                require(self.keys.get(public_key) == Some(&owner), Error::UnknownClient)
+            }
+            Action::ReplaceGovernanceKey { member, key } => {
+                self.find_active_member(member)?;
+                self.check_proven_key(member, key, location)
+            }
+            Action::ChangeAddresses { member, addresses } => {
+                self.find_active_member(member)?;
+                require(addresses.is_well_formed(), Error::InvalidAddress)
+            }
+            Action::AddValidator { member, governance_key, keys, addresses } => {
+                let is_new_name = self.find_member_number(member).is_err();
+                require(is_new_name && is_name_valid(member), Error::InvalidName)?;
+                require(addresses.is_well_formed(), Error::InvalidAddress)?;
+                let members = self.members.iter();
+                let count = members.filter(|member| member.status != MemberStatus::Removed).count();
+                require(count < MAX_VALIDATOR_COUNT, Error::ValidatorCount)?;
+                require(*governance_key != keys.public_key, Error::InvalidKey)?;
+                self.check_new_key(governance_key)?;
+                self.check_validator_keys(keys)
+            }
+            Action::RemoveValidator { member } => {
+                let number = self.find_member_number(member)?;
+                match self.members[number].status {
+                    MemberStatus::Leaving => Err(Error::UnknownMember),
+                    MemberStatus::Active => {
+                        let (count, suspended_count) = self.count_other_active_members(member);
+                        require(count >= MIN_VALIDATOR_COUNT, Error::ValidatorCount)?;
+                        check_suspended_count(count, suspended_count)
+                    }
+                    _ => Ok(()),
+                }
+            }
+            Action::SuspendValidator { member } => {
+                let suspension = self.find_active_member(member)?.suspension;
+                require(suspension != Some(Suspension::Suspended), Error::AlreadySuspended)?;
+                let (count, suspended_count) = self.count_other_active_members(member);
+                check_suspended_count(count + 1, suspended_count + 1)
+            }
+            Action::ReinstateValidator { member } => {
+                let suspension = self.find_active_member(member)?.suspension;
+                require(suspension == Some(Suspension::Suspended), Error::NotSuspended)
+            }
+            Action::RotateValidatorKey { member, keys } => {
+                self.find_active_member(member)?;
+                self.check_validator_keys(keys)
+            }
+            Action::AddAuditor { auditor, public_key } => {
+                let is_new_name = self.find_auditor(auditor).is_err();
+                require(is_new_name && is_name_valid(auditor), Error::InvalidName)?;
+                self.check_new_key(public_key)
+            }
+            Action::RemoveAuditor { auditor } => self.find_auditor(auditor).map(drop),
+            Action::SuspendAuditor { auditor } => {
+                require(!self.find_auditor(auditor)?.is_suspended, Error::AlreadySuspended)
+            }
+            Action::ReinstateAuditor { auditor } => {
+                require(self.find_auditor(auditor)?.is_suspended, Error::NotSuspended)
+            }
+        }
+    }
+
+    /// `action` must have passed [`Registry::check_action`].
+    pub(super) fn execute_action(&mut self, action: GovernanceAction, location: &EntryLocation) {
+        use GovernanceAction as Action;
+        let revoked = KeyRecord::Revoked(location.position);
+        match action {
+            Action::RegisterClient { member, key } => {
+                let (number, record) = self.get_checked_member(&member);
+                record.registration_count += 1;
+                self.set_key(key.public_key, KeyRecord::Client(number));
+            }
+            Action::RevokeClient { public_key, .. } => self.set_key(public_key, revoked),
+            Action::ReplaceGovernanceKey { member, key } => {
+                let (number, record) = self.get_checked_member(&member);
+                record.registration_count += 1;
+                let old_key = std::mem::replace(&mut record.governance_key, key.public_key);
+                self.set_key(old_key, revoked);
+                self.set_key(key.public_key, KeyRecord::Governance(number));
+                self.discard_approvals(&member);
+            }
+            Action::ChangeAddresses { member, addresses } => {
+                let (_, record) = self.get_checked_member(&member);
+                let validator = record.get_next_validator().clone();
+                record.next_validator = Some(SetMember { addresses: Some(addresses), ..validator });
+                record.addresses_changed_at = Some(location.timestamp);
+            }
+            Action::AddValidator { member, governance_key, keys, addresses } => {
+                let number = self.members.len() as u32;
+                let validator = SetMember { name: member, keys, addresses: Some(addresses) };
+                let status = MemberStatus::Candidate(location.height);
+                self.members.push(MemberRecord::new(validator, governance_key, status));
+                self.set_key(governance_key, KeyRecord::Governance(number));
+                self.set_key(keys.public_key, KeyRecord::Validator(number));
+            }
+            Action::RemoveValidator { member } => {
+                match self.get_checked_member(&member) {
+                    (_, record) if record.index.is_some() => record.status = MemberStatus::Leaving,
+                    (number, _) => self.retire_member(number as usize, location.position),
+                }
+                self.discard_approvals(&member);
+            }
+            Action::SuspendValidator { member } => {
+                self.get_checked_member(&member).1.suspension = Some(Suspension::Suspended);
+            }
+            Action::ReinstateValidator { member } => {
+                let suspension = Suspension::Reinstating(location.height);
+                self.get_checked_member(&member).1.suspension = Some(suspension);
+            }
+            Action::RotateValidatorKey { member, keys } => {
+                let (number, record) = self.get_checked_member(&member);
+                let validator = record.get_next_validator().clone();
+                let superseded_key = Some(validator.keys.public_key)
+                    .filter(|key| *key != record.validator.keys.public_key);
+                record.next_validator = Some(SetMember { keys, ..validator });
+                if let Some(key) = superseded_key {
+                    self.set_key(key, revoked);
+                }
+                self.set_key(keys.public_key, KeyRecord::Validator(number));
+            }
+            Action::AddAuditor { auditor, public_key } => {
+                let is_suspended = false;
+                self.auditors.push(AuditorRecord { name: auditor, public_key, is_suspended });
+                self.set_key(public_key, KeyRecord::Auditor { is_suspended });
+            }
+            Action::RemoveAuditor { auditor } => {
+                let public_key = self.get_checked_auditor(&auditor).public_key;
+                self.auditors.retain(|record| record.public_key != public_key);
+                self.set_key(public_key, revoked);
+            }
+            Action::SuspendAuditor { auditor } => self.set_auditor_suspension(&auditor, true),
+            Action::ReinstateAuditor { auditor } => self.set_auditor_suspension(&auditor, false),
+        }
+    }
+
+    fn set_auditor_suspension(&mut self, name: &str, is_suspended: bool) {
+        let record = self.get_checked_auditor(name);
+        record.is_suspended = is_suspended;
+        let public_key = record.public_key;
+        self.set_key(public_key, KeyRecord::Auditor { is_suspended });
+    }
+
+    fn check_new_key(&self, key: &PublicKey) -> Result<(), GovernanceError> {
+        require(key.is_registrable() && !self.keys.contains_key(key), GovernanceError::InvalidKey)
+    }
+
+    fn check_proven_key(
+        &self,
+        member: &str,
+        key: &ProvenKey,
+        location: &EntryLocation,
+    ) -> Result<(), GovernanceError> {
+        self.check_new_key(&key.public_key)?;
+        require(key.verify_possession(&location.ledger_id, member), GovernanceError::InvalidProof)
+    }
+
+    fn check_validator_keys(&self, keys: &ValidatorKeys) -> Result<(), GovernanceError> {
+        let is_vrf_key_taken = self.members.iter().any(|member| {
+            member.validator.keys.vrf_key == keys.vrf_key
+                || member.get_next_validator().keys.vrf_key == keys.vrf_key
+        });
+        require(keys.vrf_key.is_registrable() && !is_vrf_key_taken, GovernanceError::InvalidKey)?;
+        self.check_new_key(&keys.public_key)
+    }
+
+    /// Returns the number of active members other than `name`, and how many of them are suspended.
+    fn count_other_active_members(&self, name: &str) -> (usize, usize) {
+        let members = self.members.iter().filter(|member| {
+            member.status == MemberStatus::Active && member.validator.name != name
+        });
+        (members.clone().count(), members.filter(|member| member.suspension.is_some()).count())
+    }
+
+    /// A removed member's name is free again.
+    fn find_member_number(&self, name: &str) -> Result<usize, GovernanceError> {
+        let is_match = |member: &MemberRecord| {
+            member.validator.name == name && member.status != MemberStatus::Removed
+        };
+        self.members.iter().position(is_match).ok_or(GovernanceError::UnknownMember)
+    }
+
+    fn find_active_member(&self, name: &str) -> Result<&MemberRecord, GovernanceError> {
+        let member = &self.members[self.find_member_number(name)?];
+        require(member.status == MemberStatus::Active, GovernanceError::UnknownMember)?;
+        Ok(member)
+    }
+
+    fn find_auditor(&self, name: &str) -> Result<&AuditorRecord, GovernanceError> {
+        let auditor = self.auditors.iter().find(|auditor| auditor.name == name);
+        auditor.ok_or(GovernanceError::UnknownAuditor)
+    }
+
+    fn get_checked_member(&mut self, name: &str) -> (u32, &mut MemberRecord) {
+        let number = self.find_member_number(name).expect("check_action found the member");
+        (number as u32, &mut self.members[number])
+    }
+
+    fn get_checked_auditor(&mut self, name: &str) -> &mut AuditorRecord {
+        let auditor = self.auditors.iter_mut().find(|auditor| auditor.name == name);
+        auditor.expect("check_action found the auditor")
+    }
+}
+
+/// Returns whether `name` may name a member or an auditor.
+pub(crate) fn is_name_valid(name: &str) -> bool {
+    !name.trim().is_empty() && name.len() <= MAX_NAME_BYTES && !name.contains(char::is_control)
+}
+
+/// Returns whether `signer` may perform `action` without a quorum. Beyond its limits, the action
+/// becomes a proposal.
+fn is_own_action(signer: &MemberRecord, action: &GovernanceAction, now: Timestamp) -> bool {
+    let (member, is_within_limit) = match action {
+        GovernanceAction::RegisterClient { member, .. }
+        | GovernanceAction::RevokeClient { member, .. } => (member, true),
+        GovernanceAction::ReplaceGovernanceKey { member, .. } => {
+            (member, signer.registration_count < MAX_REGISTRATION_COUNT)
+        }
+        GovernanceAction::ChangeAddresses { member, .. } => {
+            let is_elapsed = |time| now.duration_since(time) >= ADDRESS_CHANGE_INTERVAL;
+            (member, signer.addresses_changed_at.is_none_or(is_elapsed))
+        }
+        _ => return false,
+    };
+    is_within_limit && *member == signer.validator.name
+}
+
+/// S3 needs a quorum of Ready statements from validators that are not suspended.
+fn check_suspended_count(count: usize, suspended_count: usize) -> Result<(), GovernanceError> {
+    require(count - suspended_count >= compute_quorum(count), GovernanceError::SuspensionLimit)
+}
+
+fn require(condition: bool, error: GovernanceError) -> Result<(), GovernanceError> {
+    if condition { Ok(()) } else { Err(error) }
+}
