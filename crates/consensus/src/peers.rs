@@ -30,6 +30,9 @@ pub(crate) struct Peers {
     healthy: ValidatorSet,
     quorum_round_trip: Duration,
     pacing_interval: Duration,
+    /// The latest sequencer and the round trip to it. It is measured once, so that the ranks of
+    /// verifiers are stable.
+    sequencer_round_trip: Option<(ValidatorIndex, Duration)>,
 }
 
 #[derive(Default, Clone)]
@@ -62,6 +65,7 @@ impl Peers {
             healthy: only_self,
             quorum_round_trip: DEFAULT_ROUND_TRIP,
             pacing_interval: config.parameters.min_pacing_interval,
+            sequencer_round_trip: None,
         }
     }
 
@@ -71,6 +75,23 @@ impl Peers {
 
     pub fn set_faulty(&mut self, peer: ValidatorIndex, now: Duration) {
         self.peers[peer.as_usize()].faulty_until = now + self.parameters.fault_penalty;
+    }
+
+    pub fn set_sequencer(&mut self, sequencer: ValidatorIndex) {
+        if self.sequencer_round_trip.is_none_or(|(known, _)| known != sequencer) {
+            let round_trip = self.get_measured_round_trip(sequencer);
+            self.sequencer_round_trip = round_trip.map(|round_trip| (sequencer, round_trip));
+        }
+    }
+
+    /// Returns [`Heartbeat::sequencer_round_trip_us`] of `validator`.
+    pub fn get_sequencer_round_trip_us(&self, validator: ValidatorIndex) -> u32 {
+        let round_trip_us = if validator == self.own_index {
+            self.sequencer_round_trip.map(|(_, round_trip)| round_trip.as_micros() as u32)
+        } else {
+            self.get_heartbeat(validator).map(|heartbeat| heartbeat.sequencer_round_trip_us)
+        };
+        round_trip_us.unwrap_or(u32::MAX)
     }
 
     pub fn record_heartbeat(

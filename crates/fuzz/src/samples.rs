@@ -106,7 +106,15 @@ pub fn build_messages(signer_count: usize) -> Vec<Message> {
         RequestContent { kind: EntryKind::Rejoin, ..TestConsortium::build_content(1, b"") };
     let (is_voting, sent_at_us, echo_us) = (true, 1, Some(1));
     vec![
-        Message::Heartbeat(Heartbeat { epoch, view, height, is_voting, sent_at_us, echo_us }),
+        Message::Heartbeat(Heartbeat {
+            epoch,
+            view,
+            height,
+            is_voting,
+            sequencer_round_trip_us: 2000,
+            sent_at_us,
+            echo_us,
+        }),
         Message::Announcements(vec![Announcement { id, is_verified: true }]),
         Message::Fetch(vec![
             FetchItem::Batch(id),

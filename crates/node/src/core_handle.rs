@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kiravale_consensus::{Event, Status};
+use kiravale_consensus::{Event, Message, Status};
 use kiravale_types::Request;
 use parking_lot::Mutex;
 use tokio::sync::OwnedSemaphorePermit;
@@ -45,7 +45,21 @@ impl CoreHandle {
     }
 
     pub(crate) fn push_event(&self, event: Event) {
-        self.inbox.push(QueuedEvent { event, _permit: None });
+        self.queue_event(event, None);
+    }
+
+    /// Each step from a proposal to its vote starts a round at once. Other events can share one.
+    pub(crate) fn queue_event(&self, event: Event, permit: Option<OwnedSemaphorePermit>) {
+        let is_critical = matches!(
+            event,
+            Event::BlockBuilt(..)
+                | Event::Synced(_)
+                | Event::Message(_, Message::OptimisticProposal(_) | Message::BftProposal(_))
+        );
+        self.inbox.push(QueuedEvent { event, _permit: permit });
+        if is_critical {
+            self.inbox.interrupt_pause();
+        }
     }
 
     pub(crate) fn publish_status(&self, status: Arc<Status>) {

@@ -12,12 +12,16 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 pub(crate) struct WorkQueue<T> {
     state: Mutex<State<T>>,
     wake_signal: Condvar,
+    /// Ends [`WorkQueue::pause_until`].
+    interrupt_signal: Condvar,
 }
 
 struct State<T> {
     items: VecDeque<T>,
     /// Whether `items` holds an item that a consumer must be woken for.
     is_ready: bool,
+    /// Whether `items` holds an item that must not wait for the end of a pause.
+    is_interrupted: bool,
     is_closed: bool,
 }
 
@@ -29,8 +33,17 @@ impl<T> Default for WorkQueue<T> {
 
 impl<T> WorkQueue<T> {
     pub fn new() -> Self {
-        let state = State { items: VecDeque::new(), is_ready: false, is_closed: false };
-        Self { state: Mutex::new(state), wake_signal: Condvar::new() }
+        let state = State {
+            items: VecDeque::new(),
+            is_ready: false,
+            is_interrupted: false,
+            is_closed: false,
+        };
+        Self {
+            state: Mutex::new(state),
+            wake_signal: Condvar::new(),
+            interrupt_signal: Condvar::new(),
+        }
     }
 
     /// Appends `item` and wakes an idle consumer. A closed queue drops the item.
@@ -53,11 +66,25 @@ impl<T> WorkQueue<T> {
         }
     }
 
+    /// Ends the consumer's current or next pause. Call it after queueing an urgent item.
+    pub fn interrupt_pause(&self) {
+        let mut state = self.state.lock();
+        state.is_interrupted = state.is_ready;
+        drop(state);
+        self.interrupt_signal.notify_one();
+    }
+
+    /// Lets items accumulate until `deadline`, or until [`WorkQueue::interrupt_pause`].
+    pub fn pause_until(&self, deadline: Instant) {
+        let is_paused = |state: &mut State<T>| !state.is_interrupted;
+        self.interrupt_signal.wait_while_until(&mut self.state.lock(), is_paused, deadline);
+    }
+
     /// Waits for an urgent item or for `deadline`, then takes all items in order. It returns
     /// `None` once the queue is closed and empty.
     pub fn take_all(&self, deadline: Option<Instant>) -> Option<Vec<T>> {
         let mut state = self.wait_until_ready(deadline);
-        state.is_ready = false;
+        (state.is_ready, state.is_interrupted) = (false, false);
         (!state.is_closed || !state.items.is_empty()).then(|| state.items.drain(..).collect())
     }
 

@@ -5,24 +5,25 @@
 //! - The statements of f + 1 verifiers are late: verify locally (L4).
 //! - A block commits: drop the batches at or below its cut.
 
+mod announcer;
 mod ordering;
 mod own_lane;
 mod slots;
+mod verification;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::VecDeque;
 use std::time::Duration;
 
-use kiravale_types::{Batch, BatchId, ChainState, Cut, ValidatorIndex};
+use kiravale_types::{Batch, BatchId, ChainState, Cut, Mode, ValidatorIndex};
 
+use self::announcer::{Announcer, send_announcements};
 pub(crate) use self::own_lane::OwnLane;
 use self::slots::{Lane, Slot, Validity};
+use self::verification::{VerificationSchedule, is_designated_verifier};
 use crate::environment::Environment;
 use crate::recent_cache::RecentCache;
-use crate::{Action, Announcement, Config, FetchItem, Message, Recipient, Record};
+use crate::{Action, Announcement, Config, FetchItem, Recipient, Record};
 
-/// Verifiers per lane beyond f + 1, so that a stalled link rarely forces local verification.
-const SPARE_VERIFIER_COUNT: usize = 2;
-const MAX_ANNOUNCEMENTS_PER_MESSAGE: usize = 4096;
 const RECENT_BATCH_BYTES: usize = 48 << 20;
 /// The weight of a cached batch beyond its bytes.
 const BATCH_OVERHEAD_BYTES: usize = 4096;
@@ -33,14 +34,14 @@ pub(crate) struct Lanes {
     lanes: Vec<Lane>,
     committed_cut: Cut,
     recent: RecentCache<BatchId, Batch>,
-    /// Not yet announced. The value is [`Announcement::is_verified`].
-    unannounced: BTreeMap<BatchId, bool>,
-    announce_at: Duration,
+    announcer: Announcer,
+    /// Batches that were announced to the sequencer alone, and when to tell everyone unless a block
+    /// holds them. The accept votes for a block show who holds its batches.
+    unannounced: VecDeque<(Duration, BatchId)>,
     reannounce_at: Duration,
-    /// When to verify a batch locally if its validity is still unknown.
-    verification_deadlines: BTreeSet<(Duration, BatchId)>,
-    /// The sequencer verifies and fetches every batch at once, because all others wait for it.
-    is_sequencer: bool,
+    verification: VerificationSchedule,
+    /// `None` in BFT mode.
+    sequencer: Option<ValidatorIndex>,
     /// While this validator is far behind, most batches commit before it needs them.
     is_catching_up: bool,
 }
@@ -56,17 +57,27 @@ impl Lanes {
             lanes: config.committee.iter_validators().map(|_| Lane::new(config)).collect(),
             committed_cut,
             recent: RecentCache::new(RECENT_BATCH_BYTES),
-            unannounced: BTreeMap::new(),
-            announce_at: Duration::ZERO,
+            announcer: Announcer::default(),
+            unannounced: VecDeque::new(),
             reannounce_at: Duration::ZERO,
-            verification_deadlines: BTreeSet::new(),
-            is_sequencer: false,
+            verification: VerificationSchedule::default(),
+            sequencer: None,
             is_catching_up: false,
         }
     }
 
-    pub fn set_role(&mut self, is_sequencer: bool, is_catching_up: bool) {
-        self.is_sequencer = is_sequencer;
+    pub fn set_role(&mut self, env: &mut Environment, mode: Mode, is_catching_up: bool) {
+        match mode {
+            Mode::Optimistic { sequencer } => {
+                env.peers.set_sequencer(sequencer);
+                self.sequencer = Some(sequencer);
+            }
+            Mode::Bft if self.sequencer.take().is_some() => {
+                self.unannounced.clear();
+                self.announce_held(env, Recipient::All, Duration::ZERO);
+            }
+            Mode::Bft => {}
+        }
         self.is_catching_up = is_catching_up;
     }
 
@@ -89,7 +100,7 @@ impl Lanes {
         if from != id.owner {
             env.count_branch("batch_relayed");
         }
-        if !self.is_catching_up && (self.is_sequencer || is_designated_verifier(env, id.owner)) {
+        if !self.is_catching_up && (self.is_sequencer(env) || is_designated_verifier(env)) {
             self.verify_locally(env, &id);
         }
     }
@@ -132,7 +143,7 @@ impl Lanes {
     pub fn handle_verified(&mut self, env: &mut Environment, id: &BatchId, is_valid: bool) {
         let lane = self.lanes.get_mut(id.owner.as_usize());
         if lane.is_some_and(|lane| lane.set_verified(env, id, is_valid)) && is_valid {
-            self.unannounced.insert(*id, true);
+            self.announcer.add_broadcast(*id, true);
         }
     }
 
@@ -168,28 +179,33 @@ impl Lanes {
         }
     }
 
-    /// Starts the verifications that are due, and sends the new announcements: at once if
-    /// `is_broadcasting`, because they then share a packet with a vote.
+    /// Starts the verifications that are due, and sends the new announcements.
+    /// `is_broadcasting` tells whether this poll sends a vote.
     pub fn flush(&mut self, env: &mut Environment, is_broadcasting: bool) {
-        while let Some(&(deadline, id)) = self.verification_deadlines.first() {
+        while let Some(&(deadline, id)) = self.verification.deadlines.first() {
             let is_unknown =
                 self.get_slot(&id).is_some_and(|slot| slot.validity == Validity::Unknown);
             if is_unknown && (self.is_catching_up || !env.is_due(deadline)) {
                 break;
             }
-            self.verification_deadlines.pop_first();
+            self.verification.deadlines.pop_first();
             if is_unknown {
                 env.count_branch("verification_statements_late");
                 self.verify_locally(env, &id);
             }
         }
-        if !self.unannounced.is_empty() && (is_broadcasting || env.is_due(self.announce_at)) {
-            // Votes come once per interval, and the margin lets the next one carry the announcements.
-            self.announce_at = env.get_time() + env.peers.get_pacing_interval() * 5 / 4;
-            let entries = std::mem::take(&mut self.unannounced).into_iter();
-            let announcements = entries.map(|(id, is_verified)| Announcement { id, is_verified });
-            send_announcements(env, Recipient::All, announcements.collect());
+        while let Some(&(deadline, id)) = self.unannounced.front() {
+            let is_unordered =
+                self.get_slot(&id).is_some_and(|slot| slot.batch.is_some() && !slot.is_ordered);
+            if is_unordered && !env.is_due(deadline) {
+                break;
+            }
+            self.unannounced.pop_front();
+            if is_unordered {
+                self.announcer.add_broadcast(id, false);
+            }
         }
+        self.announcer.flush(env, self.sequencer, is_broadcasting);
     }
 
     /// Announces every batch that this validator has held for at least `min_age`.
@@ -197,17 +213,17 @@ impl Lanes {
         let slots = self.lanes.iter().flat_map(|lane| &lane.slots);
         let announcements = slots
             .filter(|(_, slot)| slot.batch.is_some() && slot.updated_at + min_age <= env.get_time())
-            .map(|(&id, slot)| Announcement {
-                id,
-                is_verified: slot.verifiers.contains(env.config.own_index),
-            });
-        let announcements = announcements.collect();
+            .map(|(&id, slot)| (id, slot.verifiers.contains(env.config.own_index)));
+        let announcements: Vec<_> = announcements.collect();
         send_announcements(env, recipient, announcements);
     }
 
     pub fn count_items(&self) -> usize {
         let slot_count: usize = self.lanes.iter().map(|lane| lane.slots.len()).sum();
-        slot_count + self.unannounced.len() + self.verification_deadlines.len()
+        slot_count
+            + self.announcer.count_items()
+            + self.unannounced.len()
+            + self.verification.deadlines.len()
     }
 
     pub fn append_records(&self, records: &mut Vec<Record>) {
@@ -221,16 +237,26 @@ impl Lanes {
         let is_new = self.committed_cut.is_below(&id)
             && self.lanes.get_mut(id.owner.as_usize()).is_some_and(|lane| lane.store(env, batch));
         if is_new {
-            self.unannounced.insert(id, false);
             let delay = env.peers.get_quorum_round_trip() + 4 * env.peers.get_pacing_interval();
-            self.verification_deadlines.insert((env.get_time() + delay, id));
+            self.verification.deadlines.insert((env.get_time() + delay, id));
+            if self.sequencer.is_some() {
+                self.announcer.add_receipt(id);
+                self.unannounced.push_back((env.get_time() + delay, id));
+            } else {
+                self.announcer.add_broadcast(id, false);
+            }
         }
         is_new
     }
 
     /// Returns how long to wait for an announced batch that no block needs yet.
     fn get_fetch_delay(&self, env: &Environment) -> Duration {
-        env.peers.get_pacing_interval() * if self.is_sequencer { 1 } else { 6 }
+        env.peers.get_pacing_interval() * if self.is_sequencer(env) { 1 } else { 6 }
+    }
+
+    /// The sequencer verifies and fetches every batch at once, because all others wait for it.
+    fn is_sequencer(&self, env: &Environment) -> bool {
+        self.sequencer == Some(env.config.own_index)
     }
 
     fn verify_locally(&mut self, env: &mut Environment, id: &BatchId) {
@@ -245,26 +271,5 @@ impl Lanes {
 
     fn is_any_batch_stored(&self) -> bool {
         self.lanes.iter().any(|lane| !lane.slots.is_empty())
-    }
-}
-
-/// L4: the verifiers of a lane are the first healthy validators in index order from its owner.
-/// Validators need not agree on them, because any f + 1 statements count.
-fn is_designated_verifier(env: &Environment, owner: ValidatorIndex) -> bool {
-    let healthy = env.peers.get_healthy().iter();
-    let size = env.get_committee().get_size();
-    let get_distance = |index: ValidatorIndex| (index.as_usize() + size - owner.as_usize()) % size;
-    let own_distance = get_distance(env.config.own_index);
-    let rank = healthy.filter(|&validator| get_distance(validator) < own_distance).count();
-    rank < env.get_committee().get_weak_quorum() + SPARE_VERIFIER_COUNT
-}
-
-fn send_announcements(
-    env: &mut Environment,
-    recipient: Recipient,
-    announcements: Vec<Announcement>,
-) {
-    for chunk in announcements.chunks(MAX_ANNOUNCEMENTS_PER_MESSAGE) {
-        env.send(recipient, Message::Announcements(chunk.to_vec()));
     }
 }

@@ -63,7 +63,13 @@ impl Lanes {
             pending_tips.push(tip);
         }
         if pending_tips.is_empty() {
-            return Ok(slots.iter().rev().filter_map(|slot| slot.batch.clone()).collect());
+            let batches: Vec<_> =
+                slots.iter().rev().filter_map(|slot| slot.batch.clone()).collect();
+            for id in batches.iter().map(Batch::get_id) {
+                let slot = self.lanes[id.owner.as_usize()].slots.get_mut(id);
+                slot.expect("the walk visited it").is_ordered = true;
+            }
+            return Ok(batches);
         }
         for tip in pending_tips {
             self.expedite_batches(env, &parent.cut, tip, holders);
@@ -160,12 +166,11 @@ impl Lanes {
         for (id, slot) in slots {
             if slot.is_missing() && (id == tip || slot.holders.contains(id.owner)) {
                 env.fetch(FetchItem::Batch(*id), slot.holders.union(holders));
-            } else if slot.batch.is_some()
+            } else if let Some(batch) = &slot.batch
                 && slot.validity == Validity::Unknown
                 && !std::mem::replace(&mut slot.is_needed, true)
             {
-                let deadline = env.get_time() + env.peers.get_pacing_interval();
-                self.verification_deadlines.insert((deadline, *id));
+                self.verification.expedite_batch(env, batch);
             }
         }
     }

@@ -52,6 +52,8 @@ pub(super) struct Slot {
     pub updated_at: Duration,
     /// Whether a block that this validator wants to build names the batch.
     pub is_needed: bool,
+    /// Whether this validator has started to build a block that holds the batch.
+    pub is_ordered: bool,
     /// The peer whose announcement created the slot, until the batch arrives.
     announcer: Option<ValidatorIndex>,
 }

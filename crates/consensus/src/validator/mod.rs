@@ -156,11 +156,7 @@ impl Validator {
         self.poll_recovery();
 
         let Context { env, lanes, chain, voter, switch_policy } = &mut self.context;
-        let sequencer_mode = Mode::Optimistic { sequencer: env.config.own_index };
-        lanes.set_role(
-            self.instance.get_summary().mode == sequencer_mode,
-            self.catch_up.is_active(),
-        );
+        lanes.set_role(env, self.instance.get_summary().mode, self.catch_up.is_active());
         self.own_lane.poll(env, lanes, chain.get_committed().head);
         lanes.poll(env, chain.get_committed());
         switch_policy.poll(env, chain, voter);

@@ -106,17 +106,18 @@ impl FileSystem for Disk {
     }
 
     fn open_file(&self, path: &Path, length: u64) -> io::Result<DiskFile> {
-        let mut file = self.open_random_access(path)?;
+        let file = self.open_random_access(path)?;
         // Truncation changes the ctime even if it removes nothing, which S1 would notice.
         if file.get_length()? != length {
             file.set_length(length)?;
         }
-        file.file.seek(SeekFrom::Start(length))?;
-        #[cfg(feature = "fault-injection")]
-        {
-            file.marker = Some(SyncMarker::open(path, length)?);
-        }
-        Ok(file)
+        file.start_appending(path, length)
+    }
+
+    fn overwrite_file(&self, path: &Path, max_length: u64) -> io::Result<DiskFile> {
+        let file = self.open_random_access(path)?;
+        file.set_length(file.get_length()?.min(max_length))?;
+        file.start_appending(path, 0)
     }
 
     fn rename_file(&self, source: &Path, destination: &Path) -> io::Result<()> {
@@ -155,6 +156,19 @@ impl DiskFile {
         self.file.write_all_at(bytes, offset)
     }
 
+    fn start_appending(
+        mut self,
+        #[cfg_attr(not(feature = "fault-injection"), expect(unused_variables))] path: &Path,
+        offset: u64,
+    ) -> io::Result<Self> {
+        self.file.seek(SeekFrom::Start(offset))?;
+        #[cfg(feature = "fault-injection")]
+        {
+            self.marker = Some(SyncMarker::open(path, offset)?);
+        }
+        Ok(self)
+    }
+
     /// Linux marks pages clean when their write-back fails. Evicting them keeps recovery from
     /// reading bytes that never reached the disk and taking them for durable.
     fn sync_or_evict(&self) -> io::Result<()> {
@@ -188,7 +202,7 @@ impl AppendFile for DiskFile {
         self.disk.check_sync()?;
         #[cfg(feature = "fault-injection")]
         if let Some(marker) = &self.marker {
-            let length = self.get_length()?;
+            let length = (&self.file).stream_position()?;
             self.sync_or_evict()?;
             return marker.set_length(length);
         }

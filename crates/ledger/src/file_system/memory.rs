@@ -48,6 +48,8 @@ struct Content {
     synced_length: usize,
     /// The content before an unsynced truncation.
     untruncated: Option<Vec<u8>>,
+    /// The old content, of which `bytes` has overwritten a prefix.
+    overwritten: Vec<u8>,
 }
 
 impl MemoryFileSystem {
@@ -63,7 +65,7 @@ impl MemoryFileSystem {
     }
 
     /// Cuts the power. As `seed` decides, each unsynced directory change is kept or lost, and the
-    /// unsynced bytes of each file are kept, lost, cut short or left with a hole of zeros. Files
+    /// unsynced bytes of each file are kept, lost, cut short or left with a hole of old bytes. Files
     /// that were open must not be used afterwards.
     pub fn lose_power(&self, seed: u64) {
         let mut random = SmallRng::seed_from_u64(seed);
@@ -84,7 +86,7 @@ impl MemoryFileSystem {
     pub fn copy_files(&self) -> Self {
         let copy = Self::default();
         for (path, inode) in &self.0.lock().files {
-            copy.write_file(path, &inode.lock().bytes);
+            copy.write_file(path, &inode.lock().read_bytes());
         }
         copy
     }
@@ -92,7 +94,7 @@ impl MemoryFileSystem {
     /// Durably replaces or creates a file, whatever the faults are.
     pub fn write_file(&self, path: &Path, bytes: &[u8]) {
         let content =
-            Content { bytes: bytes.to_vec(), synced_length: bytes.len(), untruncated: None };
+            Content { bytes: bytes.to_vec(), synced_length: bytes.len(), ..Content::default() };
         let operation = Operation::Create(path.to_owned(), Arc::new(Mutex::new(content)));
         let state = &mut *self.0.lock();
         operation.clone().apply_to(&mut state.files);
@@ -105,6 +107,14 @@ impl MemoryFileSystem {
         operation.clone().apply_to(&mut state.files);
         state.unsynced_operations.push(operation);
         Ok(())
+    }
+
+    fn open_inode(&self, path: &Path) -> io::Result<MemoryFile> {
+        if self.find_inode(path).is_err() {
+            self.change_directory(Operation::Create(path.to_owned(), Inode::default()))?;
+        }
+        self.0.lock().count_operation()?;
+        Ok(MemoryFile { file_system: self.clone(), inode: self.find_inode(path)? })
     }
 
     fn find_inode(&self, path: &Path) -> io::Result<Inode> {
@@ -126,17 +136,21 @@ impl FileSystem for MemoryFileSystem {
     }
 
     fn read_file(&self, path: &Path) -> io::Result<Bytes> {
-        Ok(self.find_inode(path)?.lock().bytes.clone().into())
+        Ok(self.find_inode(path)?.lock().read_bytes().into())
     }
 
     fn open_file(&self, path: &Path, length: u64) -> io::Result<MemoryFile> {
-        if self.find_inode(path).is_err() {
-            self.change_directory(Operation::Create(path.to_owned(), Inode::default()))?;
-        }
-        self.0.lock().count_operation()?;
-        let inode = self.find_inode(path)?;
-        inode.lock().truncate_bytes(length as usize);
-        Ok(MemoryFile { file_system: self.clone(), inode })
+        let file = self.open_inode(path)?;
+        file.inode.lock().truncate_bytes(length as usize);
+        Ok(file)
+    }
+
+    fn overwrite_file(&self, path: &Path, max_length: u64) -> io::Result<MemoryFile> {
+        let file = self.open_inode(path)?;
+        let mut overwritten = file.inode.lock().read_bytes();
+        overwritten.truncate(max_length as usize);
+        *file.inode.lock() = Content { overwritten, ..Content::default() };
+        Ok(file)
     }
 
     fn rename_file(&self, source: &Path, destination: &Path) -> io::Result<()> {
@@ -209,7 +223,13 @@ impl Operation {
 }
 
 impl Content {
+    fn read_bytes(&self) -> Vec<u8> {
+        [&self.bytes, self.overwritten.get(self.bytes.len()..).unwrap_or_default()].concat()
+    }
+
     fn truncate_bytes(&mut self, length: usize) {
+        self.bytes = self.read_bytes();
+        self.overwritten.clear();
         if length < self.synced_length {
             self.untruncated.get_or_insert_with(|| self.bytes[..self.synced_length].to_vec());
             self.synced_length = length;
@@ -229,7 +249,9 @@ impl Content {
             0 => {}
             1 => self.bytes.truncate(self.synced_length),
             2 => self.bytes.truncate(start),
-            _ => self.bytes[start..end].fill(0),
+            _ => (start..end).for_each(|index| {
+                self.bytes[index] = self.overwritten.get(index).copied().unwrap_or(0);
+            }),
         }
         if let Some(bytes) = self.untruncated.take().filter(|_| random.random()) {
             self.bytes = bytes;

@@ -10,6 +10,7 @@ use std::io::{self, IoSlice};
 use std::path::Path;
 
 use bytes::Bytes;
+pub(crate) use disk::ignore_not_found;
 pub use disk::{Disk, DiskFile};
 #[cfg(feature = "fault-injection")]
 pub use faults::{DiskFaults, emulate_power_loss};
@@ -30,6 +31,9 @@ pub trait FileSystem: Clone {
     fn read_file(&self, path: &Path) -> io::Result<Bytes>;
     /// Opens or creates a file, and truncates it to `length` bytes.
     fn open_file(&self, path: &Path, length: u64) -> io::Result<Self::File>;
+    /// Opens or creates a file whose appends start at offset 0 and overwrite the old content. At
+    /// most `max_length` bytes of that are kept, and those beyond the appended ones stay readable.
+    fn overwrite_file(&self, path: &Path, max_length: u64) -> io::Result<Self::File>;
     /// Atomically renames a file within its directory.
     fn rename_file(&self, source: &Path, destination: &Path) -> io::Result<()>;
     /// Removes a file unless it is already absent.

@@ -1,4 +1,7 @@
 //! The vote log (D1): numbered append-only files of opaque records.
+//!
+//! A new file overwrites a pruned one, which spares the allocation of pages and disk blocks. The old
+//! records have another marker, so recovery takes them for a torn tail.
 
 mod format;
 
@@ -10,11 +13,16 @@ use format::{
     END_OF_FILE, FILE_HEADER_BYTES, FileHeader, ParsedFile, RECORD_HEADER_BYTES, RecordHeader,
 };
 
+use crate::file_system::ignore_not_found;
 use crate::{AppendFile, Disk, FileSystem};
 
 /// Appends are written without waiting for a sync once this many bytes are buffered.
 const MAX_BUFFERED_BYTES: u64 = 1 << 20;
 const MAX_RECORD_BYTES: usize = 64 << 20;
+/// The last pruned file, until a rotation reuses it.
+const SPARE_FILE: &str = "spare.tmp";
+/// Recovery reads the unused part of a reused file too.
+const MAX_REUSED_BYTES: u64 = 96 << 20;
 
 /// A write-ahead log. After a failed write or fsync every further call fails (D1); a new
 /// [`VoteLog::open`] recovers it.
@@ -163,12 +171,13 @@ impl<F: FileSystem> VoteLog<F> {
 }
 
 impl<F: FileSystem> LogPruner<F> {
-    /// Deletes the older files. Everything committed before the rotation must be durable in the
-    /// ledger.
+    /// Removes the older files from the log. Everything committed before the rotation must be
+    /// durable in the ledger.
     pub fn prune(self) -> io::Result<()> {
         for sequence in self.directory.list_sequences()? {
             if sequence < self.first_kept_sequence {
-                self.directory.file_system.remove_file(&self.directory.get_path(sequence))?;
+                let path = self.directory.get_path(sequence);
+                self.directory.file_system.rename_file(&path, &path.with_file_name(SPARE_FILE))?;
                 // Removals that reached the disk out of order would leave a gap.
                 self.directory.sync_names()?;
             }
@@ -236,7 +245,11 @@ impl<F: FileSystem> LogDirectory<F> {
         let header =
             FileHeader { sequence, marker: rand::random(), initial_length, previous_length };
         let temporary_path = self.path.join("next.tmp");
-        let file = self.file_system.open_file(&temporary_path, 0)?;
+        let spare_path = self.path.join(SPARE_FILE);
+        let rename = self.file_system.rename_file(&spare_path, &temporary_path);
+        // The spare file's old name must be gone for good before its content changes.
+        ignore_not_found(rename.and_then(|()| self.sync_names()))?;
+        let file = self.file_system.overwrite_file(&temporary_path, MAX_REUSED_BYTES)?;
         let mut writer = FileWriter::new(file, header.marker, 0);
         writer.push_bytes(header.encode());
         for parts in records {

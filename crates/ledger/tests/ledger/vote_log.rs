@@ -159,6 +159,27 @@ fn crash_at_every_operation_keeps_synced_records_and_rotates_atomically() {
 }
 
 #[test]
+fn reused_file_yields_no_old_record_after_a_crash_at_any_operation() {
+    for (operation_count, seed) in (0..16).flat_map(|count| (0..16).map(move |seed| (count, seed)))
+    {
+        let (disk, mut log) = create_log(9);
+        log.rotate([build_record(0)]).unwrap().prune().unwrap();
+        disk.set_operation_limit(Some(operation_count));
+        let is_complete = log.rotate([build_record(1)]).is_ok()
+            && log.append(build_record(2)).and_then(|()| log.sync()).is_ok();
+        assert!(is_complete || operation_count < 15);
+        disk.lose_power(seed);
+        if is_complete {
+            let reused_bytes = disk.read_file(&get_path(3)).unwrap().len();
+            assert!(reused_bytes > FILE_HEADER_BYTES + 9 * RECORD_BYTES);
+        }
+        let recovery = open_log(&disk).1;
+        let mut ends = if is_complete { 3..=3 } else { 1..=3 };
+        assert!(ends.any(|end| recovery == build_recovery(0..end)), "{recovery:?}");
+    }
+}
+
+#[test]
 fn missing_or_shortened_file_loses_the_log() {
     let (disk, mut log) = create_log(2);
     log.rotate([build_record(2)]).unwrap();

@@ -82,7 +82,7 @@ impl CoreThread {
             dispatcher.dispatch_actions(actions);
             log_status_change(&handle.get_status(), &status);
             handle.publish_status(Arc::new(status));
-            thread::sleep(ROUND_INTERVAL.saturating_sub(started_at.elapsed()));
+            handle.inbox.pause_until(started_at + ROUND_INTERVAL);
             while dispatcher.log_queue.is_full() && !handle.inbox.is_closed() {
                 thread::sleep(ROUND_INTERVAL);
             }

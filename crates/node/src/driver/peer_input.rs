@@ -10,7 +10,7 @@ use kiravale_types::{Batch, DecodeError, ValidatorIndex};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::catch_up::BulkRouter;
-use crate::core_handle::{CoreHandle, QueuedEvent};
+use crate::core_handle::CoreHandle;
 
 /// The input that one connection may have waiting for the core. Past it the connection is not
 /// read, so a flooding peer gets a bounded share of each of the core's rounds.
@@ -56,7 +56,7 @@ impl PeerInput {
             Channel::Bulk => return self.bulk_router.route_frame(peer, &frame),
         };
         let permit = limit.acquire_permits(peer, frame_bytes).await;
-        self.core.inbox.push(QueuedEvent { event, _permit: Some(permit) });
+        self.core.queue_event(event, Some(permit));
         Ok(())
     }
 }
