@@ -86,7 +86,12 @@ pub enum Action {
     /// older files may be deleted once every earlier [`Action::Commit`] is durable in the ledger.
     RotateLog(Vec<Record>),
     /// Verify a batch's signatures, then report [`Event::BatchVerified`].
-    VerifyBatch(Batch),
+    VerifyBatch {
+        /// The batch.
+        batch: Batch,
+        /// Whether a proposal or a vote waits for the result.
+        is_urgent: bool,
+    },
     /// Build a block without committing it, then report [`Event::BlockBuilt`].
     Build(BuildId, BlockDraft),
     /// Append the built blocks up to this head to the ledger, unless it already has them. Built

@@ -66,8 +66,8 @@ pub struct Heartbeat {
     pub height: Height,
     /// Whether it votes: it is neither starting nor rejoining.
     pub is_voting: bool,
-    /// Its round trip to the latest sequencer, which ranks it as a verifier (L4).
-    pub sequencer_round_trip_us: u32,
+    /// The round trip within which it reaches f others. It ranks the sender as a verifier (L4).
+    pub verifier_round_trip_us: u32,
     /// Its monotonic clock.
     pub sent_at_us: u64,
     /// The `sent_at_us` of the receiver's last heartbeat, plus the time since that arrived.

@@ -20,6 +20,7 @@ const MAX_PACING_INTERVAL: Duration = Duration::from_millis(150);
 pub(crate) struct Peers {
     own_index: ValidatorIndex,
     quorum: usize,
+    fault_limit: usize,
     parameters: Parameters,
     peers: Vec<Peer>,
     started_at: Duration,
@@ -30,9 +31,8 @@ pub(crate) struct Peers {
     healthy: ValidatorSet,
     quorum_round_trip: Duration,
     pacing_interval: Duration,
-    /// The latest sequencer and the round trip to it. It is measured once, so that the ranks of
-    /// verifiers are stable.
-    sequencer_round_trip: Option<(ValidatorIndex, Duration)>,
+    /// It follows only large changes, so that the ranks of verifiers are stable.
+    verifier_round_trip: Duration,
 }
 
 #[derive(Default, Clone)]
@@ -57,6 +57,7 @@ impl Peers {
         Self {
             own_index: config.own_index,
             quorum: config.committee.get_quorum(),
+            fault_limit: config.committee.get_fault_limit(),
             parameters: config.parameters.clone(),
             peers,
             started_at: now,
@@ -65,7 +66,7 @@ impl Peers {
             healthy: only_self,
             quorum_round_trip: DEFAULT_ROUND_TRIP,
             pacing_interval: config.parameters.min_pacing_interval,
-            sequencer_round_trip: None,
+            verifier_round_trip: MAX_ROUND_TRIP,
         }
     }
 
@@ -77,21 +78,12 @@ impl Peers {
         self.peers[peer.as_usize()].faulty_until = now + self.parameters.fault_penalty;
     }
 
-    pub fn set_sequencer(&mut self, sequencer: ValidatorIndex) {
-        if self.sequencer_round_trip.is_none_or(|(known, _)| known != sequencer) {
-            let round_trip = self.get_measured_round_trip(sequencer);
-            self.sequencer_round_trip = round_trip.map(|round_trip| (sequencer, round_trip));
+    /// Returns [`Heartbeat::verifier_round_trip_us`] of `validator`.
+    pub fn get_verifier_round_trip_us(&self, validator: ValidatorIndex) -> u32 {
+        if validator == self.own_index {
+            return self.verifier_round_trip.as_micros() as u32;
         }
-    }
-
-    /// Returns [`Heartbeat::sequencer_round_trip_us`] of `validator`.
-    pub fn get_sequencer_round_trip_us(&self, validator: ValidatorIndex) -> u32 {
-        let round_trip_us = if validator == self.own_index {
-            self.sequencer_round_trip.map(|(_, round_trip)| round_trip.as_micros() as u32)
-        } else {
-            self.get_heartbeat(validator).map(|heartbeat| heartbeat.sequencer_round_trip_us)
-        };
-        round_trip_us.unwrap_or(u32::MAX)
+        self.get_heartbeat(validator).map_or(u32::MAX, |heartbeat| heartbeat.verifier_round_trip_us)
     }
 
     pub fn record_heartbeat(
@@ -142,6 +134,12 @@ impl Peers {
         if let Some(&round_trip) = round_trips.get(self.quorum - 1) {
             self.quorum_round_trip = round_trip;
         }
+        if let Some(&round_trip) = round_trips.get(self.fault_limit)
+            && round_trip.abs_diff(self.verifier_round_trip)
+                > self.verifier_round_trip / 4 + self.pacing_interval
+        {
+            self.verifier_round_trip = round_trip;
+        }
         let alive_peers = self.alive.iter().map(|peer| &self.peers[peer.as_usize()]);
         let queueing_delays = alive_peers.map(|peer| peer.get_queueing_delay().unwrap_or_default());
         let target =
@@ -174,7 +172,12 @@ impl Peers {
 
     /// Returns whether most links queue, so that fewer packets are worth a short delay.
     pub fn is_congested(&self) -> bool {
-        self.pacing_interval > self.parameters.min_pacing_interval * 5 / 4
+        !self.get_queueing_margin().is_zero()
+    }
+
+    /// Returns by how much the pacing interval exceeds that of links without congestion.
+    pub fn get_queueing_margin(&self) -> Duration {
+        self.pacing_interval.saturating_sub(self.parameters.min_pacing_interval * 5 / 4)
     }
 
     /// L5: overload must not look like a fault. f liars cannot move the median that this follows.
@@ -195,6 +198,12 @@ impl Peers {
         let mut peers: Vec<_> = candidates.iter().filter(|&peer| peer != self.own_index).collect();
         peers.sort_by_key(|&peer| (!self.alive.contains(peer), self.get_round_trip(peer)));
         peers
+    }
+
+    /// Returns the nearest live peer, as a set that is empty if there is none.
+    pub fn get_nearest(&self) -> ValidatorSet {
+        let peers = self.alive.iter().filter(|&peer| peer != self.own_index);
+        peers.min_by_key(|&peer| self.get_round_trip(peer)).into_iter().collect()
     }
 
     pub fn get_alive(&self) -> ValidatorSet {

@@ -111,7 +111,7 @@ pub fn build_messages(signer_count: usize) -> Vec<Message> {
             view,
             height,
             is_voting,
-            sequencer_round_trip_us: 2000,
+            verifier_round_trip_us: 2000,
             sent_at_us,
             echo_us,
         }),

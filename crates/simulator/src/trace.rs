@@ -79,7 +79,7 @@ pub(crate) fn describe_action(action: &Action) -> Option<String> {
         Action::Log(Record::State(
             record @ (StateRecord::StateLost | StateRecord::Rejoined(..)),
         )) => format!("logs {record:?}"),
-        Action::Log(_) | Action::Sync(_) | Action::VerifyBatch(_) => return None,
+        Action::Log(_) | Action::Sync(_) | Action::VerifyBatch { .. } => return None,
         Action::RotateLog(records) => format!("rotates its log with {} records", records.len()),
         Action::Build(id, draft) => format!("builds #{} on {}", id.0, shorten(&draft.parent)),
         Action::Commit(head) => {

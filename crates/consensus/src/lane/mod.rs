@@ -11,18 +11,17 @@ mod own_lane;
 mod slots;
 mod verification;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use kiravale_types::{Batch, BatchId, ChainState, Cut, Mode, ValidatorIndex};
 
 use self::announcer::{Announcer, send_announcements};
 pub(crate) use self::own_lane::OwnLane;
-use self::slots::{Lane, Slot, Validity};
-use self::verification::{VerificationSchedule, is_designated_verifier};
+use self::slots::{Lane, Slot};
 use crate::environment::Environment;
 use crate::recent_cache::RecentCache;
-use crate::{Action, Announcement, Config, FetchItem, Recipient, Record};
+use crate::{Announcement, Config, FetchItem, Recipient, Record};
 
 const RECENT_BATCH_BYTES: usize = 48 << 20;
 /// The weight of a cached batch beyond its bytes.
@@ -39,7 +38,8 @@ pub(crate) struct Lanes {
     /// holds them. The accept votes for a block show who holds its batches.
     unannounced: VecDeque<(Duration, BatchId)>,
     reannounce_at: Duration,
-    verification: VerificationSchedule,
+    /// When to verify a batch locally if its validity is still unknown.
+    verification_deadlines: BTreeSet<(Duration, BatchId)>,
     /// `None` in BFT mode.
     sequencer: Option<ValidatorIndex>,
     /// While this validator is far behind, most batches commit before it needs them.
@@ -60,7 +60,7 @@ impl Lanes {
             announcer: Announcer::default(),
             unannounced: VecDeque::new(),
             reannounce_at: Duration::ZERO,
-            verification: VerificationSchedule::default(),
+            verification_deadlines: BTreeSet::new(),
             sequencer: None,
             is_catching_up: false,
         }
@@ -68,10 +68,7 @@ impl Lanes {
 
     pub fn set_role(&mut self, env: &mut Environment, mode: Mode, is_catching_up: bool) {
         match mode {
-            Mode::Optimistic { sequencer } => {
-                env.peers.set_sequencer(sequencer);
-                self.sequencer = Some(sequencer);
-            }
+            Mode::Optimistic { sequencer } => self.sequencer = Some(sequencer),
             Mode::Bft if self.sequencer.take().is_some() => {
                 self.unannounced.clear();
                 self.announce_held(env, Recipient::All, Duration::ZERO);
@@ -100,9 +97,7 @@ impl Lanes {
         if from != id.owner {
             env.count_branch("batch_relayed");
         }
-        if !self.is_catching_up && (self.is_sequencer(env) || is_designated_verifier(env)) {
-            self.verify_locally(env, &id);
-        }
+        self.handle_unverified_batch(env, &id);
     }
 
     /// Takes a batch from the vote log.
@@ -182,18 +177,7 @@ impl Lanes {
     /// Starts the verifications that are due, and sends the new announcements.
     /// `is_broadcasting` tells whether this poll sends a vote.
     pub fn flush(&mut self, env: &mut Environment, is_broadcasting: bool) {
-        while let Some(&(deadline, id)) = self.verification.deadlines.first() {
-            let is_unknown =
-                self.get_slot(&id).is_some_and(|slot| slot.validity == Validity::Unknown);
-            if is_unknown && (self.is_catching_up || !env.is_due(deadline)) {
-                break;
-            }
-            self.verification.deadlines.pop_first();
-            if is_unknown {
-                env.count_branch("verification_statements_late");
-                self.verify_locally(env, &id);
-            }
-        }
+        self.start_due_verifications(env);
         while let Some(&(deadline, id)) = self.unannounced.front() {
             let is_unordered =
                 self.get_slot(&id).is_some_and(|slot| slot.batch.is_some() && !slot.is_ordered);
@@ -223,7 +207,7 @@ impl Lanes {
         slot_count
             + self.announcer.count_items()
             + self.unannounced.len()
-            + self.verification.deadlines.len()
+            + self.verification_deadlines.len()
     }
 
     pub fn append_records(&self, records: &mut Vec<Record>) {
@@ -238,7 +222,7 @@ impl Lanes {
             && self.lanes.get_mut(id.owner.as_usize()).is_some_and(|lane| lane.store(env, batch));
         if is_new {
             let delay = env.peers.get_quorum_round_trip() + 4 * env.peers.get_pacing_interval();
-            self.verification.deadlines.insert((env.get_time() + delay, id));
+            self.verification_deadlines.insert((env.get_time() + delay, id));
             if self.sequencer.is_some() {
                 self.announcer.add_receipt(id);
                 self.unannounced.push_back((env.get_time() + delay, id));
@@ -257,12 +241,6 @@ impl Lanes {
     /// The sequencer verifies and fetches every batch at once, because all others wait for it.
     fn is_sequencer(&self, env: &Environment) -> bool {
         self.sequencer == Some(env.config.own_index)
-    }
-
-    fn verify_locally(&mut self, env: &mut Environment, id: &BatchId) {
-        if let Some(batch) = self.lanes[id.owner.as_usize()].start_verification(id) {
-            env.push_action(Action::VerifyBatch(batch));
-        }
     }
 
     fn get_slot(&self, id: &BatchId) -> Option<&Slot> {

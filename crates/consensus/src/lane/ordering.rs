@@ -7,6 +7,7 @@ use kiravale_types::{Batch, BatchId, ChainState, Cut, Digest, ValidatorIndex, Va
 
 use super::Lanes;
 use super::slots::{Lane, PendingTip, Slot, Validity};
+use super::verification::compute_needed_deadline;
 use crate::FetchItem;
 use crate::environment::Environment;
 use crate::readiness::{NotReady, Readiness};
@@ -57,7 +58,7 @@ impl Lanes {
                     continue;
                 }
                 Ok(()) => {}
-                Err(WalkError::Missing(id)) => env.fetch(FetchItem::Batch(id), holders),
+                Err(WalkError::Missing(id)) => fetch_needed_batch(env, id, holders),
                 Err(WalkError::Invalid) => return Err(NotReady::Invalid),
             }
             pending_tips.push(tip);
@@ -72,9 +73,28 @@ impl Lanes {
             return Ok(batches);
         }
         for tip in pending_tips {
-            self.expedite_batches(env, &parent.cut, tip, holders);
+            self.expedite_batches(env, tip, holders);
         }
         Err(NotReady::Pending)
+    }
+
+    /// Starts to fetch and verify the batches of a proposal whose parent may not be built yet. Blocks
+    /// would otherwise wait for their data one after another.
+    pub fn prefetch_tips(
+        &mut self,
+        env: &mut Environment,
+        tips: &[BatchId],
+        holders: ValidatorSet,
+    ) {
+        for tip in tips {
+            let lane = &mut self.lanes[tip.owner.as_usize()];
+            lane.needed_tip = Some(*tip);
+            if self.committed_cut.is_below(tip) && !lane.slots.contains_key(tip) && lane.has_room()
+            {
+                fetch_needed_batch(env, *tip, holders);
+            }
+            self.expedite_batches(env, tip, holders);
+        }
     }
 
     /// Returns since when an available batch has been uncommitted, and is not in `cut`.
@@ -152,28 +172,28 @@ impl Lanes {
             .collect()
     }
 
-    /// Shortens the wait for every batch between `cut` and `tip`, all at once: parent digests alone
+    /// Shortens the wait for every unordered batch up to `tip`, all at once: parent digests alone
     /// would reveal the missing ones one round trip at a time.
-    fn expedite_batches(
-        &mut self,
-        env: &mut Environment,
-        cut: &Cut,
-        tip: &BatchId,
-        holders: ValidatorSet,
-    ) {
-        let start = cut.get_tip(tip.owner).map_or(Bound::Unbounded, Bound::Excluded);
-        let slots = self.lanes[tip.owner.as_usize()].slots.range_mut((start, Bound::Included(tip)));
-        for (id, slot) in slots {
+    fn expedite_batches(&mut self, env: &mut Environment, tip: &BatchId, holders: ValidatorSet) {
+        let lane = &mut self.lanes[tip.owner.as_usize()];
+        for (id, slot) in
+            lane.slots.range_mut(..=tip).rev().take_while(|(_, slot)| !slot.is_ordered)
+        {
             if slot.is_missing() && (id == tip || slot.holders.contains(id.owner)) {
-                env.fetch(FetchItem::Batch(*id), slot.holders.union(holders));
-            } else if let Some(batch) = &slot.batch
+                fetch_needed_batch(env, *id, slot.holders.union(holders));
+            } else if slot.batch.is_some()
                 && slot.validity == Validity::Unknown
                 && !std::mem::replace(&mut slot.is_needed, true)
             {
-                self.verification.expedite_batch(env, batch);
+                self.verification_deadlines.insert((compute_needed_deadline(env), *id));
             }
         }
     }
+}
+
+/// The nearest peer has probably received the batch too, though it has not said so.
+fn fetch_needed_batch(env: &mut Environment, id: BatchId, holders: ValidatorSet) {
+    env.fetch(FetchItem::Batch(id), holders.union(env.peers.get_nearest()));
 }
 
 enum WalkError {

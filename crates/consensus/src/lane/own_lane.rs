@@ -11,6 +11,8 @@ use crate::{Action, Recipient, RefusalReason};
 
 /// The most uncommitted batches of a lane.
 pub(super) const WINDOW_BATCH_COUNT: usize = 512;
+/// This many requests wait for only a third of the pacing interval.
+const EARLY_BATCH_REQUEST_COUNT: usize = 40;
 /// R3: the shortest time between two empty batches.
 const EMPTY_BATCH_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -26,7 +28,7 @@ pub(crate) struct OwnLane {
     /// Whether the oldest uncommitted batch was too old at the last commit. That measures overload
     /// and not an outage, during which nothing commits.
     is_queue_too_long: bool,
-    batch_at: Duration,
+    last_batch_at: Option<Duration>,
     is_empty_batch_requested: bool,
     empty_batch_at: Duration,
 }
@@ -101,12 +103,12 @@ impl OwnLane {
         let is_empty_batch_due = self.is_empty_batch_requested
             && self.uncommitted.is_empty()
             && env.is_interval_due(&mut self.empty_batch_at, EMPTY_BATCH_INTERVAL);
-        let is_batch_due = !self.queue.is_empty() && env.is_due(self.batch_at);
+        let is_batch_due = !self.queue.is_empty() && env.is_due(self.get_batch_time(env));
         if !is_batch_due && !is_empty_batch_due {
             return;
         }
         self.is_empty_batch_requested = false;
-        self.batch_at = env.get_time() + env.peers.get_pacing_interval();
+        self.last_batch_at = Some(env.get_time());
         while self.uncommitted.len() < WINDOW_BATCH_COUNT {
             let header = BatchHeader {
                 owner: env.config.own_index,
@@ -122,6 +124,13 @@ impl OwnLane {
                 break;
             }
         }
+    }
+
+    /// A batch costs one write per peer whatever its size, so a busy lane can afford shorter waits.
+    fn get_batch_time(&self, env: &Environment) -> Duration {
+        let is_large = self.queue.len() >= EARLY_BATCH_REQUEST_COUNT && !env.peers.is_congested();
+        let interval = env.peers.get_pacing_interval() / if is_large { 3 } else { 1 };
+        self.last_batch_at.map_or(Duration::ZERO, |time| time + interval)
     }
 
     fn sign_batch(&mut self, env: &Environment, header: BatchHeader) -> Batch {

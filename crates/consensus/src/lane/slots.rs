@@ -27,6 +27,8 @@ pub(super) struct Lane {
     pub is_pruned: bool,
     /// Until this time the sequencer orders only available batches of this lane (O1).
     pub late_until: Duration,
+    /// The last tip that a proposal named.
+    pub needed_tip: Option<BatchId>,
     held_count: usize,
     held_bytes: usize,
     max_held_bytes: usize,
@@ -90,6 +92,7 @@ impl Lane {
             has_changed: false,
             is_pruned: false,
             late_until: Duration::ZERO,
+            needed_tip: None,
             held_count: 0,
             held_bytes: 0,
             max_held_bytes: 2 * get_window_bytes(config),
@@ -100,6 +103,10 @@ impl Lane {
     /// Twice the owner's window leaves room for a validator that commits later than the owner.
     pub fn has_room(&self) -> bool {
         self.held_bytes < self.max_held_bytes && self.held_count < 2 * WINDOW_BATCH_COUNT
+    }
+
+    pub fn is_needed(&self, id: &BatchId) -> bool {
+        self.needed_tip.is_some_and(|tip| id.get_slot() <= tip.get_slot())
     }
 
     /// Returns whether the batch was missing.

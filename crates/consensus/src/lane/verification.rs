@@ -1,49 +1,66 @@
 //! L4: who verifies a batch on receipt, and when the others stop waiting for their statements.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
-use kiravale_types::{Batch, BatchId};
+use kiravale_types::{BatchId, ValidatorIndex};
 
+use super::Lanes;
+use super::slots::Validity;
+use crate::Action;
 use crate::environment::Environment;
 
 /// Verifiers beyond f + 1, so that a stalled link rarely forces local verification.
-const SPARE_VERIFIER_COUNT: usize = 2;
-/// A validator verifies one signature per interval without waiting for statements. In calm hours
-/// that is every signature.
-const UNSHARED_SIGNATURE_INTERVAL: Duration = Duration::from_millis(1);
-/// How far such verification may run ahead of that rate.
-const UNSHARED_BURST: Duration = Duration::from_millis(64);
+const SPARE_VERIFIER_COUNT: usize = 1;
 
-#[derive(Default)]
-pub(super) struct VerificationSchedule {
-    /// When to verify a batch locally if its validity is still unknown.
-    pub deadlines: BTreeSet<(Duration, BatchId)>,
-    /// When the verification that did not wait is back within its rate.
-    unshared_until: Duration,
-}
+impl Lanes {
+    /// Starts or schedules the verification of a batch that has just arrived.
+    pub(super) fn handle_unverified_batch(&mut self, env: &mut Environment, id: &BatchId) {
+        if self.is_catching_up {
+            return;
+        }
+        if self.is_sequencer(env) {
+            self.verify_locally(env, id, true);
+        } else if is_designated_verifier(env) {
+            self.verify_locally(env, id, false);
+        } else if self.lanes[id.owner.as_usize()].is_needed(id) {
+            self.verification_deadlines.insert((compute_needed_deadline(env), *id));
+        }
+    }
 
-impl VerificationSchedule {
-    /// Shortens the wait for the statements on `batch`, which a block needs.
-    pub fn expedite_batch(&mut self, env: &Environment, batch: &Batch) {
-        let now = env.get_time();
-        let cost = UNSHARED_SIGNATURE_INTERVAL * (1 + batch.get_requests().len() as u32);
-        let unshared_until = self.unshared_until.max(now) + cost;
-        let delay = if unshared_until <= now + UNSHARED_BURST {
-            self.unshared_until = unshared_until;
-            Duration::ZERO
-        } else {
-            env.peers.get_pacing_interval()
-        };
-        self.deadlines.insert((now + delay, *batch.get_id()));
+    /// Verifies the batches whose statements are late.
+    pub(super) fn start_due_verifications(&mut self, env: &mut Environment) {
+        while let Some(&(deadline, id)) = self.verification_deadlines.first() {
+            let is_unknown =
+                self.get_slot(&id).is_some_and(|slot| slot.validity == Validity::Unknown);
+            if is_unknown && (self.is_catching_up || !env.is_due(deadline)) {
+                break;
+            }
+            self.verification_deadlines.pop_first();
+            if is_unknown {
+                env.count_branch("verification_statements_late");
+                self.verify_locally(env, &id, true);
+            }
+        }
+    }
+
+    fn verify_locally(&mut self, env: &mut Environment, id: &BatchId, is_urgent: bool) {
+        if let Some(batch) = self.lanes[id.owner.as_usize()].start_verification(id) {
+            env.push_action(Action::VerifyBatch { batch, is_urgent });
+        }
     }
 }
 
-/// The verifiers are the healthy validators nearest to the sequencer, so their statements arrive
-/// about when its proposal does. Validators need not agree on them, because any f + 1 statements
-/// count.
-pub(super) fn is_designated_verifier(env: &Environment) -> bool {
-    let get_key = |validator| (env.peers.get_sequencer_round_trip_us(validator), validator);
+/// Returns when to verify a batch that a block needs. Waiting for statements trades latency for
+/// processor time, which pays only while the processors are saturated.
+pub(super) fn compute_needed_deadline(env: &Environment) -> Duration {
+    env.get_time() + 2 * env.peers.get_queueing_margin()
+}
+
+/// The verifiers are the healthy validators of the densest region, whose statements reach the others
+/// at about the same time. Validators need not agree on them, because any f + 1 statements count.
+fn is_designated_verifier(env: &Environment) -> bool {
+    let get_key =
+        |validator: ValidatorIndex| (env.peers.get_verifier_round_trip_us(validator), validator);
     let own_key = get_key(env.config.own_index);
     let rank = env.peers.get_healthy().iter().filter(|&peer| get_key(peer) < own_key).count();
     rank < env.get_committee().get_weak_quorum() + SPARE_VERIFIER_COUNT

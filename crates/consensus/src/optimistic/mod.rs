@@ -63,7 +63,7 @@ impl Optimistic {
         from: ValidatorIndex,
         proposal: OptimisticProposal,
     ) {
-        let Context { env, chain, .. } = context;
+        let Context { env, lanes, chain, .. } = context;
         let OptimisticProposal { block, vote } = &proposal;
         let height = block.header.height;
         let known_vote = self.proposals.get(&height).map(|known| known.vote.body);
@@ -87,6 +87,9 @@ impl Optimistic {
             return;
         }
         chain.tree.insert_block(env, vote.body.digest, block);
+        if height.0 - chain.get_height().0 <= env.config.parameters.proposal_window {
+            lanes.prefetch_tips(env, &block.inputs.tips, [self.sequencer].into_iter().collect());
+        }
         self.accept_votes.insert(vote);
         self.proposals.insert(height, proposal);
     }

@@ -154,7 +154,7 @@ pub fn start_core(chain_state: Arc<ChainState>, records: Vec<Record>) {
         for action in validator.poll_actions(now) {
             let event = match action {
                 Action::Sync(ticket) => Event::Synced(ticket),
-                Action::VerifyBatch(batch) => {
+                Action::VerifyBatch { batch, .. } => {
                     Event::BatchVerified { id: *batch.get_id(), is_valid: true }
                 }
                 _ => continue,

@@ -26,6 +26,9 @@ pub struct DiskFile {
     disk: Disk,
     #[cfg(feature = "fault-injection")]
     marker: Option<SyncMarker>,
+    /// Whether old content follows the appended bytes, so that the length is not their number.
+    #[cfg(feature = "fault-injection")]
+    is_overwritten: bool,
 }
 
 impl Disk {
@@ -64,6 +67,8 @@ impl Disk {
             disk: self.clone(),
             #[cfg(feature = "fault-injection")]
             marker: None,
+            #[cfg(feature = "fault-injection")]
+            is_overwritten: false,
         }
     }
 
@@ -165,6 +170,7 @@ impl DiskFile {
         #[cfg(feature = "fault-injection")]
         {
             self.marker = Some(SyncMarker::open(path, offset)?);
+            self.is_overwritten = self.get_length()? > offset;
         }
         Ok(self)
     }
@@ -202,7 +208,11 @@ impl AppendFile for DiskFile {
         self.disk.check_sync()?;
         #[cfg(feature = "fault-injection")]
         if let Some(marker) = &self.marker {
-            let length = (&self.file).stream_position()?;
+            let length = if self.is_overwritten {
+                (&self.file).stream_position()?
+            } else {
+                self.get_length()?
+            };
             self.sync_or_evict()?;
             return marker.set_length(length);
         }

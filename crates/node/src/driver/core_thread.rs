@@ -130,7 +130,7 @@ impl Dispatcher {
             Recipient::One(peer) => outbox.send(peer, channel, frame),
         };
         let (mut log_commands, mut ledger_commands) = (Vec::new(), Vec::new());
-        let mut unverified_batches = Vec::new();
+        let (mut unverified_batches, mut is_verification_urgent) = (Vec::new(), false);
         for action in actions {
             match action {
                 Action::Send(recipient, message) => {
@@ -145,7 +145,10 @@ impl Dispatcher {
                     let records = records.iter().map(|record| record.encode()).collect();
                     log_commands.push(LogCommand::Rotate(records));
                 }
-                Action::VerifyBatch(batch) => unverified_batches.push(batch),
+                Action::VerifyBatch { batch, is_urgent } => {
+                    unverified_batches.push(batch);
+                    is_verification_urgent |= is_urgent;
+                }
                 Action::Build(id, draft) => ledger_commands.push(LedgerCommand::Build(id, draft)),
                 Action::Commit(head) => ledger_commands.push(LedgerCommand::Commit(head)),
                 Action::CheckLedger { is_full } => {
@@ -161,7 +164,7 @@ impl Dispatcher {
         // The ledger's commands go first: the log's thread queues a rotation's pruning behind them.
         self.ledger_queue.extend(ledger_commands, true);
         self.log_queue.push_commands(log_commands);
-        self.verification_pool.verify_batches(unverified_batches);
+        self.verification_pool.verify_batches(unverified_batches, is_verification_urgent);
     }
 }
 

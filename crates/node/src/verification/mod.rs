@@ -10,7 +10,6 @@ mod tests;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::thread;
 use std::time::{Duration, Instant};
 
 use kiravale_consensus::Event;
@@ -51,7 +50,10 @@ struct Shared {
 
 enum Job {
     /// The core's lane windows bound the number of these.
-    Batch(Batch),
+    Batch {
+        batch: Batch,
+        is_urgent: bool,
+    },
     Admission {
         sequence: u64,
         requests: Vec<Request>,
@@ -100,9 +102,13 @@ impl VerificationPool {
         Ok(())
     }
 
-    /// Verifies `batches`, and reports [`Event::BatchVerified`] for each.
-    pub fn verify_batches(&self, batches: impl IntoIterator<Item = Batch>) {
-        self.0.jobs.extend(batches.into_iter().map(Job::Batch), true);
+    /// Verifies `batches`, and reports [`Event::BatchVerified`] for each. Urgent ones do not wait
+    /// for other jobs to accumulate.
+    pub fn verify_batches(&self, batches: impl IntoIterator<Item = Batch>, is_urgent: bool) {
+        self.0.jobs.extend(batches.into_iter().map(|batch| Job::Batch { batch, is_urgent }), true);
+        if is_urgent {
+            self.0.jobs.interrupt_pause();
+        }
     }
 
     /// Runs the one primary worker on the calling thread until the pool is closed.
@@ -116,7 +122,7 @@ impl VerificationPool {
                 self.0.run_round(jobs);
                 own_round = self.0.overflow_rounds.take_first(Some(started_at));
             }
-            thread::sleep(ROUND_INTERVAL.saturating_sub(started_at.elapsed()));
+            self.0.jobs.pause_until(started_at + ROUND_INTERVAL);
         }
     }
 
@@ -139,6 +145,7 @@ impl Shared {
         let mut signatures = SignatureBatch::default();
         let is_all_valid =
             jobs.iter().all(|job| self.queue_job(job, &mut signatures)) && signatures.verify_all();
+        let is_urgent = jobs.iter().any(|job| matches!(job, Job::Batch { is_urgent: true, .. }));
         for job in jobs {
             let is_valid = is_all_valid || {
                 let mut signatures = SignatureBatch::default();
@@ -146,13 +153,16 @@ impl Shared {
             };
             self.complete_job(job, is_valid);
         }
+        if is_urgent {
+            self.core.inbox.interrupt_pause();
+        }
     }
 
     /// Adds the job's signatures, and returns whether everything else in it is valid.
     fn queue_job(&self, job: &Job, signatures: &mut SignatureBatch) -> bool {
         let ledger_id = self.committee.get_ledger_id();
         match job {
-            Job::Batch(batch) => batch.queue_verification(&self.committee, signatures),
+            Job::Batch { batch, .. } => batch.queue_verification(&self.committee, signatures),
             Job::Admission { requests, .. } => requests
                 .iter()
                 .all(|request| request.queue_verification(ledger_id, signatures).is_ok()),
@@ -161,7 +171,7 @@ impl Shared {
 
     fn complete_job(&self, job: Job, is_valid: bool) {
         match job {
-            Job::Batch(batch) => {
+            Job::Batch { batch, .. } => {
                 self.core.push_event(Event::BatchVerified { id: *batch.get_id(), is_valid });
             }
             Job::Admission { sequence, requests, callback } => {
@@ -198,7 +208,7 @@ fn split_into_rounds(jobs: Vec<Job>) -> Vec<Vec<Job>> {
     let mut round_cost = 0;
     for job in jobs {
         let cost = match &job {
-            Job::Batch(batch) => estimate_cost(batch.get_requests()),
+            Job::Batch { batch, .. } => estimate_cost(batch.get_requests()),
             Job::Admission { requests, .. } => estimate_cost(requests),
         };
         match rounds.last_mut() {

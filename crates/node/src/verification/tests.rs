@@ -1,3 +1,5 @@
+use std::thread;
+
 use std::sync::mpsc;
 
 use kiravale_consensus::{Phase, Status};
@@ -77,7 +79,7 @@ fn an_invalid_batch_does_not_affect_the_others_in_its_round() {
         let ledger_id = consortium.committee.get_ledger_id();
         Batch::sign(header, &[request], ledger_id, &consortium.validator_keys[0])
     });
-    pool.verify_batches(batches);
+    pool.verify_batches(batches, false);
     pool.close();
     pool.run_primary_worker();
     let events = pool.0.core.inbox.take_all(None).unwrap();

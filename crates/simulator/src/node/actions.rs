@@ -124,7 +124,7 @@ impl Node {
             Action::RotateLog(records) => {
                 process.push_log_operation(LogOperation::Rotate(records, process.commit_height));
             }
-            Action::VerifyBatch(batch) => {
+            Action::VerifyBatch { batch, .. } => {
                 let event = Event::BatchVerified {
                     id: *batch.get_id(),
                     is_valid: world.verify_batch(&batch),
