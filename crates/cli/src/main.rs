@@ -1,6 +1,7 @@
 //! The `kiravale` command. `docs/cli.md` is its manual.
 
 mod commands;
+mod descriptor;
 mod output;
 mod record;
 mod signals;
@@ -13,7 +14,8 @@ use kiravale_harness::bench::{BenchOptions, run_bench};
 use tokio::runtime::Builder;
 
 use commands::{
-    demo, devnet, genesis, get, init, keygen, reconstruct_log, run, status, submit, verify,
+    demo, describe, devnet, genesis, get, init, keygen, reconstruct_log, run, status, submit,
+    verify,
 };
 
 const MAX_WORKER_COUNT: usize = 8;
@@ -28,7 +30,10 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 enum Command {
     /// Generate a private key file and print its public keys
     Keygen(keygen::Arguments),
-    /// Build the genesis file from a description of the members
+    /// Print the public descriptor of a member or an auditor
+    #[command(subcommand)]
+    Describe(describe::Arguments),
+    /// Build the genesis file from the descriptors
     Genesis(genesis::Arguments),
     /// Create a validator's data directory
     Init(init::Arguments),
@@ -65,6 +70,7 @@ fn main() -> ExitCode {
 fn execute_command(command: Command) -> Result<()> {
     match command {
         Command::Keygen(arguments) => keygen::generate_key(&arguments),
+        Command::Describe(arguments) => describe::print_descriptor(arguments),
         Command::Genesis(arguments) => genesis::build_genesis_file(&arguments),
         Command::Init(arguments) => init::initialize_validator(&arguments),
         Command::Run(arguments) => run::run_validator(&arguments),

@@ -105,7 +105,7 @@ impl Committee {
 
     /// Returns the first epoch in which this set votes.
     pub fn get_first_epoch(&self) -> Epoch {
-        self.origin.as_ref().map_or(Epoch(0), |(_, seal)| seal.head.header.epoch.next())
+        self.origin.as_ref().map_or(Epoch(0), |(_, seal)| seal.head.header.epoch.next().next())
     }
 
     /// Returns the set that this one replaced.

@@ -4,10 +4,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+use crate::encoding::encode;
+use crate::governance::{GovernanceEntry, SetChange, SetMember, ValidatorKeys};
 use crate::{
-    CertifiedHead, Committee, Digest, EntryKind, Genesis, Header, Member, Request, RequestContent,
-    RequestId, SecretKey, Signable, Signed, SignedByMany, Timestamp, ValidatorDescriptor,
-    ValidatorIndex, Vote, VoteKind,
+    CertifiedHead, CommitCertificate, Committee, Digest, Entry, EntryKind, Epoch, Genesis, Header,
+    Height, Member, Position, Request, RequestContent, RequestId, SecretKey, Signable, Signed,
+    SignedByMany, Timestamp, ValidatorDescriptor, ValidatorIndex, View, Vote, VoteKind, VrfInput,
 };
 
 /// A genesis with all of its private keys. Client `i` belongs to member `i % validator_count`.
@@ -101,5 +103,77 @@ impl TestConsortium {
         let (epoch, round, digest) = (header.epoch, header.height.0, header.compute_hash());
         let vote = Vote { kind: VoteKind::Commit, epoch, round, digest };
         CertifiedHead { header, votes: self.sign_by_many(vote, self.committee.get_quorum()) }
+    }
+
+    /// Signs `entry`, which never expires, with `key` and with `number` as its request id.
+    pub fn sign_governance_entry(
+        &self,
+        key: &SecretKey,
+        number: u128,
+        entry: &GovernanceEntry,
+    ) -> Request {
+        self.sign_system_entry(
+            key,
+            EntryKind::Governance,
+            Self::build_content(number, &entry.encode()),
+        )
+    }
+
+    /// Certifies a ledger whose only entry is `request`, in a block at `height`.
+    pub fn certify_single_entry(&self, height: Height, request: Request) -> CommitCertificate {
+        let entry = Entry { position: Position(0), height, timestamp: Timestamp(0), request };
+        let (entry_count, tree_root) = (1, entry.compute_leaf_hash());
+        let header = Header {
+            height,
+            entry_count,
+            tree_root,
+            validator_set_hash: self.committee.get_hash(),
+            ..Header::new_genesis(&self.committee)
+        };
+        CommitCertificate::new(entry, Vec::new(), Arc::new(self.certify_header(header)))
+    }
+
+    /// Certifies a seal at `height` that keeps the validators at `indexes`. It returns the new set
+    /// with its validator keys, and the certificate.
+    pub fn change_validator_set(
+        &self,
+        height: Height,
+        indexes: &[usize],
+    ) -> (Self, CommitCertificate) {
+        let validators = indexes.iter().map(|&index| SetMember {
+            name: self.committee.get_validators()[index].name.clone(),
+            keys: ValidatorKeys::derive(&self.validator_keys[index]),
+            addresses: None,
+        });
+        let (proposer_key, ledger_id) = (&self.validator_keys[0], self.committee.get_ledger_id());
+        let input = VrfInput { epoch: Epoch(0), view: View(0), seed: *ledger_id };
+        let change = SetChange {
+            number: self.committee.get_number() + 1,
+            validators: validators.collect(),
+            seed_proof: proposer_key.prove_vrf(ledger_id, &input),
+        };
+        let content = Self::build_content(0, &encode(&change));
+        let seal = self.sign_system_entry(proposer_key, EntryKind::SetChange, content);
+        let certificate = self.certify_single_entry(height, seal);
+        let incoming = Self {
+            committee: self.committee.apply_change(&certificate).expect("the change is valid"),
+            validator_keys: indexes
+                .iter()
+                .map(|&index| self.validator_keys[index].clone())
+                .collect(),
+            ..self.clone()
+        };
+        (incoming, certificate)
+    }
+
+    fn sign_system_entry(
+        &self,
+        key: &SecretKey,
+        kind: EntryKind,
+        content: RequestContent,
+    ) -> Request {
+        let content = RequestContent { kind, trade_id: String::new(), ..content };
+        Request::sign(*self.committee.get_ledger_id(), key, &content)
+            .expect("the content is within the limits")
     }
 }

@@ -2,6 +2,7 @@
 
 mod connection;
 pub mod demo;
+pub mod describe;
 pub mod devnet;
 pub mod genesis;
 pub mod get;

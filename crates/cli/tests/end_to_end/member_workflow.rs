@@ -14,7 +14,7 @@ fn a_record_goes_from_keygen_to_a_verified_certificate() {
     let _lock = lock_cluster_tests();
     let (workspace, ports) = (Workspace::new(), PortReservation::reserve(8, None).unwrap());
     workspace.write_file("members.toml", workspace.generate_description(ports.get_addresses()));
-    workspace.run_command("genesis members.toml");
+    workspace.run_command("genesis --name Test members.toml");
     let mut validators = [0, 1, 2, 3].map(|index| {
         workspace.run_command(&format!(
             "init --data-directory data-{index} --genesis genesis.json --key validator-{index}.key"

@@ -11,7 +11,7 @@ use crate::support::{Workspace, assert_contains};
 fn create_consortium() -> (Workspace, PortReservation) {
     let (workspace, ports) = (Workspace::new(), PortReservation::reserve(8, None).unwrap());
     workspace.write_file("members.toml", workspace.generate_description(ports.get_addresses()));
-    workspace.run_command("genesis members.toml");
+    workspace.run_command("genesis --name Test members.toml");
     (workspace, ports)
 }
 
@@ -36,7 +36,7 @@ fn a_description_saved_on_windows_yields_the_same_genesis_file() {
     let (workspace, _ports) = create_consortium();
     let description = workspace.read_file("members.toml");
     workspace.write_file("windows.toml", format!("\u{feff}{}", description.replace('\n', "\r\n")));
-    workspace.run_command("genesis windows.toml --output windows.json");
+    workspace.run_command("genesis --name Test windows.toml --output windows.json");
     assert_eq!(workspace.read_file("windows.json"), workspace.read_file("genesis.json"));
 }
 
@@ -58,15 +58,18 @@ fn genesis_names_the_file_and_the_cause_of_each_mistake() {
         (&first_address, &second_address, "is used twice"),
         (key_lines[1], key_lines[0], "is registered twice"),
         (key_lines[1], &zero_key_line, "small order"),
-        (key_lines[1], "public_key = \"abcd\"", "line 14"),
+        (key_lines[1], "public_key = \"abcd\"", "line 13"),
     ] {
         workspace.write_file("bad.toml", description.replacen(original, replacement, 1));
-        let error = workspace.run_failing_command("genesis bad.toml --output bad.json");
+        let error = workspace.run_failing_command("genesis --name Test bad.toml --output bad.json");
         assert_contains(&error, "bad.toml");
         assert_contains(&error, expected);
         assert!(!workspace.get_path("bad.json").exists());
     }
-    assert_contains(&workspace.run_failing_command("genesis members.toml"), "the file exists");
+    assert_contains(
+        &workspace.run_failing_command("genesis --name Test members.toml"),
+        "the file exists",
+    );
 }
 
 #[test]

@@ -116,7 +116,7 @@ impl Workspace {
     /// Generates `validator-N.key`, `client.key` (of member 0) and `auditor.key`, and returns the
     /// description of a consortium with one validator per two `addresses`.
     pub fn generate_description(&self, addresses: &[impl std::fmt::Display]) -> String {
-        let mut text = "name = \"Test consortium\"\n".to_owned();
+        let mut text = String::new();
         for (index, pair) in addresses.chunks(2).enumerate() {
             let keys = self.run_command(&format!("keygen validator-{index}.key"));
             text += &format!("\n[[members]]\nname = \"Bank {index}\"\n{keys}");

@@ -8,12 +8,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
 use super::{Proposal, SetMember, ValidatorKeys};
+use crate::limits::{MAX_VALIDATOR_COUNT, MIN_VALIDATOR_CAPACITY};
 use crate::{Genesis, Height, Position, PublicKey, Timestamp, ValidatorIndex, ValidatorSet};
 
 /// The state of governance. It is a pure function of the genesis file and the ledger.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Registry {
     pub(super) set_number: u64,
+    pub(super) max_validator_count: u16,
     /// Every member that the ledger has ever had, in order of admission.
     pub(super) members: Vec<MemberRecord>,
     pub(super) auditors: Vec<AuditorRecord>,
@@ -138,12 +140,27 @@ impl Registry {
             AuditorRecord { name, public_key, is_suspended: false }
         });
         let auditors = auditors.collect();
-        Self { set_number: 0, members, auditors, keys: Arc::new(keys), proposals: Vec::new() }
+        let max_validator_count =
+            (2 * members.len()).clamp(MIN_VALIDATOR_CAPACITY, MAX_VALIDATOR_COUNT) as u16;
+        Self {
+            set_number: 0,
+            max_validator_count,
+            members,
+            auditors,
+            keys: Arc::new(keys),
+            proposals: Vec::new(),
+        }
     }
 
     /// Returns the number of the current validator set.
     pub fn get_set_number(&self) -> u64 {
         self.set_number
+    }
+
+    /// Returns the largest validator set that this ledger can have. Stored certificates are records
+    /// of one size, which the genesis file must therefore fix.
+    pub fn get_max_validator_count(&self) -> usize {
+        self.max_validator_count.into()
     }
 
     /// Returns every member that the ledger has ever had, in order of admission.

@@ -9,8 +9,7 @@ use super::{
 };
 use crate::committee::compute_quorum;
 use crate::limits::{
-    MAX_NAME_BYTES, MAX_OPEN_PROPOSAL_COUNT, MAX_REGISTRATION_COUNT, MAX_VALIDATOR_COUNT,
-    MIN_VALIDATOR_COUNT,
+    MAX_NAME_BYTES, MAX_OPEN_PROPOSAL_COUNT, MAX_REGISTRATION_COUNT, MIN_VALIDATOR_COUNT,
 };
 use crate::{Digest, Height, Position, PublicKey, Request, Timestamp};
 
@@ -63,7 +62,9 @@ pub enum GovernanceError {
     InvalidProof,
     #[error("the member has registered {MAX_REGISTRATION_COUNT} keys")]
     RegistrationLimit,
-    #[error("the validator count would be outside {MIN_VALIDATOR_COUNT} to {MAX_VALIDATOR_COUNT}")]
+    #[error(
+        "the validator count would be below {MIN_VALIDATOR_COUNT} or above the capacity of this ledger"
+    )]
     ValidatorCount,
     #[error("more than f validators would be suspended")]
     SuspensionLimit,
@@ -163,7 +164,7 @@ impl Registry {
                 require(addresses.is_well_formed(), Error::InvalidAddress)?;
                 let members = self.members.iter();
                 let count = members.filter(|member| member.status != MemberStatus::Removed).count();
-                require(count < MAX_VALIDATOR_COUNT, Error::ValidatorCount)?;
+                require(count < self.get_max_validator_count(), Error::ValidatorCount)?;
                 require(*governance_key != keys.public_key, Error::InvalidKey)?;
                 self.check_new_key(governance_key)?;
                 self.check_validator_keys(keys)

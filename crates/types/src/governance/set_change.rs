@@ -11,7 +11,8 @@ use crate::limits::{MAX_VALIDATOR_COUNT, MIN_VALIDATOR_COUNT};
 use crate::{CertificateError, CommitCertificate, Committee, EntryKind, Genesis, VrfProof};
 
 /// The payload of an entry of kind [`EntryKind::SetChange`]: the only entry of the last block that
-/// the outgoing set commits. The next epoch runs in BFT mode.
+/// the outgoing set commits. The new set starts in BFT mode, two epochs later, so that BFT
+/// epochs stay even.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SetChange {
     /// The number of the new set. The set of the genesis file has number 0.

@@ -3,6 +3,7 @@
 mod certificate;
 mod frozen;
 mod genesis;
+mod governance;
 mod key_file;
 mod merkle;
 mod parsing;

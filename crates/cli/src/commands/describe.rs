@@ -1,0 +1,81 @@
+//! `kiravale describe`.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use kiravale_types::{Auditor, PublicKey};
+
+use super::read_key;
+use crate::descriptor::{Descriptor, MemberDescriptor};
+use crate::output::print_line;
+
+/// A KEY is a private key file, or a public key of 64 hexadecimal digits
+#[derive(clap::Subcommand)]
+pub enum Arguments {
+    /// Print a member's descriptor
+    Member {
+        /// The member's name
+        name: String,
+        /// The validator's private key file
+        #[arg(long, value_name = "FILE")]
+        validator_key: PathBuf,
+        /// The key that signs the member's governance entries
+        #[arg(long, value_name = "KEY")]
+        governance_key: String,
+        /// Where other validators reach the validator
+        #[arg(long, value_name = "HOST:PORT")]
+        peer_address: String,
+        /// Where clients reach the validator
+        #[arg(long, value_name = "HOST:PORT")]
+        api_address: String,
+        /// The key of a member system. Repeat it for several
+        #[arg(long, value_name = "KEY")]
+        client_key: Vec<String>,
+    },
+    /// Print an auditor's descriptor
+    Auditor {
+        /// The auditor's name
+        name: String,
+        /// Its key
+        #[arg(long, value_name = "KEY")]
+        key: String,
+    },
+}
+
+pub fn print_descriptor(arguments: Arguments) -> Result<()> {
+    let mut descriptor = Descriptor::default();
+    match arguments {
+        Arguments::Member {
+            name,
+            validator_key,
+            governance_key,
+            peer_address,
+            api_address,
+            client_key,
+        } => {
+            let validator_key = read_key(&validator_key)?;
+            descriptor.members.push(MemberDescriptor {
+                name,
+                governance_key: read_public_key(&governance_key)?,
+                public_key: validator_key.get_public_key(),
+                vrf_key: validator_key.get_vrf_public_key(),
+                peer_address,
+                api_address,
+                clients: client_key
+                    .iter()
+                    .map(|key| read_public_key(key))
+                    .collect::<Result<_>>()?,
+            });
+        }
+        Arguments::Auditor { name, key } => {
+            descriptor.auditors.push(Auditor { name, public_key: read_public_key(&key)? });
+        }
+    }
+    descriptor.check_addresses()?;
+    print_line(toml::to_string(&descriptor)?.trim_end())
+}
+
+/// `argument` is a public key in hexadecimal, or else the path of a private key file.
+pub(super) fn read_public_key(argument: &str) -> Result<PublicKey> {
+    argument.parse().or_else(|_| Ok(read_key(Path::new(argument))?.get_public_key()))
+}
