@@ -14,7 +14,6 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let serde_attributes = r#"#[derive(serde::Serialize)] #[serde(rename_all = "snake_case")]"#;
     tonic_prost_build::configure()
         .bytes(".")
-        .enum_attribute(".kiravale.v1.Phase", serde_attributes)
         .enum_attribute(".kiravale.v1.RefusalReason", serde_attributes)
         .enum_attribute(".kiravale.v1.RejectionReason", serde_attributes)
         .compile_fds(compiler.file_descriptor_set())?;

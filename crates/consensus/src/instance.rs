@@ -6,6 +6,7 @@ use kiravale_types::{AbortCertificate, Epoch, Mode, ValidatorIndex, View, VoteCe
 
 use crate::chain::Chain;
 use crate::environment::Environment;
+use crate::evidence::EvidencePool;
 use crate::lane::Lanes;
 use crate::switch_policy::SwitchPolicy;
 use crate::voter::Voter;
@@ -18,6 +19,7 @@ pub(crate) struct Context {
     pub chain: Chain,
     pub voter: Voter,
     pub switch_policy: SwitchPolicy,
+    pub evidence: EvidencePool,
 }
 
 /// One epoch: an instance in the sense of Abstract. It commits through [`Context::chain`]. It ends

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use kiravale_types::evidence::Evidence;
 use kiravale_types::{
-    Batch, BatchId, BlockDraft, CertifiedHead, ChainState, Digest, Height, Request, Timestamp,
-    ValidatorIndex,
+    Batch, BatchId, BlockDraft, CertifiedHead, ChainState, Digest, Height, PositionRange, Request,
+    Timestamp, ValidatorIndex,
 };
 
-use crate::{Message, Record};
+use crate::{Message, Record, RefusalReason};
 
 /// The driver's clocks.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -59,13 +60,29 @@ pub enum Event {
     /// Catch-up durably advanced the ledger to this head. The driver reports it in order with the
     /// results of [`Action::Build`].
     CaughtUp(Arc<CertifiedHead>, Arc<ChainState>),
-    /// The result of [`Action::CheckLedger`]: the stored ledger up to this block is intact. After a
-    /// failed check the driver sends nothing.
+    /// The result of [`Action::CheckLedger`]: the stored ledger up to this block is intact.
     LedgerChecked {
         /// The height of the block.
         height: Height,
         /// Its header hash.
         head: Digest,
+    },
+    /// The other result of [`Action::CheckLedger`]. The core asks again later.
+    LedgerCheckFailed,
+    /// The stored entries at these positions are damaged (T3).
+    DamageFound(PositionRange),
+    /// All reported damage is repaired.
+    DamageRepaired,
+    /// A client or this validator's own reads found evidence (T2). The core verifies it.
+    Evidence(Arc<Evidence>),
+    /// A challenge of a peer has ended (T4).
+    ChallengeFinished {
+        /// The peer.
+        peer: ValidatorIndex,
+        /// The positions that it served, or failed to serve.
+        range: PositionRange,
+        /// False after wrong bytes or repeated refusal.
+        is_passed: bool,
     },
 }
 
@@ -107,7 +124,8 @@ pub enum Action {
         /// Peers that claim to be ahead, nearest first.
         sources: Vec<ValidatorIndex>,
     },
-    /// Re-read the stored ledger (S1), then report [`Event::LedgerChecked`].
+    /// Re-read the stored ledger (S1), then report [`Event::LedgerChecked`] or
+    /// [`Event::LedgerCheckFailed`].
     CheckLedger {
         /// Whether to re-read all of it, or only the files that changed since their last check.
         is_full: bool,
@@ -121,17 +139,6 @@ pub enum Recipient {
     All,
     /// One peer.
     One(ValidatorIndex),
-}
-
-/// Why a validator admits no request now. Each is a reason to retry elsewhere or later.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum RefusalReason {
-    /// The validator is starting, catching up or rejoining.
-    NotReady,
-    /// It hears fewer than a quorum of validators.
-    NoQuorum,
-    /// Its lane's window of uncommitted bytes is full.
-    WindowFull,
 }
 
 /// Matches [`Event::Synced`] to [`Action::Sync`].

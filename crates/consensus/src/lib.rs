@@ -9,6 +9,7 @@ mod bft;
 mod chain;
 mod config;
 mod environment;
+mod evidence;
 mod fetcher;
 mod handover;
 mod instance;
@@ -21,7 +22,6 @@ mod readiness;
 mod recent_cache;
 mod record;
 mod recovery;
-mod status;
 mod switch_policy;
 mod tally;
 mod validator;
@@ -33,14 +33,12 @@ pub use bft::get_leader_order;
 pub use config::{Config, Parameters};
 pub use environment::Diagnostics;
 pub use handover::{BlockReference, select_init_head};
-pub use interface::{
-    Action, BuildId, Event, Now, Recipient, RecoveredState, RefusalReason, SyncTicket,
-};
+pub use interface::{Action, BuildId, Event, Now, Recipient, RecoveredState, SyncTicket};
+pub use kiravale_types::status::{PeerStatus, Phase, RefusalReason, Status};
 pub use message::{
-    AbortHistory, Announcement, BftProposal, FetchItem, Heartbeat, Message, OptimisticProposal,
-    SignedHistory,
+    AbortHistory, Announcement, BftProposal, DamageReport, FetchItem, Heartbeat, Message,
+    OptimisticProposal, SignedHistory,
 };
 pub use record::{Record, StateRecord};
 pub use recovery::{ReconstructionError, is_state_lost, reconstruct_log};
-pub use status::{PeerStatus, Phase, Status};
 pub use validator::Validator;

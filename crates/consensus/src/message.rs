@@ -3,9 +3,11 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use kiravale_types::evidence::Evidence;
 use kiravale_types::{
     AbortCertificate, BatchId, Block, CertifiedHead, Complaint, Digest, Epoch, Header, Height,
-    LedgerMatch, Request, Signed, ValidatorIndex, View, Vote, VoteCertificate, VrfProof,
+    LedgerMatch, PositionRange, Request, Signed, ValidatorIndex, View, Vote, VoteCertificate,
+    VrfProof,
 };
 
 /// A control message, in the canonical encoding on the wire. Nothing in it is verified yet.
@@ -53,6 +55,21 @@ pub enum Message {
         /// The receiver's highest known vote of each kind.
         votes: Vec<Signed<Vote>>,
     },
+    /// T2: new evidence that has not committed.
+    Evidence(Arc<Evidence>),
+    /// T3.
+    DamageReport(DamageReport),
+}
+
+/// The sender's statement that its stored ledger was damaged. It is repeated until the next seal.
+#[derive(Debug, Default, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct DamageReport {
+    /// Changes with each finding.
+    pub serial: u64,
+    /// The positions of the last findings.
+    pub ranges: Vec<PositionRange>,
+    /// Whether all of them are repaired.
+    pub is_repaired: bool,
 }
 
 /// A periodic report to one peer.

@@ -27,6 +27,10 @@ impl<K: Ord + Copy, V> RecentCache<K, V> {
         }
     }
 
+    pub fn iter_from(&self, key: K) -> impl Iterator<Item = (&K, &V)> {
+        self.values.range(key..)
+    }
+
     pub fn get(&self, key: &K) -> Option<&V> {
         self.values.get(key)
     }

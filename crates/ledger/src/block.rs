@@ -32,7 +32,7 @@ pub struct SkippedRequest {
 pub enum SkipReason {
     /// The entry at this position, which may be in the same block, has its client and request id.
     Duplicate(Position),
-    /// Its key may not submit its kind through a lane.
+    /// Its key may not submit its kind through a lane, or it is evidence that is invalid or not new.
     Unauthorized,
     /// Its `expires_at` is before the block's timestamp.
     Expired,

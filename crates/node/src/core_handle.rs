@@ -1,9 +1,11 @@
 //! How other threads reach the consensus core: its event queue and its published status.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use kiravale_consensus::{Event, Message, Status};
-use kiravale_types::Request;
+use kiravale_types::evidence::Evidence;
+use kiravale_types::{Request, ValidatorIndex};
 use parking_lot::Mutex;
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -37,6 +39,26 @@ impl CoreHandle {
     /// Asks for a certified head with a current timestamp (R3).
     pub fn request_fresh_head(&self) {
         self.push_event(Event::FreshHeadRequested);
+    }
+
+    /// Hands over evidence (T2). The core verifies it, and gets it committed if it is new.
+    pub fn submit_evidence(&self, evidence: Evidence) {
+        self.push_event(Event::Evidence(Arc::new(evidence)));
+    }
+
+    /// Reports that the stored entries at `positions` are damaged (T3).
+    pub fn report_damage(&self, positions: Range<u64>) {
+        self.push_event(Event::DamageFound(positions.into()));
+    }
+
+    /// Reports that no reported damage is left.
+    pub fn report_repaired(&self) {
+        self.push_event(Event::DamageRepaired);
+    }
+
+    /// Reports that `peer` served `positions` correctly, or failed to (T4).
+    pub fn report_challenge(&self, peer: ValidatorIndex, positions: Range<u64>, is_passed: bool) {
+        self.push_event(Event::ChallengeFinished { peer, range: positions.into(), is_passed });
     }
 
     /// Returns the last published status.

@@ -19,6 +19,7 @@ mod reconstruction;
 mod verification;
 
 pub use config::NodeConfig;
+pub use core_handle::CoreHandle;
 pub use data_directory::{DataDirectory, init_data_directory};
 #[cfg(feature = "fault-injection")]
 pub use faults::FaultSettings;

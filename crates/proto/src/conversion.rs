@@ -34,6 +34,9 @@ impl From<AbortCause> for v1::Abort {
                 ComplaintCause::SequencerSilent => (v1::AbortCause::SequencerSilent, 0),
                 ComplaintCause::NoProgress => (v1::AbortCause::NoProgress, 0),
                 ComplaintCause::BatchDelayed => (v1::AbortCause::BatchDelayed, 0),
+                ComplaintCause::ValidatorFlagged(validator) => {
+                    (v1::AbortCause::ValidatorFlagged, validator.0)
+                }
                 ComplaintCause::ValidatorStalled(validator) => {
                     (v1::AbortCause::ValidatorStalled, validator.0)
                 }
@@ -54,6 +57,7 @@ impl TryFrom<v1::Abort> for AbortCause {
             v1::AbortCause::NoProgress => ComplaintCause::NoProgress,
             v1::AbortCause::BatchDelayed => ComplaintCause::BatchDelayed,
             v1::AbortCause::ValidatorStalled => ComplaintCause::ValidatorStalled(validator),
+            v1::AbortCause::ValidatorFlagged => ComplaintCause::ValidatorFlagged(validator),
             v1::AbortCause::Unspecified => {
                 return Err(DecodeError(format!("unknown abort cause {}", abort.cause)));
             }

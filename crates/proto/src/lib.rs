@@ -1,6 +1,7 @@
 //! The gRPC messages and access tokens that validators and the SDK share.
 
 mod conversion;
+mod status;
 mod token;
 
 pub use conversion::{decode_digests, decode_validator_index, encode_digests};

@@ -59,6 +59,11 @@ pub(crate) fn describe_event(event: &Event) -> Option<String> {
         Event::CaughtUp(head, _) => format!("  caught up to height {}", head.header.height),
         Event::LedgerChecked { height, .. } => format!("  checked ledger to height {height}"),
         Event::FreshHeadRequested => "  fresh head requested".to_owned(),
+        Event::Evidence(evidence) => format!("receives evidence: {}", evidence.get_kind()),
+        Event::LedgerCheckFailed
+        | Event::DamageFound(_)
+        | Event::DamageRepaired
+        | Event::ChallengeFinished { .. } => format!("{event:?}"),
         Event::Synced(_) => return None,
     })
 }

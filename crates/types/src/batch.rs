@@ -1,13 +1,16 @@
 //! Batches: the requests that one validator admitted, signed and chained on its lane (L1).
 //!
 //! The encoding is a version byte, the [`BatchHeader`], the requests and the owner's signature.
+//! The owner signs the [`BatchSummary`], so evidence (T2) need not hold the whole batch.
 
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{Buf, Bytes};
+use serde::{Deserialize, Serialize};
 
 use crate::encoding::encode;
+use crate::evidence::Statement;
 use crate::limits::MAX_BATCH_BYTES;
 use crate::{
     Committee, DecodeError, Digest, Position, Request, SecretKey, Signable, Signature,
@@ -16,6 +19,8 @@ use crate::{
 
 const VERSION: u8 = 1;
 const SIGNATURE_BYTES: usize = 64;
+/// A run ends with the request that brings it to this length. A longer payload is detached.
+const RUN_BYTES: usize = 64 << 10;
 
 /// A well-formed encoded batch. Cloning shares it. Parsing verifies no signature.
 #[derive(Clone)]
@@ -34,7 +39,10 @@ pub struct Batch(Arc<BatchData>);
     Hash,
     BorshSerialize,
     BorshDeserialize,
+    Serialize,
+    Deserialize,
 )]
+#[serde(deny_unknown_fields)]
 pub struct Incarnation {
     /// The position of the owner's last Rejoin entry (D4).
     pub rejoin_position: Option<Position>,
@@ -43,7 +51,10 @@ pub struct Incarnation {
 }
 
 /// The fields of a batch that precede its requests.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(deny_unknown_fields)]
 pub struct BatchHeader {
     /// The validator whose lane this is.
     pub owner: ValidatorIndex,
@@ -53,7 +64,7 @@ pub struct BatchHeader {
     pub sequence: u64,
     /// The digest of the previous batch of the incarnation, or zero for the first.
     pub parent: Digest,
-    /// The owner's committed header hash, which dates the batch.
+    /// The hash of the header that cleared the owner's last flag, or zero. It dates the batch (T2).
     pub recent_head: Digest,
 }
 
@@ -74,18 +85,33 @@ pub struct BatchId {
 
 struct BatchData {
     id: BatchId,
-    parent: Digest,
-    content: BatchContent,
+    summary: BatchSummary,
     signature: Signature,
     requests: Vec<Request>,
     bytes: Bytes,
 }
 
-/// The SHA-256 digest of the bytes before the signature.
-#[derive(BorshSerialize)]
-struct BatchContent(Digest);
+/// What the owner of a batch signs.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BatchSummary {
+    /// The header.
+    pub header: BatchHeader,
+    /// The digests of consecutive runs of whole requests, which cover each byte once.
+    pub runs: Vec<RunDigests>,
+}
 
-impl Signable for BatchContent {
+/// The SHA-256 digests of one run of requests.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RunDigests {
+    /// Of the encoded requests, without a detached payload.
+    pub requests: Digest,
+    /// Of the last request's payload, if that is longer than 64 KiB.
+    pub detached_payload: Option<Digest>,
+}
+
+impl Signable for BatchSummary {
     const DOMAIN: &str = "kiravale/batch/v1";
 }
 
@@ -113,8 +139,9 @@ impl Batch {
         for request in requests {
             bytes.extend_from_slice(request.as_bytes());
         }
-        let content = BatchContent(Digest::hash_bytes(&bytes));
-        bytes.extend_from_slice(&key.sign(&content.get_signing_message(ledger_id)).0);
+        let summary =
+            BatchSummary::compute(header, requests, &bytes[bytes.len() - request_bytes..]);
+        bytes.extend_from_slice(&key.sign(&summary.get_signing_message(ledger_id)).0);
         Self::parse(bytes.into()).expect("the requests fit a batch")
     }
 
@@ -128,23 +155,23 @@ impl Batch {
             return Err(DecodeError(format!("batch has {length} bytes, expected {range}")));
         };
         let mut remainder = signed_bytes;
-        let version = u8::deserialize(&mut remainder)?;
+        let version = u8::deserialize_reader(&mut remainder)?;
         if version != VERSION {
             return Err(DecodeError(format!("batch has version {version}, expected {VERSION}")));
         }
-        let BatchHeader { owner, incarnation, sequence, parent, .. } =
-            BatchHeader::deserialize(&mut remainder)?;
+        let header = BatchHeader::deserialize_reader(&mut remainder)?;
+        let BatchHeader { owner, incarnation, sequence, .. } = header;
         let mut input = bytes.slice_ref(remainder);
         let mut requests = Vec::new();
         while input.has_remaining() {
             let request = Request::parse_prefix(&mut input);
             requests.push(request.map_err(|error| DecodeError(error.to_string()))?);
         }
-        let content = BatchContent(Digest::hash_bytes(signed_bytes));
+        let summary = BatchSummary::compute(header, &requests, remainder);
         let signature = Signature(*signature);
-        let digest = Digest::hash_value("kiravale/batch-id/v1", &(&content, signature));
+        let digest = Digest::hash_value("kiravale/batch-id/v1", &(&summary, signature));
         let id = BatchId { owner, incarnation, sequence, digest };
-        Ok(Self(Arc::new(BatchData { id, parent, content, signature, requests, bytes })))
+        Ok(Self(Arc::new(BatchData { id, summary, signature, requests, bytes })))
     }
 
     /// Returns whether each of `batches` is valid (L4): signed by its owner, with every request
@@ -169,7 +196,7 @@ impl Batch {
     /// Returns the id of the previous batch, or `None` for the first of an incarnation.
     pub fn get_parent_id(&self) -> Option<BatchId> {
         let sequence = self.0.id.sequence.checked_sub(1)?;
-        Some(BatchId { sequence, digest: self.0.parent, ..self.0.id })
+        Some(BatchId { sequence, digest: self.0.summary.header.parent, ..self.0.id })
     }
 
     /// Returns the requests, which share the batch's bytes.
@@ -182,6 +209,17 @@ impl Batch {
         &self.0.bytes
     }
 
+    /// Returns the summary with the owner's signature, which is not verified.
+    pub fn to_statement(&self) -> Statement<BatchSummary> {
+        Statement { body: self.0.summary.clone(), signature: self.0.signature }
+    }
+
+    /// Iterates over the requests and the bytes of each run.
+    pub(crate) fn iter_runs(&self) -> impl Iterator<Item = (&[Request], &[u8])> {
+        let start = encode(&(VERSION, self.0.summary.header)).len();
+        split_runs(&self.0.requests, &self.0.bytes[start..]).map(|(run, bytes, _)| (run, bytes))
+    }
+
     /// Adds the batch's signatures to `signatures`, and returns whether all else in it is valid.
     pub fn queue_verification(
         &self,
@@ -190,11 +228,40 @@ impl Batch {
     ) -> bool {
         let Some(owner_key) = committee.get_public_key(self.0.id.owner) else { return false };
         let ledger_id = committee.get_ledger_id();
-        let body = self.0.content.get_signed_body(ledger_id);
-        signatures.push(owner_key, BatchContent::DOMAIN, &body, &self.0.signature);
+        let body = self.0.summary.get_signed_body(ledger_id);
+        signatures.push(owner_key, BatchSummary::DOMAIN, &body, &self.0.signature);
         let mut requests = self.get_requests().iter();
         requests.all(|request| request.queue_verification(ledger_id, signatures).is_ok())
     }
+}
+
+impl BatchSummary {
+    /// `bytes` starts with the concatenated `requests`.
+    fn compute(header: BatchHeader, requests: &[Request], bytes: &[u8]) -> Self {
+        let runs = split_runs(requests, bytes).map(|(_, bytes, payload)| RunDigests {
+            requests: Digest::hash_bytes(bytes),
+            detached_payload: payload.map(Digest::hash_bytes),
+        });
+        Self { header, runs: runs.collect() }
+    }
+}
+
+/// Yields the requests, the bytes and the detached payload of each run.
+fn split_runs<'a>(
+    mut requests: &'a [Request],
+    mut bytes: &'a [u8],
+) -> impl Iterator<Item = (&'a [Request], &'a [u8], Option<&'a [u8]>)> {
+    std::iter::from_fn(move || {
+        let mut length = 0;
+        let last_index = requests.iter().position(|request| {
+            length += request.as_bytes().len();
+            length >= RUN_BYTES
+        });
+        let run = requests.split_off(..last_index.map_or(requests.len(), |index| index + 1))?;
+        let payload = Some(run.last()?.get_payload()).filter(|payload| payload.len() > RUN_BYTES);
+        let run_bytes = bytes.split_off(..length)?;
+        Some((run, &run_bytes[..length - payload.map_or(0, <[u8]>::len)], payload))
+    })
 }
 
 impl PartialEq for Batch {

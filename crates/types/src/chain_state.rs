@@ -1,15 +1,18 @@
 //! The state that consensus derives from the ledger. It is a pure function of the blocks, so it
 //! survives restarts and is the same after catch-up.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::decode;
+use crate::evidence::Evidence;
 use crate::{
-    AbortCause, Block, Committee, ComplaintCause, Cut, Digest, EntryKind, Epoch, Handover, Header,
-    Height, Position, Request, RequestId, Seal, Timestamp, ValidatorIndex,
+    AbortCause, Block, Committee, ComplaintCause, ConductRecord, Conviction, Cut, Digest,
+    EntryKind, Epoch, Handover, Header, Height, Position, Request, RequestId, Seal, Timestamp,
+    ValidatorIndex, ValidatorSet,
 };
 
 /// The time without a fault after which a [`Backoff`] halves (S4).
@@ -45,15 +48,27 @@ pub struct ChainState {
     pub abort_backoff: Backoff,
     /// One record per validator.
     pub validators: Vec<ValidatorRecord>,
+    /// Every evidence entry, in ledger order (T2).
+    pub convictions: Arc<Vec<Conviction>>,
 }
 
 /// The protocol of an epoch.
 #[derive(
-    Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+    Debug,
+    Default,
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
 )]
 #[serde(rename_all = "snake_case")]
 pub enum Mode {
     /// Simplex with rotating leaders.
+    #[default]
     Bft,
     /// One fixed sequencer.
     Optimistic {
@@ -72,6 +87,8 @@ pub struct ValidatorRecord {
     /// Raised by each view that it fails to lead, when it causes an abort, and when a
     /// handover lacks its abort history (B5).
     pub leader_backoff: Backoff,
+    /// The convictions of its key (T2).
+    pub conduct: ConductRecord,
 }
 
 /// A committed Rejoin entry.
@@ -109,6 +126,7 @@ impl ChainState {
             last_abort: None,
             abort_backoff: Backoff::default(),
             validators: vec![ValidatorRecord::default(); committee.get_size()],
+            convictions: Arc::default(),
         }
     }
 
@@ -139,10 +157,23 @@ impl ChainState {
                     state.validators[validator.as_usize()].rejoin =
                         Some(RejoinRecord { position, height, nonce });
                 }
+                EntryKind::Evidence => {
+                    state.apply_evidence(committee, &decode(entry.get_payload()).ok()?, position)?
+                }
                 _ => {}
             }
         }
         Some(state)
+    }
+
+    /// Returns the validators whose flag is not cleared (T2).
+    pub fn get_flagged(&self) -> ValidatorSet {
+        self.iter_flags().map(|flag| flag.validator).collect()
+    }
+
+    /// Iterates over the convictions whose flag is not cleared.
+    pub fn iter_flags(&self) -> impl Iterator<Item = &Conviction> {
+        self.validators.iter().filter_map(|record| record.conduct.flag.as_ref())
     }
 
     fn apply_handover(&mut self, handover: &Handover) -> Option<()> {
@@ -150,7 +181,10 @@ impl ChainState {
         let cause = handover.abort.get_cause();
         let culprit = match cause {
             AbortCause::FaultReport(validator)
-            | AbortCause::Complaints(ComplaintCause::ValidatorStalled(validator)) => validator,
+            | AbortCause::Complaints(
+                ComplaintCause::ValidatorStalled(validator)
+                | ComplaintCause::ValidatorFlagged(validator),
+            ) => validator,
             AbortCause::Complaints(_) => sequencer,
         };
         let record = self.validators.get_mut(culprit.as_usize())?;
@@ -173,8 +207,34 @@ impl ChainState {
 
     fn apply_seal(&mut self, seal: &Seal) -> Option<()> {
         self.validators.get(seal.sequencer.as_usize())?;
+        for statement in &seal.matches {
+            self.validators.get_mut(statement.signer.as_usize())?.conduct.clear_flag(&self.header);
+        }
         self.seed = seal.seed_proof.get_output();
         self.start_epoch(Mode::Optimistic { sequencer: seal.sequencer });
+        Some(())
+    }
+
+    /// Block building has verified `evidence`, and that it is new.
+    fn apply_evidence(
+        &mut self,
+        committee: &Committee,
+        evidence: &Evidence,
+        position: Position,
+    ) -> Option<()> {
+        let conviction = Conviction {
+            validator: committee.find_validator(&evidence.accused)?,
+            accused: evidence.accused,
+            offense: evidence.get_kind(),
+            position,
+            height: self.header.height,
+            timestamp: self.header.timestamp,
+            disputed: evidence.get_disputed_range(),
+        };
+        let conduct = &mut self.validators[conviction.validator.as_usize()].conduct;
+        conduct.flag = Some(conviction);
+        conduct.conviction_count += 1;
+        Arc::make_mut(&mut self.convictions).push(conviction);
         Some(())
     }
 

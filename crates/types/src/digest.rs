@@ -16,6 +16,7 @@ const INITIAL_STATE: [u32; 8] = [
 
 define_byte_array!(
     /// A SHA-256 digest.
+    #[derive(Default)]
     Digest,
     32
 );

@@ -126,7 +126,7 @@ pub enum EntryKind {
     Seal = 129,
     /// A validator's return after state loss (D4). The request id is its nonce.
     Rejoin = 130,
-    /// Reserved for evidence of misbehavior. Block building skips it.
+    /// Evidence of misbehavior (T2). The payload is a [`crate::evidence::Evidence`].
     Evidence = 131,
     /// A change to the registry. The payload is a [`crate::governance::GovernanceEntry`].
     Governance = 132,

@@ -50,7 +50,7 @@ pub struct LedgerMatch {
 pub enum AbortCertificate {
     /// f + 1 complaints with one cause.
     Complaints(SignedByMany<Complaint>),
-    /// A validator's report of its own state loss.
+    /// A validator's report of its own state loss or damage.
     FaultReport(Signed<FaultReport>),
 }
 
@@ -87,6 +87,8 @@ pub enum ComplaintCause {
     BatchDelayed,
     /// The named validator is silent or lags.
     ValidatorStalled(ValidatorIndex),
+    /// The signer holds new evidence against the named validator, or the ledger flags it (T2).
+    ValidatorFlagged(ValidatorIndex),
 }
 
 /// A validator's statement that it cannot take part in an optimistic epoch (A2).
@@ -162,6 +164,9 @@ impl std::fmt::Display for AbortCause {
             }
             Self::Complaints(ComplaintCause::ValidatorStalled(validator)) => {
                 write!(formatter, "validator {validator} stalled")
+            }
+            Self::Complaints(ComplaintCause::ValidatorFlagged(validator)) => {
+                write!(formatter, "validator {validator} was flagged")
             }
             Self::FaultReport(validator) => {
                 write!(formatter, "validator {validator} reported its own fault")

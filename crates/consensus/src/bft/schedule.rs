@@ -3,7 +3,9 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use kiravale_types::{ChainState, Committee, Digest, Epoch, ValidatorIndex, ValidatorSet, View};
+use kiravale_types::{
+    ChainState, Committee, Digest, Epoch, Timestamp, ValidatorIndex, ValidatorSet, View,
+};
 
 /// A failed leader is skipped for this long, doubled once per recent failure.
 const BASE_SKIP_DURATION: Duration = Duration::from_secs(15);
@@ -40,7 +42,11 @@ impl LeaderSchedule {
         let now = parent.header.timestamp;
         let mut skip_ends: Vec<_> = (self.order.iter())
             .filter_map(|&validator| {
-                let backoff = parent.validators[validator.as_usize()].leader_backoff;
+                let record = &parent.validators[validator.as_usize()];
+                if record.conduct.flag.is_some() {
+                    return Some((Reverse(Timestamp(u64::MAX)), validator));
+                }
+                let backoff = record.leader_backoff;
                 let duration = backoff.scale_duration(BASE_SKIP_DURATION, MAX_SKIP_DURATION, now);
                 let end = backoff.get_raised_at().saturating_add(duration);
                 (backoff.get_level(now) > 0 && now < end).then_some((Reverse(end), validator))

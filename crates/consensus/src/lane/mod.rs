@@ -14,7 +14,7 @@ mod verification;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use kiravale_types::{Batch, BatchId, ChainState, Cut, Mode, ValidatorIndex};
+use kiravale_types::{Batch, BatchId, ChainState, Cut, Digest, Mode, ValidatorIndex};
 
 use self::announcer::{Announcer, send_announcements};
 pub(crate) use self::own_lane::OwnLane;
@@ -144,6 +144,19 @@ impl Lanes {
 
     pub fn get_batch(&self, id: &BatchId) -> Option<&Batch> {
         self.get_slot(id).and_then(|slot| slot.batch.as_ref()).or_else(|| self.recent.get(id))
+    }
+
+    /// T2: iterates over the other held batches with the owner and sequence number of `id`.
+    pub fn iter_conflicting_batches(&self, id: &BatchId) -> impl Iterator<Item = &Batch> {
+        let first = BatchId { digest: Digest::ZERO, ..*id };
+        let is_in_slot = move |other: &BatchId| BatchId { digest: Digest::ZERO, ..*other } == first;
+        let lane = self.lanes.get(id.owner.as_usize());
+        let slots = lane.into_iter().flat_map(move |lane| lane.slots.range(first..));
+        let held = slots.take_while(move |(other, _)| is_in_slot(other));
+        let committed =
+            self.recent.iter_from(first).take_while(move |(other, _)| is_in_slot(other));
+        (held.filter_map(|(_, slot)| slot.batch.as_ref()).chain(committed.map(|(_, batch)| batch)))
+            .filter(move |batch| batch.get_id() != id)
     }
 
     /// Drops what `state`, the new committed state, has ordered or made unorderable.

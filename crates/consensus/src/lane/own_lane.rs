@@ -76,6 +76,14 @@ impl OwnLane {
         refuse(env, requests.collect(), refusal.unwrap_or(RefusalReason::WindowFull));
     }
 
+    /// T2: admits evidence even if the window is full, so that overload does not delay a flag.
+    pub fn admit_system_entry(&mut self, entry: Request) {
+        if self.incarnation.is_some() {
+            self.window_used_bytes += entry.as_bytes().len();
+            self.queue.push_front(entry);
+        }
+    }
+
     /// R3: an empty batch yields a block with a current timestamp.
     pub fn request_empty_batch(&mut self) {
         self.is_empty_batch_requested = true;
@@ -98,7 +106,7 @@ impl OwnLane {
     }
 
     /// Signs and sends the batches that are due.
-    pub fn poll(&mut self, env: &mut Environment, lanes: &mut Lanes, committed_head: Digest) {
+    pub fn poll(&mut self, env: &mut Environment, lanes: &mut Lanes, clearance_head: Digest) {
         let Some(incarnation) = self.incarnation else { return };
         let is_empty_batch_due = self.is_empty_batch_requested
             && self.uncommitted.is_empty()
@@ -115,7 +123,7 @@ impl OwnLane {
                 incarnation,
                 sequence: self.last_batch.map_or(0, |id| id.sequence + 1),
                 parent: self.last_batch.map_or(Digest::ZERO, |id| id.digest),
-                recent_head: committed_head,
+                recent_head: clearance_head,
             };
             let batch = self.sign_batch(env, header);
             env.push_action(Action::SendBatch(Recipient::All, batch.clone()));

@@ -31,7 +31,7 @@ impl Complaints {
         complaint: Signed<Complaint>,
     ) {
         let cause = complaint.body.cause;
-        let is_in_range = !matches!(cause, ComplaintCause::ValidatorStalled(validator) if !env.get_committee().contains(validator));
+        let is_in_range = !matches!(cause, ComplaintCause::ValidatorStalled(validator) | ComplaintCause::ValidatorFlagged(validator) if !env.get_committee().contains(validator));
         if env.require_valid(from, complaint.signer == from && is_in_range) {
             self.received
                 .entry(cause)
@@ -92,7 +92,7 @@ impl Complaints {
 }
 
 fn find_causes(
-    Context { env, lanes, chain, .. }: &mut Context,
+    Context { env, lanes, chain, evidence, .. }: &mut Context,
     sequencer: ValidatorIndex,
     tip: Digest,
     pending_since: Option<Duration>,
@@ -121,5 +121,7 @@ fn find_causes(
         .iter_validators()
         .filter(|&validator| env.peers.get_delay(validator) > env.peers.get_stall_timeout());
     causes.extend(stalled.map(ComplaintCause::ValidatorStalled));
+    let flagged = evidence.get_accused().union(chain.get_committed().get_flagged());
+    causes.extend(flagged.iter().map(ComplaintCause::ValidatorFlagged));
     causes
 }

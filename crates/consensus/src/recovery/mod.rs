@@ -8,19 +8,18 @@
 mod reconstruction;
 mod witness;
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use kiravale_types::{
-    AbortCertificate, Digest, EntryKind, FaultReport, Incarnation, Mode, RejoinRecord, RequestId,
-    Signed, ValidatorIndex, ValidatorSet, View, Vote, VoteKind,
+    Digest, EntryKind, Incarnation, RejoinRecord, RequestId, Signed, ValidatorIndex, ValidatorSet,
+    View, Vote, VoteKind,
 };
 
 pub use self::reconstruction::{ReconstructionError, is_state_lost, reconstruct_log};
 pub(crate) use self::witness::Witness;
 use crate::environment::Environment;
-use crate::instance::{Context, InstanceSummary};
+use crate::instance::Context;
 use crate::{Message, Phase, Recipient, Record, StateRecord, SyncTicket};
 
 const QUERY_INTERVAL: Duration = Duration::from_millis(500);
@@ -104,13 +103,7 @@ impl Recovery {
         }
     }
 
-    /// It returns a message for this validator's own instance, if it has one.
-    pub fn poll(
-        &mut self,
-        context: &mut Context,
-        instance: InstanceSummary,
-        is_caught_up: bool,
-    ) -> Option<Message> {
+    pub fn poll(&mut self, context: &mut Context, is_caught_up: bool) {
         let env = &mut context.env;
         let unanswered = env.peers.get_alive().difference(self.answered);
         if unanswered.len() > 1 && env.is_interval_due(&mut self.query_at, QUERY_INTERVAL) {
@@ -119,7 +112,7 @@ impl Recovery {
         if self.is_starting {
             let has_answers = self.answered.len() + 1 >= env.get_committee().get_quorum();
             if !has_answers || !is_caught_up || !env.is_synced(self.start_ticket) {
-                return None;
+                return;
             }
             self.is_starting = false;
             // Each counter is durable before it signs a batch, so only a rollback explains this.
@@ -128,15 +121,9 @@ impl Recovery {
                 self.set_state_lost(&mut context.env);
             }
         }
-        if !self.is_state_lost {
-            return None;
+        if self.is_state_lost {
+            self.poll_rejoin(context);
         }
-        self.poll_rejoin(context);
-        let is_abort_needed = self.is_state_lost && instance.mode != Mode::Bft;
-        is_abort_needed.then(|| {
-            let report = context.env.sign(FaultReport { epoch: instance.epoch });
-            Message::Abort(Arc::new(AbortCertificate::FaultReport(report)))
-        })
     }
 
     pub fn append_records(&self, records: &mut Vec<Record>) {

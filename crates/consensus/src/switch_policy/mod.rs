@@ -2,62 +2,61 @@
 //!
 //! - Every validator has kept up for its observation window: re-read the ledger (S1).
 //! - The ledger is intact: sign Match, or Ready (S2).
+//! - A flag, damage or a failed challenge: sign no Ready until its range is served correctly (S2).
 //! - Every validator has a recent Match, and q of them are Ready: a seal is permitted (S3).
 
+mod blockers;
 mod observation;
+mod own_ledger;
 mod seal;
 mod sequencer_choice;
+mod suspicion;
 
 use std::time::Duration;
 
 use kiravale_types::{
-    ChainState, Committee, Digest, Epoch, Height, LedgerMatch, Mode, Seal, Signed, Timestamp,
-    ValidatorIndex, View, VrfInput,
+    ChainState, Committee, Digest, Height, LedgerMatch, Mode, PositionRange, Seal, Signed,
+    ValidatorIndex, ValidatorSet, View, VrfInput,
 };
 
+pub(crate) use self::blockers::list_blockers;
 pub(crate) use self::observation::Observation;
+use self::own_ledger::{OwnLedger, RereadCauses};
 pub(crate) use self::seal::is_seal_valid;
 use self::seal::{are_matches_sufficient, is_min_duration_over};
 use self::sequencer_choice::choose_sequencer;
+use self::suspicion::Suspicions;
 use crate::chain::Chain;
 use crate::environment::Environment;
 use crate::voter::Voter;
-use crate::{Action, Message, Recipient};
+use crate::{DamageReport, Message, Recipient};
 
-/// The time between two checks of the ledger, and between two statements.
-const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// A check starts this long before the last observation window ends.
 const CHECK_LEAD_TIME: Duration = Duration::from_millis(500);
 
 pub(crate) struct SwitchPolicy {
     pub observation: Observation,
+    pub own_ledger: OwnLedger,
+    pub suspicions: Suspicions,
+    /// The validators that uncommitted evidence accuses.
+    accused: ValidatorSet,
     /// Per validator, its latest statement about a block that this validator has not committed.
     unconfirmed: Vec<Option<Signed<LedgerMatch>>>,
     /// Per validator, its latest statement about a committed block.
     confirmed: Vec<Option<Signed<LedgerMatch>>>,
-    running_check: Option<RunningCheck>,
-    check_at: Duration,
-    /// The epoch in which the whole ledger was last re-read.
-    fully_checked_epoch: Option<Epoch>,
     own_match: Option<LedgerMatch>,
     seal_permitted_since: Option<Duration>,
-}
-
-struct RunningCheck {
-    epoch: Epoch,
-    started_at: Timestamp,
-    is_full: bool,
 }
 
 impl SwitchPolicy {
     pub fn new(committee: &Committee) -> Self {
         Self {
             observation: Observation::new(committee),
+            own_ledger: OwnLedger::default(),
+            suspicions: Suspicions::new(committee),
+            accused: ValidatorSet::default(),
             unconfirmed: vec![None; committee.get_size()],
             confirmed: vec![None; committee.get_size()],
-            running_check: None,
-            check_at: Duration::ZERO,
-            fully_checked_epoch: None,
             own_match: None,
             seal_permitted_since: None,
         }
@@ -78,23 +77,57 @@ impl SwitchPolicy {
             && statement.body.round_trips_ms.len() == committee.get_size()
             && committee.verify(&statement);
         if env.require_valid(from, is_valid) {
+            self.suspicions.record_match(from);
             self.unconfirmed[from.as_usize()] = Some(statement);
         }
     }
 
+    /// T3: a report withdraws its sender's earlier statements.
+    pub fn handle_damage_report(
+        &mut self,
+        chain: &Chain,
+        from: ValidatorIndex,
+        report: &DamageReport,
+    ) {
+        if self.suspicions.record_report(from, report, chain.get_committed()) {
+            self.withdraw_matches(from);
+        }
+    }
+
+    pub fn handle_own_damage(&mut self, env: &mut Environment, range: PositionRange) {
+        env.count_branch("damage_found");
+        self.own_ledger.record_damage(env, range);
+        self.withdraw_own_matches(env);
+    }
+
+    /// T4.
+    pub fn handle_challenge(
+        &mut self,
+        chain: &Chain,
+        peer: ValidatorIndex,
+        range: PositionRange,
+        is_passed: bool,
+    ) {
+        self.suspicions.record_challenge(peer, range, is_passed, chain.get_committed());
+        if !is_passed {
+            self.observation.restart_window(peer);
+        }
+    }
+
+    /// `checked` is the block up to which the ledger is intact, or `None` if the check failed.
     pub fn handle_ledger_checked(
         &mut self,
         env: &mut Environment,
         chain: &Chain,
-        height: Height,
-        head: Digest,
+        voter: &Voter,
+        checked: Option<(Height, Digest)>,
     ) {
-        let Some(RunningCheck { epoch, started_at, is_full }) = self.running_check.take() else {
-            return;
+        let causes = get_reread_causes(&self.own_ledger, env, chain, voter);
+        let height = checked.map(|(height, _)| height);
+        let check = self.own_ledger.finish_check(height, chain.get_committed(), causes);
+        let Some(((epoch, started_at), (height, head))) = check.zip(checked) else {
+            return self.withdraw_own_matches(env);
         };
-        if is_full {
-            self.fully_checked_epoch = Some(epoch);
-        }
         let statement = LedgerMatch {
             epoch,
             height,
@@ -106,8 +139,17 @@ impl SwitchPolicy {
         self.send_match(env, chain.get_committed(), statement);
     }
 
-    pub fn poll(&mut self, env: &mut Environment, chain: &Chain, voter: &Voter) {
+    pub fn poll(
+        &mut self,
+        env: &mut Environment,
+        chain: &Chain,
+        voter: &Voter,
+        accused: ValidatorSet,
+    ) {
         let committed = chain.get_committed();
+        self.accused = accused;
+        self.own_ledger.poll_report(env);
+        self.suspicions.record_flags(committed, env.config.own_index);
         if committed.mode != Mode::Bft || !voter.is_enabled() {
             self.seal_permitted_since = None;
             return;
@@ -126,8 +168,8 @@ impl SwitchPolicy {
             return;
         }
         let remaining = self.observation.get_longest_remaining(env, committed);
-        if let Some(statement) =
-            self.own_match.take_if(|statement| statement.is_ready != remaining.is_zero())
+        let is_ready = remaining.is_zero() && !self.has_objection(env);
+        if let Some(statement) = self.own_match.take_if(|statement| statement.is_ready != is_ready)
         {
             self.send_match(env, committed, statement);
         }
@@ -136,15 +178,13 @@ impl SwitchPolicy {
                 && (remaining <= CHECK_LEAD_TIME
                     || self.count_ready_peers(env, committed)
                         >= env.get_committee().get_weak_quorum());
-        if is_check_useful
-            && self.running_check.is_none()
-            && env.is_interval_due(&mut self.check_at, CHECK_INTERVAL)
-        {
-            let epoch = Some(committed.epoch);
-            let is_full = voter.get_rejoin_epoch() == epoch && self.fully_checked_epoch != epoch;
-            self.running_check =
-                Some(RunningCheck { epoch: committed.epoch, started_at: env.now.wall, is_full });
-            env.push_action(Action::CheckLedger { is_full });
+        let is_seal_possible = committed.iter_flags().all(|flag| {
+            !committed.validators[flag.validator.as_usize()].conduct.is_rotation_required()
+        });
+        // A whole re-read is slow, so it does not wait for the windows.
+        let causes = get_reread_causes(&self.own_ledger, env, chain, voter);
+        if (is_check_useful && is_seal_possible) || self.own_ledger.is_reread_required(causes) {
+            self.own_ledger.poll_check(env, committed.epoch, causes);
         }
     }
 
@@ -171,6 +211,20 @@ impl SwitchPolicy {
             )
     }
 
+    fn has_objection(&self, env: &Environment) -> bool {
+        env.get_committee().iter_validators().any(|peer| self.find_objection(peer).is_some())
+    }
+
+    fn withdraw_matches(&mut self, signer: ValidatorIndex) {
+        self.unconfirmed[signer.as_usize()] = None;
+        self.confirmed[signer.as_usize()] = None;
+    }
+
+    fn withdraw_own_matches(&mut self, env: &Environment) {
+        self.own_match = None;
+        self.withdraw_matches(env.config.own_index);
+    }
+
     fn count_ready_peers(&self, env: &Environment, committed: &ChainState) -> usize {
         let statements = self.confirmed.iter().flatten().map(|statement| &statement.body);
         statements
@@ -190,7 +244,8 @@ impl SwitchPolicy {
         if !seal::is_match_recent(&statement, committed.epoch, env.now.wall) {
             return;
         }
-        statement.is_ready = self.observation.get_longest_remaining(env, committed).is_zero();
+        statement.is_ready = self.observation.get_longest_remaining(env, committed).is_zero()
+            && !self.has_objection(env);
         let round_trips =
             env.get_committee().iter_validators().map(|peer| env.peers.get_round_trip(peer));
         statement.round_trips_ms =
@@ -201,6 +256,15 @@ impl SwitchPolicy {
         self.unconfirmed[env.config.own_index.as_usize()] = Some(signed);
         env.request_poll();
     }
+}
+
+fn get_reread_causes(
+    own_ledger: &OwnLedger,
+    env: &Environment,
+    chain: &Chain,
+    voter: &Voter,
+) -> RereadCauses {
+    own_ledger.get_causes(env, chain.get_committed(), voter.get_rejoin_epoch())
 }
 
 /// B6: the proposer of a seal cannot grind the seed, because the input is fixed.

@@ -46,6 +46,11 @@ impl Observation {
         }
     }
 
+    /// Starts the window of `peer` again.
+    pub fn restart_window(&mut self, peer: ValidatorIndex) {
+        self.0[peer.as_usize()].kept_up_since = None;
+    }
+
     /// Returns how much longer `peer` must keep up.
     pub fn get_remaining(
         &self,
@@ -53,15 +58,17 @@ impl Observation {
         committed: &ChainState,
         peer: ValidatorIndex,
     ) -> Duration {
-        let backoff = committed.validators[peer.as_usize()].abort_backoff;
+        let record = &committed.validators[peer.as_usize()];
+        let backoff = record.abort_backoff;
         let window = backoff.scale_duration(
             env.config.parameters.observation_window,
             MAX_OBSERVATION_WINDOW,
             env.now.wall,
         );
         let since = self.0[peer.as_usize()].kept_up_since.unwrap_or(env.get_time());
-        // The window of the validator that caused the abort starts after it, even if it never lagged.
-        let since_abort = env.now.wall.duration_since(backoff.get_raised_at());
+        // The window starts after the validator's abort or flag, even if it never lagged.
+        let flagged_at = record.conduct.flag.map(|flag| flag.timestamp).unwrap_or_default();
+        let since_abort = env.now.wall.duration_since(backoff.get_raised_at().max(flagged_at));
         window.saturating_sub((env.get_time() - since).min(since_abort))
     }
 

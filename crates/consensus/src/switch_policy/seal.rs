@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use kiravale_types::{
     ChainState, Committee, Epoch, LedgerMatch, Seal, Signed, Timestamp, ValidatorIndex,
+    ValidatorRecord,
 };
 
 use super::get_seed_input;
@@ -46,24 +47,40 @@ pub(super) fn is_min_duration_over(state: &ChainState, now: Timestamp) -> bool {
     now.duration_since(state.epoch_started_at) >= duration
 }
 
-/// S3: returns whether `matches` holds, in order, a recent statement of every validator that is
-/// later than the epoch's start and than its last Rejoin, and whether a quorum of them are Ready.
+/// S3: returns whether `matches` holds, in order, an acceptable statement of every validator, and
+/// whether a quorum of them are Ready.
 pub(super) fn are_matches_sufficient<'a>(
     committee: &Committee,
     parent: &ChainState,
     now: Timestamp,
     matches: impl Iterator<Item = &'a Signed<LedgerMatch>> + Clone,
 ) -> bool {
-    let is_acceptable = |Signed { body, signer, .. }: &Signed<LedgerMatch>| {
-        let rejoin = parent.validators[signer.as_usize()].rejoin;
-        is_match_recent(body, parent.epoch, now)
-            && body.height >= parent.epoch_start_height
-            && rejoin.is_none_or(|rejoin| body.height >= rejoin.height)
-            && body.round_trips_ms.len() == committee.get_size()
-    };
+    let ready = matches.clone().filter(|statement| is_ready_acceptable(parent, &statement.body));
     matches.clone().map(|statement| statement.signer).eq(committee.iter_validators())
-        && matches.clone().all(is_acceptable)
-        && matches.filter(|statement| statement.body.is_ready).count() >= committee.get_quorum()
+        && matches.clone().all(|statement| is_match_acceptable(committee, parent, now, statement))
+        && ready.count() >= committee.get_quorum()
+}
+
+/// Returns whether the statement is recent, and later than the epoch's start and than its signer's
+/// last Rejoin and flag. No statement of a key that was convicted twice is acceptable.
+pub(super) fn is_match_acceptable(
+    committee: &Committee,
+    parent: &ChainState,
+    now: Timestamp,
+    Signed { body, signer, .. }: &Signed<LedgerMatch>,
+) -> bool {
+    let ValidatorRecord { rejoin, conduct, .. } = &parent.validators[signer.as_usize()];
+    is_match_recent(body, parent.epoch, now)
+        && body.height >= parent.epoch_start_height
+        && rejoin.is_none_or(|rejoin| body.height >= rejoin.height)
+        && conduct.flag.is_none_or(|flag| body.height >= flag.height)
+        && !conduct.is_rotation_required()
+        && body.round_trips_ms.len() == committee.get_size()
+}
+
+/// A Ready counts only if its signer knew every flag, because it vouches for their ranges (S2).
+pub(super) fn is_ready_acceptable(parent: &ChainState, statement: &LedgerMatch) -> bool {
+    statement.is_ready && parent.iter_flags().all(|flag| statement.height >= flag.height)
 }
 
 pub(super) fn is_match_recent(statement: &LedgerMatch, epoch: Epoch, now: Timestamp) -> bool {

@@ -2,8 +2,9 @@
 
 use kiravale_types::{ChainState, Committee, LedgerMatch, Signed, ValidatorIndex};
 
-/// Chooses among the validators that caused the fewest recent aborts. `matches` holds one statement
-/// per validator, in order, each with one round trip per validator.
+/// Chooses among the validators with the fewest convictions, then the fewest recent aborts.
+/// `matches` holds one statement per validator,
+/// in order, each with one round trip per validator.
 pub(super) fn choose_sequencer(
     committee: &Committee,
     parent: &ChainState,
@@ -16,9 +17,13 @@ pub(super) fn choose_sequencer(
         .map(|from| (0..size).map(|to| get_report(from, to).max(get_report(to, from))).collect())
         .collect();
     let get_rank = |&candidate: &ValidatorIndex| {
-        let backoff = parent.validators[candidate.as_usize()].abort_backoff;
+        let record = &parent.validators[candidate.as_usize()];
         let latency = predict_latency(&round_trips, candidate.as_usize(), committee.get_quorum());
-        (backoff.get_level(parent.header.timestamp), latency)
+        (
+            record.conduct.conviction_count,
+            record.abort_backoff.get_level(parent.header.timestamp),
+            latency,
+        )
     };
     committee.iter_validators().min_by_key(get_rank).expect("a committee is not empty")
 }

@@ -12,9 +12,14 @@ use crate::{Action, FetchItem, Message, Recipient};
 
 impl Validator {
     pub(super) fn handle_peer_message(&mut self, from: ValidatorIndex, message: Message) {
-        let Context { env, lanes, chain, .. } = &mut self.context;
+        let Context { env, lanes, chain, evidence, switch_policy, .. } = &mut self.context;
         if let Some(vote) = message.get_vote().filter(|vote| vote.signer == from) {
             self.witness.record_vote(vote);
+        }
+        if !env.peers.is_ignored(from) {
+            for (signer, offense) in self.vote_history.inspect_message(env, from, &message) {
+                evidence.insert_offense(env, chain.get_committed(), signer, offense);
+            }
         }
         match message {
             Message::Heartbeat(heartbeat) => self.handle_heartbeat(from, heartbeat),
@@ -32,8 +37,14 @@ impl Validator {
                 let (head, votes) = (chain.get_head().cloned(), self.witness.get_last_votes(from));
                 self.send_answer(from, Message::RecoveryAnswer { nonce, head, votes });
             }
+            Message::DamageReport(report) => {
+                switch_policy.handle_damage_report(chain, from, &report)
+            }
             // The remaining messages cost signature verifications.
             _ if env.peers.is_ignored(from) => {}
+            Message::Evidence(received) => {
+                evidence.insert(env, chain.get_committed(), received, Some(from))
+            }
             Message::Block(block) => self.handle_block(from, &block),
             Message::Head(head) => self.handle_head(from, &head),
             Message::RecoveryAnswer { nonce, head, votes } => {

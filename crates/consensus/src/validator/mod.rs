@@ -9,17 +9,19 @@ mod retransmission;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kiravale_types::{AbortCause, Mode};
+use kiravale_types::{AbortCause, AbortCertificate, FaultReport, Mode};
 
 use self::answer_budget::AnswerBudget;
 use self::deferred::DeferredMessages;
 use self::retransmission::Retransmission;
 use crate::bft::Bft;
 use crate::chain::CatchUp;
+use crate::evidence::VoteHistory;
 use crate::instance::{Abort, Context, Instance};
 use crate::lane::OwnLane;
 use crate::optimistic::Optimistic;
 use crate::recovery::{Recovery, Witness};
+use crate::switch_policy::list_blockers;
 use crate::{Action, Diagnostics, Event, Message, Now, PeerStatus, Phase, Recipient, Status};
 
 /// The consensus state machine of one validator.
@@ -32,6 +34,7 @@ pub struct Validator {
     own_lane: OwnLane,
     recovery: Recovery,
     witness: Witness,
+    vote_history: VoteHistory,
     answer_budget: AnswerBudget,
     catch_up: CatchUp,
     retransmission: Retransmission,
@@ -41,18 +44,26 @@ pub struct Validator {
 impl Validator {
     /// Records `event`. Its effects follow in [`Validator::poll_actions`].
     pub fn handle_event(&mut self, event: Event, now: Now) {
-        let Context { env, lanes, chain, switch_policy, .. } = &mut self.context;
+        let Context { env, lanes, chain, voter, switch_policy, evidence } = &mut self.context;
         env.now = now;
         match event {
             Event::Message(from, message) => {
                 env.peers.set_heard(from, now.monotonic);
                 self.handle_peer_message(from, message);
             }
-            Event::Batch(from, batch) => lanes.handle_batch(env, from, batch),
+            Event::Batch(from, batch) => {
+                evidence.inspect_batch(env, chain.get_committed(), lanes, &batch);
+                lanes.handle_batch(env, from, batch)
+            }
             Event::PeerConnected(peer) => self.handle_peer_connected(peer),
             Event::Requests(requests) => self.own_lane.admit_requests(env, requests),
             Event::FreshHeadRequested => self.own_lane.request_empty_batch(),
-            Event::BatchVerified { id, is_valid } => lanes.handle_verified(env, &id, is_valid),
+            Event::BatchVerified { id, is_valid } => {
+                if !is_valid && let Some(batch) = lanes.get_batch(&id) {
+                    evidence.inspect_invalid_batch(env, chain.get_committed(), batch);
+                }
+                lanes.handle_verified(env, &id, is_valid)
+            }
             Event::BlockBuilt(id, state) => chain.tree.handle_built(env, id, state),
             Event::Synced(ticket) => env.set_synced(ticket),
             Event::CaughtUp(head, state) => {
@@ -62,7 +73,16 @@ impl Validator {
                 }
             }
             Event::LedgerChecked { height, head } => {
-                switch_policy.handle_ledger_checked(env, chain, height, head)
+                switch_policy.handle_ledger_checked(env, chain, voter, Some((height, head)))
+            }
+            Event::LedgerCheckFailed => {
+                switch_policy.handle_ledger_checked(env, chain, voter, None)
+            }
+            Event::DamageFound(range) => switch_policy.handle_own_damage(env, range),
+            Event::DamageRepaired => switch_policy.own_ledger.record_repair(),
+            Event::Evidence(found) => evidence.insert(env, chain.get_committed(), found, None),
+            Event::ChallengeFinished { peer, range, is_passed } => {
+                switch_policy.handle_challenge(chain, peer, range, is_passed)
             }
         }
     }
@@ -131,6 +151,8 @@ impl Validator {
             },
             lag: env.peers.get_lag(peer),
             remaining_observation: switch_policy.observation.get_remaining(env, committed, peer),
+            is_flagged: committed.validators[peer.as_usize()].conduct.flag.is_some(),
+            required_range: switch_policy.suspicions.get_required_range(peer),
         });
         Status {
             phase: self.recovery.get_phase(),
@@ -145,6 +167,12 @@ impl Validator {
             refusal: self.own_lane.get_refusal(env),
             free_window_bytes: self.own_lane.get_free_bytes(env),
             peers: peers.collect(),
+            convictions: committed.convictions.clone(),
+            blockers: if instance.mode == Mode::Bft {
+                list_blockers(&self.context)
+            } else {
+                Vec::new()
+            },
         }
     }
 
@@ -154,23 +182,37 @@ impl Validator {
         }
         self.catch_up.poll(&mut self.context.env, self.context.chain.get_height());
         self.poll_recovery();
+        self.poll_evidence();
 
-        let Context { env, lanes, chain, voter, switch_policy } = &mut self.context;
+        let Context { env, lanes, chain, voter, switch_policy, evidence } = &mut self.context;
         lanes.set_role(env, self.instance.get_summary().mode, self.catch_up.is_active());
-        self.own_lane.poll(env, lanes, chain.get_committed().head);
+        let own_record = &chain.get_committed().validators[env.config.own_index.as_usize()];
+        self.own_lane.poll(env, lanes, own_record.conduct.get_clearance_head());
         lanes.poll(env, chain.get_committed());
-        switch_policy.poll(env, chain, voter);
+        switch_policy.poll(env, chain, voter, evidence.get_accused());
         if let Some(abort) = self.instance.poll(&mut self.context) {
             self.handle_abort(abort);
         }
     }
 
+    fn poll_evidence(&mut self) {
+        let Context { env, chain, evidence, .. } = &mut self.context;
+        let instance = self.instance.get_summary();
+        self.vote_history.set_position(instance.epoch, instance.view, chain.get_height());
+        evidence.poll(env, chain.get_committed(), instance.epoch, &mut self.own_lane);
+    }
+
     fn poll_recovery(&mut self) {
         let is_caught_up = self.context.chain.get_height() >= self.catch_up.get_target_height();
-        let report =
-            self.recovery.poll(&mut self.context, self.instance.get_summary(), is_caught_up);
-        if let Some(report) = report {
-            self.route_to_instance(self.context.env.config.own_index, report);
+        self.recovery.poll(&mut self.context, is_caught_up);
+        let instance = self.instance.get_summary();
+        let is_faulty = self.recovery.get_phase() == Phase::Rejoining
+            || self.context.switch_policy.own_ledger.has_report();
+        if is_faulty && instance.mode != Mode::Bft {
+            // A2.
+            let report = self.context.env.sign(FaultReport { epoch: instance.epoch });
+            let abort = Message::Abort(Arc::new(AbortCertificate::FaultReport(report)));
+            self.route_to_instance(report.signer, abort);
         }
         let is_voting = self.recovery.get_phase() == Phase::Voting;
         if is_voting != self.context.voter.is_enabled() {
@@ -192,6 +234,9 @@ impl Validator {
             self.pending_abort = None;
         }
         if committed.epoch > epoch {
+            if committed.mode != Mode::Bft {
+                self.context.switch_policy.own_ledger.handle_seal();
+            }
             self.start_instance(create_committed_instance(&self.context));
         }
     }

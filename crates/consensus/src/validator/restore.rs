@@ -6,6 +6,7 @@ use super::retransmission::Retransmission;
 use super::{Validator, create_committed_instance};
 use crate::chain::{CatchUp, Chain};
 use crate::environment::Environment;
+use crate::evidence::{EvidencePool, VoteHistory};
 use crate::instance::Context;
 use crate::lane::{Lanes, OwnLane};
 use crate::recovery::{Recovery, Witness};
@@ -23,6 +24,7 @@ impl Validator {
             chain: Chain::new(chain_state, head, now.monotonic),
             voter: Voter::default(),
             switch_policy: SwitchPolicy::new(&committee),
+            evidence: EvidencePool::new(&committee),
             env: Environment::new(config, now),
         };
         let records = records.unwrap_or_else(|| {
@@ -42,6 +44,7 @@ impl Validator {
             own_lane: OwnLane::default(),
             recovery: Recovery::new(&mut context.env, replay.start_counter, replay.is_state_lost),
             witness: Witness::new(&committee),
+            vote_history: VoteHistory::default(),
             answer_budget: AnswerBudget::new(&committee),
             catch_up: CatchUp::default(),
             retransmission: Retransmission::new(&committee),

@@ -125,7 +125,8 @@ impl LocalCluster {
 }
 
 fn describe_status(status: &ValidatorStatus) -> String {
-    let ValidatorStatus { validator, phase, mode, epoch, view, height, last_abort, .. } = status;
+    let ValidatorStatus { validator, core, .. } = status;
+    let kiravale_types::status::Status { phase, mode, epoch, view, height, last_abort, .. } = core;
     format!(
         "validator {validator} is {phase:?} in {mode:?} mode at epoch {epoch}, view {view}, \
          height {height}; last abort: {last_abort:?}"

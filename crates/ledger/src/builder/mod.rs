@@ -1,5 +1,6 @@
 //! Block building (R1, R2) on a tree of uncommitted blocks. It performs no I/O of its own.
 
+mod evidence;
 mod pending;
 mod selection;
 
@@ -7,6 +8,7 @@ use std::io;
 use std::sync::Arc;
 
 use ahash::AHashMap;
+use evidence::EvidenceFilter;
 use kiravale_types::merkle::Frontier;
 use kiravale_types::{
     Block, BlockDraft, ChainState, Committee, Digest, Genesis, Header, Height, Position,
@@ -105,6 +107,7 @@ impl BlockBuilder {
         ancestors.reverse();
         let mut selection = Selection {
             roles: &self.roles,
+            evidence: EvidenceFilter::new(&self.committee, &parent, draft.epoch),
             index,
             pending: &mut self.pending,
             ancestors,

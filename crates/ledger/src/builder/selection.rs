@@ -5,6 +5,7 @@ use std::io;
 use kiravale_types::{BlockDraft, EntryKind, Position, Request, RequestKey, Role};
 
 use super::RequestIndex;
+use super::evidence::EvidenceFilter;
 use super::pending::PendingIndex;
 use crate::key_table::KeyTable;
 use crate::position_table::ShortHash;
@@ -14,6 +15,7 @@ use crate::{LedgerBlock, SkipReason, SkippedRequest};
 /// The block under construction.
 pub struct Selection<'a, Index> {
     pub roles: &'a KeyTable<Role>,
+    pub evidence: EvidenceFilter<'a>,
     pub index: &'a Index,
     pub pending: &'a mut PendingIndex,
     /// The uncommitted ancestors, the oldest first.
@@ -76,6 +78,10 @@ impl<'a, Index: RequestIndex> Selection<'a, Index> {
                 && self.find_position(&RequestKey { request_id, ..*key })?.is_none()
             {
                 SkipReason::AfterMissing
+            } else if request.get_kind() == EntryKind::Evidence
+                && !self.evidence.admit_entry(request)
+            {
+                SkipReason::Unauthorized
             } else {
                 self.record_entry(request, hash);
                 continue;
@@ -122,6 +128,7 @@ fn is_authorized(role: Option<Role>, request: &Request) -> bool {
     match (role, request.get_kind()) {
         (Some(Role::Client { .. }), kind) => !kind.is_system(),
         (Some(Role::Validator(_)), EntryKind::Rejoin) => request.get_payload().is_empty(),
+        (Some(Role::Validator(_)), EntryKind::Evidence) => true,
         _ => false,
     }
 }

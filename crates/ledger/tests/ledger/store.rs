@@ -130,7 +130,7 @@ fn segments_do_not_depend_on_commit_grouping_and_keep_their_format() {
     assert_eq!(stream.len() as u64, ledger.get_reader().get_byte_count());
     assert_eq!(
         Digest::hash_bytes(&stream).to_string(),
-        "fd67f88696ae57255cd57baa0cb05d4e4873d43069bbe6ab8804b0fb890b27fb"
+        "744f0a961125eb6a0170e0529fafd8dcff03ebda528d3bf44ff372257007e50d"
     );
 }
 

@@ -109,10 +109,13 @@ pub fn run_check_thread(checks: &WorkQueue<bool>, reader: LedgerReader, core: Co
                 core.push_event(Event::LedgerChecked { height, head });
             }
             Err(_) if core.inbox.is_closed() => return,
-            Err(error) => tracing::error!(
-                %error,
-                "the stored ledger failed its check; this validator signs no Match until it is repaired"
-            ),
+            Err(error) => {
+                tracing::error!(
+                    %error,
+                    "the stored ledger failed its check; this validator signs no Match until it is repaired"
+                );
+                core.push_event(Event::LedgerCheckFailed);
+            }
         }
     }
 }

@@ -4,25 +4,12 @@ use std::sync::mpsc;
 
 use kiravale_consensus::{Phase, Status};
 use kiravale_types::fixtures::TestConsortium;
-use kiravale_types::{BatchHeader, Digest, Mode, Signature, ValidatorIndex};
+use kiravale_types::{BatchHeader, Digest, Signature, ValidatorIndex};
 
 use super::*;
 
 fn create_pool(consortium: &TestConsortium) -> VerificationPool {
-    let status = Status {
-        phase: Phase::Voting,
-        epoch: Default::default(),
-        mode: Mode::Bft,
-        view: Default::default(),
-        leader: None,
-        seed: Digest::ZERO,
-        last_abort: None,
-        height: Default::default(),
-        entry_count: 0,
-        refusal: None,
-        free_window_bytes: 0,
-        peers: Vec::new(),
-    };
+    let status = Status { phase: Phase::Voting, ..Status::default() };
     VerificationPool::new(consortium.committee.clone(), CoreHandle::new(status))
 }
 

@@ -90,7 +90,7 @@ impl Ledger {
                 disk.synced_block_count = disk.blocks.len();
                 Ok(last_head.map(|head| Event::CaughtUp(head, self.get_chain_state().clone())))
             }
-            LedgerOperation::Check if disk.is_ledger_damaged => Ok(None),
+            LedgerOperation::Check if disk.is_ledger_damaged => Ok(Some(Event::LedgerCheckFailed)),
             LedgerOperation::Check => {
                 let state = self.get_chain_state();
                 Ok(Some(Event::LedgerChecked { height: state.header.height, head: state.head }))

@@ -212,9 +212,17 @@ impl<'a> Scenario<'a> {
         }
         self.cluster.heal_nodes(&nodes)?;
         self.cluster.run_until(
-            "all validators are in optimistic mode",
+            "all validators are in optimistic mode, or wait for a key rotation",
             SWITCH_BACK_TIMEOUT,
-            |cluster| nodes.iter().all(|&node| cluster.get_sequencer(node).is_some()),
+            |cluster| {
+                let is_rotation_required = |node| {
+                    let records = cluster.get_chain_state(node).map(|state| &state.validators);
+                    records.into_iter().flatten().any(|it| it.conduct.is_rotation_required())
+                };
+                nodes.iter().all(|&node| {
+                    cluster.get_sequencer(node).is_some() || is_rotation_required(node)
+                })
+            },
         )?;
         self.cluster.require_commit(&nodes, COMMIT_RESUME_TIMEOUT)
     }

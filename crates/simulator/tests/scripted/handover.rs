@@ -3,12 +3,12 @@
 
 use std::time::Duration;
 
-use kiravale_consensus::{AbortHistory, Message, Parameters};
+use kiravale_consensus::{AbortHistory, Message, Parameters, Phase};
 use kiravale_simulator::{NodeId, Packet, Violation};
 use kiravale_types::{Epoch, Height, Timestamp, VoteKind};
 
 use crate::script::{
-    Outcome, Script, build_vote, has_kind, is_protocol_packet_from, run_optimistic,
+    Outcome, Script, build_vote, has_kind, is_accusation, is_protocol_packet_from, run_optimistic,
 };
 
 /// A3, and T2: `a` accepts X1 and votes commit for Y1, which is legal.
@@ -16,9 +16,10 @@ use crate::script::{
 fn history_that_splices_two_chains_is_rejected() {
     run_optimistic(|script| {
         let [a, b, c, z] = script.assign_roles();
-        // Without fetches nobody sees both proposals, which would abort the epoch early.
+        // Evidence of the two proposals would abort the epoch early.
         script.drop_packets(move |packet| {
             is_protocol_packet_from(packet, z)
+                || is_accusation(packet)
                 || matches!(packet.get_message(), Some(Message::Fetch(_)))
         });
         let now = script.read_wall_clock(z);
@@ -185,6 +186,7 @@ fn prepare_certificate_survives_power_loss() {
             has_kind(packet, VoteKind::Accept) || has_kind(packet, VoteKind::Commit)
         });
         script.restart_after_power_loss(&[a, b], Duration::ZERO)?;
+        script.wait_for_phase(a, Phase::Voting)?;
         script.inject_abort(z);
         script.require_progress(&[a, b, c])?;
         assert!(script.get_last_history(a).prepare.is_some() && script.has_committed(c, &chain[0]));

@@ -15,8 +15,8 @@ use kiravale_types::{
 };
 
 use crate::script::{
-    Outcome, Script, build_vote, has_kind, is_protocol_packet_from, run_bft, run_optimistic,
-    run_with_settings,
+    Outcome, Script, build_vote, has_kind, is_accusation, is_protocol_packet_from, run_bft,
+    run_optimistic, run_with_settings,
 };
 
 /// O1.
@@ -195,6 +195,7 @@ fn bft_proposal_with_a_forged_signature_gets_no_vote() {
 fn empty_proposal_with_a_head_other_than_its_parents_gets_no_vote() {
     run_bft(|script| {
         let [a, _, _, z] = script.assign_roles();
+        script.drop_packets(move |packet| is_protocol_packet_from(packet, z));
         let draft = build_draft(script, z);
         let mut proposal = sign_bft_proposal(script, z, (View(0), View(1)), &draft, None);
         let digest = BftProposal::compute_digest(View(0), proposal.head, false, None);
@@ -283,7 +284,10 @@ fn sign_handover(script: &Script, signer: NodeId, handover: Handover) -> Request
 fn run_with_scripted_sequencer(run: impl Fn(&mut Script, [NodeId; 3], NodeId) -> Outcome) {
     run_optimistic(|script| {
         let [a, b, c, z] = script.assign_roles();
-        script.drop_packets(move |packet| is_protocol_packet_from(packet, z));
+        // An abort would hide whether a block gets a vote.
+        script.drop_packets(move |packet| {
+            is_protocol_packet_from(packet, z) || is_accusation(packet)
+        });
         run(script, [a, b, c], z)
     });
 }

@@ -77,6 +77,11 @@ pub fn is_protocol_packet_from(packet: &Packet, node: NodeId) -> bool {
     packet.source == node && !matches!(packet.get_message(), Some(Message::Heartbeat(_)))
 }
 
+/// Returns whether `packet` carries evidence or a complaint.
+pub fn is_accusation(packet: &Packet) -> bool {
+    matches!(packet.get_message(), Some(Message::Evidence(_) | Message::Complaint(_)))
+}
+
 pub fn build_vote(kind: VoteKind, block: &Block) -> Vote {
     let header = &block.header;
     Vote { kind, epoch: header.epoch, round: header.height.0, digest: header.compute_hash() }

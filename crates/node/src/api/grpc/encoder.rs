@@ -1,11 +1,11 @@
 //! The conversion of the handlers' results into messages.
 
 use bytes::Bytes;
-use kiravale_consensus::{Phase, Status};
+use kiravale_consensus::Status;
 use kiravale_proto::encode_digests;
 use kiravale_proto::v1::{self, lookup_response, submit_response};
 use kiravale_types::encoding::encode;
-use kiravale_types::{CertifiedHead, CommitCertificate, Height, Mode, RequestError};
+use kiravale_types::{CertifiedHead, CommitCertificate, Height, RequestError};
 
 use crate::api::reads::{CertifiedRange, Lookup};
 use crate::api::session::{Outcome, RefusalCause, Rejection};
@@ -92,36 +92,7 @@ impl ResponseEncoder {
 }
 
 pub(super) fn encode_status(status: &Status, ledger_bytes: u64) -> v1::ValidatorStatus {
-    let phase = match status.phase {
-        Phase::Starting => v1::Phase::Starting,
-        Phase::Rejoining => v1::Phase::Rejoining,
-        Phase::Voting => v1::Phase::Voting,
-    };
-    let peers = status.peers.iter().map(|peer| v1::PeerStatus {
-        is_alive: peer.is_alive,
-        round_trip_ms: peer.round_trip.map(|round_trip| round_trip.as_secs_f64() * 1000.0),
-        height: peer.height.0,
-        lag_ms: peer.lag.as_millis() as u64,
-        remaining_observation_ms: peer.remaining_observation.as_millis() as u64,
-    });
-    v1::ValidatorStatus {
-        phase: phase.into(),
-        epoch: status.epoch.0,
-        sequencer: match status.mode {
-            Mode::Optimistic { sequencer } => Some(sequencer.0.into()),
-            Mode::Bft => None,
-        },
-        view: status.view.0,
-        leader: status.leader.map(|leader| leader.0.into()),
-        seed: Bytes::copy_from_slice(&status.seed.0),
-        last_abort: status.last_abort.map(Into::into),
-        height: status.height.0,
-        entry_count: status.entry_count,
-        refusal: status.refusal.map(|reason| encode_refusal(reason.into()).into()),
-        free_window_bytes: status.free_window_bytes as u64,
-        peers: peers.collect(),
-        ledger_bytes,
-    }
+    v1::ValidatorStatus { ledger_bytes, ..status.into() }
 }
 
 pub(in crate::api) fn encode_refusal(cause: RefusalCause) -> v1::RefusalReason {

@@ -13,8 +13,7 @@ use kiravale_network::socket::bind_listener;
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::{
     Auditor, Batch, BatchHeader, BlockDraft, BlockInputs, CommitCertificate, Committee, Digest,
-    EntryKind, Epoch, Height, Incarnation, Mode, Request, SecretKey, Timestamp, ValidatorIndex,
-    View,
+    EntryKind, Epoch, Incarnation, Request, SecretKey, Timestamp, ValidatorIndex, View,
 };
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
@@ -304,25 +303,13 @@ pub async fn wait_until(condition: impl Fn() -> bool) {
 }
 
 fn build_status(validator_count: usize) -> Status {
-    let peer = PeerStatus {
-        is_alive: true,
-        round_trip: Some(Duration::from_millis(1)),
-        height: Height(0),
-        lag: Duration::ZERO,
-        remaining_observation: Duration::ZERO,
-    };
+    let round_trip = Some(Duration::from_millis(1));
+    let peer = PeerStatus { is_alive: true, round_trip, ..PeerStatus::default() };
     Status {
         phase: Phase::Voting,
-        epoch: Epoch(0),
-        mode: Mode::Bft,
         view: View(1),
-        leader: None,
-        seed: Digest::ZERO,
-        last_abort: None,
-        height: Height(0),
-        entry_count: 0,
-        refusal: None,
         free_window_bytes: 64 << 20,
         peers: vec![peer; validator_count],
+        ..Status::default()
     }
 }

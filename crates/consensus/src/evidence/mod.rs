@@ -1,0 +1,176 @@
+//! T2: finds evidence, spreads it, and gets it committed.
+//!
+//! - New evidence is found here or submitted: send it to every peer, and put it on the own lane.
+//! - A peer sends new evidence: hold it, and do the same if it has not committed in time.
+//! - Evidence is held, or the ledger flags a validator: complain in optimistic mode (A1), and sign
+//!   no Ready in BFT mode (S2).
+//! - The validator is flagged, or the evidence is no longer new: drop it.
+
+mod vote_history;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kiravale_types::encoding::encode;
+use kiravale_types::evidence::{Evidence, InvalidBatch, Offense, Standing};
+use kiravale_types::{
+    Batch, ChainState, Committee, Digest, EntryKind, Epoch, RequestId, ValidatorIndex, ValidatorSet,
+};
+
+pub(crate) use self::vote_history::VoteHistory;
+use crate::environment::Environment;
+use crate::lane::{Lanes, OwnLane};
+use crate::{Message, Recipient};
+
+/// How long evidence may stay uncommitted before this validator publishes it, or does so again.
+/// The delay doubles each time, up to the maximum.
+const PUBLISH_DELAY: Duration = Duration::from_secs(2);
+const MAX_PUBLISH_DELAY: Duration = Duration::from_secs(16);
+/// After invalid evidence from a peer, its next evidence is dropped unverified for this long. The
+/// peer is not counted as faulty, because it may know other validator sets.
+const INVALID_EVIDENCE_PENALTY: Duration = Duration::from_secs(1);
+/// The batches that one arriving batch is compared with. More than one exists only if some are
+/// not correctly signed.
+const MAX_COMPARED_BATCH_COUNT: usize = 4;
+
+/// The verified new evidence that has not committed, at most one piece per validator.
+pub(crate) struct EvidencePool {
+    pending: BTreeMap<ValidatorIndex, PendingEvidence>,
+    /// Per peer, the end of [`INVALID_EVIDENCE_PENALTY`].
+    ignored_until: Vec<Duration>,
+    /// The epoch of the current instance.
+    epoch: Epoch,
+}
+
+struct PendingEvidence {
+    evidence: Arc<Evidence>,
+    publish_at: Duration,
+    publish_delay: Duration,
+}
+
+impl EvidencePool {
+    pub fn new(committee: &Committee) -> Self {
+        Self {
+            pending: BTreeMap::new(),
+            ignored_until: vec![Duration::ZERO; committee.get_size()],
+            epoch: Epoch(0),
+        }
+    }
+
+    /// Returns the validators that pending evidence accuses.
+    pub fn get_accused(&self) -> ValidatorSet {
+        self.pending.keys().copied().collect()
+    }
+
+    /// Keeps `evidence` if it is new and valid. `from` is the peer that sent it, if one did.
+    pub fn insert(
+        &mut self,
+        env: &mut Environment,
+        committed: &ChainState,
+        evidence: Arc<Evidence>,
+        from: Option<ValidatorIndex>,
+    ) {
+        let now = env.get_time();
+        let Some(accused) = env.get_committee().find_validator(&evidence.accused) else { return };
+        if from.is_some_and(|peer| now < self.ignored_until[peer.as_usize()])
+            || self.pending.contains_key(&accused)
+        {
+            return;
+        }
+        if !is_new(&evidence, accused, committed, self.epoch) {
+            return env.count_branch("evidence_not_new");
+        }
+        if evidence.verify_in_ledger(env.get_committee()).is_err() {
+            env.count_branch("evidence_invalid");
+            if let Some(peer) = from {
+                self.ignored_until[peer.as_usize()] = now + INVALID_EVIDENCE_PENALTY;
+            }
+            return;
+        }
+        env.count_branch("evidence_accepted");
+        let publish_at = if from.is_some() { now + PUBLISH_DELAY } else { now };
+        let pending = PendingEvidence { evidence, publish_at, publish_delay: PUBLISH_DELAY };
+        self.pending.insert(accused, pending);
+    }
+
+    /// Keeps `offense`, which this validator has observed, if it is new and valid.
+    pub fn insert_offense(
+        &mut self,
+        env: &mut Environment,
+        committed: &ChainState,
+        accused: ValidatorIndex,
+        offense: Offense,
+    ) {
+        if let Some(evidence) = Evidence::new(env.get_committee(), accused, offense) {
+            self.insert(env, committed, Arc::new(evidence), None);
+        }
+    }
+
+    /// Compares `batch`, which has just arrived, with the held batches of its sequence number.
+    pub fn inspect_batch(
+        &mut self,
+        env: &mut Environment,
+        committed: &ChainState,
+        lanes: &Lanes,
+        batch: &Batch,
+    ) {
+        let id = batch.get_id();
+        for other in lanes.iter_conflicting_batches(id).take(MAX_COMPARED_BATCH_COUNT) {
+            let offense = Offense::ConflictingBatches([other.to_statement(), batch.to_statement()]);
+            self.insert_offense(env, committed, id.owner, offense);
+        }
+    }
+
+    /// Handles a batch that failed its verification (L4). Finding the invalid request is slow, so it
+    /// is done only if that yields new evidence.
+    pub fn inspect_invalid_batch(
+        &mut self,
+        env: &mut Environment,
+        committed: &ChainState,
+        batch: &Batch,
+    ) {
+        let (owner, statement) = (batch.get_id().owner, batch.to_statement());
+        let conduct = &committed.validators[owner.as_usize()].conduct;
+        let committee = env.get_committee();
+        if !self.pending.contains_key(&owner)
+            && conduct.flag.is_none()
+            && conduct.is_batch_current(&statement.body.header)
+            && committee
+                .find_invalid_signers(&statement.body, &[(owner, statement.signature)])
+                .is_empty()
+            && let Some(invalid) = InvalidBatch::find(batch, committee.get_ledger_id())
+        {
+            self.insert_offense(env, committed, owner, Offense::InvalidBatch(invalid));
+        }
+    }
+
+    /// Drops the evidence that is no longer new, and publishes the evidence that is due.
+    pub fn poll(
+        &mut self,
+        env: &mut Environment,
+        committed: &ChainState,
+        epoch: Epoch,
+        own_lane: &mut OwnLane,
+    ) {
+        self.epoch = epoch;
+        self.pending
+            .retain(|&accused, pending| is_new(&pending.evidence, accused, committed, self.epoch));
+        for pending in self.pending.values_mut() {
+            if env.peers.has_quorum()
+                && env.is_interval_due(&mut pending.publish_at, pending.publish_delay)
+            {
+                pending.publish_delay = MAX_PUBLISH_DELAY.min(2 * pending.publish_delay);
+                env.send(Recipient::All, Message::Evidence(pending.evidence.clone()));
+                let payload = encode(&pending.evidence);
+                let id = RequestId::from_digest(&Digest::hash_bytes(&payload));
+                let entry = env.sign_system_entry(EntryKind::Evidence, id, payload.into());
+                own_lane.admit_system_entry(entry);
+            }
+        }
+    }
+}
+
+fn is_new(evidence: &Evidence, accused: ValidatorIndex, state: &ChainState, epoch: Epoch) -> bool {
+    evidence.get_standing(&state.validators[accused.as_usize()].conduct, epoch) == Standing::New
+}

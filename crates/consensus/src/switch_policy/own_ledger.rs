@@ -1,0 +1,151 @@
+//! S1, T3: the checks of this validator's stored ledger, and its reports of damage.
+
+use std::time::Duration;
+
+use kiravale_types::{ChainState, Epoch, Height, Position, PositionRange, Timestamp};
+
+use super::suspicion::MAX_RANGE_COUNT;
+use crate::environment::Environment;
+use crate::{Action, DamageReport, Message, Recipient};
+
+/// The time between two checks of the ledger, and between two statements.
+const CHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// A report is repeated, so that a peer that missed it or restarted learns of it.
+const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(crate) struct OwnLedger {
+    /// The damage since the last optimistic epoch began.
+    report: Option<DamageReport>,
+    report_at: Duration,
+    /// Counts the reports of damage and of repair.
+    change_count: u64,
+    running_check: Option<RunningCheck>,
+    check_at: Duration,
+    has_check_failed: bool,
+    /// The causes that the last whole re-read has answered.
+    reread_causes: RereadCauses,
+}
+
+/// The events after which the whole ledger must be re-read. The default is that none has occurred.
+#[derive(Default, Clone, Copy, PartialEq, Eq)]
+pub(super) struct RereadCauses {
+    rejoin_epoch: Option<Epoch>,
+    flag_position: Option<Position>,
+    change_count: u64,
+}
+
+struct RunningCheck {
+    epoch: Epoch,
+    started_at: Timestamp,
+    causes: RereadCauses,
+}
+
+impl OwnLedger {
+    pub fn is_damaged(&self) -> bool {
+        self.report.as_ref().is_some_and(|report| !report.is_repaired)
+    }
+
+    pub fn has_check_failed(&self) -> bool {
+        self.has_check_failed
+    }
+
+    /// Returns whether damage was found since the last optimistic epoch began, or is unrepaired.
+    pub fn has_report(&self) -> bool {
+        self.report.is_some()
+    }
+
+    pub fn record_damage(&mut self, env: &Environment, range: PositionRange) {
+        let report = self.report.get_or_insert_default();
+        let is_listed = report.ranges.contains(&range);
+        if is_listed && !report.is_repaired {
+            return;
+        }
+        if !is_listed {
+            if report.ranges.len() == MAX_RANGE_COUNT {
+                report.ranges.remove(0);
+            }
+            report.ranges.push(range);
+        }
+        // The clock makes the serial differ from those of earlier processes.
+        report.serial = env.now.wall.0.max(report.serial + 1);
+        report.is_repaired = false;
+        self.record_change();
+    }
+
+    pub fn record_repair(&mut self) {
+        if let Some(report) = &mut self.report {
+            report.is_repaired = true;
+            self.record_change();
+        }
+    }
+
+    /// Forgets damage whose repair a whole re-read has confirmed. Other damage aborts the new epoch.
+    pub fn handle_seal(&mut self) {
+        let is_reread = self.reread_causes.change_count == self.change_count;
+        self.report.take_if(|report| report.is_repaired && is_reread);
+    }
+
+    pub fn poll_report(&mut self, env: &mut Environment) {
+        if let Some(report) = &self.report
+            && env.is_interval_due(&mut self.report_at, REPORT_INTERVAL)
+        {
+            env.send(Recipient::All, Message::DamageReport(report.clone()));
+        }
+    }
+
+    /// `rejoin_epoch` is the epoch of this validator's last Rejoin.
+    pub(super) fn get_causes(
+        &self,
+        env: &Environment,
+        committed: &ChainState,
+        rejoin_epoch: Option<Epoch>,
+    ) -> RereadCauses {
+        let flag = committed.validators[env.config.own_index.as_usize()].conduct.flag;
+        let known = self.reread_causes;
+        RereadCauses {
+            rejoin_epoch: rejoin_epoch
+                .filter(|&epoch| epoch == committed.epoch)
+                .or(known.rejoin_epoch),
+            flag_position: flag.map(|flag| flag.position).or(known.flag_position),
+            change_count: self.change_count,
+        }
+    }
+
+    pub(super) fn is_reread_required(&self, causes: RereadCauses) -> bool {
+        causes != self.reread_causes
+    }
+
+    /// Starts a check if one is due and can succeed.
+    pub(super) fn poll_check(&mut self, env: &mut Environment, epoch: Epoch, causes: RereadCauses) {
+        if self.running_check.is_none()
+            && !self.is_damaged()
+            && env.is_interval_due(&mut self.check_at, CHECK_INTERVAL)
+        {
+            self.running_check = Some(RunningCheck { epoch, started_at: env.now.wall, causes });
+            env.push_action(Action::CheckLedger { is_full: self.is_reread_required(causes) });
+        }
+    }
+
+    /// Ends the running check, which reached `height` or failed. It returns the check's epoch and
+    /// start if it justifies a Match: no cause of a re-read has arisen since it began.
+    pub(super) fn finish_check(
+        &mut self,
+        height: Option<Height>,
+        committed: &ChainState,
+        causes: RereadCauses,
+    ) -> Option<(Epoch, Timestamp)> {
+        let check = self.running_check.take()?;
+        self.has_check_failed = height.is_none();
+        // A block that the core has not committed yet could hold a flag.
+        let is_known = height? <= committed.header.height;
+        self.reread_causes = check.causes;
+        (is_known && check.causes == causes).then_some((check.epoch, check.started_at))
+    }
+
+    fn record_change(&mut self) {
+        self.change_count += 1;
+        self.report_at = Duration::ZERO;
+        self.check_at = Duration::ZERO;
+    }
+}

@@ -1,0 +1,48 @@
+//! The choice of one block's evidence entries (R1, T2).
+
+use kiravale_types::encoding::decode;
+use kiravale_types::evidence::{Evidence, Standing};
+use kiravale_types::{ChainState, Committee, Epoch, Request, ValidatorIndex, ValidatorSet};
+
+/// Admits the evidence that is valid and new on a parent state.
+pub struct EvidenceFilter<'a> {
+    committee: &'a Committee,
+    parent: &'a ChainState,
+    epoch: Epoch,
+    /// The validators that earlier entries of the block flag.
+    flagged: ValidatorSet,
+    /// The authors of invalid evidence in the block. Their other evidence in it is skipped
+    /// unverified, which bounds the verifications of one block by twice the number of validators.
+    distrusted: ValidatorSet,
+}
+
+impl<'a> EvidenceFilter<'a> {
+    pub fn new(committee: &'a Committee, parent: &'a ChainState, epoch: Epoch) -> Self {
+        let (flagged, distrusted) = Default::default();
+        Self { committee, parent, epoch, flagged, distrusted }
+    }
+
+    /// Returns whether to record `entry`, an evidence entry that no other rule of R1 skips.
+    pub fn admit_entry(&mut self, entry: &Request) -> bool {
+        let author = self.committee.find_validator(&entry.get_client());
+        let Some(author) = author.filter(|&author| !self.distrusted.contains(author)) else {
+            return false;
+        };
+        let Some((accused, evidence)) = self.decode_new_evidence(entry) else { return false };
+        let is_valid = evidence.verify_in_ledger(self.committee).is_ok();
+        if is_valid {
+            self.flagged.insert(accused);
+        } else {
+            self.distrusted.insert(author);
+        }
+        is_valid
+    }
+
+    fn decode_new_evidence(&self, entry: &Request) -> Option<(ValidatorIndex, Evidence)> {
+        let evidence: Evidence = decode(entry.get_payload()).ok()?;
+        let accused = self.committee.find_validator(&evidence.accused)?;
+        let conduct = &self.parent.validators[accused.as_usize()].conduct;
+        let is_new = evidence.get_standing(conduct, self.epoch) == Standing::New;
+        (is_new && !self.flagged.contains(accused)).then_some((accused, evidence))
+    }
+}

@@ -1,0 +1,172 @@
+//! The conversion of a validator's status to and from its message.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kiravale_types::evidence::OffenseKind;
+use kiravale_types::status::{Blocker, BlockerReason, PeerStatus, Phase, RefusalReason, Status};
+use kiravale_types::{
+    Conviction, DecodeError, Epoch, Height, Mode, Position, PositionRange, Timestamp, View,
+};
+
+use crate::{decode_validator_index, v1};
+
+/// Converts between an enum and the message enum that has a variant for each of its own.
+macro_rules! map_enum {
+    ($name:ident, $($variant:ident $(= $field:ident)?),+) => {
+        impl From<$name> for v1::$name {
+            fn from(value: $name) -> Self {
+                match value {
+                    $($name::$variant => map_enum!(@field $name, $($field,)? $variant),)+
+                }
+            }
+        }
+
+        impl TryFrom<v1::$name> for $name {
+            type Error = DecodeError;
+
+            fn try_from(value: v1::$name) -> Result<Self, DecodeError> {
+                let variant = [$(Self::$variant),+].into_iter().find(|&it| value == it.into());
+                variant.ok_or_else(|| DecodeError(format!("unexpected {}", value.as_str_name())))
+            }
+        }
+    };
+    (@field $name:ident, $field:ident $(, $variant:ident)?) => {
+        v1::$name::$field
+    };
+}
+
+map_enum!(Phase, Starting, Rejoining, Voting);
+map_enum!(RefusalReason, NotReady, NoQuorum, WindowFull = Overloaded);
+map_enum!(OffenseKind, ConflictingVotes, ConflictingBatches, InvalidBatch, FalseResponse);
+map_enum!(
+    BlockerReason,
+    RotationRequired,
+    BftModePinned,
+    Unavailable,
+    Damaged,
+    CheckFailed,
+    EvidencePending,
+    RangeUnserved,
+    Rereading,
+    UnderObservation,
+    MinimumDuration,
+    MatchMissing,
+    TooFewReady
+);
+
+/// The fields that do not come from the consensus core keep their defaults.
+impl From<&Status> for v1::ValidatorStatus {
+    fn from(status: &Status) -> Self {
+        let blockers = status.blockers.iter().map(|blocker| v1::Blocker {
+            reason: v1::BlockerReason::from(blocker.reason).into(),
+            validator: blocker.validator.map(|validator| validator.0.into()),
+        });
+        Self {
+            phase: v1::Phase::from(status.phase).into(),
+            epoch: status.epoch.0,
+            sequencer: match status.mode {
+                Mode::Optimistic { sequencer } => Some(sequencer.0.into()),
+                Mode::Bft => None,
+            },
+            view: status.view.0,
+            leader: status.leader.map(|leader| leader.0.into()),
+            seed: Bytes::copy_from_slice(&status.seed.0),
+            last_abort: status.last_abort.map(Into::into),
+            height: status.height.0,
+            entry_count: status.entry_count,
+            refusal: status.refusal.map(|reason| v1::RefusalReason::from(reason).into()),
+            free_window_bytes: status.free_window_bytes as u64,
+            peers: status.peers.iter().map(encode_peer).collect(),
+            convictions: status.convictions.iter().map(encode_conviction).collect(),
+            blockers: blockers.collect(),
+            ..Self::default()
+        }
+    }
+}
+
+impl TryFrom<&v1::ValidatorStatus> for Status {
+    type Error = DecodeError;
+
+    fn try_from(message: &v1::ValidatorStatus) -> Result<Self, DecodeError> {
+        let sequencer = message.sequencer.map(decode_validator_index).transpose()?;
+        let convictions = message.convictions.iter().map(decode_conviction);
+        let blockers = message.blockers.iter().map(|blocker| {
+            let validator = blocker.validator.map(decode_validator_index).transpose()?;
+            Ok(Blocker { reason: blocker.reason().try_into()?, validator })
+        });
+        Ok(Self {
+            phase: message.phase().try_into()?,
+            epoch: Epoch(message.epoch),
+            mode: sequencer.map_or(Mode::Bft, |sequencer| Mode::Optimistic { sequencer }),
+            view: View(message.view),
+            leader: message.leader.map(decode_validator_index).transpose()?,
+            seed: message.seed[..].try_into()?,
+            last_abort: message.last_abort.map(TryInto::try_into).transpose()?,
+            height: Height(message.height),
+            entry_count: message.entry_count,
+            refusal: message.refusal.map(|_| message.refusal().try_into()).transpose()?,
+            free_window_bytes: message.free_window_bytes as usize,
+            peers: message.peers.iter().map(decode_peer).collect(),
+            convictions: Arc::new(convictions.collect::<Result<_, _>>()?),
+            blockers: blockers.collect::<Result<_, DecodeError>>()?,
+        })
+    }
+}
+
+fn encode_peer(peer: &PeerStatus) -> v1::PeerStatus {
+    v1::PeerStatus {
+        is_alive: peer.is_alive,
+        round_trip_ms: peer.round_trip.map(|round_trip| round_trip.as_secs_f64() * 1000.0),
+        height: peer.height.0,
+        lag_ms: peer.lag.as_millis() as u64,
+        remaining_observation_ms: peer.remaining_observation.as_millis() as u64,
+        is_flagged: peer.is_flagged,
+        required_range: peer.required_range.map(encode_range),
+    }
+}
+
+fn decode_peer(peer: &v1::PeerStatus) -> PeerStatus {
+    PeerStatus {
+        is_alive: peer.is_alive,
+        round_trip: peer.round_trip_ms.and_then(|ms| Duration::try_from_secs_f64(ms / 1000.0).ok()),
+        height: Height(peer.height),
+        lag: Duration::from_millis(peer.lag_ms),
+        remaining_observation: Duration::from_millis(peer.remaining_observation_ms),
+        is_flagged: peer.is_flagged,
+        required_range: peer.required_range.map(decode_range),
+    }
+}
+
+fn encode_conviction(conviction: &Conviction) -> v1::Conviction {
+    v1::Conviction {
+        validator: conviction.validator.0.into(),
+        accused: Bytes::copy_from_slice(&conviction.accused.0),
+        offense: v1::OffenseKind::from(conviction.offense).into(),
+        position: conviction.position.0,
+        height: conviction.height.0,
+        timestamp_ms: conviction.timestamp.0,
+        disputed: Some(encode_range(conviction.disputed)),
+    }
+}
+
+fn decode_conviction(conviction: &v1::Conviction) -> Result<Conviction, DecodeError> {
+    Ok(Conviction {
+        validator: decode_validator_index(conviction.validator)?,
+        accused: conviction.accused[..].try_into()?,
+        offense: conviction.offense().try_into()?,
+        position: Position(conviction.position),
+        height: Height(conviction.height),
+        timestamp: Timestamp(conviction.timestamp_ms),
+        disputed: conviction.disputed.map(decode_range).unwrap_or_default(),
+    })
+}
+
+fn encode_range(PositionRange { start, end }: PositionRange) -> v1::PositionRange {
+    v1::PositionRange { start, end }
+}
+
+fn decode_range(v1::PositionRange { start, end }: v1::PositionRange) -> PositionRange {
+    PositionRange { start, end }
+}
