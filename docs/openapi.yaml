@@ -75,6 +75,7 @@ paths:
           in: query
           description: If the request is absent and this time has passed, wait up to 3 s for a later head.
           schema: { $ref: "#/components/schemas/U64" }
+        - $ref: "#/components/parameters/RecentHead"
       responses:
         "200": { $ref: "#/components/responses/Certificate" }
         "404": { $ref: "#/components/responses/Absent" }
@@ -85,6 +86,7 @@ paths:
       summary: Look up an entry by its position
       parameters:
         - { name: position, in: path, required: true, schema: { $ref: "#/components/schemas/U64" } }
+        - $ref: "#/components/parameters/RecentHead"
       responses:
         "200": { $ref: "#/components/responses/Certificate" }
         "404": { $ref: "#/components/responses/Absent" }
@@ -100,6 +102,7 @@ paths:
           required: true
           description: The response holds at most 1 MiB of requests. With 0 it holds only the head.
           schema: { type: integer, minimum: 0, maximum: 4294967295 }
+        - $ref: "#/components/parameters/RecentHead"
       responses:
         "200":
           description: The entries.
@@ -113,6 +116,7 @@ paths:
       summary: Stream the head as it advances, and optionally all entries from a position
       parameters:
         - { name: start_position, in: query, schema: { $ref: "#/components/schemas/U64" } }
+        - $ref: "#/components/parameters/RecentHead"
       responses:
         "200":
           description: One JSON value per line, without end. An error is the last line.
@@ -122,6 +126,19 @@ paths:
                 oneOf:
                   - $ref: "#/components/schemas/Range"
                   - $ref: "#/components/schemas/Error"
+        default: { $ref: "#/components/responses/Error" }
+  /v1/latest-head:
+    get:
+      operationId: GetLatestHead
+      summary: Get a head that covers the validator's votes. The highest of a quorum's is linearizable
+      parameters:
+        - $ref: "#/components/parameters/RecentHead"
+      responses:
+        "200":
+          description: A range without entries.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Range" }
         default: { $ref: "#/components/responses/Error" }
   /v1/status:
     get:
@@ -140,18 +157,31 @@ components:
       type: http
       scheme: bearer
       description: A signed token for this one validator. `kiravale token` prints one.
+  parameters:
+    RecentHead:
+      name: Kiravale-Recent-Head
+      in: header
+      description: The hash of the newest header that the caller knows, which dates the read receipt. The default is zero.
+      schema: { $ref: "#/components/schemas/Hex32" }
   headers:
+    ReceiptSignature:
+      description: For a look-up, the validator's signature of the read receipt.
+      schema: { $ref: "#/components/schemas/Signature" }
     RetryAfter:
       description: Seconds to wait before calling this validator again.
       schema: { type: integer }
   responses:
     Certificate:
       description: The commit certificate, which `kiravale verify` accepts as a file.
+      headers:
+        Kiravale-Receipt-Signature: { $ref: "#/components/headers/ReceiptSignature" }
       content:
         application/json:
           schema: { $ref: "#/components/schemas/Certificate" }
     Absent:
       description: The validator found nothing up to this head, which is null at height 0.
+      headers:
+        Kiravale-Receipt-Signature: { $ref: "#/components/headers/ReceiptSignature" }
       content:
         application/json:
           schema:
@@ -177,7 +207,7 @@ components:
     Error:
       description: |
         400 invalid parameter or body, 401 invalid token, 413 body above 1 MiB,
-        429 too many connections of this key, 503 the validator cannot serve this now.
+        429 too many connections of this key or no read budget, 503 the validator cannot serve this now.
       headers:
         Retry-After: { $ref: "#/components/headers/RetryAfter" }
       content:
@@ -276,11 +306,12 @@ components:
         head: { $ref: "#/components/schemas/Head" }
     Range:
       type: object
-      required: [head, entries, range_proof]
+      required: [head, entries, range_proof, receipt_signature]
       properties:
         head: { $ref: "#/components/schemas/OptionalHead" }
         entries: { type: array, items: { $ref: "#/components/schemas/Entry" } }
         range_proof: { $ref: "#/components/schemas/Proof" }
+        receipt_signature: { $ref: "#/components/schemas/Signature" }
     Committed:
       type: object
       required: [committed]

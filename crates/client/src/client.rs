@@ -24,7 +24,8 @@ use crate::{
 
 /// Submits and reads with one key. Clones share connections and, in ordered mode, one order.
 ///
-/// Reads return a certified prefix of the ledger, which may be behind its latest commit.
+/// Reads return a certified prefix of the ledger, which may be behind its latest commit. To make
+/// one linearizable, call [`Client::get_latest_head`] before it.
 #[derive(Clone)]
 pub struct Client(Arc<Shared>);
 
@@ -148,22 +149,24 @@ impl Client {
 
     /// Returns the entry at `position` with its proof, or `None` if f + 1 validators lack it.
     pub async fn get_entry(&self, position: Position) -> Result<Option<CommitCertificate>, Error> {
-        let read = |client: ValidatorClient| async move { client.get_entry(position).await };
-        self.0.reader.read_until_proven(read, Option::is_some).await
+        self.0.reader.get_entry(position).await
     }
 
     /// Reads at most `max_count` entries from `start`. The result is empty only if `max_count` is
     /// 0 or f + 1 validators lack the entry at `start`.
     pub async fn read_range(&self, start: Position, max_count: u32) -> Result<EntryRange, Error> {
-        let read =
-            |client: ValidatorClient| async move { client.read_range(start, max_count).await };
-        let is_proven = |range: &EntryRange| max_count == 0 || !range.entries.is_empty();
-        self.0.reader.read_until_proven(read, is_proven).await
+        self.0.reader.read_range(start, max_count).await
     }
 
     /// Returns one validator's certified head, or `None` at height 0.
     pub async fn get_head(&self) -> Result<Option<Arc<CertifiedHead>>, Error> {
-        self.0.reader.read_any(|client| async move { client.get_head().await }).await
+        Ok(self.read_range(Position(0), 0).await?.head)
+    }
+
+    /// Returns a head that covers every entry that anyone held a certificate for when the call
+    /// began (T5). This client's later reads reflect at least that head. It needs q validators.
+    pub async fn get_latest_head(&self) -> Result<Option<Arc<CertifiedHead>>, Error> {
+        self.0.reader.get_latest_head().await
     }
 
     /// Streams every entry from `start` exactly once and in order, or with `None` only heads. It

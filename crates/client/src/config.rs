@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{self, BoxFuture};
+use kiravale_types::receipt::SignedReceipt;
 use kiravale_types::{PublicKey, SecretKey, Signature, ValidatorIndex};
 use tokio::io::{AsyncRead, AsyncWrite};
 
@@ -27,6 +28,14 @@ pub struct ClientConfig {
     pub max_pending_requests: usize,
     /// Opens the byte streams below TLS.
     pub connector: Arc<dyn Connector>,
+    /// Sees what validators sign for reads.
+    pub read_observer: Option<Arc<dyn ReadObserver>>,
+}
+
+/// Callbacks for a reader that keeps records. They must not block.
+pub trait ReadObserver: Send + Sync {
+    /// Receives each receipt whose signature matches its response, be it true or false (T1).
+    fn observe_receipt(&self, _receipt: &SignedReceipt) {}
 }
 
 /// An Ed25519 key, which may be held by a hardware module or a remote service.
@@ -64,6 +73,7 @@ impl Default for ClientConfig {
             response_timeout: Duration::from_millis(1200),
             max_pending_requests: 65_536,
             connector: Arc::new(TcpConnector),
+            read_observer: None,
         }
     }
 }

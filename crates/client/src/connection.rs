@@ -15,7 +15,7 @@ use kiravale_proto::v1::ledger_client::LedgerClient;
 use kiravale_proto::{
     AUTHORIZATION_HEADER, AccessClaims, CONNECTION_WINDOW_BYTES, STREAM_WINDOW_BYTES,
 };
-use kiravale_types::{Signable, Timestamp, ValidatorDescriptor, ValidatorIndex};
+use kiravale_types::{PublicKey, Signable, Timestamp, ValidatorDescriptor, ValidatorIndex};
 use tokio::io::BufReader;
 use tokio::sync::Mutex;
 use tokio::time::timeout;
@@ -75,6 +75,11 @@ impl Connection {
         };
         let origin = Uri::from_static("https://kiravale");
         Ok(LedgerClient::with_origin(slot.insert(channel).clone(), origin))
+    }
+
+    /// Returns the key that signs the server's handshakes and receipts.
+    pub fn get_server_key(&self) -> Result<PublicKey, Error> {
+        Ok(self.get_descriptor()?.public_key)
     }
 
     async fn open_connection(&self) -> Result<SendRequest<Body>, Error> {

@@ -23,6 +23,8 @@ pub struct Consortium {
     roles: HashMap<PublicKey, Role>,
     /// The current and the previous generation of heads, by header hash.
     heads: Mutex<[HashMap<Digest, HeadCell>; 2]>,
+    /// The highest of them, which dates read receipts (T1).
+    newest_head: Mutex<Option<Arc<CertifiedHead>>>,
 }
 
 type HeadCell = Arc<OnceCell<Arc<CertifiedHead>>>;
@@ -31,7 +33,8 @@ impl Consortium {
     /// Returns the consortium that `genesis` defines.
     pub fn new(genesis: Genesis) -> Arc<Self> {
         let (committee, roles) = (Arc::new(Committee::new(&genesis)), genesis.build_role_map());
-        Arc::new(Self { genesis, committee, roles, heads: Mutex::default() })
+        let (heads, newest_head) = Default::default();
+        Arc::new(Self { genesis, committee, roles, heads, newest_head })
     }
 
     /// Returns the genesis file.
@@ -64,12 +67,38 @@ impl Consortium {
         &self,
         bytes: &[u8],
     ) -> Result<Arc<CertifiedHead>, DecodeError> {
-        let cell = self.get_head_cell(Header::deserialize(&mut &*bytes)?.compute_hash());
+        let header = Header::deserialize(&mut &*bytes)?;
+        self.verify_votes(&header, || decode(bytes)).await
+    }
+
+    /// Like [`Self::verify_head`], for a head that is decoded already.
+    pub(crate) async fn verify_decoded_head(
+        &self,
+        head: &Arc<CertifiedHead>,
+    ) -> Result<Arc<CertifiedHead>, DecodeError> {
+        self.verify_votes(&head.header, || Ok(head.clone())).await
+    }
+
+    /// Returns the highest head that any client of this process has verified.
+    pub fn get_newest_head(&self) -> Option<Arc<CertifiedHead>> {
+        self.newest_head.lock().clone()
+    }
+
+    async fn verify_votes(
+        &self,
+        header: &Header,
+        get_head: impl FnOnce() -> Result<Arc<CertifiedHead>, DecodeError>,
+    ) -> Result<Arc<CertifiedHead>, DecodeError> {
+        let cell = self.get_head_cell(header.compute_hash());
         // Concurrent callers wait for the first; if its votes are invalid the next tries its own.
         let verification = cell.get_or_try_init(async || {
-            let head: CertifiedHead = decode(bytes)?;
+            let head = get_head()?;
             head.verify(&self.committee).map_err(|error| DecodeError(error.to_string()))?;
-            Ok(Arc::new(head))
+            let mut newest_head = self.newest_head.lock();
+            if newest_head.as_ref().is_none_or(|newest| newest.header.height < header.height) {
+                *newest_head = Some(head.clone());
+            }
+            Ok(head)
         });
         verification.await.cloned()
     }

@@ -3,6 +3,7 @@
 use std::fmt::Display;
 use std::time::Duration;
 
+use kiravale_types::receipt::ReadFault;
 use kiravale_types::{CommitCertificate, EntryKind, PublicKey, RequestError, ValidatorIndex};
 
 use crate::{RefusalReason, RejectionReason};
@@ -56,6 +57,8 @@ pub enum Error {
     Unauthenticated { validator: ValidatorIndex, message: String },
     #[error("validator {validator} sent a response that does not verify: {message}")]
     InvalidResponse { validator: ValidatorIndex, message: String },
+    #[error("validator {validator} signed a false response: {fault}")]
+    FalseResponse { validator: ValidatorIndex, fault: ReadFault },
 }
 
 impl Error {

@@ -23,6 +23,8 @@ mod config;
 mod connection;
 mod consortium;
 mod error;
+mod false_reads;
+mod read_verifier;
 mod reads;
 pub mod record_file;
 mod status;
@@ -31,7 +33,7 @@ mod validator_client;
 mod verifier;
 
 pub use client::{Client, Record, Submission};
-pub use config::{ClientConfig, Connector, Signer, TcpConnector, Transport};
+pub use config::{ClientConfig, Connector, ReadObserver, Signer, TcpConnector, Transport};
 pub use consortium::Consortium;
 pub use error::Error;
 pub use kiravale_proto::v1::{RefusalReason, RejectionReason};

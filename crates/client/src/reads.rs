@@ -4,12 +4,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::{self, BoxStream, FuturesUnordered};
-use kiravale_types::{Height, Position, RequestKey, Timestamp, ValidatorIndex};
+use kiravale_types::{
+    CertifiedHead, CommitCertificate, Height, Position, RequestKey, Timestamp, ValidatorIndex,
+};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
+use crate::false_reads::report_omission;
 use crate::validator_client::ConnectionPool;
 use crate::{EntryRange, Error, RequestOutcome, ValidatorClient};
 
@@ -17,6 +21,9 @@ use crate::{EntryRange, Error, RequestOutcome, ValidatorClient};
 const FOLLOW_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// The delay before a follower opens a stream to the next validator.
 const FOLLOW_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// A validator that is below the last linearizable read is asked again after this delay.
+const LAG_RETRY_DELAY: Duration = Duration::from_millis(50);
+const MAX_LAG_RETRY_COUNT: usize = 40;
 
 pub(crate) struct Reader {
     pub pool: ConnectionPool,
@@ -25,11 +32,15 @@ pub(crate) struct Reader {
     /// The f + 1 validators that reported the last absence, which are asked next. Their connections
     /// stay open, because f handshakes per expired request would saturate a client after an outage.
     absence_reporters: Mutex<Vec<ValidatorClient>>,
+    /// After a linearizable read, every validator, so that the next one needs no handshake.
+    quorum_clients: Mutex<Vec<ValidatorClient>>,
     /// The order of the others. It is random but fixed, so concurrent reads share connections.
     fallback_order: Vec<ValidatorIndex>,
     /// The latest certified timestamp that [`Self::wait_for_expiry`] has seen. Its lock lets only
     /// one expired request poll.
     ledger_time: tokio::sync::Mutex<Timestamp>,
+    /// The height of the last linearizable read. No later read returns a lower head.
+    min_height: Mutex<Height>,
 }
 
 struct Follower {
@@ -50,8 +61,10 @@ impl Reader {
         Self {
             preferred: Mutex::new(pool.home.clone()),
             absence_reporters: Mutex::default(),
+            quorum_clients: Mutex::default(),
             fallback_order,
             ledger_time: tokio::sync::Mutex::new(Timestamp(0)),
+            min_height: Mutex::default(),
             pool,
         }
     }
@@ -107,24 +120,96 @@ impl Reader {
         }
     }
 
-    /// Looks up `key`. With `expires_at`, only absence at a later head counts (R3).
+    /// Returns the highest head among the answers of q validators (T5).
+    pub async fn get_latest_head(&self) -> Result<Option<Arc<CertifiedHead>>, Error> {
+        let committee = self.pool.identity.consortium.get_committee();
+        let clients: Vec<_> = committee
+            .iter_validators()
+            .map(|validator| self.pool.select_validator(validator))
+            .collect();
+        *self.quorum_clients.lock() = clients.clone();
+        let mut calls: FuturesUnordered<_> =
+            clients.iter().map(|it| it.get_latest_head()).collect();
+        let (mut heads, mut errors) = (Vec::new(), Vec::new());
+        while heads.len() < committee.get_quorum() {
+            match calls.next().await.expect("at most f calls have failed") {
+                Ok(head) => heads.push(head),
+                Err(error) => errors.push(error),
+            }
+            if errors.len() > committee.get_fault_limit() {
+                return Err(errors.swap_remove(0));
+            }
+        }
+        let head = heads.into_iter().flatten().max_by_key(|head| head.header.height);
+        let mut min_height = self.min_height.lock();
+        *min_height = get_height(&head).max(*min_height);
+        Ok(head)
+    }
+
+    /// Repeats `read` at one validator until `get_head` of its result is at least as high as the
+    /// last linearizable read. A result without a head to compare is final.
+    pub async fn read_at_min_height<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        client: ValidatorClient,
+        read: impl Fn(ValidatorClient) -> F,
+        get_head: impl Fn(&T) -> Option<&Option<Arc<CertifiedHead>>>,
+    ) -> Result<T, Error> {
+        let min_height = *self.min_height.lock();
+        for _ in 0..MAX_LAG_RETRY_COUNT {
+            let result = read(client.clone()).await?;
+            if get_head(&result).is_none_or(|head| get_height(head) >= min_height) {
+                return Ok(result);
+            }
+            sleep(LAG_RETRY_DELAY).await;
+        }
+        Err(Error::new_unavailable(client.get_validator(), format!("head is below {min_height}")))
+    }
+
+    pub async fn get_entry(&self, position: Position) -> Result<Option<CommitCertificate>, Error> {
+        let query = |client: ValidatorClient| async move { client.query_entry(position).await };
+        let read = |client| self.read_at_min_height(client, query, get_absence_head);
+        Ok(self.read_until_proven(read, is_committed).await?.into_certificate())
+    }
+
+    pub async fn read_range(&self, start: Position, max_count: u32) -> Result<EntryRange, Error> {
+        let query =
+            |client: ValidatorClient| async move { client.read_range(start, max_count).await };
+        let read = |client| self.read_at_min_height(client, query, |range| Some(&range.head));
+        let is_proven = |range: &EntryRange| max_count == 0 || !range.entries.is_empty();
+        self.read_until_proven(read, is_proven).await
+    }
+
+    /// Looks up `key`. With `expires_at`, only absence at a later head counts (R3). A certificate
+    /// turns the earlier claims of absence that it refutes into evidence.
     pub async fn get_outcome(
         &self,
         key: RequestKey,
         expires_at: Option<Timestamp>,
     ) -> Result<RequestOutcome, Error> {
-        let read = |client: ValidatorClient| async move {
-            let outcome = client.query_outcome(key, expires_at).await?;
-            if let (RequestOutcome::Absent(head), Some(expires_at)) = (&outcome, expires_at)
-                && head.as_ref().is_none_or(|head| head.header.timestamp <= expires_at)
-            {
-                let cause = format!("head is not later than expires_at {expires_at}");
-                return Err(Error::new_unavailable(client.get_validator(), cause));
+        let claims = &Mutex::new(Vec::new());
+        let query = |client: ValidatorClient| async move {
+            let (outcome, receipt) = client.query_outcome(key, expires_at).await?;
+            if let RequestOutcome::Absent(head) = &outcome {
+                claims.lock().push((client.clone(), receipt));
+                if let Some(expires_at) = expires_at
+                    && head.as_ref().is_none_or(|head| head.header.timestamp <= expires_at)
+                {
+                    let cause = format!("head is not later than expires_at {expires_at}");
+                    return Err(Error::new_unavailable(client.get_validator(), cause));
+                }
             }
             Ok(outcome)
         };
-        self.read_until_proven(read, |outcome| matches!(outcome, RequestOutcome::Committed(_)))
-            .await
+        let read = |client| self.read_at_min_height(client, query, get_absence_head);
+        let outcome = self.read_until_proven(read, is_committed).await?;
+        if let RequestOutcome::Committed(certificate) = &outcome {
+            let claims = std::mem::take(&mut *claims.lock());
+            let reports = claims.into_iter().map(|(client, receipt)| async move {
+                report_omission(&client.0, receipt, certificate).await
+            });
+            join_all(reports).await;
+        }
+        Ok(outcome)
     }
 
     /// Waits until `key` is recorded or a head later than `expires_at` is certified (R3).
@@ -140,8 +225,8 @@ impl Reader {
             let client = self.pool.select_validator(validator);
             let deadline = Instant::now() + self.pool.identity.config.response_timeout;
             match timeout_at(deadline, client.query_outcome(key, Some(expires_at))).await {
-                Ok(Ok(RequestOutcome::Committed(_))) => {}
-                Ok(Ok(RequestOutcome::Absent(Some(head))))
+                Ok(Ok((RequestOutcome::Committed(_), _))) => {}
+                Ok(Ok((RequestOutcome::Absent(Some(head)), _)))
                     if head.header.timestamp > expires_at =>
                 {
                     *ledger_time = head.header.timestamp;
@@ -216,7 +301,7 @@ impl Follower {
     /// Returns the next range that holds an entry or a higher head.
     async fn receive_from_source(&mut self) -> Result<EntryRange, Error> {
         while let Some(range) = self.ranges.next().await.transpose()? {
-            let height = range.head.as_ref().map_or(Height(0), |head| head.header.height);
+            let height = get_height(&range.head);
             if height > self.height || !range.entries.is_empty() {
                 self.height = self.height.max(height);
                 if let Some(position) = &mut self.next_position {
@@ -226,6 +311,21 @@ impl Follower {
             }
         }
         Err(Error::new_unavailable(self.source, "stream ended"))
+    }
+}
+
+pub(crate) fn get_height(head: &Option<Arc<CertifiedHead>>) -> Height {
+    head.as_ref().map_or(Height(0), |head| head.header.height)
+}
+
+fn is_committed(outcome: &RequestOutcome) -> bool {
+    matches!(outcome, RequestOutcome::Committed(_))
+}
+
+fn get_absence_head(outcome: &RequestOutcome) -> Option<&Option<Arc<CertifiedHead>>> {
+    match outcome {
+        RequestOutcome::Committed(_) => None,
+        RequestOutcome::Absent(head) => Some(head),
     }
 }
 

@@ -12,25 +12,33 @@ use kiravale_types::{
     CertifiedHead, CommitCertificate, Position, Request, RequestKey, Timestamp, ValidatorIndex,
 };
 use parking_lot::Mutex;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::connection::{Channel, Connection, Identity};
+use crate::read_verifier::{DatedReceipt, LookupKey, ReadVerifier};
 use crate::verifier::{ResponseVerifier, SubmitReply};
 use crate::{EntryRange, Error, RequestOutcome, ValidatorStatus};
 
 /// It exceeds the time after which an honest validator answers an undecided submission.
 const CALL_TIMEOUT: Duration = Duration::from_secs(20);
+const MAX_FOLLOW_CALL_DURATION: Duration = Duration::from_secs(20);
 
 /// Makes each call once, to one validator, and verifies the response. Its connection opens on the
 /// first call and stays open as long as a clone exists.
 #[derive(Clone)]
-pub struct ValidatorClient(Arc<Connection>);
+pub struct ValidatorClient(pub(crate) Arc<Connection>);
 
 /// At most one connection per validator. Only that to the home validator stays open while unused.
 pub(crate) struct ConnectionPool {
     pub identity: Arc<Identity>,
     pub home: ValidatorClient,
     connections: Mutex<HashMap<ValidatorIndex, Weak<Connection>>>,
+}
+
+struct FollowCall {
+    verifier: ReadVerifier,
+    responses: tonic::Streaming<v1::EntryRange>,
+    started_at: Instant,
 }
 
 impl ValidatorClient {
@@ -54,29 +62,21 @@ impl ValidatorClient {
 
     /// Looks up the request with `key`. Absence is only this validator's claim.
     pub async fn get_outcome(&self, key: RequestKey) -> Result<RequestOutcome, Error> {
-        self.query_outcome(key, None).await
+        Ok(self.query_outcome(key, None).await?.0)
     }
 
     /// Returns the entry at `position` with its proof, or `None` if this validator's head is lower.
     pub async fn get_entry(&self, position: Position) -> Result<Option<CommitCertificate>, Error> {
-        let message = v1::GetEntryRequest { position: position.0 };
-        let response = self.call(|mut stub| async move { stub.get_entry(message).await }).await?;
-        let verifier = self.build_verifier();
-        match verifier.verify_lookup(response, |entry| entry.position == position).await? {
-            RequestOutcome::Committed(certificate) => Ok(Some(certificate)),
-            RequestOutcome::Absent(Some(head)) if position.0 < head.header.entry_count => {
-                let cause = format!("position {position} is reported absent below the head");
-                Err(Error::new_invalid_response(self.get_validator(), cause))
-            }
-            RequestOutcome::Absent(_) => Ok(None),
-        }
+        Ok(self.query_entry(position).await?.into_certificate())
     }
 
     /// Reads at most `max_count` entries from `start`, and at least one if the head covers `start`.
     pub async fn read_range(&self, start: Position, max_count: u32) -> Result<EntryRange, Error> {
-        let message = v1::ReadRangeRequest { start_position: start.0, max_count };
+        let mut verifier = self.build_read_verifier();
+        let recent_head = verifier.encode_recent_head();
+        let message = v1::ReadRangeRequest { start_position: start.0, max_count, recent_head };
         let response = self.call(|mut stub| async move { stub.read_range(message).await }).await?;
-        let mut range = self.build_verifier().verify_range(response, start, max_count > 0).await?;
+        let mut range = verifier.verify_range(response, start, max_count > 0).await?;
         range.entries.truncate(max_count as usize);
         Ok(range)
     }
@@ -86,23 +86,30 @@ impl ValidatorClient {
         Ok(self.read_range(Position(0), 0).await?.head)
     }
 
+    /// Returns this validator's head once that covers its votes: one answer of the q that
+    /// [`crate::Client::get_latest_head`] needs (T5).
+    pub async fn get_latest_head(&self) -> Result<Option<Arc<CertifiedHead>>, Error> {
+        let mut verifier = self.build_read_verifier();
+        let message = v1::GetLatestHeadRequest { recent_head: verifier.encode_recent_head() };
+        let call = self.call(|mut stub| async move { stub.get_latest_head(message).await });
+        Ok(verifier.verify_range(call.await?, Position(0), false).await?.head)
+    }
+
     /// Streams every entry from `start`, or with `None` only heads. It ends after its first error.
     pub fn follow(&self, start: Option<Position>) -> BoxStream<'static, Result<EntryRange, Error>> {
-        let client = self.clone();
-        let opening = async move {
-            let message = v1::FollowRequest { start_position: start.map(|start| start.0) };
-            let responses =
-                client.call(|mut stub| async move { stub.follow(message).await }).await?;
-            let state = (client.build_verifier(), client, responses, start.unwrap_or_default());
-            Ok(stream::try_unfold(state, move |state| async move {
-                let (mut verifier, client, mut responses, position) = state;
-                let message = client.receive_message(&mut responses).await?;
-                let range = verifier.verify_range(message, position, start.is_some()).await?;
-                let next_position = Position(position.0 + range.entries.len() as u64);
-                Ok(Some((range, (verifier, client, responses, next_position))))
-            }))
-        };
-        opening.try_flatten_stream().boxed()
+        let state = (self.clone(), start, None::<FollowCall>);
+        let ranges = stream::try_unfold(state, |(client, start, call)| async move {
+            let mut call = match call.filter(|call| !call.has_stale_date(&client)) {
+                Some(call) => call,
+                None => client.start_follow_call(start).await?,
+            };
+            let message = client.receive_message(&mut call.responses).await?;
+            let position = start.unwrap_or_default();
+            let range = call.verifier.verify_range(message, position, start.is_some()).await?;
+            let start = start.map(|start| Position(start.0 + range.entries.len() as u64));
+            Ok(Some((range, (client, start, Some(call)))))
+        });
+        ranges.boxed()
     }
 
     /// Returns this validator's report of its state. It answers even while it is starting.
@@ -118,14 +125,36 @@ impl ValidatorClient {
         &self,
         key: RequestKey,
         expires_at: Option<Timestamp>,
-    ) -> Result<RequestOutcome, Error> {
+    ) -> Result<(RequestOutcome, DatedReceipt), Error> {
+        let verifier = self.build_read_verifier();
         let message = v1::GetOutcomeRequest {
             client: Bytes::copy_from_slice(&key.client.0),
             request_id: Bytes::copy_from_slice(&key.request_id.0),
             expires_at_ms: expires_at.map(|expires_at| expires_at.0),
+            recent_head: verifier.encode_recent_head(),
         };
         let response = self.call(|mut stub| async move { stub.get_outcome(message).await }).await?;
-        self.build_verifier().verify_lookup(response, |entry| entry.request.get_key() == key).await
+        verifier.verify_lookup(response, LookupKey::Request(key)).await
+    }
+
+    pub(crate) async fn query_entry(&self, position: Position) -> Result<RequestOutcome, Error> {
+        let verifier = self.build_read_verifier();
+        let recent_head = verifier.encode_recent_head();
+        let message = v1::GetEntryRequest { position: position.0, recent_head };
+        let response = self.call(|mut stub| async move { stub.get_entry(message).await }).await?;
+        Ok(verifier.verify_lookup(response, LookupKey::Position(position)).await?.0)
+    }
+
+    async fn start_follow_call(&self, start: Option<Position>) -> Result<FollowCall, Error> {
+        let verifier = self.build_read_verifier();
+        let (start_position, recent_head) = (start.map(|it| it.0), verifier.encode_recent_head());
+        let message = v1::FollowRequest { start_position, recent_head };
+        let responses = self.call(|mut stub| async move { stub.follow(message).await }).await?;
+        Ok(FollowCall { verifier, responses, started_at: Instant::now() })
+    }
+
+    fn build_read_verifier(&self) -> ReadVerifier {
+        ReadVerifier::new(self.0.clone())
     }
 
     /// Sends `requests` on one stream, and yields each reply with its tag until the first error.
@@ -170,6 +199,19 @@ impl ValidatorClient {
 
     fn build_verifier(&self) -> ResponseVerifier {
         ResponseVerifier::new(self.0.identity.consortium.clone(), self.get_validator())
+    }
+}
+
+impl FollowCall {
+    /// Evidence counts only if it is dated after the last clearance of a flag (T2), which is a seal
+    /// or, rarely, a reinstatement. So a call is renewed in each epoch, and periodically.
+    fn has_stale_date(&self, client: &ValidatorClient) -> bool {
+        let Some(newest) = client.0.identity.consortium.get_newest_head() else { return false };
+        let is_old = self.started_at.elapsed() > MAX_FOLLOW_CALL_DURATION;
+        match self.verifier.get_recent_header() {
+            Some(date) => date.epoch < newest.header.epoch || (is_old && *date != newest.header),
+            None => true,
+        }
     }
 }
 

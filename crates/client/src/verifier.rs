@@ -1,15 +1,15 @@
-//! Verification of the responses of one call or stream.
+//! Verification of the responses to submissions, and the results of reads.
 
 use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kiravale_proto::v1::lookup_response::Result as LookupResult;
+use bytes::Bytes;
 use kiravale_proto::v1::submit_response::Outcome;
 use kiravale_proto::{decode_digests, decode_validator_index, v1};
 use kiravale_types::{
-    CertifiedHead, CommitCertificate, Entry, Height, Position, Request, Timestamp, ValidatorIndex,
-    merkle,
+    CertifiedHead, CommitCertificate, DecodeError, Entry, Height, Position, Request, Timestamp,
+    ValidatorIndex,
 };
 
 use crate::{Consortium, Error};
@@ -48,6 +48,16 @@ pub(crate) struct SubmitReply {
     head: Option<Arc<CertifiedHead>>,
 }
 
+impl RequestOutcome {
+    /// Returns the certificate, if the request is recorded.
+    pub fn into_certificate(self) -> Option<CommitCertificate> {
+        match self {
+            Self::Committed(certificate) => Some(certificate),
+            Self::Absent(_) => None,
+        }
+    }
+}
+
 impl ResponseVerifier {
     pub fn new(consortium: Arc<Consortium>, validator: ValidatorIndex) -> Self {
         Self { consortium, validator, head: None }
@@ -65,49 +75,6 @@ impl ResponseVerifier {
             outcome: response.outcome,
             head: self.head.clone(),
         })
-    }
-
-    /// `is_expected` tells whether an entry is the one that the caller asked for.
-    pub async fn verify_lookup(
-        mut self,
-        response: v1::LookupResponse,
-        is_expected: impl FnOnce(&Entry) -> bool,
-    ) -> Result<RequestOutcome, Error> {
-        match response.result.ok_or_else(|| self.build_error("response has no result"))? {
-            LookupResult::AbsentAtHead(head) => {
-                self.update_head(&head).await?;
-                Ok(RequestOutcome::Absent(self.head))
-            }
-            LookupResult::Found(message) => {
-                self.update_head(&message.head).await?;
-                match verify_certificate(message, None, self.head.take()) {
-                    Ok(certificate) if is_expected(&certificate.entry) => {
-                        Ok(RequestOutcome::Committed(certificate))
-                    }
-                    Ok(_) => Err(self.build_error("certificate is for another entry")),
-                    Err(cause) => Err(self.build_error(cause)),
-                }
-            }
-        }
-    }
-
-    /// Verifies a range that starts at `start`. With `expects_entries`, it may be empty only if the
-    /// head does not cover `start`; without, it must be empty.
-    pub async fn verify_range(
-        &mut self,
-        message: v1::EntryRange,
-        start: Position,
-        expects_entries: bool,
-    ) -> Result<EntryRange, Error> {
-        self.update_head(&message.head).await?;
-        let head = self.head.clone();
-        let covering_head = head.as_ref().filter(|head| start.0 < head.header.entry_count);
-        let entries = match covering_head.filter(|_| expects_entries) {
-            Some(head) => verify_entries(message, start, head),
-            None if message.entries.is_empty() => Ok(Vec::new()),
-            None => Err("range has entries that were not requested or not certified".into()),
-        };
-        Ok(EntryRange { entries: entries.map_err(|cause| self.build_error(cause))?, head })
     }
 
     async fn update_head(&mut self, bytes: &[u8]) -> Result<(), Error> {
@@ -178,44 +145,26 @@ fn verify_certificate(
     submitted: Option<&Request>,
     head: Option<Arc<CertifiedHead>>,
 ) -> Result<CommitCertificate, Cause> {
-    let request = match submitted {
-        Some(request) if message.request.is_empty() => request.clone(),
-        _ => Request::parse(message.request)?,
+    let bytes = match submitted {
+        Some(request) if message.request.is_empty() => request.as_bytes().clone(),
+        _ => message.request,
     };
-    let entry = build_entry(message.position, message.height, message.timestamp_ms, request)?;
+    let entry = decode_entry(message.position, message.height, message.timestamp_ms, bytes)?;
+    entry.request.verify_payload()?;
     let head = head.ok_or("certificate has no head")?;
     let certificate = CommitCertificate::new(entry, decode_digests(&message.merkle_path)?, head);
     certificate.verify_inclusion()?;
     Ok(certificate)
 }
 
-fn verify_entries(
-    message: v1::EntryRange,
-    start: Position,
-    head: &CertifiedHead,
-) -> Result<Vec<Entry>, Cause> {
-    let entries = (start.0..).zip(message.entries).map(|(position, entry)| {
-        build_entry(position, entry.height, entry.timestamp_ms, Request::parse(entry.request)?)
-    });
-    let entries = entries.collect::<Result<Vec<_>, _>>()?;
-    let leaf_hashes: Vec<_> = entries.iter().map(Entry::compute_leaf_hash).collect();
-    let proof = decode_digests(&message.range_proof)?;
-    let (entry_count, root) = (head.header.entry_count, &head.header.tree_root);
-    if entries.is_empty()
-        || !merkle::verify_range_proof(&leaf_hashes, start.0, &proof, entry_count, root)
-    {
-        return Err(format!("range proof does not prove entries from position {start}").into());
-    }
-    Ok(entries)
-}
-
-fn build_entry(
+/// Parses the fields of an entry. It verifies nothing.
+pub(crate) fn decode_entry(
     position: u64,
     height: u64,
     timestamp_ms: u64,
-    request: Request,
-) -> Result<Entry, Cause> {
-    request.verify_payload()?;
+    request: Bytes,
+) -> Result<Entry, DecodeError> {
+    let request = Request::parse(request).map_err(|error| DecodeError(error.to_string()))?;
     let (position, height) = (Position(position), Height(height));
     Ok(Entry { position, height, timestamp: Timestamp(timestamp_ms), request })
 }

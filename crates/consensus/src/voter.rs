@@ -8,7 +8,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use kiravale_types::{Block, Digest, Epoch, Signed, View, Vote, VoteKind, VrfProof};
+use kiravale_types::{
+    Block, Digest, Epoch, Height, ReadBarrier, Signed, View, Vote, VoteKind, VrfProof,
+};
 
 use crate::environment::Environment;
 use crate::{
@@ -110,6 +112,15 @@ impl Voter {
             self.reconstruction.and_then(|(_, vote)| vote).filter(|vote| vote.kind == kind);
         let last_vote = self.last_votes.get(&kind).map(|(vote, _)| *vote).or(adopted);
         last_vote.filter(|vote| vote.epoch == epoch)
+    }
+
+    /// T5. After a reconstruction (D6), any vote up to its mark may have been cast.
+    pub fn get_read_barrier(&self, height: Height) -> ReadBarrier {
+        let kinds = [VoteKind::Accept, VoteKind::Commit, VoteKind::Finalize];
+        let votes = kinds.iter().filter_map(|kind| self.last_votes.get(kind));
+        let lost_vote = self.reconstruction.map(|(mark, _)| (mark, Digest::ZERO));
+        let votes = votes.map(|(vote, _)| (vote.get_slot(), vote.digest)).chain(lost_vote);
+        ReadBarrier { height, last_vote: votes.max() }
     }
 
     /// Iterates over the durable last votes that the instance of `epoch` handles.

@@ -1,6 +1,7 @@
 //! The settings in `config.toml`.
 
 use std::net::SocketAddr;
+use std::num::NonZeroU32;
 
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +17,29 @@ pub struct NodeConfig {
     pub api_listen_address: Option<SocketAddr>,
     /// See [`kiravale_consensus::Parameters::pin_bft_mode`].
     pub pin_bft_mode: bool,
+    /// The table `[reads]`.
+    pub reads: ReadLimits,
+}
+
+/// The rates at which a validator serves reads. Leave consensus enough of the uplink.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ReadLimits {
+    /// For one key. The default is twice what a follower needs at 40,000 records per second.
+    pub key_mbit_s: NonZeroU32,
+    /// For all auditors and member systems together.
+    pub total_mbit_s: NonZeroU32,
+}
+
+impl Default for ReadLimits {
+    fn default() -> Self {
+        const {
+            Self {
+                key_mbit_s: NonZeroU32::new(500).unwrap(),
+                total_mbit_s: NonZeroU32::new(1000).unwrap(),
+            }
+        }
+    }
 }
 
 impl NodeConfig {
@@ -26,6 +50,6 @@ impl NodeConfig {
 
     /// Returns the text of the configuration file.
     pub fn to_toml(&self) -> String {
-        toml::to_string(self).expect("every field is a TOML scalar")
+        toml::to_string(self).expect("every field has a TOML form")
     }
 }

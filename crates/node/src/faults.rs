@@ -15,7 +15,7 @@ use kiravale_types::{Timestamp, ValidatorIndex};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use crate::api::Api;
+use crate::api::{Api, FalseHistorySettings};
 
 /// Every fault of one validator. It reads them from [`FaultSettings::FILE_NAME`] in its data
 /// directory at start and on SIGUSR1. The default, like an absent file, has none.
@@ -37,6 +37,8 @@ pub struct FaultSettings {
     pub corrupt_catch_up_percent: f64,
     /// Whether it gives clients false replies.
     pub sends_false_replies: bool,
+    /// The false history that it serves to readers.
+    pub false_history: Option<FalseHistorySettings>,
 }
 
 /// The faults that apply on the core's thread.
@@ -98,6 +100,7 @@ pub(crate) fn apply_fault_changes(
         transport.get_emulator().set_conditions(&settings.network);
         transport.set_address_overrides(&settings.peer_addresses);
         api.set_false_replies(settings.sends_false_replies);
+        api.set_false_history(settings.false_history.clone());
     };
     apply_settings(&settings.borrow_and_update());
     async move {

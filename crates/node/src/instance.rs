@@ -107,6 +107,7 @@ impl Instance {
             ledger: reader.clone(),
             core: core.clone(),
             verification: verification_pool.clone(),
+            read_limits: directory.config.reads,
         });
         #[cfg(feature = "fault-injection")]
         runtime.spawn(apply_fault_changes(

@@ -72,6 +72,7 @@ fn config_accepts_a_byte_order_mark_and_crlf() {
         pin_bft_mode: true,
         api_listen_address: Some(([127, 0, 0, 1], 7000).into()),
         peer_listen_address: None,
+        ..NodeConfig::default()
     };
     assert_eq!(NodeConfig::from_toml(text).unwrap(), expected);
     assert_eq!(NodeConfig::from_toml(&expected.to_toml()).unwrap(), expected);

@@ -225,6 +225,13 @@ impl ServedEntry {
     }
 }
 
+impl ServedSearch {
+    /// Returns the claim that no entry before `end` matches `query`.
+    pub fn new_empty(query: SearchQuery, end: Position) -> Self {
+        Self { query, start: Position(0), end, positions: Vec::new(), entries: Vec::new() }
+    }
+}
+
 impl SearchQuery {
     /// Returns whether a search must find the entry with `envelope`. System entries are exempt.
     pub fn matches(&self, envelope: &Envelope) -> bool {

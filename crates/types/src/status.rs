@@ -30,6 +30,9 @@ pub struct Status {
     pub height: Height,
     /// The number of entries at that height.
     pub entry_count: u64,
+    /// What a linearizable read waits for (T5). It is not reported to clients.
+    #[serde(skip)]
+    pub read_barrier: crate::ReadBarrier,
     /// Why it admits no request, if so.
     pub refusal: Option<RefusalReason>,
     /// The bytes that its lane's window still admits (L5).

@@ -164,6 +164,7 @@ impl Validator {
             last_abort: self.pending_abort.or(committed.last_abort),
             height: committed.header.height,
             entry_count: committed.header.entry_count,
+            read_barrier: self.context.voter.get_read_barrier(committed.header.height),
             refusal: self.own_lane.get_refusal(env),
             free_window_bytes: self.own_lane.get_free_bytes(env),
             peers: peers.collect(),

@@ -19,6 +19,9 @@ use kiravale_network::tls::Identity;
 use kiravale_proto::encode_digests;
 use kiravale_proto::v1::{self, lookup_response, submit_response::Outcome};
 use kiravale_types::encoding::encode;
+use kiravale_types::receipt::{
+    ReadReceipt, SearchQuery, ServedContent, ServedEntry, ServedRange, ServedSearch,
+};
 use kiravale_types::{Entry, Position, ValidatorIndex};
 use parking_lot::Mutex;
 use tokio::runtime::Runtime;
@@ -28,8 +31,16 @@ use crate::Target;
 use crate::samples::{self, CONSORTIUM, SIGNER};
 
 /// The methods of `kiravale.v1.Ledger`.
-pub const METHODS: [&str; 7] =
-    ["Submit", "SubmitStream", "GetOutcome", "GetEntry", "ReadRange", "Follow", "GetStatus"];
+pub const METHODS: [&str; 8] = [
+    "Submit",
+    "SubmitStream",
+    "GetOutcome",
+    "GetEntry",
+    "ReadRange",
+    "Follow",
+    "GetStatus",
+    "GetLatestHead",
+];
 /// The entry that every call asks for.
 const POSITION: Position = Position(2);
 /// A submission retries without limit. This is long enough for it to act on a response.
@@ -58,7 +69,10 @@ impl ResponseTarget {
     pub fn new() -> Self {
         let (runtime, server) = (build_runtime(), Arc::<Server>::default());
         let validator = runtime.block_on(async { create_client(&server).select_validator(SIGNER) });
-        Self { server, validator, runtime }
+        let mut target = Self { server, validator, runtime };
+        // From here on the client knows the head, which dates the receipts of the seeds.
+        assert!(target.process_input(&target.build_seeds()[0]));
+        target
     }
 
     /// Returns the entries that the SDK accepts.
@@ -86,6 +100,7 @@ impl ResponseTarget {
                 ranges[0].clone()?;
                 ranges.into_iter().flatten().flat_map(|range| range.entries).collect()
             }
+            "GetLatestHead" => validator.get_latest_head().await.map(|_| Vec::new())?,
             _ => validator.get_status().await.map(|_| Vec::new())?,
         })
     }
@@ -96,6 +111,17 @@ impl Target for ResponseTarget {
         let (ledger, _directory) = samples::create_ledger(4);
         let (reader, head) = (ledger.get_reader(), ledger.get_head().unwrap());
         let stored = reader.read_certificate(POSITION, &head).unwrap().unwrap();
+        let served_head = head.clone();
+        let sign_receipt = |content| {
+            let (recent_head, head) = (served_head.votes.body.digest, Some(served_head.clone()));
+            let key = &CONSORTIUM.validator_keys[SIGNER.as_usize()];
+            let receipt = ReadReceipt { recent_head, head, content };
+            let receipt = receipt.sign(CONSORTIUM.committee.get_ledger_id(), key);
+            Bytes::copy_from_slice(&receipt.signature.0)
+        };
+        let found = ServedEntry::hash_entry(&stored.entry, stored.merkle_path.clone());
+        let query = SearchQuery::Request(stored.entry.request.get_key());
+        let absent = ServedSearch::new_empty(query, Position(head.header.entry_count));
         let certificate = v1::Certificate {
             position: POSITION.0,
             height: stored.entry.height.0,
@@ -111,7 +137,18 @@ impl Target for ResponseTarget {
             request: entry.request.as_bytes().clone(),
         });
         let (head, range_proof) = (certificate.head.clone(), encode_digests(&stored.proof));
-        let range = v1::EntryRange { head: head.clone(), entries: entries.collect(), range_proof };
+        let served = ServedRange::hash_entries(POSITION, &stored.entries, stored.proof.clone());
+        let range = v1::EntryRange {
+            head: head.clone(),
+            entries: entries.collect(),
+            range_proof,
+            receipt_signature: sign_receipt(ServedContent::Range(served)),
+        };
+        let latest_head = v1::EntryRange {
+            head: head.clone(),
+            receipt_signature: sign_receipt(ServedContent::Head),
+            ..Default::default()
+        };
         let status = v1::ValidatorStatus {
             sequencer: Some(1),
             seed: vec![0; 32].into(),
@@ -121,8 +158,10 @@ impl Target for ResponseTarget {
         };
         let encode_outcome =
             |outcome| encode_grpc_frame(&v1::SubmitResponse { tag: 0, outcome: Some(outcome) });
-        let encode_lookup =
-            |result| encode_grpc_frame(&v1::LookupResponse { result: Some(result) });
+        let encode_lookup = |result, content| {
+            let receipt_signature = sign_receipt(content);
+            encode_grpc_frame(&v1::LookupResponse { result: Some(result), receipt_signature })
+        };
         let refusal = v1::Refusal { reason: 1, retry_after_ms: 1, alternatives: vec![1, 2] };
         let rejection = v1::Rejection { reason: 6, message: "expired".to_owned() };
         let committed = encode_outcome(Outcome::Committed(certificate.clone()));
@@ -131,11 +170,24 @@ impl Target for ResponseTarget {
             (1, committed),
             (1, encode_outcome(Outcome::Refused(refusal))),
             (1, encode_outcome(Outcome::Rejected(rejection))),
-            (2, encode_lookup(lookup_response::Result::AbsentAtHead(head))),
-            (3, encode_lookup(lookup_response::Result::Found(certificate))),
+            (
+                2,
+                encode_lookup(
+                    lookup_response::Result::AbsentAtHead(head),
+                    ServedContent::Search(absent),
+                ),
+            ),
+            (
+                3,
+                encode_lookup(
+                    lookup_response::Result::Found(certificate),
+                    ServedContent::Entry(found),
+                ),
+            ),
             (4, encode_grpc_frame(&range)),
             (5, encode_grpc_frame(&range)),
             (6, encode_grpc_frame(&status)),
+            (7, encode_grpc_frame(&latest_head)),
         ];
         responses.map(|(method, body)| [vec![method], body].concat()).into()
     }

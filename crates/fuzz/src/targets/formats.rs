@@ -132,6 +132,7 @@ impl Target for ConfigTarget {
             peer_listen_address: "127.0.0.1:7100".parse().ok(),
             api_listen_address: "[::1]:7200".parse().ok(),
             pin_bft_mode: true,
+            ..NodeConfig::default()
         };
         vec![config.to_toml().into()]
     }

@@ -142,6 +142,7 @@ impl Target for ApiTarget {
         let request = samples::sign_request(0);
         let submission = v1::SubmitRequest { tag: 1, request: request.as_bytes().clone() };
         let outcome = v1::GetOutcomeRequest {
+            recent_head: Default::default(),
             client: request.get_client().0.to_vec().into(),
             request_id: request.get_key().request_id.0.to_vec().into(),
             expires_at_ms: Some(1),
@@ -150,10 +151,18 @@ impl Target for ApiTarget {
             encode_grpc_frame(&submission),
             encode_grpc_frame(&submission).repeat(2),
             encode_grpc_frame(&outcome),
-            encode_grpc_frame(&v1::GetEntryRequest { position: 1 }),
-            encode_grpc_frame(&v1::ReadRangeRequest { start_position: 1, max_count: 2 }),
-            encode_grpc_frame(&v1::FollowRequest { start_position: Some(1) }),
+            encode_grpc_frame(&v1::GetEntryRequest {
+                position: 1,
+                recent_head: vec![1; 32].into(),
+            }),
+            encode_grpc_frame(&v1::ReadRangeRequest {
+                start_position: 1,
+                max_count: 2,
+                ..Default::default()
+            }),
+            encode_grpc_frame(&v1::FollowRequest { start_position: Some(1), ..Default::default() }),
             encode_grpc_frame(&v1::GetStatusRequest {}),
+            encode_grpc_frame(&v1::GetLatestHeadRequest::default()),
         ];
         let token = self.cluster.sign_token();
         let last_method = METHODS.len() as u8 - 1;

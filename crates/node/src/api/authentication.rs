@@ -16,6 +16,13 @@ pub(super) const MAX_KEY_CONNECTION_COUNT: usize = 32;
 /// After this many invalid signatures a connection's tokens are refused without verification.
 const MAX_FAILURE_COUNT: usize = 8;
 
+/// The registered key that made a call.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Caller {
+    pub key: PublicKey,
+    pub role: Role,
+}
+
 /// The connection limit of each key that has connected.
 #[derive(Default, Clone)]
 pub(super) struct KeyConnections(Arc<Mutex<HashMap<PublicKey, Arc<Semaphore>>>>);
@@ -53,18 +60,18 @@ impl Authenticator {
         self.last_token.is_some()
     }
 
-    /// Returns the role of the key that signed the token in `header`.
+    /// Returns the key that signed the token in `header`.
     pub fn authenticate_call(
         &mut self,
         header: Option<&HeaderValue>,
-    ) -> Result<Role, AuthenticationError> {
+    ) -> Result<Caller, AuthenticationError> {
         let header = header.ok_or(TokenError::Malformed)?;
         let now = Timestamp::read_system_clock();
         if let Some((verified, claims, role)) = &self.last_token
             && verified == header
         {
             claims.check_expiry(now)?;
-            return Ok(*role);
+            return Ok(Caller { key: claims.caller, role: *role });
         }
         let (claims, role) = self.verify_token(header, now)?;
         if !self.is_authenticated() {
@@ -75,7 +82,7 @@ impl Authenticator {
             self.slot = slot.map_err(|_| AuthenticationError::ConnectionLimit(claims.caller))?;
         }
         self.last_token = Some((header.clone(), claims, role));
-        Ok(role)
+        Ok(Caller { key: claims.caller, role })
     }
 
     fn verify_token(

@@ -33,8 +33,11 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, watch};
 
 use self::pending::PendingTable;
-use self::reads::ReadLimits;
+use self::reads::ReadResources;
+#[cfg(any(test, feature = "fault-injection"))]
+pub use self::reads::false_history::FalseHistorySettings;
 use self::window::SharedWindow;
+use crate::config::ReadLimits;
 use crate::core_handle::CoreHandle;
 use crate::verification::VerificationPool;
 
@@ -54,6 +57,8 @@ pub struct ApiContext {
     pub core: CoreHandle,
     /// Verifies the signatures of requests.
     pub verification: VerificationPool,
+    /// The read budget.
+    pub read_limits: ReadLimits,
 }
 
 /// The API server of one validator. No `notify_` method blocks or depends on a client's speed.
@@ -65,7 +70,7 @@ struct Handlers {
     roles: HashMap<PublicKey, Role>,
     window: SharedWindow,
     pending: PendingTable,
-    read_limits: ReadLimits,
+    reads: ReadResources,
     head_changes: watch::Sender<()>,
     caught_up: Notify,
     #[cfg(any(test, feature = "fault-injection"))]
@@ -79,7 +84,7 @@ impl Api {
             roles: context.genesis.build_role_map(),
             window: SharedWindow::new(context.own_index, context.committee.get_size()),
             pending: PendingTable::default(),
-            read_limits: ReadLimits::default(),
+            reads: ReadResources::new(context.read_limits),
             head_changes: watch::Sender::new(()),
             caught_up: Notify::new(),
             #[cfg(any(test, feature = "fault-injection"))]
@@ -124,5 +129,11 @@ impl Api {
     #[cfg(any(test, feature = "fault-injection"))]
     pub fn set_false_replies(&self, is_enabled: bool) {
         self.0.false_replies.set_enabled(is_enabled);
+    }
+
+    /// Starts or ends the Byzantine behaviors `serve_false_history` and `split_view`.
+    #[cfg(any(test, feature = "fault-injection"))]
+    pub fn set_false_history(&self, settings: Option<FalseHistorySettings>) {
+        self.0.reads.false_history.set_settings(settings);
     }
 }

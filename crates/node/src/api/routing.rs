@@ -38,7 +38,7 @@ impl<L: Ledger> Services<L> {
         }
     }
 
-    /// Starts a call. An authenticated one carries its caller's `Role` as an extension.
+    /// Starts a call. An authenticated one carries its `Caller` as an extension.
     pub fn route_call(
         &self,
         authenticator: &mut Authenticator,
@@ -48,7 +48,7 @@ impl<L: Ledger> Services<L> {
         let is_ledger_call = path.starts_with(LEDGER_PATH_PREFIX);
         let is_public = http::is_public_path(path) || grpc::is_health_path(path);
         match authenticator.authenticate_call(request.headers().get(AUTHORIZATION_HEADER)) {
-            Ok(role) => drop(request.extensions_mut().insert(role)),
+            Ok(caller) => drop(request.extensions_mut().insert(caller)),
             Err(_) if is_public => {}
             Err(error) => return future::ok(refuse_call(&request, error.into())).boxed(),
         }

@@ -1,19 +1,22 @@
 //! The conversion of the handlers' results into messages.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use kiravale_consensus::Status;
 use kiravale_proto::encode_digests;
 use kiravale_proto::v1::{self, lookup_response, submit_response};
 use kiravale_types::encoding::encode;
-use kiravale_types::{CertifiedHead, CommitCertificate, Height, RequestError};
+use kiravale_types::{CertifiedHead, CommitCertificate, RequestError};
 
-use crate::api::reads::{CertifiedRange, Lookup};
+use crate::api::reads::ReadResponse;
 use crate::api::session::{Outcome, RefusalCause, Rejection};
 
 /// Encodes the responses of one call. It omits a head that the previous response also had.
 #[derive(Default)]
 pub(super) struct ResponseEncoder {
-    last_height: Option<Height>,
+    /// Compared by address, because a receipt also covers the votes.
+    last_head: Option<Arc<CertifiedHead>>,
 }
 
 impl ResponseEncoder {
@@ -44,28 +47,27 @@ impl ResponseEncoder {
         v1::SubmitResponse { tag, outcome: Some(outcome) }
     }
 
-    pub fn encode_lookup(&mut self, lookup: Lookup) -> v1::LookupResponse {
-        let result = match lookup {
-            Lookup::Found(certificate) => {
+    pub fn encode_lookup(&mut self, response: &ReadResponse) -> v1::LookupResponse {
+        let result = match response.build_certificate() {
+            Some(certificate) => {
                 lookup_response::Result::Found(self.encode_certificate(&certificate))
             }
-            Lookup::Absent(head) => {
-                lookup_response::Result::AbsentAtHead(self.encode_head(head.as_deref()))
-            }
+            None => lookup_response::Result::AbsentAtHead(self.encode_head(response.get_head())),
         };
-        v1::LookupResponse { result: Some(result) }
+        v1::LookupResponse { result: Some(result), receipt_signature: encode_signature(response) }
     }
 
-    pub fn encode_range(&mut self, certified: CertifiedRange) -> v1::EntryRange {
-        let entries = certified.range.entries.into_iter().map(|entry| v1::Entry {
+    pub fn encode_range(&mut self, response: &ReadResponse) -> v1::EntryRange {
+        let entries = response.entries.iter().map(|entry| v1::Entry {
             height: entry.height.0,
             timestamp_ms: entry.timestamp.0,
             request: entry.request.as_bytes().clone(),
         });
         v1::EntryRange {
-            head: self.encode_head(certified.head.as_deref()),
+            head: self.encode_head(response.get_head()),
             entries: entries.collect(),
-            range_proof: encode_digests(&certified.range.proof),
+            range_proof: encode_digests(response.get_range_proof()),
+            receipt_signature: encode_signature(response),
         }
     }
 
@@ -80,15 +82,19 @@ impl ResponseEncoder {
         }
     }
 
-    fn encode_head(&mut self, head: Option<&CertifiedHead>) -> Bytes {
+    fn encode_head(&mut self, head: Option<&Arc<CertifiedHead>>) -> Bytes {
         match head {
-            Some(head) if self.last_height != Some(head.header.height) => {
-                self.last_height = Some(head.header.height);
+            Some(head) if !self.last_head.as_ref().is_some_and(|last| Arc::ptr_eq(last, head)) => {
+                self.last_head = Some(head.clone());
                 encode(head).into()
             }
             _ => Bytes::new(),
         }
     }
+}
+
+fn encode_signature(response: &ReadResponse) -> Bytes {
+    Bytes::copy_from_slice(&response.receipt.signature.0)
 }
 
 pub(super) fn encode_status(status: &Status, ledger_bytes: u64) -> v1::ValidatorStatus {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use kiravale_proto::v1::{self, ledger_server::Ledger};
-use kiravale_types::{Position, PublicKey, RequestId, RequestKey, Role, Timestamp};
+use kiravale_types::{Digest, Position, PublicKey, RequestId, RequestKey, Timestamp};
 use tonic::{Code, Request, Response, Result, Status, Streaming};
 
 use self::encoder::{ResponseEncoder, encode_status};
@@ -17,7 +17,8 @@ pub(super) use self::encoder::{encode_refusal, encode_rejection};
 pub(super) use self::retry::build_retry_status;
 pub(super) use self::standard_services::{build_standard_router, is_health_path};
 use super::Handlers;
-use super::reads::ReadError;
+use super::authentication::Caller;
+use super::reads::{ReadCall, ReadError};
 use super::session::Session;
 
 pub(super) struct GrpcService(pub Arc<Handlers>);
@@ -70,39 +71,53 @@ impl Ledger for GrpcService {
         &self,
         call: Request<v1::GetOutcomeRequest>,
     ) -> Result<Response<v1::LookupResponse>> {
-        let message = call.into_inner();
+        let message = call.get_ref();
         let key = RequestKey {
             client: PublicKey(decode_array("client", &message.client)?),
             request_id: RequestId(decode_array("request_id", &message.request_id)?),
         };
-        let lookup = self.0.get_outcome(key, message.expires_at_ms.map(Timestamp)).await?;
-        Ok(Response::new(ResponseEncoder::default().encode_lookup(lookup)))
+        let read = decode_read_call(&call, &message.recent_head)?;
+        let lookup = self.0.get_outcome(read, key, message.expires_at_ms.map(Timestamp)).await?;
+        Ok(Response::new(ResponseEncoder::default().encode_lookup(&lookup)))
     }
 
     async fn get_entry(
         &self,
         call: Request<v1::GetEntryRequest>,
     ) -> Result<Response<v1::LookupResponse>> {
-        let lookup = self.0.get_entry(Position(call.get_ref().position)).await?;
-        Ok(Response::new(ResponseEncoder::default().encode_lookup(lookup)))
+        let read = decode_read_call(&call, &call.get_ref().recent_head)?;
+        let lookup = self.0.get_entry(read, Position(call.get_ref().position)).await?;
+        Ok(Response::new(ResponseEncoder::default().encode_lookup(&lookup)))
     }
 
     async fn read_range(
         &self,
         call: Request<v1::ReadRangeRequest>,
     ) -> Result<Response<v1::EntryRange>> {
-        let v1::ReadRangeRequest { start_position, max_count } = call.into_inner();
-        let range = self.0.read_range(Position(start_position), max_count.into()).await?;
-        Ok(Response::new(ResponseEncoder::default().encode_range(range)))
+        let v1::ReadRangeRequest { start_position, max_count, recent_head } = call.get_ref();
+        let read = decode_read_call(&call, recent_head)?;
+        let range = self.0.read_range(read, Position(*start_position), (*max_count).into()).await?;
+        Ok(Response::new(ResponseEncoder::default().encode_range(&range)))
+    }
+
+    async fn get_latest_head(
+        &self,
+        call: Request<v1::GetLatestHeadRequest>,
+    ) -> Result<Response<v1::EntryRange>> {
+        let read = decode_read_call(&call, &call.get_ref().recent_head)?;
+        let head = self.0.get_latest_head(read).await?;
+        Ok(Response::new(ResponseEncoder::default().encode_range(&head)))
     }
 
     async fn follow(
         &self,
         call: Request<v1::FollowRequest>,
     ) -> Result<Response<Self::FollowStream>> {
-        let ranges = self.0.clone().follow_ledger(call.get_ref().start_position.map(Position));
+        let read = decode_read_call(&call, &call.get_ref().recent_head)?;
+        let ranges =
+            self.0.clone().follow_ledger(read, call.get_ref().start_position.map(Position));
         let mut encoder = ResponseEncoder::default();
-        let responses = ranges.map_ok(move |range| encoder.encode_range(range)).err_into();
+        let responses = ranges.map_ok(move |range| encoder.encode_range(&range)).err_into();
         Ok(Response::new(responses.boxed()))
     }
 
@@ -122,9 +137,7 @@ impl Handlers {
 
 impl GrpcService {
     fn open_session<T>(&self, call: &Request<T>) -> Result<Session> {
-        let role = call.extensions().get::<Role>();
-        let role = role.ok_or_else(|| Status::unauthenticated("call has no verified token"))?;
-        Ok(Session::new(self.0.clone(), *role))
+        Ok(Session::new(self.0.clone(), get_caller(call)?.role))
     }
 }
 
@@ -152,8 +165,24 @@ impl SubmitStream {
 
 impl From<ReadError> for Status {
     fn from(error: ReadError) -> Self {
-        build_retry_status(Code::Unavailable, error)
+        match error {
+            ReadError::OverBudget => build_retry_status(Code::ResourceExhausted, error),
+            _ => build_retry_status(Code::Unavailable, error),
+        }
     }
+}
+
+fn get_caller<T>(call: &Request<T>) -> Result<Caller> {
+    let caller = call.extensions().get().copied();
+    caller.ok_or_else(|| Status::unauthenticated("call has no verified token"))
+}
+
+fn decode_read_call<T>(call: &Request<T>, recent_head: &[u8]) -> Result<ReadCall> {
+    let recent_head = match recent_head {
+        [] => Digest::ZERO,
+        bytes => Digest(decode_array("recent_head", bytes)?),
+    };
+    Ok(ReadCall { caller: get_caller(call)?, recent_head })
 }
 
 fn decode_array<const LENGTH: usize>(field: &str, bytes: &[u8]) -> Result<[u8; LENGTH]> {

@@ -31,7 +31,7 @@ pub(super) fn is_public_path(path: &str) -> bool {
     path == OPENAPI_PATH
 }
 
-/// Builds the routes. The listener has authenticated each request, and added its caller's `Role`.
+/// Builds the routes. The listener has authenticated each request, and added its `Caller`.
 pub(super) fn build_router(handlers: Arc<Handlers>) -> Router {
     Router::new()
         .route("/v1/requests", post(submission::submit_request))
@@ -40,6 +40,7 @@ pub(super) fn build_router(handlers: Arc<Handlers>) -> Router {
         .route("/v1/entries", get(reads::read_range))
         .route("/v1/entries/{position}", get(reads::get_entry))
         .route("/v1/follow", get(reads::follow_ledger))
+        .route("/v1/latest-head", get(reads::get_latest_head))
         .route("/v1/status", get(reads::get_status))
         .route(OPENAPI_PATH, get(([(CONTENT_TYPE, "application/yaml")], OPENAPI_DOCUMENT)))
         .fallback(HttpError::new(StatusCode::NOT_FOUND, "no such path; see /openapi.yaml"))

@@ -10,12 +10,13 @@ use axum::{Extension, Json};
 use bytes::Bytes;
 use kiravale_proto::v1::{RefusalReason, RejectionReason};
 use kiravale_types::encoding::parse_json;
-use kiravale_types::{CommitCertificate, Request, Role, ValidatorIndex};
+use kiravale_types::{CommitCertificate, Request, ValidatorIndex};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::error::set_retry_after;
 use super::{HandlersState, HttpError};
+use crate::api::authentication::Caller;
 use crate::api::grpc::{encode_refusal, encode_rejection};
 use crate::api::session::{Outcome, Session};
 
@@ -33,16 +34,16 @@ pub(super) enum OutcomeJson {
 
 pub(super) async fn submit_request(
     State(handlers): HandlersState,
-    Extension(role): Extension<Role>,
+    Extension(caller): Extension<Caller>,
     body: Result<Bytes, BytesRejection>,
 ) -> Result<OutcomeJson, HttpError> {
     let requests = [parse_body(&body?)?];
-    Ok(submit_in_order(Session::new(handlers, role), &requests).await.remove(0))
+    Ok(submit_in_order(Session::new(handlers, caller.role), &requests).await.remove(0))
 }
 
 pub(super) async fn submit_batch(
     State(handlers): HandlersState,
-    Extension(role): Extension<Role>,
+    Extension(caller): Extension<Caller>,
     body: Result<Bytes, BytesRejection>,
 ) -> Result<Json<Vec<OutcomeJson>>, HttpError> {
     let requests: Vec<Request> = parse_body(&body?)?;
@@ -52,7 +53,7 @@ pub(super) async fn submit_batch(
             format!("batch has {count} requests, expected at most {MAX_BATCH_REQUEST_COUNT}");
         return Err(HttpError::new(StatusCode::PAYLOAD_TOO_LARGE, message));
     }
-    Ok(Json(submit_in_order(Session::new(handlers, role), &requests).await))
+    Ok(Json(submit_in_order(Session::new(handlers, caller.role), &requests).await))
 }
 
 /// The content type is ignored: `curl --data` declares a form, and there are no cookies to protect.

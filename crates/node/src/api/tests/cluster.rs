@@ -191,6 +191,7 @@ impl FakeValidator {
             ledger: ledger.get_reader(),
             core,
             verification,
+            read_limits: Default::default(),
         });
         let behavior = Mutex::new(LaneBehavior::Order);
         Self { api, behavior, tampering: Arc::default(), lane_request_count: Mutex::new(0) }

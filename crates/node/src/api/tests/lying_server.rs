@@ -146,6 +146,13 @@ impl Ledger for LyingService {
         Ok(responses.map(|stream| stream.map_ok(move |it| alter_range(tampering, it)).boxed()))
     }
 
+    async fn get_latest_head(
+        &self,
+        call: Request<v1::GetLatestHeadRequest>,
+    ) -> Result<Response<v1::EntryRange>> {
+        self.honest.get_latest_head(call).await
+    }
+
     async fn get_status(
         &self,
         call: Request<v1::GetStatusRequest>,
@@ -205,11 +212,11 @@ async fn altered_certificates_are_replaced_by_valid_ones() {
 async fn cached_header_with_forged_votes_yields_the_verified_votes() {
     let cluster = Cluster::start().await;
     let client = cluster.create_client(1);
-    cluster.submit_records(&client, 1).await;
+    let request = cluster.submit_records(&client, 1).await.remove(0).entry.request;
     client.get_head().await.unwrap();
     *cluster.validators[0].tampering.lock() = Some(Tampering::Vote);
-    let certificate = client.select_validator(ValidatorIndex(0)).get_entry(Position(0)).await;
-    certificate.unwrap().unwrap().verify(&cluster.fixture.committee).unwrap();
+    let certificate = client.select_validator(ValidatorIndex(0)).submit_signed(&request).await;
+    certificate.unwrap().verify(&cluster.fixture.committee).unwrap();
 }
 
 #[tokio::test]

@@ -6,6 +6,7 @@ mod failover;
 mod http;
 mod lying_server;
 mod reads;
+mod receipts;
 mod submission;
 mod throughput;
 mod window;

@@ -1,0 +1,224 @@
+//! Verification of read responses against their receipts (T1).
+//!
+//! The verifier rebuilds the receipt from the bytes that arrived. If the signature does not match,
+//! the response proves nothing. If it does, the response is either certified history or evidence.
+
+use std::fmt::Display;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kiravale_proto::v1::lookup_response::Result as LookupResult;
+use kiravale_proto::{decode_digests, v1};
+use kiravale_types::encoding::decode;
+use kiravale_types::receipt::{
+    FalseRead, ReadReceipt, SearchQuery, ServedContent, ServedEntry, ServedRange, ServedSearch,
+    SignedReceipt,
+};
+use kiravale_types::{
+    CertifiedHead, CommitCertificate, DecodeError, Digest, Entry, Header, Position, RequestKey,
+};
+
+use crate::connection::Connection;
+use crate::false_reads::report_false_read;
+use crate::verifier::decode_entry;
+use crate::{EntryRange, Error, RequestOutcome};
+
+/// Verifies the responses of one call. A stream sends each head once, so it remembers the last.
+pub(crate) struct ReadVerifier {
+    connection: Arc<Connection>,
+    /// The newest head that was known when the call started.
+    recent_head: Option<Arc<CertifiedHead>>,
+    recent_hash: Digest,
+    /// The last head as it arrived, which receipts cover.
+    served_head: Option<Arc<CertifiedHead>>,
+    /// The same header with verified votes.
+    verified_head: Option<Arc<CertifiedHead>>,
+}
+
+/// A verified receipt with the head that dates it.
+#[derive(Clone)]
+pub(crate) struct DatedReceipt {
+    pub receipt: SignedReceipt,
+    pub recent_head: Option<Arc<CertifiedHead>>,
+}
+
+/// What a look-up asks for.
+#[derive(Clone, Copy)]
+pub(crate) enum LookupKey {
+    Position(Position),
+    Request(RequestKey),
+}
+
+impl ReadVerifier {
+    pub fn new(connection: Arc<Connection>) -> Self {
+        let consortium = &connection.identity.consortium;
+        let recent_head = consortium.get_newest_head();
+        let recent_hash = match &recent_head {
+            Some(head) => head.votes.body.digest,
+            None => {
+                let committee = consortium.get_committee();
+                Header::new_genesis(committee.get_set_by_number(0).unwrap_or(committee))
+                    .compute_hash()
+            }
+        };
+        Self { connection, recent_head, recent_hash, served_head: None, verified_head: None }
+    }
+
+    /// Returns the field `recent_head` of the request.
+    pub fn encode_recent_head(&self) -> Bytes {
+        Bytes::copy_from_slice(&self.recent_hash.0)
+    }
+
+    /// Returns the header that dates this call's receipts, or `None` for the genesis header.
+    pub fn get_recent_header(&self) -> Option<&Header> {
+        self.recent_head.as_ref().map(|head| &head.header)
+    }
+
+    pub async fn verify_lookup(
+        mut self,
+        response: v1::LookupResponse,
+        key: LookupKey,
+    ) -> Result<(RequestOutcome, DatedReceipt), Error> {
+        let signature = &response.receipt_signature;
+        match response.result.ok_or_else(|| self.build_error("response has no result"))? {
+            LookupResult::Found(message) => {
+                self.decode_head(&message.head)?;
+                let (entry, served) =
+                    decode_certificate(message).map_err(|it| self.build_error(it))?;
+                let merkle_path = served.merkle_path.clone();
+                let receipt = self.verify_receipt(ServedContent::Entry(served), signature).await?;
+                let is_expected = match key {
+                    LookupKey::Position(position) => entry.position == position,
+                    LookupKey::Request(key) => entry.request.get_key() == key,
+                };
+                let head = self.verified_head.clone().filter(|_| is_expected);
+                let head =
+                    head.ok_or_else(|| self.build_error("certificate is for another entry"))?;
+                let certificate = CommitCertificate::new(entry, merkle_path, head);
+                Ok((RequestOutcome::Committed(certificate), receipt))
+            }
+            LookupResult::AbsentAtHead(head) => {
+                self.decode_head(&head)?;
+                let end = Position(self.get_entry_count());
+                let content = match key {
+                    LookupKey::Position(position) if position < end => {
+                        let cause =
+                            format!("position {position} is reported absent below the head");
+                        return Err(self.build_error(cause));
+                    }
+                    LookupKey::Position(_) => ServedContent::Head,
+                    LookupKey::Request(key) => ServedContent::Search(ServedSearch::new_empty(
+                        SearchQuery::Request(key),
+                        end,
+                    )),
+                };
+                let receipt = self.verify_receipt(content, signature).await?;
+                Ok((RequestOutcome::Absent(self.verified_head), receipt))
+            }
+        }
+    }
+
+    /// Verifies a range that starts at `start`. With `expects_entries`, it may be empty only if the
+    /// head does not cover `start`; without, it must be empty.
+    pub async fn verify_range(
+        &mut self,
+        message: v1::EntryRange,
+        start: Position,
+        expects_entries: bool,
+    ) -> Result<EntryRange, Error> {
+        self.decode_head(&message.head)?;
+        let decode_content = || -> Result<_, DecodeError> {
+            let mut entries = Vec::with_capacity(message.entries.len());
+            for (index, entry) in (0..).zip(message.entries) {
+                let position = start.0.saturating_add(index);
+                entries.push(decode_entry(
+                    position,
+                    entry.height,
+                    entry.timestamp_ms,
+                    entry.request,
+                )?);
+            }
+            let content = match (entries.as_slice(), decode_digests(&message.range_proof)?) {
+                ([], _) => ServedContent::Head,
+                (entries, proof) => {
+                    ServedContent::Range(ServedRange::hash_entries(start, entries, proof))
+                }
+            };
+            Ok((entries, content))
+        };
+        let (entries, content) = decode_content().map_err(|cause| self.build_error(cause))?;
+        self.verify_receipt(content, &message.receipt_signature).await?;
+        if entries.is_empty() == (expects_entries && start.0 < self.get_entry_count()) {
+            let cause = format!("range from position {start} has {} entries", entries.len());
+            return Err(self.build_error(cause));
+        }
+        Ok(EntryRange { entries, head: self.verified_head.clone() })
+    }
+
+    /// Verifies that the server signed `content` under the last head, and that both are certified.
+    async fn verify_receipt(
+        &mut self,
+        content: ServedContent,
+        signature: &[u8],
+    ) -> Result<DatedReceipt, Error> {
+        let identity = self.connection.identity.clone();
+        let receipt = SignedReceipt {
+            body: ReadReceipt {
+                recent_head: self.recent_hash,
+                head: self.served_head.clone(),
+                content,
+            },
+            signer: self.connection.get_server_key()?,
+            signature: signature
+                .try_into()
+                .map_err(|_| self.build_error("response has no receipt"))?,
+        };
+        if !receipt.verify_signature(identity.consortium.get_committee().get_ledger_id()) {
+            return Err(self.build_error("receipt does not match the response"));
+        }
+        if let Some(observer) = &identity.config.read_observer {
+            observer.observe_receipt(&receipt);
+        }
+        let dated = DatedReceipt { receipt, recent_head: self.recent_head.clone() };
+        match self.verify_body(&dated.receipt.body).await {
+            Ok(()) => Ok(dated),
+            Err(cause) => {
+                let read = FalseRead::from(dated.receipt);
+                let report = report_false_read(&self.connection, read, dated.recent_head);
+                Err(Box::pin(report).await.unwrap_or_else(|| self.build_error(cause)))
+            }
+        }
+    }
+
+    async fn verify_body(&mut self, receipt: &ReadReceipt) -> Result<(), String> {
+        receipt.verify_content().map_err(|fault| fault.to_string())?;
+        if let (Some(head), None) = (&self.served_head, &self.verified_head) {
+            let verification = self.connection.identity.consortium.verify_decoded_head(head);
+            self.verified_head = Some(verification.await.map_err(|error| error.to_string())?);
+        }
+        Ok(())
+    }
+
+    fn decode_head(&mut self, bytes: &[u8]) -> Result<(), Error> {
+        if !bytes.is_empty() {
+            self.served_head = Some(decode(bytes).map_err(|cause| self.build_error(cause))?);
+            self.verified_head = None;
+        }
+        Ok(())
+    }
+
+    fn get_entry_count(&self) -> u64 {
+        self.served_head.as_ref().map_or(0, |head| head.header.entry_count)
+    }
+
+    fn build_error(&self, cause: impl Display) -> Error {
+        Error::new_invalid_response(self.connection.validator, cause)
+    }
+}
+
+fn decode_certificate(message: v1::Certificate) -> Result<(Entry, ServedEntry), DecodeError> {
+    let entry =
+        decode_entry(message.position, message.height, message.timestamp_ms, message.request)?;
+    let served = ServedEntry::hash_entry(&entry, decode_digests(&message.merkle_path)?);
+    Ok((entry, served))
+}

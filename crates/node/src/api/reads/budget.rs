@@ -1,0 +1,197 @@
+//! The read budget: a rate for each key, and one for all keys together.
+//!
+//! A read reserves the most that it can cost and refunds the rest. Each key waits for one
+//! reservation at a time, so the keys share the total evenly however many calls they make.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kiravale_types::PublicKey;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep_until};
+
+use crate::config::ReadLimits;
+
+/// The unused time that a budget saves for a later burst.
+const BURST_DURATION: Duration = Duration::from_millis(250);
+
+pub(super) struct ReadBudget {
+    limits: ReadLimits,
+    total: Arc<RateLimiter>,
+    /// Only registered keys reach this table.
+    keys: Mutex<HashMap<PublicKey, Arc<KeyBudget>>>,
+}
+
+/// Whether a read also counts against the total.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum ReadClass {
+    Bulk,
+    /// Challenges, head queries and the look-ups of retries, which auditors must not starve.
+    Essential,
+}
+
+/// Bytes that a read may serve. Dropping it refunds nothing.
+pub(super) struct Reservation {
+    limiters: Vec<Arc<RateLimiter>>,
+    byte_count: u64,
+}
+
+struct KeyBudget {
+    limiter: Arc<RateLimiter>,
+    /// Held while a bulk read waits.
+    bulk_queue: tokio::sync::Mutex<()>,
+    /// Held while an essential read waits.
+    essential_queue: tokio::sync::Mutex<()>,
+}
+
+struct RateLimiter {
+    bytes_per_s: f64,
+    /// The time at which all reservations so far are paid for.
+    available_at: Mutex<Instant>,
+}
+
+impl ReadBudget {
+    pub fn new(limits: ReadLimits) -> Self {
+        Self { limits, total: RateLimiter::new(limits.total_mbit_s.get()), keys: Mutex::default() }
+    }
+
+    /// Waits until `key` may read `byte_count` bytes. A cancelled wait reserves nothing.
+    pub async fn reserve_bytes(
+        &self,
+        key: PublicKey,
+        class: ReadClass,
+        byte_count: u64,
+    ) -> Reservation {
+        let budget = self.get_key_budget(key);
+        let mut limiters = vec![budget.limiter.clone()];
+        let _queue = match class {
+            ReadClass::Essential => budget.essential_queue.lock().await,
+            ReadClass::Bulk => {
+                limiters.push(self.total.clone());
+                budget.bulk_queue.lock().await
+            }
+        };
+        // Until the function returns, dropping `pending` refunds everything.
+        let mut pending = PendingReservation(Reservation { limiters: Vec::new(), byte_count });
+        for limiter in limiters {
+            let start = limiter.reserve_bytes(byte_count);
+            pending.0.limiters.push(limiter);
+            if start > Instant::now() {
+                sleep_until(start).await;
+            }
+        }
+        Reservation { limiters: std::mem::take(&mut pending.0.limiters), byte_count }
+    }
+
+    fn get_key_budget(&self, key: PublicKey) -> Arc<KeyBudget> {
+        let create_budget = || KeyBudget {
+            limiter: RateLimiter::new(self.limits.key_mbit_s.get()),
+            bulk_queue: Default::default(),
+            essential_queue: Default::default(),
+        };
+        self.keys.lock().entry(key).or_insert_with(|| Arc::new(create_budget())).clone()
+    }
+}
+
+impl Reservation {
+    /// Refunds what exceeds `used_bytes`.
+    pub fn refund_unused(&mut self, used_bytes: u64) {
+        let unused_bytes = self.byte_count.saturating_sub(used_bytes);
+        self.byte_count -= unused_bytes;
+        for limiter in &self.limiters {
+            *limiter.available_at.lock() -= limiter.get_duration(unused_bytes);
+        }
+    }
+}
+
+struct PendingReservation(Reservation);
+
+impl Drop for PendingReservation {
+    fn drop(&mut self) {
+        self.0.refund_unused(0);
+    }
+}
+
+impl RateLimiter {
+    fn new(mbit_s: u32) -> Arc<Self> {
+        let available_at = Mutex::new(Instant::now() - BURST_DURATION);
+        Arc::new(Self { bytes_per_s: f64::from(mbit_s) * 1e6 / 8.0, available_at })
+    }
+
+    /// Returns the time at which the read may start.
+    fn reserve_bytes(&self, byte_count: u64) -> Instant {
+        let mut available_at = self.available_at.lock();
+        let start = (*available_at).max(Instant::now() - BURST_DURATION);
+        *available_at = start + self.get_duration(byte_count);
+        start
+    }
+
+    fn get_duration(&self, byte_count: u64) -> Duration {
+        Duration::from_secs_f64(byte_count as f64 / self.bytes_per_s)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+    use tokio::time::timeout;
+
+    use super::*;
+
+    const MEGABYTE: u64 = 1_000_000;
+    const KEYS: [PublicKey; 3] = [PublicKey([0; 32]), PublicKey([1; 32]), PublicKey([2; 32])];
+
+    /// 10 MB/s for a key, and 15 MB/s in total.
+    fn create_budget() -> ReadBudget {
+        let (key_mbit_s, total_mbit_s) = (80.try_into().unwrap(), 120.try_into().unwrap());
+        ReadBudget::new(ReadLimits { key_mbit_s, total_mbit_s })
+    }
+
+    /// Returns the megabytes that `call_count` concurrent loops read in 10 s.
+    async fn read_megabytes(
+        budget: &ReadBudget,
+        key: PublicKey,
+        class: ReadClass,
+        call_count: usize,
+    ) -> u64 {
+        let total = Mutex::new(0);
+        let read_forever = async |_| loop {
+            budget.reserve_bytes(key, class, 2 * MEGABYTE).await.refund_unused(MEGABYTE);
+            *total.lock() += 1;
+        };
+        let _ = timeout(Duration::from_secs(10), join_all((0..call_count).map(read_forever))).await;
+        total.into_inner()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn one_key_reads_at_its_own_rate() {
+        let megabytes = read_megabytes(&create_budget(), KEYS[0], ReadClass::Bulk, 64).await;
+        assert!((98..=104).contains(&megabytes), "{megabytes}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn keys_share_the_total_evenly_and_essential_reads_are_exempt() {
+        let budget = create_budget();
+        let (concurrent, sequential, essential) = tokio::join!(
+            read_megabytes(&budget, KEYS[0], ReadClass::Bulk, 64),
+            read_megabytes(&budget, KEYS[1], ReadClass::Bulk, 1),
+            read_megabytes(&budget, KEYS[2], ReadClass::Essential, 1),
+        );
+        assert!((145..=156).contains(&(concurrent + sequential)), "{concurrent} + {sequential}");
+        assert!(concurrent.abs_diff(sequential) <= 6, "{concurrent} and {sequential}");
+        assert!((98..=104).contains(&essential), "{essential}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn cancelled_waits_cost_nothing() {
+        let (budget, start) = (create_budget(), Instant::now());
+        budget.reserve_bytes(KEYS[0], ReadClass::Bulk, 10 * MEGABYTE).await;
+        for _ in 0..100 {
+            let wait = budget.reserve_bytes(KEYS[0], ReadClass::Bulk, 10 * MEGABYTE);
+            assert!(timeout(Duration::from_millis(1), wait).await.is_err());
+        }
+        budget.reserve_bytes(KEYS[0], ReadClass::Bulk, 1).await;
+        assert!(start.elapsed() <= Duration::from_secs(1));
+    }
+}

@@ -1,0 +1,115 @@
+//! The Byzantine behaviors `serve_false_history` and `split_view`: reads return entries that are
+//! not certified history, with a receipt that matches them.
+
+use std::fs::OpenOptions;
+use std::io::Write;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use kiravale_types::receipt::{ReadReceipt, ServedContent, ServedEntry, ServedRange};
+use kiravale_types::{Digest, Entry, Position, PublicKey, Request};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+/// The shortest time between two lines of the log.
+const LOG_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Which reads a validator falsifies.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FalseHistorySettings {
+    /// The first position at which the served history diverges.
+    pub start: Position,
+    /// The callers that get the false history, or `None` for all.
+    pub readers: Option<Vec<PublicKey>>,
+    /// A file to which it appends the time of false responses, in microseconds since the Unix
+    /// epoch, one per line.
+    pub log_path: Option<PathBuf>,
+}
+
+#[derive(Default)]
+pub(in crate::api) struct FalseHistory(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    settings: Option<FalseHistorySettings>,
+    response_count: usize,
+    logged_at: Option<Instant>,
+}
+
+impl FalseHistory {
+    pub fn set_settings(&self, settings: Option<FalseHistorySettings>) {
+        self.0.lock().settings = settings;
+    }
+
+    /// Alters the last entry, if it is past the divergence. It cycles through a changed payload,
+    /// a changed payload with its digest recomputed, and the latter under a changed root.
+    pub fn falsify(
+        &self,
+        caller: &PublicKey,
+        mut entries: Vec<Entry>,
+        mut receipt: ReadReceipt,
+    ) -> (Vec<Entry>, ReadReceipt) {
+        let last_position = entries.last().map(|entry| entry.position);
+        let Some(variant) = self.0.lock().start_response(caller, last_position) else {
+            return (entries, receipt);
+        };
+        let entry = entries.last_mut().expect("it has a position");
+        entry.request = alter_payload(&entry.request, variant % 3 > 0);
+        let rehash_entry = |served: &mut ServedEntry| {
+            let entry = entries.last().expect("it has a position");
+            *served = ServedEntry::hash_entry(entry, std::mem::take(&mut served.merkle_path));
+        };
+        match &mut receipt.content {
+            ServedContent::Head => {}
+            ServedContent::Entry(served) => rehash_entry(served),
+            ServedContent::Search(search) => search.entries.last_mut().map_or((), rehash_entry),
+            ServedContent::Range(range) => {
+                *range = ServedRange::hash_entries(range.start, &entries, range.proof.clone());
+            }
+        }
+        if let (2, Some(head)) = (variant % 3, &mut receipt.head) {
+            let header = &mut Arc::make_mut(head).header;
+            header.tree_root = Digest::hash_bytes(&header.tree_root.0);
+        }
+        (entries, receipt)
+    }
+}
+
+impl State {
+    /// Returns the number of earlier false responses, if this one is to be false.
+    fn start_response(&mut self, caller: &PublicKey, position: Option<Position>) -> Option<usize> {
+        let settings = self.settings.as_ref()?;
+        let is_affected = settings.readers.as_ref().is_none_or(|keys| keys.contains(caller));
+        if !is_affected || position? < settings.start {
+            return None;
+        }
+        if let Some(path) = &settings.log_path
+            && self.logged_at.is_none_or(|time| time.elapsed() >= LOG_INTERVAL)
+        {
+            self.logged_at = Some(Instant::now());
+            let now_us = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros();
+            let file = OpenOptions::new().create(true).append(true).open(path);
+            let line = format!("{now_us}\n");
+            if let Err(error) = file.and_then(|mut file| file.write_all(line.as_bytes())) {
+                tracing::error!(%error, "cannot log a false response");
+            }
+        }
+        self.response_count += 1;
+        Some(self.response_count - 1)
+    }
+}
+
+fn alter_payload(request: &Request, recomputes_digest: bool) -> Request {
+    let (mut envelope, mut payload) = (request.to_envelope(), request.get_payload().to_vec());
+    match payload.first_mut() {
+        Some(byte) => *byte ^= 1,
+        None => payload.push(0),
+    }
+    envelope.payload_length = payload.len() as u32;
+    if recomputes_digest {
+        envelope.payload_digest = Digest::hash_bytes(&payload);
+    }
+    Request::assemble(&envelope, &request.get_signature(), &payload).expect("the lengths match")
+}

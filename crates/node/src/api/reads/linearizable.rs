@@ -1,0 +1,42 @@
+//! One validator's answer to a linearizable head query (T5).
+
+use kiravale_consensus::Phase;
+use kiravale_types::Header;
+use tokio::time::{Instant, timeout};
+
+use super::budget::ReadClass;
+use super::{
+    FRESH_HEAD_RETRY_INTERVAL, FRESH_HEAD_TIMEOUT, Handlers, ReadCall, ReadError, ReadResponse,
+    Reading,
+};
+
+impl Handlers {
+    /// Returns the head once it covers every vote that had left when the call arrived. The core
+    /// publishes its status before a vote's fsync returns, so the status names each such vote.
+    pub(in crate::api) async fn get_latest_head(
+        &self,
+        call: ReadCall,
+    ) -> Result<ReadResponse, ReadError> {
+        self.reserve_call(call, ReadClass::Essential, 0).await?;
+        let status = self.context.core.get_status();
+        if status.phase != Phase::Voting {
+            return Err(ReadError::NotLinearizable);
+        }
+        let genesis_hash = Header::new_genesis(&self.context.committee).compute_hash();
+        let deadline = Instant::now() + FRESH_HEAD_TIMEOUT;
+        let mut head_changes = self.head_changes.subscribe();
+        loop {
+            let head = self.context.ledger.get_head();
+            if status.read_barrier.is_covered_by(head.as_deref(), &genesis_hash) {
+                return self.sign_reading(call, Reading::from_head(head));
+            }
+            if Instant::now() >= deadline {
+                return Err(ReadError::NotLinearizable);
+            }
+            // If the vote's block was abandoned, only a later block shows that.
+            if timeout(FRESH_HEAD_RETRY_INTERVAL, head_changes.changed()).await.is_err() {
+                self.context.core.request_fresh_head();
+            }
+        }
+    }
+}

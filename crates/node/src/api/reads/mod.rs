@@ -1,0 +1,362 @@
+//! Reads of certified history. Each passes the budget, runs off the API thread, and returns with
+//! a signed receipt (T1). A reader that is slow only delays itself.
+
+mod budget;
+#[cfg(any(test, feature = "fault-injection"))]
+pub(crate) mod false_history;
+mod linearizable;
+mod threads;
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::Stream;
+use kiravale_consensus::Phase;
+use kiravale_ledger::LedgerReader;
+use kiravale_types::limits::MAX_REQUEST_BYTES;
+use kiravale_types::receipt::{
+    ReadReceipt, SearchQuery, ServedContent, ServedEntry, ServedRange, ServedSearch, SignedReceipt,
+};
+use kiravale_types::{
+    CertifiedHead, CommitCertificate, Digest, Entry, Position, RequestKey, Role, Timestamp,
+};
+use tokio::time::{Instant, sleep, timeout};
+
+use self::budget::{ReadBudget, ReadClass, Reservation};
+use self::threads::ReadThreads;
+use super::Handlers;
+use super::authentication::Caller;
+use crate::config::ReadLimits;
+
+/// The request bytes of one range, which holds at least one entry.
+const MAX_RANGE_BYTES: u64 = 1 << 20;
+/// What a response costs besides its entries: about the CPU time of its proof and signature.
+const RESPONSE_COST_BYTES: u64 = 32 << 10;
+/// A call that waits this long for its budget is refused. A stream waits without a limit.
+const BUDGET_TIMEOUT: Duration = Duration::from_secs(1);
+/// The shortest time between two responses to a follower that has reached the head.
+const FOLLOW_INTERVAL: Duration = Duration::from_millis(50);
+/// How long a query waits for a later head (R3, T5).
+const FRESH_HEAD_TIMEOUT: Duration = Duration::from_secs(3);
+/// The core limits the rate of empty blocks, so the request for one is repeated.
+const FRESH_HEAD_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The resources of reads.
+pub(super) struct ReadResources {
+    budget: ReadBudget,
+    threads: ReadThreads,
+    #[cfg(any(test, feature = "fault-injection"))]
+    pub false_history: false_history::FalseHistory,
+}
+
+/// Who reads, and the hash that dates the receipts.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct ReadCall {
+    pub caller: Caller,
+    pub recent_head: Digest,
+}
+
+/// The served entries. The receipt holds their head and their proofs.
+pub(super) struct ReadResponse {
+    pub entries: Vec<Entry>,
+    pub receipt: SignedReceipt,
+}
+
+/// A reason to read later or from another validator.
+#[derive(Debug, thiserror::Error)]
+pub(super) enum ReadError {
+    #[error("validator is starting")]
+    Starting,
+    #[error("validator cannot read its ledger")]
+    Storage,
+    #[error("validator has lost state, or its last vote is not committed yet")]
+    NotLinearizable,
+    #[error("the read budget is exhausted")]
+    OverBudget,
+}
+
+/// A response before it is signed.
+struct Reading {
+    head: Option<Arc<CertifiedHead>>,
+    entries: Vec<Entry>,
+    content: ServedContent,
+}
+
+impl ReadResources {
+    pub fn new(limits: ReadLimits) -> Self {
+        Self {
+            budget: ReadBudget::new(limits),
+            threads: ReadThreads::new(),
+            #[cfg(any(test, feature = "fault-injection"))]
+            false_history: Default::default(),
+        }
+    }
+}
+
+impl ReadResponse {
+    /// Returns the served head, or `None` at height 0.
+    pub fn get_head(&self) -> Option<&Arc<CertifiedHead>> {
+        self.receipt.body.head.as_ref()
+    }
+
+    /// Returns the result of a look-up, or `None` if it found nothing.
+    pub fn build_certificate(&self) -> Option<CommitCertificate> {
+        let ServedContent::Entry(served) = &self.receipt.body.content else { return None };
+        let (entry, head) = (self.entries.first()?.clone(), self.get_head()?.clone());
+        Some(CommitCertificate::new(entry, served.merkle_path.clone(), head))
+    }
+
+    /// Returns the proof of a range, which is empty if it has no entry.
+    pub fn get_range_proof(&self) -> &[Digest] {
+        match &self.receipt.body.content {
+            ServedContent::Range(range) => &range.proof,
+            _ => &[],
+        }
+    }
+}
+
+impl Handlers {
+    /// Looks up `key`. If it is absent and `expires_at` has passed, this waits for a later head.
+    pub(super) async fn get_outcome(
+        &self,
+        call: ReadCall,
+        key: RequestKey,
+        expires_at: Option<Timestamp>,
+    ) -> Result<ReadResponse, ReadError> {
+        let class = match call.caller.role {
+            Role::Auditor => ReadClass::Bulk,
+            _ => ReadClass::Essential,
+        };
+        let mut reservation = self.reserve_call(call, class, MAX_REQUEST_BYTES as u64).await?;
+        let deadline = Instant::now() + FRESH_HEAD_TIMEOUT;
+        let passed_expiry = expires_at.filter(|&time| time < Timestamp::read_system_clock());
+        let mut head_changes = self.head_changes.subscribe();
+        loop {
+            let reading = self.find_request(key, class).await?;
+            reservation.refund_unused(reading.count_cost_bytes());
+            let head_time = reading.head.as_ref().map(|head| head.header.timestamp);
+            let is_final =
+                !reading.entries.is_empty() || passed_expiry.is_none() || head_time > passed_expiry;
+            if is_final || Instant::now() >= deadline {
+                return self.sign_reading(call, reading);
+            }
+            self.context.core.request_fresh_head();
+            let _ = timeout(FRESH_HEAD_RETRY_INTERVAL, head_changes.changed()).await;
+        }
+    }
+
+    pub(super) async fn get_entry(
+        &self,
+        call: ReadCall,
+        position: Position,
+    ) -> Result<ReadResponse, ReadError> {
+        let class = call.get_class();
+        let reservation = self.reserve_call(call, class, MAX_REQUEST_BYTES as u64).await?;
+        let read = move |ledger: &LedgerReader, head: &Arc<CertifiedHead>| {
+            let certificate = ledger.read_certificate(position, head)?;
+            Ok(certificate.map_or_else(|| Reading::from_head(Some(head.clone())), Reading::from))
+        };
+        self.serve_read(call, class, reservation, read).await
+    }
+
+    pub(super) async fn read_range(
+        &self,
+        call: ReadCall,
+        start: Position,
+        max_count: u64,
+    ) -> Result<ReadResponse, ReadError> {
+        let wait = self.reserve_range(call, max_count);
+        let reservation = timeout(BUDGET_TIMEOUT, wait).await.map_err(|_| ReadError::OverBudget)?;
+        self.serve_range(call, reservation, start, max_count).await
+    }
+
+    /// Yields the head whenever it advances and, with `start`, every entry from there. A range is
+    /// read only when the consumer asks for it, so nothing is queued for a slow one.
+    pub(super) fn follow_ledger(
+        self: Arc<Self>,
+        call: ReadCall,
+        start: Option<Position>,
+    ) -> impl Stream<Item = Result<ReadResponse, ReadError>> {
+        let max_count = if start.is_some() { u64::MAX } else { 0 };
+        let state = (self.head_changes.subscribe(), self, start.unwrap_or_default(), true);
+        futures::stream::try_unfold(state, move |state| async move {
+            let (mut head_changes, handlers, position, is_behind) = state;
+            if !is_behind {
+                sleep(FOLLOW_INTERVAL).await;
+                head_changes.changed().await.expect("`handlers` holds the sender");
+            }
+            let reservation = handlers.reserve_range(call, max_count).await;
+            head_changes.mark_unchanged();
+            let response = handlers.serve_range(call, reservation, position, max_count).await?;
+            let position = Position(position.0 + response.entries.len() as u64);
+            let head = response.get_head();
+            let is_behind =
+                max_count > 0 && head.is_some_and(|it| position.0 < it.header.entry_count);
+            Ok(Some((response, (head_changes, handlers, position, is_behind))))
+        })
+    }
+
+    /// With `is_cached`, the read needs no disk and runs on the calling thread.
+    pub(super) async fn read_certificate(
+        &self,
+        position: Position,
+        head: Arc<CertifiedHead>,
+        is_cached: bool,
+    ) -> Result<Option<CommitCertificate>, ReadError> {
+        if is_cached {
+            return Ok(self.context.ledger.read_certificate(position, &head)?);
+        }
+        let ledger = self.context.ledger.clone();
+        let read = move || ledger.read_certificate(position, &head);
+        Ok(self.reads.threads.run_read(ReadClass::Essential, read).await?)
+    }
+
+    async fn reserve_range(&self, call: ReadCall, max_count: u64) -> Reservation {
+        let class = if max_count == 0 { ReadClass::Essential } else { call.get_class() };
+        let max_bytes = max_count.saturating_mul(MAX_REQUEST_BYTES as u64).min(MAX_RANGE_BYTES);
+        self.reads
+            .budget
+            .reserve_bytes(call.caller.key, class, RESPONSE_COST_BYTES + max_bytes)
+            .await
+    }
+
+    async fn serve_range(
+        &self,
+        call: ReadCall,
+        reservation: Reservation,
+        start: Position,
+        max_count: u64,
+    ) -> Result<ReadResponse, ReadError> {
+        if max_count == 0 {
+            return self.sign_reading(call, Reading::from_head(self.get_served_head()?));
+        }
+        let read = move |ledger: &LedgerReader, head: &Arc<CertifiedHead>| {
+            let range = ledger.read_range(start, max_count, MAX_RANGE_BYTES, &head.header)?;
+            let content = match range.entries.as_slice() {
+                [] => ServedContent::Head,
+                entries => {
+                    ServedContent::Range(ServedRange::hash_entries(start, entries, range.proof))
+                }
+            };
+            Ok(Reading { head: Some(head.clone()), entries: range.entries, content })
+        };
+        self.serve_read(call, call.get_class(), reservation, read).await
+    }
+
+    async fn find_request(&self, key: RequestKey, class: ReadClass) -> Result<Reading, ReadError> {
+        let query = SearchQuery::Request(key);
+        let Some(head) = self.get_served_head()? else {
+            return Ok(Reading::from_absence(None, query));
+        };
+        #[cfg(any(test, feature = "fault-injection"))]
+        if self.false_replies.is_enabled() {
+            return Ok(Reading::from_absence(Some(head), query));
+        }
+        let ledger = self.context.ledger.clone();
+        let read = move || match ledger.find_request(&key, &head.header)? {
+            Some(position) => {
+                ledger.read_certificate(position, &head)?.map(Reading::from).ok_or_else(|| {
+                    io::Error::other(format!("index names position {position}, beyond the head"))
+                })
+            }
+            None => Ok(Reading::from_absence(Some(head), query)),
+        };
+        Ok(self.reads.threads.run_read(class, read).await?)
+    }
+
+    async fn reserve_call(
+        &self,
+        call: ReadCall,
+        class: ReadClass,
+        max_bytes: u64,
+    ) -> Result<Reservation, ReadError> {
+        let byte_count = RESPONSE_COST_BYTES + max_bytes;
+        let reservation = self.reads.budget.reserve_bytes(call.caller.key, class, byte_count);
+        timeout(BUDGET_TIMEOUT, reservation).await.map_err(|_| ReadError::OverBudget)
+    }
+
+    /// Runs `read` under the served head, unless the ledger is empty.
+    async fn serve_read(
+        &self,
+        call: ReadCall,
+        class: ReadClass,
+        mut reservation: Reservation,
+        read: impl FnOnce(&LedgerReader, &Arc<CertifiedHead>) -> io::Result<Reading> + Send + 'static,
+    ) -> Result<ReadResponse, ReadError> {
+        let reading = match self.get_served_head()? {
+            None => Reading::from_head(None),
+            Some(head) => {
+                let ledger = self.context.ledger.clone();
+                self.reads.threads.run_read(class, move || read(&ledger, &head)).await?
+            }
+        };
+        reservation.refund_unused(reading.count_cost_bytes());
+        self.sign_reading(call, reading)
+    }
+
+    /// Verifies the proofs once more, so that no defect of the ledger makes this validator sign
+    /// evidence against itself (T3).
+    fn sign_reading(&self, call: ReadCall, reading: Reading) -> Result<ReadResponse, ReadError> {
+        let Reading { head, entries, content } = reading;
+        let receipt = ReadReceipt { recent_head: call.recent_head, head, content };
+        receipt.verify_content().map_err(io::Error::other)?;
+        #[cfg(any(test, feature = "fault-injection"))]
+        let (entries, receipt) =
+            self.reads.false_history.falsify(&call.caller.key, entries, receipt);
+        let receipt = receipt.sign(self.context.committee.get_ledger_id(), &self.context.key);
+        Ok(ReadResponse { entries, receipt })
+    }
+
+    /// A starting validator may hold an old backup, so it serves nothing (D3).
+    fn get_served_head(&self) -> Result<Option<Arc<CertifiedHead>>, ReadError> {
+        match self.context.core.get_status().phase {
+            Phase::Starting => Err(ReadError::Starting),
+            Phase::Rejoining | Phase::Voting => Ok(self.context.ledger.get_head()),
+        }
+    }
+}
+
+impl ReadCall {
+    /// Challenges are essential: auditors that exhaust the total must not make them fail.
+    fn get_class(&self) -> ReadClass {
+        match self.caller.role {
+            Role::Validator(_) => ReadClass::Essential,
+            _ => ReadClass::Bulk,
+        }
+    }
+}
+
+impl Reading {
+    fn from_head(head: Option<Arc<CertifiedHead>>) -> Self {
+        Self { head, entries: Vec::new(), content: ServedContent::Head }
+    }
+
+    fn from_absence(head: Option<Arc<CertifiedHead>>, query: SearchQuery) -> Self {
+        let end = Position(head.as_ref().map_or(0, |head| head.header.entry_count));
+        let content = ServedContent::Search(ServedSearch::new_empty(query, end));
+        Self { content, ..Self::from_head(head) }
+    }
+
+    fn count_cost_bytes(&self) -> u64 {
+        let entry_bytes = self.entries.iter().map(|entry| entry.request.as_bytes().len() as u64);
+        RESPONSE_COST_BYTES + entry_bytes.sum::<u64>()
+    }
+}
+
+/// The ledger has verified the payload, so the served leaf is the leaf.
+impl From<CommitCertificate> for Reading {
+    fn from(CommitCertificate { entry, merkle_path, head, .. }: CommitCertificate) -> Self {
+        let leaf = entry.compute_leaf_hash();
+        let served = ServedEntry { position: entry.position, leaf, merkle_path };
+        Self { head: Some(head), entries: vec![entry], content: ServedContent::Entry(served) }
+    }
+}
+
+/// The cause can name local paths, so it is logged and not sent.
+impl From<io::Error> for ReadError {
+    fn from(error: io::Error) -> Self {
+        tracing::error!(%error, "cannot read the ledger for a client");
+        Self::Storage
+    }
+}
