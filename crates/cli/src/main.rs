@@ -9,13 +9,13 @@ mod signals;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use clap::Parser;
+use clap::{CommandFactory, Parser};
 use kiravale_harness::bench::{BenchOptions, run_bench};
 use tokio::runtime::Builder;
 
 use commands::{
-    demo, describe, devnet, genesis, get, init, keygen, reconstruct_log, run, status, submit,
-    verify,
+    completions, demo, describe, devnet, genesis, get, init, keygen, reconstruct_log, run, sign,
+    status, submit, token, verify,
 };
 
 const MAX_WORKER_COUNT: usize = 8;
@@ -43,6 +43,10 @@ enum Command {
     ReconstructLog(reconstruct_log::Arguments),
     /// Sign and submit a record or a file of records, and wait for the commit certificates
     Submit(submit::Arguments),
+    /// Sign a record and print it as the body of an HTTP submission
+    Sign(sign::Arguments),
+    /// Print an access token for HTTP or gRPC calls to one validator
+    Token(token::Arguments),
     /// Read and verify one entry, by position or by request id
     Get(get::Arguments),
     /// Show the state that each validator reports
@@ -55,6 +59,8 @@ enum Command {
     Demo(demo::Arguments),
     /// Run a workload on a local cluster and check the recorded history
     Bench(BenchOptions),
+    /// Print a shell completion script
+    Completions(completions::Arguments),
 }
 
 fn main() -> ExitCode {
@@ -76,12 +82,17 @@ fn execute_command(command: Command) -> Result<()> {
         Command::Run(arguments) => run::run_validator(&arguments),
         Command::ReconstructLog(arguments) => reconstruct_log::reconstruct_log(&arguments),
         Command::Submit(arguments) => run_parallel(submit::submit_record(&arguments)),
+        Command::Sign(arguments) => sign::print_signed_request(&arguments),
+        Command::Token(arguments) => token::print_token(&arguments),
         Command::Get(arguments) => run_async(get::get_record(&arguments)),
         Command::Status(arguments) => run_async(status::print_statuses(&arguments)),
         Command::Verify(arguments) => verify::verify_certificate(&arguments),
         Command::Devnet(arguments) => run_async(devnet::run_devnet(&arguments)),
         Command::Demo(arguments) => run_async(demo::run_demo(&arguments)),
         Command::Bench(options) => run_bench(&options, &find_executable()?),
+        Command::Completions(arguments) => {
+            completions::print_completions(&arguments, Command::command())
+        }
     }
 }
 

@@ -12,12 +12,18 @@ use super::GenesisArgument;
 use crate::signals::StopSignals;
 
 #[derive(clap::Args)]
-pub struct ConnectionArguments {
+pub struct CredentialArguments {
     #[command(flatten)]
     genesis: GenesisArgument,
     /// A private key file whose public key is in the genesis file
     #[arg(long, value_name = "FILE", env = "KIRAVALE_KEY")]
     key: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub struct ConnectionArguments {
+    #[command(flatten)]
+    credentials: CredentialArguments,
     /// The index of the validator to call. `submit` sends to it first; `get` and `status` ask only it
     #[arg(long, value_name = "INDEX")]
     validator: Option<u16>,
@@ -38,11 +44,16 @@ pub struct Connection {
     key: Arc<SecretKey>,
 }
 
+impl CredentialArguments {
+    pub fn read_credentials(&self) -> Result<(Arc<Consortium>, Arc<SecretKey>)> {
+        Ok((Consortium::new(self.genesis.read_genesis()?), Arc::new(super::read_key(&self.key)?)))
+    }
+}
+
 impl ConnectionArguments {
     /// Reads the files. The client connects at its first call.
     pub fn open_connection(&self) -> Result<Connection> {
-        let consortium = Consortium::new(self.genesis.read_genesis()?);
-        let key = Arc::new(super::read_key(&self.key)?);
+        let (consortium, key) = self.credentials.read_credentials()?;
         let validator = self.validator.map(ValidatorIndex);
         if let Some(index) = validator {
             let committee = consortium.get_committee();
@@ -55,7 +66,7 @@ impl ConnectionArguments {
         let public_key = key.get_public_key();
         let config = ClientConfig { home: validator, ..ClientConfig::default() };
         let client = Client::new(consortium.clone(), key.clone(), config.clone())
-            .with_context(|| format!("cannot use key file {:?}", self.key))?;
+            .with_context(|| format!("cannot use key file {:?}", self.credentials.key))?;
         let timeout = Duration::from_secs(self.timeout_s);
         Ok(Connection { client, public_key, validator, timeout, config, consortium, key })
     }

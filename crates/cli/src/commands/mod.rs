@@ -1,5 +1,6 @@
 //! One module per subcommand, and the arguments that several of them share.
 
+pub mod completions;
 mod connection;
 pub mod demo;
 pub mod describe;
@@ -10,8 +11,10 @@ pub mod init;
 pub mod keygen;
 pub mod reconstruct_log;
 pub mod run;
+pub mod sign;
 pub mod status;
 pub mod submit;
+pub mod token;
 pub mod verify;
 
 use std::path::{Path, PathBuf};

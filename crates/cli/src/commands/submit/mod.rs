@@ -66,7 +66,8 @@ pub async fn submit_record(arguments: &Arguments) -> Result<()> {
         unreachable!("--kind and --trade-id are required without --file")
     };
     let request_id = arguments.request_id.unwrap_or_else(RequestId::generate);
-    let payload = arguments.payload.read_payload()?;
+    let PayloadArguments { payload, payload_file, .. } = &arguments.payload;
+    let payload = read_payload(payload.as_deref(), payload_file.as_deref())?;
     let record = Record::new(kind, trade_id, payload);
     let connection = arguments.connection.open_connection()?;
     let output = arguments.record.open_output()?;
@@ -91,16 +92,15 @@ pub async fn submit_record(arguments: &Arguments) -> Result<()> {
         .with_context(|| format!("request {request_id} is committed at position {position}"))
 }
 
-impl PayloadArguments {
-    fn read_payload(&self) -> Result<Vec<u8>> {
-        let Some(path) = &self.payload_file else {
-            return Ok(self.payload.clone().unwrap_or_default().into_bytes());
-        };
-        let payload = if path == Path::new("-") {
-            read_to_limit(io::stdin(), MAX_PAYLOAD_BYTES)
-        } else {
-            File::open(path).and_then(|file| read_to_limit(file, MAX_PAYLOAD_BYTES))
-        };
-        payload.with_context(|| format!("cannot read payload file {path:?}"))
-    }
+/// Returns the value of `--payload`, or the content of `--payload-file`.
+pub(super) fn read_payload(text: Option<&str>, path: Option<&Path>) -> Result<Vec<u8>> {
+    let Some(path) = path else {
+        return Ok(text.unwrap_or_default().into());
+    };
+    let payload = if path == Path::new("-") {
+        read_to_limit(io::stdin(), MAX_PAYLOAD_BYTES)
+    } else {
+        File::open(path).and_then(|file| read_to_limit(file, MAX_PAYLOAD_BYTES))
+    };
+    payload.with_context(|| format!("cannot read payload file {path:?}"))
 }

@@ -1,0 +1,53 @@
+//! `kiravale sign`.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Result;
+use kiravale_client::record_file::parse_kind;
+use kiravale_types::{EntryKind, Request, RequestContent, RequestId, Timestamp};
+
+use super::connection::CredentialArguments;
+use super::submit::read_payload;
+use crate::output::print_json;
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("payload_source").required(true))]
+pub struct Arguments {
+    /// The kind of record: letter_of_credit, shipment_handoff or payment_release
+    #[arg(long, value_parser = parse_kind)]
+    kind: EntryKind,
+    /// The trade that the record belongs to, at most 128 bytes
+    #[arg(long, value_name = "TEXT")]
+    trade_id: String,
+    /// The payload as text
+    #[arg(long, value_name = "TEXT", group = "payload_source")]
+    payload: Option<String>,
+    /// The file that holds the payload, at most 256 KiB, or `-` for standard input
+    #[arg(long, value_name = "FILE", group = "payload_source")]
+    payload_file: Option<PathBuf>,
+    /// A UUID that is unique for this key [default: a new UUIDv7]
+    #[arg(long, value_name = "UUID")]
+    request_id: Option<RequestId>,
+    /// How long the request can be recorded
+    #[arg(long, value_name = "SECONDS", default_value_t = 300)]
+    #[arg(value_parser = clap::value_parser!(u64).range(30..=86_400))]
+    lifetime_s: u64,
+    #[command(flatten)]
+    credentials: CredentialArguments,
+}
+
+pub fn print_signed_request(arguments: &Arguments) -> Result<()> {
+    let (consortium, key) = arguments.credentials.read_credentials()?;
+    let payload = read_payload(arguments.payload.as_deref(), arguments.payload_file.as_deref())?;
+    let lifetime = Duration::from_secs(arguments.lifetime_s);
+    let content = RequestContent {
+        request_id: arguments.request_id.unwrap_or_else(RequestId::generate),
+        expires_at: Timestamp::read_system_clock().saturating_add(lifetime),
+        after: None,
+        kind: arguments.kind,
+        trade_id: arguments.trade_id.clone(),
+        payload: payload.into(),
+    };
+    print_json(&Request::sign(*consortium.get_committee().get_ledger_id(), &key, &content)?)
+}

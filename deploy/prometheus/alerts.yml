@@ -1,0 +1,101 @@
+# Alerting rules for validators that Prometheus scrapes under the job name `kiravale`.
+# The runbook annotations are relative to the documentation directory.
+groups:
+  - name: kiravale
+    rules:
+      - alert: KiravaleDown
+        expr: up{job="kiravale"} == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: The validator process does not answer.
+          runbook: operations.md#stop-and-restart
+      - alert: KiravaleNoQuorum
+        expr: sum without (member) (kiravale_peer_alive) < kiravale_quorum_size
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: The validator hears only {{ $value }} validators, which is fewer than a quorum.
+          runbook: runbooks.md#a-lost-quorum
+      - alert: KiravaleValidatorFlagged
+        expr: kiravale_peer_flagged == 1
+        labels: { severity: critical }
+        annotations:
+          summary: Committed evidence flags the validator of {{ $labels.member }}.
+          runbook: runbooks.md#a-flagged-validator
+      # A flag can be cleared between two scrapes.
+      - alert: KiravaleEvidenceCommitted
+        expr: delta(kiravale_convictions[1h]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: Evidence against a validator was committed in the last hour.
+          runbook: runbooks.md#a-flagged-validator
+      - alert: KiravaleRecovering
+        expr: kiravale_recovering == 1
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: The validator cannot recover from its files. Its disk may be full or failing.
+          runbook: runbooks.md#a-lost-disk
+      - alert: KiravaleNotReady
+        expr: kiravale_ready == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: The validator admits no requests. /readyz gives the reason.
+          runbook: monitoring.md#doctor
+      - alert: KiravaleBftMode
+        expr: kiravale_optimistic_mode == 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: The ledger stays in BFT mode. `kiravale status` says what blocks the return.
+          runbook: cli.md#status
+      - alert: KiravaleModeFlapping
+        expr: delta(kiravale_epoch[30m]) > 8
+        labels: { severity: warning }
+        annotations:
+          summary: The mode changed more than 8 times in 30 minutes.
+          runbook: cli.md#status
+      - alert: KiravalePeerSilent
+        expr: kiravale_peer_alive == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: The validator of {{ $labels.member }} is silent.
+          runbook: monitoring.md#doctor
+      - alert: KiravalePeerLagging
+        expr: kiravale_peer_lag_seconds > 2 and kiravale_peer_alive == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: The validator of {{ $labels.member }} lags by more than 2 s.
+          runbook: capacity.md
+      - alert: KiravaleCommitLatencyHigh
+        expr: histogram_quantile(0.99, rate(kiravale_commit_latency_seconds_bucket[5m])) > 2
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: The 99th percentile of the time from admission to commit is above 2 s.
+          runbook: capacity.md
+      - alert: KiravaleOverloaded
+        expr: rate(kiravale_refusals_total{reason="overloaded"}[5m]) > 1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: The validator refuses requests because its lane is full.
+          runbook: capacity.md
+      - alert: KiravaleDiskSlow
+        expr: histogram_quantile(0.99, rate(kiravale_vote_log_sync_seconds_bucket[5m])) > 0.1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: The 99th percentile of the vote log's fsync time is above 100 ms.
+          runbook: capacity.md
+      - alert: KiravaleDiskFilling
+        expr: kiravale_disk_available_bytes / kiravale_disk_size_bytes < 0.15
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: Less than 15% of the data directory's file system is free.
+          runbook: capacity.md

@@ -1,0 +1,82 @@
+"""The examples in docs/http.md, and the responses against docs/openapi.yaml."""
+
+import json
+import re
+from typing import Any
+
+import jsonschema
+import openapi_spec_validator
+import yaml
+
+from system_tests.support import REPOSITORY, Devnet
+
+OPENAPI = yaml.safe_load((REPOSITORY / "docs/openapi.yaml").read_text())
+CURL = ("curl", "-sS", "-K", "validator.curlrc")
+CURL_PIN_MISMATCH_CODE = 90
+
+
+def write_curl_config(devnet: Devnet) -> None:
+    devnet.run_script("kiravale token --validator 0 --curl-config > validator.curlrc")
+
+
+def call_operation(devnet: Devnet, operation_id: str, path: str, body: Any = None) -> Any:
+    """Returns the response's body, which must match the schema for its status code."""
+    body_options = [] if body is None else ["--json", json.dumps(body)]
+    options = [*body_options, "--write-out", "\n%{http_code}", f"https://validator{path}"]
+    text, status_code = devnet.run_command(*CURL, *options).rsplit("\n", 1)
+    operations = [item for methods in OPENAPI["paths"].values() for item in methods.values()]
+    [responses] = [item["responses"] for item in operations if item["operationId"] == operation_id]
+    response = responses.get(status_code, responses["default"])
+    if "$ref" in response:
+        response = OPENAPI["components"]["responses"][response["$ref"].rsplit("/", 1)[1]]
+    schema = response["content"]["application/json"]["schema"]
+    jsonschema.validate(json.loads(text), schema | {"components": OPENAPI["components"]})
+    return json.loads(text)
+
+
+def sign_request(devnet: Devnet, *options: str) -> Any:
+    command = ["kiravale", "sign", "--kind=payment_release", "--trade-id=LC-9", *options]
+    return json.loads(devnet.run_command(*command))
+
+
+def test_documented_examples_work(devnet: Devnet) -> None:
+    scripts = re.findall(r"```sh\n(.*?)```", (REPOSITORY / "docs/http.md").read_text(), re.DOTALL)
+    curl_output, openssl_output = map(devnet.run_script, scripts)
+    assert "| MT700 issued" in curl_output
+    assert '"trade_id": "LC-7"' in curl_output
+    assert json.loads(openssl_output)["phase"] == "voting"
+
+
+def test_curl_config_refuses_another_validator(devnet: Devnet) -> None:
+    write_curl_config(devnet)
+    genesis = json.loads((devnet.path / "genesis.json").read_text())
+    address = genesis["members"][1]["validator"]["api_address"]
+    devnet.run_script(f"sed -i '/^connect-to/s/::[^\"]*/::{address}/' validator.curlrc")
+    devnet.run_command(*CURL, "https://validator/v1/status", expected_code=CURL_PIN_MISMATCH_CODE)
+
+
+def test_openapi_document_is_valid() -> None:
+    openapi_spec_validator.validate(OPENAPI)
+
+
+def test_responses_match_the_openapi_document(devnet: Devnet) -> None:
+    write_curl_config(devnet)
+    request = sign_request(devnet, "--payload=paid")
+    client, request_id = request["envelope"]["client"], request["envelope"]["request_id"]
+    conflicting = sign_request(devnet, "--payload=other", f"--request-id={request_id}")
+    forged = request | {"signature": "00" * 64}
+    position = call_operation(devnet, "Submit", "/v1/requests", request)["entry"]["position"]
+    cases: list[tuple[str, str, Any, str]] = [
+        ("Submit", "/v1/requests", conflicting, "conflict"),
+        ("Submit", "/v1/requests", forged, "rejected"),
+        ("Submit", "/v1/requests", {}, "error"),
+        ("GetOutcome", f"/v1/requests/{client}/{request_id}", None, "entry"),
+        ("GetEntry", f"/v1/entries/{position}", None, "entry"),
+        ("GetEntry", "/v1/entries/1000000", None, "absent_at_head"),
+        ("ReadRange", "/v1/entries?start_position=0&max_count=100", None, "entries"),
+        ("GetStatus", "/v1/status", None, "peers"),
+    ]
+    for operation_id, path, body, expected_key in cases:
+        assert expected_key in call_operation(devnet, operation_id, path, body), path
+    outcomes = call_operation(devnet, "SubmitStream", "/v1/batches", [request, conflicting, forged])
+    assert [next(iter(outcome)) for outcome in outcomes] == ["committed", "conflict", "rejected"]
