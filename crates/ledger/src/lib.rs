@@ -18,7 +18,10 @@ pub use file_system::{AppendFile, Disk, DiskFile, FileSystem};
 #[cfg(feature = "fault-injection")]
 pub use file_system::{DiskFaults, MemoryFile, MemoryFileSystem, emulate_power_loss};
 pub use store::{
-    CheckReport, Corruption, EntryRange, ImportError, Ledger, LedgerOptions, LedgerReader,
-    LedgerScanner, LedgerSyncer, RangeHeader, ScanError, VerifiedRange,
+    CheckHandler, CheckReport, Corruption, Damage, EntryRange, ImportError, Ledger, LedgerChecker,
+    LedgerOptions, LedgerReader, LedgerScanner, LedgerSyncer, RangeHeader, ScanError,
+    VerifiedHeader, VerifiedRange,
 };
+#[cfg(feature = "fault-injection")]
+pub use store::{EditKind, HistoryEdit, edit_history};
 pub use vote_log::{LogPruner, Recovery, VoteLog};

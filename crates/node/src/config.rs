@@ -5,6 +5,9 @@ use std::num::NonZeroU32;
 
 use serde::{Deserialize, Serialize};
 
+/// Under 1% of a core, and one pass over 2 TB in six days.
+const DEFAULT_SCRUB_MB_S: u32 = 4;
+
 /// One validator's local settings. Every key is optional, and an unknown key is an error.
 #[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -17,6 +20,8 @@ pub struct NodeConfig {
     pub api_listen_address: Option<SocketAddr>,
     /// See [`kiravale_consensus::Parameters::pin_bft_mode`].
     pub pin_bft_mode: bool,
+    /// The rate at which the stored ledger is continuously re-read, in MB/s. The default is 4.
+    pub scrub_mb_s: Option<NonZeroU32>,
     /// The table `[reads]`.
     pub reads: ReadLimits,
 }
@@ -43,6 +48,10 @@ impl Default for ReadLimits {
 }
 
 impl NodeConfig {
+    pub(crate) fn get_scrub_bytes_per_s(&self) -> f64 {
+        1e6 * f64::from(self.scrub_mb_s.map_or(DEFAULT_SCRUB_MB_S, NonZeroU32::get))
+    }
+
     /// Parses the text of a configuration file.
     pub fn from_toml(text: &str) -> Result<Self, toml::de::Error> {
         toml::from_str(text)

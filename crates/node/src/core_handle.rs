@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use kiravale_consensus::{Event, Message, Status};
 use kiravale_types::evidence::Evidence;
+use kiravale_types::status::CatchUpProgress;
 use kiravale_types::{Request, ValidatorIndex};
 use parking_lot::Mutex;
 use tokio::sync::OwnedSemaphorePermit;
@@ -84,7 +85,14 @@ impl CoreHandle {
         }
     }
 
-    pub(crate) fn publish_status(&self, status: Arc<Status>) {
-        *self.status.lock() = status;
+    pub(crate) fn publish_catch_up(&self, progress: Option<CatchUpProgress>) {
+        Arc::make_mut(&mut self.status.lock()).catch_up = progress;
+    }
+
+    /// Replaces everything but [`Status::catch_up`], which the core does not know.
+    pub(crate) fn publish_status(&self, mut status: Arc<Status>) {
+        let mut published = self.status.lock();
+        Arc::make_mut(&mut status).catch_up = published.catch_up;
+        *published = status;
     }
 }

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::Result;
-use bytes::Bytes;
 use kiravale_consensus::{Adversary, Behavior, Config, Now};
 use kiravale_ledger::DiskFaults;
 use kiravale_network::Transport;
@@ -33,7 +32,7 @@ pub struct FaultSettings {
     pub clock_offset_ms: i64,
     /// Its deviation from the consensus protocol.
     pub behavior: Option<Behavior>,
-    /// The share of its catch-up responses that have a flipped bit.
+    /// The share of its catch-up responses that have a false entry, under a signed receipt.
     pub corrupt_catch_up_percent: f64,
     /// Whether it gives clients false replies.
     pub sends_false_replies: bool,
@@ -108,13 +107,4 @@ pub(crate) fn apply_fault_changes(
             apply_settings(&settings.borrow_and_update());
         }
     }
-}
-
-pub(crate) fn flip_random_bit(bytes: Bytes) -> Bytes {
-    let mut bytes = Vec::from(bytes);
-    let index = rand::random_range(0..bytes.len().max(1));
-    if let Some(byte) = bytes.get_mut(index) {
-        *byte ^= 1;
-    }
-    bytes.into()
 }

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
@@ -10,7 +11,7 @@ use kiravale_consensus::{Config, Parameters, RecoveredState};
 use kiravale_ledger::{Disk, Ledger, LedgerOptions};
 use kiravale_network::socket::bind_listener;
 use kiravale_network::{Transport, TransportConfig};
-use kiravale_types::{Committee, Genesis};
+use kiravale_types::{Committee, Genesis, Position};
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
@@ -20,9 +21,8 @@ use crate::api::{Api, ApiContext};
 use crate::catch_up::{CatchUpContext, CatchUpGoal, spawn_catch_up};
 use crate::core_handle::CoreHandle;
 use crate::driver::core_thread::{CoreThread, Dispatcher};
-use crate::driver::ledger_thread::{
-    LedgerQueue, LedgerThread, run_check_thread, run_pruner_thread,
-};
+use crate::driver::integrity::IntegrityContext;
+use crate::driver::ledger_thread::{LedgerQueue, LedgerThread, run_pruner_thread};
 use crate::driver::log_thread::{LogQueue, recover_log, run_log_thread};
 use crate::driver::peer_input::PeerInput;
 #[cfg(feature = "fault-injection")]
@@ -122,7 +122,8 @@ impl Instance {
             workers: Vec::new(),
             runtime,
         };
-        let ledger_queue = instance.spawn_ledger_threads(ledger, api.clone())?;
+        let (checks, lost_positions) = (Arc::new(WorkQueue::new()), ledger.get_lost_positions());
+        let ledger_queue = instance.spawn_ledger_threads(ledger, api.clone(), checks.clone())?;
         let log_queue = Arc::new(LogQueue::default());
         let (log_core, log_ledger_queue) = (core.clone(), ledger_queue.clone());
         instance.spawn_worker(
@@ -154,13 +155,25 @@ impl Instance {
         let _runtime_context = instance.runtime.enter();
         let bulk_router = spawn_catch_up(CatchUpContext {
             committee: committee.clone(),
+            key: key.clone(),
+            core: core.clone(),
             transport: transport.clone(),
-            reader,
+            reader: reader.clone(),
             ledger_queue,
             goal,
             #[cfg(feature = "fault-injection")]
             faults: environment.faults.clone(),
         });
+        let integrity = IntegrityContext {
+            reader,
+            core: core.clone(),
+            repair_client: bulk_router.get_repair_client(),
+            runtime: instance.runtime.handle().clone(),
+            scrub_bytes_per_s: directory.config.get_scrub_bytes_per_s(),
+            checks,
+            state: Default::default(),
+        };
+        instance.spawn_integrity_threads(Arc::new(integrity), lost_positions)?;
         let peer_input = PeerInput::new(core, bulk_router, committee.get_size());
         #[cfg(feature = "fault-injection")]
         let emulator = transport.get_emulator().clone();
@@ -173,19 +186,13 @@ impl Instance {
         Ok(instance)
     }
 
-    fn spawn_ledger_threads(&mut self, ledger: Ledger, api: Api) -> io::Result<Arc<LedgerQueue>> {
-        let (log_pruners, checks) = (Arc::new(WorkQueue::new()), Arc::new(WorkQueue::new()));
-        let (syncer, reader, core) = (ledger.get_syncer(), ledger.get_reader(), self.core.clone());
-        // A check ends early once the ledger is closed, so its thread is the last to stop.
-        self.spawn_worker(
-            "ledger-check",
-            checks.clone(),
-            |queue| queue.close(),
-            |queue| {
-                run_check_thread(&queue, reader, core);
-                Ok(())
-            },
-        )?;
+    fn spawn_ledger_threads(
+        &mut self,
+        ledger: Ledger,
+        api: Api,
+        checks: Arc<WorkQueue<bool>>,
+    ) -> io::Result<Arc<LedgerQueue>> {
+        let (log_pruners, syncer) = (Arc::new(WorkQueue::new()), ledger.get_syncer());
         let queue = Arc::new(LedgerQueue::new());
         let thread = LedgerThread {
             ledger,
@@ -207,6 +214,16 @@ impl Instance {
             |queue| run_pruner_thread(&queue, syncer),
         )?;
         Ok(queue)
+    }
+
+    fn spawn_integrity_threads(
+        &mut self,
+        context: Arc<IntegrityContext>,
+        lost_positions: Option<Range<Position>>,
+    ) -> io::Result<()> {
+        let stop = |context: &Arc<IntegrityContext>| context.stop_threads();
+        self.spawn_worker("ledger-check", context.clone(), stop, |it| it.run_check_thread())?;
+        self.spawn_worker("ledger-scrub", context, stop, |it| it.run_scrub_thread(lost_positions))
     }
 
     fn spawn_verification_threads(&mut self, pool: &VerificationPool) -> io::Result<()> {

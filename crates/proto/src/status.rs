@@ -112,6 +112,7 @@ impl TryFrom<&v1::ValidatorStatus> for Status {
             peers: message.peers.iter().map(decode_peer).collect(),
             convictions: Arc::new(convictions.collect::<Result<_, _>>()?),
             blockers: blockers.collect::<Result<_, DecodeError>>()?,
+            catch_up: None,
         })
     }
 }

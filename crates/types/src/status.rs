@@ -43,6 +43,23 @@ pub struct Status {
     pub convictions: Arc<Vec<Conviction>>,
     /// In BFT mode, everything that it knows to prevent the return to optimistic mode.
     pub blockers: Vec<Blocker>,
+    /// Present while it downloads committed blocks (D5).
+    pub catch_up: Option<CatchUpProgress>,
+}
+
+/// How far a download of committed blocks is.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+pub struct CatchUpProgress {
+    /// The entry count when it began.
+    pub first_entry_count: u64,
+    /// The entry count of the highest known certificate.
+    pub target_entry_count: u64,
+    /// The bytes imported since it began.
+    pub downloaded_bytes: u64,
+    /// The recent rate of imports.
+    pub bytes_per_s: u64,
+    /// The estimated time to its end, or `None` while it does not gain on the ledger's growth.
+    pub remaining_s: Option<u64>,
 }
 
 /// The stages of a validator's life.

@@ -43,7 +43,7 @@ struct Report {
 #[derive(serde::Serialize)]
 #[serde(rename_all = "snake_case")]
 enum Response {
-    Status(ValidatorStatus),
+    Status(Box<ValidatorStatus>),
     Error(String),
 }
 
@@ -58,6 +58,7 @@ pub async fn print_statuses(arguments: &Arguments) -> Result<()> {
         print_json(&reports)?;
     } else {
         print_table(&reports)?;
+        reports.iter().filter_map(describe_catch_up).try_for_each(print_line)?;
     }
     let has_status = reports.iter().any(|report| matches!(report.response, Response::Status(_)));
     ensure!(has_status, "no validator answered");
@@ -67,7 +68,7 @@ pub async fn print_statuses(arguments: &Arguments) -> Result<()> {
 async fn query_validator(connection: &Connection, validator: ValidatorIndex) -> Report {
     let client = connection.client.select_validator(validator);
     let response = match tokio::time::timeout(connection.timeout, client.get_status()).await {
-        Ok(Ok(status)) => Response::Status(status),
+        Ok(Ok(status)) => Response::Status(Box::new(status)),
         Ok(Err(error)) => Response::Error(error.to_string()),
         Err(_) => Response::Error(format!("timeout after {:?}", connection.timeout)),
     };
@@ -89,6 +90,24 @@ fn print_table(reports: &[Report]) -> Result<()> {
         let cells = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  "));
         print_line(cells.collect::<String>().trim_end())
     })
+}
+
+fn describe_catch_up(report: &Report) -> Option<String> {
+    let Response::Status(status) = &report.response else { return None };
+    let progress = status.catch_up?;
+    let [fetched_count, missing_count] = [status.entry_count, progress.target_entry_count]
+        .map(|count| count.saturating_sub(progress.first_entry_count) as f64);
+    let end = match progress.remaining_s {
+        Some(remaining_s) => format!("about {} min {} s left", remaining_s / 60, remaining_s % 60),
+        None => "no estimate of the end yet".to_owned(),
+    };
+    Some(format!(
+        "validator {} catches up: {:.0}% of {missing_count} entries, {:.0} MB at {:.0} MB/s, {end}",
+        report.validator,
+        (100.0 * fetched_count / missing_count.max(1.0)).min(100.0),
+        progress.downloaded_bytes as f64 / 1e6,
+        progress.bytes_per_s as f64 / 1e6,
+    ))
 }
 
 fn format_cells(report: &Report) -> Vec<String> {

@@ -155,6 +155,7 @@ impl Validator {
             required_range: switch_policy.suspicions.get_required_range(peer),
         });
         Status {
+            catch_up: None,
             phase: self.recovery.get_phase(),
             epoch: instance.epoch,
             mode: instance.mode,

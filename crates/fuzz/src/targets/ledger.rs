@@ -4,11 +4,9 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use arbitrary::Arbitrary;
-use borsh::BorshDeserialize;
-use bytes::Bytes;
-use kiravale_ledger::{Ledger, LedgerScanner, RangeHeader, VerifiedRange};
-use kiravale_types::encoding::encode;
-use kiravale_types::{Entry, Position};
+use kiravale_ledger::{Ledger, LedgerScanner, RangeHeader};
+use kiravale_types::encoding::{decode, encode};
+use kiravale_types::{Entry, Position, Request};
 
 use super::vote_log::start_core;
 use crate::Target;
@@ -21,7 +19,7 @@ const STORED_BLOCK_COUNT: usize = 14;
 /// Edits the files of a ledger, then opens, reads, checks and extends it, and starts a core on it.
 pub struct LedgerFileTarget(Vec<StoredFile>);
 
-/// The input is an encoded [`RangeHeader`] and the bytes of its range.
+/// The input is an encoded [`RangeHeader`] and the requests of its range.
 pub struct RangeTarget;
 
 #[derive(Clone)]
@@ -98,17 +96,21 @@ impl Target for RangeTarget {
         let reader = ledger.get_reader();
         let export_range = |(offset, length)| {
             let header = reader.export_range(offset, length).unwrap().unwrap();
-            let bytes = reader.read_chunk(header.start_offset, header.byte_count).unwrap();
-            [encode(&header), bytes.into()].concat()
+            let (start, head) = (header.get_positions().start, header.get_head().header);
+            let entries = reader.read_range(start, u64::MAX, u64::MAX, &head).unwrap().entries;
+            let requests: Vec<_> = entries.into_iter().map(|entry| entry.request).collect();
+            encode(&(header.into_header(), requests))
         };
         [(0, 1), (1000, u64::MAX)].map(export_range).into()
     }
 
-    fn process_input(&mut self, mut input: &[u8]) -> bool {
-        let Ok(header) = RangeHeader::deserialize(&mut input) else { return false };
-        let header = RangeHeader { byte_count: input.len() as u64, ..header };
-        let bytes = Bytes::copy_from_slice(input);
-        let Ok(range) = VerifiedRange::verify(&CONSORTIUM.committee, header, bytes) else {
+    fn process_input(&mut self, input: &[u8]) -> bool {
+        let Ok((header, requests)) = decode::<(RangeHeader, Vec<Request>)>(input) else {
+            return false;
+        };
+        let header = header.verify(&CONSORTIUM.committee);
+        let Ok(range) = header.and_then(|header| header.attach_entries(requests.into_iter()))
+        else {
             return false;
         };
         let (mut ledger, _directory) = samples::create_ledger(1);
@@ -161,7 +163,9 @@ fn read_ledger(ledger: &Ledger) -> bool {
             certificate.verify_inclusion().unwrap();
             assert_original(&certificate.entry);
             let key = certificate.entry.request.get_key();
-            results.push(reader.find_request(&key, &head.header).is_ok());
+            let outcome = reader.read_outcome(&key, &head);
+            results.push(outcome.is_ok());
+            assert!(outcome.into_iter().all(|outcome| outcome == Some(certificate.clone())));
         }
     }
     let range = reader.read_range(Position(0), u64::MAX, u64::MAX, &head.header);
@@ -169,7 +173,6 @@ fn read_ledger(ledger: &Ledger) -> bool {
     for offset in (0..16).map(|index| index * 1000) {
         results.push(reader.export_range(offset, 2000).is_ok());
     }
-    results.push(reader.read_chunk(0, u64::MAX).is_ok());
     results.push(reader.check_ledger(true).is_ok());
     !results.contains(&false)
 }

@@ -101,12 +101,13 @@ impl Target for PeerFrameTarget {
         let messages = messages.map(|message| (Channel::Control, encode(&message)));
         let batch = samples::sign_batch(0, &[samples::sign_request(0)]).as_bytes().to_vec();
         let (ledger, _directory) = samples::create_ledger(1);
-        let range_header = ledger.get_reader().export_range(0, 1).unwrap().unwrap();
-        // A range request, and the three kinds of response.
+        let range = ledger.get_reader().export_range(0, 1).unwrap().unwrap();
+        let (head, hash) = (range.get_head().clone(), range.get_head().votes.body.digest);
+        // The requests for a range header and for a chunk, and two kinds of response.
         let bulk_frames = [
-            encode(&(0u8, 7u64, 0u64)),
-            encode(&(1u8, 7u64, 0u8, range_header)),
-            encode(&(1u8, 7u64, 1u8, vec![0u8; 8])),
+            encode(&(0u8, 7u64, 1000u32, hash, 0u8, 0u64, 1000u64)),
+            encode(&(0u8, 7u64, 1000u32, hash, 1u8, 0u64, 10u64)),
+            encode(&(1u8, 7u64, 0u8, range.into_header(), 0u8, head)),
             encode(&(1u8, 7u64, 2u8)),
         ];
         let frames = messages.chain([(Channel::Lane, batch)]);

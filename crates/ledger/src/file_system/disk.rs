@@ -148,6 +148,10 @@ impl DiskFile {
         Ok(self.file.metadata()?.len())
     }
 
+    pub(crate) fn get_metadata(&self) -> io::Result<fs::Metadata> {
+        self.file.metadata()
+    }
+
     pub(crate) fn set_length(&self, length: u64) -> io::Result<()> {
         self.file.set_len(length)
     }

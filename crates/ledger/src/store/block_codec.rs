@@ -5,10 +5,9 @@ use borsh::BorshDeserialize;
 use bytes::{Buf, Bytes};
 use kiravale_types::encoding::encode;
 use kiravale_types::merkle::Frontier;
-use kiravale_types::{
-    Block, CertifiedHead, Committee, Digest, Header, Height, Position, Request, RequestError,
-};
+use kiravale_types::{Block, Digest, Entry, Header, Height, Position, Request, RequestError};
 
+use super::workers::Workers;
 use crate::LedgerBlock;
 use crate::block::TreeExtension;
 
@@ -27,10 +26,23 @@ pub struct Corruption {
     pub reason: String,
 }
 
-/// Decodes consecutive blocks and checks each against its own header and its parent. The blocks
-/// are certified history once [`ChainVerifier::check_head`] passes for a verified head.
+/// A block that has passed the checks that need no other block.
+pub struct HashedBlock {
+    block: Block,
+    hash: Digest,
+    entries: Vec<Request>,
+    leaf_hashes: Vec<Digest>,
+}
+
+/// A [`Corruption`] in a block whose height and first position are not yet known.
+pub struct BlockDefect {
+    entry_index: usize,
+    reason: String,
+}
+
+/// Checks consecutive blocks against their own headers and their parents. They are certified
+/// history once the last one has the header of a verified certificate.
 pub struct ChainVerifier {
-    ledger_id: Digest,
     header: Header,
     hash: Digest,
     frontier: Frontier,
@@ -41,13 +53,19 @@ pub fn encode_prefix(block: &LedgerBlock) -> Vec<u8> {
     encode(&(count_block_bytes(block) - LENGTH_BYTES as u64, &block.block))
 }
 
-pub fn count_prefix_bytes(block: &LedgerBlock) -> u64 {
-    (LENGTH_BYTES + borsh::object_length(&block.block).expect("counting cannot fail")) as u64
+/// Appends the whole encoding of `block` to `output`.
+pub fn encode_block(block: &LedgerBlock, output: &mut Vec<u8>) {
+    output.extend(encode_prefix(block));
+    block.entries.iter().for_each(|entry| output.extend_from_slice(entry.as_bytes()));
+}
+
+pub fn count_prefix_bytes(block: &Block) -> u64 {
+    (LENGTH_BYTES + borsh::object_length(block).expect("counting cannot fail")) as u64
 }
 
 pub fn count_block_bytes(block: &LedgerBlock) -> u64 {
     let entry_bytes: usize = block.entries.iter().map(|entry| entry.as_bytes().len()).sum();
-    count_prefix_bytes(block) + entry_bytes as u64
+    count_prefix_bytes(&block.block) + entry_bytes as u64
 }
 
 /// Returns the length that the block at the start of `input` claims, its length field included.
@@ -55,81 +73,121 @@ pub fn peek_block_bytes(input: &[u8]) -> Option<u64> {
     u64::from_le_bytes(*input.first_chunk()?).checked_add(LENGTH_BYTES as u64)
 }
 
-impl ChainVerifier {
-    /// Starts after `parent`. Neither argument need be trusted: the first block authenticates both.
-    pub fn new(committee: &Committee, parent: Header, frontier: Frontier) -> Self {
-        let ledger_id = *committee.get_ledger_id();
-        Self { ledger_id, header: parent, hash: parent.compute_hash(), frontier }
-    }
-
-    /// Returns the header of the last verified block.
-    pub fn get_header(&self) -> &Header {
-        &self.header
-    }
-
-    /// Verifies the block at the start of `input`, and advances `input`.
-    pub fn verify_block(&mut self, input: &mut Bytes) -> Result<LedgerBlock, Corruption> {
-        let length = peek_block_bytes(input).filter(|&length| length <= input.len() as u64);
-        let length = length.ok_or_else(|| self.report_damage(0, "block is truncated"))?;
-        let mut body = input.split_to(length as usize);
+impl HashedBlock {
+    /// Decodes `bytes`, which must hold exactly one block.
+    pub fn decode(bytes: Bytes) -> Result<Self, BlockDefect> {
+        if peek_block_bytes(&bytes) != Some(bytes.len() as u64) {
+            return Err(BlockDefect::new(0, "block is truncated"));
+        }
+        // With a reference count per block, threads that slice one buffer share no cache line.
+        let mut body = Bytes::from_owner(bytes);
         let mut remainder = &body[LENGTH_BYTES..];
         let block = Block::deserialize(&mut remainder)
-            .map_err(|error| self.report_damage(0, format!("malformed block: {error}")))?;
+            .map_err(|error| BlockDefect::new(0, format!("malformed block: {error}")))?;
         body.advance(body.len() - remainder.len());
-        let header = block.header;
-        if header.parent != self.hash
-            || self.header.height.0.checked_add(1) != Some(header.height.0)
-        {
-            return Err(self.report_damage(0, "header does not extend the previous block"));
-        }
-        if block.inputs.compute_digest() != header.inputs_digest {
-            return Err(self.report_damage(0, "inputs do not match inputs_digest"));
-        }
         let mut entries = Vec::new();
         let mut parse_result = Ok(());
         while body.has_remaining() && parse_result.is_ok() {
             parse_result = Request::parse_prefix(&mut body).map(|entry| entries.push(entry));
         }
         // A damaged payload length also breaks the parsing of later entries, so this comes first.
+        let hashed = Self::new(block, entries)?;
+        parse_result.map_err(|error| BlockDefect::new(hashed.entries.len(), error))?;
+        Ok(hashed)
+    }
+
+    pub fn new(block: Block, entries: Vec<Request>) -> Result<Self, BlockDefect> {
+        let header = &block.header;
+        if block.inputs.compute_digest() != header.inputs_digest {
+            return Err(BlockDefect::new(0, "inputs do not match inputs_digest"));
+        }
         if let Some(index) = Request::find_payload_mismatch(&entries) {
-            return Err(self.report_damage(index, RequestError::PayloadMismatch));
+            return Err(BlockDefect::new(index, RequestError::PayloadMismatch));
         }
-        parse_result.map_err(|error| self.report_damage(entries.len(), error))?;
+        let leaf_hashes = Entry::hash_leaves(header.height, header.timestamp, &entries);
+        Ok(Self { hash: header.compute_hash(), block, entries, leaf_hashes })
+    }
+}
+
+impl BlockDefect {
+    fn new(entry_index: usize, reason: impl ToString) -> Self {
+        Self { entry_index, reason: reason.to_string() }
+    }
+}
+
+impl ChainVerifier {
+    /// Starts after `parent`. Neither argument need be trusted: the first block authenticates both.
+    pub fn new(parent: Header, frontier: Frontier) -> Self {
+        Self { header: parent, hash: parent.compute_hash(), frontier }
+    }
+
+    /// Returns the blocks up to the first failure, after which the verifier is unusable. They
+    /// include the block that fails if only its `tree_root` is wrong.
+    pub fn verify_blocks(
+        &mut self,
+        blocks: Vec<Result<HashedBlock, BlockDefect>>,
+        workers: &Workers,
+    ) -> (Vec<LedgerBlock>, Result<(), Corruption>) {
+        let mut linked = Vec::with_capacity(blocks.len());
+        let mut result = blocks.into_iter().try_for_each(|block| {
+            let block = block.and_then(|block| self.link_block(block));
+            block.map(|block| linked.push(block)).map_err(|defect| {
+                Corruption::new_after(&self.header, defect.entry_index, defect.reason)
+            })
+        });
+        let has_root = |block: &LedgerBlock| {
+            block.tree.frontier.compute_root() == block.get_header().tree_root
+        };
+        let matches = workers.map_items(linked.iter().collect(), has_root);
+        if let Some(index) = matches.iter().position(|is_match| !is_match) {
+            result =
+                Err(Corruption::new_in_block(&linked[index], "entries do not match tree_root"));
+            linked.truncate(index + 1);
+        }
+        (linked, result)
+    }
+
+    fn link_block(&mut self, block: HashedBlock) -> Result<LedgerBlock, BlockDefect> {
+        let HashedBlock { block, hash, entries, leaf_hashes } = block;
+        let header = block.header;
+        if header.parent != self.hash
+            || self.header.height.0.checked_add(1) != Some(header.height.0)
+        {
+            return Err(BlockDefect::new(0, "header does not extend the previous block"));
+        }
         if self.header.entry_count.checked_add(entries.len() as u64) != Some(header.entry_count) {
-            return Err(self.report_damage(0, "entries do not match entry_count"));
+            return Err(BlockDefect::new(0, "entries do not match entry_count"));
         }
-        let frontier = self.frontier.clone();
-        let tree = TreeExtension::compute(frontier, header.height, header.timestamp, &entries);
-        if tree.frontier.compute_root() != header.tree_root {
-            let index = entries.iter().position(|entry| entry.verify(&self.ledger_id).is_err());
-            return Err(self.report_damage(index.unwrap_or(0), "entries do not match tree_root"));
-        }
-        (self.header, self.hash) = (header, header.compute_hash());
-        self.frontier.clone_from(&tree.frontier);
-        Ok(LedgerBlock { block, hash: self.hash, entries, skipped: Vec::new(), tree })
-    }
-
-    /// Checks that `block`, the last verified block, is the one that `head` names.
-    pub fn check_head(block: &LedgerBlock, head: &CertifiedHead) -> Result<(), Corruption> {
-        if *block.get_header() == head.header {
-            return Ok(());
-        }
-        Err(Corruption::new_in_block(block, "header differs from the certified header"))
-    }
-
-    /// Blames entry `entry_index` of the next block.
-    pub fn report_damage(&self, entry_index: usize, reason: impl ToString) -> Corruption {
-        Corruption {
-            height: self.header.height.next(),
-            position: Position(self.header.entry_count.saturating_add(entry_index as u64)),
-            reason: reason.to_string(),
-        }
+        let levels = self.frontier.append_leaves(leaf_hashes);
+        (self.header, self.hash) = (header, hash);
+        let tree = TreeExtension { levels, frontier: self.frontier.clone() };
+        Ok(LedgerBlock { block, hash, entries, skipped: Vec::new(), tree })
     }
 }
 
 impl Corruption {
+    /// Blames entry `entry_index` of the block after `parent`.
+    pub(super) fn new_after(parent: &Header, entry_index: usize, reason: impl ToString) -> Self {
+        Self {
+            height: parent.height.next(),
+            position: Position(parent.entry_count.saturating_add(entry_index as u64)),
+            reason: reason.to_string(),
+        }
+    }
+
     pub(super) fn new_in_block(block: &LedgerBlock, reason: impl ToString) -> Self {
         let (height, position) = (block.get_header().height, block.get_first_position());
         Self { height, position, reason: reason.to_string() }
+    }
+
+    /// Names the first entry of `blocks` whose signature is invalid, if there is one.
+    pub(super) fn blame_forged_entry(self, blocks: &[LedgerBlock]) -> Self {
+        let mut entries = blocks.iter().flat_map(LedgerBlock::iter_entries);
+        let is_forged =
+            |entry: &Entry| entry.request.verify(&entry.request.get_ledger_id()).is_err();
+        match entries.find(is_forged) {
+            Some(Entry { height, position, .. }) => Self { height, position, ..self },
+            None => self,
+        }
     }
 }

@@ -1,39 +1,67 @@
 //! Export and verification of block ranges (D5).
 //!
-//! Ranges are named by offsets in the block stream, which are the same on every validator. So a
-//! validator can download the chunks of one range from several peers.
+//! A range travels as a [`RangeHeader`], which holds everything but the entries, and as ordinary
+//! entry ranges ([`LedgerReader::read_range`]) from any number of peers.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use kiravale_types::merkle::Frontier;
-use kiravale_types::{CertifiedHead, Committee, Digest, Header, Height, Position};
+use kiravale_types::{Block, CertifiedHead, Committee, Digest, Header, Height, Position, Request};
 
-use super::block_codec::ChainVerifier;
+use super::block_codec::{
+    ChainVerifier, HashedBlock, LENGTH_BYTES, count_block_bytes, count_prefix_bytes,
+    peek_block_bytes,
+};
+use super::certificates::StoredHead;
+use super::layout::new_damage_error;
+use super::reader::MIN_ENTRY_BYTES;
+use super::scan::ScanStart;
+use super::segments::Segments;
+use super::workers::Workers;
 use crate::{Corruption, LedgerBlock, LedgerReader, UnknownBlock};
 
-/// Describes consecutive blocks, and holds what is needed to verify them without a ledger.
+/// A range ends at the first certificate after its blocks, without entries, total this much.
+const TARGET_HEADER_BYTES: u64 = 2 << 20;
+/// Bounds a range header when stored certificates are missing.
+const MAX_HEADER_BYTES: u64 = 12 << 20;
+/// The least that is read to decode a block without its entries.
+const PREFIX_READ_BYTES: u64 = 8 << 10;
+
+/// Consecutive blocks without their entries, and what is needed to verify them without a ledger.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RangeHeader {
-    /// The offset of the first block in the block stream.
+    /// The offset of the first block in the block stream. No certificate covers it.
     pub start_offset: u64,
-    /// The total length of the blocks.
+    /// The total length of the blocks with their entries. Only the entries confirm it.
     pub byte_count: u64,
     /// The header of the block before the first.
     pub parent: Header,
     /// The Merkle frontier after `parent`.
     pub frontier_hashes: Vec<Digest>,
+    /// The blocks.
+    pub blocks: Vec<Block>,
     /// The certificates stored for these blocks, in order. The last one is for the last block.
     pub heads: Vec<Arc<CertifiedHead>>,
+}
+
+/// A [`RangeHeader`] whose blocks are certified.
+#[derive(Debug)]
+pub struct VerifiedHeader {
+    header: RangeHeader,
+    frontier: Frontier,
 }
 
 /// Certified blocks that [`crate::Ledger::import`] accepts.
 #[derive(Debug)]
 pub struct VerifiedRange {
+    pub(super) start: ScanStart,
+    pub(super) end: ScanStart,
     /// Each certificate with the blocks since the previous one. There is at least one.
-    commits: Vec<(Vec<LedgerBlock>, Arc<CertifiedHead>)>,
+    pub(super) commits: Vec<(Vec<LedgerBlock>, Arc<CertifiedHead>)>,
 }
 
 /// Why a verified range was not imported.
@@ -48,13 +76,116 @@ pub enum ImportError {
     Io(#[from] io::Error),
 }
 
+/// Reads blocks without their entries.
+struct PrefixReader<'a> {
+    segments: &'a Segments,
+    offset: u64,
+    /// Some bytes from `offset`.
+    buffer: Bytes,
+}
+
 impl RangeHeader {
-    /// The most bytes that [`LedgerReader::read_chunk`] returns.
-    pub const MAX_CHUNK_BYTES: u64 = 4 << 20;
-    /// The largest `byte_count` that a receiver should accept.
-    pub const MAX_RANGE_BYTES: u64 = 1 << 30;
-    /// Leaves room for the distance to the next stored certificate.
-    const MAX_REQUESTED_BYTES: u64 = 64 << 20;
+    /// The largest `byte_count` that a receiver accepts.
+    const MAX_RANGE_BYTES: u64 = 1 << 30;
+    /// The most that [`LedgerReader::export_range`] can be asked for.
+    pub const MAX_REQUESTED_BYTES: u64 = 64 << 20;
+
+    /// Verifies the certificates, the header chain, the inputs and the frontier.
+    pub fn verify(self, committee: &Committee) -> Result<VerifiedHeader, Corruption> {
+        let report_defect = |parent, reason: &str| Corruption::new_after(parent, 0, reason);
+        let mut hashes = self.frontier_hashes.iter().copied();
+        let frontier = Frontier::load(self.parent.entry_count, |_| hashes.next().ok_or(())).ok();
+        let frontier = frontier
+            .filter(|it| hashes.len() == 0 && it.compute_root() == self.parent.tree_root)
+            .ok_or_else(|| report_defect(&self.parent, "frontier_hashes do not match tree_root"))?;
+        let (mut parent, mut heads) = (&self.parent, self.heads.iter().peekable());
+        let mut is_certified = false;
+        for Block { header, inputs } in &self.blocks {
+            if header.parent != parent.compute_hash()
+                || inputs.compute_digest() != header.inputs_digest
+            {
+                return Err(report_defect(parent, "block does not extend the previous block"));
+            }
+            let head = heads.next_if(|head| head.header == *header);
+            if let Some(Err(error)) = head.map(|head| head.verify(committee)) {
+                return Err(Corruption::new_after(parent, 0, error));
+            }
+            (parent, is_certified) = (header, head.is_some());
+        }
+        if !is_certified || heads.next().is_some() {
+            return Err(report_defect(
+                &self.parent,
+                "the certificates are not those of the blocks",
+            ));
+        }
+        let entry_count = parent.entry_count.saturating_sub(self.parent.entry_count);
+        let min_bytes = entry_count.saturating_mul(MIN_ENTRY_BYTES).max(1);
+        if !(min_bytes..=Self::MAX_RANGE_BYTES).contains(&self.byte_count) {
+            return Err(report_defect(&self.parent, "byte_count is impossible or above the limit"));
+        }
+        Ok(VerifiedHeader { header: self, frontier })
+    }
+}
+
+impl VerifiedHeader {
+    /// Returns the header.
+    pub fn get_header(&self) -> &RangeHeader {
+        &self.header
+    }
+
+    /// Returns the certificate of the last block.
+    pub fn get_head(&self) -> &Arc<CertifiedHead> {
+        &self.header.heads[self.header.heads.len() - 1]
+    }
+
+    /// Returns whether the range ends for another reason than that its source has no more, given
+    /// the `byte_count` that was requested.
+    pub fn is_full(&self, requested_bytes: u64) -> bool {
+        let header_bytes: u64 = self.header.blocks.iter().map(count_prefix_bytes).sum();
+        self.header.byte_count >= requested_bytes || header_bytes >= TARGET_HEADER_BYTES
+    }
+
+    /// Returns the header, for sending.
+    pub fn into_header(self) -> RangeHeader {
+        self.header
+    }
+
+    /// Returns the positions of the range's entries.
+    pub fn get_positions(&self) -> Range<Position> {
+        Position(self.header.parent.entry_count)..Position(self.get_head().header.entry_count)
+    }
+
+    /// Verifies that `requests` are the range's entries, and that `byte_count` is right.
+    pub fn attach_entries(
+        &self,
+        mut requests: impl Iterator<Item = Request>,
+    ) -> Result<VerifiedRange, Corruption> {
+        let RangeHeader { start_offset, byte_count, parent, blocks, heads, .. } = &self.header;
+        let mut entry_count = parent.entry_count;
+        let blocks = blocks.iter().map(|block| {
+            let previous_count = std::mem::replace(&mut entry_count, block.header.entry_count);
+            let entries =
+                requests.by_ref().take(entry_count.saturating_sub(previous_count) as usize);
+            HashedBlock::new(block.clone(), entries.collect())
+        });
+        let mut verifier = ChainVerifier::new(*parent, self.frontier.clone());
+        let (blocks, result) = verifier.verify_blocks(blocks.collect(), &Workers::default());
+        result?;
+        let end_offset = start_offset.checked_add(*byte_count);
+        let is_complete = blocks.iter().map(count_block_bytes).sum::<u64>() == *byte_count;
+        let end_offset = end_offset.filter(|_| is_complete).ok_or_else(|| {
+            Corruption::new_after(parent, 0, "the blocks do not match byte_count")
+        })?;
+        let end = ScanStart::new_after(&blocks[blocks.len() - 1], end_offset);
+        let mut blocks = blocks.into_iter().peekable();
+        let commits = heads.iter().map(|head| {
+            let is_covered = |block: &LedgerBlock| block.get_header().height <= head.header.height;
+            (std::iter::from_fn(|| blocks.next_if(is_covered)).collect(), head.clone())
+        });
+        let frontier = self.frontier.clone();
+        let start = ScanStart { offset: *start_offset, parent: *parent, frontier };
+        Ok(VerifiedRange { start, end, commits: commits.collect() })
+    }
 }
 
 impl LedgerReader {
@@ -68,8 +199,8 @@ impl LedgerReader {
     }
 
     /// Describes the blocks from the one that contains byte `start_offset` to the first stored
-    /// certificate that is at least `byte_count` (at most 64 MiB) further on, or else to the head.
-    /// It returns `None` if the ledger ends at or before `start_offset`.
+    /// certificate that is at least `byte_count` further on, or else to the head. A range of many
+    /// small blocks ends earlier. It returns `None` if the ledger ends at or before `start_offset`.
     ///
     /// To catch up, start each range at the end of the previous one, verify the ranges in parallel
     /// and import them in order. Import skips the blocks that the ledger already has.
@@ -77,90 +208,84 @@ impl LedgerReader {
         &self,
         start_offset: u64,
         byte_count: u64,
-    ) -> io::Result<Option<RangeHeader>> {
+    ) -> io::Result<Option<VerifiedHeader>> {
         let head = self.0.state.read().head.clone();
         let Some(head) = head.filter(|head| start_offset < head.end_offset) else {
             return Ok(None);
         };
-        let start = self.0.locate_block(start_offset, &head)?;
         let minimum_end = start_offset + byte_count.clamp(1, RangeHeader::MAX_REQUESTED_BYTES);
-        let mut heads = Vec::new();
-        let mut last = head;
-        for stored in self.0.certificates.iter_from(start.offset + 1)? {
-            let stored = stored?;
-            if stored.end_offset >= last.end_offset {
-                break;
-            }
-            if stored.end_offset >= minimum_end {
-                last = stored;
-                break;
-            }
-            heads.push(stored.head);
-        }
-        heads.push(last.head);
-        Ok(Some(RangeHeader {
-            start_offset: start.offset,
-            byte_count: last.end_offset.saturating_sub(start.offset),
-            parent: start.parent,
-            frontier_hashes: start.frontier.get_hashes().to_vec(),
-            heads,
-        }))
+        let result = self.read_range_header(start_offset..minimum_end, head).and_then(|header| {
+            header.verify(&self.0.committee).map_err(|error| new_damage_error(error.to_string()))
+        });
+        self.0.watch_read(result, || Some(start_offset)).map(Some)
     }
 
-    /// Reads the block stream from `offset`: at most `max_bytes` and
-    /// [`RangeHeader::MAX_CHUNK_BYTES`], and nothing beyond the head.
-    pub fn read_chunk(&self, offset: u64, max_bytes: u64) -> io::Result<Bytes> {
-        let end = offset.saturating_add(max_bytes.min(RangeHeader::MAX_CHUNK_BYTES));
-        self.0.segments.read_exact(offset..end.min(self.get_byte_count()))
+    fn read_range_header(&self, offsets: Range<u64>, head: StoredHead) -> io::Result<RangeHeader> {
+        let start = self.0.locate_block(offsets.start, &head)?;
+        let segments = &self.0.segments;
+        let mut reader = PrefixReader { segments, offset: start.offset, buffer: Bytes::new() };
+        let (mut blocks, mut heads, mut header_bytes) = (Vec::new(), Vec::new(), 0);
+        let end_offset = head.end_offset;
+        let stored_heads = self.0.certificates.sparse_file.iter_from(start.offset + 1)?;
+        let stored_heads = stored_heads.map(|result| result.map(|(_, stored)| stored));
+        let stored_heads =
+            stored_heads.take_while(|it| !it.as_ref().is_ok_and(|it| it.end_offset >= end_offset));
+        for stored in stored_heads.chain([Ok(head)]) {
+            let stored = stored?;
+            while reader.offset < stored.end_offset {
+                blocks.push(reader.read_block()?);
+                header_bytes += count_prefix_bytes(&blocks[blocks.len() - 1]);
+                if header_bytes > MAX_HEADER_BYTES {
+                    return Err(io::Error::other("no stored certificate is near the range"));
+                }
+            }
+            heads.push(stored.head);
+            if reader.offset >= offsets.end || header_bytes >= TARGET_HEADER_BYTES {
+                break;
+            }
+        }
+        Ok(RangeHeader {
+            start_offset: start.offset,
+            byte_count: reader.offset - start.offset,
+            parent: start.parent,
+            frontier_hashes: start.frontier.get_hashes().to_vec(),
+            blocks,
+            heads,
+        })
     }
 }
 
 impl VerifiedRange {
-    /// Verifies `bytes`, the concatenated chunks of the range: the certificates, the header chain,
-    /// the inputs, the payload digests and the tree roots. An error is the source's fault.
-    pub fn verify(
-        committee: &Committee,
-        header: RangeHeader,
-        mut bytes: Bytes,
-    ) -> Result<Self, Corruption> {
-        let RangeHeader { byte_count, parent, frontier_hashes, heads, .. } = header;
-        let report_header = |reason: &str| Corruption {
-            height: parent.height.next(),
-            position: Position(parent.entry_count),
-            reason: reason.to_owned(),
-        };
-        if heads.is_empty() || bytes.len() as u64 != byte_count {
-            return Err(report_header("range has no certificate or does not match byte_count"));
-        }
-        let mut hashes = frontier_hashes.into_iter();
-        let frontier = Frontier::load(parent.entry_count, |_| hashes.next().ok_or(())).ok();
-        let frontier = frontier.filter(|_| hashes.len() == 0);
-        let frontier =
-            frontier.ok_or_else(|| report_header("frontier_hashes has the wrong length"))?;
-
-        let mut verifier = ChainVerifier::new(committee, parent, frontier);
-        let mut commits = Vec::new();
-        for head in heads {
-            head.verify(committee).map_err(|error| verifier.report_damage(0, error))?;
-            let mut blocks = vec![verifier.verify_block(&mut bytes)?];
-            while verifier.get_header().height < head.header.height {
-                blocks.push(verifier.verify_block(&mut bytes)?);
-            }
-            ChainVerifier::check_head(&blocks[blocks.len() - 1], &head)?;
-            commits.push((blocks, head));
-        }
-        if !bytes.is_empty() {
-            return Err(verifier.report_damage(0, "range continues after its last certificate"));
-        }
-        Ok(Self { commits })
-    }
-
     /// Returns the certificate of the last block.
     pub fn get_head(&self) -> &Arc<CertifiedHead> {
         &self.commits[self.commits.len() - 1].1
     }
 
-    pub(super) fn into_commits(self) -> Vec<(Vec<LedgerBlock>, Arc<CertifiedHead>)> {
-        self.commits
+    /// Returns the offsets of the blocks in the block stream, as the range header states them.
+    pub fn get_offsets(&self) -> Range<u64> {
+        self.start.offset..self.end.offset
+    }
+}
+
+impl PrefixReader<'_> {
+    fn read_block(&mut self) -> io::Result<Block> {
+        let mut read_bytes = PREFIX_READ_BYTES;
+        loop {
+            if let Some(length) = peek_block_bytes(&self.buffer)
+                && let Ok(block) = Block::deserialize(&mut &self.buffer[LENGTH_BYTES..])
+            {
+                self.buffer = self.buffer.slice(self.buffer.len().min(length as usize)..);
+                self.offset = self.offset.saturating_add(length);
+                return Ok(block);
+            }
+            if read_bytes > TARGET_HEADER_BYTES {
+                let message = format!("the block at offset {} is malformed", self.offset);
+                return Err(new_damage_error(message));
+            }
+            let mut bytes = Vec::new();
+            let offsets = self.offset..self.offset.saturating_add(read_bytes);
+            self.segments.read_available(offsets, &mut bytes)?;
+            (self.buffer, read_bytes) = (bytes.into(), 4 * read_bytes);
+        }
     }
 }

@@ -3,6 +3,7 @@
 //! certificates cannot be part of the segments.
 
 use std::io;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -26,11 +27,21 @@ pub struct StoredHead {
 
 #[derive(Debug)]
 pub struct Certificates {
-    /// Heights increase. Power loss can leave invalid records, which readers skip.
-    sparse_file: RecordFile,
+    pub sparse_file: SparseFile,
     interval_bytes: u64,
     /// `None` until recovery ends.
     writer: Mutex<Option<Writer>>,
+}
+
+/// Heights increase. Power loss and repairs can leave invalid records, which readers skip.
+#[derive(Debug, Clone)]
+pub struct SparseFile(Arc<RecordFile>);
+
+/// The result of [`find_last_head`].
+pub struct LastHead {
+    pub head: Option<StoredHead>,
+    /// Whether a later record has a valid checksum and invalid votes, which no crash causes.
+    has_forged_successor: bool,
 }
 
 #[derive(Debug)]
@@ -48,24 +59,73 @@ pub fn find_last_head(
     directory: &Path,
     committee: &Committee,
     height_limit: Height,
-) -> io::Result<Option<StoredHead>> {
-    let mut candidates = Vec::new();
-    let is_usable = |stored: &StoredHead| {
-        stored.head.header.height < height_limit && stored.head.verify(committee).is_ok()
-    };
+) -> io::Result<LastHead> {
+    let (mut candidates, mut forged_height) = (Vec::new(), Height(0));
     for name in [CERTIFICATE_FILE, HEAD_FILE] {
         let file = RecordFile::open_read_only(&directory.join(name), get_content_bytes(committee));
         let Some(file) = ignore_damage(file)? else { continue };
         for index in (0..file.count_records()?).rev() {
-            if let Some(stored) = ignore_damage(file.read_value(index))?.filter(is_usable) {
-                candidates.push(stored);
-                if name == CERTIFICATE_FILE {
-                    break;
-                }
+            let stored = ignore_damage(file.read_value::<StoredHead>(index))?;
+            let Some(stored) = stored.filter(|it| it.head.header.height < height_limit) else {
+                continue;
+            };
+            if !stored.is_valid(committee) {
+                forged_height = forged_height.max(stored.head.header.height);
+                continue;
+            }
+            candidates.push(stored);
+            if name == CERTIFICATE_FILE {
+                break;
             }
         }
     }
-    Ok(candidates.into_iter().max_by_key(|stored| stored.head.header.height))
+    let head = candidates.into_iter().max_by_key(|stored| stored.head.header.height);
+    let height = head.as_ref().map_or(Height(0), |stored| stored.head.header.height);
+    Ok(LastHead { head, has_forged_successor: forged_height > height })
+}
+
+/// Replaces each stored certificate with the result of `edit`, or erases it.
+#[cfg(feature = "fault-injection")]
+pub fn edit_heads(
+    directory: &Path,
+    committee: &Committee,
+    edit: impl Fn(StoredHead) -> Option<StoredHead>,
+) -> io::Result<()> {
+    for path in [CERTIFICATE_FILE, HEAD_FILE].map(|name| directory.join(name)) {
+        let file = RecordFile::open(&Default::default(), &path, get_content_bytes(committee))?;
+        for index in 0..file.count_records()? {
+            match ignore_damage(file.read_value(index))?.and_then(&edit) {
+                Some(stored) => file.write_values(index, &[stored])?,
+                None => file.erase_record(index)?,
+            }
+        }
+    }
+    Ok(())
+}
+
+impl StoredHead {
+    pub fn is_valid(&self, committee: &Committee) -> bool {
+        self.head.verify(committee).is_ok()
+    }
+}
+
+impl LastHead {
+    pub fn get_end_offset(&self) -> u64 {
+        self.head.as_ref().map_or(0, |stored| stored.end_offset)
+    }
+
+    /// Returns why the ledger once reached beyond this head, unless a power loss explains it.
+    pub fn explain_loss(&self, durable_bytes: u64) -> Option<String> {
+        let end_offset = self.get_end_offset();
+        if self.has_forged_successor {
+            return Some("the later certificates have invalid votes".to_owned());
+        }
+        (end_offset < durable_bytes).then(|| {
+            format!(
+                "the certified blocks end at byte {end_offset} of {durable_bytes} durable bytes"
+            )
+        })
+    }
 }
 
 impl Certificates {
@@ -78,7 +138,9 @@ impl Certificates {
         let length = ignore_damage(path.metadata())?.map_or(0, |metadata| metadata.len());
         let file = options.disk.open_file(&path, length)?;
         Ok(Self {
-            sparse_file: RecordFile::new(file, &path, get_content_bytes(committee)),
+            sparse_file: SparseFile(
+                RecordFile::new(file, &path, get_content_bytes(committee)).into(),
+            ),
             interval_bytes: options.certificate_interval_bytes,
             writer: Mutex::new(None),
         })
@@ -92,21 +154,21 @@ impl Certificates {
         options: &LedgerOptions,
     ) -> io::Result<()> {
         let sparse_end_offset = head.map_or(0, |head| head.end_offset);
-        let first_index = self.find_index(sparse_end_offset)?;
+        let first_index = self.sparse_file.find_index(sparse_end_offset)?;
         let sparse_count = first_index + u64::from(head.is_some());
         if let Some(head) = head {
             // An equal certificate that is already there is left alone: overwriting could tear it.
-            let existing = ignore_damage(self.sparse_file.read_value::<StoredHead>(first_index))?;
+            let existing = ignore_damage(self.sparse_file.0.read_value::<StoredHead>(first_index))?;
             let is_stored = existing.is_some_and(|existing| {
-                existing.head.header == head.head.header && existing.head.verify(committee).is_ok()
+                existing.head.header == head.head.header && existing.is_valid(committee)
             });
             if !is_stored {
-                self.sparse_file.write_values(first_index, &[head])?;
+                self.sparse_file.0.write_values(first_index, &[head])?;
             }
         }
-        self.sparse_file.truncate_records(sparse_count)?;
-        self.sparse_file.sync_data()?;
-        let path = self.sparse_file.get_path().with_file_name(HEAD_FILE);
+        self.sparse_file.0.truncate_records(sparse_count)?;
+        self.sparse_file.0.sync_data()?;
+        let path = self.sparse_file.0.get_path().with_file_name(HEAD_FILE);
         let file = options.disk.open_file(&path, 0)?;
         *self.writer.lock() = Some(Writer {
             head_file: RecordFile::new(file, &path, get_content_bytes(committee)),
@@ -131,41 +193,92 @@ impl Certificates {
         Ok(())
     }
 
-    /// Copies the head to the sparse file, where later commits do not overwrite it.
-    pub fn pin_head(&self) -> io::Result<()> {
-        if let Some(writer) = &mut *self.writer.lock()
-            && let Some(head) = writer.unpinned_head.clone()
-        {
+    /// Copies the head to the sparse file, where later commits do not overwrite it, and returns its
+    /// `end_offset`. It returns `None` during recovery.
+    pub fn pin_head(&self) -> io::Result<Option<u64>> {
+        let Some(writer) = &mut *self.writer.lock() else { return Ok(None) };
+        if let Some(head) = writer.unpinned_head.clone() {
             self.append_sparse(writer, &head)?;
         }
-        Ok(())
+        Ok(Some(writer.sparse_end_offset))
+    }
+
+    /// Makes the next sync store `head` again, unless a later head will be stored anyway. An edit
+    /// or a repair may have erased its record.
+    pub fn unpin_head(&self, head: StoredHead) {
+        if let Some(writer) = &mut *self.writer.lock()
+            && writer.sparse_end_offset <= head.end_offset
+        {
+            writer.unpinned_head.get_or_insert(head);
+        }
     }
 
     pub fn sync_data(&self) -> io::Result<()> {
-        self.sparse_file.sync_data()
+        self.sparse_file.0.sync_data()
     }
 
-    /// Iterates over the sparse certificates whose `end_offset` is at least `offset`.
-    pub fn iter_from(
+    /// Durably replaces the sparse certificates of the blocks at `offsets` with as many of `heads`
+    /// as fit. It first erases the record at `suspect_index`.
+    pub fn replace_heads(
         &self,
-        offset: u64,
-    ) -> io::Result<impl Iterator<Item = io::Result<StoredHead>>> {
-        let indexes = self.find_index(offset)?..self.sparse_file.count_records()?;
-        Ok(self.iter_valid(indexes).map(|result| result.map(|(_, stored)| stored)))
+        offsets: Range<u64>,
+        heads: &[StoredHead],
+        suspect_index: Option<u64>,
+    ) -> io::Result<()> {
+        let (sparse_file, file) = (&self.sparse_file, &self.sparse_file.0);
+        // Commits append later records meanwhile.
+        let count = self.writer.lock().as_ref().map_or(0, |writer| writer.sparse_count);
+        if let Some(index) = suspect_index {
+            file.erase_record(index)?;
+        }
+        let end_index = sparse_file.find_index(offsets.end + 1)?;
+        let end_index =
+            if end_index < file.count_records()? { end_index.min(count) } else { count };
+        let mut earlier = sparse_file.iter_valid(0..end_index.min(file.count_records()?)).rev();
+        let is_later = |result: &io::Result<(u64, StoredHead)>| {
+            result.as_ref().is_ok_and(|(_, stored)| stored.end_offset > offsets.start)
+        };
+        let previous = earlier.find(|result| !is_later(result)).transpose()?;
+        let indexes = previous.map_or(0, |(index, _)| index + 1)..end_index;
+        let slot_count = indexes.clone().count();
+        let stride = heads.len().div_ceil(slot_count.max(1)).max(1);
+        let mut heads = heads.iter().rev().step_by(stride).rev();
+        for index in indexes {
+            match heads.next() {
+                Some(stored) => file.write_values(index, &[stored])?,
+                None => file.erase_record(index)?,
+            }
+        }
+        file.sync_data()
     }
 
     fn append_sparse(&self, writer: &mut Writer, head: &StoredHead) -> io::Result<()> {
-        self.sparse_file.write_values(writer.sparse_count, &[head])?;
+        self.sparse_file.0.write_values(writer.sparse_count, &[head])?;
         writer.sparse_count += 1;
         writer.sparse_end_offset = head.end_offset;
         writer.unpinned_head = None;
         Ok(())
     }
+}
+
+impl SparseFile {
+    pub fn open_read_only(directory: &Path, committee: &Committee) -> io::Result<Self> {
+        let path = directory.join(CERTIFICATE_FILE);
+        Ok(Self(RecordFile::open_read_only(&path, get_content_bytes(committee))?.into()))
+    }
+
+    /// Iterates over the certificates whose `end_offset` is at least `offset`, with their indexes.
+    pub fn iter_from(
+        &self,
+        offset: u64,
+    ) -> io::Result<impl Iterator<Item = io::Result<(u64, StoredHead)>> + use<>> {
+        Ok(self.iter_valid(self.find_index(offset)?..self.0.count_records()?))
+    }
 
     /// Returns the index of the first valid record whose `end_offset` is at least `offset`, or the
     /// number of records.
     fn find_index(&self, offset: u64) -> io::Result<u64> {
-        let (mut low, mut high) = (0, self.sparse_file.count_records()?);
+        let (mut low, mut high) = (0, self.0.count_records()?);
         let mut found = high;
         while low < high {
             let middle = low.midpoint(high);
@@ -180,11 +293,11 @@ impl Certificates {
 
     fn iter_valid(
         &self,
-        indexes: std::ops::Range<u64>,
-    ) -> impl Iterator<Item = io::Result<(u64, StoredHead)>> {
-        indexes.filter_map(|index| {
-            ignore_damage(self.sparse_file.read_value(index).map(|stored| (index, stored)))
-                .transpose()
+        indexes: Range<u64>,
+    ) -> impl DoubleEndedIterator<Item = io::Result<(u64, StoredHead)>> + use<> {
+        let file = self.0.clone();
+        indexes.filter_map(move |index| {
+            ignore_damage(file.read_value(index).map(|stored| (index, stored))).transpose()
         })
     }
 }

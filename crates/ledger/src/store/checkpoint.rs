@@ -4,18 +4,26 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::thread::{self, JoinHandle};
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kiravale_types::encoding::encode;
 use kiravale_types::{ChainState, Committee};
 
-use super::index::{ClientRecord, KeyHasher, Memtable, Run, RunDescriptor};
-use super::layout::{CHECKPOINT_FILE, write_checked_file};
+use super::index::{
+    ClientRecord, IndexAudit, KeyHasher, MERGE_STEP_KEY_COUNT, Memtable, Run, RunDescriptor,
+};
+use super::layout::{CHECKPOINT_FILE, read_checked_file, write_checked_file};
 use super::shared::Shared;
 use crate::FileSystem;
 
 /// This many runs of one tier merge into a run of the next.
-pub const MERGE_WIDTH: usize = 4;
+pub const MERGE_WIDTH: usize = 8;
+/// The speed of a merge that is not behind: one and a half times the peak load. Validators merge at
+/// the same ledger positions, and bursts on all of them at once would show in the latency.
+const MERGE_KEYS_PER_S: f64 = 60_000.0;
+/// With this many runs in its tier, a merge is behind and runs at full speed.
+const BACKLOG_RUN_COUNT: usize = MERGE_WIDTH * 7 / 4;
 
 /// States that the segments and the derived files are durable up to one block.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
@@ -72,7 +80,7 @@ impl Shared {
     ) -> io::Result<JoinHandle<()>> {
         self.spawn_task("ledger-flush", move |shared| {
             shared.sync_head()?;
-            shared.tables.append_memtable(&memtable)?;
+            shared.tables.write_records(&memtable.records)?;
             let id = shared.catalog.lock().allocate_run_id();
             let run = (!memtable.keys.is_empty())
                 .then(|| shared.run_directory.write_memtable(id, &memtable).map(Arc::new))
@@ -81,7 +89,7 @@ impl Shared {
             let mut catalog = shared.catalog.lock();
             let runs = shared.state.read().runs.iter().cloned().chain(run).collect();
             catalog.checkpoint.chain_state = chain_state;
-            catalog.checkpoint.end_offset = memtable.end_offset;
+            catalog.checkpoint.end_offset = memtable.records.end_offset;
             catalog.checkpoint.clients = clients;
             shared.store_checkpoint(&mut catalog, &runs)?;
             let mut state = shared.state.write();
@@ -89,6 +97,25 @@ impl Shared {
             drop(state);
             shared.start_merges(&mut catalog)
         })
+    }
+
+    /// Returns an audit of the request index as of the last checkpoint.
+    pub fn start_index_audit(&self) -> IndexAudit {
+        let Checkpoint { chain_state, clients, .. } = &self.catalog.lock().checkpoint;
+        let runs = self.state.read().runs.to_vec();
+        IndexAudit::new(runs, clients.clone(), chain_state.header.entry_count)
+    }
+
+    /// Rewrites the checkpoint file if another program has changed it.
+    pub fn restore_checkpoint_file(&self) -> io::Result<()> {
+        let mut catalog = self.catalog.lock();
+        let stored = read_checked_file(&self.directory.join(CHECKPOINT_FILE))?;
+        if catalog.checkpoint.end_offset == 0 || stored == Some(encode(&catalog.checkpoint)) {
+            return Ok(());
+        }
+        tracing::warn!("another program changed the ledger's checkpoint");
+        let runs = self.state.read().runs.clone();
+        self.store_checkpoint(&mut catalog, &runs)
     }
 
     /// Stops the writer and makes the next open rebuild the derived files.
@@ -107,6 +134,7 @@ impl Shared {
     /// Cancels the merges, and waits until no other thread writes to the files.
     pub fn close_files(&self) {
         self.is_closed.store(true, Ordering::SeqCst);
+        drop(self.repair_lock.lock());
         drop(self.sync_lock.lock());
         let threads = std::mem::take(&mut self.catalog.lock().merge_threads);
         for thread in threads {
@@ -147,8 +175,18 @@ impl Shared {
     }
 
     fn merge_runs(self: &Arc<Self>, id: u64, inputs: &[Arc<Run>]) -> io::Result<()> {
-        let output =
-            self.check_derived(self.run_directory.merge_runs(id, inputs, &self.is_closed))?;
+        let tier = get_tier(&inputs[0]);
+        let handle_step = || {
+            let run_count = self.state.read().runs.iter().filter(|it| get_tier(it) == tier).count();
+            if run_count < BACKLOG_RUN_COUNT {
+                thread::sleep(Duration::from_secs_f64(
+                    MERGE_STEP_KEY_COUNT as f64 / MERGE_KEYS_PER_S,
+                ));
+            }
+            self.check_usable()
+        };
+        let output = self.check_derived(self.run_directory.merge_runs(id, inputs, handle_step))?;
+        self.check_derived(inputs.iter().try_for_each(|run| self.accept_run_change(run)))?;
         let mut catalog = self.catalog.lock();
         let mut runs = self.state.read().runs.to_vec();
         runs.retain(|run| !inputs.iter().any(|input| Arc::ptr_eq(input, run)));
@@ -156,7 +194,7 @@ impl Shared {
         self.store_checkpoint(&mut catalog, &runs)?;
         self.state.write().runs = runs;
         inputs.iter().try_for_each(|run| self.run_directory.remove_run(run.descriptor.id))?;
-        catalog.merging_tiers.retain(|&tier| tier != get_tier(&inputs[0]));
+        catalog.merging_tiers.retain(|&other| other != tier);
         self.start_merges(&mut catalog)
     }
 

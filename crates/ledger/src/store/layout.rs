@@ -6,6 +6,7 @@ use std::{fs, io};
 use kiravale_types::encoding::{decode, encode};
 use kiravale_types::{Committee, Digest};
 
+use super::record_file::RecordFile;
 use crate::checksum::{append_checksum, verify_checksum};
 use crate::{Disk, LedgerOptions};
 
@@ -16,6 +17,8 @@ pub const CERTIFICATE_FILE: &str = "certificates";
 pub const HEAD_FILE: &str = "head";
 pub const CHECKPOINT_FILE: &str = "index/checkpoint";
 pub const FINGERPRINT_FILE: &str = "index/fingerprints";
+pub const UNVERIFIED_FILE: &str = "unverified";
+const DURABLE_LENGTH_FILE: &str = "durable-length";
 const FORMAT_FILE: &str = "format";
 const MAGIC: [u8; 7] = *b"KVCHAIN";
 /// The version of every file in the directory.
@@ -47,6 +50,18 @@ pub fn write_format(
 ) -> io::Result<()> {
     let content = encode(&(MAGIC, VERSION, committee.get_ledger_id(), options.segment_bytes));
     write_checked_file(&options.disk, &directory.join(FORMAT_FILE), content)
+}
+
+/// Opens the file whose one record is a length of the block stream that has been durable. A
+/// shorter ledger is damaged, and not merely cut by a power loss.
+pub fn open_durable_length(disk: &Disk, directory: &Path) -> io::Result<RecordFile> {
+    RecordFile::open(disk, &directory.join(DURABLE_LENGTH_FILE), size_of::<u64>())
+}
+
+/// Returns the record of [`open_durable_length`], or 0.
+pub fn read_durable_length(directory: &Path) -> io::Result<u64> {
+    let content = read_checked_file(&directory.join(DURABLE_LENGTH_FILE))?;
+    Ok(content.and_then(|content| decode(&content).ok()).unwrap_or(0))
 }
 
 /// Reads a file that ends in a checksum. It returns `None` if the file is missing or damaged.

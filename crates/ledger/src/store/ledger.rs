@@ -1,17 +1,19 @@
 //! The writer: it builds, commits and imports blocks.
 
 use std::io;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 
-use kiravale_types::{BlockDraft, CertifiedHead, ChainState, Committee, Genesis};
+use kiravale_types::{BlockDraft, CertifiedHead, ChainState, Committee, Genesis, Position};
 
 use super::block_codec::{count_block_bytes, encode_prefix};
 use super::certificates::StoredHead;
 use super::index::Memtable;
 use super::reader::LedgerReader;
 use super::recovery::recover_ledger;
+use super::scan::ScanStart;
 use super::shared::Shared;
 use crate::{BlockBuilder, ImportError, LedgerBlock, LedgerOptions, VerifiedRange};
 
@@ -24,6 +26,7 @@ pub const MAX_MEMTABLE_INTERVALS: u64 = 2;
 pub struct Ledger {
     pub(super) shared: Arc<Shared>,
     pub(super) builder: BlockBuilder,
+    pub(super) lost_positions: Option<Range<Position>>,
     checkpoint_thread: Option<JoinHandle<()>>,
 }
 
@@ -51,6 +54,12 @@ impl Ledger {
     /// Returns the state after the last block.
     pub fn get_chain_state(&self) -> Arc<ChainState> {
         self.builder.get_chain_state().clone()
+    }
+
+    /// Returns the first positions that [`Ledger::open`] dropped because their stored blocks were
+    /// damaged, as opposed to lost by a crash. Catch-up fetches them again.
+    pub fn get_lost_positions(&self) -> Option<Range<Position>> {
+        self.lost_positions.clone()
     }
 
     /// Returns a handle for reading.
@@ -89,7 +98,7 @@ impl Ledger {
     pub fn import(&mut self, range: VerifiedRange) -> Result<Vec<Arc<LedgerBlock>>, ImportError> {
         self.shared.check_usable()?;
         let mut imported = Vec::new();
-        for (blocks, head) in range.into_commits() {
+        for (blocks, head) in range.commits {
             let height = self.builder.get_chain_state().header.height;
             let first_index = imported.len();
             for block in blocks.into_iter().filter(|block| block.get_header().height > height) {
@@ -113,7 +122,7 @@ impl Ledger {
     }
 
     pub(super) fn new(shared: Shared, builder: BlockBuilder) -> Self {
-        Self { shared: Arc::new(shared), builder, checkpoint_thread: None }
+        Self { shared: Arc::new(shared), builder, lost_positions: None, checkpoint_thread: None }
     }
 
     /// Freezes the active memtable, whose last block is the builder's head, and starts its
@@ -123,10 +132,10 @@ impl Ledger {
         self.shared.check_usable()?;
         let state = self.shared.state.read();
         let clients = state.clients.get_records().to_vec();
-        let (offset, entry_count) = (state.active.end_offset, state.active.locations.len());
+        let (offset, entry_count) = (state.active.records.end_offset, state.active.keys.len());
         drop(state);
-        let (header, frontier) = (*last_block.get_header(), &last_block.tree.frontier);
-        let active = Memtable::new(header, frontier, offset, entry_count + entry_count / 8);
+        let start = ScanStart::new_after(last_block, offset);
+        let active = Memtable::new(&start, entry_count + entry_count / 8);
         let mut state = self.shared.state.write();
         let frozen = Arc::new(std::mem::replace(&mut state.active, active));
         state.frozen = Some(frozen.clone());
@@ -156,7 +165,7 @@ impl Ledger {
             let entries = block.entries.iter().map(|entry| &entry.as_bytes()[..]);
             std::iter::once(&prefix[..]).chain(entries)
         });
-        let offset = shared.state.read().active.end_offset;
+        let offset = shared.state.read().active.records.end_offset;
         shared.segment_writer.append_parts(offset, parts)?;
         let end_offset = offset + blocks.iter().map(|block| count_block_bytes(block)).sum::<u64>();
         let head = StoredHead { end_offset, head: head.clone() };
@@ -173,7 +182,7 @@ impl Ledger {
             .partition_point(|(_, offset)| end_offset - offset >= shared.options.cache_bytes);
         let evicted: Vec<_> = state.cache.drain(..evicted_count).collect();
         let interval_count =
-            state.active.get_byte_count() / shared.options.checkpoint_interval_bytes;
+            state.active.records.get_byte_count() / shared.options.checkpoint_interval_bytes;
         let is_checkpoint_running = state.frozen.is_some();
         // Freeing the evicted blocks would otherwise hold up the readers.
         drop(guard);

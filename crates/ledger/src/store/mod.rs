@@ -9,22 +9,33 @@ mod catch_up;
 mod certificates;
 mod check;
 mod checkpoint;
+#[cfg(feature = "fault-injection")]
+mod editor;
+mod fingerprints;
 mod index;
+mod integrity;
 mod layout;
 mod ledger;
 mod reader;
 mod record_file;
 mod recovery;
+mod repair;
 mod scan;
+mod scanner;
+mod segment_writer;
 mod segments;
 mod shared;
+mod workers;
 
 pub use block_codec::Corruption;
-pub use catch_up::{ImportError, RangeHeader, VerifiedRange};
-pub use check::CheckReport;
+pub use catch_up::{ImportError, RangeHeader, VerifiedHeader, VerifiedRange};
+pub use check::{CheckHandler, CheckReport, Damage, LedgerChecker};
+#[cfg(feature = "fault-injection")]
+pub use editor::{EditKind, HistoryEdit, edit_history};
 pub use ledger::{Ledger, LedgerSyncer};
 pub use reader::{EntryRange, LedgerReader};
-pub use scan::{LedgerScanner, ScanError};
+pub use scan::ScanError;
+pub use scanner::LedgerScanner;
 
 use crate::Disk;
 

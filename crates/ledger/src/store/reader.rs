@@ -4,6 +4,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
+use kiravale_types::receipt::hash_served_entries;
 use kiravale_types::{
     CertifiedHead, CommitCertificate, Digest, Entry, Header, Position, Request, RequestKey, merkle,
 };
@@ -14,12 +15,13 @@ use super::shared::Shared;
 use crate::RequestIndex;
 
 /// The size of a request with no `after`, `trade_id` or payload.
-const MIN_ENTRY_BYTES: u64 = 192;
+pub const MIN_ENTRY_BYTES: u64 = 192;
 /// Bounds the memory of one read.
 const MAX_READ_BYTES: u64 = 16 << 20;
 
 /// Reads a ledger from any thread. Recent entries and their proofs come from memory; older ones
-/// block on the disk, and are checked against the head's root before they are returned (T3).
+/// block on the disk, and are checked against the head's root before they are returned (T3). A
+/// read that finds damage fails, and directs [`crate::LedgerChecker::check_changes`] to it.
 ///
 /// Each `head` argument must be a head that this ledger has reached.
 #[derive(Debug, Clone)]
@@ -30,6 +32,8 @@ pub struct LedgerReader(pub(super) Arc<Shared>);
 pub struct EntryRange {
     /// The entries.
     pub entries: Vec<Entry>,
+    /// The hashes of the subtrees of [`merkle::split_range`] over the entries, for a receipt.
+    pub subtree_hashes: Vec<Digest>,
     /// The result of [`merkle::build_range_proof`].
     pub proof: Vec<Digest>,
 }
@@ -48,7 +52,7 @@ impl LedgerReader {
 
     /// Returns the length of the block stream, which is the same on every validator at one height.
     pub fn get_byte_count(&self) -> u64 {
-        self.0.state.read().head.as_ref().map_or(0, |stored| stored.end_offset)
+        self.0.get_byte_count()
     }
 
     /// Returns the entry at `position` with its proof under `head`, or `None` if `head` does not
@@ -59,14 +63,20 @@ impl LedgerReader {
         head: &Arc<CertifiedHead>,
     ) -> io::Result<Option<CommitCertificate>> {
         let Some(positions) = self.clamp_range(position, 1, &head.header)? else { return Ok(None) };
-        let (mut entries, is_cached) = self.read_entries(positions, 0)?;
-        let get_hash = |subtree| self.0.get_subtree_hash(subtree);
-        let path = merkle::build_inclusion_proof(position.0, head.header.entry_count, get_hash)?;
-        let certificate = CommitCertificate::new(entries.remove(0), path, head.clone());
-        if !is_cached {
-            certificate.verify_inclusion().map_err(|error| report_damage(position.0, error))?;
-        }
-        Ok(Some(certificate))
+        let read_certificate = || {
+            let (mut entries, is_cached) = self.read_entries(positions, 0)?;
+            let (leaf_count, get_hash) =
+                (head.header.entry_count, |it| self.0.get_subtree_hash(it));
+            let path = merkle::build_inclusion_proof(position.0, leaf_count, get_hash)?;
+            let certificate = CommitCertificate::new(entries.remove(0), path, head.clone());
+            if !is_cached {
+                let result = certificate.entry.request.verify_payload().map_err(Into::into);
+                let result = result.and_then(|()| certificate.verify_inclusion());
+                result.map_err(|error| report_damage(position.0, error))?;
+            }
+            Ok(Some(certificate))
+        };
+        self.watch_read(position.0, read_certificate())
     }
 
     /// Returns at most `max_count` entries from `start`, whose requests total at most `max_bytes`
@@ -83,24 +93,64 @@ impl LedgerReader {
         let Some(positions) = self.clamp_range(start, max_count, head)? else {
             return Ok(EntryRange::default());
         };
-        let (entries, is_cached) = self.read_entries(positions, max_bytes)?;
-        let (end, leaf_count) = (start.0 + entries.len() as u64, head.entry_count);
-        let get_hash = |subtree| self.0.get_subtree_hash(subtree);
-        let proof = merkle::build_range_proof(start.0, end, leaf_count, get_hash)?;
-        if !is_cached {
-            let leaves: Vec<_> = entries.iter().map(Entry::compute_leaf_hash).collect();
-            if !merkle::verify_range_proof(&leaves, start.0, &proof, leaf_count, &head.tree_root) {
+        let read_range = || {
+            let (entries, is_cached) = self.read_entries(positions, max_bytes)?;
+            let (end, leaf_count) = (start.0 + entries.len() as u64, head.entry_count);
+            let get_hash = |subtree| self.0.get_subtree_hash(subtree);
+            let proof = merkle::build_range_proof(start.0, end, leaf_count, get_hash)?;
+            let subtree_hashes = match is_cached {
+                true => {
+                    merkle::split_range(start.0, end).map(get_hash).collect::<io::Result<_>>()?
+                }
+                false => merkle::hash_subtrees(&hash_served_entries(&entries), start.0),
+            };
+            let root = &head.tree_root;
+            if !merkle::verify_subtrees(start.0..end, &subtree_hashes, &proof, leaf_count, root) {
                 let reason = format!("the entries before position {end} do not match tree_root");
                 return Err(report_damage(start.0, reason));
             }
-        }
-        Ok(EntryRange { entries, proof })
+            Ok(EntryRange { entries, subtree_hashes, proof })
+        };
+        self.watch_read(start.0, read_range())
     }
 
-    /// Returns the position of `key` among the entries that `head` covers.
+    /// Returns the position of `key` among the entries that `head` covers, as the index states it.
     pub fn find_request(&self, key: &RequestKey, head: &Header) -> io::Result<Option<Position>> {
         self.check_reached(head)?;
         Ok(self.0.find_position(key)?.filter(|position| position.0 < head.entry_count))
+    }
+
+    /// Returns the certificate of the request with `key`, or `None` if `head` covers none. Unlike
+    /// [`LedgerReader::find_request`] it trusts no file: it fails instead of reporting an absence
+    /// until a request index that may have been edited has passed a full check.
+    pub fn read_outcome(
+        &self,
+        key: &RequestKey,
+        head: &Arc<CertifiedHead>,
+    ) -> io::Result<Option<CommitCertificate>> {
+        let position = self.find_request(key, &head.header)?;
+        let certificate = position.map(|position| self.read_certificate(position, head));
+        let Some(certificate) = certificate.transpose()?.flatten() else {
+            self.0.check_run_files()?;
+            if self.0.integrity.is_full_check_due()
+                && self.0.state.read().get_table_header().entry_count > 0
+            {
+                let message = "the request index awaits a full check";
+                return Err(io::Error::new(io::ErrorKind::WouldBlock, message));
+            }
+            return self.0.check_usable().map(|()| None);
+        };
+        if certificate.entry.request.get_key() != *key {
+            let error = report_damage(certificate.entry.position.0, "it has another request id");
+            return self.0.check_derived(Err(error));
+        }
+        Ok(Some(certificate))
+    }
+
+    /// Passes on the result of a read at `position`, and reports damage to the scrubber.
+    fn watch_read<T>(&self, position: u64, result: io::Result<T>) -> io::Result<T> {
+        let get_offset = || Some(self.0.get_locations(position..position + 1).ok()?[0].offset);
+        self.0.watch_read(result, get_offset)
     }
 
     fn check_reached(&self, head: &Header) -> io::Result<()> {
@@ -184,7 +234,6 @@ impl LedgerReader {
             let end = (get_end(location) as usize).min(bytes.len());
             let request =
                 Request::parse(bytes.slice(end.saturating_sub(location.length as usize)..end))
-                    .and_then(|request| request.verify_payload().map(|()| request))
                     .map_err(|error| report_damage(position, error))?;
             let EntryLocation { height, timestamp, .. } = *location;
             Ok(Entry { position: Position(position), height, timestamp, request })

@@ -98,6 +98,17 @@ impl RecordFile {
         writer.write_buffer()
     }
 
+    /// Makes the record at `index` invalid.
+    pub fn erase_record(&self, index: u64) -> io::Result<()> {
+        let mut record = vec![0; self.record_bytes - CHECKSUM_BYTES];
+        append_checksum(&mut record, 0, !index);
+        self.file.write_at(&record, index * self.record_bytes as u64)
+    }
+
+    pub fn get_metadata(&self) -> io::Result<std::fs::Metadata> {
+        self.file.get_metadata()
+    }
+
     pub fn new_writer(&self, first_index: u64) -> RecordWriter<'_> {
         RecordWriter { file: self, buffer: Vec::new(), next_index: first_index }
     }

@@ -7,20 +7,23 @@ use std::sync::Arc;
 
 use kiravale_types::encoding::decode;
 use kiravale_types::merkle::Frontier;
-use kiravale_types::{Committee, Genesis, Height};
+use kiravale_types::{Committee, Genesis, Height, Position, Timestamp};
 use parking_lot::{Mutex, RwLock};
 
-use super::block_codec::ChainVerifier;
 use super::certificates::{Certificates, StoredHead, find_last_head};
 use super::checkpoint::{Catalog, Checkpoint, MERGE_WIDTH};
+use super::fingerprints::{Fingerprint, SegmentFingerprints};
 use super::index::{ClientTable, Memtable, RunDirectory, Tables};
 use super::layout::{
-    self, CHECKPOINT_FILE, INDEX_DIRECTORY, SEGMENT_DIRECTORY, is_damage, new_damage_error,
+    self, CHECKPOINT_FILE, INDEX_DIRECTORY, SEGMENT_DIRECTORY, UNVERIFIED_FILE, is_damage,
+    new_damage_error,
 };
 use super::ledger::MAX_MEMTABLE_INTERVALS;
-use super::scan::{BlockScan, ScanStart};
-use super::segments::{SegmentWriter, Segments};
+use super::scan::{BlockScan, HeadCursor, ScanStart};
+use super::segment_writer::SegmentWriter;
+use super::segments::Segments;
 use super::shared::{Shared, State, read_header};
+use super::workers::Workers;
 use crate::{BlockBuilder, FileSystem, Ledger, LedgerOptions, ScanError};
 
 /// A replay writes checkpoints at this many intervals. That is more than a crash leaves, so only a
@@ -49,16 +52,35 @@ pub fn recover_ledger(
         options.disk.create_directory(&directory.join(name))?;
     }
     let recovery = Recovery { directory, genesis, committee, options };
-    let mut height_limit = Height(u64::MAX);
+    let durable_bytes = layout::read_durable_length(directory)?;
+    let (mut height_limit, mut damaged_position, mut edit) = (Height(u64::MAX), None, None);
     loop {
-        let target = find_last_head(directory, &recovery.committee, height_limit)?;
+        let last = find_last_head(directory, &recovery.committee, height_limit)?;
+        let (loss, end_offset) = (last.explain_loss(durable_bytes), last.get_end_offset());
+        let target = last.head;
         let (mut ledger, start) = recovery.open_at_checkpoint(target.as_ref())?;
         match target.clone().map_or(Ok(()), |target| replay_blocks(&mut ledger, start, target)) {
-            Ok(()) => return finish_recovery(ledger, target),
+            Ok(()) => {
+                if let Some(reason) = loss.or(edit) {
+                    let start = Position(ledger.get_chain_state().header.entry_count);
+                    let end = Position(damaged_position.unwrap_or(start).0 + 1);
+                    tracing::error!(%start, reason, "the stored ledger is damaged");
+                    ledger.shared.request_full_check();
+                    ledger.shared.segment_writer.forget_checks()?;
+                    ledger.lost_positions = Some(start..end);
+                }
+                return finish_recovery(ledger, target);
+            }
             Err(ScanError::Io(error)) => return Err(error),
             Err(ScanError::Corrupt(corruption)) => {
                 tracing::warn!(%corruption, "recovering the ledger to an earlier certificate");
-                height_limit = corruption.height;
+                height_limit =
+                    corruption.height.min(target.map_or(Height(0), |it| it.head.header.height));
+                damaged_position = Some(corruption.position);
+                let unsynced = durable_bytes..end_offset;
+                if edit.is_none() && !ledger.shared.segments.has_lost_writes(unsynced)? {
+                    edit = Some(corruption.to_string());
+                }
             }
         }
     }
@@ -120,33 +142,53 @@ impl Recovery<'_> {
         };
         run_directory.remove_other_runs(&checkpoint.runs)?;
         let runs = checkpoint.runs.iter().map(|&run| run_directory.open_run(run).map(Arc::new));
+        let runs: Arc<[_]> = runs.collect::<io::Result<_>>()?;
+        let head_time = target.map_or(Timestamp(0), |target| target.head.header.timestamp);
+        let checkpoint_fingerprint = Fingerprint::read(&directory.join(CHECKPOINT_FILE))?;
+        let is_trusted = !directory.join(UNVERIFIED_FILE).try_exists()?
+            && (header.height == Height(0) || checkpoint_fingerprint.is_older_than(head_time))
+            && runs.iter().all(|run| run.is_older_than(head_time));
+        let segment_count = target.map_or(0, |target| target.end_offset / options.segment_bytes);
+        let fingerprints =
+            SegmentFingerprints::open(&options.disk, directory, segment_count, head_time)?;
+        let start = ScanStart { offset, parent: header, frontier };
         let state = State {
             head: None,
             clients: ClientTable::new(checkpoint.clients.clone()),
-            active: Memtable::new(header, &frontier, offset, 0),
+            active: Memtable::new(&start, 0),
             frozen: None,
             flushed: None,
-            runs: runs.collect::<io::Result<_>>()?,
+            runs,
             cache: Default::default(),
         };
         let mut builder = BlockBuilder::new(self.genesis, committee.clone());
-        builder.set_head(checkpoint.chain_state.clone(), frontier.clone());
+        builder.set_head(checkpoint.chain_state.clone(), start.frontier.clone());
         let shared = Shared {
             directory: directory.to_path_buf(),
             options: options.clone(),
             committee: committee.clone(),
-            segment_writer: SegmentWriter::new(segments.clone(), options.disk.clone()),
+            segment_writer: SegmentWriter::new(
+                segments.clone(),
+                options.disk.clone(),
+                fingerprints,
+            ),
             segments,
             certificates: Certificates::open(directory, committee, options)?,
             tables,
             run_directory,
             state: RwLock::new(state),
             catalog: Mutex::new(Catalog::new(checkpoint)),
+            integrity: Default::default(),
+            durable_length: layout::open_durable_length(&options.disk, directory)?,
             sync_lock: Mutex::default(),
+            repair_lock: Mutex::default(),
             failure: Default::default(),
             is_closed: Default::default(),
         };
-        Ok((Ledger::new(shared, builder), ScanStart { offset, parent: header, frontier }))
+        if !is_trusted {
+            shared.request_full_check();
+        }
+        Ok((Ledger::new(shared, builder), start))
     }
 }
 
@@ -157,35 +199,34 @@ fn replay_blocks(
 ) -> Result<(), ScanError> {
     let shared = ledger.shared.clone();
     // Each certificate on the way bounds how far a consistently rewritten chain is followed.
-    let mut heads = shared.certificates.iter_from(start.offset + 1)?;
-    let mut next_head = heads.next().transpose()?;
+    let end_offset = target.end_offset;
+    let heads = shared.certificates.sparse_file.iter_from(start.offset + 1)?;
+    let heads = heads.filter_map(|result| Some(result.ok()?.1));
+    let heads = heads.take_while(|stored| stored.end_offset < end_offset);
+    let heads = heads.filter(|stored| stored.is_valid(&shared.committee));
+    let is_ahead = start.parent != target.head.header;
+    let mut cursor = HeadCursor::new(start.clone(), heads.chain(is_ahead.then_some(target)));
+    let workers = Workers::spawn(end_offset.saturating_sub(start.offset))?;
     let max_memtable_bytes = REPLAY_CHECKPOINT_INTERVALS * shared.options.checkpoint_interval_bytes;
-    for block in BlockScan::new(shared.segments.clone(), &shared.committee, start, target) {
+    for block in
+        BlockScan::new(shared.segments.clone(), &shared.committee, start, end_offset, workers)
+    {
         let block = block?;
-        let height = block.get_header().height;
-        if let Some(stored) = next_head.take_if(|stored| stored.head.header.height <= height) {
-            if let Err(corruption) = ChainVerifier::check_head(&block, &stored.head)
-                && stored.head.header.height == height
-                && stored.head.verify(&shared.committee).is_ok()
-            {
-                return Err(corruption.into());
-            }
-            next_head = heads.next().transpose()?;
-        }
+        cursor.check_block(&block)?;
         let block = Arc::new(block);
         let result = ledger.builder.import_block(block.clone());
         result.map_err(|error| crate::Corruption::new_in_block(&block, error))?;
         let mut guard = shared.state.write();
         let state = &mut *guard;
         state.active.append_block(&block, &mut state.clients);
-        let offsets = state.active.start_offset..state.active.end_offset;
+        let offsets = state.active.records.start_offset..state.active.records.end_offset;
         drop(guard);
         if offsets.end - offsets.start >= max_memtable_bytes {
             shared.segment_writer.mark_unsynced(offsets)?;
             ledger.freeze_memtable(&block)?;
         }
     }
-    Ok(())
+    Ok(cursor.finish()?)
 }
 
 /// Makes the replayed blocks and `head` durable, and drops everything after them.
@@ -193,13 +234,14 @@ fn finish_recovery(mut ledger: Ledger, head: Option<StoredHead>) -> io::Result<L
     ledger.wait_for_checkpoint();
     let shared = &ledger.shared;
     let state = shared.state.read();
-    let offsets = state.active.start_offset..state.active.end_offset;
+    let offsets = state.active.records.start_offset..state.active.records.end_offset;
     drop(state);
     shared.segment_writer.mark_unsynced(offsets.clone())?;
     shared.sync_head()?;
     shared.certificates.reset_head(head.as_ref(), &shared.committee, &shared.options)?;
     shared.options.disk.sync_directory(&shared.directory)?;
     shared.segment_writer.truncate_stream(offsets.end)?;
+    shared.durable_length.write_values(0, &[offsets.end])?;
     shared.state.write().head = head;
     Ok(ledger)
 }

@@ -1,26 +1,23 @@
-//! Sequential verification of stored blocks, for recovery, S1 and offline readers.
+//! Sequential verification of stored blocks. The hashing runs on several threads.
 
 use std::io;
-use std::path::Path;
-use std::sync::Arc;
+use std::iter::Peekable;
 
 use bytes::Bytes;
 use kiravale_types::limits::{MAX_LANE_QUOTA_BYTES, MAX_REQUEST_BYTES};
 use kiravale_types::merkle::Frontier;
-use kiravale_types::{CertifiedHead, Committee, Header, Height};
+use kiravale_types::{Committee, Header};
 
-use super::block_codec::{ChainVerifier, Corruption, LENGTH_BYTES, peek_block_bytes};
-use super::certificates::{StoredHead, find_last_head};
-use super::layout::{self, SEGMENT_DIRECTORY};
+use super::block_codec::{
+    ChainVerifier, Corruption, HashedBlock, LENGTH_BYTES, count_block_bytes, peek_block_bytes,
+};
+use super::certificates::StoredHead;
 use super::segments::Segments;
-use crate::{LedgerBlock, LedgerOptions};
+use super::workers::Workers;
+use crate::LedgerBlock;
 
-const READ_AHEAD_BYTES: u64 = 1 << 20;
-
-/// Reads a stopped validator's ledger without changing it, and yields each block from height 1 to
-/// its highest certificate. It ends after the first error. The blocks are certified history only
-/// if it ends without one.
-pub struct LedgerScanner(Option<BlockScan>);
+/// The bytes that are read at a time for each thread.
+const BATCH_BYTES: u64 = 2 << 20;
 
 /// Why stored blocks could not be verified.
 #[derive(Debug, thiserror::Error)]
@@ -34,6 +31,7 @@ pub enum ScanError {
 }
 
 /// A block boundary in the stream.
+#[derive(Debug, Clone)]
 pub struct ScanStart {
     pub offset: u64,
     /// The header of the block that ends at `offset`.
@@ -42,45 +40,44 @@ pub struct ScanStart {
     pub frontier: Frontier,
 }
 
-/// Yields the blocks from a [`ScanStart`] to a verified certificate.
+/// Yields the blocks from a [`ScanStart`], each consistent with its header and its parent, until
+/// an error or the end offset. [`HeadCursor`] ties them to certificates.
 pub struct BlockScan {
-    segments: Segments,
+    reader: BatchReader,
     verifier: ChainVerifier,
-    target: StoredHead,
+    workers: Workers,
+    /// The encoded blocks that follow `blocks`, read while those were hashed.
+    next_batch: io::Result<Vec<Bytes>>,
+    blocks: std::vec::IntoIter<LedgerBlock>,
+    /// The failure that follows `blocks`.
+    corruption: Option<Corruption>,
+}
+
+/// Compares consecutive blocks with verified certificates.
+pub struct HeadCursor<Heads: Iterator<Item = StoredHead>> {
+    heads: Peekable<Heads>,
+    /// The end of the last block.
+    offset: u64,
+    /// The end of the last block that matched its certificate, or the start.
+    pub certified: ScanStart,
+}
+
+struct BatchReader {
+    segments: Segments,
+    offset: u64,
+    end_offset: u64,
+    batch_bytes: u64,
     max_block_bytes: u64,
-    buffer: Bytes,
-    /// The stream offset of the end of `buffer`.
-    read_offset: u64,
-    has_failed: bool,
 }
 
-impl LedgerScanner {
-    /// Opens `directory`, the `ledger` directory inside a data directory.
-    pub fn open(directory: &Path, committee: Arc<Committee>) -> io::Result<Self> {
-        if !directory.join(SEGMENT_DIRECTORY).is_dir() {
-            let message = format!("{} holds no ledger", directory.display());
-            return Err(io::Error::new(io::ErrorKind::NotFound, message));
-        }
-        let segment_bytes = layout::read_segment_bytes(directory, &committee)?;
-        let segment_bytes = segment_bytes.unwrap_or(LedgerOptions::default().segment_bytes);
-        let segments = Segments::new(directory, segment_bytes);
-        let parent = Header::new_genesis(&committee);
-        let start = ScanStart { offset: 0, parent, frontier: Frontier::default() };
-        let target = find_last_head(directory, &committee, Height(u64::MAX))?;
-        Ok(Self(target.map(|target| BlockScan::new(segments, &committee, start, target))))
+impl ScanStart {
+    pub fn new_genesis(committee: &Committee) -> Self {
+        Self { offset: 0, parent: Header::new_genesis(committee), frontier: Frontier::default() }
     }
 
-    /// Returns the verified certificate of the last block, or `None` for an empty ledger.
-    pub fn get_head(&self) -> Option<&Arc<CertifiedHead>> {
-        self.0.as_ref().map(|scan| &scan.target.head)
-    }
-}
-
-impl Iterator for LedgerScanner {
-    type Item = Result<LedgerBlock, ScanError>;
-
-    fn next(&mut self) -> Option<Self::Item> {
-        self.0.as_mut()?.next()
+    /// Returns the boundary after `block`, which ends at `offset`.
+    pub fn new_after(block: &LedgerBlock, offset: u64) -> Self {
+        Self { offset, parent: *block.get_header(), frontier: block.tree.frontier.clone() }
     }
 }
 
@@ -89,48 +86,47 @@ impl BlockScan {
         segments: Segments,
         committee: &Committee,
         start: ScanStart,
-        target: StoredHead,
+        end_offset: u64,
+        workers: Workers,
     ) -> Self {
         // One lane's worth more than the lanes hold covers the inputs and the system entry.
         let lane_bytes = u64::from(MAX_LANE_QUOTA_BYTES) + MAX_REQUEST_BYTES as u64;
-        Self {
+        let mut reader = BatchReader {
             segments,
-            verifier: ChainVerifier::new(committee, start.parent, start.frontier),
-            target,
+            offset: start.offset,
+            end_offset,
+            batch_bytes: BATCH_BYTES * workers.get_thread_count() as u64,
             max_block_bytes: (committee.get_size() as u64 + 1) * lane_bytes,
-            buffer: Bytes::new(),
-            read_offset: start.offset,
-            has_failed: false,
+        };
+        Self {
+            next_batch: reader.read_batch(),
+            reader,
+            verifier: ChainVerifier::new(start.parent, start.frontier),
+            workers,
+            blocks: Default::default(),
+            corruption: None,
         }
     }
 
-    fn read_block(&mut self) -> Result<LedgerBlock, ScanError> {
-        self.fill_buffer(LENGTH_BYTES as u64)?;
-        let length =
-            peek_block_bytes(&self.buffer).filter(|&length| length <= self.max_block_bytes);
-        self.fill_buffer(length.unwrap_or(0))?;
-        let block = self.verifier.verify_block(&mut self.buffer)?;
-        if block.get_header().height == self.target.head.header.height {
-            ChainVerifier::check_head(&block, &self.target.head)?;
-            if self.read_offset - self.buffer.len() as u64 != self.target.end_offset {
-                let reason = "block does not end at the offset stored with its certificate";
-                return Err(Corruption::new_in_block(&block, reason).into());
-            }
+    /// Returns `false` at the end of the scan.
+    fn verify_batch(&mut self) -> Result<bool, ScanError> {
+        let batch = std::mem::replace(&mut self.next_batch, Ok(Vec::new()));
+        if let Some(corruption) = self.corruption.take() {
+            return Err(corruption.into());
         }
-        Ok(block)
-    }
-
-    /// Reads until the buffer holds `byte_count` bytes, or the segments or the scan end.
-    fn fill_buffer(&mut self, byte_count: u64) -> io::Result<()> {
-        if (self.buffer.len() as u64) < byte_count {
-            let end = self.read_offset + (byte_count - self.buffer.len() as u64) + READ_AHEAD_BYTES;
-            let mut bytes = self.buffer.to_vec();
-            let offsets = self.read_offset..end.min(self.target.end_offset);
-            self.segments.read_available(offsets, &mut bytes)?;
-            self.read_offset += (bytes.len() - self.buffer.len()) as u64;
-            self.buffer = bytes.into();
+        let (batch, Self { workers, verifier, reader, .. }) = (batch?, &mut *self);
+        if batch.is_empty() {
+            return Ok(false);
         }
-        Ok(())
+        let verify =
+            || verifier.verify_blocks(workers.map_items(batch, HashedBlock::decode), workers);
+        let ((mut blocks, result), next_batch) = workers.run_both(verify, || reader.read_batch());
+        self.corruption = result.err().map(|corruption| {
+            let failed = blocks.pop_if(|block| block.get_header().height == corruption.height);
+            corruption.blame_forged_entry(failed.as_slice())
+        });
+        (self.blocks, self.next_batch) = (blocks.into_iter(), next_batch);
+        Ok(true)
     }
 }
 
@@ -138,9 +134,88 @@ impl Iterator for BlockScan {
     type Item = Result<LedgerBlock, ScanError>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        if self.has_failed || self.verifier.get_header().height >= self.target.head.header.height {
-            return None;
+        loop {
+            if let Some(block) = self.blocks.next() {
+                return Some(Ok(block));
+            }
+            match self.verify_batch() {
+                Ok(true) => {}
+                Ok(false) => return None,
+                Err(error) => return Some(Err(error)),
+            }
         }
-        Some(self.read_block().inspect_err(|_| self.has_failed = true))
+    }
+}
+
+impl<Heads: Iterator<Item = StoredHead>> HeadCursor<Heads> {
+    pub fn new(start: ScanStart, heads: Heads) -> Self {
+        Self { heads: heads.peekable(), offset: start.offset, certified: start }
+    }
+
+    pub fn get_offset(&self) -> u64 {
+        self.offset
+    }
+
+    /// Returns whether `block` has a certificate. A consistently rewritten chain fails only at the
+    /// next certificate, so the error names the first block after the previous one.
+    pub fn check_block(&mut self, block: &LedgerBlock) -> Result<bool, Corruption> {
+        self.offset += count_block_bytes(block);
+        let (header, offset) = (block.get_header(), self.offset);
+        let is_reached = |stored: &StoredHead| {
+            stored.head.header.height <= header.height || stored.end_offset <= offset
+        };
+        let Some(stored) = self.heads.next_if(is_reached) else { return Ok(false) };
+        if (&stored.head.header, stored.end_offset) != (header, offset) {
+            return Err(self.report_mismatch(&stored));
+        }
+        self.certified = ScanStart::new_after(block, offset);
+        Ok(true)
+    }
+
+    /// Fails unless every certificate has met its block.
+    pub fn finish(&mut self) -> Result<(), Corruption> {
+        self.heads.next().map_or(Ok(()), |stored| Err(self.report_mismatch(&stored)))
+    }
+
+    fn report_mismatch(&self, stored: &StoredHead) -> Corruption {
+        let height = stored.head.header.height;
+        let reason = format!("the blocks up to height {height} do not match its certificate");
+        Corruption::new_after(&self.certified.parent, 0, reason)
+    }
+}
+
+impl BatchReader {
+    /// Returns whole blocks, or one truncated block, or nothing at the end.
+    fn read_batch(&mut self) -> io::Result<Vec<Bytes>> {
+        if self.offset >= self.end_offset {
+            return Ok(Vec::new());
+        }
+        let mut bytes = self.read_bytes(self.batch_bytes)?;
+        if let Some(length) = peek_block_bytes(&bytes)
+            && (self.batch_bytes + 1..=self.max_block_bytes).contains(&length)
+        {
+            bytes = self.read_bytes(length)?;
+        }
+        let mut blocks = Vec::new();
+        while let Some(length) = peek_block_bytes(&bytes).filter(|&it| it <= bytes.len() as u64) {
+            blocks.push(bytes.split_to(length as usize));
+            self.offset += length;
+            // Zeros would yield a block per length field.
+            if length == LENGTH_BYTES as u64 {
+                break;
+            }
+        }
+        if blocks.is_empty() {
+            self.offset = self.end_offset;
+            blocks.push(bytes);
+        }
+        Ok(blocks)
+    }
+
+    fn read_bytes(&self, byte_count: u64) -> io::Result<Bytes> {
+        let mut bytes = Vec::new();
+        let end_offset = self.end_offset.min(self.offset.saturating_add(byte_count));
+        self.segments.read_available(self.offset..end_offset, &mut bytes)?;
+        Ok(bytes.into())
     }
 }

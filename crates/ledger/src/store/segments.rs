@@ -2,14 +2,13 @@
 //! every validator, and names its file without a directory listing.
 
 use std::fs::{self, File};
-use std::io::{self, IoSlice, Read, Seek, SeekFrom};
+use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use bytes::Bytes;
 use kiravale_types::Timestamp;
-use parking_lot::Mutex;
 
 use super::layout::{DISCARDED_DIRECTORY, SEGMENT_DIRECTORY, ignore_damage, new_damage_error};
 use crate::{AppendFile, Disk, DiskFile, FileSystem};
@@ -17,17 +16,8 @@ use crate::{AppendFile, Disk, DiskFile, FileSystem};
 /// Reads segments. It opens them by name for each read, so it sees a replaced file (S1).
 #[derive(Debug, Clone)]
 pub struct Segments {
-    directory: PathBuf,
+    pub directory: PathBuf,
     segment_bytes: u64,
-}
-
-/// Appends to the stream on one thread, and syncs it on another.
-#[derive(Debug)]
-pub struct SegmentWriter {
-    segments: Segments,
-    disk: Disk,
-    /// The files that may have unsynced bytes, by segment index in increasing order.
-    unsynced: Mutex<Vec<(u64, Arc<DiskFile>)>>,
 }
 
 impl Segments {
@@ -71,117 +61,114 @@ impl Segments {
         Ok(bytes.into())
     }
 
-    fn split_offset(&self, offset: u64) -> (u64, u64) {
+    /// Returns whether `offsets` has what a power loss leaves: missing bytes, or a sector of zeros.
+    pub fn has_lost_writes(&self, offsets: Range<u64>) -> io::Result<bool> {
+        const SECTOR_BYTES: usize = 512;
+        const READ_BYTES: u64 = 1 << 20;
+        let first_offset = offsets.start - offsets.start % SECTOR_BYTES as u64;
+        for start in (first_offset..offsets.end).step_by(READ_BYTES as usize) {
+            let bytes = ignore_damage(self.read_exact(start..offsets.end.min(start + READ_BYTES)))?;
+            // The zeros may also begin where the durable bytes end, inside a sector.
+            let is_zero = |sector: &[u8]| sector.iter().rev().take(64).all(|&byte| byte == 0);
+            if bytes.is_none_or(|bytes| bytes.chunks(SECTOR_BYTES).any(is_zero)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Durably makes the stream hold `bytes` from `offset`, and cuts a segment that is too long. It
+    /// writes only from the first to the last byte that differs in each segment. With
+    /// `keeps_replaced_bytes` those first go to `discarded/`.
+    pub fn overwrite_bytes(
+        &self,
+        disk: &Disk,
+        mut offset: u64,
+        mut bytes: &[u8],
+        keeps_replaced_bytes: bool,
+    ) -> io::Result<()> {
+        while !bytes.is_empty() {
+            let (index, start) = self.split_offset(offset);
+            let length = (bytes.len() as u64).min(self.segment_bytes - start);
+            let (expected, remainder) = bytes.split_at(length as usize);
+            let mut found = Vec::new();
+            self.read_available(offset..offset + length, &mut found)?;
+            let differs = |&at: &usize| found.get(at) != Some(&expected[at]);
+            if let Some(first) = (0..expected.len()).find(differs) {
+                let last = (first..expected.len()).rfind(differs).unwrap_or(first);
+                if keeps_replaced_bytes {
+                    let replaced = &found[first.min(found.len())..found.len().min(last + 1)];
+                    self.keep_bytes(index, start + first as u64, replaced);
+                }
+                let file = self.open_private_file(disk, index)?;
+                file.write_at(&expected[first..=last], start + first as u64)?;
+                file.sync_data()?;
+            }
+            if fs::metadata(self.get_path(index))?.len() > self.segment_bytes {
+                self.keep_suffix(index, self.segment_bytes);
+                self.open_private_file(disk, index)?.set_length(self.segment_bytes)?;
+            }
+            (offset, bytes) = (offset + length, remainder);
+        }
+        disk.sync_directory(&self.directory)
+    }
+
+    /// Removes the end of the stream, which lies at `offsets`.
+    #[cfg(feature = "fault-injection")]
+    pub fn cut_bytes(&self, disk: &Disk, offsets: Range<u64>) -> io::Result<()> {
+        let (first_index, length) = self.split_offset(offsets.start);
+        self.open_private_file(disk, first_index)?.set_length(length)?;
+        let mut later_indexes = first_index + 1..offsets.end.div_ceil(self.segment_bytes);
+        later_indexes.try_for_each(|index| fs::remove_file(self.get_path(index)))
+    }
+
+    /// Keeps the bytes of segment `index` from `start` for forensics, if the disk has room.
+    pub fn keep_suffix(&self, index: u64, start: u64) {
+        self.write_discarded_file(index, start, |destination| {
+            if start == 0 {
+                return fs::hard_link(self.get_path(index), destination);
+            }
+            let mut file = File::open(self.get_path(index))?;
+            file.seek(SeekFrom::Start(start))?;
+            io::copy(&mut file, &mut File::create_new(destination)?).map(drop)
+        });
+    }
+
+    pub fn split_offset(&self, offset: u64) -> (u64, u64) {
         (offset / self.segment_bytes, offset % self.segment_bytes)
     }
-}
 
-impl SegmentWriter {
-    pub fn new(segments: Segments, disk: Disk) -> Self {
-        Self { segments, disk, unsynced: Mutex::default() }
+    fn keep_bytes(&self, index: u64, start: u64, bytes: &[u8]) {
+        if !bytes.is_empty() {
+            self.write_discarded_file(index, start, |destination| {
+                let mut file = File::create_new(destination)?;
+                file.write_all(bytes).and_then(|()| file.sync_all())
+            });
+        }
     }
 
-    /// Appends `parts` to the stream, which has `offset` bytes.
-    pub fn append_parts<'a>(
+    fn write_discarded_file(
         &self,
-        mut offset: u64,
-        parts: impl Iterator<Item = &'a [u8]>,
-    ) -> io::Result<()> {
-        let mut slices = Vec::new();
-        let mut start_offset = offset;
-        for mut part in parts {
-            loop {
-                let free_bytes = self.segments.segment_bytes - self.segments.split_offset(offset).1;
-                let Some((front, back)) = part.split_at_checked(free_bytes as usize) else { break };
-                slices.push(IoSlice::new(front));
-                self.append_slices(start_offset, &mut slices)?;
-                offset += free_bytes;
-                (start_offset, part) = (offset, back);
-            }
-            if !part.is_empty() {
-                slices.push(IoSlice::new(part));
-                offset += part.len() as u64;
-            }
-        }
-        self.append_slices(start_offset, &mut slices)
-    }
-
-    /// Makes the next sync cover `offsets`, which an earlier process wrote.
-    pub fn mark_unsynced(&self, offsets: Range<u64>) -> io::Result<()> {
-        let segment_bytes = self.segments.segment_bytes;
-        for index in offsets.start / segment_bytes..offsets.end.div_ceil(segment_bytes) {
-            self.get_file(index, fs::metadata(self.segments.get_path(index))?.len())?;
-        }
-        Ok(())
-    }
-
-    /// Makes every completed append durable. Calls must not overlap.
-    pub fn sync_files(&self) -> io::Result<()> {
-        let files = self.unsynced.lock().clone();
-        let Some(&(last_index, _)) = files.last() else { return Ok(()) };
-        files.iter().try_for_each(|(_, file)| file.sync_data())?;
-        self.disk.sync_directory(&self.segments.directory)?;
-        self.unsynced.lock().retain(|(index, _)| *index >= last_index);
-        Ok(())
-    }
-
-    /// Durably cuts the stream to `length` bytes. The rest is kept aside for forensics if the disk
-    /// has room.
-    pub fn truncate_stream(&self, length: u64) -> io::Result<()> {
-        let (last_index, last_length) = self.segments.split_offset(length);
-        self.unsynced.lock().clear();
-        // Power loss can leave a gap in the names, so every name is examined.
-        for name in self.disk.list_files(&self.segments.directory)? {
-            let index = name.strip_suffix(".segment").and_then(|index| index.parse::<u64>().ok());
-            let Some(index) = index.filter(|&index| index >= last_index) else { continue };
-            let path = self.segments.directory.join(&name);
-            let kept_bytes = if index == last_index { last_length } else { 0 };
-            if fs::metadata(&path)?.len() > kept_bytes
-                && let Err(error) = self.keep_discarded_bytes(&name, kept_bytes)
-            {
-                tracing::warn!(%error, name, "cannot keep the discarded bytes of a segment");
-            }
-            if kept_bytes == 0 {
-                self.disk.remove_file(&path)?;
-            } else {
-                self.get_file(index, kept_bytes)?.sync_data()?;
-            }
-        }
-        self.disk.sync_directory(&self.segments.directory)
-    }
-
-    fn keep_discarded_bytes(&self, name: &str, start: u64) -> io::Result<()> {
-        let source = self.segments.directory.join(name);
-        let directory = self.segments.directory.with_file_name(DISCARDED_DIRECTORY);
+        index: u64,
+        start: u64,
+        write: impl FnOnce(&Path) -> io::Result<()>,
+    ) {
+        let directory = self.directory.with_file_name(DISCARDED_DIRECTORY);
         let now = Timestamp::read_system_clock();
-        let destination = directory.join(format!("{now}-{name}-from-{start}"));
-        tracing::warn!(?destination, "discarding bytes beyond the last intact certified block");
-        fs::create_dir_all(directory)?;
-        if start == 0 {
-            return fs::hard_link(source, destination);
+        let path = directory.join(format!("{now}-{index:08}.segment-from-{start}"));
+        match fs::create_dir_all(directory).and_then(|()| write(&path)) {
+            Ok(()) => tracing::warn!(?path, "kept stored bytes that are not certified history"),
+            Err(error) => tracing::warn!(%error, ?path, "cannot keep the discarded bytes"),
         }
-        let mut file = File::open(source)?;
-        file.seek(SeekFrom::Start(start))?;
-        io::copy(&mut file, &mut File::create(destination)?).map(drop)
     }
 
-    fn append_slices(&self, offset: u64, slices: &mut Vec<IoSlice<'_>>) -> io::Result<()> {
-        if !slices.is_empty() {
-            let (index, length) = self.segments.split_offset(offset);
-            self.get_file(index, length)?.append_slices(slices)?;
-            slices.clear();
+    /// Opens or creates a segment for overwriting. A file with another link, such as a snapshot's,
+    /// is first replaced by a copy.
+    pub fn open_private_file(&self, disk: &Disk, index: u64) -> io::Result<DiskFile> {
+        let path = self.get_path(index);
+        if ignore_damage(path.metadata())?.is_some_and(|metadata| metadata.nlink() > 1) {
+            disk.replace_file(&path, &fs::read(&path)?)?;
         }
-        Ok(())
-    }
-
-    /// Returns the open file of segment `index`, or opens it with `length` bytes.
-    fn get_file(&self, index: u64, length: u64) -> io::Result<Arc<DiskFile>> {
-        let mut unsynced = self.unsynced.lock();
-        if let Some((_, file)) = unsynced.last().filter(|(last_index, _)| *last_index == index) {
-            return Ok(file.clone());
-        }
-        let file = Arc::new(self.disk.open_file(&self.segments.get_path(index), length)?);
-        unsynced.push((index, file.clone()));
-        Ok(file)
+        disk.open_random_access(&path)
     }
 }

@@ -17,9 +17,12 @@ use super::block_codec::{HEADER_BYTES, LENGTH_BYTES};
 use super::certificates::{Certificates, StoredHead};
 use super::checkpoint::Catalog;
 use super::index::{ClientTable, EntryLocation, IndexKey, Memtable, Run, RunDirectory, Tables};
+use super::integrity::Integrity;
 use super::layout::{is_damage, new_damage_error};
+use super::record_file::RecordFile;
 use super::scan::ScanStart;
-use super::segments::{SegmentWriter, Segments};
+use super::segment_writer::SegmentWriter;
+use super::segments::Segments;
 use crate::{LedgerBlock, LedgerOptions, RequestIndex};
 
 #[derive(Debug)]
@@ -34,8 +37,12 @@ pub struct Shared {
     pub run_directory: RunDirectory,
     pub state: RwLock<State>,
     pub catalog: Mutex<Catalog>,
+    pub integrity: Integrity,
+    pub durable_length: RecordFile,
     /// Held for the whole of a sync.
     pub sync_lock: Mutex<()>,
+    /// Held while a repair writes.
+    pub repair_lock: Mutex<()>,
     /// The first error after which the files may not match memory.
     pub failure: OnceLock<(io::ErrorKind, String)>,
     /// Set when the `Ledger` is dropped. Another one may then own the files, so remaining handles
@@ -60,6 +67,11 @@ pub struct State {
 }
 
 impl State {
+    /// Returns the header of the last block whose records are in the [`Tables`].
+    pub fn get_table_header(&self) -> &Header {
+        &self.frozen.as_deref().unwrap_or(&self.active).records.parent
+    }
+
     /// Returns the first result of `find` for a memtable, the newest first.
     fn search_memtables<T>(&self, find: impl FnMut(&Memtable) -> Option<T>) -> Option<T> {
         std::iter::once(&self.active).chain(self.frozen.as_deref()).find_map(find)
@@ -87,18 +99,29 @@ impl Shared {
     pub fn sync_head(&self) -> io::Result<()> {
         let _guard = self.sync_lock.lock();
         self.check_usable()?;
-        (self.certificates.pin_head())
-            .and_then(|()| self.segment_writer.sync_files())
-            .and_then(|()| self.certificates.sync_data())
-            .inspect_err(|error| self.record_failure(error))
+        let sync_files = || {
+            let length = self.certificates.pin_head()?;
+            self.segment_writer.sync_files()?;
+            self.certificates.sync_data()?;
+            length.map_or(Ok(()), |length| self.durable_length.write_values(0, &[length]))
+        };
+        sync_files().inspect_err(|error| self.record_failure(error))
+    }
+
+    pub fn get_byte_count(&self) -> u64 {
+        self.state.read().head.as_ref().map_or(0, |stored| stored.end_offset)
+    }
+
+    pub fn count_segments(&self) -> u64 {
+        self.get_byte_count().div_ceil(self.segments.get_segment_bytes())
     }
 
     pub fn get_subtree_hash(&self, subtree: Subtree) -> io::Result<Digest> {
         let state = self.state.read();
-        let get_hash = |table: &Memtable| table.get_subtree_hash(subtree);
+        let get_hash = |table: &Memtable| table.records.get_subtree_hash(subtree);
         let hash = state.search_memtables(get_hash).or_else(|| get_hash(state.flushed.as_ref()?));
         drop(state);
-        hash.map_or_else(|| self.check_derived(self.tables.read_subtree_hash(subtree)), Ok)
+        hash.map_or_else(|| self.tables.read_subtree_hash(subtree), Ok)
     }
 
     /// Returns the locations of a non-empty prefix of `positions`, which must be committed.
@@ -106,14 +129,16 @@ impl Shared {
         let state = self.state.read();
         let count = (positions.end - positions.start) as usize;
         let copy_prefix = |table: &Memtable| {
-            Some(table.get_locations(positions.start)?.iter().take(count).copied().collect())
+            Some(
+                table.records.get_locations(positions.start)?.iter().take(count).copied().collect(),
+            )
         };
         if let Some(locations) = state.search_memtables(copy_prefix) {
             return Ok(locations);
         }
-        let end = state.frozen.as_deref().unwrap_or(&state.active).parent.entry_count;
+        let end = state.get_table_header().entry_count;
         drop(state);
-        self.check_derived(self.tables.read_locations(positions.start..end.min(positions.end)))
+        self.tables.read_locations(positions.start..end.min(positions.end))
     }
 
     /// Finds the start of the block that contains `offset`, which must be before the end of `head`.
@@ -137,12 +162,12 @@ impl Shared {
         let start = self.get_block_offset(Height(low))?;
         if start > offset {
             let message = format!("block {low} has offset {start}, expected at most {offset}");
-            return self.check_derived(Err(new_damage_error(message)));
+            return Err(new_damage_error(message));
         }
         Ok(ScanStart { offset: start, parent, frontier })
     }
 
-    /// Passes on the result of reading a derived file. If the file is damaged, it stops the writer
+    /// Passes on the result of reading the request index. If that is damaged, it stops the writer
     /// and makes the next open rebuild the derived files.
     pub fn check_derived<T>(&self, result: io::Result<T>) -> io::Result<T> {
         result.inspect_err(|error| {
@@ -166,8 +191,9 @@ impl Shared {
     }
 
     fn get_block_offset(&self, height: Height) -> io::Result<u64> {
-        let offset = self.state.read().search_memtables(|table| table.get_block_offset(height));
-        offset.map_or_else(|| self.check_derived(self.tables.read_block_offset(height)), Ok)
+        let offset =
+            self.state.read().search_memtables(|table| table.records.get_block_offset(height));
+        offset.map_or_else(|| self.tables.read_block_offset(height), Ok)
     }
 }
 

@@ -2,31 +2,11 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
-use kiravale_ledger::{Corruption, ImportError, RangeHeader, VerifiedRange};
+use kiravale_ledger::{ImportError, RangeHeader};
 use kiravale_types::encoding::{decode, encode};
-use kiravale_types::{CertifiedHead, Digest, Header};
+use kiravale_types::{CertifiedHead, Digest, Header, Request};
 
 use crate::support::*;
-
-fn download_range(source: &TestLedger, offset: u64, length: u64) -> Option<(RangeHeader, Bytes)> {
-    let reader = source.ledger.get_reader();
-    let header = reader.export_range(offset, length).unwrap()?;
-    let mut bytes = Vec::new();
-    while let remaining_bytes @ 1.. = header.byte_count - bytes.len() as u64 {
-        let offset = header.start_offset + bytes.len() as u64;
-        bytes.extend(reader.read_chunk(offset, remaining_bytes.min(1500)).unwrap());
-    }
-    Some((header, bytes.into()))
-}
-
-fn verify_range((header, bytes): (RangeHeader, Bytes)) -> Result<VerifiedRange, Corruption> {
-    VerifiedRange::verify(&CONSORTIUM.committee, header, bytes)
-}
-
-fn fetch_range(source: &TestLedger, offset: u64, length: u64) -> VerifiedRange {
-    verify_range(download_range(source, offset, length).unwrap()).unwrap()
-}
 
 #[test]
 fn ranges_from_sources_with_different_certificates_import_in_order() {
@@ -74,35 +54,40 @@ fn range_above_the_head_is_refused() {
 }
 
 #[test]
-fn every_changed_or_missing_byte_of_the_blocks_is_refused() {
-    let (header, bytes) = download_range(&TestLedger::new(12), 3000, 1000).unwrap();
-    verify_range((header.clone(), bytes.clone())).unwrap();
-    for offset in 0..bytes.len() {
-        let mut changed = bytes.to_vec();
-        changed[offset] ^= 0x81;
-        assert!(verify_range((header.clone(), changed.into())).is_err(), "offset {offset}");
-        let shortened = RangeHeader { byte_count: offset as u64, ..header.clone() };
-        assert!(verify_range((shortened, bytes.slice(..offset))).is_err(), "length {offset}");
+fn every_changed_or_missing_entry_is_refused() {
+    let (header, requests) = download_range(&TestLedger::new(12), 3000, 1000).unwrap();
+    verify_range((header.clone(), requests.clone())).unwrap();
+    for (index, request) in requests.iter().enumerate() {
+        assert!(verify_range((header.clone(), requests[..index].to_vec())).is_err());
+        for offset in 0..request.as_bytes().len() {
+            let (mut changed, mut bytes) = (requests.clone(), request.as_bytes().to_vec());
+            bytes[offset] ^= 0x81;
+            let Ok(request) = Request::parse(bytes.into()) else { continue };
+            changed[index] = request;
+            assert!(verify_range((header.clone(), changed)).is_err(), "{index}, offset {offset}");
+        }
     }
+    let inflated = RangeHeader { byte_count: header.byte_count + 1, ..header };
+    assert!(verify_range((inflated, requests)).is_err());
 }
 
 #[test]
 fn every_changed_byte_of_the_range_header_is_refused() {
-    let (header, bytes) = download_range(&TestLedger::new(12), 3000, 1000).unwrap();
+    let (header, requests) = download_range(&TestLedger::new(12), 3000, 1000).unwrap();
     let encoded = encode(&header);
     // `start_offset` comes first. No certificate covers it, and import does not use it.
     for offset in size_of::<u64>()..encoded.len() {
         let mut changed = encoded.clone();
         changed[offset] ^= 0x81;
         if let Ok(header) = decode(&changed) {
-            assert!(verify_range((header, bytes.clone())).is_err(), "offset {offset}");
+            assert!(verify_range((header, requests.clone())).is_err(), "offset {offset}");
         }
     }
 }
 
 #[test]
 fn blocks_without_a_committing_certificate_are_refused() {
-    let (header, bytes) = download_range(&TestLedger::new(12), 0, u64::MAX).unwrap();
+    let (header, requests) = download_range(&TestLedger::new(12), 0, u64::MAX).unwrap();
     let edits: [fn(&mut Vec<Arc<CertifiedHead>>); 5] = [
         |heads| heads.clear(),
         |heads| drop(heads.pop()),
@@ -116,20 +101,18 @@ fn blocks_without_a_committing_certificate_are_refused() {
     for edit in edits {
         let mut header = header.clone();
         edit(&mut header.heads);
-        assert!(verify_range((header, bytes.clone())).is_err());
+        assert!(verify_range((header, requests.clone())).is_err());
     }
 }
 
 #[test]
-fn export_and_chunks_end_at_the_head_for_any_arguments() {
-    let reader = TestLedger::new(0).ledger.get_reader();
-    assert_eq!(reader.export_range(0, 1).unwrap(), None);
+fn export_ends_at_the_head_for_any_arguments() {
+    assert!(TestLedger::new(0).ledger.get_reader().export_range(0, 1).unwrap().is_none());
     let source = TestLedger::new(3);
     let reader = source.ledger.get_reader();
     let byte_count = reader.get_byte_count();
     for offset in [byte_count, u64::MAX] {
-        assert_eq!(reader.export_range(offset, u64::MAX).unwrap(), None);
-        assert!(reader.read_chunk(offset, u64::MAX).unwrap().is_empty());
+        assert!(reader.export_range(offset, u64::MAX).unwrap().is_none());
     }
-    assert_eq!(reader.read_chunk(1, u64::MAX).unwrap().len() as u64, byte_count - 1);
+    assert_eq!(download_range(&source, 1, u64::MAX).unwrap().0.byte_count, byte_count);
 }

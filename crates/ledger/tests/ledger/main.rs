@@ -3,6 +3,7 @@
 mod builder;
 mod catch_up;
 mod recovery;
+mod repair;
 mod store;
 mod support;
 mod tampering;

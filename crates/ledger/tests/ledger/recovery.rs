@@ -6,6 +6,7 @@ use std::path::Path;
 use kiravale_ledger::{DiskFaults, LedgerOptions, emulate_power_loss};
 use kiravale_types::Position;
 
+use crate::repair::repair_ledger;
 use crate::support::*;
 
 fn truncate_file(path: &Path, length: u64) {
@@ -126,6 +127,7 @@ fn power_loss_keeps_everything_up_to_the_last_sync() {
         let ledger = open_ledger(directory.path(), build_options());
         let kept_count = ledger.get_chain_state().header.height.0 as usize;
         assert!(kept_count >= synced_count);
+        assert_eq!(ledger.get_lost_positions(), None);
         lost_count += blocks.drain(kept_count..).count();
         assert_contents(&ledger, &blocks);
         test = TestLedger { ledger, directory, blocks };
@@ -171,7 +173,7 @@ fn deleted_or_truncated_derived_file_is_rebuilt_at_open() {
 #[test]
 fn corrupt_derived_file_gives_errors_but_no_wrong_answer_and_is_rebuilt() {
     let (directory, blocks) = TestLedger::new(80).reopen_ledger().close_ledger();
-    let mut failure_count = 0;
+    let (source, mut failure_count) = (TestLedger::new(80), 0);
     for path in list_files(&directory.path().join("index")) {
         let path = Path::new("index").join(path);
         let length = fs::metadata(directory.path().join(&path)).unwrap().len();
@@ -196,8 +198,12 @@ fn corrupt_derived_file_gives_errors_but_no_wrong_answer_and_is_rebuilt() {
                 Err(_) => has_failed = true,
             }
         }
-        assert_eq!(ledger.get_syncer().sync().is_err(), has_failed, "{path:?}");
         failure_count += usize::from(has_failed);
+        // A damaged run stops the ledger for a rebuild. A damaged table is repaired in place.
+        if has_failed && ledger.get_syncer().sync().is_ok() {
+            assert!(repair_ledger(&ledger, &source, true) > 0, "{path:?}");
+            assert_contents(&ledger, &blocks);
+        }
         drop(ledger);
         assert_contents(&open_ledger(copy.path(), build_options()), &blocks);
     }

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock};
 
-use kiravale_ledger::{Ledger, LedgerBlock, LedgerOptions};
+use kiravale_ledger::{Corruption, Ledger, LedgerBlock, LedgerOptions, RangeHeader, VerifiedRange};
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::{
     Batch, BatchHeader, BlockDraft, BlockInputs, CertifiedHead, ChainState, Digest, Entry, Epoch,
@@ -133,6 +133,29 @@ pub fn assert_range_proof(entries: &[Entry], proof: &[Digest], head: &CertifiedH
     ));
 }
 
+pub fn download_range(
+    source: &TestLedger,
+    offset: u64,
+    length: u64,
+) -> Option<(RangeHeader, Vec<Request>)> {
+    let reader = source.ledger.get_reader();
+    let header = reader.export_range(offset, length).unwrap()?;
+    let (positions, head) = (header.get_positions(), header.get_head().header);
+    let count = positions.end.0 - positions.start.0;
+    let entries = reader.read_range(positions.start, count, u64::MAX, &head).unwrap().entries;
+    Some((header.into_header(), entries.into_iter().map(|entry| entry.request).collect()))
+}
+
+pub fn verify_range(
+    (header, requests): (RangeHeader, Vec<Request>),
+) -> Result<VerifiedRange, Corruption> {
+    header.verify(&CONSORTIUM.committee)?.attach_entries(requests.into_iter())
+}
+
+pub fn fetch_range(source: &TestLedger, offset: u64, length: u64) -> VerifiedRange {
+    verify_range(download_range(source, offset, length).unwrap()).unwrap()
+}
+
 /// Returns the paths of the files below `directory`, relative to it and sorted.
 pub fn list_files(directory: &Path) -> Vec<PathBuf> {
     let mut paths = Vec::new();
@@ -196,6 +219,21 @@ impl TestLedger {
     pub fn close_ledger(self) -> (TempDir, Vec<Arc<LedgerBlock>>) {
         drop(self.ledger);
         (self.directory, self.blocks)
+    }
+
+    /// Reopens with a head that is later than every file, so that the files are trusted.
+    pub fn reopen_after_current_block(mut self) -> Self {
+        let timestamp = Timestamp(Timestamp::read_system_clock().0 + 1);
+        let draft = BlockDraft { timestamp, ..build_draft(&self.ledger.get_chain_state(), &[]) };
+        let state = self.ledger.build(&draft).unwrap().unwrap();
+        self.ledger.commit(&certify_state(&state)).unwrap();
+        self = self.reopen_ledger();
+        if !self.ledger.get_reader().is_full_check_due() {
+            return self;
+        }
+        // The commit has caused a checkpoint or a merge.
+        self.ledger.get_reader().check_ledger(true).unwrap();
+        self.reopen_after_current_block()
     }
 
     pub fn reopen_ledger(self) -> Self {

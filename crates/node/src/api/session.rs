@@ -140,7 +140,10 @@ impl Session {
                     entry_count.max(head.header.entry_count).saturating_sub(position.0);
                 let is_cached = newer_count <= CACHED_ENTRY_COUNT;
                 let read = self.handlers.read_certificate(position, head, is_cached);
-                let Ok(Some(certificate)) = read.await else {
+                // Only the index vouches for `position`.
+                let has_key =
+                    |it: &CommitCertificate| it.entry.request.get_key() == submitted.get_key();
+                let Some(certificate) = read.await.ok().flatten().filter(has_key) else {
                     return self.build_refusal(RefusalCause::NotReady);
                 };
                 let recorded = &certificate.entry.request;

@@ -7,18 +7,21 @@ use std::time::Instant;
 use futures::StreamExt;
 use futures::future::ready;
 use futures::stream::FuturesUnordered;
+use kiravale_ledger::VerifiedRange;
 use kiravale_types::{Height, ValidatorIndex, ValidatorSet};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::task::JoinHandle;
 
-use super::download::{DownloadError, DownloadedRange, download_range};
+use super::chunk::RecentHead;
+use super::download::{DownloadError, download_range};
+use super::progress::{ProgressMeter, Sample};
 use super::requests::{RangeOffer, Requester};
 use super::{CatchUpContext, RANGE_BYTES};
 use crate::driver::ledger_thread::LedgerCommand;
 
-/// The most ranges that wait for their import. Five cover the chunks in flight, and more would only
+/// The most ranges that wait for their import. Four cover the chunks in flight, and more would only
 /// use memory while the import is the slower step.
-const MAX_QUEUED_RANGE_COUNT: usize = 5;
+const MAX_QUEUED_RANGE_COUNT: usize = 4;
 /// The limit of the total length of those ranges. A longer range is downloaded alone.
 const MAX_BUFFERED_BYTES: u64 = 512 << 20;
 /// A longer range is compared with the offers of other sources before it is downloaded.
@@ -44,7 +47,7 @@ struct Download {
     start: Boundary,
     /// The height that the range header claims for `start`.
     parent_height: Height,
-    task: JoinHandle<Result<DownloadedRange, DownloadError>>,
+    task: JoinHandle<Result<VerifiedRange, DownloadError>>,
     _buffer_permit: OwnedSemaphorePermit,
 }
 
@@ -58,6 +61,7 @@ impl Client {
         while self.context.goal.changed().await.is_ok() {
             let (started_at, start) = (Instant::now(), self.get_ledger_end());
             self.run_session().await;
+            self.context.core.publish_catch_up(None);
             let Boundary { offset, height } = self.get_ledger_end();
             let (byte_count, duration) = (offset - start.offset, started_at.elapsed());
             if byte_count >= RANGE_BYTES {
@@ -69,6 +73,7 @@ impl Client {
     /// Returns at the target, or once every source has failed or has nothing more.
     async fn run_session(&self) {
         self.requester.lock_selector().start_session();
+        let mut meter = ProgressMeter::new(self.take_sample());
         loop {
             let (sender, receiver) = mpsc::channel(MAX_QUEUED_RANGE_COUNT);
             let schedule = async {
@@ -76,7 +81,7 @@ impl Client {
                 Ok(())
             };
             // A failure excludes a source and cancels the later ranges, whose offsets came from it.
-            if tokio::try_join!(schedule, self.import_downloads(receiver)).is_ok() {
+            if tokio::try_join!(schedule, self.import_downloads(receiver, &mut meter)).is_ok() {
                 return;
             }
         }
@@ -95,54 +100,64 @@ impl Client {
             sources.retain(|&source| !exhausted.contains(source));
             let source = self.requester.lock_selector().select_source(sources.iter().copied());
             let Some(source) = source else { return };
-            let Some(offer) = self.requester.fetch_offer(source, start.offset).await else {
+            let Some(offer) = self.fetch_offer(source, start.offset).await else {
                 exhausted.insert(source);
                 is_full_range = false;
                 continue;
             };
             let offer = self.confirm_offer(offer, &sources).await;
-            let (source, header) = (offer.source, &offer.header);
-            is_full_range = header.byte_count >= RANGE_BYTES;
+            let (source, header) = (offer.source, offer.header.get_header());
+            is_full_range = offer.header.is_full(RANGE_BYTES);
             if !is_full_range {
                 exhausted.insert(source);
             }
             let parent_height = header.parent.height;
             let end = Boundary {
                 offset: start.offset + header.byte_count,
-                height: header.heads[header.heads.len() - 1].header.height,
+                height: offer.header.get_head().header.height,
             };
             let permit_count = header.byte_count.min(MAX_BUFFERED_BYTES) as u32;
             let Ok(permit) = buffer.clone().acquire_many_owned(permit_count).await else { return };
-            let (requester, committee) = (self.requester.clone(), self.context.committee.clone());
             let task =
-                tokio::spawn(download_range(requester, committee, offer, self.get_sources()));
+                tokio::spawn(download_range(self.requester.clone(), offer, self.get_sources()));
             slot.send(Download { source, start, parent_height, task, _buffer_permit: permit });
             start = end;
         }
     }
 
+    async fn fetch_offer(&self, source: ValidatorIndex, start_offset: u64) -> Option<RangeOffer> {
+        let offer = self.requester.fetch_offer(source, start_offset, RANGE_BYTES).await;
+        offer.filter(|offer| offer.header.get_header().start_offset == start_offset)
+    }
+
     /// Replaces a long `offer` by the shortest of f + 1 offers. One of them is honest, so a lying
     /// source cannot inflate a range.
     async fn confirm_offer(&self, offer: RangeOffer, sources: &[ValidatorIndex]) -> RangeOffer {
-        if offer.header.byte_count <= MAX_UNCONFIRMED_BYTES {
+        let count_bytes = |offer: &RangeOffer| offer.header.get_header().byte_count;
+        if count_bytes(&offer) <= MAX_UNCONFIRMED_BYTES {
             return offer;
         }
         let requests: FuturesUnordered<_> = sources
             .iter()
             .filter(|&&source| source != offer.source)
-            .map(|&source| self.requester.fetch_offer(source, offer.header.start_offset))
+            .map(|&source| self.fetch_offer(source, offer.header.get_header().start_offset))
             .collect();
         let others = requests.filter_map(ready).take(self.context.committee.get_weak_quorum() - 1);
         let select_shorter = |best: RangeOffer, other: RangeOffer| {
-            ready(if other.header.byte_count < best.header.byte_count { other } else { best })
+            ready(if count_bytes(&other) < count_bytes(&best) { other } else { best })
         };
         others.fold(offer, select_shorter).await
     }
 
-    async fn import_downloads(&self, mut downloads: mpsc::Receiver<Download>) -> Result<(), ()> {
+    async fn import_downloads(
+        &self,
+        mut downloads: mpsc::Receiver<Download>,
+        meter: &mut ProgressMeter,
+    ) -> Result<(), ()> {
         while let Some(mut download) = downloads.recv().await {
             let result = self.import_download(&mut download).await;
             result.map_err(|error| self.exclude_source(download.source, download.start, &error))?;
+            self.context.core.publish_catch_up(Some(meter.add_sample(self.take_sample())));
         }
         Ok(())
     }
@@ -152,13 +167,9 @@ impl Client {
         if download.parent_height != download.start.height {
             return Err(DownloadError::WrongOffset);
         }
-        let DownloadedRange { range, conflicting_sources } =
-            (&mut download.task).await.or(Err(DownloadError::Unavailable))??;
-        for source in conflicting_sources.iter() {
-            self.exclude_source(source, download.start, &DownloadError::WrongChunk);
-        }
+        let range = (&mut download.task).await.or(Err(DownloadError::Unavailable))??;
         let (reply_sender, reply) = oneshot::channel();
-        self.context.ledger_queue.push(LedgerCommand::Import(range, reply_sender));
+        self.context.ledger_queue.push(LedgerCommand::Import(Box::new(range), reply_sender));
         let is_connected = reply.await.or(Err(DownloadError::Unavailable))?;
         is_connected.then_some(()).ok_or(DownloadError::WrongOffset)
     }
@@ -173,6 +184,17 @@ impl Client {
         let selector = self.requester.lock_selector();
         sources.retain(|&source| !selector.is_excluded(source));
         sources
+    }
+
+    fn take_sample(&self) -> Sample {
+        let reader = &self.context.reader;
+        let count_entries = |head: RecentHead| head.map_or(0, |head| head.header.entry_count);
+        Sample {
+            time: Instant::now(),
+            byte_count: reader.get_byte_count(),
+            entry_count: count_entries(reader.get_head()),
+            target_entry_count: count_entries(self.requester.get_highest_head()),
+        }
     }
 
     fn get_ledger_end(&self) -> Boundary {

@@ -1,99 +1,140 @@
-//! Downloads one range in chunks from several peers, verifies it, and identifies lying sources.
+//! Downloads the entries of one range from several peers, verifies them, and identifies liars.
 
+use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
-use futures::{StreamExt, stream};
-use kiravale_ledger::{Corruption, RangeHeader, VerifiedRange};
-use kiravale_types::{Committee, ValidatorIndex, ValidatorSet};
+use futures::{StreamExt, TryStreamExt, stream};
+use kiravale_ledger::{Corruption, VerifiedHeader, VerifiedRange};
+use kiravale_types::{Position, ValidatorIndex};
 
 use super::CHUNK_BYTES;
+use super::chunk::{Chunk, ChunkVerdict};
 use super::requests::{RangeOffer, Requester};
 use super::sources::MAX_WINDOW;
 
 /// Exceeds the window, so that one late chunk does not stop the others.
 const REORDER_BUFFER_CHUNK_COUNT: usize = 2 * MAX_WINDOW;
 
-pub(super) struct DownloadedRange {
-    pub range: VerifiedRange,
-    /// The sources whose chunks differ from `range`. They lied if `range` is at its stated offset.
-    pub conflicting_sources: ValidatorSet,
-}
-
 /// A failure of the source of the range header.
 #[derive(Debug, thiserror::Error)]
 pub(super) enum DownloadError {
     #[error("no source sent a chunk of the range within the timeout")]
     Unavailable,
-    #[error("the source did not send the whole range within the repair timeout")]
-    RepairTimeout,
     #[error("the blocks are not those at the stated offset")]
     WrongOffset,
-    #[error("a chunk differs from the certified blocks")]
-    WrongChunk,
+    #[error("the entries exceed the stated length")]
+    WrongLength,
     #[error(transparent)]
     Corrupt(#[from] Corruption),
 }
 
+struct Download {
+    requester: Arc<Requester>,
+    header: Arc<VerifiedHeader>,
+    sources: Vec<ValidatorIndex>,
+}
+
 /// Downloads the range of `offer` from `sources`.
 ///
-/// A verification failure does not show which source lied. So the range is then repaired: it is
-/// downloaded from `offer.source` alone, which either fails or exposes the wrong chunks.
+/// Each entry is hashed once, against the range's headers. Only if that fails is each chunk judged
+/// by its receipt, which identifies the liars, and their chunks are fetched from other sources.
 pub(super) async fn download_range(
     requester: Arc<Requester>,
-    committee: Arc<Committee>,
     offer: RangeOffer,
     sources: Vec<ValidatorIndex>,
-) -> Result<DownloadedRange, DownloadError> {
-    let RangeOffer { source, header, bytes } = offer;
-    let (bytes, chunk_sources) = match bytes {
-        Some(bytes) => (bytes, vec![source]),
-        None => fetch_chunks(&requester, &header, &sources).await?,
-    };
-    let result = verify_range(&committee, &header, &bytes).await;
-    if result.is_ok() || chunk_sources.iter().all(|&other| other == source) {
-        let conflicting_sources = ValidatorSet::default();
-        return result.map(|range| DownloadedRange { range, conflicting_sources });
-    }
-
-    let timeout = requester.lock_selector().get_repair_timeout();
-    let result = tokio::time::timeout(timeout, fetch_chunks(&requester, &header, &[source])).await;
-    requester.lock_selector().record_repair(result.is_err());
-    let (repaired_bytes, _) = result.or(Err(DownloadError::RepairTimeout))??;
-    let range = verify_range(&committee, &header, &repaired_bytes).await?;
-    let pairs = bytes.chunks(CHUNK_BYTES as usize).zip(repaired_bytes.chunks(CHUNK_BYTES as usize));
-    let conflicts = pairs.zip(chunk_sources).filter(|((first, second), _)| first != second);
-    let conflicting_sources = conflicts.map(|(_, source)| source).collect();
-    Ok(DownloadedRange { range, conflicting_sources })
-}
-
-/// Returns the bytes of the range, and the source of each chunk.
-async fn fetch_chunks(
-    requester: &Requester,
-    header: &RangeHeader,
-    sources: &[ValidatorIndex],
-) -> Result<(Bytes, Vec<ValidatorIndex>), DownloadError> {
-    let end_offset = header.start_offset + header.byte_count;
-    let mut chunks = stream::iter((header.start_offset..end_offset).step_by(CHUNK_BYTES as usize))
-        .map(|offset| requester.fetch_chunk(sources, offset, CHUNK_BYTES.min(end_offset - offset)))
-        .buffered(REORDER_BUFFER_CHUNK_COUNT);
-    let mut bytes = Vec::with_capacity(header.byte_count as usize);
-    let mut chunk_sources = Vec::new();
-    while let Some(chunk) = chunks.next().await {
-        let (source, chunk) = chunk.ok_or(DownloadError::Unavailable)?;
-        bytes.extend_from_slice(&chunk);
-        chunk_sources.push(source);
-    }
-    Ok((bytes.into(), chunk_sources))
-}
-
-async fn verify_range(
-    committee: &Arc<Committee>,
-    header: &RangeHeader,
-    bytes: &Bytes,
 ) -> Result<VerifiedRange, DownloadError> {
-    let (committee, header, bytes) = (committee.clone(), header.clone(), bytes.clone());
-    let task =
-        tokio::task::spawn_blocking(move || VerifiedRange::verify(&committee, header, bytes));
-    Ok(task.await.or(Err(DownloadError::Unavailable))??)
+    let download = Download { requester, header: offer.header, sources };
+    let mut chunks = download.fetch_missing_chunks(offer.chunk.into_iter().collect()).await?;
+    loop {
+        let header = download.header.clone();
+        let (result, returned_chunks) = run_blocking(move || {
+            let requests = chunks.iter().flat_map(|chunk| chunk.requests.iter().cloned());
+            (header.attach_entries(requests), chunks)
+        })
+        .await?;
+        let Err(corruption) = result else { return Ok(result?) };
+        let chunk_count = returned_chunks.len();
+        let certified_chunks = download.retain_certified(returned_chunks).await?;
+        if certified_chunks.len() == chunk_count {
+            return Err(corruption.into());
+        }
+        chunks = download.fetch_missing_chunks(certified_chunks).await?;
+    }
+}
+
+/// Runs `work`, which hashes or verifies signatures, off the runtime's thread.
+pub(super) async fn run_blocking<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> Result<T, DownloadError> {
+    tokio::task::spawn_blocking(work).await.or(Err(DownloadError::Unavailable))
+}
+
+impl Download {
+    /// Returns `chunks`, which are in order, with every gap between them filled.
+    async fn fetch_missing_chunks(
+        &self,
+        mut chunks: Vec<Chunk>,
+    ) -> Result<Vec<Chunk>, DownloadError> {
+        let Range { start, end } = self.header.get_positions();
+        let byte_count = self.header.get_header().byte_count;
+        let chunk_length = ((end.0 - start.0) * CHUNK_BYTES / byte_count).max(1);
+        let gap_starts = std::iter::once(start).chain(chunks.iter().map(Chunk::get_end));
+        let gap_ends = chunks.iter().map(|chunk| chunk.start).chain([end]);
+        let spans = gap_starts.zip(gap_ends).flat_map(|(start, end)| {
+            let starts = (start.0..end.0).step_by(chunk_length as usize);
+            starts.map(move |start| Position(start)..end.min(Position(start + chunk_length)))
+        });
+        let spans: Vec<_> = spans.collect();
+        let mut fetches = stream::iter(spans)
+            .map(|positions| self.fetch_span(positions))
+            .buffer_unordered(REORDER_BUFFER_CHUNK_COUNT);
+        // A span's last chunk is not judged, so a liar can inflate it to the limit of a chunk.
+        let mut judged_bytes = 0;
+        while let Some(span) = fetches.try_next().await? {
+            judged_bytes += span.iter().rev().skip(1).map(|chunk| chunk.byte_count).sum::<u64>();
+            if judged_bytes > byte_count {
+                return Err(DownloadError::WrongLength);
+            }
+            chunks.extend(span);
+        }
+        chunks.sort_by_key(|chunk| chunk.start);
+        Ok(chunks)
+    }
+
+    /// Fetches `positions`: in one chunk, unless their entries are much larger than the mean.
+    async fn fetch_span(
+        &self,
+        mut positions: Range<Position>,
+    ) -> Result<Vec<Chunk>, DownloadError> {
+        let mut chunks: Vec<Chunk> = Vec::new();
+        while !positions.is_empty() {
+            let chunk = self.requester.fetch_chunk(&self.sources, positions.clone()).await;
+            let chunk = chunk.ok_or(DownloadError::Unavailable)?;
+            let is_last = chunk.get_end() == positions.end;
+            chunks.extend(if is_last {
+                vec![chunk]
+            } else {
+                self.retain_certified(vec![chunk]).await?
+            });
+            positions.start = chunks.last().map_or(positions.start, Chunk::get_end);
+            let byte_count: u64 = chunks.iter().map(|chunk| chunk.byte_count).sum();
+            if !is_last && byte_count > self.header.get_header().byte_count {
+                return Err(DownloadError::WrongLength);
+            }
+        }
+        Ok(chunks)
+    }
+
+    /// Drops the chunks that are not certified history, and their sources.
+    async fn retain_certified(&self, chunks: Vec<Chunk>) -> Result<Vec<Chunk>, DownloadError> {
+        let requester = self.requester.clone();
+        let is_certified = move |chunk: &Chunk| match chunk.judge_source(&requester.committee) {
+            ChunkVerdict::Certified => true,
+            ChunkVerdict::Wrong(evidence) => {
+                requester.report_liar(chunk.source, chunk.start, evidence);
+                false
+            }
+        };
+        run_blocking(move || chunks.into_iter().filter(is_certified).collect()).await
+    }
 }

@@ -1,11 +1,14 @@
 //! Catch-up (D5): the transfer of certified blocks over [`Channel::Bulk`].
 //!
 //! The stream of blocks has the same bytes on every validator (D2). So a client asks one peer for
-//! the header of the range at a byte offset, and any peers for the chunks of that range. Each range
-//! ends at a certificate and verifies without its predecessors.
+//! the header of the range at a byte offset, and any peers for the entries of that range, in chunks
+//! with read receipts (T1). Each range ends at a certificate and verifies without its predecessors.
 
+mod chunk;
 mod client;
 mod download;
+mod progress;
+mod repair;
 mod requests;
 mod server;
 mod sources;
@@ -19,20 +22,27 @@ use bytes::Bytes;
 use kiravale_ledger::{LedgerReader, RangeHeader};
 use kiravale_network::{Channel, Transport};
 use kiravale_types::encoding::{decode, encode};
-use kiravale_types::{Committee, DecodeError, Height, ValidatorIndex};
+use kiravale_types::{
+    CertifiedHead, Committee, DecodeError, Digest, Height, Position, SecretKey, ValidatorIndex,
+};
 use tokio::sync::watch;
 
+use self::chunk::EncodedChunk;
 use self::client::Client;
+pub use self::repair::RepairClient;
 use self::requests::Requester;
 use self::server::Server;
+use crate::core_handle::CoreHandle;
 use crate::driver::ledger_thread::LedgerQueue;
 #[cfg(feature = "fault-injection")]
 use crate::faults::FaultSettings;
 
 /// The nominal length of a range. A server extends it to block and certificate boundaries.
-const RANGE_BYTES: u64 = 8 << 20;
-/// The unit of transfer, of retries and of the timeout.
+const RANGE_BYTES: u64 = 16 << 20;
+/// The nominal length of a chunk: the unit of transfer, of retries and of the timeout.
 const CHUNK_BYTES: u64 = 512 << 10;
+/// A client knows only the mean length of a range's entries, so a chunk may be longer.
+const MAX_CHUNK_BYTES: u64 = 2 * CHUNK_BYTES;
 
 /// The last [`kiravale_consensus::Action::CatchUp`].
 #[derive(Debug, Default, Clone)]
@@ -45,6 +55,8 @@ pub struct CatchUpGoal {
 /// What the client and the server work with.
 pub struct CatchUpContext {
     pub committee: Arc<Committee>,
+    pub key: SecretKey,
+    pub core: CoreHandle,
     pub transport: Transport,
     pub reader: LedgerReader,
     pub ledger_queue: Arc<LedgerQueue>,
@@ -71,25 +83,29 @@ struct Request {
     request_id: u64,
     /// The server discards a request that has been queued for this long.
     timeout_ms: u32,
+    /// The hash of the highest certified header that the client knows. It dates a receipt.
+    recent_head: Digest,
     query: Query,
 }
 
 #[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
 enum Query {
-    /// Asks for the header of the [`RANGE_BYTES`] at `start_offset`.
-    Header { start_offset: u64 },
-    /// Asks for at most [`CHUNK_BYTES`] of the block stream.
-    Chunk { offset: u64, byte_count: u64 },
+    /// Asks for the result of [`LedgerReader::export_range`].
+    Header { start_offset: u64, byte_count: u64 },
+    /// Asks for entries, of at most [`MAX_CHUNK_BYTES`].
+    Chunk { start: Position, count: u64 },
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Response {
-    /// `bytes` holds a range that fits in one chunk, so that a small gap takes one round trip.
     Header {
         header: Box<RangeHeader>,
-        bytes: Option<Bytes>,
+        /// The entries of a short range, so that a small gap takes one round trip.
+        chunk: Option<EncodedChunk>,
+        /// The server's own head.
+        head: Arc<CertifiedHead>,
     },
-    Chunk(Bytes),
+    Chunk(EncodedChunk),
     /// The server's ledger ends before the range, or it cannot serve the range now.
     Unavailable,
 }
@@ -97,13 +113,16 @@ enum Response {
 /// Spawns the client and the server on the current tokio runtime.
 pub fn spawn_catch_up(context: CatchUpContext) -> BulkRouter {
     let server = Server::spawn(&context);
-    let weak_quorum = context.committee.get_weak_quorum();
-    let requester = Arc::new(Requester::new(context.transport.clone(), weak_quorum));
+    let requester = Arc::new(Requester::new(&context));
     tokio::spawn(Client::new(context, requester.clone()).run());
     BulkRouter { server, requester }
 }
 
 impl BulkRouter {
+    pub fn get_repair_client(&self) -> RepairClient {
+        RepairClient(self.requester.clone())
+    }
+
     pub fn route_frame(&self, peer: ValidatorIndex, frame: &[u8]) -> Result<(), DecodeError> {
         match decode(frame)? {
             BulkMessage::Request(request) => self.server.queue_request(peer, request),
@@ -121,4 +140,4 @@ impl Response {
     }
 }
 
-const _: () = assert!((CHUNK_BYTES as usize) < Channel::Bulk.get_max_frame_bytes());
+const _: () = assert!((MAX_CHUNK_BYTES as usize) < Channel::Bulk.get_max_frame_bytes());

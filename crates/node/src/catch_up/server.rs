@@ -4,17 +4,18 @@
 //! normal priority: on a saturated machine a lower one would starve the recovering validators.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use kiravale_ledger::LedgerReader;
 use kiravale_network::{Channel, Transport};
-use kiravale_types::ValidatorIndex;
+use kiravale_types::{Digest, Position, SecretKey, ValidatorIndex};
 use tokio::sync::{Semaphore, mpsc};
 
+use super::chunk::{ChunkContent, EncodedChunk};
 use super::sources::MAX_WINDOW;
-use super::{CHUNK_BYTES, CatchUpContext, Query, RANGE_BYTES, Request, Response};
+use super::{CHUNK_BYTES, CatchUpContext, Query, Request, Response};
 
 /// A peer's further requests get [`Response::Unavailable`].
 const MAX_QUEUED_REQUEST_COUNT: usize = 2 * MAX_WINDOW;
@@ -29,6 +30,8 @@ pub(super) struct Server {
 struct Responder {
     transport: Transport,
     reader: LedgerReader,
+    ledger_id: Digest,
+    key: SecretKey,
     read_permits: Semaphore,
     #[cfg(feature = "fault-injection")]
     faults: tokio::sync::watch::Receiver<crate::faults::FaultSettings>,
@@ -39,6 +42,8 @@ impl Server {
         let responder = Arc::new(Responder {
             transport: context.transport.clone(),
             reader: context.reader.clone(),
+            ledger_id: *context.committee.get_ledger_id(),
+            key: context.key.clone(),
             read_permits: Semaphore::new(MAX_CONCURRENT_READ_COUNT),
             #[cfg(feature = "fault-injection")]
             faults: context.faults.clone(),
@@ -72,7 +77,7 @@ impl Responder {
             }
             let responder = self.clone();
             let task = tokio::task::spawn_blocking(move || {
-                let response = responder.read_response(request.query).unwrap_or_else(|error| {
+                let response = responder.read_response(request).unwrap_or_else(|error| {
                     tracing::debug!(%peer, ?request.query, %error, "cannot serve a request");
                     Response::Unavailable
                 });
@@ -86,33 +91,35 @@ impl Responder {
         }
     }
 
-    fn read_response(&self, query: Query) -> io::Result<Response> {
+    fn read_response(&self, Request { recent_head, query, .. }: Request) -> io::Result<Response> {
         match query {
-            Query::Header { start_offset } => {
-                let header = self.reader.export_range(start_offset, RANGE_BYTES)?;
-                let header = Box::new(header.ok_or(io::ErrorKind::UnexpectedEof)?);
-                let bytes = (header.byte_count <= CHUNK_BYTES)
-                    .then(|| self.read_chunk(header.start_offset, header.byte_count));
-                Ok(Response::Header { header, bytes: bytes.transpose()? })
+            Query::Header { start_offset, byte_count } => {
+                let header = self.reader.export_range(start_offset, byte_count)?;
+                let (header, head) =
+                    header.zip(self.reader.get_head()).ok_or(io::ErrorKind::UnexpectedEof)?;
+                let (Range { start, end }, header) = (header.get_positions(), header.into_header());
+                let chunk = (header.byte_count <= byte_count.min(CHUNK_BYTES) && start < end)
+                    .then(|| self.read_chunk(start, end.0 - start.0, recent_head));
+                Ok(Response::Header { header: Box::new(header), chunk: chunk.transpose()?, head })
             }
-            Query::Chunk { offset, byte_count } => {
-                self.read_chunk(offset, byte_count).map(Response::Chunk)
+            Query::Chunk { start, count } => {
+                self.read_chunk(start, count, recent_head).map(Response::Chunk)
             }
         }
     }
 
-    fn read_chunk(&self, offset: u64, byte_count: u64) -> io::Result<Bytes> {
-        if !(1..=CHUNK_BYTES).contains(&byte_count) {
-            return Err(io::ErrorKind::InvalidInput.into());
-        }
-        if offset.saturating_add(byte_count) > self.reader.get_byte_count() {
-            return Err(io::ErrorKind::UnexpectedEof.into());
-        }
-        let chunk = self.reader.read_chunk(offset, byte_count)?;
+    fn read_chunk(
+        &self,
+        start: Position,
+        count: u64,
+        recent_head: Digest,
+    ) -> io::Result<EncodedChunk> {
+        let content = ChunkContent::read(&self.reader, start, count, recent_head)?;
         #[cfg(feature = "fault-injection")]
-        if self.faults.borrow().draw_catch_up_corruption() {
-            return Ok(crate::faults::flip_random_bit(chunk));
-        }
-        Ok(chunk)
+        let content = match self.faults.borrow().draw_catch_up_corruption() {
+            true => content.falsify_entry(),
+            false => content,
+        };
+        Ok(content.sign(&self.ledger_id, &self.key))
     }
 }

@@ -11,7 +11,6 @@ const INITIAL_WINDOW: usize = 16;
 const MIN_WINDOW: usize = 4;
 const MIN_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_TIMEOUT: Duration = Duration::from_secs(256);
-const MIN_REPAIR_TIMEOUT: Duration = Duration::from_secs(8);
 /// The latency assumed for a source without a recent sample.
 const DEFAULT_LATENCY: Duration = Duration::from_millis(100);
 const SAMPLE_LIFETIME: Duration = Duration::from_secs(60);
@@ -24,7 +23,6 @@ pub(super) struct SourceSelector {
     timeout: Duration,
     consecutive_timeout_count: usize,
     last_timeout_at: Option<Instant>,
-    repair_timeout_count: usize,
     weak_quorum: usize,
 }
 
@@ -44,7 +42,6 @@ impl SourceSelector {
             timeout: MIN_TIMEOUT,
             consecutive_timeout_count: 0,
             last_timeout_at: None,
-            repair_timeout_count: 0,
             weak_quorum,
         }
     }
@@ -79,11 +76,6 @@ impl SourceSelector {
         self.timeout
     }
 
-    /// Returns the time in which one source must send a whole range that failed verification.
-    pub fn get_repair_timeout(&self) -> Duration {
-        MIN_REPAIR_TIMEOUT * (1 << (self.repair_timeout_count / self.weak_quorum).min(10))
-    }
-
     pub fn start_request(&mut self, source: ValidatorIndex) {
         self.sources.entry(source).or_default().request_count += 1;
     }
@@ -110,6 +102,13 @@ impl SourceSelector {
         self.timeout = (4 * latency).clamp(MIN_TIMEOUT, self.timeout);
     }
 
+    /// A header is shorter than a chunk, so its latency can only raise the estimate.
+    pub fn record_header(&mut self, source: ValidatorIndex, latency: Duration) {
+        if latency > self.sources.entry(source).or_default().get_latency() {
+            self.set_latency(source, latency);
+        }
+    }
+
     pub fn record_failure(&mut self, source: ValidatorIndex) {
         let latency = self.sources.entry(source).or_default().get_latency();
         self.set_latency(source, latency.max(self.timeout));
@@ -127,10 +126,6 @@ impl SourceSelector {
         if self.consecutive_timeout_count.is_multiple_of(self.weak_quorum) {
             self.timeout = (2 * self.timeout).min(MAX_TIMEOUT);
         }
-    }
-
-    pub fn record_repair(&mut self, is_timed_out: bool) {
-        self.repair_timeout_count = if is_timed_out { self.repair_timeout_count + 1 } else { 0 };
     }
 
     fn set_latency(&mut self, source: ValidatorIndex, latency: Duration) {

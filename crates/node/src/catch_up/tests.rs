@@ -1,8 +1,10 @@
 //! One client and three servers on loopback, with blocks much larger than a range.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use kiravale_consensus::Event;
 use kiravale_ledger::{Ledger, LedgerOptions};
 use kiravale_network::{FrameHandler, TransportConfig};
 use kiravale_types::fixtures::TestConsortium;
@@ -12,12 +14,13 @@ use kiravale_types::{
 use tokio::net::TcpListener;
 
 use super::*;
+use crate::core_handle::QueuedEvent;
 use crate::driver::ledger_thread::LedgerCommand;
 
 /// It only turns a hang into a failure.
 const TEST_TIMEOUT: Duration = Duration::from_secs(120);
 const PAYLOAD_BYTES: usize = 100_000;
-/// The entries of each block. The large blocks are four times [`RANGE_BYTES`].
+/// The entries of each block. The large blocks are twice [`RANGE_BYTES`].
 const ENTRY_COUNTS: [u64; 5] = [1, 340, 2, 340, 1];
 const SOURCES: [ValidatorIndex; 3] = [ValidatorIndex(0), ValidatorIndex(1), ValidatorIndex(2)];
 
@@ -35,6 +38,7 @@ struct Transfer {
     ledger_bytes: u64,
     sent_bytes: [u64; 3],
     excluded_sources: Vec<ValidatorIndex>,
+    convicted_sources: BTreeSet<ValidatorIndex>,
 }
 
 impl FrameHandler for CountingHandler {
@@ -83,7 +87,7 @@ fn commit_block(fixture: &TestConsortium, ledger: &mut Ledger, entry_count: u64)
 }
 
 /// Copies the ledger of the sources to validator 3.
-async fn run_transfer(filter: ResponseFilter) -> Transfer {
+async fn run_transfer(filter: ResponseFilter, is_lying: bool) -> Transfer {
     let fixture = TestConsortium::new(4, 1);
     let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let [mut source, mut destination] = directories.each_ref().map(|directory| {
@@ -92,7 +96,7 @@ async fn run_transfer(filter: ResponseFilter) -> Transfer {
     });
     ENTRY_COUNTS.into_iter().for_each(|count| commit_block(&fixture, &mut source, count));
     let (ledger_bytes, target_height) = source.get_reader().get_stream_end();
-    assert!(ledger_bytes > 8 * RANGE_BYTES);
+    assert!(ledger_bytes > 4 * RANGE_BYTES);
 
     let (mut listeners, mut validators) = (Vec::new(), Vec::new());
     for key in &fixture.validator_keys {
@@ -102,7 +106,7 @@ async fn run_transfer(filter: ResponseFilter) -> Transfer {
     }
     let received_bytes = Arc::<[AtomicU64; 4]>::default();
     let ledger_queue = Arc::new(LedgerQueue::default());
-    let mut nodes = Vec::new();
+    let (mut nodes, core) = (Vec::new(), CoreHandle::new(Default::default()));
     for (own_index, listener) in fixture.committee.iter_validators().zip(listeners) {
         let transport = Transport::new(TransportConfig {
             ledger_id: *fixture.committee.get_ledger_id(),
@@ -113,12 +117,22 @@ async fn run_transfer(filter: ResponseFilter) -> Transfer {
         let goal = watch::Sender::new(CatchUpGoal::default());
         let router = spawn_catch_up(CatchUpContext {
             committee: fixture.committee.clone(),
+            key: fixture.validator_keys[own_index.as_usize()].clone(),
+            core: core.clone(),
             transport: transport.clone(),
             reader: if SOURCES.contains(&own_index) { &source } else { &destination }.get_reader(),
             ledger_queue: ledger_queue.clone(),
             goal: goal.subscribe(),
             #[cfg(feature = "fault-injection")]
-            faults: watch::channel(FaultSettings::default()).1,
+            faults: watch::channel(FaultSettings {
+                corrupt_catch_up_percent: if is_lying && own_index == SOURCES[0] {
+                    100.0
+                } else {
+                    0.0
+                },
+                ..Default::default()
+            })
+            .1,
         });
         nodes.push((transport.clone(), goal, router.requester.clone()));
         let handler = CountingHandler { router, received_bytes: received_bytes.clone(), filter };
@@ -143,13 +157,22 @@ async fn run_transfer(filter: ResponseFilter) -> Transfer {
             else {
                 panic!("no import within {TEST_TIMEOUT:?}");
             };
-            let _ = reply.send(destination.import(range).is_ok());
+            let _ = reply.send(destination.import(*range).is_ok());
         }
         destination.get_chain_state()
     });
     assert_eq!(import.await.unwrap(), source.get_chain_state());
     let is_excluded = |source: &ValidatorIndex| requester.lock_selector().is_excluded(*source);
+    let events = core.inbox.take_all(Some(std::time::Instant::now())).unwrap().into_iter();
+    let convict_source = |queued: QueuedEvent| match queued.event {
+        Event::Evidence(evidence) => {
+            let key = evidence.verify(&fixture.committee).map(|_| evidence.accused).unwrap();
+            fixture.committee.find_validator(&key).unwrap()
+        }
+        event => panic!("unexpected {event:?}"),
+    };
     Transfer {
+        convicted_sources: events.map(convict_source).collect(),
         ledger_bytes,
         sent_bytes: SOURCES.map(|source| received_bytes[source.as_usize()].load(Ordering::Relaxed)),
         excluded_sources: SOURCES.into_iter().filter(is_excluded).collect(),
@@ -167,34 +190,48 @@ impl Transfer {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn downloads_large_blocks_once_from_several_sources() {
-    let transfer = run_transfer(Some).await;
+    let transfer = run_transfer(Some, false).await;
     transfer.assert_total_below(105);
     assert!(transfer.sent_bytes.iter().all(|&byte_count| byte_count >= CHUNK_BYTES));
-    assert_eq!(transfer.excluded_sources, []);
+    assert!(transfer.excluded_sources.is_empty() && transfer.convicted_sources.is_empty());
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_stalled_source_costs_only_its_own_chunks() {
     let filter = |response| (!matches!(response, Response::Chunk(_))).then_some(response);
-    run_transfer(filter).await.assert_total_below(150);
+    run_transfer(filter, false).await.assert_total_below(150);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn does_not_download_an_inflated_range() {
     let filter = |mut response| {
         if let Response::Header { header, .. } = &mut response {
-            header.byte_count = RangeHeader::MAX_RANGE_BYTES;
+            header.byte_count = 1 << 30;
         }
         Some(response)
     };
-    run_transfer(filter).await.assert_total_below(105);
+    run_transfer(filter, false).await.assert_total_below(105);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn excludes_only_the_source_of_corrupt_chunks() {
+async fn excludes_only_the_source_of_unsigned_false_chunks() {
     let filter = |response| match response {
-        Response::Chunk(chunk) => Some(Response::Chunk(vec![0; chunk.len()].into())),
+        Response::Chunk(chunk) => {
+            let mut bytes = encode(&chunk);
+            bytes[PAYLOAD_BYTES / 2] ^= 1;
+            Some(Response::Chunk(decode(&bytes).unwrap()))
+        }
         other => Some(other),
     };
-    assert_eq!(run_transfer(filter).await.excluded_sources, [SOURCES[0]]);
+    let transfer = run_transfer(filter, false).await;
+    assert_eq!(transfer.excluded_sources, [SOURCES[0]]);
+    assert!(transfer.convicted_sources.is_empty());
+}
+
+#[cfg(feature = "fault-injection")]
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_false_chunk_with_a_receipt_is_evidence_against_its_source() {
+    let transfer = run_transfer(Some, true).await;
+    assert_eq!(transfer.excluded_sources, [SOURCES[0]]);
+    assert_eq!(transfer.convicted_sources, [SOURCES[0]].into());
 }

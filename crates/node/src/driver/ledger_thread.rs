@@ -1,18 +1,22 @@
-//! The ledger's single writer, and the two threads that do its slow work.
+//! The ledger's single writer, and the thread that prunes the vote log behind it.
 
 use std::io;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use kiravale_consensus::{BuildId, Event};
-use kiravale_ledger::{
-    CheckReport, ImportError, Ledger, LedgerReader, LedgerSyncer, LogPruner, VerifiedRange,
-};
+use kiravale_ledger::{ImportError, Ledger, LedgerSyncer, LogPruner, VerifiedRange};
 use kiravale_types::{BlockDraft, CertifiedHead};
 use tokio::sync::oneshot;
 
 use crate::api::Api;
 use crate::core_handle::CoreHandle;
 use crate::queue::WorkQueue;
+
+/// Imports that follow one another within this time share an fsync.
+const IMPORT_GAP: Duration = Duration::from_millis(2);
+/// The core hears of an import after at most this long.
+const MAX_REPORT_DELAY: Duration = Duration::from_millis(500);
 
 /// The core's windows bound its length: the core waits for the result of each build.
 pub type LedgerQueue = WorkQueue<LedgerCommand>;
@@ -22,7 +26,7 @@ pub enum LedgerCommand {
     Build(BuildId, BlockDraft),
     Commit(Arc<CertifiedHead>),
     /// Appends a downloaded range, and replies whether it connects to the head.
-    Import(VerifiedRange, oneshot::Sender<bool>),
+    Import(Box<VerifiedRange>, oneshot::Sender<bool>),
     Check {
         is_full: bool,
     },
@@ -43,13 +47,28 @@ pub struct LedgerThread {
 impl LedgerThread {
     /// Performs the commands of `queue` in order until it is closed.
     pub fn run(mut self, queue: &LedgerQueue) -> io::Result<()> {
-        while let Some(command) = queue.take_first(None) {
-            self.perform_command(command)?;
+        // The time of the first import that the core has not heard of.
+        let mut imported_at: Option<Instant> = None;
+        loop {
+            let command = queue.take_first(imported_at.map(|_| Instant::now() + IMPORT_GAP));
+            let is_import = matches!(command, Some(LedgerCommand::Import(..)));
+            if imported_at.take_if(|at| !is_import || at.elapsed() >= MAX_REPORT_DELAY).is_some() {
+                self.report_imports()?;
+            }
+            match command {
+                Some(command) => self.perform_command(command, &mut imported_at)?,
+                None if queue.is_closed() => break,
+                None => {}
+            }
         }
         self.ledger.get_syncer().sync()
     }
 
-    fn perform_command(&mut self, command: LedgerCommand) -> io::Result<()> {
+    fn perform_command(
+        &mut self,
+        command: LedgerCommand,
+        imported_at: &mut Option<Instant>,
+    ) -> io::Result<()> {
         match command {
             LedgerCommand::Build(id, draft) => {
                 self.core.push_event(Event::BlockBuilt(id, self.ledger.build(&draft)?));
@@ -61,7 +80,15 @@ impl LedgerThread {
                 }
             }
             LedgerCommand::Import(range, reply) => {
-                let _ = reply.send(self.import_range(range)?);
+                let blocks = match self.ledger.import(*range) {
+                    Ok(blocks) => Some(blocks),
+                    Err(ImportError::Disconnected(_)) => None,
+                    Err(ImportError::Io(error)) => return Err(error),
+                };
+                let _ = reply.send(blocks.is_some());
+                if blocks.is_some_and(|blocks| !blocks.is_empty()) {
+                    imported_at.get_or_insert_with(Instant::now);
+                }
             }
             LedgerCommand::Check { is_full } => self.checks.push(is_full),
             LedgerCommand::PruneLog(pruner) => self.log_pruners.push(pruner),
@@ -69,20 +96,13 @@ impl LedgerThread {
         Ok(())
     }
 
-    fn import_range(&mut self, range: VerifiedRange) -> io::Result<bool> {
-        let head = range.get_head().clone();
-        let blocks = match self.ledger.import(range) {
-            Ok(blocks) => blocks,
-            Err(ImportError::Disconnected(_)) => return Ok(false),
-            Err(ImportError::Io(error)) => return Err(error),
-        };
-        if !blocks.is_empty() {
-            // The vote log holds no copy of these blocks, and later votes will vouch for them (D1).
-            self.ledger.get_syncer().sync()?;
-            self.core.push_event(Event::CaughtUp(head, self.ledger.get_chain_state()));
-            self.api.notify_caught_up();
-        }
-        Ok(true)
+    fn report_imports(&self) -> io::Result<()> {
+        // The vote log holds no copy of these blocks, and later votes will vouch for them (D1).
+        self.ledger.get_syncer().sync()?;
+        let head = self.ledger.get_head().expect("an import has set the head");
+        self.core.push_event(Event::CaughtUp(head, self.ledger.get_chain_state()));
+        self.api.notify_caught_up();
+        Ok(())
     }
 }
 
@@ -96,26 +116,4 @@ pub fn run_pruner_thread(pruners: &WorkQueue<LogPruner>, syncer: LedgerSyncer) -
         }
     }
     Ok(())
-}
-
-/// Re-reads the ledger (S1). One check answers all the requests that precede its start.
-pub fn run_check_thread(checks: &WorkQueue<bool>, reader: LedgerReader, core: CoreHandle) {
-    super::lower_thread_priority();
-    while let Some(requests) = checks.take_all(None) {
-        let is_full = requests.contains(&true);
-        match reader.check_ledger(is_full) {
-            Ok(CheckReport { height, head, read_bytes }) => {
-                tracing::debug!(is_full, %height, read_bytes, "the stored ledger is intact");
-                core.push_event(Event::LedgerChecked { height, head });
-            }
-            Err(_) if core.inbox.is_closed() => return,
-            Err(error) => {
-                tracing::error!(
-                    %error,
-                    "the stored ledger failed its check; this validator signs no Match until it is repaired"
-                );
-                core.push_event(Event::LedgerCheckFailed);
-            }
-        }
-    }
 }

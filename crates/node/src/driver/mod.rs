@@ -7,9 +7,11 @@
 //! | `ledger` | `Build`, `Commit`, imports | `BlockBuilt`, `CaughtUp` |
 //! | `log-pruner` | completed rotations | |
 //! | `ledger-check` | `CheckLedger` | `LedgerChecked` |
+//! | `ledger-scrub` | failed reads, changed files | `DamageFound`, `DamageRepaired` |
 //! | `transport` | peers' frames | `Message`, `Batch`, `PeerConnected` |
 
 pub mod core_thread;
+pub mod integrity;
 pub mod ledger_thread;
 pub mod log_thread;
 pub mod peer_input;

@@ -1,16 +1,20 @@
 //! The derived indexes. The part for the blocks since the last checkpoint is a [`Memtable`]; the
 //! rest is in [`Tables`] and [`Run`]s on disk.
 
+mod audit;
 mod clients;
 mod memtable;
+mod records;
 mod run;
 mod tables;
 
+pub use audit::IndexAudit;
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use clients::{ClientRecord, ClientTable};
 use kiravale_types::{Height, RequestId, Timestamp};
 pub use memtable::Memtable;
-pub use run::{KeyHasher, Run, RunDescriptor, RunDirectory};
+pub use records::TableRecords;
+pub use run::{KeyHasher, MERGE_STEP_KEY_COUNT, Run, RunDescriptor, RunDirectory};
 pub use tables::Tables;
 
 /// A request key whose client is replaced by its number in the [`ClientTable`].
@@ -21,7 +25,7 @@ pub struct IndexKey {
 }
 
 /// Where an entry is in the block stream, with the fields of its leaf that its block holds.
-#[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct EntryLocation {
     pub offset: u64,
     pub length: u32,

@@ -8,13 +8,14 @@ use std::collections::VecDeque;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kiravale_types::Position;
+use kiravale_types::{Position, Timestamp};
+use parking_lot::Mutex;
 use siphasher::sip::SipHasher13;
 
 use super::{IndexKey, Memtable};
+use crate::store::fingerprints::Fingerprint;
 use crate::store::layout::new_damage_error;
 use crate::store::record_file::RecordFile;
 use crate::{Disk, FileSystem};
@@ -27,6 +28,8 @@ const PAGE_BYTES: usize = 1020;
 const FILTER_BLOCK_BYTES: usize = 60;
 const FILTER_PROBE_COUNT: usize = 8;
 const PAGES_PER_READ: u64 = 128;
+/// A merge reports its progress after this many keys.
+pub const MERGE_STEP_KEY_COUNT: u64 = 4096;
 const KEYS_EXTENSION: &str = "keys";
 const FILTER_EXTENSION: &str = "filter";
 
@@ -56,17 +59,14 @@ pub struct RunDirectory {
 pub struct Run {
     pub descriptor: RunDescriptor,
     pages: RecordFile,
-    filter: Filter,
-}
-
-#[derive(Debug)]
-enum Filter {
-    Resident(Vec<FilterBlock>),
-    OnDisk(RecordFile),
+    filter: RecordFile,
+    resident_filter: Option<Vec<FilterBlock>>,
+    /// Those of `pages` and `filter`, when they were opened or last seen to change.
+    fingerprints: Mutex<[Fingerprint; 2]>,
 }
 
 /// One cache line.
-#[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
 #[repr(align(64))]
 struct FilterBlock([u8; FILTER_BLOCK_BYTES]);
 
@@ -107,17 +107,17 @@ impl RunDirectory {
             return Err(new_damage_error(format!("run {} has the wrong length", descriptor.id)));
         }
         let filter_bytes = bucket_count * size_of::<FilterBlock>() as u64;
-        let filter = if filter_bytes <= self.max_resident_filter_bytes {
-            Filter::Resident(filter.read_values(0..bucket_count)?)
-        } else {
-            Filter::OnDisk(filter)
-        };
-        Ok(Run { descriptor, pages, filter })
+        let fingerprints = [pages.get_metadata()?, filter.get_metadata()?];
+        let fingerprints = Mutex::new(fingerprints.each_ref().map(Fingerprint::new));
+        let is_resident = filter_bytes <= self.max_resident_filter_bytes;
+        let resident_filter =
+            is_resident.then(|| filter.read_values(0..bucket_count)).transpose()?;
+        Ok(Run { descriptor, pages, filter, resident_filter, fingerprints })
     }
 
     /// Durably writes the keys of `memtable`, which has at least one, as run `id`.
     pub fn write_memtable(&self, id: u64, memtable: &Memtable) -> io::Result<Run> {
-        let positions = (memtable.parent.entry_count..).map(Position);
+        let positions = (memtable.records.parent.entry_count..).map(Position);
         let mut records: Vec<_> = memtable
             .keys
             .iter()
@@ -128,25 +128,49 @@ impl RunDirectory {
         self.write_run(id, records.len() as u64, records.into_iter().map(Ok))
     }
 
-    /// Durably writes the union of `inputs` as run `id`. It fails soon after `is_cancelled` is set.
+    /// Durably writes the union of `inputs` as run `id`. It calls `handle_step` after each
+    /// [`MERGE_STEP_KEY_COUNT`] keys.
     pub fn merge_runs(
         &self,
         id: u64,
         inputs: &[Arc<Run>],
-        is_cancelled: &AtomicBool,
+        mut handle_step: impl FnMut() -> io::Result<()>,
     ) -> io::Result<Run> {
         let cursors = inputs.iter().map(|run| RunCursor::new(run, &self.hasher));
         let mut cursors = cursors.collect::<io::Result<Vec<_>>>()?;
-        let records = std::iter::from_fn(|| {
-            if is_cancelled.load(Ordering::Relaxed) {
-                return Some(Err(io::Error::other("merge is cancelled")));
+        cursors.retain(|cursor| !cursor.records.is_empty());
+        let mut hashes: Vec<_> = cursors.iter().map(|cursor| cursor.records[0].0).collect();
+        let records = (1..).map_while(|key_count: u64| {
+            let (index, _) = hashes.iter().enumerate().min_by_key(|(_, hash)| **hash)?;
+            let record = cursors[index].records.pop_front()?;
+            let mut result = cursors[index].refill_records(&self.hasher);
+            match cursors[index].records.front() {
+                Some(next) => hashes[index] = next.0,
+                None => drop((cursors.swap_remove(index), hashes.swap_remove(index))),
             }
-            let cursors = cursors.iter_mut().filter(|cursor| !cursor.records.is_empty());
-            let cursor = cursors.min_by_key(|cursor| cursor.records[0].0)?;
-            let record = cursor.records.pop_front()?;
-            Some(cursor.refill_records(&self.hasher).map(|()| record))
+            if key_count.is_multiple_of(MERGE_STEP_KEY_COUNT) {
+                result = result.and_then(|()| handle_step());
+            }
+            Some(result.map(|()| record))
         });
         self.write_run(id, inputs.iter().map(|run| run.descriptor.key_count).sum(), records)
+    }
+
+    /// Rewrites a run in place with other positions, and without the keys that get none.
+    #[cfg(feature = "fault-injection")]
+    pub fn edit_run(
+        &self,
+        descriptor: RunDescriptor,
+        edit_position: impl Fn(Position) -> Option<Position>,
+    ) -> io::Result<RunDescriptor> {
+        let pages =
+            self.open_run(descriptor)?.pages.read_values::<Page>(0..descriptor.page_count)?;
+        let edit_record =
+            |(key, position)| Some((self.hasher.hash_key(&key), key, edit_position(position)?));
+        let records: Vec<_> = pages.into_iter().flatten().filter_map(edit_record).collect();
+        let run =
+            self.write_run(descriptor.id, records.len() as u64, records.into_iter().map(Ok))?;
+        Ok(run.descriptor)
     }
 
     pub fn remove_run(&self, id: u64) -> io::Result<()> {
@@ -205,6 +229,8 @@ impl RunDirectory {
         descriptor.page_count = pages.get_next_index();
         pages.write_buffer()?;
         filter.write_buffer()?;
+        page_file.truncate_records(descriptor.page_count)?;
+        filter_file.truncate_records(descriptor.get_bucket_count())?;
         page_file.sync_data()?;
         filter_file.sync_data()?;
         self.disk.sync_directory(&self.path)?;
@@ -221,9 +247,9 @@ impl Run {
         hasher: &KeyHasher,
     ) -> io::Result<Option<Position>> {
         let bucket = self.descriptor.find_bucket(hash);
-        let may_contain = match &self.filter {
-            Filter::Resident(blocks) => blocks[bucket as usize].may_contain(hash),
-            Filter::OnDisk(file) => file.read_value::<FilterBlock>(bucket)?.may_contain(hash),
+        let may_contain = match &self.resident_filter {
+            Some(blocks) => blocks[bucket as usize].may_contain(hash),
+            None => self.filter.read_value::<FilterBlock>(bucket)?.may_contain(hash),
         };
         if !may_contain {
             return Ok(None);
@@ -238,6 +264,76 @@ impl Run {
             }
         }
         Ok(None)
+    }
+
+    /// Passes each record to `visit`, and fails unless a look-up would find it.
+    pub fn verify_records(
+        &self,
+        hasher: &KeyHasher,
+        handle_progress: &mut impl FnMut(u64) -> io::Result<()>,
+        mut visit: impl FnMut(&IndexKey, Position) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let RunDescriptor { id, key_count, page_count } = self.descriptor;
+        let report_damage = || new_damage_error(format!("run {id} is not a valid hash table"));
+        let (mut record_count, mut last_hash) = (0, 0);
+        // The lowest bucket whose look-ups reach the current page.
+        let mut first_bucket = 0;
+        for start in (0..page_count).step_by(PAGES_PER_READ as usize) {
+            let end = page_count.min(start + PAGES_PER_READ);
+            let buckets =
+                first_bucket..end.min(self.descriptor.get_bucket_count()).max(first_bucket);
+            let blocks: Vec<FilterBlock> = self.filter.read_values(buckets.clone())?;
+            let resident = self.resident_filter.as_ref().filter(|_| !buckets.is_empty());
+            if resident.is_some_and(|it| it[buckets.start as usize..buckets.end as usize] != blocks)
+            {
+                return Err(report_damage());
+            }
+            for (index, page) in (start..).zip(self.pages.read_values::<Page>(start..end)?) {
+                for (key, position) in &page {
+                    let hash = hasher.hash_key(key);
+                    let bucket = self.descriptor.find_bucket(hash);
+                    if hash < std::mem::replace(&mut last_hash, hash)
+                        || !(first_bucket..=index).contains(&bucket)
+                        || !blocks[(bucket - buckets.start) as usize].may_contain(hash)
+                    {
+                        return Err(report_damage());
+                    }
+                    visit(key, *position)?;
+                }
+                record_count += page.len() as u64;
+                if page.len() < PAGE_CAPACITY {
+                    first_bucket = index + 1;
+                }
+            }
+            handle_progress((end - start) * PAGE_BYTES as u64)?;
+        }
+        if record_count == key_count { Ok(()) } else { Err(report_damage()) }
+    }
+
+    pub fn is_older_than(&self, time: Timestamp) -> bool {
+        self.fingerprints.lock().iter().all(|fingerprint| fingerprint.is_older_than(time))
+    }
+
+    pub fn has_changed(&self) -> io::Result<bool> {
+        Ok(self.read_fingerprints()? != *self.fingerprints.lock())
+    }
+
+    /// If the files have changed, calls `handle_change` and records their fingerprints. It fails
+    /// if a name no longer leads to the open file, whose content then proves nothing.
+    pub fn update_fingerprints(&self, handle_change: impl FnOnce()) -> io::Result<()> {
+        let (mut known, current) = (self.fingerprints.lock(), self.read_fingerprints()?);
+        if known.map(|fingerprint| fingerprint.inode) != current.map(|it| it.inode) {
+            return Err(new_damage_error(format!("run {} was replaced", self.descriptor.id)));
+        }
+        if *known != current {
+            handle_change();
+            *known = current;
+        }
+        Ok(())
+    }
+
+    fn read_fingerprints(&self) -> io::Result<[Fingerprint; 2]> {
+        Ok([Fingerprint::read(self.pages.get_path())?, Fingerprint::read(self.filter.get_path())?])
     }
 }
 

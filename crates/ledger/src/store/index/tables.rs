@@ -4,12 +4,13 @@ use std::io;
 use std::ops::Range;
 use std::path::Path;
 
-use borsh::BorshSerialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use kiravale_types::merkle::{Frontier, Subtree};
 use kiravale_types::{Digest, Header, Height};
 
-use super::{EntryLocation, Memtable};
+use super::{EntryLocation, TableRecords};
 use crate::Disk;
+use crate::store::layout::ignore_damage;
 use crate::store::record_file::RecordFile;
 
 /// Only every fourth level of the tree is stored. The others cost at most seven hashes to
@@ -47,14 +48,30 @@ impl Tables {
         levels.try_for_each(|(level, file)| file.truncate_records(header.entry_count >> level))
     }
 
-    /// Durably appends the records of `memtable`.
-    pub fn append_memtable(&self, memtable: &Memtable) -> io::Result<()> {
-        let Header { height, entry_count, .. } = memtable.parent;
-        append_values(&self.blocks, height.0, &memtable.block_offsets)?;
-        append_values(&self.entries, entry_count, &memtable.locations)?;
+    /// Durably writes `records` at their indexes.
+    pub fn write_records(&self, records: &TableRecords) -> io::Result<()> {
+        let Header { height, entry_count, .. } = records.parent;
+        write_values(&self.blocks, height.0, &records.block_offsets)?;
+        write_values(&self.entries, entry_count, &records.locations)?;
         iter_levels().zip(&self.levels).try_for_each(|(level, file)| {
-            append_values(file, entry_count >> level, memtable.get_new_hashes(level))
+            write_values(file, entry_count >> level, records.get_new_hashes(level))
         })
+    }
+
+    /// Returns whether the files hold `records` at their indexes.
+    pub fn contains_records(&self, records: &TableRecords) -> io::Result<bool> {
+        let Header { height, entry_count, .. } = records.parent;
+        let mut is_match = contains_values(&self.blocks, height.0, &records.block_offsets)?
+            && contains_values(&self.entries, entry_count, &records.locations)?;
+        for (level, file) in iter_levels().zip(&self.levels) {
+            is_match &= contains_values(file, entry_count >> level, records.get_new_hashes(level))?;
+        }
+        Ok(is_match)
+    }
+
+    #[cfg(feature = "fault-injection")]
+    pub fn count_blocks(&self) -> io::Result<u64> {
+        self.blocks.count_records()
     }
 
     /// `height` must be at least 1.
@@ -82,7 +99,16 @@ fn iter_levels() -> impl Iterator<Item = u32> {
     (0..STORED_LEVEL_COUNT).map(|index| index * LEVEL_STRIDE)
 }
 
-fn append_values(file: &RecordFile, index: u64, values: &[impl BorshSerialize]) -> io::Result<()> {
+fn contains_values<T: BorshDeserialize + PartialEq>(
+    file: &RecordFile,
+    index: u64,
+    values: &[T],
+) -> io::Result<bool> {
+    let read_values = || ignore_damage(file.read_values::<T>(index..index + values.len() as u64));
+    Ok(values.is_empty() || read_values()?.is_some_and(|found| found == values))
+}
+
+fn write_values(file: &RecordFile, index: u64, values: &[impl BorshSerialize]) -> io::Result<()> {
     if values.is_empty() {
         return Ok(());
     }

@@ -233,11 +233,10 @@ impl Handlers {
         }
         let read = move |ledger: &LedgerReader, head: &Arc<CertifiedHead>| {
             let range = ledger.read_range(start, max_count, MAX_RANGE_BYTES, &head.header)?;
-            let content = match range.entries.as_slice() {
-                [] => ServedContent::Head,
-                entries => {
-                    ServedContent::Range(ServedRange::hash_entries(start, entries, range.proof))
-                }
+            let (subtree_hashes, proof) = (range.subtree_hashes, range.proof);
+            let content = match Position(start.0 + range.entries.len() as u64) {
+                end if end == start => ServedContent::Head,
+                end => ServedContent::Range(ServedRange { start, end, subtree_hashes, proof }),
             };
             Ok(Reading { head: Some(head.clone()), entries: range.entries, content })
         };
@@ -254,13 +253,9 @@ impl Handlers {
             return Ok(Reading::from_absence(Some(head), query));
         }
         let ledger = self.context.ledger.clone();
-        let read = move || match ledger.find_request(&key, &head.header)? {
-            Some(position) => {
-                ledger.read_certificate(position, &head)?.map(Reading::from).ok_or_else(|| {
-                    io::Error::other(format!("index names position {position}, beyond the head"))
-                })
-            }
-            None => Ok(Reading::from_absence(Some(head), query)),
+        let read = move || {
+            let certificate = ledger.read_outcome(&key, &head)?;
+            Ok(certificate.map_or_else(|| Reading::from_absence(Some(head), query), Reading::from))
         };
         Ok(self.reads.threads.run_read(class, read).await?)
     }

@@ -1,0 +1,138 @@
+//! Offline verification of a ledger directory.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use kiravale_types::{CertifiedHead, Committee, Height};
+
+use super::certificates::{SparseFile, StoredHead, find_last_head};
+use super::layout::{self, SEGMENT_DIRECTORY};
+use super::scan::{BlockScan, HeadCursor, ScanStart};
+use super::segments::Segments;
+use super::workers::Workers;
+use crate::{Corruption, LedgerBlock, LedgerOptions, ScanError};
+
+/// Bounds the memory of the blocks that wait for their certificate.
+const MAX_WITHHELD_BYTES: u64 = 256 << 20;
+/// How far beyond the last certificate the search for a forged entry goes.
+const MAX_SEARCH_BYTES: u64 = 16 << 20;
+/// The certificates that are verified at a time, in parallel.
+const HEAD_BATCH_LENGTH: usize = 64;
+
+/// Reads a ledger without changing it, and yields each block from height 1 to its highest
+/// certificate. It ends after the first error. The blocks are certified history only if it ends
+/// without one.
+pub struct LedgerScanner {
+    pub(super) segments: Segments,
+    committee: Arc<Committee>,
+    target: Option<StoredHead>,
+    /// Why the ledger should not end at `target`.
+    lost_suffix: Option<String>,
+    /// `None` after the end or an error.
+    scan: Option<BlockScan>,
+    cursor: HeadCursor<Box<dyn Iterator<Item = StoredHead> + Send>>,
+    blocks: std::vec::IntoIter<LedgerBlock>,
+}
+
+impl LedgerScanner {
+    /// Opens `directory`, the `ledger` directory inside a data directory. Its validator may run.
+    pub fn open(directory: &Path, committee: Arc<Committee>) -> io::Result<Self> {
+        if !directory.join(SEGMENT_DIRECTORY).is_dir() {
+            let message = format!("{} holds no ledger", directory.display());
+            return Err(io::Error::new(io::ErrorKind::NotFound, message));
+        }
+        let segment_bytes = layout::read_segment_bytes(directory, &committee)?;
+        let segment_bytes = segment_bytes.unwrap_or(LedgerOptions::default().segment_bytes);
+        let segments = Segments::new(directory, segment_bytes);
+        let durable_bytes = layout::read_durable_length(directory)?;
+        let last = find_last_head(directory, &committee, Height(u64::MAX))?;
+        let end_offset = last.get_end_offset();
+        let (start, workers) = (ScanStart::new_genesis(&committee), Workers::spawn(end_offset)?);
+        let heads = iter_valid_heads(directory, committee.clone(), workers.clone())?;
+        let heads = heads.take_while(move |stored| stored.end_offset < end_offset);
+        let heads: Box<dyn Iterator<Item = _> + Send> = Box::new(heads.chain(last.head.clone()));
+        let scan = BlockScan::new(segments.clone(), &committee, start.clone(), end_offset, workers);
+        Ok(Self {
+            segments,
+            committee,
+            lost_suffix: last.explain_loss(durable_bytes),
+            target: last.head,
+            scan: Some(scan),
+            cursor: HeadCursor::new(start, heads),
+            blocks: Default::default(),
+        })
+    }
+
+    /// Returns the verified certificate of the last block, or `None` for an empty ledger.
+    pub fn get_head(&self) -> Option<&Arc<CertifiedHead>> {
+        self.target.as_ref().map(|stored| &stored.head)
+    }
+
+    /// Returns the length of the block stream up to that block.
+    pub fn get_byte_count(&self) -> u64 {
+        self.target.as_ref().map_or(0, |stored| stored.end_offset)
+    }
+
+    /// Returns the number of bytes that have been verified.
+    pub fn get_verified_bytes(&self) -> u64 {
+        self.cursor.certified.offset
+    }
+
+    /// Returns the blocks up to the next certificate, or none at the end.
+    fn read_blocks(&mut self, scan: &mut BlockScan) -> Result<Vec<LedgerBlock>, ScanError> {
+        let (mut blocks, start_offset) = (Vec::new(), self.cursor.get_offset());
+        for block in scan {
+            blocks.push(block?);
+            let result = self.cursor.check_block(&blocks[blocks.len() - 1]);
+            if result.map_err(|corruption| corruption.blame_forged_entry(&blocks))?
+                || self.cursor.get_offset() - start_offset >= MAX_WITHHELD_BYTES
+            {
+                return Ok(blocks);
+            }
+        }
+        self.cursor.finish()?;
+        let Some(reason) = &self.lost_suffix else { return Ok(blocks) };
+        let start = self.cursor.certified.clone();
+        let corruption = Corruption::new_after(&start.parent, 0, reason);
+        let (segments, end_offset) = (self.segments.clone(), start.offset + MAX_SEARCH_BYTES);
+        let suffix =
+            BlockScan::new(segments, &self.committee, start, end_offset, Workers::default());
+        let suffix: Vec<_> = suffix.map_while(Result::ok).collect();
+        Err(corruption.blame_forged_entry(&suffix).into())
+    }
+}
+
+impl Iterator for LedgerScanner {
+    type Item = Result<LedgerBlock, ScanError>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        if self.blocks.len() == 0 {
+            let mut scan = self.scan.take()?;
+            match self.read_blocks(&mut scan) {
+                Ok(blocks) => self.blocks = blocks.into_iter(),
+                Err(error) => return Some(Err(error)),
+            }
+            self.scan = Some(scan);
+        }
+        self.blocks.next().map(Ok)
+    }
+}
+
+/// Iterates over the sparse certificates that verify. They only locate a mismatch, which the last
+/// certificate would also reveal, so one that cannot be read is left out.
+fn iter_valid_heads(
+    directory: &Path,
+    committee: Arc<Committee>,
+    workers: Workers,
+) -> io::Result<impl Iterator<Item = StoredHead> + use<>> {
+    let file = layout::ignore_damage(SparseFile::open_read_only(directory, &committee))?;
+    let heads = file.map(|file| file.iter_from(0)).transpose()?;
+    let mut heads = heads.into_iter().flatten().filter_map(Result::ok);
+    let batches = std::iter::from_fn(move || {
+        let batch: Vec<_> = heads.by_ref().take(HEAD_BATCH_LENGTH).collect();
+        let verify = |(_, stored): (u64, StoredHead)| stored.is_valid(&committee).then_some(stored);
+        (!batch.is_empty()).then(|| workers.map_items(batch, verify))
+    });
+    Ok(batches.flatten().flatten())
+}

@@ -1,0 +1,53 @@
+//! The threads that hash blocks for one scan.
+
+use std::io;
+
+use rayon::prelude::*;
+use rayon::{ThreadPool, ThreadPoolBuilder};
+
+/// More threads would wait for the sequential part of a scan.
+const MAX_THREAD_COUNT: usize = 8;
+
+/// A thread pool whose threads inherit their creator's priority. The default has no threads and
+/// runs everything on the caller's.
+#[derive(Debug, Default, Clone)]
+pub struct Workers(Option<std::sync::Arc<ThreadPool>>);
+
+impl Workers {
+    /// Returns as many threads as a scan of `byte_count` bytes can use: one per 64 MiB.
+    pub fn spawn(byte_count: u64) -> io::Result<Self> {
+        let cpu_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let thread_count = cpu_count.min(MAX_THREAD_COUNT).min((byte_count >> 26) as usize);
+        if thread_count <= 1 {
+            return Ok(Self::default());
+        }
+        let builder = ThreadPoolBuilder::new().thread_name(|_| "ledger-hash".to_owned());
+        Ok(Self(Some(builder.num_threads(thread_count).build().map_err(io::Error::other)?.into())))
+    }
+
+    pub fn get_thread_count(&self) -> usize {
+        self.0.as_ref().map_or(1, |pool| pool.current_num_threads())
+    }
+
+    pub fn map_items<T: Send, U: Send>(
+        &self,
+        items: Vec<T>,
+        map: impl Fn(T) -> U + Send + Sync,
+    ) -> Vec<U> {
+        match &self.0 {
+            Some(pool) => pool.install(|| items.into_par_iter().map(map).collect()),
+            None => items.into_iter().map(map).collect(),
+        }
+    }
+
+    pub fn run_both<A: Send, B: Send>(
+        &self,
+        first: impl FnOnce() -> A + Send,
+        second: impl FnOnce() -> B + Send,
+    ) -> (A, B) {
+        match &self.0 {
+            Some(pool) => pool.join(first, second),
+            None => (first(), second()),
+        }
+    }
+}
