@@ -1,5 +1,6 @@
 //! Runs seeds, alone or on many threads, and summarizes what they covered.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
@@ -12,6 +13,8 @@ use kiravale_types::Header;
 
 use crate::scenario::{Scenario, draw_settings, get_validator_count};
 use crate::{BranchCounts, Cluster, Settings, Violation};
+
+const SLOWEST_SEED_COUNT: usize = 8;
 
 /// The outcome of one seed.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -26,6 +29,8 @@ pub struct RunReport {
     pub head: Header,
     /// The simulated duration.
     pub duration: Duration,
+    /// The time from healing a quorum to the commit of a new request, if the run passed.
+    pub resume_time: Option<Duration>,
     /// The coverage counters.
     pub branch_counts: BranchCounts,
     /// The latest trace lines and the final state of each node.
@@ -43,6 +48,8 @@ pub struct CampaignReport {
     pub three_epoch_run_count: u64,
     /// The total simulated time.
     pub duration: Duration,
+    /// The [`RunReport::resume_time`] and the seed of each run that passed, slowest first.
+    pub resume_times: Vec<(Duration, u64)>,
     /// For each branch, the number of runs that reached it.
     pub branch_run_counts: BranchCounts,
 }
@@ -53,6 +60,7 @@ pub fn run_seed(seed: u64, validator_count: Option<usize>, trace_line_count: usi
     let settings = Settings { trace_line_count, ..draw_settings(validator_count, seed) };
     let mut cluster = Cluster::new(settings).expect("validators start on initialized disks");
     let result = catch_unwind(AssertUnwindSafe(|| Scenario::new(&mut cluster).run()));
+    let resume_time = result.as_ref().ok().and_then(|result| result.as_ref().ok().copied());
     let violation = result.map_or_else(
         |panic| {
             let literal = panic.downcast_ref::<&str>().map(|text| text.to_string());
@@ -66,6 +74,7 @@ pub fn run_seed(seed: u64, validator_count: Option<usize>, trace_line_count: usi
         violation,
         head: *cluster.get_certifiable_head(),
         duration: cluster.get_now(),
+        resume_time,
         branch_counts: cluster.get_branch_counts(),
         trace: if trace_line_count > 0 { cluster.format_trace() } else { String::new() },
     }
@@ -92,6 +101,7 @@ pub fn run_campaign(
     });
     let mut report = report.into_inner().expect("no thread panics with the lock");
     report.failures.sort_by_key(|run| run.seed);
+    report.resume_times.sort_by_key(|&entry| Reverse(entry));
     report
 }
 
@@ -100,6 +110,7 @@ impl CampaignReport {
         *self.run_counts.entry(run.validator_count).or_default() += 1;
         self.three_epoch_run_count += u64::from(run.head.epoch.0 >= 2);
         self.duration += run.duration;
+        self.resume_times.extend(run.resume_time.map(|time| (time, run.seed)));
         for name in run.branch_counts.keys() {
             *self.branch_run_counts.entry(name).or_default() += 1;
         }
@@ -129,7 +140,17 @@ impl fmt::Display for CampaignReport {
         for failure in &self.failures {
             writeln!(formatter, "{failure}")?;
         }
-        writeln!(formatter, "runs by validator count: {:?}", self.run_counts)?;
+        write!(formatter, "time until commits resume:")?;
+        for (name, divisor) in [("p50", 2), ("p99", 100), ("p99.9", 1000), ("p99.99", 10_000)] {
+            if let Some((time, _)) = self.resume_times.get(self.resume_times.len() / divisor) {
+                write!(formatter, " {name} {time:.2?}")?;
+            }
+        }
+        write!(formatter, "\nslowest seeds:")?;
+        for (time, seed) in self.resume_times.iter().take(SLOWEST_SEED_COUNT) {
+            write!(formatter, " {seed} ({time:.2?})")?;
+        }
+        writeln!(formatter, "\nruns by validator count: {:?}", self.run_counts)?;
         writeln!(formatter, "runs that crossed three epochs: {}", self.three_epoch_run_count)?;
         writeln!(formatter, "simulated time: {} s", self.duration.as_secs())?;
         write!(formatter, "failures: {}", self.failures.len())

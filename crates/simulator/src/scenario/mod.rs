@@ -80,7 +80,8 @@ impl<'a> Scenario<'a> {
         Self { cluster, rng, backups: Vec::new() }
     }
 
-    pub(crate) fn run(mut self) -> Result<(), Violation> {
+    /// Returns the time from healing a quorum to its next commit.
+    pub(crate) fn run(mut self) -> Result<Duration, Violation> {
         let is_large = self.get_validator_count() > 7;
         let request_rate =
             if is_large { self.choose(&[1.0, 3.0]) } else { self.choose(&[0.5, 4.0, 4.0, 15.0]) };
@@ -92,12 +93,12 @@ impl<'a> Scenario<'a> {
             }
             self.run_round()?;
         }
-        self.require_progress_of_quorum()?;
+        let resume_time = self.require_progress_of_quorum()?;
         let is_pinned = self.cluster.world.settings.parameters.pin_bft_mode;
         if !is_pinned && self.rng.random_bool(if is_large { 0.2 } else { 0.4 }) {
             self.require_switch_back()?;
         }
-        Ok(())
+        Ok(resume_time)
     }
 
     /// Usually waits for optimistic mode, then injects a burst of faults.
@@ -148,8 +149,9 @@ impl<'a> Scenario<'a> {
         byzantine.into_iter().try_for_each(|node| self.cluster.start_node(node))
     }
 
-    /// Heals exactly a quorum of honest validators. The others keep their faults, or crash.
-    fn require_progress_of_quorum(&mut self) -> Result<(), Violation> {
+    /// Heals exactly a quorum of honest validators. The others keep their faults, or crash. It
+    /// returns the time that a new request took to commit.
+    fn require_progress_of_quorum(&mut self) -> Result<Duration, Violation> {
         let faulty = self.cluster.get_faulty_validators();
         let mut nodes = self.shuffle_nodes();
         nodes.sort_by_key(|&node| faulty.contains(ValidatorIndex(node as u16)));
@@ -164,9 +166,13 @@ impl<'a> Scenario<'a> {
         if self.cluster.world.settings.payload_bytes == OVERLOAD_PAYLOAD_BYTES {
             self.require_backlog_to_commit(quorum)?;
         }
+        let started_at = self.cluster.get_now();
         self.cluster.require_commit(quorum, COMMIT_RESUME_TIMEOUT)?;
+        let resume_time = self.cluster.get_now() - started_at;
+        self.cluster.record_fault(|| format!("resumed after {resume_time:?}"));
         self.drain_clients()?;
-        self.cluster.require_equal_ledgers(quorum, COMMIT_RESUME_TIMEOUT)
+        self.cluster.require_equal_ledgers(quorum, COMMIT_RESUME_TIMEOUT)?;
+        Ok(resume_time)
     }
 
     /// Under overload a new request may be refused, or wait behind a window of others (L5). So until
