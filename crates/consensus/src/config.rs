@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use kiravale_types::{Committee, SecretKey, ValidatorIndex};
 
+use crate::TermLength;
+
 /// What a validator needs at start, besides its stored state.
 #[derive(Debug, Clone)]
 pub struct Config {
@@ -22,10 +24,10 @@ pub struct Config {
     pub parameters: Parameters,
 }
 
-/// Timing parameters. Safety depends on none of them.
+/// Timing parameters. Safety depends only on `term_length` being the same on all validators.
 #[derive(Debug, Clone)]
 pub struct Parameters {
-    /// Never sign Match, which keeps the whole ledger in BFT mode (S3). It costs about twice the
+    /// Never sign Match, which keeps the whole ledger in BFT mode (S3). It costs a third more
     /// latency, so it is off by default; turn it on to measure plain BFT or to hold BFT mode during
     /// an investigation.
     pub pin_bft_mode: bool,
@@ -45,6 +47,8 @@ pub struct Parameters {
     pub fault_penalty: Duration,
     /// O1: the most uncommitted blocks of a sequencer. At most [`Parameters::ACCEPT_WINDOW`].
     pub proposal_window: u64,
+    /// B9. Only the simulator varies it, so that short runs cross the ends of terms.
+    pub term_length: TermLength,
 }
 
 impl Parameters {
@@ -65,6 +69,7 @@ impl Default for Parameters {
             observation_window: Duration::from_secs(5),
             fault_penalty: Duration::from_secs(30),
             proposal_window: 128,
+            term_length: TermLength::DEFAULT,
         }
     }
 }

@@ -29,7 +29,7 @@ mod voter;
 
 #[cfg(feature = "fault-injection")]
 pub use adversary::{Adversary, Behavior};
-pub use bft::get_leader_order;
+pub use bft::{TermLength, get_leader_order};
 pub use config::{Config, Parameters};
 pub use environment::Diagnostics;
 pub use handover::{BlockReference, select_init_head};

@@ -15,16 +15,19 @@ use kiravale_types::{
 use crate::environment::Environment;
 use crate::{
     AbortHistory, BftProposal, Message, OptimisticProposal, Recipient, Record, SignedHistory,
-    StateRecord, SyncTicket,
+    StateRecord, SyncTicket, TermLength,
 };
 
-#[derive(Default)]
 pub(crate) struct Voter {
+    terms: TermLength,
     /// False until D3 is complete, and from state loss until the rejoin (D4).
     is_enabled: bool,
     /// The last vote of each kind: the high-water marks of D4. Never pruned.
     last_votes: BTreeMap<VoteKind, (Vote, Message)>,
-    /// The view in which the last Rejoin took effect. A lost log may have held any vote up to it.
+    /// The highest view that is known to be finalized.
+    finalized_slot: (Epoch, u64),
+    /// The view in which the last Rejoin took effect. A lost log may have held any vote up to it,
+    /// and pipelined ones up to the end of its term.
     rejoin_slot: Option<(Epoch, View)>,
     /// The fields of [`StateRecord::Reconstructed`] (D6).
     reconstruction: Option<((Epoch, u64), Option<Vote>)>,
@@ -47,6 +50,19 @@ pub(crate) enum Attachment {
 }
 
 impl Voter {
+    pub fn new(terms: TermLength) -> Self {
+        Self {
+            terms,
+            is_enabled: false,
+            last_votes: BTreeMap::new(),
+            finalized_slot: Default::default(),
+            rejoin_slot: None,
+            reconstruction: None,
+            unsynced: VecDeque::new(),
+            released_at: Duration::ZERO,
+        }
+    }
+
     pub fn is_enabled(&self) -> bool {
         self.is_enabled
     }
@@ -62,12 +78,25 @@ impl Voter {
         let is_consistent = match kind {
             // A3: no vote follows the abort history of its epoch.
             VoteKind::Accept | VoteKind::Commit => self.is_above_mark(VoteKind::Abort, (epoch, 0)),
-            // B2, B3: never both in one view.
-            VoteKind::Finalize => self.is_above_mark(VoteKind::Nullify, (epoch, round)),
+            // B2, B3: never both for one view.
+            VoteKind::Finalize => !self.has_given_up(epoch, View(round)),
             VoteKind::Nullify => self.is_above_mark(VoteKind::Finalize, (epoch, round)),
             VoteKind::Abort | VoteKind::Propose | VoteKind::Notarize => true,
         };
         self.is_enabled && is_consistent && self.is_above_mark(kind, (epoch, round))
+    }
+
+    /// B2: returns whether a nullify vote excludes a finalize vote in `view`. It does so up to the
+    /// end of its term, unless a finalization at or above it proves that it is in no nullification.
+    pub fn has_given_up(&self, epoch: Epoch, view: View) -> bool {
+        self.last_votes.get(&VoteKind::Nullify).is_some_and(|(vote, _)| {
+            self.finalized_slot < vote.get_slot()
+                && (epoch, view) <= (vote.epoch, self.terms.get_last_view(View(vote.round)))
+        })
+    }
+
+    pub fn set_finalized_view(&mut self, epoch: Epoch, view: View) {
+        self.finalized_slot = (epoch, view.0);
     }
 
     /// Signs and logs `vote` if [`Voter::can_cast`] permits it, and returns whether it did.
@@ -84,12 +113,14 @@ impl Voter {
 
     /// Broadcasts the next vote that has become durable, and returns it for local delivery.
     pub fn release_synced(&mut self, env: &mut Environment) -> Option<Message> {
-        // A socket write costs far more than its bytes. Under congestion, commit votes wait up to one
-        // pacing interval for an accept vote to share a packet with.
+        // A socket write costs far more than its bytes. Under congestion, commit and finalize votes
+        // wait up to one pacing interval for an accept or notarize vote to share a packet with.
         let mut synced =
             self.unsynced.iter().take_while(|(ticket, _)| env.is_synced(*ticket)).peekable();
         let is_commit_vote = |message: &Message| {
-            message.get_vote().is_some_and(|vote| vote.body.kind == VoteKind::Commit)
+            message
+                .get_vote()
+                .is_some_and(|vote| matches!(vote.body.kind, VoteKind::Commit | VoteKind::Finalize))
         };
         let is_deferrable =
             synced.peek().is_some() && synced.all(|(_, message)| is_commit_vote(message));
@@ -139,8 +170,12 @@ impl Voter {
     /// Returns whether this validator cannot have cast a vote of `kind` in `slot` unless its log
     /// has lost records (D4).
     pub fn is_above_mark(&self, kind: VoteKind, slot: (Epoch, u64)) -> bool {
+        let get_rejoin_mark = |view| match kind {
+            VoteKind::Propose | VoteKind::Notarize => self.terms.get_last_view(view),
+            _ => view,
+        };
         self.last_votes.get(&kind).is_none_or(|(vote, _)| vote.get_slot() < slot)
-            && self.rejoin_slot.is_none_or(|(epoch, view)| (epoch, view.0) < slot)
+            && self.rejoin_slot.is_none_or(|(epoch, view)| (epoch, get_rejoin_mark(view).0) < slot)
             && self.reconstruction.is_none_or(|(mark, _)| mark < slot || kind == VoteKind::Abort)
     }
 

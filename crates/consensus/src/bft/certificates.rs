@@ -7,6 +7,7 @@ use kiravale_types::{
     Digest, Epoch, Signed, ValidatorIndex, ValidatorSet, View, Vote, VoteCertificate, VoteKind,
 };
 
+use super::TermLength;
 use crate::chain::Chain;
 use crate::environment::Environment;
 use crate::instance::Context;
@@ -16,11 +17,13 @@ use crate::{FetchItem, Message, Recipient};
 
 pub(super) struct ViewCertificates {
     epoch: Epoch,
+    terms: TermLength,
     /// The highest finalized view, or 0.
     finalized_view: View,
     /// Every certificate is verified and logged. The finalization stands in for the notarization of
     /// `finalized_view`, and nothing older is kept.
     notarizations: BTreeMap<View, Arc<VoteCertificate>>,
+    /// Each covers its view and the rest of that term (B3).
     nullifications: BTreeMap<View, Arc<VoteCertificate>>,
     notarize_votes: Tally,
     nullify_votes: Tally,
@@ -28,9 +31,10 @@ pub(super) struct ViewCertificates {
 }
 
 impl ViewCertificates {
-    pub fn new(epoch: Epoch) -> Self {
+    pub fn new(epoch: Epoch, terms: TermLength) -> Self {
         Self {
             epoch,
+            terms,
             finalized_view: View(0),
             notarizations: BTreeMap::new(),
             nullifications: BTreeMap::new(),
@@ -52,15 +56,26 @@ impl ViewCertificates {
         &self.notarize_votes
     }
 
+    /// Returns the validators with a nullify vote that covers `view`, and that no finalization has
+    /// superseded.
     pub fn get_nullify_voters(&self, view: View) -> ValidatorSet {
-        self.nullify_votes.get_voters(view.0)
+        let rounds = self.nullify_votes.iter_rounds_above(self.terms.get_first_view(view).0 - 1, 1);
+        let rounds = rounds.take_while(|&round| round <= view.0);
+        rounds.flat_map(|round| self.nullify_votes.get_voters(round).iter()).collect()
     }
 
-    /// Returns the highest view with a certificate, and its head if it is notarized.
+    /// Returns the lowest nullification that covers `view`.
+    pub fn get_nullification(&self, view: View) -> Option<&Arc<VoteCertificate>> {
+        let mut covering = self.nullifications.range(self.terms.get_first_view(view)..=view);
+        covering.next().map(|(_, certificate)| certificate)
+    }
+
+    /// Returns the highest view that a certificate ends, and its head if it is notarized.
     pub fn get_last_ended_view(&self) -> (View, Option<Digest>) {
         let notarized = self.notarizations.last_key_value();
         let notarized = notarized.map(|(&view, certificate)| (view, Some(certificate.body.digest)));
-        let nullified = self.nullifications.last_key_value().map(|(&view, _)| (view, None));
+        let nullified = self.nullifications.last_key_value();
+        let nullified = nullified.map(|(&view, _)| (self.terms.get_last_view(view), None));
         notarized.max(nullified).unwrap_or_default()
     }
 
@@ -108,7 +123,7 @@ impl ViewCertificates {
         }
     }
 
-    /// Combines votes into certificates.
+    /// Combines votes into certificates, and broadcasts those that begin or end a term.
     pub fn certify_votes(&mut self, Context { env, chain, .. }: &mut Context) {
         let quorum = env.get_committee().get_quorum();
         let kinds = [
@@ -121,8 +136,15 @@ impl ViewCertificates {
                 rounds.filter(|&round| !certificates.contains_key(&View(round))).collect();
             for round in rounds {
                 if let Some(certificate) = tally.certify(env, round, quorum) {
-                    // Peers that a faulty voter or a stalled link left short of a quorum follow at once.
-                    env.send(Recipient::All, Message::Certificate(certificate.clone()));
+                    // Peers that a faulty voter or a stalled link left short of a quorum follow at
+                    // once. Within a term they vote on without the certificate (B9).
+                    let view = View(round);
+                    if certificate.body.kind == VoteKind::Nullify
+                        || view == self.terms.get_first_view(view)
+                        || view == self.terms.get_last_view(view)
+                    {
+                        env.send(Recipient::All, Message::Certificate(certificate.clone()));
+                    }
                     store_certificate(env, certificates, certificate);
                 }
             }
@@ -176,8 +198,10 @@ impl ViewCertificates {
         }
         let is_parent_missing =
             parent_view != View(0) && !self.notarizations.contains_key(&parent_view);
-        let skipped_views = (parent_view.0 + 1..view.0).rev().map(View);
-        let missing_views = skipped_views.filter(|view| !self.nullifications.contains_key(view));
+        let get_next_term = |&view: &View| Some(self.terms.get_last_view(view).next());
+        let skipped_views = std::iter::successors(Some(parent_view.next()), get_next_term)
+            .take_while(|&skipped_view| skipped_view < view);
+        let missing_views = skipped_views.filter(|&view| self.get_nullification(view).is_none());
         let mut result = Ok(());
         for view in
             is_parent_missing.then_some(parent_view).into_iter().chain(missing_views).take(64)
@@ -188,12 +212,15 @@ impl ViewCertificates {
         result
     }
 
-    /// Returns the certificates of `view`, or the finalization that has replaced them.
+    /// Returns the certificates of `view`, or the finalization that has replaced them, and those
+    /// that take a peer from there to the end of its term.
     pub fn get_view_messages(&self, view: View) -> impl Iterator<Item = Message> {
         let view = view.max(self.finalized_view);
-        let certificates =
-            self.notarizations.get(&view).into_iter().chain(self.nullifications.get(&view));
-        certificates.cloned().map(Message::Certificate)
+        let last_view = self.terms.get_last_view(view);
+        let mut notarizations = self.notarizations.range(view..=last_view);
+        let certificates = [notarizations.next(), notarizations.next_back()].into_iter().flatten();
+        let certificates = certificates.map(|(_, certificate)| certificate);
+        certificates.chain(self.get_nullification(last_view)).cloned().map(Message::Certificate)
     }
 
     pub fn count_items(&self) -> usize {
@@ -218,8 +245,12 @@ fn store_certificate(
     certificates: &mut BTreeMap<View, Arc<VoteCertificate>>,
     certificate: Arc<VoteCertificate>,
 ) {
-    let view = View(certificate.body.round);
-    env.fetcher.complete(&FetchItem::ViewCertificates(certificate.body.epoch, view));
+    let Vote { kind, epoch, round, .. } = certificate.body;
+    let view = View(round);
+    let last_view = env.config.parameters.term_length.get_last_view(view);
+    for round in round..=if kind == VoteKind::Nullify { last_view.0 } else { round } {
+        env.fetcher.complete(&FetchItem::ViewCertificates(epoch, View(round)));
+    }
     env.log(Message::Certificate(certificate.clone()));
     certificates.insert(view, certificate);
 }

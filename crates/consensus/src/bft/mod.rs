@@ -2,14 +2,16 @@
 //!
 //! - Work is pending: the leader proposes (B1), or in an open view, every validator does (B6).
 //! - The selected proposal is valid: vote notarize (B2).
+//! - Within a term: propose, and vote on, the next view's block without waiting (B9).
 //! - q notarize votes: enter the next view, and vote finalize unless nullify was cast (B2).
-//! - The view times out or cannot succeed: vote nullify (B3). q of those end the view.
+//! - The view times out or cannot succeed: vote nullify (B3). q of those end the term.
 //! - q finalize votes: commit (B4).
 
 mod certificates;
 mod proposals;
 mod proposer;
 mod schedule;
+mod terms;
 mod timeouts;
 mod validation;
 mod voting;
@@ -24,23 +26,29 @@ use kiravale_types::{
 
 use self::certificates::ViewCertificates;
 use self::proposals::Proposals;
+use self::proposer::OwnBuild;
 use self::schedule::LeaderSchedule;
 pub use self::schedule::get_leader_order;
+pub use self::terms::TermLength;
 use self::timeouts::Timeouts;
 use crate::environment::Environment;
 use crate::handover::HandoverState;
 use crate::instance::{Abort, Context, Instance, InstanceSummary};
 use crate::readiness::{NotReady, Readiness};
-use crate::voter::Attachment;
-use crate::{BuildId, FetchItem, Message};
+use crate::{BftProposal, FetchItem, Message};
 
-/// Votes and proposals for views further ahead are dropped. Certificates are not.
-const MAX_VIEWS_AHEAD: u64 = 8;
-const MAX_UNFINALIZED_BLOCK_COUNT: u64 = 32;
+/// B9: how far a leader proposes beyond its current view.
+const MAX_PIPELINE_DEPTH: u64 = 24;
+/// Votes and proposals are dropped if they are further into a term, from the current view or from
+/// the term's start, or more terms ahead. Certificates are not.
+const MAX_VIEWS_AHEAD: u64 = 2 * MAX_PIPELINE_DEPTH;
+const MAX_TERMS_AHEAD: u64 = 2;
+const MAX_UNFINALIZED_BLOCK_COUNT: u64 = 4 * MAX_PIPELINE_DEPTH;
 
 pub(crate) struct Bft {
     epoch: Epoch,
     seed: Digest,
+    terms: TermLength,
     schedule: LeaderSchedule,
     /// Present from an abort until its handover commits.
     handover: Option<HandoverState>,
@@ -52,30 +60,32 @@ pub(crate) struct Bft {
     notarized_view: View,
     /// Since when a notarized block has waited with no finalization.
     unfinalized_since: Option<Duration>,
+    build: Option<OwnBuild>,
     propose_at: Duration,
 }
 
+/// The lowest view that no certificate has ended.
 #[derive(Default)]
 struct CurrentView {
     view: View,
     entered_at: Duration,
     /// B6: decided once, on entry.
     is_open: bool,
+    /// B5: decided once, on entry. The leader of the term has left work undone.
+    is_work_overdue: bool,
     /// The scheduled leader, once the parent's state is built.
     leader: Option<ValidatorIndex>,
     /// B3: since when work has been pending in this view.
     pending_since: Option<Duration>,
     /// The last step that this validator made in the view. The timeout counts from it.
     progressed_at: Duration,
-    /// This validator's proposal in the making, and its parent view.
-    build: Option<(BuildId, View)>,
     /// B6: when the collection of proposals began.
     collection_started_at: Option<Duration>,
-    /// The proposer whose proposal this validator voted for.
+    /// B6: the proposer whose proposal this validator voted for.
     selected_proposer: Option<ValidatorIndex>,
     /// When a quorum had voted without notarizing anything.
     split_at: Option<Duration>,
-    /// The peers that have voted or proposed in a later view, and when the first did.
+    /// The peers whose votes show that the view has ended, and when the first did.
     peers_ahead: Option<(ValidatorSet, Duration)>,
 }
 
@@ -85,10 +95,12 @@ impl Bft {
         let committed = context.chain.get_committed();
         let epoch = if abort.is_some() { committed.epoch.next() } else { committed.epoch };
         let entered_at = context.env.get_time();
+        let terms = context.env.config.parameters.term_length;
         Self {
             epoch,
             seed: committed.seed,
-            schedule: LeaderSchedule::new(context.env.get_committee(), epoch),
+            terms,
+            schedule: LeaderSchedule::new(context.env.get_committee(), epoch, terms),
             current: CurrentView {
                 view: View(1),
                 entered_at,
@@ -96,11 +108,12 @@ impl Bft {
                 ..CurrentView::default()
             },
             handover: abort.map(|abort| HandoverState::new(abort, committed)),
-            certificates: ViewCertificates::new(epoch),
+            certificates: ViewCertificates::new(epoch, terms),
             proposals: Proposals::default(),
             timeouts: Timeouts::default(),
             notarized_view: View(0),
             unfinalized_since: None,
+            build: None,
             propose_at: Duration::ZERO,
         }
     }
@@ -126,13 +139,50 @@ impl Bft {
     fn is_view_relevant(&self, context: &Context, vote: &Signed<Vote>) -> bool {
         let is_own = vote.signer == context.env.config.own_index
             && !context.voter.is_above_mark(vote.body.kind, vote.body.get_slot());
-        self.certificates.get_finalized_view().0 < vote.body.round
-            && (is_own || vote.body.round <= self.current.view.0 + MAX_VIEWS_AHEAD)
+        let view = View(vote.body.round);
+        self.certificates.get_finalized_view() < view && (is_own || !self.is_too_far_ahead(view))
+    }
+
+    fn is_too_far_ahead(&self, view: View) -> bool {
+        let start = self.terms.get_first_view(view).max(self.current.view);
+        view.0.saturating_sub(start.0) > MAX_VIEWS_AHEAD
+            || self.terms.get_term(view) > self.terms.get_term(self.current.view) + MAX_TERMS_AHEAD
+    }
+
+    /// A validator that falls behind the pipeline needs the blocks of views in which it does not
+    /// vote, and would otherwise fetch them one round trip at a time.
+    fn handle_proposal(
+        &mut self,
+        context: &mut Context,
+        from: ValidatorIndex,
+        proposal: Arc<BftProposal>,
+    ) {
+        let Context { env, lanes, chain, .. } = context;
+        let (view, proposer) = (View(proposal.vote.body.round), proposal.vote.signer);
+        let is_leader = proposal.vrf_proof.is_none()
+            && proposer == self.schedule.get_leader(chain.get_committed(), view);
+        let lowest_view = if is_leader { self.get_oldest_kept_view() } else { self.current.view };
+        if view < lowest_view || self.is_too_far_ahead(view) {
+            return;
+        }
+        self.proposals.insert(env, from, proposal);
+        if is_leader
+            && let Some(proposal) = self.proposals.get(view, proposer)
+            && let Some(block) = &proposal.block
+        {
+            chain.tree.insert_block(env, proposal.head, block);
+            lanes.prefetch_tips(env, &block.inputs.tips, [proposer].into_iter().collect());
+        }
+    }
+
+    fn get_oldest_kept_view(&self) -> View {
+        View(self.current.view.0.saturating_sub(MAX_VIEWS_AHEAD))
     }
 
     /// Enters the view after the highest one that has a certificate.
     fn advance_view(&mut self, context: &mut Context) {
         if self.certificates.adopt_finalization(&context.chain) {
+            context.voter.set_finalized_view(self.epoch, self.certificates.get_finalized_view());
             self.timeouts.record_finalization();
             self.unfinalized_since = None;
         }
@@ -150,18 +200,33 @@ impl Bft {
             context.env.count_branch("view_nullified");
             self.timeouts.record_nullification();
         }
-        let is_open = notarized_head.is_none_or(|head| self.is_work_overdue(context, &head));
-        if is_open && notarized_head.is_some() {
+        let is_overdue = notarized_head.is_some_and(|head| self.is_work_overdue(context, head));
+        let is_new_term = ended_view == self.terms.get_last_view(ended_view);
+        if is_overdue && is_new_term {
             context.env.count_branch("view_opened_by_overdue_work");
         }
         self.current = CurrentView {
             view: ended_view.next(),
             entered_at: now,
-            is_open,
+            is_open: is_new_term && (is_overdue || notarized_head.is_none()),
+            // After an open view, the leader has had no view yet.
+            is_work_overdue: is_overdue && !is_new_term && !self.current.is_open,
             ..CurrentView::default()
         };
         self.propose_at = self.propose_at.max(now + self.timeouts.get_proposal_delay(&context.env));
-        self.proposals.prune(ended_view);
+        self.proposals.prune(self.get_oldest_kept_view());
+    }
+
+    /// Returns the view in which this validator proposes and votes notarize next. It is beyond the
+    /// current one while the leader pipelines its blocks (B9).
+    fn get_voting_view(&self, context: &Context) -> View {
+        let current = self.current.view;
+        let next_view = self.get_last_notarize_vote(context).map(|vote| View(vote.round).next());
+        let is_pipelined =
+            !self.current.is_open && !context.voter.has_given_up(self.epoch, current);
+        next_view
+            .filter(|&view| is_pipelined && view <= self.terms.get_last_view(current))
+            .unwrap_or(current)
     }
 
     /// B7: a timeout was premature if the view is notarized afterwards, even if it has ended by then.
@@ -183,7 +248,17 @@ impl Bft {
         }
     }
 
-    /// Only a validator that combines a certificate broadcasts it, and that one may be faulty.
+    /// Returns whether an honest validator casts `vote` only after the current view has ended.
+    fn is_view_ended_by(&self, vote: &Vote) -> bool {
+        let (view, current) = (View(vote.round), self.current.view);
+        match vote.kind {
+            VoteKind::Finalize => view >= current,
+            VoteKind::Nullify => view > current,
+            _ => view > self.terms.get_last_view(current),
+        }
+    }
+
+    /// At most the validator that combines a certificate broadcasts it, and that one may be faulty.
     fn fetch_ending_certificate(&self, env: &mut Environment) {
         if let Some((peers, since)) = self.current.peers_ahead
             && env.is_due(
@@ -194,21 +269,24 @@ impl Bft {
         }
     }
 
-    /// B6: returns whether the leaders have left work undone for longer than the progress timeout.
-    fn is_work_overdue(&self, context: &Context, notarized_head: &Digest) -> bool {
+    /// B5, B6: returns whether the leaders have left work undone for longer than the progress timeout.
+    fn is_work_overdue(&self, context: &Context, notarized_head: Digest) -> bool {
         let Context { env, lanes, chain, switch_policy, .. } = context;
-        let notarized = chain.tree.get_state(notarized_head);
+        // A batch in a pipelined block waits for the voters, not for the leader.
+        let pipelined = self
+            .get_last_notarize_vote(context)
+            .filter(|vote| vote.round > self.certificates.get_last_ended_view().0.0);
+        let ordered = chain.tree.get_state(&pipelined.map_or(notarized_head, |vote| vote.digest));
         // Only a leader can neglect a batch, and only one that was available when its view began.
         // Otherwise a backlog would open every view, and the small blocks of open views keep it.
-        let batch_since = notarized
-            .and_then(|state| lanes.get_oldest_pending_time(&state.cut))
-            .filter(|&since| {
+        let batch_since =
+            ordered.and_then(|state| lanes.get_oldest_pending_time(&state.cut)).filter(|&since| {
                 !self.current.is_open
                     && since + env.peers.get_quorum_round_trip() < self.current.entered_at
             });
         let seal_since = switch_policy
             .get_seal_permitted_since()
-            .filter(|_| notarized.is_some_and(|state| state.epoch == self.epoch));
+            .filter(|_| ordered.is_some_and(|state| state.epoch == self.epoch));
         let mut pending_times =
             [batch_since, seal_since, self.unfinalized_since].into_iter().flatten();
         pending_times.any(|since| since + env.peers.get_progress_timeout() < env.get_time())
@@ -222,16 +300,14 @@ impl Bft {
             || context.lanes.get_oldest_pending_time(&committed.cut).is_some()
             || context.switch_policy.get_seal_permitted_since().is_some()
             || self
-                .get_own_vote(context, VoteKind::Notarize)
+                .get_last_notarize_vote(context)
                 .is_some_and(|vote| vote.digest != committed.head)
     }
 
-    /// Returns this validator's vote of `kind` in the current view.
-    fn get_own_vote(&self, context: &Context, kind: VoteKind) -> Option<Vote> {
-        context
-            .voter
-            .get_last_vote(kind, self.epoch)
-            .filter(|vote| vote.round == self.current.view.0)
+    /// Returns this validator's last notarize vote, unless its view has ended.
+    fn get_last_notarize_vote(&self, context: &Context) -> Option<Vote> {
+        let vote = context.voter.get_last_vote(VoteKind::Notarize, self.epoch);
+        vote.filter(|vote| vote.round >= self.current.view.0)
     }
 
     /// Returns whether proposals on `parent` are empty: after a seal (B8), and while so many blocks
@@ -248,34 +324,44 @@ impl Bft {
         context: &mut Context,
         parent_view: View,
     ) -> Readiness<Option<Arc<ChainState>>> {
+        let own_vote = self.get_last_notarize_vote(context);
         let Context { env, lanes, chain, .. } = context;
         if parent_view == View(0) {
             return Ok(self.handover.is_none().then(|| chain.get_committed().clone()));
         }
-        let notarization =
-            self.certificates.get_notarization(parent_view).ok_or(NotReady::Pending)?;
-        let holders = notarization.iter_signers().collect();
-        chain.tree.resolve_block(env, lanes, notarization.body.digest, holders, true).map(Some)
+        let (head, holders) = if parent_view < self.current.view {
+            let votes = self.certificates.get_notarization(parent_view).ok_or(NotReady::Pending)?;
+            (votes.body.digest, votes.iter_signers().collect())
+        } else {
+            // B9: this validator's own vote stands in for the notarization.
+            let vote = own_vote.filter(|vote| vote.round == parent_view.0);
+            (vote.ok_or(NotReady::Pending)?.digest, env.peers.get_alive())
+        };
+        chain.tree.resolve_block(env, lanes, head, holders, true).map(Some)
     }
 
-    /// B5. Only a view that follows a notarized one needs its leader.
-    fn find_leader(&self, context: &mut Context) -> Option<ValidatorIndex> {
-        let parent = self.resolve_parent_state(context, View(self.current.view.0 - 1)).ok()??;
-        Some(self.schedule.get_leader(&parent, self.current.view))
+    /// B5. Only a view that follows a notarized or pipelined one needs its leader.
+    fn find_leader(&self, context: &mut Context, view: View) -> Option<ValidatorIndex> {
+        let parent = self.resolve_parent_state(context, View(view.0 - 1)).ok()??;
+        Some(self.schedule.get_leader(&parent, view))
     }
 
-    /// B5: returns the leader that a block of the current view on `parent_view` must name as failed.
-    fn get_failed_leader(&self, parent_view: View, parent: &ChainState) -> Option<ValidatorIndex> {
+    /// B5: returns the leader that a block of `view` on `parent_view` must name as failed.
+    fn get_failed_leader(
+        &self,
+        (parent_view, view): (View, View),
+        parent: &ChainState,
+    ) -> Option<ValidatorIndex> {
         let failed_view = parent_view.next();
-        (failed_view < self.current.view).then(|| self.schedule.get_leader(parent, failed_view))
+        (failed_view < view).then(|| self.schedule.get_leader(parent, failed_view))
     }
 
     fn get_vrf_input(&self, view: View) -> VrfInput {
         VrfInput { epoch: self.epoch, view, seed: self.seed }
     }
 
-    fn build_vote(&self, kind: VoteKind, digest: Digest) -> Vote {
-        Vote { kind, epoch: self.epoch, round: self.current.view.0, digest }
+    fn build_vote(&self, kind: VoteKind, view: View, digest: Digest) -> Vote {
+        Vote { kind, epoch: self.epoch, round: view.0, digest }
     }
 }
 
@@ -286,7 +372,7 @@ impl Instance for Bft {
     }
 
     fn handle_message(&mut self, context: &mut Context, from: ValidatorIndex, message: Message) {
-        if message.get_vote().is_some_and(|vote| vote.body.round > self.current.view.0) {
+        if message.get_vote().is_some_and(|vote| self.is_view_ended_by(&vote.body)) {
             let now = context.env.get_time();
             self.current.peers_ahead.get_or_insert((ValidatorSet::default(), now)).0.insert(from);
         }
@@ -296,12 +382,7 @@ impl Instance for Bft {
                 self.certificates.handle_certificate(&mut context.env, from, certificate);
                 self.advance_view(context);
             }
-            Message::BftProposal(proposal) => {
-                let view = View(proposal.vote.body.round);
-                if view >= self.current.view && self.is_view_relevant(context, &proposal.vote) {
-                    self.proposals.insert(&mut context.env, from, proposal);
-                }
-            }
+            Message::BftProposal(proposal) => self.handle_proposal(context, from, proposal),
             Message::AbortHistory(history) => {
                 if let Some(handover) = &mut self.handover {
                     handover.handle_history(context, from, history);
@@ -322,12 +403,9 @@ impl Instance for Bft {
         self.certificates.certify_votes(context);
         self.advance_view(context);
         self.fetch_ending_certificate(&mut context.env);
-        for notarization in self.certificates.iter_unfinalized() {
-            let vote = Vote { kind: VoteKind::Finalize, ..notarization.body };
-            context.voter.cast(&mut context.env, vote, Attachment::None);
-        }
+        self.vote_finalize(context);
         if self.current.leader.is_none() {
-            self.current.leader = self.find_leader(context);
+            self.current.leader = self.find_leader(context, self.current.view);
         }
         let now = context.env.get_time();
         let pending_since = self.current.pending_since.unwrap_or(now);

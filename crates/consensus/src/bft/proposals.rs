@@ -1,4 +1,4 @@
-//! The authenticated proposals of the current and the next few views.
+//! The authenticated proposals of the views around the current one.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -148,9 +148,9 @@ impl Proposals {
         self.views.values().map(BTreeMap::len).sum()
     }
 
-    /// Forgets the views up to and including `view`.
+    /// Forgets the views below `view`.
     pub fn prune(&mut self, view: View) {
-        self.views = self.views.split_off(&view.next());
+        self.views = self.views.split_off(&view);
     }
 }
 

@@ -1,4 +1,4 @@
-//! B1, B6, B8, H1: this validator's proposal for the current view.
+//! B1, B6, B8, B9, H1: this validator's proposals.
 
 use std::sync::Arc;
 
@@ -7,72 +7,88 @@ use kiravale_types::{
     Block, BlockInputs, ChainState, Digest, EntryKind, ValidatorSet, View, VoteKind,
 };
 
-use super::Bft;
-use crate::BftProposal;
+use super::{Bft, MAX_PIPELINE_DEPTH};
 use crate::instance::Context;
-use crate::readiness::{NotReady, Readiness};
+use crate::readiness::{NotReady, Readiness, require};
 use crate::voter::Attachment;
+use crate::{BftProposal, BuildId};
+
+/// A block that this validator will propose.
+#[derive(Clone, Copy)]
+pub(super) struct OwnBuild {
+    id: BuildId,
+    parent_view: View,
+    view: View,
+}
 
 impl Bft {
     pub(super) fn poll_proposer(&mut self, context: &mut Context) {
-        let is_proposer =
-            self.current.is_open || self.current.leader == Some(context.env.config.own_index);
-        if !is_proposer
-            || !context.voter.can_cast(VoteKind::Propose, self.epoch, self.current.view.0)
-        {
+        let view = self.get_voting_view(context);
+        let is_proposer = context.voter.can_cast(VoteKind::Propose, self.epoch, view.0)
+            && view.0 - self.current.view.0 <= MAX_PIPELINE_DEPTH
+            && (self.current.is_open
+                || self.find_voting_leader(context, view) == Some(context.env.config.own_index));
+        if !is_proposer {
             return;
         }
-        if let Some((id, parent_view)) = self.current.build {
-            self.current.progressed_at = context.env.get_time();
+        if let Some(OwnBuild { id, parent_view, .. }) = self.build.filter(|own| own.view == view) {
+            if view == self.current.view {
+                self.current.progressed_at = context.env.get_time();
+            }
             match context.chain.tree.get_own_block(id) {
                 Ok(block) => {
-                    return self.send_proposal(
-                        context,
-                        parent_view,
-                        block.header.compute_hash(),
-                        Some(block),
-                    );
+                    let head = block.header.compute_hash();
+                    return self.send_proposal(context, (parent_view, view), head, Some(block));
                 }
                 Err(NotReady::Pending) => return,
-                Err(NotReady::Invalid) => self.current.build = None,
+                Err(NotReady::Invalid) => self.build = None,
             }
         }
-        if let Some(pending_since) = self.current.pending_since
-            && context.env.is_due(self.propose_at)
-            && let Ok(parent_view) =
-                self.certificates.find_parent_view(&mut context.env, self.current.view)
-            && let Ok((parent, inputs)) = self.select_inputs(context, parent_view)
-        {
-            let Context { env, lanes, chain, .. } = context;
-            if inputs.tips.is_empty() && inputs.system_entry.is_none() {
-                // The parent's finalization is usually on its way, and makes an empty view needless.
-                let delay = env.peers.get_quorum_round_trip() + 5 * env.peers.get_pacing_interval();
-                if self.current.is_open || env.is_due(pending_since + delay) {
-                    env.count_branch("proposal_empty");
-                    self.send_proposal(context, parent_view, parent.head, None);
-                }
-                return;
-            }
-            let timestamp = env.now.wall.max(parent.header.timestamp);
-            let id =
-                chain.tree.start_own_build(env, lanes, &parent, (self.epoch, timestamp), inputs);
-            self.current.build = id.map(|id| (id, parent_view));
-            self.propose_at = env.get_time() + env.peers.get_pacing_interval();
+        if context.env.is_due(self.propose_at) {
+            // Whatever is not ready is tried again at the next poll.
+            let _ = self.start_proposal(context, view);
         }
+    }
+
+    fn start_proposal(&mut self, context: &mut Context, view: View) -> Readiness<()> {
+        require(!self.current.is_open || self.current.pending_since.is_some())?;
+        let parent_view = if view == self.current.view {
+            self.certificates.find_parent_view(&mut context.env, view)?
+        } else {
+            View(view.0 - 1)
+        };
+        let (parent, inputs) = self.select_inputs(context, (parent_view, view))?;
+        let Context { env, lanes, chain, .. } = context;
+        if inputs.tips.is_empty() && inputs.system_entry.is_none() {
+            // The parent's finalization is usually on its way, and makes an empty view needless.
+            let delay = env.peers.get_quorum_round_trip() + 5 * env.peers.get_pacing_interval();
+            let pending_since = self.current.pending_since.filter(|_| view == self.current.view);
+            if pending_since.is_some_and(|since| self.current.is_open || env.is_due(since + delay))
+            {
+                env.count_branch("proposal_empty");
+                self.send_proposal(context, (parent_view, view), parent.head, None);
+            }
+            return Ok(());
+        }
+        let timestamp = env.now.wall.max(parent.header.timestamp);
+        let id = chain.tree.start_own_build(env, lanes, &parent, (self.epoch, timestamp), inputs);
+        self.build = id.map(|id| OwnBuild { id, parent_view, view });
+        self.propose_at = env.get_time() + env.peers.get_pacing_interval();
+        Ok(())
     }
 
     /// Returns the state to extend, and the inputs of the block.
     fn select_inputs(
         &mut self,
         context: &mut Context,
-        parent_view: View,
+        (parent_view, view): (View, View),
     ) -> Readiness<(Arc<ChainState>, BlockInputs)> {
         let mut inputs = BlockInputs::default();
         let parent = if let Some(parent) = self.resolve_parent_state(context, parent_view)? {
             if self.is_chain_closed(context, &parent) {
                 return Ok((parent, inputs));
             }
-            inputs.failed_leader = self.get_failed_leader(parent_view, &parent);
+            inputs.failed_leader = self.get_failed_leader((parent_view, view), &parent);
             // A seal is alone in its block, so after a failure, batches that have waited long go first.
             let Context { env, lanes, switch_policy, .. } = &*context;
             let is_batch_late = self.current.is_open
@@ -96,27 +112,26 @@ impl Bft {
             parent
         };
         // Every validator builds its own block and the winner's in an open view, so those are small.
-        let max_lane_bytes = if self.current.is_open {
-            MAX_BATCH_BYTES
+        inputs.tips = if self.current.is_open {
+            context.lanes.select_available_tips(&context.env, &parent, MAX_BATCH_BYTES)
         } else {
-            context.env.config.lane_quota_bytes
+            context.lanes.select_received_tips(&context.env, &parent)
         };
-        inputs.tips = context.lanes.select_available_tips(&context.env, &parent, max_lane_bytes);
         Ok((parent, inputs))
     }
 
     fn send_proposal(
         &mut self,
         context: &mut Context,
-        parent_view: View,
+        (parent_view, view): (View, View),
         head: Digest,
         block: Option<Arc<Block>>,
     ) {
         let Context { env, voter, .. } = context;
-        let input = self.get_vrf_input(self.current.view);
+        let input = self.get_vrf_input(view);
         let vrf_proof = self.current.is_open.then(|| env.prove_vrf(&input));
         let digest = BftProposal::compute_digest(parent_view, head, block.is_some(), vrf_proof);
         let attachment = Attachment::Proposal { parent_view, head, block, vrf_proof };
-        voter.cast(env, self.build_vote(VoteKind::Propose, digest), attachment);
+        voter.cast(env, self.build_vote(VoteKind::Propose, view, digest), attachment);
     }
 }

@@ -7,11 +7,13 @@ use kiravale_types::{
     ChainState, Committee, Digest, Epoch, Timestamp, ValidatorIndex, ValidatorSet, View,
 };
 
+use super::TermLength;
+
 /// A failed leader is skipped for this long, doubled once per recent failure.
 const BASE_SKIP_DURATION: Duration = Duration::from_secs(15);
 const MAX_SKIP_DURATION: Duration = Duration::from_secs(1800);
 
-/// Returns the permutation through which the leaders of `epoch` rotate, before any is skipped.
+/// Returns the permutation through which the terms of `epoch` rotate, before any is skipped.
 pub fn get_leader_order(committee: &Committee, epoch: Epoch) -> Vec<ValidatorIndex> {
     let mut order: Vec<_> = committee.iter_validators().collect();
     order.sort_by_cached_key(|validator| {
@@ -26,17 +28,19 @@ pub fn get_leader_order(committee: &Committee, epoch: Epoch) -> Vec<ValidatorInd
 pub(super) struct LeaderSchedule {
     order: Vec<ValidatorIndex>,
     max_skipped_count: usize,
+    terms: TermLength,
 }
 
 impl LeaderSchedule {
-    pub fn new(committee: &Committee, epoch: Epoch) -> Self {
+    pub fn new(committee: &Committee, epoch: Epoch, terms: TermLength) -> Self {
         Self {
             order: get_leader_order(committee, epoch),
             max_skipped_count: committee.get_fault_limit(),
+            terms,
         }
     }
 
-    /// Returns the leader of `view`. `parent` is the state notarized in the view before it, on which
+    /// Returns the leader of `view`. `parent` is the state that its proposal extends, on which
     /// all validators agree even if they have finalized different prefixes.
     pub fn get_leader(&self, parent: &ChainState, view: View) -> ValidatorIndex {
         let now = parent.header.timestamp;
@@ -58,6 +62,6 @@ impl LeaderSchedule {
         let skipped: ValidatorSet = skipped.collect();
         let leaders: Vec<_> =
             self.order.iter().filter(|&&leader| !skipped.contains(leader)).collect();
-        *leaders[(view.0 % leaders.len() as u64) as usize]
+        *leaders[(self.terms.get_term(view) % leaders.len() as u64) as usize]
     }
 }

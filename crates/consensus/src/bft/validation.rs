@@ -1,11 +1,11 @@
-//! B1, B2, B5, B8, H1: whether a proposal of the current view may get a notarize vote.
+//! B1, B2, B5, B8, B9, H1: whether a proposal for the voting view may get a notarize vote.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::BorshDeserialize;
 use kiravale_types::encoding::decode;
-use kiravale_types::{BatchId, Block, ChainState, EntryKind, Handover, Seal, ValidatorSet};
+use kiravale_types::{BatchId, Block, ChainState, EntryKind, Handover, Seal, ValidatorSet, View};
 
 use super::Bft;
 use crate::BftProposal;
@@ -25,12 +25,12 @@ impl Bft {
         let BftProposal { parent_view, head, ref block, vote, .. } = *proposal;
         let mut holders = self.certificates.get_notarize_votes().get_voters(vote.body.round);
         holders.insert(vote.signer);
-        self.certificates.check_parent_view(
-            &mut context.env,
-            parent_view,
-            self.current.view,
-            holders,
-        )?;
+        let view = View(vote.body.round);
+        if view == self.current.view {
+            self.certificates.check_parent_view(&mut context.env, parent_view, view, holders)?;
+        } else {
+            require(parent_view.next() == view)?;
+        }
         let parent = self.resolve_parent_state(context, parent_view)?;
         let Some(block) = block else {
             let parent = parent.filter(|parent| parent.head == head).ok_or(NotReady::Invalid)?;
@@ -38,7 +38,7 @@ impl Bft {
         };
         let (parent, seal) = match parent {
             Some(parent) => {
-                let failed_leader = self.get_failed_leader(parent_view, &parent);
+                let failed_leader = self.get_failed_leader((parent_view, view), &parent);
                 require(parent.epoch == self.epoch && block.inputs.failed_leader == failed_leader)?;
                 (parent, decode_system_entry::<Seal>(block, EntryKind::Seal)?)
             }

@@ -1,8 +1,9 @@
-//! B2, B3, B6, B7: which proposal gets this validator's notarize vote, and when it votes nullify.
+//! B2, B3, B6, B7, B9: which proposal gets this validator's notarize vote, and when it votes finalize
+//! or nullify.
 
 use std::sync::Arc;
 
-use kiravale_types::{Digest, ValidatorSet, VoteKind};
+use kiravale_types::{Digest, ValidatorIndex, ValidatorSet, View, Vote, VoteKind};
 
 use super::Bft;
 use crate::BftProposal;
@@ -13,23 +14,62 @@ use crate::voter::Attachment;
 
 impl Bft {
     pub(super) fn poll_voter(&mut self, context: &mut Context) {
-        let round = self.current.view.0;
-        if context.voter.can_cast(VoteKind::Notarize, self.epoch, round) {
-            if self.current.is_open {
-                self.vote_in_open_view(context);
-            } else if let Some(proposal) = self.get_leader_proposal()
-                && self.evaluate_proposal(context, &proposal).is_ok()
-            {
-                self.vote_notarize(context, &proposal);
-            }
+        if !self.current.is_open {
+            while self.vote_for_leader(context) {}
+        } else if context.voter.can_cast(VoteKind::Notarize, self.epoch, self.current.view.0) {
+            self.vote_in_open_view(context);
         }
-        if context.voter.can_cast(VoteKind::Nullify, self.epoch, round)
-            && let Some(reason) = self.find_nullify_reason(&mut context.env)
+        if context.voter.can_cast(VoteKind::Nullify, self.epoch, self.current.view.0)
+            && let Some(reason) = self.find_nullify_reason(context)
         {
             context.env.count_branch(reason);
-            let vote = self.build_vote(VoteKind::Nullify, Digest::ZERO);
+            let vote = self.build_vote(VoteKind::Nullify, self.current.view, Digest::ZERO);
             context.voter.cast(&mut context.env, vote, Attachment::None);
         }
+    }
+
+    /// B2. A reconstructed log (D6) lacks its own nullify votes, but has the nullifications.
+    pub(super) fn vote_finalize(&self, context: &mut Context) {
+        for notarization in self.certificates.iter_unfinalized() {
+            let view = View(notarization.body.round);
+            if self.certificates.get_nullification(view).is_none() {
+                let vote = Vote { kind: VoteKind::Finalize, ..notarization.body };
+                context.voter.cast(&mut context.env, vote, Attachment::None);
+            }
+        }
+    }
+
+    /// Returns the leader of `view`, the voting view.
+    pub(super) fn find_voting_leader(
+        &self,
+        context: &mut Context,
+        view: View,
+    ) -> Option<ValidatorIndex> {
+        if view == self.current.view {
+            self.current.leader
+        } else {
+            self.find_leader(context, view)
+        }
+    }
+
+    /// Returns whether it voted. After its nullify vote, a validator votes in no later view of the
+    /// term. If a quorum needs it, the pipeline then stops, and all give up the same view.
+    fn vote_for_leader(&mut self, context: &mut Context) -> bool {
+        let view = self.get_voting_view(context);
+        let nullify_vote = context.voter.get_last_vote(VoteKind::Nullify, self.epoch);
+        let is_abstaining = context.voter.has_given_up(self.epoch, view)
+            && nullify_vote.is_some_and(|vote| vote.round < view.0);
+        if !is_abstaining
+            && context.voter.can_cast(VoteKind::Notarize, self.epoch, view.0)
+            && !self.proposals.get_proposers(view).is_empty()
+            && let Some(leader) = self.find_voting_leader(context, view)
+            && let Some(proposal) = self.proposals.get(view, leader).cloned()
+            && self.evaluate_proposal(context, &proposal).is_ok()
+        {
+            self.vote_notarize(context, &proposal);
+            return true;
+        }
+        false
     }
 
     /// B6: collects proposals, then votes for the valid one with the lowest VRF output.
@@ -101,7 +141,7 @@ impl Bft {
     fn is_outvoted(&self, env: &Environment, proposal: &BftProposal) -> bool {
         let (votes, threshold) =
             (self.certificates.get_notarize_votes(), env.get_committee().get_weak_quorum());
-        let vote = self.build_vote(VoteKind::Notarize, proposal.head);
+        let vote = self.build_vote(VoteKind::Notarize, self.current.view, proposal.head);
         votes.count_votes(&vote) < threshold && votes.get_leading_count(vote.round) >= threshold
     }
 
@@ -115,32 +155,62 @@ impl Bft {
         context: &mut Context,
         proposal: &BftProposal,
     ) -> Readiness<()> {
-        let result = self.check_proposal(context, proposal);
+        let (view, result) =
+            (View(proposal.vote.body.round), self.check_proposal(context, proposal));
         if result == Err(NotReady::Invalid) {
             context.env.count_branch("proposal_rejected");
-            self.proposals.reject(self.current.view, proposal.vote.signer);
-        } else if context.chain.tree.is_building(&proposal.head) {
+            self.proposals.reject(view, proposal.vote.signer);
+        } else if view == self.current.view && context.chain.tree.is_building(&proposal.head) {
             self.current.progressed_at = context.env.get_time();
         }
         result
     }
 
     fn vote_notarize(&mut self, context: &mut Context, proposal: &BftProposal) {
-        let vote = self.build_vote(VoteKind::Notarize, proposal.head);
+        let view = View(proposal.vote.body.round);
+        let vote = self.build_vote(VoteKind::Notarize, view, proposal.head);
         context.voter.cast(&mut context.env, vote, Attachment::None);
-        self.current.selected_proposer = Some(proposal.vote.signer);
-        self.current.progressed_at = context.env.get_time();
+        if view == self.current.view {
+            self.current.selected_proposer = Some(proposal.vote.signer);
+            self.current.progressed_at = context.env.get_time();
+        } else {
+            context.env.count_branch("vote_pipelined");
+        }
+        if proposal.vote.signer == context.env.config.own_index {
+            // The proposer can now extend this block.
+            context.env.request_poll();
+        }
     }
 
-    /// B3, B5: returns the name of the first reason to give up the view.
-    fn find_nullify_reason(&mut self, env: &mut Environment) -> Option<&'static str> {
-        let view = self.current.view;
-        if self.certificates.get_nullify_voters(view).len() >= env.get_committee().get_weak_quorum()
-        {
+    /// B3, B5: returns the name of the first reason to give up the term.
+    fn find_nullify_reason(&mut self, context: &mut Context) -> Option<&'static str> {
+        let (view, has_voted) = (self.current.view, self.get_last_notarize_vote(context).is_some());
+        let has_given_up = context.voter.has_given_up(self.epoch, view);
+        // D4: the quorum may need this validator, which can vote notarize only in the next term.
+        let is_excluded =
+            !has_voted && !context.voter.can_cast(VoteKind::Notarize, self.epoch, view.0);
+        let env = &mut context.env;
+        // Without the validators that have given up, no quorum is left to finalize in this term.
+        let reachable = if env.peers.has_quorum() {
+            env.peers.get_alive()
+        } else {
+            env.get_committee().iter_validators().collect()
+        };
+        let nullify_voters = self.certificates.get_nullify_voters(view);
+        if reachable.difference(nullify_voters).len() < env.get_committee().get_quorum() {
             return Some("nullify_joined");
         }
-        let pending_since = self.current.pending_since?;
         let leader = self.current.leader.filter(|_| !self.current.is_open);
+        if !has_voted && leader.is_some_and(|leader| nullify_voters.contains(leader)) {
+            return Some("nullify_leader_resigned");
+        }
+        if self.current.is_work_overdue && !has_given_up {
+            return Some("nullify_work_overdue");
+        }
+        let pending_since = self.current.pending_since?;
+        if is_excluded && !has_given_up {
+            return Some("nullify_after_rejoin");
+        }
         let proposer = self.current.selected_proposer.or(leader);
         if proposer.is_some_and(|proposer| self.proposals.is_rejected(view, proposer)) {
             return Some("nullify_proposal_rejected");
@@ -156,7 +226,6 @@ impl Bft {
             return Some("nullify_vote_split");
         }
         let mut started_at = pending_since.max(self.current.progressed_at);
-        let has_voted = self.current.selected_proposer.is_some();
         if self.current.is_open && !has_voted {
             started_at += 3 * self.timeouts.get_exchange_timeout(env);
         }

@@ -20,6 +20,7 @@ use self::announcer::{Announcer, send_announcements};
 pub(crate) use self::own_lane::OwnLane;
 use self::slots::{Lane, Slot};
 use crate::environment::Environment;
+use crate::instance::InstanceSummary;
 use crate::recent_cache::RecentCache;
 use crate::{Announcement, Config, FetchItem, Recipient, Record};
 
@@ -42,6 +43,9 @@ pub(crate) struct Lanes {
     verification_deadlines: BTreeSet<(Duration, BatchId)>,
     /// `None` in BFT mode.
     sequencer: Option<ValidatorIndex>,
+    /// The sequencer or leader verifies and fetches every batch at once, because all others wait
+    /// for it.
+    is_leader: bool,
     /// While this validator is far behind, most batches commit before it needs them.
     is_catching_up: bool,
 }
@@ -62,12 +66,19 @@ impl Lanes {
             reannounce_at: Duration::ZERO,
             verification_deadlines: BTreeSet::new(),
             sequencer: None,
+            is_leader: false,
             is_catching_up: false,
         }
     }
 
-    pub fn set_role(&mut self, env: &mut Environment, mode: Mode, is_catching_up: bool) {
-        match mode {
+    pub fn set_role(
+        &mut self,
+        env: &mut Environment,
+        instance: InstanceSummary,
+        is_catching_up: bool,
+    ) {
+        self.is_leader = instance.leader == Some(env.config.own_index);
+        match instance.mode {
             Mode::Optimistic { sequencer } => self.sequencer = Some(sequencer),
             Mode::Bft if self.sequencer.take().is_some() => {
                 self.unannounced.clear();
@@ -248,12 +259,7 @@ impl Lanes {
 
     /// Returns how long to wait for an announced batch that no block needs yet.
     fn get_fetch_delay(&self, env: &Environment) -> Duration {
-        env.peers.get_pacing_interval() * if self.is_sequencer(env) { 1 } else { 6 }
-    }
-
-    /// The sequencer verifies and fetches every batch at once, because all others wait for it.
-    fn is_sequencer(&self, env: &Environment) -> bool {
-        self.sequencer == Some(env.config.own_index)
+        env.peers.get_pacing_interval() * if self.is_leader { 1 } else { 6 }
     }
 
     fn get_slot(&self, id: &BatchId) -> Option<&Slot> {

@@ -18,7 +18,7 @@ impl Lanes {
         if self.is_catching_up {
             return;
         }
-        if self.is_sequencer(env) {
+        if self.is_leader {
             self.verify_locally(env, id, true);
         } else if is_designated_verifier(env) {
             self.verify_locally(env, id, false);

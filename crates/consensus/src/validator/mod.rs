@@ -187,7 +187,7 @@ impl Validator {
         self.poll_evidence();
 
         let Context { env, lanes, chain, voter, switch_policy, evidence } = &mut self.context;
-        lanes.set_role(env, self.instance.get_summary().mode, self.catch_up.is_active());
+        lanes.set_role(env, self.instance.get_summary(), self.catch_up.is_active());
         let own_record = &chain.get_committed().validators[env.config.own_index.as_usize()];
         self.own_lane.poll(env, lanes, own_record.conduct.get_clearance_head());
         lanes.poll(env, chain.get_committed());

@@ -22,7 +22,7 @@ impl Validator {
         let mut context = Context {
             lanes: Lanes::new(&config, chain_state.cut.clone()),
             chain: Chain::new(chain_state, head, now.monotonic),
-            voter: Voter::default(),
+            voter: Voter::new(config.parameters.term_length),
             switch_policy: SwitchPolicy::new(&committee),
             evidence: EvidencePool::new(&committee),
             env: Environment::new(config, now),

@@ -12,7 +12,7 @@ use crate::{Heartbeat, Message, Recipient};
 /// quorum round trip is added.
 const RESEND_TIMEOUT: Duration = Duration::from_millis(400);
 /// Older nullifications are not resent. A peer that lacks them fetches them (B1).
-const RESENT_VIEW_COUNT: u64 = 16;
+const RESENT_TERM_COUNT: u64 = 16;
 
 pub(super) struct Retransmission {
     heartbeat_at: Duration,
@@ -105,10 +105,12 @@ impl Validator {
 
     pub(super) fn resend_instance_messages(&mut self, recipient: Recipient) {
         let mut retained = self.instance.get_retained_messages(&self.context);
-        let first_round = self.instance.get_summary().view.0.saturating_sub(RESENT_VIEW_COUNT);
+        let terms = self.context.env.config.parameters.term_length;
+        let first_term =
+            terms.get_term(self.instance.get_summary().view).saturating_sub(RESENT_TERM_COUNT);
         retained.retain(|message| {
             !matches!(message, Message::Certificate(votes)
-                if votes.body.kind == VoteKind::Nullify && votes.body.round < first_round)
+                if votes.body.kind == VoteKind::Nullify && terms.get_term(View(votes.body.round)) < first_term)
         });
         let Context { env, voter, .. } = &mut self.context;
         for message in

@@ -18,7 +18,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 use futures::future::{join_all, try_join_all};
-use kiravale_consensus::get_leader_order;
+use kiravale_consensus::{TermLength, get_leader_order};
 use kiravale_types::{Mode, ValidatorIndex, View, VrfInput};
 use parking_lot::Mutex;
 use rand_chacha::ChaCha8Rng;
@@ -215,7 +215,7 @@ impl Injector<'_> {
         let Some(status) = status else { return Ok(Leadership::default()) };
         let (epoch, view) = match status.mode {
             Mode::Optimistic { .. } => (status.epoch.next(), View(1)),
-            Mode::Bft => (status.epoch, status.view.next()),
+            Mode::Bft => (status.epoch, TermLength::DEFAULT.get_last_view(status.view).next()),
         };
         let cluster = self.setup.environment.get_cluster();
         let committee = cluster.get_consortium().get_committee();
@@ -228,7 +228,9 @@ impl Injector<'_> {
         }
         outputs.sort();
         let mut rotation = get_leader_order(committee, epoch);
-        rotation.rotate_left((view.next().0 % committee.get_size() as u64) as usize);
+        rotation.rotate_left(
+            (TermLength::DEFAULT.get_term(view) % committee.get_size() as u64) as usize,
+        );
         let vrf_order = outputs.into_iter().map(|(_, validator)| validator).collect();
         Ok(Leadership { leader: status.leader, vrf_order, rotation })
     }

@@ -134,15 +134,28 @@ impl Invariants {
         }
         let kind = vote.body.kind;
         durable.check_vote(&vote.body, &self.tree)?;
-        if matches!(kind, VoteKind::Accept | VoteKind::Notarize) {
-            self.tree.check_init_order(&vote.body)?;
-        }
-        let Some(threshold) = kind.get_commit_threshold(&self.committee) else { return Ok(()) };
         let signers = self.signers.entry(vote.body).or_default();
         signers.insert(vote.signer);
-        if signers.union(self.faulty).len() >= threshold {
+        let signer_count = signers.union(self.faulty).len();
+        // B9: a faulty leader can lead a minority along a chain that is never notarized.
+        if kind == VoteKind::Accept
+            || kind == VoteKind::Notarize
+                && (signer_count >= self.committee.get_quorum() || !self.is_pipelined(vote)?)
+        {
+            self.tree.check_init_order(&vote.body)?;
+        }
+        if kind.get_commit_threshold(&self.committee).is_some_and(|count| signer_count >= count) {
             self.tree.commit_head(&vote.body)?;
         }
         Ok(())
+    }
+
+    /// Returns whether the signer voted for the same head, or its parent, in the previous view.
+    fn is_pipelined(&self, vote: &Signed<Vote>) -> Result<bool, Violation> {
+        let heads = [vote.body.digest, self.tree.get_block(&vote.body.digest)?.header.parent];
+        Ok(heads.into_iter().any(|digest| {
+            let previous = Vote { round: vote.body.round - 1, digest, ..vote.body };
+            self.signers.get(&previous).is_some_and(|signers| signers.contains(vote.signer))
+        }))
     }
 }

@@ -4,7 +4,7 @@ mod faults;
 
 use std::time::Duration;
 
-use kiravale_consensus::Parameters;
+use kiravale_consensus::{Parameters, TermLength};
 use kiravale_types::ValidatorIndex;
 use kiravale_types::limits::{MAX_BATCH_BYTES, MAX_PAYLOAD_BYTES};
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -48,6 +48,9 @@ pub(crate) fn draw_settings(validator_count: usize, seed: u64) -> Settings {
     // A pinned cluster reaches high views.
     let pin_bft_mode = rng.random_bool(0.1);
     let proposal_window = *[2, 8, 128].choose(&mut rng).expect("the list is not empty");
+    let term_length = *[TermLength::new(3), TermLength::new(8), TermLength::DEFAULT]
+        .choose(&mut rng)
+        .expect("the list is not empty");
 
     let is_overloaded = validator_count <= 7 && rng.random_bool(0.02);
     let mut draw_ms =
@@ -57,6 +60,7 @@ pub(crate) fn draw_settings(validator_count: usize, seed: u64) -> Settings {
         parameters: Parameters {
             observation_window: draw_ms(&[200, 400]),
             proposal_window,
+            term_length,
             pin_bft_mode,
             ..defaults.parameters
         },

@@ -3,14 +3,14 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use kiravale_consensus::{Behavior, Message, get_leader_order};
+use kiravale_consensus::{Behavior, Message, TermLength, get_leader_order};
 use kiravale_ledger::DiskFaults;
 use kiravale_simulator::{LinkFaults, Packet, Settings};
 use kiravale_types::VoteKind::{Accept, Finalize, Notarize, Nullify, Propose};
 use kiravale_types::{BlockInputs, Digest, Epoch, View, Vote};
 
 use crate::script::{
-    Script, has_kind, is_protocol_packet_from, run_bft, run_optimistic, run_with_settings,
+    Outcome, Script, has_kind, is_protocol_packet_from, run_bft, run_optimistic, run_with_settings,
 };
 
 /// B2: `c` never votes notarize in view 1 and `a` cannot vote nullify, so only the certificate in
@@ -65,7 +65,7 @@ fn own_vote_in_a_late_view_counts_after_a_restart() {
 /// B6, and T2: notarize and nullify in one view are legal.
 #[test]
 fn validators_that_enter_a_view_differently_agree_afterwards() {
-    run_bft(|script| {
+    run_with_a_leader_per_view(|script| {
         let [a, b, c, z] = script.assign_roles();
         let ends_view_1 = |packet: &Packet| {
             packet
@@ -94,7 +94,7 @@ fn validators_that_enter_a_view_differently_agree_afterwards() {
 #[test]
 fn proposal_that_omits_a_notarized_block_gets_no_vote() {
     for parent_view in [View(0), View(1)] {
-        run_bft(|script| {
+        run_with_a_leader_per_view(|script| {
             let order = get_leader_order(&script.get_consortium().committee, Epoch(0));
             let [a, b, z, c] = [0, 1, 2, 3].map(|index| order[index].as_usize());
             script.drop_packets(move |packet| {
@@ -167,7 +167,7 @@ fn quorum_that_needs_a_slow_disk_keeps_committing() {
 /// B7: faulty leaders can provoke premature timeouts, and must gain no time by it.
 #[test]
 fn premature_timeouts_do_not_extend_the_wait_for_a_stalling_leader() {
-    run_bft(|script| {
+    run_with_a_leader_per_view(|script| {
         let nodes = script.list_nodes();
         let added_delay = Duration::from_millis(100);
         script.set_link_faults(&nodes, &nodes, LinkFaults { added_delay, ..LinkFaults::default() });
@@ -282,7 +282,7 @@ fn minute_of_failing_views_neither_spins_nor_delays_the_recovery() {
         script.set_clock_offset(c, 60_000);
         script.submit_new_request(a);
         script.run_for(Duration::from_secs(60))?;
-        assert!((20..300).contains(&script.read_status(a).view.0));
+        assert!((20..300).contains(&TermLength::DEFAULT.get_term(script.read_status(a).view)));
         script.set_clock_offset(c, 0);
         script.restart_after_power_loss(&[b], Duration::ZERO)?;
         script.require_progress(&[a, b, c])
@@ -315,4 +315,13 @@ fn split_vote_divides_the_votes_of_an_optimistic_block() {
         assert_eq!(BTreeSet::from(votes).len(), 2);
         script.require_progress(&[a, b, c])
     });
+}
+
+/// Every view is the last of its term, so the next has another leader.
+fn run_with_a_leader_per_view(script: impl Fn(&mut Script) -> Outcome) {
+    let edit_settings = |settings: &mut Settings| {
+        settings.parameters.pin_bft_mode = true;
+        settings.parameters.term_length = TermLength::new(1);
+    };
+    run_with_settings(4, edit_settings, script);
 }

@@ -259,7 +259,7 @@ fn failing_disks_stop_votes_until_they_recover() {
 #[test]
 fn restored_backup_signs_no_vote_before_it_rejoins() {
     run_bft(|script| {
-        let nodes @ [a, ..] = script.assign_roles();
+        let nodes @ [a, b, c, leader] = script.assign_roles();
         let backup = script.copy_disk(a);
         script.require_progress(&nodes)?;
         script.require_progress(&nodes)?;
@@ -269,7 +269,8 @@ fn restored_backup_signs_no_vote_before_it_rejoins() {
         script.wait_for_phase(a, Phase::Rejoining)?;
         script.wait_for_phase(a, Phase::Voting)?;
         assert_eq!(script.find_last_vote(a, VoteKind::Notarize), Some(last_vote));
-        script.require_progress(&nodes)?;
+        script.kill_node(leader);
+        script.require_progress(&[a, b, c])?;
         assert!(script.find_last_vote(a, VoteKind::Notarize).unwrap().round > last_vote.round);
         Ok(())
     });

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use kiravale_consensus::{
-    AbortHistory, Announcement, BftProposal, Message, OptimisticProposal, get_leader_order,
+    AbortHistory, Announcement, BftProposal, Message, OptimisticProposal, TermLength,
+    get_leader_order,
 };
 use kiravale_simulator::{NodeId, Payload};
 use kiravale_types::encoding::encode;
@@ -151,7 +152,7 @@ fn bft_block_gets_a_vote_only_within_ten_seconds_of_the_clock() {
 fn block_that_extends_a_seal_in_its_epoch_gets_no_vote() {
     run_with_settings(
         4,
-        |_| {},
+        |settings| settings.parameters.term_length = TermLength::new(1),
         |script| {
             let order = get_leader_order(&script.get_consortium().committee, Epoch(0));
             let [a, b, z, c] = [0, 1, 2, 3].map(|index| order[index].as_usize());
@@ -250,11 +251,7 @@ fn assert_handover_outcome(
     build_entry: impl Fn(&Script, NodeId, Handover) -> Request,
 ) {
     run_optimistic(|script| {
-        let input = VrfInput { epoch: Epoch(2), view: View(1), seed: script.read_state(0).seed };
-        let TestConsortium { committee, validator_keys, .. } = &**script.get_consortium();
-        let proofs =
-            validator_keys.iter().map(|key| key.prove_vrf(committee.get_ledger_id(), &input));
-        let (z, proof) = proofs.enumerate().min_by_key(|(_, proof)| proof.get_output()).unwrap();
+        let (z, proof) = find_vrf_winner(script, Epoch(2), View(1));
         let honest: Vec<_> = script.iter_nodes().filter(|&node| node != z).collect();
         script.drop_packets(move |packet| is_protocol_packet_from(packet, z));
 
@@ -263,7 +260,7 @@ fn assert_handover_outcome(
         let histories = honest.iter().map(|&node| (ValidatorIndex(node as u16), digest));
         let Message::Abort(abort) = script.sign_abort(z) else { unreachable!() };
         let handover = Handover { abort: (*abort).clone(), histories: histories.collect() };
-        let mut draft = BlockDraft { epoch: input.epoch, ..build_draft(script, z) };
+        let mut draft = BlockDraft { epoch: Epoch(2), ..build_draft(script, z) };
         draft.inputs.system_entry = Some(build_entry(script, z, handover));
         let proposal = sign_bft_proposal(script, z, (View(0), View(1)), &draft, Some(proof));
         let block = proposal.block.clone().unwrap();
@@ -274,6 +271,14 @@ fn assert_handover_outcome(
         assert_eq!(script.has_committed(honest[0], &block), is_commit_expected);
         Ok(())
     });
+}
+
+/// Returns the node with the lowest VRF output in `view`, and its proof.
+pub fn find_vrf_winner(script: &Script, epoch: Epoch, view: View) -> (NodeId, VrfProof) {
+    let input = VrfInput { epoch, view, seed: script.read_state(0).seed };
+    let TestConsortium { committee, validator_keys, .. } = &**script.get_consortium();
+    let proofs = validator_keys.iter().map(|key| key.prove_vrf(committee.get_ledger_id(), &input));
+    proofs.enumerate().min_by_key(|(_, proof)| proof.get_output()).unwrap()
 }
 
 fn sign_handover(script: &Script, signer: NodeId, handover: Handover) -> Request {
@@ -302,7 +307,7 @@ fn require_last_accepted(script: &mut Script, nodes: &[NodeId], block: Option<&B
 }
 
 /// Returns the draft of an empty block on the committed head of `node`.
-fn build_draft(script: &Script, node: NodeId) -> BlockDraft {
+pub fn build_draft(script: &Script, node: NodeId) -> BlockDraft {
     let (state, timestamp) = (script.read_state(node), script.read_wall_clock(node));
     let (inputs, batches) = (BlockInputs::default(), Vec::new());
     BlockDraft { parent: state.head, epoch: state.epoch, timestamp, inputs, batches }
@@ -335,7 +340,7 @@ fn sign_batch(
     Batch::sign(header, requests, committee.get_ledger_id(), &validator_keys[owner])
 }
 
-fn sign_bft_proposal(
+pub fn sign_bft_proposal(
     script: &mut Script,
     proposer: NodeId,
     (parent_view, view): (View, View),

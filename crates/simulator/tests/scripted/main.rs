@@ -12,3 +12,4 @@ mod recovery;
 mod script;
 mod startup;
 mod switching;
+mod terms;

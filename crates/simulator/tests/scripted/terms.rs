@@ -1,0 +1,208 @@
+//! B9: pipelined views, and nullifications that cover the rest of a term. `z` leads the first term.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kiravale_consensus::{Message, Phase, TermLength};
+use kiravale_simulator::{NodeId, Packet};
+use kiravale_types::VoteKind::{self, Finalize, Notarize, Nullify, Propose};
+use kiravale_types::{BlockDraft, Digest, Epoch, View, Vote};
+
+use crate::invalid_blocks::{build_draft, find_vrf_winner, sign_bft_proposal};
+use crate::script::{Outcome, Script, has_kind, is_protocol_packet_from, run_bft};
+
+#[test]
+fn blocks_of_a_term_get_votes_before_their_parents_are_notarized() {
+    run_bft(|script| {
+        let nodes = script.assign_roles();
+        script.hold_packets(|packet| has_kind(packet, Notarize));
+        pipeline_views(script, &nodes, 3)?;
+        assert_eq!(nodes.map(|node| script.read_status(node).view), [View(1); 4]);
+        script.release_packets(|_| true);
+        script.wait_until("all three commit", |script| script.get_max_height(&nodes).0 == 3)?;
+        assert_eq!(script.count_branch("view_nullified"), 0);
+        Ok(())
+    });
+}
+
+/// The nullify votes of view 1 could form a certificate, which would let the next term omit both
+/// blocks.
+#[test]
+fn nullify_vote_excludes_finalize_votes_for_the_rest_of_the_term() {
+    run_bft(|script| {
+        let nodes = script.assign_roles();
+        script.hold_packets(|packet| has_kind(packet, Notarize) || has_kind(packet, Nullify));
+        pipeline_views(script, &nodes, 2)?;
+        script.wait_for_votes(&nodes, Nullify, Epoch(0))?;
+        script.release_packets(|packet| has_kind(packet, Notarize));
+        script.run_for_ms(100)?;
+        assert_eq!(nodes.map(|node| script.read_status(node).view), [View(3); 4]);
+        assert_eq!(nodes.map(|node| get_last_round(script, node, Finalize)), [None; 4]);
+        script.deliver_all();
+        script.release_packets(|_| true);
+        script.require_progress(&nodes)
+    });
+}
+
+#[test]
+fn finalization_of_a_view_that_one_validator_gave_up_lets_it_finalize_again() {
+    run_bft(|script| {
+        let nodes @ [a, ..] = script.assign_roles();
+        give_up_first_view(script, a)?;
+        script.require_progress(&nodes)?;
+        script.require_progress(&nodes)?;
+        assert!(get_last_round(script, a, Finalize) > Some(1));
+        assert_eq!(script.count_branch("view_nullified"), 0);
+        Ok(())
+    });
+}
+
+/// B3: views could still be notarized, but none of the term could be finalized.
+#[test]
+fn term_that_a_needed_validator_gave_up_ends_before_any_timeout() {
+    run_bft(|script| {
+        let [a, b, down, z] = script.assign_roles();
+        script.kill_node(down);
+        script.run_for(Duration::from_secs(1))?;
+        script.drop_packets(move |packet| packet.destination == a && has_kind(packet, Notarize));
+        script.submit_new_request(a);
+        script.wait_for_votes(&[b, z], Finalize, Epoch(0))?;
+        script.drop_packets(move |packet| packet.destination == a && packet.get_vote().is_some());
+        script.wait_for_votes(&[a], Nullify, Epoch(0))?;
+        script.run_for_ms(30)?;
+        assert!([b, z].iter().all(|&node| get_last_round(script, node, Nullify).is_some()));
+        script.deliver_all();
+        script.require_progress(&[a, b, z])
+    });
+}
+
+/// `a` voted for one block of view 1. The proposal for view 2 extends another, or skips view 1.
+#[test]
+fn pipelined_block_gets_a_vote_only_if_it_extends_the_last_one() {
+    for (parent_view, is_child, expected_round) in [(1, true, 2), (1, false, 1), (0, false, 1)] {
+        run_bft(|script| {
+            let [a, _, _, z] = script.assign_roles();
+            script.drop_packets(move |packet| {
+                is_protocol_packet_from(packet, z) || packet.source == a
+            });
+            let mut draft = build_draft(script, z);
+            let head = inject_proposal(script, (z, a), (0, 1), &draft);
+            draft.timestamp.0 += 1;
+            if is_child {
+                draft.parent = head;
+            }
+            draft.inputs.failed_leader = script.read_status(a).leader.filter(|_| parent_view == 0);
+            inject_proposal(script, (z, a), (parent_view, 2), &draft);
+            script.run_for_ms(100)?;
+            assert_eq!(get_last_round(script, a, Notarize), Some(expected_round));
+            Ok(())
+        });
+    }
+}
+
+/// B1: view 1 could be finalized, and the nullification of view 2 does not cover it.
+#[test]
+fn nullification_does_not_cover_earlier_views_of_its_term() {
+    run_bft(|script| {
+        let nodes @ [.., leader] = script.assign_roles();
+        let view = TermLength::DEFAULT.get_last_view(View(1)).next();
+        let (z, proof) = find_vrf_winner(script, Epoch(0), view);
+        script.drop_packets(move |packet| {
+            let is_late_proposal = packet.get_vote().is_some_and(|vote| {
+                vote.kind == Propose && (vote.round == 2 || packet.source == z && vote.round > 2)
+            });
+            has_kind(packet, Finalize) || is_late_proposal
+        });
+        script.submit_new_request(leader);
+        script.wait_for_votes(&nodes, Finalize, Epoch(0))?;
+        let mut draft = build_draft(script, z);
+        draft.inputs.failed_leader = script.read_status(z).leader;
+        let proposal = sign_bft_proposal(script, z, (View(0), view), &draft, Some(proof));
+        script.inject_message(z, &nodes, Message::BftProposal(Arc::new(proposal)));
+        let honest: Vec<_> = nodes.into_iter().filter(|&node| node != z).collect();
+        // A vote for the proposal would violate init order.
+        script.wait_until("the next term gets votes", |script| {
+            honest.iter().all(|&node| get_last_round(script, node, Notarize) >= Some(view.0))
+        })?;
+        script.deliver_all();
+        script.require_progress(&honest)
+    });
+}
+
+/// D4: the lost log may have held pipelined votes above the view that finalizes the Rejoin.
+#[test]
+fn rejoined_validator_votes_notarize_only_from_the_next_term() {
+    run_bft(|script| {
+        let nodes @ [a, b, c, z] = script.assign_roles();
+        let disk = script.copy_disk(a).remove_vote_log();
+        script.replace_disk(a, disk);
+        script.start_node(a)?;
+        script.wait_for_phase(a, Phase::Voting)?;
+        script.require_progress(&nodes)?;
+        assert_eq!(get_last_round(script, a, Notarize), None);
+        script.kill_node(b);
+        script.require_progress(&[a, c, z])?;
+        let round = get_last_round(script, a, Notarize).unwrap();
+        assert!(TermLength::DEFAULT.get_term(View(round)) > 1);
+        Ok(())
+    });
+}
+
+/// `a` learns of the notarizations first, and so votes in none of these views.
+#[test]
+fn proposals_that_arrive_after_their_notarizations_spare_the_fetch() {
+    run_bft(|script| {
+        let [a, b, c, z] = script.assign_roles();
+        script.hold_packets(move |packet| {
+            let is_answer = matches!(packet.get_message(), Some(Message::Block(_)));
+            packet.destination == a && (has_kind(packet, Propose) || is_answer)
+        });
+        pipeline_views(script, &[b, c, z], 4)?;
+        script.wait_until("a enters view 5", |script| script.read_status(a).view == View(5))?;
+        script.release_packets(|packet| has_kind(packet, Propose));
+        script.wait_until("a commits", |script| script.get_max_height(&[a]).0 == 4)
+    });
+}
+
+/// Submits one request per view, and waits until each of `nodes` has voted in `view_count` views.
+fn pipeline_views(script: &mut Script, nodes: &[NodeId], view_count: u64) -> Outcome {
+    (1..=view_count).try_for_each(|round| {
+        script.submit_new_request(nodes[0]);
+        script.wait_until(&format!("nodes {nodes:?} vote in view {round}"), |script| {
+            nodes.iter().all(|&node| get_last_round(script, node, Notarize) == Some(round))
+        })
+    })
+}
+
+/// Lets `node` alone vote nullify in view 1, which the others finalize.
+fn give_up_first_view(script: &mut Script, node: NodeId) -> Outcome {
+    // A late answer to its start-up query would show it the finalization.
+    script.run_for(Duration::from_secs(1))?;
+    script.hold_packets(move |packet: &Packet| {
+        packet.destination == node && packet.get_vote().is_some()
+    });
+    script.submit_new_request(node);
+    script.wait_for_votes(&[node], Nullify, Epoch(0))?;
+    let expected = Vote { kind: Nullify, epoch: Epoch(0), round: 1, digest: Digest::ZERO };
+    assert_eq!(script.find_last_vote(node, Nullify), Some(expected));
+    script.deliver_all();
+    script.release_packets(|_| true);
+    Ok(())
+}
+
+/// Returns the proposed head.
+fn inject_proposal(
+    script: &mut Script,
+    (leader, destination): (NodeId, NodeId),
+    (parent_view, view): (u64, u64),
+    draft: &BlockDraft,
+) -> Digest {
+    let proposal = sign_bft_proposal(script, leader, (View(parent_view), View(view)), draft, None);
+    let head = proposal.head;
+    script.inject_message(leader, &[destination], Message::BftProposal(Arc::new(proposal)));
+    head
+}
+
+fn get_last_round(script: &Script, node: NodeId, kind: VoteKind) -> Option<u64> {
+    script.find_last_vote(node, kind).map(|vote| vote.round)
+}
