@@ -1,4 +1,4 @@
-//! A BFT epoch: H1, B1 to B4 and B8. As in the implementation, a vote names a ledger head, so
+//! A BFT epoch: H1, B1 to B4, B8 and B9. As in the implementation, a vote names a ledger head, so
 //! proposals with one head and different parent views share their votes.
 
 use std::collections::BTreeSet;
@@ -17,6 +17,8 @@ pub struct BftState {
     /// B1: the heads of the notarized views after which every view is nullified, in order. `None`
     /// stands for view 0.
     parents: Vec<Option<Head>>,
+    /// B3: whether a nullification of an earlier view of this term covers this view.
+    is_covered: bool,
     /// The highest head finalized in an earlier view.
     committed: Option<Head>,
     /// The heads notarized in this view, once its notarize votes are over. Those votes depend on no
@@ -39,11 +41,15 @@ pub struct Head {
 /// One validator's votes in the current view.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct ViewVotes {
+    /// B9: its notarize vote in the previous view, if that is in the same term.
+    pipelined_parent: Option<Head>,
     notarize: Option<Head>,
     /// A notarize vote that was sent and then lost in a crash.
     forgotten_notarize: Option<Head>,
     finalize: Option<Head>,
     has_nullified: bool,
+    /// B2: it voted nullify earlier in this term, and no view has been finalized since.
+    has_given_up: bool,
 }
 
 impl BftState {
@@ -53,6 +59,7 @@ impl BftState {
             certificate_height: result.certificate_height,
             view: 1,
             parents: vec![None],
+            is_covered: false,
             committed: None,
             notarized: None,
             validators: Default::default(),
@@ -66,14 +73,20 @@ impl BftState {
     pub fn visit_successors(&self, rules: &Rules, mut visit: impl FnMut(Step, Self)) {
         let Some(notarized) = &self.notarized else {
             self.visit_notarize_votes(rules, &mut visit);
-            let (notarized, validators) = (Some(self.collect_notarized()), Default::default());
+            let notarized = Some(self.collect_notarized());
+            let validators = self.validators.map(|votes| ViewVotes {
+                notarize: votes.notarize.filter(|_| !self.is_last_view_of_term(rules)),
+                has_given_up: votes.has_given_up,
+                ..ViewVotes::default()
+            });
             return visit(Step::EndNotarizeVotes, Self { notarized, validators, ..self.clone() });
         };
         let allows_both_votes = rules.mutation == Some(Mutation::FinalizeAfterNullify);
         for (index, &votes) in
             self.validators.iter().enumerate().filter(|(_, votes)| votes.finalize.is_none())
         {
-            for &head in notarized.iter().filter(|_| !votes.has_nullified || allows_both_votes) {
+            let is_excluded = votes.has_nullified || votes.has_given_up;
+            for &head in notarized.iter().filter(|_| !is_excluded || allows_both_votes) {
                 let votes = ViewVotes { finalize: Some(head), ..votes };
                 visit(Step::VoteFinalize(index, head), self.replace_votes(index, votes));
             }
@@ -81,7 +94,7 @@ impl BftState {
             visit(Step::VoteNullify(index), self.replace_votes(index, votes));
         }
         if let Some(state) =
-            self.enter_next_view(notarized).filter(|_| self.view < rules.bounds.view_count)
+            self.enter_next_view(rules, notarized).filter(|_| self.view < rules.bounds.view_count)
         {
             visit(Step::EnterView(state.view), state);
         }
@@ -105,8 +118,12 @@ impl BftState {
     }
 
     fn visit_notarize_votes(&self, rules: &Rules, visit: &mut impl FnMut(Step, Self)) {
-        let proposals = self.collect_proposals(rules);
+        let allows_any_parent = rules.mutation == Some(Mutation::PipelinedOnOtherVote);
         for (index, &votes) in self.validators.iter().enumerate() {
+            let voters = if allows_any_parent { &self.validators[..] } else { &[votes] };
+            let pipelined_parents = voters.iter().filter_map(|votes| votes.pipelined_parent);
+            let parents = self.parents.iter().copied().chain(pipelined_parents.map(Some));
+            let proposals = collect_proposals(rules, parents, self.init_heads);
             for &head in proposals.iter().filter(|_| votes.notarize.is_none()) {
                 let votes = ViewVotes { notarize: Some(head), ..votes };
                 visit(Step::VoteNotarize(index, head), self.replace_votes(index, votes));
@@ -122,62 +139,49 @@ impl BftState {
         }
     }
 
-    /// Returns `None` unless the view is notarized or nullified.
-    fn enter_next_view(&self, notarized: &[Head]) -> Option<Self> {
+    /// Returns `None` if no validator can vote in the next view.
+    fn enter_next_view(&self, rules: &Rules, notarized: &[Head]) -> Option<Self> {
         let nullify_count = self.validators.iter().filter(|votes| votes.has_nullified).count();
+        let is_covered = self.is_covered || nullify_count >= HONEST_QUORUM;
         let mut parents: Vec<_> = notarized.iter().copied().map(Some).collect();
-        parents.extend(self.parents.iter().filter(|_| nullify_count >= HONEST_QUORUM));
+        parents.extend(self.parents.iter().filter(|_| is_covered));
         parents.sort_unstable();
         parents.dedup();
+        let is_same_term = !self.is_last_view_of_term(rules);
+        let is_nullify_binding = is_same_term
+            && self.find_finalized().is_none()
+            && rules.mutation != Some(Mutation::FinalizeLaterInTerm);
+        let validators = self.validators.map(|votes| ViewVotes {
+            pipelined_parent: votes.notarize,
+            has_given_up: is_nullify_binding && (votes.has_nullified || votes.has_given_up),
+            ..ViewVotes::default()
+        });
+        let pipelined_parents = validators.iter().filter_map(|votes| votes.pipelined_parent);
+        let all_parents: Vec<_> =
+            parents.iter().copied().chain(pipelined_parents.map(Some)).collect();
         let is_reachable = |&block: &Block| {
-            parents.iter().any(|parent| parent.is_none_or(|head| head.init_head == block))
+            all_parents.iter().any(|parent| parent.is_none_or(|head| head.init_head == block))
         };
-        (!parents.is_empty()).then_some(Self {
+        (!all_parents.is_empty()).then_some(Self {
             init_heads: self.init_heads.iter().filter(is_reachable).collect(),
             certificate_height: self.certificate_height,
             view: self.view + 1,
             parents,
+            is_covered: is_covered && is_same_term,
             committed: self.get_committed(),
             notarized: None,
-            validators: Default::default(),
+            validators,
         })
+    }
+
+    fn is_last_view_of_term(&self, rules: &Rules) -> bool {
+        self.view.is_multiple_of(rules.bounds.term_length) || self.view == rules.bounds.view_count
     }
 
     fn replace_votes(&self, index: usize, votes: ViewVotes) -> Self {
         let mut state = self.clone();
         state.validators[index] = votes;
         state
-    }
-
-    /// Returns the heads of all valid proposals for the view.
-    fn collect_proposals(&self, rules: &Rules) -> Vec<Head> {
-        let mut proposals = Vec::new();
-        for &parent in &self.parents {
-            match parent {
-                // H1.
-                None => {
-                    let is_unverified = rules.mutation == Some(Mutation::UnverifiedHandover);
-                    let blocks = rules.tree.iter_blocks();
-                    let init_heads =
-                        blocks.filter(|&block| is_unverified || self.init_heads.contains(block));
-                    proposals.extend(init_heads.map(|init_head| Head {
-                        init_head,
-                        record_count: 0,
-                        record_bits: 0,
-                        is_sealed: false,
-                    }));
-                }
-                // B8: proposals that descend from a seal are empty.
-                Some(head) if head.is_sealed => proposals.push(head),
-                Some(head) => proposals.extend([
-                    head,
-                    head.append_record(0),
-                    head.append_record(1),
-                    Head { is_sealed: true, ..head },
-                ]),
-            }
-        }
-        proposals
     }
 
     fn collect_notarized(&self) -> Vec<Head> {
@@ -213,4 +217,39 @@ impl Head {
             && self.record_bits & ((1 << ancestor.record_count) - 1) == ancestor.record_bits;
         if ancestor.is_sealed { self == ancestor } else { has_prefix }
     }
+}
+
+/// Returns the heads of all valid proposals on `parents`.
+fn collect_proposals(
+    rules: &Rules,
+    parents: impl Iterator<Item = Option<Head>>,
+    init_heads: BlockSet,
+) -> Vec<Head> {
+    let mut proposals = Vec::new();
+    for parent in parents {
+        match parent {
+            // H1.
+            None => {
+                let is_unverified = rules.mutation == Some(Mutation::UnverifiedHandover);
+                let blocks = rules.tree.iter_blocks();
+                let init_heads =
+                    blocks.filter(|&block| is_unverified || init_heads.contains(block));
+                proposals.extend(init_heads.map(|init_head| Head {
+                    init_head,
+                    record_count: 0,
+                    record_bits: 0,
+                    is_sealed: false,
+                }));
+            }
+            // B8: proposals that descend from a seal are empty.
+            Some(head) if head.is_sealed => proposals.push(head),
+            Some(head) => proposals.extend([
+                head,
+                head.append_record(0),
+                head.append_record(1),
+                Head { is_sealed: true, ..head },
+            ]),
+        }
+    }
+    proposals
 }

@@ -38,14 +38,17 @@ pub struct Bounds {
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u8).range(1..))]
     pub epoch_count: u8,
     /// The greatest height of an optimistic block above its opening seal.
-    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=4))]
+    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(1..=4))]
     pub depth: u8,
     /// The number of conflicting children of an optimistic block.
-    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(1..=3))]
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=3))]
     pub branch_count: u8,
     /// The number of views of a BFT epoch. A handover and a seal need two.
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=7))]
     pub view_count: u8,
+    /// The number of views of a term (B9).
+    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(1..=7))]
+    pub term_length: u8,
 }
 
 /// A planted protocol bug, which proves that the check can fail.
@@ -75,6 +78,10 @@ pub enum Mutation {
     ForgottenNotarizeVote,
     /// B2: a validator may vote both nullify and finalize in one view.
     FinalizeAfterNullify,
+    /// B2: a nullify vote excludes a finalize vote only in its own view.
+    FinalizeLaterInTerm,
+    /// B9: a pipelined vote may extend a head that only another validator voted for.
+    PipelinedOnOtherVote,
     /// H1: voters do not recompute the init history.
     UnverifiedHandover,
 }

@@ -11,12 +11,35 @@ fn assert_no_violation(bounds: Bounds) {
 
 #[test]
 fn holds_over_four_epochs() {
-    assert_no_violation(Bounds { epoch_count: 4, depth: 2, branch_count: 3, view_count: 3 });
+    assert_no_violation(Bounds {
+        epoch_count: 4,
+        depth: 2,
+        branch_count: 3,
+        view_count: 3,
+        term_length: 1,
+    });
+}
+
+#[test]
+fn holds_with_pipelined_terms() {
+    assert_no_violation(Bounds {
+        epoch_count: 2,
+        depth: 2,
+        branch_count: 2,
+        view_count: 3,
+        term_length: 2,
+    });
 }
 
 #[test]
 fn holds_for_chains_of_three_blocks() {
-    assert_no_violation(Bounds { epoch_count: 1, depth: 3, branch_count: 2, view_count: 1 });
+    assert_no_violation(Bounds {
+        epoch_count: 1,
+        depth: 3,
+        branch_count: 2,
+        view_count: 1,
+        term_length: 1,
+    });
 }
 
 /// Defines a test that expects `Mutation => (Property, epoch)`.
@@ -24,7 +47,9 @@ macro_rules! define_mutation_tests {
     ($($name:ident: $mutation:ident => ($property:ident, $epoch:literal),)*) => {$(
         #[test]
         fn $name() {
-            let bounds = Bounds { epoch_count: 4, depth: 2, branch_count: 2, view_count: 2 };
+            // Only this bug needs a second term.
+            let view_count = 2 + u8::from(Mutation::$mutation == Mutation::FinalizeLaterInTerm);
+            let bounds = Bounds { epoch_count: 4, depth: 2, branch_count: 2, view_count, term_length: 2 };
             let execution = check_model(bounds, Some(Mutation::$mutation)).unwrap_err();
             let expected = (Property::$property, $epoch);
             assert_eq!((execution.property, execution.epoch), expected, "{execution}");
@@ -45,5 +70,7 @@ define_mutation_tests! {
     detects_forgotten_prepare_certificate: ForgottenPrepareCertificate => (AbortOrder, 1),
     detects_forgotten_notarize_vote: ForgottenNotarizeVote => (CommitOrder, 2),
     detects_finalize_after_nullify: FinalizeAfterNullify => (CommitOrder, 2),
+    detects_finalize_later_in_term: FinalizeLaterInTerm => (CommitOrder, 2),
+    detects_pipelined_vote_on_other_vote: PipelinedOnOtherVote => (CommitOrder, 2),
     detects_unverified_handover: UnverifiedHandover => (InitOrder, 2),
 }
