@@ -83,6 +83,8 @@ pub struct Heartbeat {
     pub height: Height,
     /// Whether it votes: it is neither starting nor rejoining.
     pub is_voting: bool,
+    /// Whether its lane has little room for other validators' clients (L5).
+    pub is_busy: bool,
     /// The round trip within which it reaches f others. It ranks the sender as a verifier (L4).
     pub verifier_round_trip_us: u32,
     /// Its monotonic clock.

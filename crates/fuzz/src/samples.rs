@@ -111,6 +111,7 @@ pub fn build_messages(signer_count: usize) -> Vec<Message> {
             view,
             height,
             is_voting,
+            is_busy: false,
             verifier_round_trip_us: 2000,
             sent_at_us,
             echo_us,

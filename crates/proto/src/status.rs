@@ -124,6 +124,7 @@ fn encode_peer(peer: &PeerStatus) -> v1::PeerStatus {
         height: peer.height.0,
         lag_ms: peer.lag.as_millis() as u64,
         remaining_observation_ms: peer.remaining_observation.as_millis() as u64,
+        is_busy: peer.is_busy,
         is_flagged: peer.is_flagged,
         required_range: peer.required_range.map(encode_range),
     }
@@ -136,6 +137,7 @@ fn decode_peer(peer: &v1::PeerStatus) -> PeerStatus {
         height: Height(peer.height),
         lag: Duration::from_millis(peer.lag_ms),
         remaining_observation: Duration::from_millis(peer.remaining_observation_ms),
+        is_busy: peer.is_busy,
         is_flagged: peer.is_flagged,
         required_range: peer.required_range.map(decode_range),
     }

@@ -101,6 +101,8 @@ pub struct PeerStatus {
     /// How long ago the observer committed the block above that height.
     #[serde(rename = "lag_ms", serialize_with = "serialize_ms")]
     pub lag: Duration,
+    /// Whether it last reported that its lane has little room (L5).
+    pub is_busy: bool,
     /// How much longer it must keep up before the observer is Ready (S2).
     #[serde(rename = "remaining_observation_ms", serialize_with = "serialize_ms")]
     pub remaining_observation: Duration,

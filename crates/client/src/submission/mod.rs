@@ -3,7 +3,8 @@
 //! | Event | Reaction |
 //! |---|---|
 //! | A certificate or conflict verifies | The request is complete. |
-//! | Refusal | It and all new requests go to another validator. The admitted ones stay. |
+//! | Refusal for overload, with no alternative | Sending pauses, and the window halves. |
+//! | Any other refusal | It and all new requests go to another validator. The admitted ones stay. |
 //! | Disconnection, or a reply that is wrong | All of that validator's requests are resent. |
 //! | Silence | A probe sends only the oldest request to another validator. |
 //! | A probe commits and the silence lasts | All of the silent validator's requests are resent. |
@@ -13,6 +14,7 @@
 mod probes;
 mod queue;
 mod router;
+mod window;
 
 use std::future::poll_fn;
 use std::sync::Arc;
@@ -22,7 +24,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
-use kiravale_proto::{MAX_STREAM_REQUEST_COUNT, v1};
+use kiravale_proto::v1;
 use kiravale_types::{CommitCertificate, Request, Timestamp, ValidatorIndex};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -31,12 +33,13 @@ use self::probes::{Probe, Probes};
 pub(crate) use self::queue::{Chain, Job};
 use self::queue::{PendingQueue, Transmission};
 use self::router::{Router, add_jitter};
+use self::window::Window;
 use crate::reads::Reader;
 use crate::verifier::{SubmitReply, check_content};
 use crate::{Error, Phase, RefusalReason, RejectionReason, RequestOutcome};
 
-/// The limit of unanswered requests after an overload refusal. Each certificate raises it by one.
-const OVERLOAD_WINDOW: usize = 32;
+/// The pause after a refusal by a validator that names no alternative.
+const OVERLOAD_PAUSE: Duration = Duration::from_millis(150);
 /// The most expired requests whose outcomes are queried at once.
 const MAX_EXPIRY_QUERY_COUNT: usize = 32;
 const EXPIRY_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -50,7 +53,7 @@ pub(crate) struct Submitter {
     /// The validator that gets new requests. It has a stream.
     current: Option<ValidatorIndex>,
     /// The limit of unanswered requests at the current validator.
-    window: usize,
+    window: Window,
     probes: Probes,
     expiry_queries: Tasks,
     /// At most one status query to the home validator.
@@ -86,7 +89,7 @@ impl Submitter {
             queue: PendingQueue::default(),
             streams: Vec::new(),
             current: None,
-            window: MAX_STREAM_REQUEST_COUNT,
+            window: Window::default(),
             probes: Probes::default(),
             expiry_queries: Tasks::new(),
             home_checks: Tasks::new(),
@@ -189,8 +192,12 @@ impl Submitter {
             Err(Error::Refused { reason, retry_after, alternatives, .. }) => {
                 self.queue.requeue_request(sequence);
                 if self.current == Some(validator) {
-                    if reason == RefusalReason::Overloaded {
-                        self.window = OVERLOAD_WINDOW;
+                    if reason == RefusalReason::Overloaded && alternatives.is_empty() {
+                        if !self.window.record_overload(self.queue.get_sent_count(validator), now) {
+                            return self.router.pause_sending(OVERLOAD_PAUSE, now);
+                        }
+                    } else {
+                        self.window.reset_limit();
                     }
                     self.router.record_refusal(validator, retry_after, alternatives, now);
                     self.leave_current_validator(now);
@@ -224,7 +231,7 @@ impl Submitter {
             let base_timeout = self.reader.pool.identity.config.response_timeout;
             self.probes.record_certificate(now - sent.sent_at, base_timeout, now);
         }
-        self.window = (self.window + 1).min(MAX_STREAM_REQUEST_COUNT);
+        self.window.record_certificate();
         self.queue.complete_request(sequence, outcome);
     }
 
@@ -249,7 +256,7 @@ impl Submitter {
             let chosen = self.current.or_else(|| self.router.choose_validator(|_| true, now));
             let validator = chosen.expect("every validator is eligible");
             let stream_index = self.set_current_validator(validator);
-            while self.queue.get_sent_count(validator) < self.window
+            while self.queue.get_sent_count(validator) < self.window.get_limit()
                 && let Some(message) =
                     self.queue.send_next(Transmission { validator, sent_at: now })
             {

@@ -76,6 +76,10 @@ impl Router {
         self.hints = alternatives;
     }
 
+    pub fn pause_sending(&mut self, duration: Duration, now: Instant) {
+        self.resume_at = self.resume_at.max(now + add_jitter(duration));
+    }
+
     /// Delays sending, exponentially longer while changes of validator follow one another.
     pub fn start_backoff(&mut self, now: Instant) {
         if now > self.resume_at + BACKOFF_RESET_INTERVAL {

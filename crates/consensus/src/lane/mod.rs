@@ -10,6 +10,7 @@ mod ordering;
 mod own_lane;
 mod slots;
 mod verification;
+mod window;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;

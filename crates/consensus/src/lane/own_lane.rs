@@ -3,9 +3,10 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use kiravale_types::{Batch, BatchHeader, BatchId, ChainState, Digest, Incarnation, Mode, Request};
+use kiravale_types::{Batch, BatchHeader, BatchId, ChainState, Digest, Incarnation, Request};
 
-use super::{Lanes, get_window_bytes};
+use super::Lanes;
+use super::window::Window;
 use crate::environment::Environment;
 use crate::{Action, Recipient, RefusalReason};
 
@@ -23,11 +24,7 @@ pub(crate) struct OwnLane {
     last_batch: Option<BatchId>,
     queue: VecDeque<Request>,
     uncommitted: VecDeque<SentBatch>,
-    /// The request bytes in `queue` and `uncommitted`.
-    window_used_bytes: usize,
-    /// Whether the oldest uncommitted batch was too old at the last commit. That measures overload
-    /// and not an outage, during which nothing commits.
-    is_queue_too_long: bool,
+    window: Window,
     last_batch_at: Option<Duration>,
     is_empty_batch_requested: bool,
     empty_batch_at: Duration,
@@ -51,7 +48,7 @@ impl OwnLane {
             Some(RefusalReason::NotReady)
         } else if !env.peers.has_quorum() {
             Some(RefusalReason::NoQuorum)
-        } else if self.get_free_bytes(env) == 0 || self.is_queue_too_long {
+        } else if self.get_free_bytes(env) == 0 {
             Some(RefusalReason::WindowFull)
         } else {
             None
@@ -59,7 +56,12 @@ impl OwnLane {
     }
 
     pub fn get_free_bytes(&self, env: &Environment) -> usize {
-        get_window_bytes(&env.config).saturating_sub(self.window_used_bytes)
+        self.window.get_free_bytes(&env.config)
+    }
+
+    /// Returns whether refused clients of other validators should avoid this one.
+    pub fn is_busy(&self, env: &Environment) -> bool {
+        self.get_refusal(env).is_some() || self.window.is_busy(&env.config)
     }
 
     /// Admits a prefix of `requests`, and refuses the rest.
@@ -70,7 +72,7 @@ impl OwnLane {
             && self.get_free_bytes(env) > 0
             && let Some(request) = requests.next()
         {
-            self.window_used_bytes += request.as_bytes().len();
+            self.window.queued_bytes += request.as_bytes().len();
             self.queue.push_back(request);
         }
         refuse(env, requests.collect(), refusal.unwrap_or(RefusalReason::WindowFull));
@@ -79,7 +81,7 @@ impl OwnLane {
     /// T2: admits evidence even if the window is full, so that overload does not delay a flag.
     pub fn admit_system_entry(&mut self, entry: Request) {
         if self.incarnation.is_some() {
-            self.window_used_bytes += entry.as_bytes().len();
+            self.window.queued_bytes += entry.as_bytes().len();
             self.queue.push_front(entry);
         }
     }
@@ -90,19 +92,12 @@ impl OwnLane {
     }
 
     pub fn handle_commit(&mut self, env: &Environment, state: &ChainState) {
-        while let Some(batch) =
-            self.uncommitted.pop_front_if(|batch| !state.cut.is_below(&batch.id))
-        {
-            self.window_used_bytes -= batch.request_bytes;
-        }
-        let oldest = self.uncommitted.front();
-        // In optimistic mode a longer queue would look like a faulty sequencer (A1). BFT mode is
-        // slower, has no such limit, and must work off the backlog of the switch.
-        let factor = if state.mode == Mode::Bft { 2 } else { 1 };
-        let max_delay = factor
-            * (env.config.parameters.progress_timeout / 2 + 3 * env.peers.get_quorum_round_trip());
-        self.is_queue_too_long =
-            oldest.is_some_and(|batch| batch.sent_at + max_delay < env.get_time());
+        let pop_committed =
+            || self.uncommitted.pop_front_if(|batch| !state.cut.is_below(&batch.id));
+        let committed_bytes =
+            std::iter::from_fn(pop_committed).map(|batch| batch.request_bytes).sum();
+        let sent_at = self.uncommitted.front().map_or(env.get_time(), |batch| batch.sent_at);
+        self.window.handle_commit(env, state.mode, committed_bytes, env.get_time() - sent_at);
     }
 
     /// Signs and sends the batches that are due.
@@ -111,7 +106,9 @@ impl OwnLane {
         let is_empty_batch_due = self.is_empty_batch_requested
             && self.uncommitted.is_empty()
             && env.is_interval_due(&mut self.empty_batch_at, EMPTY_BATCH_INTERVAL);
-        let is_batch_due = !self.queue.is_empty() && env.is_due(self.get_batch_time(env));
+        let is_batch_due = !self.queue.is_empty()
+            && self.window.can_send()
+            && env.is_due(self.get_batch_time(env));
         if !is_batch_due && !is_empty_batch_due {
             return;
         }
@@ -128,7 +125,7 @@ impl OwnLane {
             let batch = self.sign_batch(env, header);
             env.push_action(Action::SendBatch(Recipient::All, batch.clone()));
             lanes.insert_own_batch(env, batch);
-            if self.queue.is_empty() {
+            if self.queue.is_empty() || !self.window.can_send() {
                 break;
             }
         }
@@ -154,6 +151,8 @@ impl OwnLane {
             Batch::sign(header, &requests, env.get_committee().get_ledger_id(), &env.config.key);
         let id = *batch.get_id();
         self.last_batch = Some(id);
+        self.window.queued_bytes -= request_bytes;
+        self.window.sent_bytes += request_bytes;
         self.uncommitted.push_back(SentBatch { id, request_bytes, sent_at: env.get_time() });
         batch
     }

@@ -150,6 +150,10 @@ impl Validator {
                 heartbeat => heartbeat.map(|heartbeat| heartbeat.height).unwrap_or_default(),
             },
             lag: env.peers.get_lag(peer),
+            is_busy: match env.peers.get_heartbeat(peer) {
+                _ if peer == env.config.own_index => self.own_lane.is_busy(env),
+                heartbeat => heartbeat.is_some_and(|heartbeat| heartbeat.is_busy),
+            },
             remaining_observation: switch_policy.observation.get_remaining(env, committed, peer),
             is_flagged: committed.validators[peer.as_usize()].conduct.flag.is_some(),
             required_range: switch_policy.suspicions.get_required_range(peer),

@@ -128,6 +128,7 @@ impl Validator {
             view: summary.view,
             height: chain.get_height(),
             is_voting: voter.is_enabled(),
+            is_busy: self.own_lane.is_busy(env),
             verifier_round_trip_us: env.peers.get_verifier_round_trip_us(env.config.own_index),
             sent_at_us: env.get_time().as_micros() as u64,
             echo_us: env.peers.get_echo_us(peer, env.get_time()),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kiravale_consensus::RefusalReason;
+use kiravale_consensus::{RefusalReason, Status};
 use kiravale_proto::MAX_STREAM_REQUEST_COUNT;
 use kiravale_types::{
     CertifiedHead, CommitCertificate, Position, Request, RequestError, Role, ValidatorIndex,
@@ -167,14 +167,23 @@ impl Session {
         let mut peers: Vec<_> = peers
             .filter(|&(index, _)| index != context.own_index)
             .filter(|(_, peer)| peer.is_alive && peer.lag <= MAX_ALTERNATIVE_LAG)
+            .filter(|(_, peer)| !peer.is_busy || cause != RefusalCause::Overloaded)
             .map(|(index, peer)| (peer.round_trip.unwrap_or(Duration::MAX), index))
             .collect();
+        // If most lanes are busy the whole ledger is, and a change of validator only adds load.
+        if cause == RefusalCause::Overloaded && 2 * (1 + peers.len()) < count_live_peers(&status) {
+            peers.clear();
+        }
         peers.sort_unstable();
         peers.truncate((peers.len() / 2).max(ALTERNATIVE_COUNT));
         let (chosen, _) = peers.partial_shuffle(&mut rand::rng(), ALTERNATIVE_COUNT);
         let alternatives = chosen.iter().map(|&(_, index)| index).collect();
         Outcome::Refused { cause, retry_after: cause.get_retry_delay(), alternatives }
     }
+}
+
+fn count_live_peers(status: &Status) -> usize {
+    status.peers.iter().filter(|peer| peer.is_alive).count()
 }
 
 impl Ticket {
