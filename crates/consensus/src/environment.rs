@@ -172,26 +172,7 @@ impl Environment {
         payload: &impl BorshSerialize,
     ) -> Request {
         let digest = Digest::hash_value("kiravale/epoch-entry/v1", &(kind as u8, epoch));
-        self.sign_system_entry(kind, RequestId::from_digest(&digest), encode(payload).into())
-    }
-
-    pub fn sign_system_entry(
-        &self,
-        kind: EntryKind,
-        request_id: RequestId,
-        payload: Bytes,
-    ) -> Request {
-        let expires_at = Timestamp(u64::MAX);
-        let content = RequestContent {
-            request_id,
-            expires_at,
-            after: None,
-            kind,
-            trade_id: String::new(),
-            payload,
-        };
-        Request::sign(*self.get_committee().get_ledger_id(), &self.config.key, &content)
-            .expect("a system entry fits a payload at the largest validator count")
+        self.config.sign_system_entry(kind, RequestId::from_digest(&digest), encode(payload).into())
     }
 
     /// Returns `is_valid`, and if it is false, records `peer` as faulty.
@@ -227,5 +208,26 @@ impl Environment {
 
     pub fn count_branch(&mut self, name: &'static str) {
         *self.diagnostics.branch_counts.entry(name).or_default() += 1;
+    }
+}
+
+impl Config {
+    pub(crate) fn sign_system_entry(
+        &self,
+        kind: EntryKind,
+        request_id: RequestId,
+        payload: Bytes,
+    ) -> Request {
+        let expires_at = Timestamp(u64::MAX);
+        let content = RequestContent {
+            request_id,
+            expires_at,
+            after: None,
+            kind,
+            trade_id: String::new(),
+            payload,
+        };
+        Request::sign(*self.committee.get_ledger_id(), &self.key, &content)
+            .expect("a system entry fits a payload at the largest validator count")
     }
 }

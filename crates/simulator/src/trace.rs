@@ -156,6 +156,9 @@ fn describe_message(message: &Message) -> Option<String> {
             let body = &signed.body;
             format!("match e{} height {} is_ready={}", body.epoch, body.height, body.is_ready)
         }
+        Message::Evidence(evidence) => {
+            format!("evidence: {:?} {}", evidence.accused, evidence.get_kind())
+        }
         Message::Rejoin(_) => "rejoin request".to_owned(),
         Message::RecoveryQuery { .. } => "recovery query".to_owned(),
         Message::RecoveryAnswer { head, votes, .. } => {

@@ -215,7 +215,7 @@ impl Batch {
     }
 
     /// Iterates over the requests and the bytes of each run.
-    pub(crate) fn iter_runs(&self) -> impl Iterator<Item = (&[Request], &[u8])> {
+    pub fn iter_runs(&self) -> impl Iterator<Item = (&[Request], &[u8])> {
         let start = encode(&(VERSION, self.0.summary.header)).len();
         split_runs(&self.0.requests, &self.0.bytes[start..]).map(|(run, bytes, _)| (run, bytes))
     }

@@ -80,6 +80,15 @@ impl Vote {
 }
 
 impl VoteKind {
+    /// Returns the kind that an honest validator never signs in the same view as this one (B2, B3).
+    pub fn get_excluded_kind(self) -> Option<Self> {
+        match self {
+            Self::Finalize => Some(Self::Nullify),
+            Self::Nullify => Some(Self::Finalize),
+            _ => None,
+        }
+    }
+
     /// Returns how many votes of this kind commit a block (O3, B4), or `None` if no count does.
     pub fn get_commit_threshold(self, committee: &Committee) -> Option<usize> {
         match self {

@@ -8,6 +8,7 @@ mod censor;
 mod context;
 mod delay_below_timeout;
 mod equivocate_lane;
+mod false_accusation;
 mod false_heights;
 mod falsify_handover;
 mod invalid_batches;
@@ -60,6 +61,11 @@ pub enum Behavior {
     RequestSwitches {
         /// Messages per second, at most 1,000.
         rate: f64,
+    },
+    /// Fabricates evidence against honest validators, and replays old evidence.
+    FalseAccusation {
+        /// The validators that it accuses.
+        accused: Vec<ValidatorIndex>,
     },
     /// As [`Behavior::SplitVote`], and also signs every vote that it sees.
     VoteForEverything,
@@ -169,6 +175,9 @@ fn create_strategy(behavior: &Behavior, config: &Config) -> Box<dyn Strategy> {
         }
         Behavior::RequestSwitches { rate } => {
             Box::new(request_switches::RequestSwitches::new(*rate))
+        }
+        Behavior::FalseAccusation { accused } => {
+            Box::new(false_accusation::FalseAccusation::new(accused))
         }
         Behavior::VoteForEverything => Box::<vote_for_everything::VoteForEverything>::default(),
         Behavior::EquivocateLane => Box::<equivocate_lane::EquivocateLane>::default(),

@@ -15,13 +15,14 @@ use std::time::Duration;
 use kiravale_types::encoding::encode;
 use kiravale_types::evidence::{Evidence, InvalidBatch, Offense, Standing};
 use kiravale_types::{
-    Batch, ChainState, Committee, Digest, EntryKind, Epoch, RequestId, ValidatorIndex, ValidatorSet,
+    Batch, ChainState, Committee, Digest, EntryKind, Epoch, Request, RequestId, ValidatorIndex,
+    ValidatorSet,
 };
 
 pub(crate) use self::vote_history::VoteHistory;
 use crate::environment::Environment;
 use crate::lane::{Lanes, OwnLane};
-use crate::{Message, Recipient};
+use crate::{Config, Message, Recipient};
 
 /// How long evidence may stay uncommitted before this validator publishes it, or does so again.
 /// The delay doubles each time, up to the maximum.
@@ -162,13 +163,16 @@ impl EvidencePool {
             {
                 pending.publish_delay = MAX_PUBLISH_DELAY.min(2 * pending.publish_delay);
                 env.send(Recipient::All, Message::Evidence(pending.evidence.clone()));
-                let payload = encode(&pending.evidence);
-                let id = RequestId::from_digest(&Digest::hash_bytes(&payload));
-                let entry = env.sign_system_entry(EntryKind::Evidence, id, payload.into());
-                own_lane.admit_system_entry(entry);
+                own_lane.admit_system_entry(sign_evidence_entry(&env.config, &pending.evidence));
             }
         }
     }
+}
+
+pub(crate) fn sign_evidence_entry(config: &Config, evidence: &Evidence) -> Request {
+    let payload = encode(evidence);
+    let id = RequestId::from_digest(&Digest::hash_bytes(&payload));
+    config.sign_system_entry(EntryKind::Evidence, id, payload.into())
 }
 
 fn is_new(evidence: &Evidence, accused: ValidatorIndex, state: &ChainState, epoch: Epoch) -> bool {

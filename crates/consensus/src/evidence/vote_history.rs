@@ -4,10 +4,11 @@
 //! when one validator has two different signatures in one slot.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use kiravale_types::evidence::{Offense, Statement};
+use kiravale_types::evidence::Offense;
 use kiravale_types::{
-    Committee, Digest, Epoch, Height, Signature, Signed, ValidatorIndex, View, Vote, VoteKind,
+    Digest, Epoch, Height, Signature, Signed, ValidatorIndex, ValidatorSet, View, Vote, VoteKind,
 };
 
 use crate::environment::Environment;
@@ -15,26 +16,34 @@ use crate::{Message, Parameters};
 
 /// How many rounds below the current one are kept.
 const PAST_ROUND_COUNT: u64 = 64;
+/// The messages of one peer cause at most one comparison of signatures per this time, on average.
+const COMPARISON_INTERVAL: Duration = Duration::from_millis(30);
+const MAX_COMPARISON_BURST: u32 = 32;
 
 /// The epoch, round and kind of a vote.
 type Slot = (Epoch, u64, VoteKind);
+/// A validator's epoch, view and committed height.
+type Progress = (Epoch, View, Height);
 
 #[derive(Default)]
 pub(crate) struct VoteHistory {
     /// The first vote of each validator, per slot.
     slots: BTreeMap<Slot, Vec<Option<(Digest, Signature)>>>,
-    /// This validator's epoch, view and committed height. Only votes near them are kept, so that a
-    /// peer cannot displace others.
-    position: (Epoch, View, Height),
+    /// Only votes near this validator's own progress are kept, so a peer cannot displace others.
+    progress: Progress,
+    /// The validators against which more evidence is useless.
+    accused: ValidatorSet,
     /// The number of slots at which the old ones are removed.
     prune_length: usize,
+    /// Per peer, the time up to which its comparisons have used their budget.
+    budget_used_until: BTreeMap<ValidatorIndex, Duration>,
 }
 
 impl VoteHistory {
-    pub fn set_position(&mut self, epoch: Epoch, view: View, height: Height) {
-        self.position = (epoch, view, height);
+    pub fn update_progress(&mut self, progress: Progress, accused: ValidatorSet) {
+        (self.progress, self.accused) = (progress, accused);
         if self.slots.len() >= self.prune_length {
-            self.slots.retain(|&slot, _| is_slot_near(slot, self.position));
+            self.slots.retain(|&slot, _| is_slot_near(slot, progress));
             self.prune_length = self.slots.len() + PAST_ROUND_COUNT as usize;
         }
     }
@@ -46,53 +55,41 @@ impl VoteHistory {
         from: ValidatorIndex,
         message: &Message,
     ) -> Vec<(ValidatorIndex, Offense)> {
-        let single;
+        let single = message.get_vote().map(|vote| (vote.signer, vote.signature));
         let (vote, signatures) = match (message, message.get_vote()) {
             (Message::Certificate(votes), _) => (votes.body, &votes.signatures[..]),
-            (_, Some(vote)) => {
-                single = [(vote.signer, vote.signature)];
-                (vote.body, &single[..])
-            }
+            (_, Some(vote)) => (vote.body, single.as_slice()),
             _ => return Vec::new(),
         };
         let mut offenses = Vec::new();
         let (slot, size) = ((vote.epoch, vote.round, vote.kind), env.get_committee().get_size());
-        if signatures.len() > size || !is_slot_near(slot, self.position) {
+        if signatures.len() > size || !is_slot_near(slot, self.progress) {
             return offenses;
         }
-        let opposite_kind = match vote.kind {
-            VoteKind::Finalize => Some(VoteKind::Nullify),
-            VoteKind::Nullify => Some(VoteKind::Finalize),
-            _ => None,
-        };
-        for kind in opposite_kind.into_iter().chain([vote.kind]) {
-            let known_votes = if kind == vote.kind {
-                self.slots.entry(slot).or_insert_with(|| vec![None; size])
-            } else {
-                let Some(votes) = self.slots.get_mut(&(vote.epoch, vote.round, kind)) else {
-                    continue;
-                };
-                votes
-            };
+        self.slots.entry(slot).or_insert_with(|| vec![None; size]);
+        for kind in vote.kind.get_excluded_kind().into_iter().chain([vote.kind]) {
+            let Some(known_votes) = self.slots.get_mut(&(slot.0, slot.1, kind)) else { continue };
             for &(signer, signature) in signatures {
                 let Some(known) = known_votes.get_mut(signer.as_usize()) else { continue };
-                if let Some((digest, known_signature)) = *known {
-                    let first = Signed {
-                        body: Vote { kind, digest, ..vote },
-                        signer,
-                        signature: known_signature,
-                    };
-                    let second = Signed { body: vote, signer, signature };
-                    match compare_votes(env.get_committee(), first, second) {
-                        Comparison::Consistent => {}
-                        Comparison::Conflict(votes) => {
-                            offenses.push((signer, Offense::ConflictingVotes(*votes)))
-                        }
-                        Comparison::FirstForged => *known = None,
-                        Comparison::SecondForged => {
-                            env.report_faulty(from);
-                            return offenses;
-                        }
+                let second = Signed { body: vote, signer, signature };
+                let first = known.map(|(digest, signature)| Signed {
+                    body: Vote { kind, digest, ..vote },
+                    signer,
+                    signature,
+                });
+                if let Some(first) = first.filter(|first| *first != second)
+                    && !self.accused.contains(signer)
+                    && try_spend_budget(self.budget_used_until.entry(from).or_default(), env)
+                {
+                    if !env.require_valid(from, env.get_committee().verify(&second)) {
+                        return offenses;
+                    } else if !env.get_committee().verify(&first) {
+                        *known = None;
+                    } else if first.body != vote {
+                        offenses.push((
+                            signer,
+                            Offense::ConflictingVotes([first.into(), second.into()]),
+                        ));
                     }
                 }
                 if kind == vote.kind {
@@ -104,32 +101,15 @@ impl VoteHistory {
     }
 }
 
-enum Comparison {
-    Consistent,
-    Conflict(Box<[Statement<Vote>; 2]>),
-    FirstForged,
-    SecondForged,
-}
-
-/// Compares two votes of one signer that conflict unless their bodies are equal.
-fn compare_votes(committee: &Committee, first: Signed<Vote>, second: Signed<Vote>) -> Comparison {
-    if first == second {
-        Comparison::Consistent
-    } else if !committee.verify(&second) {
-        Comparison::SecondForged
-    } else if !committee.verify(&first) {
-        Comparison::FirstForged
-    } else if first.body == second.body {
-        Comparison::Consistent
-    } else {
-        Comparison::Conflict(Box::new([first.into(), second.into()]))
+fn try_spend_budget(used_until: &mut Duration, env: &Environment) -> bool {
+    let is_available = *used_until < env.get_time() + MAX_COMPARISON_BURST * COMPARISON_INTERVAL;
+    if is_available {
+        *used_until = env.get_time().max(*used_until) + COMPARISON_INTERVAL;
     }
+    is_available
 }
 
-fn is_slot_near(
-    (epoch, round, kind): Slot,
-    (own_epoch, view, height): (Epoch, View, Height),
-) -> bool {
+fn is_slot_near((epoch, round, kind): Slot, (own_epoch, view, height): Progress) -> bool {
     let own_round = match kind {
         VoteKind::Accept | VoteKind::Commit => height.0,
         _ if epoch == own_epoch && kind != VoteKind::Abort => view.0,

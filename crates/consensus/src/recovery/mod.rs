@@ -168,7 +168,7 @@ impl Recovery {
             }
         };
         if env.is_interval_due(&mut self.rejoin_at, REJOIN_INTERVAL) {
-            let entry = env.sign_system_entry(EntryKind::Rejoin, nonce, Bytes::new());
+            let entry = env.config.sign_system_entry(EntryKind::Rejoin, nonce, Bytes::new());
             env.send(Recipient::All, Message::Rejoin(entry));
         }
     }

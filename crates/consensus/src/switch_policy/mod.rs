@@ -126,6 +126,7 @@ impl SwitchPolicy {
         let height = checked.map(|(height, _)| height);
         let check = self.own_ledger.finish_check(height, chain.get_committed(), causes);
         let Some(((epoch, started_at), (height, head))) = check.zip(checked) else {
+            env.count_branch("ledger_check_yields_no_match");
             return self.withdraw_own_matches(env);
         };
         let statement = LedgerMatch {
@@ -202,7 +203,9 @@ impl SwitchPolicy {
 
     fn is_seal_permitted(&self, env: &Environment, parent: &ChainState) -> bool {
         let timestamp = env.now.wall.max(parent.header.timestamp);
-        is_min_duration_over(parent, timestamp)
+        // A flag would abort the new epoch at once.
+        self.accused.is_empty()
+            && is_min_duration_over(parent, timestamp)
             && are_matches_sufficient(
                 env.get_committee(),
                 parent,

@@ -123,7 +123,9 @@ impl OwnLedger {
             && env.is_interval_due(&mut self.check_at, CHECK_INTERVAL)
         {
             self.running_check = Some(RunningCheck { epoch, started_at: env.now.wall, causes });
-            env.push_action(Action::CheckLedger { is_full: self.is_reread_required(causes) });
+            let is_full = self.is_reread_required(causes);
+            env.count_branch(if is_full { "ledger_reread" } else { "ledger_check" });
+            env.push_action(Action::CheckLedger { is_full });
         }
     }
 

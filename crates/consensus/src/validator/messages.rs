@@ -16,10 +16,8 @@ impl Validator {
         if let Some(vote) = message.get_vote().filter(|vote| vote.signer == from) {
             self.witness.record_vote(vote);
         }
-        if !env.peers.is_ignored(from) {
-            for (signer, offense) in self.vote_history.inspect_message(env, from, &message) {
-                evidence.insert_offense(env, chain.get_committed(), signer, offense);
-            }
+        for (signer, offense) in self.vote_history.inspect_message(env, from, &message) {
+            evidence.insert_offense(env, chain.get_committed(), signer, offense);
         }
         match message {
             Message::Heartbeat(heartbeat) => self.handle_heartbeat(from, heartbeat),

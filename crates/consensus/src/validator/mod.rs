@@ -204,7 +204,9 @@ impl Validator {
     fn poll_evidence(&mut self) {
         let Context { env, chain, evidence, .. } = &mut self.context;
         let instance = self.instance.get_summary();
-        self.vote_history.set_position(instance.epoch, instance.view, chain.get_height());
+        let accused = evidence.get_accused().union(chain.get_committed().get_flagged());
+        self.vote_history
+            .update_progress((instance.epoch, instance.view, chain.get_height()), accused);
         evidence.poll(env, chain.get_committed(), instance.epoch, &mut self.own_lane);
     }
 

@@ -179,6 +179,7 @@ impl Cluster {
             state.set_paused(false, &mut self.world);
             self.set_disk_faults(node, DiskFaults::default())?;
             self.start_node(node)?;
+            self.repair_ledger(node);
         }
         Ok(())
     }

@@ -2,6 +2,7 @@
 
 mod faults;
 mod scripting;
+mod tampering;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -259,6 +260,7 @@ impl Cluster {
             Task::Run(node, _, job) => self.nodes[node].run_job(job, &mut self.world)?,
             Task::PollClients => {
                 self.clients.poll(&mut self.nodes, &mut self.world);
+                self.run_challenges();
                 let next_poll_at = self.get_now() + clients::POLL_INTERVAL;
                 self.world.scheduler.schedule_at(next_poll_at, Task::PollClients);
             }

@@ -3,6 +3,7 @@
 mod chain;
 mod durability;
 mod entries;
+mod equivocations;
 mod signatures;
 
 use std::collections::HashMap;
@@ -10,13 +11,14 @@ use std::sync::Arc;
 
 use kiravale_consensus::Message;
 use kiravale_types::{
-    BatchId, CertifiedHead, Committee, Epoch, Header, Height, Position, Signed, ValidatorIndex,
-    ValidatorSet, Vote, VoteKind,
+    BatchId, CertifiedHead, ChainState, Committee, Epoch, Header, Height, Position, Signed,
+    ValidatorIndex, ValidatorSet, Vote, VoteKind,
 };
 
 pub(crate) use self::chain::BlockTree;
 pub(crate) use self::durability::{DurableState, LogIndex};
 pub(crate) use self::entries::EntryLog;
+pub(crate) use self::equivocations::SeenOffenses;
 use self::signatures::SignatureLog;
 
 /// A broken safety or liveness property.
@@ -43,6 +45,10 @@ pub enum Violation {
     NotDurable { vote: String, item: String },
     #[error("honest validator {observer} found honest validator {peer} faulty")]
     FalseAccusation { observer: ValidatorIndex, peer: ValidatorIndex },
+    #[error("honest validator {0} is convicted")]
+    FalseConviction(ValidatorIndex),
+    #[error("validator {0} signed Match while it knew of unrepaired damage")]
+    MatchWhileDamaged(ValidatorIndex),
     #[error("validator {0} declared state loss with an intact disk")]
     FalseStateLoss(ValidatorIndex),
     #[error("validator {validator} holds {count} items, expected at most {limit}")]
@@ -119,6 +125,12 @@ impl Invariants {
             self.check_vote(&vote, durable)?;
         }
         self.tree.commit_head(&head.votes.body)
+    }
+
+    /// Checks the state after a committed block.
+    pub(crate) fn check_convictions(&self, state: &ChainState) -> Result<(), Violation> {
+        let honest = state.get_flagged().difference(self.faulty).iter().next();
+        honest.map_or(Ok(()), |validator| Err(Violation::FalseConviction(validator)))
     }
 
     /// D6 assumes that nobody keeps the abort votes of `signer`, or its votes above `slot`.

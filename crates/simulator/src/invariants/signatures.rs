@@ -21,7 +21,7 @@ impl SignatureLog {
         let conflict = match self.votes.insert((signer, kind, epoch, round), digest) {
             Some(earlier) if earlier == digest => return Ok(false),
             Some(earlier) => Some((kind, earlier)),
-            None => get_excluded_kind(kind).and_then(|kind| {
+            None => kind.get_excluded_kind().and_then(|kind| {
                 self.votes.get(&(signer, kind, epoch, round)).map(|&digest| (kind, digest))
             }),
         };
@@ -45,13 +45,5 @@ impl SignatureLog {
             }),
             _ => Ok(()),
         }
-    }
-}
-
-fn get_excluded_kind(kind: VoteKind) -> Option<VoteKind> {
-    match kind {
-        VoteKind::Finalize => Some(VoteKind::Nullify),
-        VoteKind::Nullify => Some(VoteKind::Finalize),
-        _ => None,
     }
 }

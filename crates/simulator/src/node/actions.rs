@@ -50,6 +50,7 @@ impl Node {
                 return Ok(true);
             }
             self.check_action(&action, process, world)?;
+            process.seen_offenses.record_action(&action);
             self.perform_action(action, process, world);
         }
         process.schedule_log_write(&self.disk, world);
@@ -91,6 +92,13 @@ impl Node {
                 if *peer == self.index =>
             {
                 Err(Violation::Contract(format!("validator {peer} sends to itself")))
+            }
+            Action::Send(_, Message::Match(statement))
+                if statement.signer == self.index
+                    && process.is_damage_known
+                    && !invariants.faulty.contains(self.index) =>
+            {
+                Err(Violation::MatchWhileDamaged(self.index))
             }
             Action::Send(_, message) => {
                 self.is_state_lost &=

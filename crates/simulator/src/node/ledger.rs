@@ -108,6 +108,7 @@ impl Ledger {
         for entry in block.iter_entries() {
             invariants.entries.check_entry(entry.position, &entry.request)?;
         }
+        invariants.check_convictions(self.get_chain_state())?;
         self.index.insert_block(&block);
         disk.blocks.push(StoredBlock { block, head });
         Ok(())

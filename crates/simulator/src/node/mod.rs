@@ -30,6 +30,7 @@ pub(crate) struct Node {
     pub(crate) clock_offset_ms: i64,
     /// Whether the disk was replaced and the validator has not voted since.
     pub(crate) is_state_lost: bool,
+    pub(crate) is_serving_false_history: bool,
     pub(crate) crash_trigger: Option<CrashTrigger>,
     behavior: Option<Behavior>,
     start_count: u64,
@@ -59,6 +60,7 @@ impl Node {
             disk,
             clock_offset_ms: 0,
             is_state_lost: false,
+            is_serving_false_history: false,
             crash_trigger: None,
             behavior: None,
             start_count: 0,
@@ -141,6 +143,12 @@ impl Node {
 
     pub(crate) fn get_branch_counts(&self) -> Option<&BranchCounts> {
         Some(&self.process.as_ref()?.validator.get_diagnostics().branch_counts)
+    }
+
+    pub(crate) fn are_seen_offenders_convicted(&self) -> bool {
+        self.process.as_ref().is_none_or(|process| {
+            process.seen_offenses.are_offenders_convicted(process.ledger.get_chain_state())
+        })
     }
 
     pub(crate) fn count_buffered_items(&self) -> usize {

@@ -10,6 +10,7 @@ use rand::RngExt;
 use super::ledger::{Ledger, LedgerOperation};
 use super::log_writer::{LogOperation, LogWriter};
 use super::{Disk, Job, Node};
+use crate::invariants::SeenOffenses;
 use crate::scheduler::Task;
 use crate::trace::describe_event;
 use crate::world::World;
@@ -33,6 +34,9 @@ pub(super) struct Process {
     pub(super) commit_height: Height,
     /// The records since the last rotation or request for one.
     pub(super) record_count: usize,
+    pub(super) seen_offenses: SeenOffenses,
+    /// Whether the core has been told of damage, and not of its repair.
+    pub(super) is_damage_known: bool,
     node: NodeId,
     start_count: u64,
     events: Vec<Event>,
@@ -82,6 +86,8 @@ impl Process {
             has_storage_failed: false,
             commit_height: Height(0),
             record_count: 0,
+            seen_offenses: SeenOffenses::default(),
+            is_damage_known: false,
             node: node.id,
             start_count: node.start_count,
             events: Vec::new(),
@@ -121,6 +127,13 @@ impl Process {
         self.is_poll_requested = false;
         for event in self.events.drain(..) {
             world.record(Some(self.node), || describe_event(&event));
+            self.seen_offenses
+                .record_event(&event, &world.invariants, || self.validator.get_status());
+            match event {
+                Event::DamageFound(_) => self.is_damage_known = true,
+                Event::DamageRepaired => self.is_damage_known = false,
+                _ => {}
+            }
             if let Some(event) = self.adversary.filter_event(event, now) {
                 self.validator.handle_event(event, now);
             }

@@ -15,7 +15,7 @@ type Injector<'a> = fn(&mut Scenario<'a>) -> Result<(), Violation>;
 
 impl<'a> Scenario<'a> {
     pub(super) fn inject_fault(&mut self) -> Result<(), Violation> {
-        let faults: [(&str, u32, Injector<'a>); 14] = [
+        let faults: [(&str, u32, Injector<'a>); 15] = [
             ("fault_crash", 5, Self::crash_nodes),
             ("fault_crash_all", 2, Self::crash_all_nodes),
             ("fault_crash_at_action", 2, Self::crash_at_action),
@@ -26,6 +26,7 @@ impl<'a> Scenario<'a> {
             ("fault_disk", 1, Self::degrade_disks),
             ("fault_empty_disk", 1, Self::erase_disks),
             ("fault_old_disk", 1, Self::restore_backup),
+            ("fault_damage", 1, Self::damage_ledgers),
             ("fault_twins", 2, Self::duplicate_validators),
             ("fault_byzantine", 6, Self::corrupt_validators),
             ("fault_heal_some", 3, Self::heal_some_nodes),
@@ -179,6 +180,14 @@ impl<'a> Scenario<'a> {
         Ok(())
     }
 
+    fn damage_ledgers(&mut self) -> Result<(), Violation> {
+        for node in self.choose_targets() {
+            let start = self.rng.random_range(0..4);
+            self.cluster.report_damage(node, (start..start + 2).into());
+        }
+        Ok(())
+    }
+
     /// Twins: the two instances of each key reach different parts of the cluster.
     fn duplicate_validators(&mut self) -> Result<(), Violation> {
         let originals = self.choose_targets_within_fault_limit();
@@ -233,6 +242,7 @@ impl<'a> Scenario<'a> {
             Behavior::SplitVote,
             Behavior::ProposeEmpty,
             Behavior::FalsifyHandover,
+            Behavior::FalseAccusation { accused: validators.clone() },
             Behavior::Censor { censored_validators: validators },
             Behavior::DelayBelowTimeout { timeout_fraction },
             Behavior::RequestSwitches { rate: 10.0 },

@@ -15,6 +15,8 @@ use crate::{Cluster, Disk, NodeId, Settings, Violation};
 
 /// The promise for a stable network with at most f faults.
 pub const COMMIT_RESUME_TIMEOUT: Duration = Duration::from_secs(5);
+/// The promise for evidence (T2).
+const FLAG_TIMEOUT: Duration = Duration::from_secs(30);
 /// Clients try the validators in turn, and f of them may each cost a request timeout.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(60);
 /// Covers the longest observation window and minimum epoch duration of these settings (S4).
@@ -175,6 +177,11 @@ impl<'a> Scenario<'a> {
         let resume_time = self.cluster.get_now() - started_at;
         self.cluster.record_fault(|| format!("resumed after {resume_time:?}"));
         self.drain_clients()?;
+        self.cluster.run_until(
+            "every offender that the quorum saw is flagged",
+            FLAG_TIMEOUT,
+            |cluster| quorum.iter().all(|&node| cluster.are_seen_offenders_convicted(node)),
+        )?;
         self.cluster.require_equal_ledgers(quorum, COMMIT_RESUME_TIMEOUT)?;
         Ok(resume_time)
     }

@@ -2,6 +2,7 @@
 //! operators of other BFT ledgers have reported. The cluster checks its invariants throughout.
 
 mod bft;
+mod evidence;
 mod field_failures;
 mod forgeries;
 mod handover;

@@ -4,6 +4,7 @@
 //! entry. Lag and silence are never evidence.
 
 mod batches;
+mod fixtures;
 mod reads;
 mod votes;
 

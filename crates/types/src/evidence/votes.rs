@@ -1,18 +1,14 @@
 //! Evidence that consists of votes.
 
 use super::{Evidence, EvidenceError, Statement, require_offense};
-use crate::{Signed, Vote, VoteKind};
+use crate::{Signed, Vote};
 
 /// Returns whether no honest validator signs both votes: they are for one epoch and round, and are
 /// either of one kind with different digests, or finalize and nullify.
 pub fn are_votes_conflicting(first: &Vote, second: &Vote) -> bool {
     first.get_slot() == second.get_slot()
-        && match (first.kind, second.kind) {
-            (VoteKind::Finalize, VoteKind::Nullify) | (VoteKind::Nullify, VoteKind::Finalize) => {
-                true
-            }
-            _ => first.kind == second.kind && first.digest != second.digest,
-        }
+        && (first.kind.get_excluded_kind() == Some(second.kind)
+            || (first.kind == second.kind && first.digest != second.digest))
 }
 
 pub(super) fn verify_conflict(

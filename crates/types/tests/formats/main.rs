@@ -1,6 +1,7 @@
 //! Tests of the formats, through the public API.
 
 mod certificate;
+mod evidence;
 mod frozen;
 mod genesis;
 mod governance;

@@ -1,0 +1,220 @@
+//! What a flag, damage or a failed challenge demands before a seal (S1 to S3, T3, T4).
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kiravale_consensus::{Event, Message};
+use kiravale_simulator::{NodeId, Settings};
+use kiravale_types::evidence::OffenseKind;
+use kiravale_types::status::BlockerReason;
+use kiravale_types::{AbortCause, Epoch, Mode, VoteKind};
+
+use super::{build_blocker, submit_evidence, to_index, wait_for_clearance, wait_for_conviction};
+use crate::script::{Outcome, Script, has_kind, run_optimistic, run_with_settings};
+
+/// Longer than every observation window and minimum duration in these scripts.
+const HOLD_DURATION: Duration = Duration::from_secs(10);
+
+#[test]
+fn liar_stays_flagged_until_it_serves_the_disputed_range_and_rereads_its_ledger() {
+    run_optimistic(|script| {
+        let [a, _, z, _] = script.assign_roles();
+        script.set_serving_false_history(z, true);
+        convict_of_false_response(script, z, 0..1)?;
+        require_bft_mode(script, a, BlockerReason::RangeUnserved, z)?;
+        script.set_serving_false_history(z, false);
+        wait_for_clearance(script, z)?;
+        assert_eq!(script.count_branch("ledger_reread"), 1);
+        Ok(())
+    });
+}
+
+/// T1: no certificate contradicts the receipt, and nobody can serve its positions.
+#[test]
+fn receipt_for_positions_beyond_the_head_flags_its_signer_and_blocks_no_seal() {
+    run_optimistic(|script| {
+        let [a, _, z, _] = script.assign_roles();
+        convict_of_false_response(script, z, 1_000_000..1_000_001)?;
+        assert_eq!(script.read_status(a).peers[z].required_range, None);
+        wait_for_clearance(script, z)
+    });
+}
+
+/// S3: every validator holds a recent Ready of all others when the flag commits. After it, only the
+/// statements of `z` arrive.
+#[test]
+fn ready_statements_from_before_a_flag_permit_no_seal() {
+    run_with_ready_peers(|script, [a, _, z, _]| {
+        drop_matches(script, move |source| source != z);
+        convict_of_double_vote(script, z)?;
+        script.run_for(Duration::from_secs(5))?;
+        assert_eq!(script.read_status(a).epoch, Epoch(0));
+        Ok(())
+    });
+}
+
+/// S3: the reverse. Only the statement of `z` is from before its flag.
+#[test]
+fn match_from_before_its_signers_flag_permits_no_seal() {
+    run_with_ready_peers(|script, [a, _, z, _]| {
+        drop_matches(script, move |source| source == z);
+        convict_of_double_vote(script, z)?;
+        script.run_for(Duration::from_secs(5))?;
+        assert_eq!(script.read_status(a).blockers, [build_blocker(BlockerReason::MatchMissing, z)]);
+        Ok(())
+    });
+}
+
+#[test]
+fn damage_aborts_optimistic_mode_until_it_is_repaired_served_and_reread() {
+    run_optimistic(|script| {
+        let [a, b, _, _] = script.assign_roles();
+        script.report_damage(a, (0..1).into());
+        require_bft_mode(script, b, BlockerReason::Damaged, a)?;
+        assert_eq!(script.read_status(b).last_abort, Some(AbortCause::FaultReport(to_index(a))));
+        script.set_serving_false_history(a, true);
+        script.repair_ledger(a);
+        require_bft_mode(script, b, BlockerReason::RangeUnserved, a)?;
+        script.set_serving_false_history(a, false);
+        script.wait_for_optimistic_mode()?;
+        assert_eq!(script.count_branch("ledger_reread"), 1);
+        script.run_for(HOLD_DURATION)?;
+        let status = script.read_status(b);
+        assert_eq!((status.epoch, status.convictions.len()), (Epoch(3), 0));
+        Ok(())
+    });
+}
+
+/// S1: the files of `a` are edited while it runs, after checks that passed. Nothing but the check
+/// finds the edit, and nothing but a later check finds that it is undone.
+#[test]
+fn validator_whose_files_are_edited_while_it_runs_signs_no_match_from_memory() {
+    run_optimistic(|script| {
+        let [a, b, _, z] = script.assign_roles();
+        script.set_ledger_damaged(a, true);
+        script.inject_abort(z);
+        require_bft_mode(script, a, BlockerReason::CheckFailed, a)?;
+        require_bft_mode(script, b, BlockerReason::MatchMissing, a)?;
+        script.set_ledger_damaged(a, false);
+        script.wait_for_optimistic_mode()
+    });
+}
+
+/// T3: every proposer holds a Match of `a` from before the damage. A seal would be aborted at once.
+#[test]
+fn damage_withdraws_an_earlier_match() {
+    run_with_ready_peers(|script, [a, b, _, _]| {
+        script.report_damage(a, (0..0).into());
+        script.run_for_ms(100)?;
+        drop_matches(script, |_| true);
+        require_bft_mode(script, b, BlockerReason::Damaged, a)?;
+        assert_eq!(script.read_status(b).epoch, Epoch(0));
+        Ok(())
+    });
+}
+
+/// S1: the check passes, but the damage was found after it had read that part.
+#[test]
+fn check_that_was_running_when_damage_was_found_yields_no_match() {
+    let slow_down =
+        |settings: &mut Settings| settings.max_compute_latency = Duration::from_millis(50);
+    run_with_settings(4, slow_down, |script| {
+        script.drop_packets(|packet| has_kind(packet, VoteKind::Propose));
+        script.run_for(Duration::from_secs(1))?;
+        let check_count = script.count_branch("ledger_check");
+        script.wait_until("a check starts", |script| {
+            script.count_branch("ledger_check") > check_count
+        })?;
+        for node in script.iter_nodes() {
+            script.push_event(node, Event::DamageFound((0..0).into()));
+        }
+        script.run_for(HOLD_DURATION)?;
+        assert!(script.count_branch("ledger_check_yields_no_match") > 0);
+        Ok(())
+    });
+}
+
+/// T4: two validators see the failure, so fewer than q are Ready. No evidence exists.
+#[test]
+fn failed_challenge_blocks_ready_and_flags_nobody() {
+    run_optimistic(|script| {
+        let [a, b, z, c] = script.assign_roles();
+        script.set_serving_false_history(z, true);
+        for node in [a, b] {
+            let (peer, range) = (to_index(z), (0..1).into());
+            script.push_event(node, Event::ChallengeFinished { peer, range, is_passed: false });
+        }
+        script.run_for(HOLD_DURATION)?;
+        assert_eq!(script.read_status(c).epoch, Epoch(1));
+        script.inject_abort(z);
+        require_bft_mode(script, a, BlockerReason::RangeUnserved, z)?;
+        script.set_serving_false_history(z, false);
+        script.wait_for_optimistic_mode()?;
+        assert!(script.read_status(c).convictions.is_empty());
+        Ok(())
+    });
+}
+
+/// Drops the statements of the nodes that are `is_muted`, and the seals that are already proposed.
+fn drop_matches(script: &mut Script, is_muted: impl Fn(NodeId) -> bool + 'static) {
+    let view = script.iter_nodes().map(|node| script.read_status(node).view.0).max().unwrap();
+    script.drop_packets(move |packet| match packet.get_message() {
+        Some(Message::Match(_)) => is_muted(packet.source),
+        Some(Message::BftProposal(proposal)) => proposal.vote.body.round <= view,
+        _ => false,
+    });
+}
+
+/// Runs `script` in epoch 0, once a seal is permitted, and while all proposals are lost.
+fn run_with_ready_peers(script: impl Fn(&mut Script, [NodeId; 4]) -> Outcome) {
+    run_with_settings(
+        4,
+        |_| {},
+        |cluster| {
+            let roles = cluster.assign_roles();
+            cluster.drop_packets(|packet| has_kind(packet, VoteKind::Propose));
+            cluster.wait_until("a seal is permitted", |cluster| {
+                cluster.iter_nodes().all(|node| cluster.read_status(node).blockers.is_empty())
+            })?;
+            script(cluster, roles)
+        },
+    );
+}
+
+fn convict_of_double_vote(script: &mut Script, accused: NodeId) -> Outcome {
+    let evidence = script.get_consortium().sign_conflicting_votes(to_index(accused), Epoch(0));
+    script
+        .list_nodes()
+        .into_iter()
+        .for_each(|node| submit_evidence(script, node, accused, evidence.clone()));
+    script.wait_until("z is flagged", |script| {
+        script.iter_nodes().all(|node| script.read_status(node).peers[accused].is_flagged)
+    })
+}
+
+fn convict_of_false_response(
+    script: &mut Script,
+    accused: NodeId,
+    positions: Range<u64>,
+) -> Outcome {
+    let consortium = script.get_consortium();
+    let head = Arc::new(consortium.certify_header(script.read_state(accused).header));
+    let evidence = consortium.sign_false_response(to_index(accused), head, positions);
+    submit_evidence(script, (accused + 1) % 4, accused, evidence);
+    wait_for_conviction(script, accused, OffenseKind::FalseResponse)
+}
+
+/// Requires that BFT mode lasts and commits, and that `observer` gives `reason` about `culprit`.
+fn require_bft_mode(
+    script: &mut Script,
+    observer: NodeId,
+    reason: BlockerReason,
+    culprit: NodeId,
+) -> Outcome {
+    script.run_for(HOLD_DURATION)?;
+    script.require_progress(&script.list_nodes())?;
+    let status = script.read_status(observer);
+    assert_eq!((status.mode, status.blockers), (Mode::Bft, vec![build_blocker(reason, culprit)]));
+    Ok(())
+}
