@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Instant;
 
 use kiravale_consensus::{Event, Message, Status};
 use kiravale_types::evidence::Evidence;
@@ -22,6 +23,8 @@ pub struct CoreHandle {
 /// An event that waits for the core.
 pub(crate) struct QueuedEvent {
     pub event: Event,
+    /// For a heartbeat, which does not wake an idle core, its arrival.
+    pub deferred_at: Option<Instant>,
     /// For an event from a peer, its share of that peer's input limit.
     pub _permit: Option<OwnedSemaphorePermit>,
 }
@@ -79,7 +82,10 @@ impl CoreHandle {
                 | Event::Synced(_)
                 | Event::Message(_, Message::OptimisticProposal(_) | Message::BftProposal(_))
         );
-        self.inbox.push(QueuedEvent { event, _permit: permit });
+        let deferred_at =
+            matches!(event, Event::Message(_, Message::Heartbeat(_))).then(Instant::now);
+        let queued = QueuedEvent { event, deferred_at, _permit: permit };
+        self.inbox.extend([queued], deferred_at.is_none());
         if is_critical {
             self.inbox.interrupt_pause();
         }

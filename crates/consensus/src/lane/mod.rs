@@ -46,7 +46,7 @@ pub(crate) struct Lanes {
     sequencer: Option<ValidatorIndex>,
     /// The sequencer or leader verifies and fetches every batch at once, because all others wait
     /// for it.
-    is_leader: bool,
+    leader: Option<ValidatorIndex>,
     /// While this validator is far behind, most batches commit before it needs them.
     is_catching_up: bool,
 }
@@ -67,7 +67,7 @@ impl Lanes {
             reannounce_at: Duration::ZERO,
             verification_deadlines: BTreeSet::new(),
             sequencer: None,
-            is_leader: false,
+            leader: None,
             is_catching_up: false,
         }
     }
@@ -78,7 +78,7 @@ impl Lanes {
         instance: InstanceSummary,
         is_catching_up: bool,
     ) {
-        self.is_leader = instance.leader == Some(env.config.own_index);
+        self.leader = instance.leader;
         match instance.mode {
             Mode::Optimistic { sequencer } => self.sequencer = Some(sequencer),
             Mode::Bft if self.sequencer.take().is_some() => {
@@ -260,7 +260,11 @@ impl Lanes {
 
     /// Returns how long to wait for an announced batch that no block needs yet.
     fn get_fetch_delay(&self, env: &Environment) -> Duration {
-        env.peers.get_pacing_interval() * if self.is_leader { 1 } else { 6 }
+        env.peers.get_pacing_interval() * if self.is_leader(env) { 1 } else { 6 }
+    }
+
+    fn is_leader(&self, env: &Environment) -> bool {
+        self.leader == Some(env.config.own_index)
     }
 
     fn get_slot(&self, id: &BatchId) -> Option<&Slot> {

@@ -7,7 +7,6 @@ use kiravale_types::{Batch, BatchId, ChainState, Cut, Digest, ValidatorIndex, Va
 
 use super::Lanes;
 use super::slots::{Lane, PendingTip, Slot, Validity};
-use super::verification::compute_needed_deadline;
 use crate::FetchItem;
 use crate::environment::Environment;
 use crate::readiness::{NotReady, Readiness};
@@ -175,6 +174,7 @@ impl Lanes {
     /// Shortens the wait for every unordered batch up to `tip`, all at once: parent digests alone
     /// would reveal the missing ones one round trip at a time.
     fn expedite_batches(&mut self, env: &mut Environment, tip: &BatchId, holders: ValidatorSet) {
+        let verify_at = self.compute_needed_deadline(env);
         let lane = &mut self.lanes[tip.owner.as_usize()];
         for (id, slot) in
             lane.slots.range_mut(..=tip).rev().take_while(|(_, slot)| !slot.is_ordered)
@@ -185,7 +185,7 @@ impl Lanes {
                 && slot.validity == Validity::Unknown
                 && !std::mem::replace(&mut slot.is_needed, true)
             {
-                self.verification_deadlines.insert((compute_needed_deadline(env), *id));
+                self.verification_deadlines.insert((verify_at, *id));
             }
         }
     }

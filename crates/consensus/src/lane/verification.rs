@@ -18,12 +18,12 @@ impl Lanes {
         if self.is_catching_up {
             return;
         }
-        if self.is_leader {
+        if self.is_leader(env) {
             self.verify_locally(env, id, true);
         } else if is_designated_verifier(env) {
             self.verify_locally(env, id, false);
         } else if self.lanes[id.owner.as_usize()].is_needed(id) {
-            self.verification_deadlines.insert((compute_needed_deadline(env), *id));
+            self.verification_deadlines.insert((self.compute_needed_deadline(env), *id));
         }
     }
 
@@ -43,17 +43,22 @@ impl Lanes {
         }
     }
 
+    /// Returns when to verify a batch that a block needs. Waiting for statements trades latency for
+    /// processor time. That pays while the processors are saturated, and it is free near the leader,
+    /// where a vote is ready well before a quorum's.
+    pub(super) fn compute_needed_deadline(&self, env: &Environment) -> Duration {
+        let peers = &env.peers;
+        let slack = self.leader.map_or(Duration::ZERO, |leader| {
+            (peers.get_quorum_round_trip() / 2).saturating_sub(peers.get_round_trip(leader)) / 2
+        });
+        env.get_time() + slack + 2 * peers.get_queueing_margin()
+    }
+
     fn verify_locally(&mut self, env: &mut Environment, id: &BatchId, is_urgent: bool) {
         if let Some(batch) = self.lanes[id.owner.as_usize()].start_verification(id) {
             env.push_action(Action::VerifyBatch { batch, is_urgent });
         }
     }
-}
-
-/// Returns when to verify a batch that a block needs. Waiting for statements trades latency for
-/// processor time, which pays only while the processors are saturated.
-pub(super) fn compute_needed_deadline(env: &Environment) -> Duration {
-    env.get_time() + 2 * env.peers.get_queueing_margin()
 }
 
 /// The verifiers are the healthy validators of the densest region, whose statements reach the others

@@ -7,9 +7,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use kiravale_consensus::{
-    Action, Config, Event, Now, Recipient, RecoveredState, Status, Validator,
-};
+use kiravale_consensus::{Action, Config, Now, Recipient, RecoveredState, Status, Validator};
 use kiravale_network::{Channel, Transport};
 use kiravale_types::Timestamp;
 use kiravale_types::encoding::encode;
@@ -19,7 +17,7 @@ use super::ledger_thread::{LedgerCommand, LedgerQueue};
 use super::log_thread::{LogCommand, LogQueue};
 use crate::api::Api;
 use crate::catch_up::CatchUpGoal;
-use crate::core_handle::CoreHandle;
+use crate::core_handle::{CoreHandle, QueuedEvent};
 #[cfg(feature = "fault-injection")]
 use crate::faults::CoreFaults;
 use crate::verification::VerificationPool;
@@ -70,12 +68,13 @@ impl CoreThread {
     /// Runs rounds until the inbox of `handle` is closed.
     pub fn run(mut self, handle: &CoreHandle, dispatcher: Dispatcher) {
         let mut deadline = Some(self.clock_origin);
+        let mut idle_since = self.clock_origin;
         while let Some(events) = handle.inbox.take_all(deadline) {
             let started_at = Instant::now();
             if dispatcher.log_queue.take_rotation_request() {
                 self.validator.request_log_rotation();
             }
-            let (actions, status) = self.run_round(events.into_iter().map(|queued| queued.event));
+            let (actions, status) = self.run_round(events, idle_since);
             if handle.inbox.is_closed() {
                 return;
             }
@@ -86,18 +85,28 @@ impl CoreThread {
             while dispatcher.log_queue.is_full() && !handle.inbox.is_closed() {
                 thread::sleep(ROUND_INTERVAL);
             }
+            idle_since = Instant::now();
             deadline = self.clock_origin.checked_add(self.get_deadline());
         }
     }
 
-    fn run_round(&mut self, events: impl Iterator<Item = Event>) -> (Vec<Action>, Status) {
+    /// The core has waited for `events` since `idle_since`.
+    fn run_round(
+        &mut self,
+        events: Vec<QueuedEvent>,
+        idle_since: Instant,
+    ) -> (Vec<Action>, Status) {
         #[cfg(feature = "fault-injection")]
         self.faults.reload_settings();
         let now = self.read_clocks();
-        #[cfg(feature = "fault-injection")]
-        let events = events.filter_map(|event| self.faults.adversary.filter_event(event, now));
-        for event in events {
-            self.validator.handle_event(event, now);
+        let mut monotonic = idle_since - self.clock_origin;
+        for QueuedEvent { event, deferred_at, .. } in events {
+            // Round trips include the wait for a busy core, but not that for an idle one.
+            let arrival = deferred_at.map_or(now.monotonic, |time| time - self.clock_origin);
+            monotonic = monotonic.max(arrival);
+            #[cfg(feature = "fault-injection")]
+            let Some(event) = self.faults.adversary.filter_event(event, now) else { continue };
+            self.validator.handle_event(event, Now { monotonic, ..now });
         }
         let actions = self.validator.poll_actions(now);
         let status = self.validator.get_status();

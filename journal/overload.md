@@ -1,0 +1,37 @@
+# Overload without a switch
+
+## Problem
+
+`saturation.toml` peaked at 72,000 tx/s, switched to BFT mode at 120,000 offered, and fell to 16,800 at
+240,000. One run filled 97 GB of tmpfs and was killed: each vote log held 1 GB.
+
+The cause was depth. Each lane could hold 16 MiB, which is 680,000 requests in all and 7 s of work, and
+every validator kept each of those bytes in memory and in its log. The only signal was a flag, "the oldest
+batch was too old at the last commit", which admitted everything or nothing. Refused clients then opened
+connections to other validators, which were just as full.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Longer A1 timeouts under congestion | Already there, and not enough: the queue grew faster than the timeouts. |
+| A smaller fixed window | It must hold 2.4 MB for the busiest lane of `peak.toml`, and the backlog of a switch. 31 such lanes are still seconds of work on a small machine. |
+| Refuse sooner | On paper: a refusal costs the client and the API thread as much as an admission, so a short stall at normal load would start a storm. |
+| **Limit what a lane sends by its commit delay, and queue at the ingress** | Chosen. A request that waits at its ingress costs memory once and does not look like a slow sequencer. |
+
+Clients needed a matching change. Heartbeats now say whether a lane is more than half full. A hint names
+only lanes that are not, and none if most are. On a hint with no alternative the SDK stays and halves its
+window, like TCP.
+
+## Result
+
+One run each of a shortened `saturation.toml` (2 s at 40,000, 4 s at 100,000, 4 s at 200,000, 4 s at
+10,000), on 32 shared hardware threads. The two changes were not measured apart.
+
+| Offered, tx/s | Goodput, tx/s | Switches | Largest RSS |
+|---|---|---|---|
+| 100,000 | 78,000 (98,000 in the last second) | 0 | 333 MB |
+| 200,000 | 97,000 | 0 | 410 MB |
+| 10,000, with the backlog | 127,000 | 0 | 452 MB |
+
+Goodput is higher while the backlog drains, because the generator then spends less on new requests.
