@@ -139,10 +139,11 @@ fn refuses_an_unsupported_fault_before_it_starts() {
         target = ["random:1"]
         duration_s = 1
         behavior = "split_view"
+        affected_auditor_count = 3
     "#;
     let output = run_bench(directory.path(), faults, &[]);
     assert!(!output.status.success());
     let message = String::from_utf8_lossy(&output.stderr);
-    assert!(message.contains("behavior split_view is not supported"), "{message}");
+    assert!(message.contains("affected_auditor_count is 3, but auditors.count is"), "{message}");
     assert!(!directory.path().join("logs").exists());
 }

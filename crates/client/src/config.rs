@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{self, BoxFuture};
+use kiravale_types::evidence::Evidence;
 use kiravale_types::receipt::SignedReceipt;
 use kiravale_types::{PublicKey, SecretKey, Signature, ValidatorIndex};
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -28,6 +29,8 @@ pub struct ClientConfig {
     pub max_pending_requests: usize,
     /// Opens the byte streams below TLS.
     pub connector: Arc<dyn Connector>,
+    /// Whether the evidence of a false response goes to several validators (T2).
+    pub submits_evidence: bool,
     /// Sees what validators sign for reads.
     pub read_observer: Option<Arc<dyn ReadObserver>>,
 }
@@ -36,6 +39,9 @@ pub struct ClientConfig {
 pub trait ReadObserver: Send + Sync {
     /// Receives each receipt whose signature matches its response, be it true or false (T1).
     fn observe_receipt(&self, _receipt: &SignedReceipt) {}
+
+    /// Receives the evidence of each false response of `validator`, before it is submitted.
+    fn observe_evidence(&self, _validator: ValidatorIndex, _evidence: &Arc<Evidence>) {}
 }
 
 /// An Ed25519 key, which may be held by a hardware module or a remote service.
@@ -73,6 +79,7 @@ impl Default for ClientConfig {
             response_timeout: Duration::from_millis(1200),
             max_pending_requests: 65_536,
             connector: Arc::new(TcpConnector),
+            submits_evidence: true,
             read_observer: None,
         }
     }

@@ -18,7 +18,9 @@ mod queue;
 mod reconstruction;
 mod verification;
 
-pub use config::NodeConfig;
+#[cfg(feature = "fault-injection")]
+pub use api::FalseHistorySettings;
+pub use config::{NodeConfig, ReadLimits};
 pub use core_handle::CoreHandle;
 pub use data_directory::{DataDirectory, init_data_directory};
 #[cfg(feature = "fault-injection")]

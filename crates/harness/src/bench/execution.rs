@@ -15,7 +15,7 @@ use crate::cluster::{LocalCluster, ModeKind};
 use crate::faults::{Environment, FaultLog, FaultSetup, run_faults};
 use crate::history::{History, ModeSwitch, Recorder};
 use crate::load::{
-    AuditorProgress, LoadGenerator, LoadSetup, Participant, Schedule, TailAuditors,
+    AuditorGroup, AuditorProgress, LoadGenerator, LoadSetup, Participant, Schedule,
     assign_auditor_validators, rank_members,
 };
 use crate::report::{ResourceSampler, ResourceSeries};
@@ -84,7 +84,7 @@ pub(super) async fn execute_workload(
             .await;
         Ok(())
     };
-    let auditors = TailAuditors::start(consortium, &auditors, &recorder, Position(0))?;
+    let auditors = AuditorGroup::start(workload, consortium, &auditors, &recorder, Position(0))?;
     let generator = LoadGenerator::start(workload, schedule, load_setup, wait_for_mode).await?;
     let start = generator.get_start();
     recorder.update_history(|history| history.started_at = recorder.convert_instant(start));

@@ -6,35 +6,50 @@ use kiravale_types::{Digest, RequestKey};
 
 use super::reference::{IndexedEntry, ReferenceLedger};
 use super::verdict::{ViolationLog, report_violation};
-use crate::history::{History, Purpose, Time};
+use crate::history::{History, LatestHeadRead, Purpose, Time};
 
 /// The committed length of the ledger as one process knew it, as a step function of its clock.
 /// Both the times and the entry counts increase.
 struct KnownLength(Vec<(Time, u64)>);
 
-/// Checks linearizability, dependents and `after`.
+/// Checks the linearizability of writes and of head reads, dependents and `after`.
 ///
 /// An entry violates linearizability if some process knew that its position was taken before
 /// *every* submission of it began. A certificate reveals the whole length of its head, so this
 /// includes "certified before another was first sent implies the lower position".
 pub fn check_order(histories: &[History], reference: &ReferenceLedger, log: &mut ViolationLog) {
     let known_lengths: Vec<_> = histories.iter().map(KnownLength::new).collect();
+    let get_known_length = |history_index: usize, time: Time| {
+        let lengths = known_lengths.iter().enumerate().map(|(observer_index, known_length)| {
+            let clock_error =
+                histories[history_index].clock_error + histories[observer_index].clock_error;
+            let margin =
+                if observer_index == history_index { Default::default() } else { clock_error };
+            known_length.get_length_before(time.saturating_sub(margin))
+        });
+        lengths.max().unwrap_or(0)
+    };
     let entries = reference.get_entries();
     let mut lowest_positions: Vec<Option<u64>> = vec![None; entries.len()];
     for (history_index, history) in histories.iter().enumerate() {
+        for &LatestHeadRead { auditor, started_at, entry_count, .. } in &history.latest_heads {
+            let length = get_known_length(history_index, started_at);
+            if entry_count < length {
+                report_violation!(
+                    log,
+                    LinearizableRead,
+                    "auditor {auditor} read a head of {entry_count} entries, but {length} entries \
+                     were certified before the read began"
+                );
+            }
+        }
         for submission in &history.submissions {
             let index =
                 submission.request.and_then(|request| reference.find_content_index(&request));
             let Some(index) = index.filter(|_| submission.purpose != Purpose::Invalid) else {
                 continue;
             };
-            let lengths = known_lengths.iter().enumerate().map(|(observer_index, known_length)| {
-                let clock_error = history.clock_error + histories[observer_index].clock_error;
-                let margin =
-                    if observer_index == history_index { Default::default() } else { clock_error };
-                known_length.get_length_before(submission.sent_at.saturating_sub(margin))
-            });
-            let length = lengths.max().unwrap_or(0);
+            let length = get_known_length(history_index, submission.sent_at);
             let lowest_position = lowest_positions[index].get_or_insert(length);
             *lowest_position = length.min(*lowest_position);
             if let Purpose::Dependent(prerequisite) = &submission.purpose {
@@ -95,7 +110,8 @@ impl KnownLength {
             .reads
             .iter()
             .map(|read| (read.completed_at, read.start.0.saturating_add(read.entry_count)));
-        let mut steps: Vec<_> = head_steps.chain(read_steps).collect();
+        let latest_steps = history.latest_heads.iter().map(|it| (it.completed_at, it.entry_count));
+        let mut steps: Vec<_> = head_steps.chain(read_steps).chain(latest_steps).collect();
         steps.sort_unstable();
         steps.dedup_by(|step, previous_step| step.1 <= previous_step.1);
         Self(steps)

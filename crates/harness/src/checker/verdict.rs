@@ -34,6 +34,8 @@ pub enum Promise {
     CertifiedPosition,
     /// A request first sent after a head was observed is above that head.
     Linearizability,
+    /// A linearizable read returns a head that covers every head observed before it began (T5).
+    LinearizableRead,
     /// A dependent request, and one with `after`, follows its prerequisite.
     DependencyOrder,
     /// A key is recorded once, and every retry returns its original position (R2).

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, bail, ensure};
 
-use crate::workload::{AuditorMode, BehaviorName, Fault, FaultKind, Workload};
+use crate::workload::{BehaviorName, Fault, FaultKind, Workload};
 
 /// The most that [`kiravale_consensus::Behavior::RequestSwitches`] sends.
 const MAX_SWITCH_REQUEST_RATE: f64 = 1000.0;
@@ -10,19 +10,13 @@ const MAX_SWITCH_REQUEST_RATE: f64 = 1000.0;
 /// Fails with the first key or fault of `workload` that cannot be honored.
 pub fn check_support(workload: &Workload) -> Result<()> {
     ensure!(workload.preload_bytes == 0, "preload_bytes is not supported");
-    let auditors = &workload.auditors;
-    ensure!(
-        auditors.count == 0 || auditors.mode == AuditorMode::Tail,
-        "auditors.mode {:?} is not supported, only \"tail\" is",
-        format!("{:?}", auditors.mode).to_lowercase()
-    );
     for (index, fault) in workload.faults.iter().enumerate() {
-        check_fault(fault).with_context(|| format!("fault[{index}]"))?;
+        check_fault(fault, workload).with_context(|| format!("fault[{index}]"))?;
     }
     Ok(())
 }
 
-fn check_fault(fault: &Fault) -> Result<()> {
+fn check_fault(fault: &Fault, workload: &Workload) -> Result<()> {
     match &fault.kind {
         FaultKind::EditHistory { .. } => bail!("kind edit_history is not supported"),
         FaultKind::OldDisk { .. } => ensure!(
@@ -30,11 +24,16 @@ fn check_fault(fault: &Fault) -> Result<()> {
             "repeat_count is not supported for old_disk; write one table per injection"
         ),
         FaultKind::Byzantine(keys) => {
-            use BehaviorName::{FalseAccusation, ServeFalseHistory, SplitView};
             let behavior = keys.behavior;
             ensure!(
-                !matches!(behavior, SplitView | ServeFalseHistory | FalseAccusation),
+                behavior != BehaviorName::FalseAccusation,
                 "behavior {behavior} is not supported"
+            );
+            let (affected, count) =
+                (keys.affected_auditor_count.unwrap_or(1), workload.auditors.count);
+            ensure!(
+                behavior != BehaviorName::SplitView || affected <= count,
+                "affected_auditor_count is {affected}, but auditors.count is {count}"
             );
             keys.check_unused_keys()?;
             let rate = keys.rate.unwrap_or_default().0;

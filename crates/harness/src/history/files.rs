@@ -24,6 +24,8 @@ const GENESIS_FILE: &str = "genesis.json";
 const SUBMISSIONS_FILE: &str = "submissions.jsonl";
 const HEADS_FILE: &str = "heads.jsonl";
 const READS_FILE: &str = "reads.jsonl";
+const LATEST_HEADS_FILE: &str = "latest_heads.jsonl";
+const RECEIPTS_FILE: &str = "receipts.jsonl";
 const LEDGERS_FILE: &str = "ledgers.jsonl";
 
 #[derive(Serialize, Deserialize)]
@@ -73,6 +75,8 @@ impl History {
         write_json_lines(&directory.join(SUBMISSIONS_FILE), self.submissions.iter().map(Ok))?;
         write_json_lines(&directory.join(HEADS_FILE), self.heads.iter().map(Ok))?;
         write_json_lines(&directory.join(READS_FILE), self.reads.iter().map(Ok))?;
+        write_json_lines(&directory.join(LATEST_HEADS_FILE), self.latest_heads.iter().map(Ok))?;
+        write_json_lines(&directory.join(RECEIPTS_FILE), self.receipts.iter().map(Ok))?;
         write_ledgers(self, directory)?;
         let manifest = Manifest {
             version: VERSION,
@@ -126,6 +130,8 @@ fn read_history(directory: &Path) -> anyhow::Result<History> {
         submissions: read_records(&directory.join(SUBMISSIONS_FILE))?,
         heads: read_records(&directory.join(HEADS_FILE))?,
         reads: read_records(&directory.join(READS_FILE))?,
+        latest_heads: read_records(&directory.join(LATEST_HEADS_FILE))?,
+        receipts: read_records(&directory.join(RECEIPTS_FILE))?,
         faults: manifest.faults,
         mode_switches: manifest.mode_switches,
         divergent_responses: manifest.divergent_responses,

@@ -21,9 +21,9 @@ pub use files::read_histories;
 pub use ledger_log::{BlockSource, LedgerLog, LoggedBlock};
 pub use recorder::{PendingSubmission, Recorder};
 pub use records::{
-    AuditorRead, DivergentResponse, FaultClass, FaultInterval, Flag, Inclusion, ModeSwitch,
-    Outcome, Purpose, RawCertificate, RawSubmission, RequestSummary, Submission, Time,
-    combine_checksums, compute_entry_checksum,
+    AuditorRead, AuditorReceipt, DivergentResponse, FaultClass, FaultInterval, Flag, Inclusion,
+    LatestHeadRead, ModeSwitch, Outcome, Purpose, RawCertificate, RawSubmission, RequestSummary,
+    Submission, Time, combine_checksums, compute_entry_checksum,
 };
 
 /// The observations of one process, all on one clock.
@@ -45,6 +45,10 @@ pub struct History {
     pub heads: Vec<Arc<CertifiedHead>>,
     /// What auditors accepted.
     pub reads: Vec<AuditorRead>,
+    /// Their linearizable reads.
+    pub latest_heads: Vec<LatestHeadRead>,
+    /// Their receipts, if raw bytes are kept.
+    pub receipts: Vec<AuditorReceipt>,
     /// The injected faults.
     pub faults: Vec<FaultInterval>,
     /// The observed mode switches.
@@ -69,6 +73,8 @@ impl History {
             submissions: Vec::new(),
             heads: Vec::new(),
             reads: Vec::new(),
+            latest_heads: Vec::new(),
+            receipts: Vec::new(),
             faults: Vec::new(),
             mode_switches: Vec::new(),
             divergent_responses: Vec::new(),

@@ -4,12 +4,14 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
+use kiravale_types::receipt::SignedReceipt;
 use kiravale_types::{CertifiedHead, CommitCertificate, Digest, Entry, Genesis, Request};
 use parking_lot::Mutex;
 
 use super::{
-    AuditorRead, History, Inclusion, Outcome, Purpose, RawCertificate, RawSubmission,
-    RequestSummary, Submission, Time, combine_checksums, compute_entry_checksum,
+    AuditorRead, AuditorReceipt, History, Inclusion, LatestHeadRead, Outcome, Purpose,
+    RawCertificate, RawSubmission, RequestSummary, Submission, Time, combine_checksums,
+    compute_entry_checksum,
 };
 
 /// Submissions are stored in chunks, so that no recording thread waits for a large reallocation.
@@ -93,6 +95,32 @@ impl Recorder {
             head: head.map(|head| self.record_head(head)),
         };
         self.update_history(|history| history.reads.push(read));
+    }
+
+    /// Records that a linearizable read, which `auditor` began at `started_at`, returned `head`.
+    pub fn record_latest_head(
+        &self,
+        auditor: u32,
+        started_at: Time,
+        head: Option<&Arc<CertifiedHead>>,
+    ) {
+        let read = LatestHeadRead {
+            auditor,
+            started_at,
+            completed_at: self.read_clock(),
+            entry_count: head.map_or(0, |head| head.header.entry_count),
+            head: head.map(|head| self.record_head(head)),
+        };
+        self.update_history(|history| history.latest_heads.push(read));
+    }
+
+    /// Records a receipt that `auditor` got, if raw bytes are kept.
+    pub fn record_receipt(&self, auditor: u32, receipt: &SignedReceipt) {
+        if self.0.keeps_raw_bytes {
+            let (received_at, receipt) = (self.read_clock(), receipt.clone());
+            let record = AuditorReceipt { auditor, received_at, receipt };
+            self.update_history(|history| history.receipts.push(record));
+        }
     }
 
     /// Gives access to the fields without a method here, such as [`History::faults`].

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use kiravale_types::receipt::SignedReceipt;
 use kiravale_types::{
     Digest, Entry, Epoch, Height, Mode, Position, Request, RequestKey, Timestamp, ValidatorIndex,
 };
@@ -142,6 +143,34 @@ pub struct AuditorRead {
     pub checksum: u32,
     /// The header hash of the element of [`super::History::heads`] that proved them, if known.
     pub head: Option<Digest>,
+}
+
+/// A linearizable read of the head (T5).
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LatestHeadRead {
+    /// The auditor's index.
+    pub auditor: u32,
+    /// A time before its first byte left.
+    pub started_at: Time,
+    /// A time after its result arrived.
+    pub completed_at: Time,
+    /// The number of entries of the head.
+    pub entry_count: u64,
+    /// The header hash of an element of [`super::History::heads`], or `None` at height 0.
+    pub head: Option<Digest>,
+}
+
+/// A read receipt whose signature matched the response (T1).
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AuditorReceipt {
+    /// The auditor's index.
+    pub auditor: u32,
+    /// When it arrived.
+    pub received_at: Time,
+    /// The receipt, be it true or false.
+    pub receipt: SignedReceipt,
 }
 
 /// An interval during which a fault was injected.

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use kiravale_client::{Client, ClientConfig, Connector, Consortium, Error};
 use kiravale_types::{CommitCertificate, SecretKey, ValidatorIndex};
 
-pub use auditor::{AuditorProgress, TailAuditors, assign_auditor_validators};
+pub use auditor::{Auditor, AuditorGroup, AuditorProgress, assign_auditor_validators};
 pub use generator::{LoadGenerator, LoadSetup};
 pub use schedule::{Arrival, Schedule, rank_members, sample_interarrival_s};
 
@@ -32,14 +32,17 @@ pub struct Participant {
 impl Participant {
     /// Creates an SDK client whose tasks run on the current runtime.
     pub fn create_client(&self, consortium: &Arc<Consortium>) -> Result<Client, Error> {
-        let config = ClientConfig {
+        Client::new(consortium.clone(), Arc::new(self.key.clone()), self.build_config())
+    }
+
+    fn build_config(&self) -> ClientConfig {
+        ClientConfig {
             home: Some(self.home),
             connector: self.connector.clone(),
             // The load is open loop, so the schedule bounds the queue.
             max_pending_requests: 1 << 27,
             ..ClientConfig::default()
-        };
-        Client::new(consortium.clone(), Arc::new(self.key.clone()), config)
+        }
     }
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use kiravale_harness::checker::Promise::*;
 use kiravale_harness::checker::check_histories;
 use kiravale_harness::history::{
-    FaultClass, History, Inclusion, ModeSwitch, Outcome, Purpose, Time,
+    FaultClass, History, Inclusion, LatestHeadRead, ModeSwitch, Outcome, Purpose, Time,
 };
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::{
@@ -158,6 +158,24 @@ fn reports_an_entry_that_an_auditor_read_before_it_was_sent() {
     let mut run = TestRun::new();
     run.add_read(&[run.get_entry(2)], 1.9);
     run.assert_violations(&[Linearizability]);
+}
+
+#[test]
+fn reports_a_linearizable_read_that_is_stale_or_from_the_future() {
+    let check_reads = |reads: &[(f64, f64, u64)], expected| {
+        let mut run = TestRun::new();
+        for &(start_s, end_s, entry_count) in reads {
+            let (started_at, completed_at) = (convert_seconds(start_s), convert_seconds(end_s));
+            let read =
+                LatestHeadRead { auditor: 0, started_at, completed_at, entry_count, head: None };
+            run.history.latest_heads.push(read);
+        }
+        run.assert_violations(expected);
+    };
+    check_reads(&[(1.1, 1.2, 1), (1.3, 1.4, 2), (1.6, 2.2, 2)], &[]);
+    check_reads(&[(1.6, 1.7, 1)], &[LinearizableRead]);
+    check_reads(&[(1.1, 1.2, 2), (1.3, 1.4, 1)], &[LinearizableRead]);
+    check_reads(&[(1.6, 1.7, 3)], &[Linearizability]);
 }
 
 #[test]

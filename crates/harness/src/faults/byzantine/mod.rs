@@ -1,5 +1,7 @@
 //! The `byzantine` fault: a behavior in the validator's settings, or a second process.
 
+mod false_history;
+
 use std::collections::BTreeMap;
 use std::fs;
 
@@ -46,6 +48,15 @@ impl Injector<'_> {
                 };
                 return self.hold_effect(build_settings_effect(targets, edit), active.end).await;
             }
+            BehaviorName::ServeFalseHistory => {
+                let fraction = keys.index_fraction.unwrap_or_default().0;
+                return self.hold_false_history(active, fraction).await;
+            }
+            BehaviorName::SplitView => {
+                return self
+                    .hold_split_view(active, keys.affected_auditor_count.unwrap_or(1))
+                    .await;
+            }
             BehaviorName::Withhold => {
                 honest.truncate(keys.served_honest_count.unwrap_or(0));
                 Behavior::Withhold { served_validators: [honest, targets.clone()].concat() }
@@ -67,9 +78,7 @@ impl Injector<'_> {
             BehaviorName::SplitVote => Behavior::SplitVote,
             BehaviorName::ProposeEmpty => Behavior::ProposeEmpty,
             BehaviorName::FalsifyHandover => Behavior::FalsifyHandover,
-            name @ (BehaviorName::SplitView
-            | BehaviorName::ServeFalseHistory
-            | BehaviorName::FalseAccusation) => bail!("behavior {name} is not supported"),
+            name @ BehaviorName::FalseAccusation => bail!("behavior {name} is not supported"),
         };
         let edit =
             move |_, settings: &mut FaultSettings| settings.behavior = Some(behavior.clone());
