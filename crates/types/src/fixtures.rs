@@ -3,13 +3,16 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use curve25519_dalek::{EdwardsPoint, Scalar, scalar};
+use sha2::{Digest as _, Sha512};
 
 use crate::encoding::encode;
 use crate::governance::{GovernanceEntry, SetChange, SetMember, ValidatorKeys};
 use crate::{
     CertifiedHead, CommitCertificate, Committee, Digest, Entry, EntryKind, Epoch, Genesis, Header,
-    Height, Member, Position, Request, RequestContent, RequestId, SecretKey, Signable, Signed,
-    SignedByMany, Timestamp, ValidatorDescriptor, ValidatorIndex, View, Vote, VoteKind, VrfInput,
+    Height, Member, Position, PublicKey, Request, RequestContent, RequestId, SecretKey, Signable,
+    Signature, Signed, SignedByMany, Timestamp, ValidatorDescriptor, ValidatorIndex, View, Vote,
+    VoteKind, VrfInput,
 };
 
 /// A genesis with all of its private keys. Client `i` belongs to member `i % validator_count`.
@@ -21,6 +24,40 @@ pub struct TestConsortium {
     pub validator_keys: Vec<SecretKey>,
     pub governance_keys: Vec<SecretKey>,
     pub client_keys: Vec<SecretKey>,
+}
+
+/// Makes valid Ed25519 signatures in under a microsecond, for large generated ledgers. It reuses
+/// one nonce, so any two of its signatures reveal the key.
+#[derive(Debug)]
+pub struct DisposableSigner {
+    scalar: Scalar,
+    public_key: PublicKey,
+    nonce: Scalar,
+    nonce_point: [u8; 32],
+}
+
+impl DisposableSigner {
+    /// Expands `key` as in RFC 8032, section 5.1.5. The key must protect nothing.
+    pub fn new(key: &SecretKey) -> Self {
+        let hash: [u8; 64] = Sha512::digest(key.0.as_bytes()).into();
+        let low_half = *hash.first_chunk().expect("the hash has 64 bytes");
+        let nonce = Scalar::from_bytes_mod_order_wide(&hash);
+        Self {
+            scalar: Scalar::from_bytes_mod_order(scalar::clamp_integer(low_half)),
+            public_key: key.get_public_key(),
+            nonce,
+            nonce_point: EdwardsPoint::mul_base(&nonce).compress().0,
+        }
+    }
+
+    /// Signs `message`.
+    pub fn sign(&self, message: &[u8]) -> Signature {
+        let hasher = Sha512::new().chain_update(self.nonce_point).chain_update(self.public_key.0);
+        let hash = hasher.chain_update(message).finalize().into();
+        let response = self.nonce + Scalar::from_bytes_mod_order_wide(&hash) * self.scalar;
+        let parts = [self.nonce_point, response.to_bytes()];
+        Signature(parts.as_flattened().try_into().expect("two parts have 64 bytes"))
+    }
 }
 
 impl TestConsortium {

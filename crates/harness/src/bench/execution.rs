@@ -56,10 +56,12 @@ pub(super) async fn execute_workload(
     workload: &Workload,
     schedule: Schedule,
     options: &BenchOptions,
+    preloaded_count: u64,
 ) -> Result<Observations> {
     let (directory, consortium) = (cluster.get_directory(), cluster.get_consortium());
     let offered_count = schedule.arrivals.len() as u64;
     let recorder = Recorder::new(directory.get_genesis().clone(), options.history.is_some());
+    recorder.update_history(|history| history.preloaded_entry_count = preloaded_count);
     let environment = Environment::new(cluster, workload)?;
     let (mut clients, auditors) = create_participants(&environment, workload);
     let additional_clients = clients.split_off(workload.clients.count);
@@ -84,7 +86,8 @@ pub(super) async fn execute_workload(
             .await;
         Ok(())
     };
-    let auditors = AuditorGroup::start(workload, consortium, &auditors, &recorder, Position(0))?;
+    let auditors =
+        AuditorGroup::start(workload, consortium, &auditors, &recorder, Position(preloaded_count))?;
     let generator = LoadGenerator::start(workload, schedule, load_setup, wait_for_mode).await?;
     let start = generator.get_start();
     recorder.update_history(|history| history.started_at = recorder.convert_instant(start));

@@ -10,6 +10,7 @@ mod execution;
 mod monitor;
 mod options;
 #[cfg(feature = "fault-injection")]
+mod preload;
 mod run;
 
 use std::path::Path;

@@ -11,6 +11,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use super::directories::{RunDirectories, prepare_output_directory, save_logs};
 use super::evaluation::{HISTORY_NAME, evaluate_run};
 use super::execution::{assign_client_members, execute_workload};
+use super::preload::preload_ledgers;
 use super::{BenchMode, BenchOptions};
 use crate::cluster::{ClusterDirectory, ClusterOptions, LocalCluster};
 use crate::faults::check_support;
@@ -47,7 +48,12 @@ pub(super) fn run_workload(
     let cluster = Arc::new(LocalCluster::new(directory, executable)?);
 
     let execute_and_evaluate = async {
-        let observations = execute_workload(&cluster, workload, schedule, options).await?;
+        let (preloaded_cluster, preloaded_workload) = (cluster.clone(), workload.clone());
+        let preload =
+            move || preload_ledgers(preloaded_cluster.get_directory(), &preloaded_workload);
+        let preloaded_count = tokio::task::spawn_blocking(preload).await??;
+        let observations =
+            execute_workload(&cluster, workload, schedule, options, preloaded_count).await?;
         let (workload, options) = (workload.clone(), options.clone());
         let evaluate = move || evaluate_run(&workload, &options, hardware, observations);
         tokio::task::spawn_blocking(evaluate).await?

@@ -101,10 +101,14 @@ impl<'a> Environment<'a> {
 
     /// Kills `validators`. Each stays stopped until [`Environment::restart_validator`].
     pub(super) async fn kill_validators(&self, validators: &[ValidatorIndex]) -> Result<()> {
-        for validator in validators {
-            self.state.lock().validators[validator.as_usize()].stop_count += 1;
-        }
+        self.count_stops(validators);
         self.cluster.kill_validators(validators).await
+    }
+
+    /// Like [`Environment::kill_validators`], but they shut down in order.
+    pub(super) async fn stop_validators(&self, validators: &[ValidatorIndex]) -> Result<()> {
+        self.count_stops(validators);
+        self.cluster.stop_validators(validators).await
     }
 
     pub(super) fn restart_validator(&self, validator: ValidatorIndex) -> Result<()> {
@@ -138,6 +142,12 @@ impl<'a> Environment<'a> {
             }
         }
         Ok(output)
+    }
+
+    fn count_stops(&self, validators: &[ValidatorIndex]) {
+        for validator in validators {
+            self.state.lock().validators[validator.as_usize()].stop_count += 1;
+        }
     }
 
     fn apply_effects(&self, state: &mut State) -> Result<()> {

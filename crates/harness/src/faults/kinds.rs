@@ -11,6 +11,7 @@ use kiravale_node::FaultSettings;
 use kiravale_types::{Mode, ValidatorIndex};
 use rand_chacha::ChaCha8Rng;
 use tempfile::TempDir;
+use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout_at};
 
 use super::environment::Effect;
@@ -77,6 +78,7 @@ impl Injector<'_> {
                 };
                 return self.hold_changing_effect(build_effect, end).await;
             }
+            FaultKind::EditHistory { .. } => return self.hold_edit(active).await,
             FaultKind::Byzantine(keys) => return self.hold_behavior(active, keys).await,
             FaultKind::Partition { one_way } => {
                 build_link_effect(LinkChange::Partition { is_one_way: *one_way })?
@@ -119,22 +121,31 @@ impl Injector<'_> {
         self.setup.environment.replace_effect(id, None)
     }
 
-    /// For `old_disk`, resolves the target and copies its state at the time from which the load
-    /// adds `backup_age_bytes` of payload until `at_s`.
+    /// For each injection of `old_disk`, resolves the target and copies its state at the time from
+    /// which the load adds `backup_age_bytes` of payload until that injection.
     pub(super) async fn create_backups(
         &self,
+        fault_index: usize,
         fault: &Fault,
-        rng: &mut ChaCha8Rng,
-    ) -> Result<Option<Backups>> {
-        let FaultKind::OldDisk { backup_age_bytes } = fault.kind else { return Ok(None) };
-        let offset = find_backup_time(self.setup.workload, fault.at_s.0, backup_age_bytes);
-        sleep_until(self.setup.start + offset).await;
-        let mut backups = Backups::new();
-        for validator in self.resolve_target(fault, rng)? {
-            let backup = self.copy_state(validator).await?;
-            backups.insert(validator, (backup, self.get_last_entry_count(validator)));
+        output: mpsc::UnboundedSender<Backups>,
+    ) -> Result<()> {
+        let FaultKind::OldDisk { backup_age_bytes } = fault.kind else { return Ok(()) };
+        let mut rng = self.setup.workload.derive_rng("backups", fault_index);
+        // The injections overlap, so each needs other validators.
+        let mut earlier_targets = Vec::new();
+        for repeat_index in 0..fault.repeat_count.unwrap_or(1) {
+            let at = fault.at_s.0 + fault.repeat_interval_s.unwrap_or_default().0 * repeat_index;
+            let offset = find_backup_time(self.setup.workload, at, backup_age_bytes);
+            sleep_until(self.end.min(self.setup.start + offset)).await;
+            let mut backups = Backups::new();
+            for validator in self.resolve_target(fault, &earlier_targets, &mut rng)? {
+                let backup = self.copy_state(validator).await?;
+                backups.insert(validator, (backup, self.get_last_entry_count(validator)));
+            }
+            earlier_targets.extend(backups.keys());
+            _ = output.send(backups);
         }
-        Ok(Some(backups))
+        Ok(())
     }
 
     /// Returns a directory with a consistent copy of a running validator's state.

@@ -5,6 +5,7 @@
 
 mod byzantine;
 mod clients;
+mod edits;
 mod environment;
 mod kinds;
 mod links;
@@ -16,17 +17,18 @@ mod targets;
 use std::collections::{BTreeSet, HashMap};
 use std::time::Instant;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use futures::future::{join_all, try_join_all};
 use kiravale_consensus::{TermLength, get_leader_order};
 use kiravale_types::{Mode, ValidatorIndex, View, VrfInput};
 use parking_lot::Mutex;
 use rand_chacha::ChaCha8Rng;
-use tokio::sync::broadcast;
+use tokio::sync::{broadcast, mpsc};
 use tokio::time::timeout_at;
 
 use clients::FaultClients;
 pub use environment::Environment;
+use kinds::Backups;
 pub use support::check_support;
 use targets::{Leadership, TargetContext};
 
@@ -98,7 +100,12 @@ pub async fn run_faults(setup: FaultSetup<'_>) -> FaultLog {
         log: Mutex::default(),
     };
     let run_fault = async |(index, fault): (usize, &Fault)| {
-        if let Err(error) = injector.run_fault(index, fault).await {
+        let (sender, backups) = mpsc::unbounded_channel();
+        let (backup_result, result) = tokio::join!(
+            injector.create_backups(index, fault, sender),
+            injector.run_fault(index, fault, backups)
+        );
+        if let Err(error) = backup_result.and(result) {
             let reason = format!("fault[{index}] ({}): {error:#}", fault.kind.get_name());
             injector.log.lock().invalid_reasons.push(reason);
         }
@@ -110,9 +117,13 @@ pub async fn run_faults(setup: FaultSetup<'_>) -> FaultLog {
 }
 
 impl Injector<'_> {
-    async fn run_fault(&self, fault_index: usize, fault: &Fault) -> Result<()> {
+    async fn run_fault(
+        &self,
+        fault_index: usize,
+        fault: &Fault,
+        backups: mpsc::UnboundedReceiver<Backups>,
+    ) -> Result<()> {
         let mut rng = self.setup.workload.derive_rng("fault", fault_index);
-        let backups = self.create_backups(fault, &mut rng).await?;
         sleep_until(self.setup.start + fault.at_s.0).await;
         // A flap applies its trigger to each of its pauses.
         let has_trigger = fault.trigger.is_some() && !matches!(fault.kind, FaultKind::Flap { .. });
@@ -124,12 +135,12 @@ impl Injector<'_> {
         };
         let end = self.end.min(first_time + fault.duration_s.0);
 
-        // Injections start in turn, and `previous_start` is released when one has its target.
-        let previous_start = tokio::sync::Mutex::new(());
+        // Injections start in turn, and the lock is released when one has its backups, if any.
+        let backups = tokio::sync::Mutex::new(backups);
         let run_injection = async |repeat_index: u32| {
             let stream_name = format!("fault {fault_index} injection");
             let mut rng = self.setup.workload.derive_rng(&stream_name, repeat_index as usize);
-            let turn = previous_start.lock().await;
+            let mut turn = backups.lock().await;
             let next_time = async {
                 match fault.repeat_interval_s {
                     _ if repeat_index == 0 => {}
@@ -140,13 +151,17 @@ impl Injector<'_> {
             if timeout_at(end.into(), next_time).await.is_err() {
                 return Ok(());
             }
+            let backups = turn.recv().await;
             drop(turn);
             if fault.kind.has_client_target() {
                 return self.run_client_fault(fault_index, end, rng).await;
             }
             let targets = match &backups {
                 Some(backups) => backups.keys().copied().collect(),
-                None => self.resolve_target(fault, &mut rng)?,
+                None if matches!(fault.kind, FaultKind::OldDisk { .. }) => {
+                    bail!("no backup was made")
+                }
+                None => self.resolve_target(fault, &[], &mut rng)?,
             };
             self.record_injection(fault_index, Instant::now(), targets.clone(), None);
             self.run_injection(ActiveFault { fault, targets, end, rng }, backups.as_ref()).await
@@ -192,11 +207,16 @@ impl Injector<'_> {
         self.log.lock().injections.push(injection);
     }
 
-    fn resolve_target(&self, fault: &Fault, rng: &mut ChaCha8Rng) -> Result<Vec<ValidatorIndex>> {
+    fn resolve_target(
+        &self,
+        fault: &Fault,
+        excluded: &[ValidatorIndex],
+        rng: &mut ChaCha8Rng,
+    ) -> Result<Vec<ValidatorIndex>> {
         // The links of a whole site fail whatever the state of its validators.
         let includes_whole_sites =
             matches!(fault.kind, FaultKind::Partition { .. } | FaultKind::DegradeLinks { .. });
-        let faulty = self.faulty.lock().iter().copied().collect();
+        let faulty = self.faulty.lock().iter().chain(excluded).copied().collect();
         let context = TargetContext {
             workload: self.setup.workload,
             leadership: self.predict_leadership(&faulty)?,

@@ -27,8 +27,12 @@ impl Injector<'_> {
         backups: Option<&Backups>,
     ) -> Result<()> {
         let (kind, targets) = (&active.fault.kind, active.targets.clone());
-        let is_byzantine = matches!(kind, FaultKind::Byzantine(_));
-        if is_byzantine {
+        let class = match kind {
+            FaultKind::Byzantine(_) => FaultClass::Byzantine,
+            FaultKind::EditHistory { .. } => FaultClass::EditedStorage,
+            _ => FaultClass::Benign,
+        };
+        if class == FaultClass::Byzantine {
             self.log.lock().byzantine.extend(&targets);
         }
         // Degraded links are a property of the network, so their ends remain available as targets.
@@ -42,6 +46,7 @@ impl Injector<'_> {
                 FaultKind::Crash {}
                 | FaultKind::Pause {}
                 | FaultKind::PowerLoss { .. }
+                | FaultKind::EditHistory { while_stopped: true, .. }
                 | FaultKind::Partition { .. },
                 _,
             ) => Some(self.get_last_entry_count(validator)),
@@ -73,13 +78,16 @@ impl Injector<'_> {
                 };
                 let interval = FaultInterval {
                     kind: kind.get_name().to_owned(),
-                    class: if is_byzantine { FaultClass::Byzantine } else { FaultClass::Benign },
+                    class,
                     validators: vec![validator],
                     started_at,
                     ended_at: has_recovered.then(|| self.setup.recorder.read_clock()),
                 };
                 self.setup.recorder.update_history(|history| history.faults.push(interval));
-                Ok(())
+                match class {
+                    FaultClass::EditedStorage => self.wait_for_repair(validator).await,
+                    _ => Ok(()),
+                }
             };
         let recoveries = targets.iter().zip(entry_counts).zip(restart_delays).map(finish_target);
         result.and(join_all(recoveries).await.into_iter().collect())

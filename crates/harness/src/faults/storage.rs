@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -26,9 +27,16 @@ impl PartialCopy {
         let started_at = SystemTime::now() - MODIFICATION_TIME_MARGIN;
         let staging = create_sibling_directory(source)?;
         for name in STATE_DIRECTORIES {
-            visit_tree(source, Path::new(name), &mut |path, metadata| match metadata.is_dir() {
-                true => fs::create_dir(staging.path().join(path)),
-                false => fs::copy(source.join(path), staging.path().join(path)).map(drop),
+            visit_tree(source, Path::new(name), &mut |path, metadata| {
+                let (original, copy) = (source.join(path), staging.path().join(path));
+                if metadata.is_dir() {
+                    fs::create_dir(copy)
+                } else if metadata.nlink() > 1 {
+                    // A preloaded segment, which nobody changes in place.
+                    fs::hard_link(original, copy)
+                } else {
+                    fs::copy(original, copy).map(drop)
+                }
             })?;
         }
         Ok(Self { source: source.to_owned(), staging, started_at })

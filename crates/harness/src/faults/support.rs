@@ -1,6 +1,6 @@
 //! Refuses the keys and faults that the harness cannot honor, before anything starts.
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 
 use crate::workload::{BehaviorName, Fault, FaultKind, Workload};
 
@@ -9,7 +9,6 @@ const MAX_SWITCH_REQUEST_RATE: f64 = 1000.0;
 
 /// Fails with the first key or fault of `workload` that cannot be honored.
 pub fn check_support(workload: &Workload) -> Result<()> {
-    ensure!(workload.preload_bytes == 0, "preload_bytes is not supported");
     for (index, fault) in workload.faults.iter().enumerate() {
         check_fault(fault, workload).with_context(|| format!("fault[{index}]"))?;
     }
@@ -17,32 +16,19 @@ pub fn check_support(workload: &Workload) -> Result<()> {
 }
 
 fn check_fault(fault: &Fault, workload: &Workload) -> Result<()> {
-    match &fault.kind {
-        FaultKind::EditHistory { .. } => bail!("kind edit_history is not supported"),
-        FaultKind::OldDisk { .. } => ensure!(
-            fault.repeat_count.unwrap_or(1) == 1,
-            "repeat_count is not supported for old_disk; write one table per injection"
-        ),
-        FaultKind::Byzantine(keys) => {
-            let behavior = keys.behavior;
-            ensure!(
-                behavior != BehaviorName::FalseAccusation,
-                "behavior {behavior} is not supported"
-            );
-            let (affected, count) =
-                (keys.affected_auditor_count.unwrap_or(1), workload.auditors.count);
-            ensure!(
-                behavior != BehaviorName::SplitView || affected <= count,
-                "affected_auditor_count is {affected}, but auditors.count is {count}"
-            );
-            keys.check_unused_keys()?;
-            let rate = keys.rate.unwrap_or_default().0;
-            ensure!(
-                rate <= MAX_SWITCH_REQUEST_RATE,
-                "rate is {rate}, expected at most {MAX_SWITCH_REQUEST_RATE}"
-            );
-        }
-        _ => {}
-    }
+    let FaultKind::Byzantine(keys) = &fault.kind else { return Ok(()) };
+    let behavior = keys.behavior;
+    ensure!(behavior != BehaviorName::FalseAccusation, "behavior {behavior} is not supported");
+    let (affected, count) = (keys.affected_auditor_count.unwrap_or(1), workload.auditors.count);
+    ensure!(
+        behavior != BehaviorName::SplitView || affected <= count,
+        "affected_auditor_count is {affected}, but auditors.count is {count}"
+    );
+    keys.check_unused_keys()?;
+    let rate = keys.rate.unwrap_or_default().0;
+    ensure!(
+        rate <= MAX_SWITCH_REQUEST_RATE,
+        "rate is {rate}, expected at most {MAX_SWITCH_REQUEST_RATE}"
+    );
     Ok(())
 }

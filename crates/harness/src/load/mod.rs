@@ -14,6 +14,7 @@ use kiravale_types::{CommitCertificate, SecretKey, ValidatorIndex};
 
 pub use auditor::{Auditor, AuditorGroup, AuditorProgress, assign_auditor_validators};
 pub use generator::{LoadGenerator, LoadSetup};
+pub use requests::{RequestGenerator, RequestParameters};
 pub use schedule::{Arrival, Schedule, rank_members, sample_interarrival_s};
 
 use crate::history::PendingSubmission;

@@ -31,31 +31,34 @@ pub struct RequestParameters {
     pub has_random_ids: bool,
 }
 
-/// The signatures of a schedule's requests.
-pub struct SignedRequests {
+/// Derives the content of a request from its index.
+pub struct RequestGenerator {
     parameters: RequestParameters,
     public_keys: Vec<PublicKey>,
+}
+
+/// The signatures of a schedule's requests.
+pub struct SignedRequests {
+    generator: RequestGenerator,
     signatures: Vec<(Digest, Signature)>,
 }
 
 impl SignedRequests {
     /// Signs every arrival with the key of its client, on all cores.
     pub fn sign(arrivals: &[Arrival], keys: &[SecretKey], parameters: RequestParameters) -> Self {
-        let public_keys = keys.iter().map(SecretKey::get_public_key).collect();
-        let mut requests = Self { parameters, public_keys, signatures: Vec::new() };
+        let generator = RequestGenerator::new(keys, parameters);
         let signatures = arrivals.par_iter().enumerate().map(|(index, arrival)| {
-            let (mut envelope, payload) = requests.generate_content(index, arrival);
+            let (mut envelope, payload) = generator.generate_content(index, arrival);
             envelope.payload_digest = Digest::hash_bytes(&payload);
             let signature = keys[arrival.client as usize].sign(&envelope.get_signing_message());
             (envelope.payload_digest, signature)
         });
-        requests.signatures = signatures.collect();
-        requests
+        Self { signatures: signatures.collect(), generator }
     }
 
     /// Builds the request for `arrival`, which must be element `index` of the signed schedule.
     pub fn build_request(&self, index: usize, arrival: &Arrival) -> Request {
-        let (envelope, payload) = self.generate_content(index, arrival);
+        let (envelope, payload) = self.generator.generate_content(index, arrival);
         let (payload_digest, signature) = self.signatures[index];
         Request::assemble(&Envelope { payload_digest, ..envelope }, &signature, &payload)
             .expect("the workload's payload sizes are within the limit")
@@ -63,7 +66,14 @@ impl SignedRequests {
 
     /// Returns the key of the request that [`SignedRequests::build_request`] builds.
     pub fn get_key(&self, index: usize, arrival: &Arrival) -> RequestKey {
-        self.generate_key(index, arrival).0
+        self.generator.generate_key(index, arrival).0
+    }
+}
+
+impl RequestGenerator {
+    /// Returns a generator for the clients that have `keys`.
+    pub fn new(keys: &[SecretKey], parameters: RequestParameters) -> Self {
+        Self { parameters, public_keys: keys.iter().map(SecretKey::get_public_key).collect() }
     }
 
     /// Also returns the generator for the rest of the request.
@@ -86,7 +96,7 @@ impl SignedRequests {
     }
 
     /// Returns the envelope, without its payload digest, and the payload.
-    fn generate_content(&self, index: usize, arrival: &Arrival) -> (Envelope, Vec<u8>) {
+    pub fn generate_content(&self, index: usize, arrival: &Arrival) -> (Envelope, Vec<u8>) {
         let RequestParameters { ledger_id, planned_start, lifetime, .. } = self.parameters;
         let (RequestKey { client, request_id }, mut rng) = self.generate_key(index, arrival);
         let mut payload = vec![0; arrival.payload_bytes as usize];

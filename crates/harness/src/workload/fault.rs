@@ -274,6 +274,15 @@ impl Fault {
             FaultKind::ConflictingRequests(keys) | FaultKind::ReplayRequests(keys) => {
                 ensure!(keys.rate.is_some(), "missing field `rate`");
             }
+            FaultKind::EditHistory { edit, record_count, index_fraction, .. } => {
+                ensure!(*record_count != Some(0), "record_count is 0, expected at least 1");
+                let NonNegative(fraction) = index_fraction.unwrap_or_default();
+                ensure!(fraction <= 1.0, "index_fraction is {fraction}, expected 0 to 1");
+                ensure!(
+                    *edit != HistoryEdit::TruncateSuffix || index_fraction.is_none(),
+                    "truncate_suffix takes no index_fraction"
+                );
+            }
             FaultKind::Byzantine(keys) => keys.validate(workload)?,
             _ => {}
         }

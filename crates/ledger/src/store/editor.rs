@@ -37,8 +37,7 @@ pub struct HistoryEdit {
 }
 
 /// The kinds of [`HistoryEdit`].
-#[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Deserialize)]
-#[serde(rename_all = "snake_case")]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 #[allow(missing_docs)]
 pub enum EditKind {
     ModifyPayload,
