@@ -43,7 +43,6 @@ def _print_findings(findings: Findings) -> None:
         print(f"{promise}: {f'{violation_count} violations' if violation_count else 'holds'}")
         for example in findings.examples.get(promise, []):
             print(f"    {example}")
-    print("not checked: flags and signed evidence")
     violation_count = findings.violation_counts.total()
     print(f"FAIL: {violation_count} violations" if violation_count else "PASS")
 

@@ -2,7 +2,8 @@
 
 from . import timing
 from .findings import Findings
-from .heads import check_heads, check_reads
+from .flags import check_convictions, check_flags
+from .heads import check_heads, check_latest_heads, check_reads
 from .history import History, HistoryError
 from .ledger import check_ledgers
 from .mode_switches import check_mode_switches
@@ -12,11 +13,14 @@ from .submissions import check_submissions
 def check_history(history: History) -> Findings:
     findings = Findings()
     ledger = check_ledgers(history, findings)
-    check_mode_switches(history.genesis, ledger, findings)
+    convictions = check_convictions(history, ledger, findings)
+    check_mode_switches(history.genesis, ledger, convictions, findings)
     heads = check_heads(history, ledger, findings)
     stable_intervals = timing.find_stable_intervals(history)
     observations = check_submissions(history, ledger, heads, stable_intervals, findings)
     observations.merge_observations(check_reads(history, ledger, heads, findings))
+    check_latest_heads(history, heads, observations, findings)
+    check_flags(history, convictions, stable_intervals, findings)
     timing.check_order(history, ledger, observations, findings)
     timing.check_commit_gaps(stable_intervals, observations, findings)
     if not observations.certified_at and not findings.violation_counts:

@@ -24,6 +24,9 @@ class Promise(StrEnum):
     AUDITOR_BYTES = auto()
     JUSTIFIED_HANDOVER = auto()
     MATCH_BEFORE_RETURN = auto()
+    VALID_EVIDENCE = auto()
+    NO_HONEST_FLAG = auto()
+    DIVERGENCE_FLAGGED = auto()
 
 
 @dataclass

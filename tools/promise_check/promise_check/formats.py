@@ -13,7 +13,7 @@ from nacl.exceptions import BadSignatureError
 Json = dict[str, Any]
 
 CLIENT_KINDS = (1, 2, 3)
-HANDOVER, SEAL, REJOIN = 128, 129, 130
+HANDOVER, SEAL, REJOIN, EVIDENCE = 128, 129, 130, 131
 MAX_PAYLOAD_BYTES = 262_144
 MAX_TRADE_ID_BYTES = 128
 SIGNATURE_BYTES = 64
@@ -51,9 +51,12 @@ class Genesis:
     def verify_statement(self, tag: str, body: bytes, signer: int, signature: bytes) -> None:
         if not 0 <= signer < self.validator_count:
             raise FormatError(f"signer {signer} is not below {self.validator_count}")
+        self.verify_key_statement(tag, body, self.validator_keys[signer].hex(), signature.hex())
+
+    def verify_key_statement(self, tag: str, body: bytes, key: str, signature: str) -> None:
         message = self.encode_statement(tag, body)
-        if not is_signature_valid(self.validator_keys[signer], message, signature):
-            raise FormatError(f"the {tag} signature of validator {signer} is invalid")
+        if not is_signature_valid(bytes.fromhex(key), message, bytes.fromhex(signature)):
+            raise FormatError(f"the {tag} signature of key {key[:8]} is invalid")
 
 
 class Header(NamedTuple):
@@ -109,12 +112,16 @@ class MerkleTree:
         self._subtree_roots: list[bytes] = []
 
     def append_leaf(self, digest: bytes) -> None:
-        remaining_bits = self.leaf_count
+        self.append_subtree(digest, 1)
+
+    def append_subtree(self, digest: bytes, leaf_count: int) -> None:
+        """`leaf_count` is a power of two that divides the tree's."""
+        remaining_bits = self.leaf_count // leaf_count
         while remaining_bits & 1:
             digest = hash_node(self._subtree_roots.pop(), digest)
             remaining_bits >>= 1
         self._subtree_roots.append(digest)
-        self.leaf_count += 1
+        self.leaf_count += leaf_count
 
     def compute_root(self) -> bytes:
         if not self._subtree_roots:

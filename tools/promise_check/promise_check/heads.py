@@ -55,6 +55,25 @@ def check_reads(
     return observations
 
 
+def check_latest_heads(
+    history: History, heads: dict[str, Header], observations: Observations, findings: Findings
+) -> None:
+    """A linearizable read (T5) covers every head that anyone saw before it began."""
+    chunks = history.list_chunks("latest_heads.jsonl")
+    reads = [(read, chunk.clock_error_us) for chunk in chunks for read in chunk.read_records()]
+    findings.statistics["linearizable reads"] = len(reads)
+    for read, clock_error_us in reads:
+        if header := heads.get(read["head"]):
+            observations.record_head(header, read["completed_at"] + clock_error_us)
+    find_first_time = observations.build_coverage_lookup()
+    for read, clock_error_us in reads:
+        header = heads.get(read["head"])
+        seen_at = find_first_time(header.entry_count if header else 0)
+        if seen_at is not None and seen_at < read["started_at"] - clock_error_us:
+            description = f"the read at {read['started_at']} misses a head seen at {seen_at}"
+            findings.add_violation(Promise.LINEARIZABILITY, description)
+
+
 def _verify_heads(genesis: Genesis, chunk: Chunk) -> tuple[dict[str, Header], Findings]:
     heads, findings = {}, Findings()
     for record in chunk.read_records():

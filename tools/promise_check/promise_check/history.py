@@ -80,9 +80,17 @@ class History:
         self.preloaded_entry_count: int = max(item["preloaded_entry_count"] for item in manifests)
         self.faults = [
             Fault(fault["class"], fault["validators"], fault["started_at"], fault["ended_at"])
-            for manifest in manifests
-            for fault in manifest["faults"]
+            for fault in self.list_items("faults")
         ]
+
+    def list_items(self, name: str) -> list[Json]:
+        """Concatenates the list `name` of all manifests."""
+        return [item for manifest in self.manifests.values() for item in manifest[name]]
+
+    def find_validators(self, *fault_classes: str) -> set[int]:
+        """Returns the validators that ever had a fault of one of `fault_classes`."""
+        faults = [fault for fault in self.faults if fault.fault_class in fault_classes]
+        return {validator for fault in faults for validator in fault.validators}
 
     def list_chunks(self, file_name: str, directory: Path | None = None) -> list[Chunk]:
         """Splits `file_name` of the subdirectory `directory`, or by default of all of them."""

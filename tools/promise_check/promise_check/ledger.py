@@ -14,7 +14,7 @@ from .findings import Findings, Promise
 from .formats import FormatError, Genesis, Header, Json, Request, format_key
 from .history import Chunk, History, HistoryError
 
-SYSTEM_KINDS = (formats.HANDOVER, formats.SEAL, formats.REJOIN)
+SYSTEM_KINDS = (formats.HANDOVER, formats.SEAL, formats.REJOIN, formats.EVIDENCE)
 
 
 class Entry(NamedTuple):
@@ -78,9 +78,7 @@ def check_ledgers(history: History, findings: Findings) -> Ledger:
 
 def _read_honest_records(history: History) -> list[tuple[Path, Json]]:
     honest = set(range(history.genesis.validator_count))
-    for fault in history.faults:
-        if fault.fault_class in ("byzantine", "edited_storage"):
-            honest -= set(fault.validators)
+    honest -= history.find_validators("byzantine", "edited_storage")
     records = [
         (chunk.path.parent, record)
         for chunk in history.list_chunks("ledgers.jsonl")

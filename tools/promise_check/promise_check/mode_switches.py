@@ -1,30 +1,35 @@
 """Verifies from the ledger alone that each mode switch was justified (A2, H1, B8, S3)."""
 
-import struct
+from collections import Counter
 from itertools import pairwise
-from typing import Any
 
+from .codec import Reader
 from .findings import Findings, Promise
+from .flags import Conviction
 from .formats import HANDOVER, REJOIN, SEAL, FormatError, Genesis, Header, verify_signer_list
 from .ledger import Ledger
 
 MAX_MATCH_AGE_MS = 15_000
-VALIDATOR_STALLED = 3
+# The causes of a complaint that name a validator: stalled, and flagged.
+VALIDATOR_CAUSES = (3, 4)
 
 
-def check_mode_switches(genesis: Genesis, ledger: Ledger, findings: Findings) -> None:
+def check_mode_switches(
+    genesis: Genesis, ledger: Ledger, convictions: list[Conviction], findings: Findings
+) -> None:
     """Even epochs are in BFT mode. An optimistic epoch may have no block."""
-    heights: dict[int, set[int]] = {HANDOVER: set(), SEAL: set(), REJOIN: set()}
+    heights: dict[int, set[int]] = {HANDOVER: set(), SEAL: set()}
     rejoin_heights: dict[int, int] = {}
     for height, request in ledger.system_entries.values():
         header = ledger.headers[height]
-        heights[request.kind].add(height)
+        heights.get(request.kind, set()).add(height)
         try:
             if request.kind == HANDOVER:
                 verify_handover(genesis, header, request.payload)
             elif request.kind == SEAL:
-                _verify_seal(genesis, ledger, header, request.payload, rejoin_heights)
-            elif request.client in genesis.validator_keys:
+                earlier = [it for it in convictions if it.height <= height]
+                _verify_seal(genesis, ledger, header, request.payload, rejoin_heights, earlier)
+            elif request.kind == REJOIN and request.client in genesis.validator_keys:
                 rejoin_heights[genesis.validator_keys.index(request.client)] = height
         except FormatError as error:
             is_seal = request.kind == SEAL
@@ -48,10 +53,10 @@ def check_mode_switches(genesis: Genesis, ledger: Ledger, findings: Findings) ->
 
 
 def verify_handover(genesis: Genesis, header: Header, payload: bytes) -> None:
-    reader = _Reader(payload)
+    reader = Reader(payload)
     variant, epoch = reader.read_fields("BQ")
     if variant == 0:
-        if reader.read_fields("B") == (VALIDATOR_STALLED,):
+        if reader.read_fields("B")[0] in VALIDATOR_CAUSES:
             reader.read_fields("H")
         tag, body = "kiravale/complaint/v1", payload[1 : reader.offset]
         signatures = reader.read_list("H64s")
@@ -69,9 +74,18 @@ def verify_handover(genesis: Genesis, header: Header, payload: bytes) -> None:
 
 
 def _verify_seal(
-    genesis: Genesis, ledger: Ledger, header: Header, payload: bytes, rejoin_heights: dict[int, int]
+    genesis: Genesis,
+    ledger: Ledger,
+    header: Header,
+    payload: bytes,
+    rejoin_heights: dict[int, int],
+    convictions: list[Conviction],
 ) -> None:
-    reader = _Reader(payload)
+    for validator, count in Counter(it.validator for it in convictions).items():
+        if count > 1:
+            raise FormatError(f"the key of validator {validator} was convicted {count} times")
+    flag_heights = {conviction.validator: conviction.height for conviction in convictions}
+    reader = Reader(payload)
     _, _, match_count = reader.read_fields("H48sI")
     signers, ready_count = set(), 0
     for _ in range(match_count):
@@ -88,31 +102,13 @@ def _verify_seal(
             raise FormatError(f"{subject} is not of epoch {header.epoch}")
         if height < rejoin_heights.get(signer, 0):
             raise FormatError(f"{subject} at height {height} precedes its Rejoin")
+        if height < flag_heights.get(signer, 0):
+            raise FormatError(f"{subject} at height {height} precedes its flag")
         if header.timestamp - checked_at > MAX_MATCH_AGE_MS:
             raise FormatError(f"{subject} is {header.timestamp - checked_at} ms old")
         signers.add(signer)
-        ready_count += is_ready
+        ready_count += is_ready and height >= max(flag_heights.values(), default=0)
     if len(signers) != genesis.validator_count or match_count != genesis.validator_count:
         raise FormatError(f"the seal has Matches of {sorted(signers)}, expected one of each")
     if ready_count < genesis.quorum_size:
         raise FormatError(f"{ready_count} Matches are Ready, expected {genesis.quorum_size}")
-
-
-class _Reader:
-    """Reads Borsh values. A layout is a `struct` format without the byte order."""
-
-    def __init__(self, data: bytes) -> None:
-        self._data = data
-        self.offset = 0
-
-    def read_fields(self, layout: str) -> tuple[Any, ...]:
-        try:
-            fields = struct.unpack_from("<" + layout, self._data, self.offset)
-        except struct.error as error:
-            raise FormatError(f"the payload is truncated at offset {self.offset}") from error
-        self.offset += struct.calcsize("<" + layout)
-        return fields
-
-    def read_list(self, layout: str) -> list[tuple[Any, ...]]:
-        (item_count,) = self.read_fields("I")
-        return [self.read_fields(layout) for _ in range(item_count)]

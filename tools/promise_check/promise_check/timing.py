@@ -1,7 +1,7 @@
 """The promises about real time: linearizability and the commit gap. Times are microseconds."""
 
 from bisect import bisect_left, bisect_right
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from itertools import accumulate, pairwise
 
@@ -30,6 +30,13 @@ class Observations:
 
     def record_head(self, header: Header, seen_at: int) -> None:
         record_minimum(self.head_seen_at, header.entry_count, seen_at)
+
+    def build_coverage_lookup(self) -> Callable[[int], int | None]:
+        """Returns a function from a position to the first time at which a head covered it."""
+        entry_counts = sorted(self.head_seen_at)
+        times = [self.head_seen_at[entry_count] for entry_count in entry_counts]
+        earliest_times = [*list(accumulate(reversed(times), min))[::-1], None]
+        return lambda position: earliest_times[bisect_right(entry_counts, position)]
 
     def merge_observations(self, other: "Observations") -> None:
         for target, source in (
@@ -86,21 +93,19 @@ def check_order(
     history: History, ledger: Ledger, observations: Observations, findings: Findings
 ) -> None:
     """Each record was sent, and before anyone saw a certified head that covers it."""
-    entry_counts = sorted(observations.head_seen_at)
-    times = [observations.head_seen_at[entry_count] for entry_count in entry_counts]
-    earliest_times = list(accumulate(reversed(times), min))[::-1]
+    find_first_time = observations.build_coverage_lookup()
     for position in range(history.preloaded_entry_count, len(ledger.entries)):
         if position in ledger.system_entries:
             continue
         sent_at = observations.sent_at.get(position)
-        index = bisect_right(entry_counts, position)
+        seen_at = find_first_time(position)
         if sent_at is None:
             description = f"position {position}: {format_key(ledger.entries[position].key)}"
             findings.add_violation(Promise.NO_UNSENT_ENTRY, description)
-        elif index < len(earliest_times) and earliest_times[index] < sent_at:
+        elif seen_at is not None and seen_at < sent_at:
             description = (
                 f"position {position} was first sent at {sent_at}, "
-                f"but a head that covers it was seen at {earliest_times[index]}"
+                f"but a head that covers it was seen at {seen_at}"
             )
             findings.add_violation(Promise.LINEARIZABILITY, description)
 

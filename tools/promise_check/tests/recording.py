@@ -130,6 +130,9 @@ class Recording:
     submissions: list[Json] = field(default_factory=list)
     reads: list[Json] = field(default_factory=list)
     faults: list[Json] = field(default_factory=list)
+    flags: list[Json] = field(default_factory=list)
+    receipts: list[Json] = field(default_factory=list)
+    latest_heads: list[Json] = field(default_factory=list)
     # Fields that replace those of a validator's line in ledgers.jsonl.
     ledger_overrides: dict[int, Json] = field(default_factory=dict)
     clock_error_us: int = 0
@@ -222,6 +225,8 @@ class Recording:
             "clock_error_us": self.clock_error_us,
             "preloaded_entry_count": 0,
             "faults": self.faults,
+            "flags": self.flags,
+            "divergent_responses": [],
         }
         ledgers = [
             {
@@ -239,6 +244,8 @@ class Recording:
             "submissions.jsonl": self.submissions,
             "heads.jsonl": self.heads,
             "reads.jsonl": self.reads,
+            "receipts.jsonl": self.receipts,
+            "latest_heads.jsonl": self.latest_heads,
             "ledgers.jsonl": ledgers,
             "blocks-0.jsonl": self.blocks,
         }.items():

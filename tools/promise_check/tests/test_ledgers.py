@@ -118,7 +118,7 @@ def test_request_that_is_recorded_twice_is_found(
     [
         sign_request(5, key=SigningKey(b"x" * 32)),
         sign_request(5, key=VALIDATOR_KEYS[0]),
-        sign_request(5, kind=131),
+        sign_request(5, kind=132),
         sign_request(5, ledger_id=bytes(32)),
         sign_request(5, expires_at=get_ledger_time(3) - 1),
         sign_request(5)._replace(signed_envelope=sign_request(5).signed_envelope[:-64] + bytes(64)),

@@ -22,7 +22,8 @@ def sign_all_matches(recording: Recording) -> list[bytes]:
 
 def append_seal(recording: Recording, matches: list[bytes], at_s: float = 4) -> None:
     payload = struct.pack("<H48sI", 0, b"", len(matches)) + b"".join(matches)
-    recording.append_block([sign_request(100, payload, key=VALIDATOR_KEYS[0], kind=SEAL)], at_s)
+    number = 1000 + len(recording.leaves)
+    recording.append_block([sign_request(number, payload, key=VALIDATOR_KEYS[0], kind=SEAL)], at_s)
 
 
 def append_handover(

@@ -1,0 +1,103 @@
+"""Verifies evidence (T2), as docs/formats.md specifies."""
+
+from hashlib import sha256
+
+from . import codec, formats
+from .formats import FormatError, Genesis, Header, Json
+from .receipts import ReceiptJudge
+
+VOTE_TAG, BATCH_TAG = "kiravale/vote/v1", "kiravale/batch/v1"
+
+
+def decode_evidence(payload: bytes) -> Json:
+    try:
+        evidence = codec.EVIDENCE.decode_value(codec.Reader(payload))
+    except UnicodeDecodeError as error:
+        raise FormatError(f"a string is not UTF-8: {error}") from error
+    if codec.EVIDENCE.encode_value(evidence) != payload:
+        raise FormatError("the evidence is not in its canonical encoding")
+    return evidence
+
+
+def verify_evidence(genesis: Genesis, evidence: Json) -> int:
+    """Returns the validator that `evidence` proves faulty, or raises FormatError."""
+    accused = evidence["accused"]
+    if evidence["version"] != 1 or evidence["ledger_id"] != genesis.ledger_id.hex():
+        raise FormatError(f"version {evidence['version']}, ledger_id {evidence['ledger_id']}")
+    if bytes.fromhex(accused) not in genesis.validator_keys:
+        raise FormatError(f"{accused} is not a validator's key")
+    kind, offense = codec.split_variant(evidence["offense"])
+    if kind == "false_response":
+        is_offense = _is_response_false(genesis, accused, offense)
+    else:
+        is_vote = kind == "conflicting_votes"
+        tag, body_codec = (VOTE_TAG, codec.VOTE) if is_vote else (BATCH_TAG, codec.BATCH_SUMMARY)
+        statements = [offense["batch"]] if kind == "invalid_batch" else offense
+        for statement in statements:
+            body = body_codec.encode_value(statement["body"])
+            genesis.verify_key_statement(tag, body, accused, statement["signature"])
+        bodies = [statement["body"] for statement in statements]
+        if kind == "invalid_batch":
+            is_offense = _is_request_invalid(genesis, offense)
+        else:
+            is_offense = (_are_votes_conflicting if is_vote else _are_batches_conflicting)(*bodies)
+    if not is_offense:
+        raise FormatError(f"the {kind} evidence shows no offense")
+    return genesis.validator_keys.index(bytes.fromhex(accused))
+
+
+def is_evidence_current(evidence: Json, header: Header, clearance: Header | None) -> bool:
+    """`header` is that of the recording block, and `clearance` that of the last clearing one."""
+    kind, offense = codec.split_variant(evidence["offense"])
+    if kind == "conflicting_votes":
+        first_epoch = clearance.epoch + 1 if clearance else 0
+        return bool(first_epoch <= offense[0]["body"]["epoch"] <= header.epoch)
+    if clearance is None:
+        return True
+    if kind == "false_response":
+        head = offense["recent_head"]
+        return head is not None and head["header"]["height"] >= clearance.height
+    batches = [offense["batch"]] if kind == "invalid_batch" else offense
+    dates = [batch["body"]["header"]["recent_head"] for batch in batches]
+    return clearance.compute_hash().hex() in dates
+
+
+def _are_votes_conflicting(first: Json, second: Json) -> bool:
+    if (first["epoch"], first["round"]) != (second["epoch"], second["round"]):
+        return False
+    if first["kind"] == second["kind"]:
+        return bool(first["digest"] != second["digest"])
+    return {first["kind"], second["kind"]} == {"finalize", "nullify"}
+
+
+def _are_batches_conflicting(first: Json, second: Json) -> bool:
+    names = ("owner", "incarnation", "sequence")
+    return first != second and all(first["header"][it] == second["header"][it] for it in names)
+
+
+def _is_request_invalid(genesis: Genesis, offense: Json) -> bool:
+    run, runs = bytes.fromhex(offense["run"]), offense["batch"]["body"]["runs"]
+    digests = runs[offense["run_index"]] if offense["run_index"] < len(runs) else None
+    if digests is None or digests["requests"] != sha256(run).hexdigest():
+        return False
+    request = formats.parse_request(run)
+    for _ in range(offense["request_index"]):
+        request = formats.parse_request(request.payload[request.payload_length :])
+    payload = request.payload[: request.payload_length]
+    is_detached = len(payload) < request.payload_length
+    payload_digest = digests["detached_payload"] if is_detached else sha256(payload).hexdigest()
+    return (
+        request.ledger_id != genesis.ledger_id
+        or request.payload_digest.hex() != payload_digest
+        or not request.has_valid_signature()
+    )
+
+
+def _is_response_false(genesis: Genesis, accused: str, offense: Json) -> bool:
+    judge, receipt, head = ReceiptJudge(genesis), offense["read"]["receipt"], offense["recent_head"]
+    if head is not None:
+        head_hash = formats.parse_header(head["header"]).compute_hash().hex()
+        if head_hash != receipt["body"]["recent_head"] or not judge.is_certified(head):
+            return False
+    fault = judge.find_fault(receipt, offense["read"]["omitted"])
+    return receipt["signer"] == accused and fault is not None
