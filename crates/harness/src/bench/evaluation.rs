@@ -54,6 +54,8 @@ pub(super) fn evaluate_run(
         expired_count: if has_deadline { requests.count_rejected() as u64 } else { 0 },
         phases: IntervalReport::summarize_phases(workload, &requests, &resources),
         mode_switches: list_mode_switches(&observations.epochs, start, &requests),
+        convictions: observations.flags.list_convictions(start),
+        blockers: observations.blockers,
         catch_ups: faults.catch_ups,
         verdict,
         faults: faults.injections,

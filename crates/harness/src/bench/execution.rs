@@ -8,9 +8,10 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use kiravale_client::Phase;
 use kiravale_node::DataDirectory;
+use kiravale_types::status::Blocker;
 use kiravale_types::{Position, SecretKey, ValidatorIndex};
 
-use super::{BenchMode, BenchOptions, ClusterView, EpochEntry, Monitor};
+use super::{BenchMode, BenchOptions, ClusterView, EpochEntry, FlagLog, Monitor};
 use crate::cluster::{LocalCluster, ModeKind};
 use crate::faults::{Environment, FaultLog, FaultSetup, run_faults};
 use crate::history::{History, ModeSwitch, Recorder};
@@ -37,6 +38,9 @@ pub(super) struct Observations {
     pub ledger_directories: Vec<(ValidatorIndex, PathBuf)>,
     /// The epoch at time 0 and all later ones.
     pub epochs: Vec<EpochEntry>,
+    pub flags: FlagLog,
+    /// What an honest validator reported to block optimistic mode at the end.
+    pub blockers: Vec<Blocker>,
     pub faults: FaultLog,
     pub auditors: Vec<AuditorProgress>,
     pub resources: ResourceSeries,
@@ -115,10 +119,15 @@ pub(super) async fn execute_workload(
     let auditors = auditors.stop(entry_count, AUDITOR_TIMEOUT).await;
     let mut epochs = monitor.read_view(|view| view.epochs.clone());
     epochs.drain(..epochs.partition_point(|entry| entry.observed_at < start).saturating_sub(1));
+    let (flags, blockers) = monitor.read_view(|view| {
+        let status = view.iter_voting().find(|it| !faults.byzantine.contains(&it.validator));
+        (view.flags.clone(), status.map(|status| status.blockers.clone()).unwrap_or_default())
+    });
     drop(monitor);
     faults.errors.extend(cluster.stop_all().await.err().map(|error| format!("{error:#}")));
 
     let mut history = recorder.take_history();
+    history.flags = flags.list_flags(&recorder);
     history.mode_switches.extend(epochs.iter().skip(1).map(|entry| {
         let observed_at = recorder.convert_instant(entry.observed_at);
         ModeSwitch { observed_at, epoch: entry.epoch, mode: entry.mode }
@@ -132,6 +141,8 @@ pub(super) async fn execute_workload(
         history,
         ledger_directories: ledger_directories.collect(),
         epochs,
+        flags,
+        blockers,
         faults,
         auditors,
         resources,

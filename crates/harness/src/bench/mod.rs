@@ -7,6 +7,8 @@ mod evaluation;
 #[cfg(feature = "fault-injection")]
 mod execution;
 #[cfg(feature = "fault-injection")]
+mod flag_log;
+#[cfg(feature = "fault-injection")]
 mod monitor;
 mod options;
 #[cfg(feature = "fault-injection")]
@@ -20,6 +22,7 @@ use anyhow::Result;
 #[cfg(feature = "fault-injection")]
 pub use self::{
     execution::PROGRESS_TIMEOUT,
+    flag_log::FlagLog,
     monitor::{ClusterView, EpochEntry, Monitor},
 };
 pub use options::{BenchMode, BenchOptions, DataDirectory};

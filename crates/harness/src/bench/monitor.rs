@@ -11,6 +11,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval_at, timeout};
 
+use super::FlagLog;
 use crate::cluster::LocalCluster;
 use crate::report::read_cpu_time;
 
@@ -32,6 +33,8 @@ pub struct ClusterView {
     validators: Vec<ValidatorView>,
     /// Each increase of the highest epoch.
     pub epochs: Vec<EpochEntry>,
+    /// The flags.
+    pub flags: FlagLog,
     /// Each increase of the highest entry count.
     entry_counts: Vec<(Instant, u64)>,
 }
@@ -130,6 +133,7 @@ impl ClusterView {
 
     fn record_status(&mut self, status: &ValidatorStatus) {
         let observed_at = Instant::now();
+        self.flags.record_status(status, observed_at);
         if self.entry_counts.last().is_none_or(|&(_, count)| count < status.entry_count) {
             self.entry_counts.push((observed_at, status.entry_count));
         }

@@ -36,7 +36,7 @@ use crate::bench::{ClusterView, Monitor, PROGRESS_TIMEOUT};
 use crate::history::Recorder;
 use crate::load::Participant;
 use crate::report::{CatchUp, Injection};
-use crate::workload::{Fault, FaultKind, Trigger, Workload};
+use crate::workload::{Fault, FaultKind, Selector, Trigger, Workload};
 
 /// The progress reports of all catch-ups that a trigger can miss before it reads them.
 const PROGRESS_QUEUE_LENGTH: usize = 1024;
@@ -213,6 +213,16 @@ impl Injector<'_> {
         excluded: &[ValidatorIndex],
         rng: &mut ChaCha8Rng,
     ) -> Result<Vec<ValidatorIndex>> {
+        self.resolve_selectors(fault, &fault.target, excluded, rng)
+    }
+
+    fn resolve_selectors(
+        &self,
+        fault: &Fault,
+        selectors: &[Selector],
+        excluded: &[ValidatorIndex],
+        rng: &mut ChaCha8Rng,
+    ) -> Result<Vec<ValidatorIndex>> {
         // The links of a whole site fail whatever the state of its validators.
         let includes_whole_sites =
             matches!(fault.kind, FaultKind::Partition { .. } | FaultKind::DegradeLinks { .. });
@@ -224,7 +234,7 @@ impl Injector<'_> {
             includes_whole_sites,
             labels: &self.labels.lock(),
         };
-        context.resolve_selectors(&fault.target, rng)
+        context.resolve_selectors(selectors, rng)
     }
 
     fn predict_leadership(&self, faulty: &BTreeSet<ValidatorIndex>) -> Result<Leadership> {

@@ -18,7 +18,6 @@ pub fn check_support(workload: &Workload) -> Result<()> {
 fn check_fault(fault: &Fault, workload: &Workload) -> Result<()> {
     let FaultKind::Byzantine(keys) = &fault.kind else { return Ok(()) };
     let behavior = keys.behavior;
-    ensure!(behavior != BehaviorName::FalseAccusation, "behavior {behavior} is not supported");
     let (affected, count) = (keys.affected_auditor_count.unwrap_or(1), workload.auditors.count);
     ensure!(
         behavior != BehaviorName::SplitView || affected <= count,

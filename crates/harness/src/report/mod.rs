@@ -8,6 +8,8 @@ mod tests;
 
 use std::time::Duration;
 
+use kiravale_types::evidence::OffenseKind;
+use kiravale_types::status::Blocker;
 use kiravale_types::{Epoch, ValidatorIndex};
 use serde::Serialize;
 
@@ -44,6 +46,9 @@ pub struct Report {
     pub expired_count: u64,
     pub phases: Vec<IntervalReport>,
     pub mode_switches: Vec<ModeSwitchReport>,
+    pub convictions: Vec<ConvictionReport>,
+    /// What blocked optimistic mode at the end.
+    pub blockers: Vec<Blocker>,
     pub catch_ups: Vec<CatchUp>,
     #[serde(flatten)]
     pub verdict: Verdict,
@@ -80,6 +85,16 @@ pub struct ModeSwitchReport {
     /// The cause of the abort, for a switch to BFT mode.
     pub cause: Option<String>,
     pub in_flight_count: usize,
+}
+
+/// A committed evidence entry.
+#[derive(Debug, Clone, PartialEq, Serialize)]
+#[allow(missing_docs)]
+pub struct ConvictionReport {
+    pub validator: ValidatorIndex,
+    pub offense: OffenseKind,
+    pub at_s: f64,
+    pub cleared_at_s: Option<f64>,
 }
 
 /// One validator's return to the cluster's head after a fault.

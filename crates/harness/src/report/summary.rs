@@ -2,7 +2,9 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use super::{CatchUp, Injection, IntervalReport, ModeSwitchReport, Report, ScheduleLag};
+use super::{
+    CatchUp, ConvictionReport, Injection, IntervalReport, ModeSwitchReport, Report, ScheduleLag,
+};
 
 /// The number of faults, switches or catch-ups that are listed. The report holds all.
 const MAX_LISTED_COUNT: usize = 12;
@@ -11,6 +13,13 @@ impl Display for Report {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
         write_list(formatter, &self.faults)?;
         write_list(formatter, &self.mode_switches)?;
+        write_list(formatter, &self.convictions)?;
+        let delays = self.verdict.flags.iter().filter_map(|flag| flag.delay_s);
+        if let Some(delay_s) = delays.reduce(f64::max) {
+            writeln!(formatter, "longest time from a false response to its flag: {delay_s:.2} s")?;
+        }
+        let blockers = self.blockers.iter().map(|it| format!("BFT mode at the end: {it}"));
+        write_list(formatter, &blockers.collect::<Vec<_>>())?;
         write_list(formatter, &self.catch_ups)?;
         let ScheduleLag { p50_ms, p99_ms, max_ms } = self.schedule_lag;
         writeln!(formatter, "schedule lag: p50 {p50_ms:.1}, p99 {p99_ms:.1}, max {max_ms:.1} ms")?;
@@ -64,6 +73,14 @@ impl Display for ModeSwitchReport {
         let Self { at_s, to, in_flight_count, cause, .. } = self;
         write!(formatter, "switch at {at_s:.2} s: to {to}, {in_flight_count} requests in flight")?;
         cause.as_ref().map_or(Ok(()), |cause| write!(formatter, ", cause {cause}"))
+    }
+}
+
+impl Display for ConvictionReport {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        let Self { validator, offense, at_s, cleared_at_s } = self;
+        write!(formatter, "flag at {at_s:.2} s: validator {validator} {offense}")?;
+        cleared_at_s.map_or(Ok(()), |time_s| write!(formatter, ", cleared at {time_s:.2} s"))
     }
 }
 

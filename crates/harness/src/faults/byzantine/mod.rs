@@ -18,7 +18,7 @@ use super::kinds::build_settings_effect;
 use super::{ActiveFault, Injector};
 use crate::cluster::Process;
 use crate::load::rank_members;
-use crate::workload::{BehaviorName, ByzantineFault};
+use crate::workload::{BehaviorName, ByzantineFault, Selector};
 
 const DEFAULT_TIMEOUT_FRACTION: f64 = 0.9;
 const DEFAULT_SWITCH_REQUEST_RATE: f64 = 10.0;
@@ -78,7 +78,12 @@ impl Injector<'_> {
             BehaviorName::SplitVote => Behavior::SplitVote,
             BehaviorName::ProposeEmpty => Behavior::ProposeEmpty,
             BehaviorName::FalsifyHandover => Behavior::FalsifyHandover,
-            name @ BehaviorName::FalseAccusation => bail!("behavior {name} is not supported"),
+            BehaviorName::FalseAccusation => {
+                let selectors = keys.accused.as_deref().unwrap_or(&[Selector::Random(1)]);
+                let accused =
+                    self.resolve_selectors(active.fault, selectors, &targets, &mut active.rng)?;
+                Behavior::FalseAccusation { accused }
+            }
         };
         let edit =
             move |_, settings: &mut FaultSettings| settings.behavior = Some(behavior.clone());
