@@ -1,0 +1,52 @@
+"""Client and offline verifier for the Kiravale ledger. docs/python.md is its manual."""
+
+from kiravale._validator import EntryRange
+from kiravale.certificate import CommitCertificate
+from kiravale.client import AsyncClient, ClientConfig
+from kiravale.committee import CertifiedHead
+from kiravale.consortium import Consortium
+from kiravale.encoding import format_json, parse_json, read_json_file
+from kiravale.errors import (
+    ClosedError,
+    ConflictError,
+    ExpiredError,
+    FormatError,
+    KiravaleError,
+    PredecessorFailedError,
+    SignerError,
+    UnauthorizedError,
+    UnavailableError,
+    UnknownValidatorSetError,
+    VerificationError,
+)
+from kiravale.request import Entry, EntryKind, Record
+from kiravale.signer import Signer
+from kiravale.sync_client import Client
+
+__all__ = [
+    "AsyncClient",
+    "CertifiedHead",
+    "Client",
+    "ClientConfig",
+    "ClosedError",
+    "CommitCertificate",
+    "ConflictError",
+    "Consortium",
+    "Entry",
+    "EntryKind",
+    "EntryRange",
+    "ExpiredError",
+    "FormatError",
+    "KiravaleError",
+    "PredecessorFailedError",
+    "Record",
+    "Signer",
+    "SignerError",
+    "UnauthorizedError",
+    "UnavailableError",
+    "UnknownValidatorSetError",
+    "VerificationError",
+    "format_json",
+    "parse_json",
+    "read_json_file",
+]

@@ -1,0 +1,253 @@
+"""gRPC calls over one HTTP/2 connection whose server must hold a pinned Ed25519 key.
+
+`grpcio` cannot pin a key, and `grpclib` has no limit on the size of a response.
+"""
+
+import asyncio
+import functools
+import ssl
+from collections.abc import Iterable
+from typing import Self, cast
+from urllib.parse import unquote
+
+import h2.config
+import h2.connection
+import h2.events
+import h2.exceptions
+from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+from h2.errors import ErrorCodes
+from h2.settings import SettingCodes
+
+from kiravale.errors import UnauthorizedError, UnavailableError
+
+MAX_MESSAGE_BYTES = 4 << 20
+_MAX_CALL_COUNT = 64
+_STREAM_WINDOW_BYTES = 4 << 20
+#: Calls that are not read from cannot exhaust it.
+_CONNECTION_WINDOW_BYTES = 4 * _MAX_CALL_COUNT * _STREAM_WINDOW_BYTES
+_MAX_WRITE_BUFFER_BYTES = 64 << 20
+_CONNECT_TIMEOUT_S = 5
+#: A connection that is silent for one interval is sent a ping, and closed after a second one.
+_KEEP_ALIVE_INTERVAL_S = 10
+_REFUSED_KEY_STATUSES = (b"7", b"16")
+
+
+class Call:
+    """One HTTP/2 stream. Leaving its `with` block cancels it."""
+
+    def __init__(self, connection: "Connection", stream_id: int) -> None:
+        self._connection = connection
+        self.stream_id = stream_id
+        self.unsent_bytes = bytearray()
+        self.is_input_complete = False
+        self.received_bytes = bytearray()
+        self.unacknowledged_count = 0
+        self.error: UnavailableError | None = None
+        self.has_news = asyncio.Event()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._connection.close_call(self)
+
+    def send_messages(self, messages: Iterable[bytes], is_last: bool = False) -> None:
+        for message in messages:
+            self.unsent_bytes += len(message).to_bytes(5, "big") + message
+        self.is_input_complete = is_last
+        self._connection.send_data()
+
+    async def receive_message(self) -> bytes:
+        """Raises `UnavailableError` at the end of the stream, too."""
+        while True:
+            if len(self.received_bytes) >= 5:
+                length = int.from_bytes(self.received_bytes[:5], "big")
+                if length > MAX_MESSAGE_BYTES:
+                    raise UnavailableError("a response is compressed or exceeds 4 MiB")
+                if len(self.received_bytes) >= 5 + length:
+                    message = bytes(self.received_bytes[5 : 5 + length])
+                    del self.received_bytes[: 5 + length]
+                    return message
+            if self.error:
+                raise self.error
+            self._connection.acknowledge_data(self)
+            self.has_news.clear()
+            await self.has_news.wait()
+
+    def record_end(self, error: UnavailableError) -> None:
+        self.error = self.error or error
+        self.unsent_bytes.clear()
+        self.is_input_complete = False
+        self.has_news.set()
+
+
+class Connection(asyncio.Protocol):
+    def __init__(self, server_key: bytes) -> None:
+        self._server_key = server_key
+        self._state = h2.connection.H2Connection(h2.config.H2Configuration(client_side=True))
+        self._calls: dict[int, Call] = {}
+        self._call_slots = asyncio.Semaphore(_MAX_CALL_COUNT)
+        self._transport: asyncio.Transport | None = None
+        self._keep_alive_timer: asyncio.TimerHandle | None = None
+        self._silent_interval_count = 0
+        self.error: UnavailableError | None = None
+
+    @classmethod
+    async def open(cls, address: str, server_key: bytes) -> Self:
+        host, _, port = address.rpartition(":")
+        loop, connection = asyncio.get_running_loop(), cls(server_key)
+        try:
+            async with asyncio.timeout(_CONNECT_TIMEOUT_S):
+                await loop.create_connection(
+                    lambda: connection, host.strip("[]"), int(port), ssl=_get_tls_context()
+                )
+        except (OSError, ValueError, OverflowError) as error:
+            raise UnavailableError(f"connection to {address} failed: {error!r}") from None
+        if connection.error:
+            raise connection.error
+        return connection
+
+    async def start_call(self, method: str, token: str) -> Call:
+        await self._call_slots.acquire()
+        headers = {
+            ":method": "POST",
+            ":scheme": "https",
+            ":authority": "kiravale",
+            ":path": f"/kiravale.v1.Ledger/{method}",
+            "content-type": "application/grpc",
+            "te": "trailers",
+            "authorization": f"Bearer {token}",
+        }
+        try:
+            stream_id = self._state.get_next_available_stream_id()
+            self._state.send_headers(stream_id, list(headers.items()))
+        except h2.exceptions.H2Error as error:
+            self.close(f"HTTP/2 failed: {error!r}")
+        if self.error:
+            self._call_slots.release()
+            raise self.error
+        call = self._calls[stream_id] = Call(self, stream_id)
+        return call
+
+    def close_call(self, call: Call) -> None:
+        del self._calls[call.stream_id]
+        self._call_slots.release()
+        call.record_end(UnavailableError("the call was cancelled"))
+        stream = self._state.streams.get(call.stream_id)
+        if not self.error and stream and stream.open:
+            self._state.reset_stream(call.stream_id, ErrorCodes.CANCEL)
+        self.acknowledge_data(call)
+
+    def send_data(self) -> None:
+        """Sends as much as the server's flow-control windows allow."""
+        for call in self._calls.values():
+            while call.unsent_bytes and not call.error:
+                window = self._state.local_flow_control_window(call.stream_id)
+                length = min(window, self._state.max_outbound_frame_size)
+                if length <= 0:
+                    break
+                data = bytes(call.unsent_bytes[:length])
+                del call.unsent_bytes[:length]
+                is_last = call.is_input_complete and not call.unsent_bytes
+                self._state.send_data(call.stream_id, data, end_stream=is_last)
+        self._flush_frames()
+
+    def acknowledge_data(self, call: Call) -> None:
+        if not self.error:
+            self._state.acknowledge_received_data(call.unacknowledged_count, call.stream_id)
+            call.unacknowledged_count = 0
+            self._flush_frames()
+
+    def close(self, reason: str) -> None:
+        self.error = self.error or UnavailableError(reason)
+        for call in self._calls.values():
+            call.record_end(self.error)
+        if self._keep_alive_timer:
+            self._keep_alive_timer.cancel()
+        if self._transport:
+            self._transport.abort()
+            self._transport = None
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        certificate = transport.get_extra_info("ssl_object").getpeercert(binary_form=True)
+        if not _has_public_key(certificate, self._server_key):
+            self.close(f"the server's TLS key is not {self._server_key.hex()}")
+            return
+        self._state.initiate_connection()
+        self._state.update_settings(
+            {SettingCodes.INITIAL_WINDOW_SIZE: _STREAM_WINDOW_BYTES, SettingCodes.ENABLE_PUSH: 0}
+        )
+        self._state.increment_flow_control_window(_CONNECTION_WINDOW_BYTES)
+        self._check_liveness()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.close(f"the connection was lost: {exc or 'closed by the server'}")
+
+    def data_received(self, data: bytes) -> None:
+        self._silent_interval_count = 0
+        try:
+            for event in self._state.receive_data(data):
+                self._handle_event(event)
+            self.send_data()
+        except h2.exceptions.H2Error as error:
+            self.close(f"HTTP/2 failed: {error!r}")
+
+    def _handle_event(self, event: h2.events.Event) -> None:
+        call = self._calls.get(getattr(event, "stream_id", 0))
+        match event:
+            case h2.events.ConnectionTerminated():
+                self.close(f"the server ended the connection: {event.error_code!r}")
+            case _ if call is None:
+                pass
+            case h2.events.DataReceived():
+                call.received_bytes += event.data
+                call.unacknowledged_count += event.flow_controlled_length
+                call.has_news.set()
+            case h2.events.ResponseReceived() | h2.events.TrailersReceived():
+                headers = dict(event.headers)
+                if status := headers.get(b"grpc-status"):
+                    message = unquote(headers.get(b"grpc-message", b""))
+                    is_refused = status in _REFUSED_KEY_STATUSES
+                    error_type = UnauthorizedError if is_refused else UnavailableError
+                    call.record_end(error_type(f"gRPC status {unquote(status)!r}: {message!r}"))
+            case h2.events.StreamEnded() | h2.events.StreamReset():
+                call.record_end(UnavailableError("the stream ended"))
+
+    def _flush_frames(self) -> None:
+        if self._transport and (data := self._state.data_to_send()):
+            self._transport.write(data)
+            # Flow control bounds the requests, but not the replies to a flood of pings.
+            if self._transport.get_write_buffer_size() > _MAX_WRITE_BUFFER_BYTES:
+                self.close("the server does not read")
+
+    def _check_liveness(self) -> None:
+        if self._silent_interval_count == 2:
+            self.close("the server does not answer a ping")
+            return
+        if self._silent_interval_count == 1:
+            self._state.ping(bytes(8))
+        self._silent_interval_count += 1
+        loop = asyncio.get_running_loop()
+        self._keep_alive_timer = loop.call_later(_KEEP_ALIVE_INTERVAL_S, self._check_liveness)
+        self._flush_frames()
+
+
+@functools.cache
+def _get_tls_context() -> ssl.SSLContext:
+    """OpenSSL still verifies that the server holds the key in its certificate."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    context.check_hostname = False
+    context.verify_mode = ssl.CERT_NONE
+    context.set_alpn_protocols(["h2"])
+    return context
+
+
+def _has_public_key(certificate: bytes | None, expected_key: bytes) -> bool:
+    try:
+        key = x509.load_der_x509_certificate(certificate or b"").public_key()
+    except Exception:  # The library has several unrelated exception types for bad certificates.
+        return False
+    return isinstance(key, Ed25519PublicKey) and key.public_bytes_raw() == expected_key

@@ -1,0 +1,92 @@
+"""Reads that fail over between validators."""
+
+import asyncio
+import random
+from collections.abc import Callable, Coroutine, Iterable
+from typing import Any, TypeVar
+
+from kiravale._validator import Session, ValidatorClient
+from kiravale.committee import Validator
+from kiravale.errors import UnauthorizedError, UnavailableError
+
+T = TypeVar("T")
+Read = Callable[[ValidatorClient], Coroutine[Any, Any, T]]
+
+
+class Reader:
+    def __init__(self, session: Session, home_member: str, response_timeout_s: float) -> None:
+        self.session = session
+        self._response_timeout_s = response_timeout_s
+        self._preferred_member = home_member
+        #: The order of the others is random but fixed, so that reads share connections.
+        self._order_seed = random.randbytes(16)
+
+    async def read_any(self, read: Read[T]) -> T:
+        """Returns the first verified answer."""
+        return (await self.collect_answers(read, 1))[0]
+
+    async def read_until_proven(self, read: Read[T], is_proven: Callable[[T], bool]) -> T:
+        """Returns the first answer that `is_proven`, or else the last of f + 1 answers."""
+        weak_quorum = self.session.consortium.weak_quorum
+        return (await self.collect_answers(read, weak_quorum, is_proven))[-1]
+
+    async def collect_answers(
+        self, read: Read[T], answer_count: int, is_proven: Callable[[T], bool] | None = None
+    ) -> list[T]:
+        """Returns `answer_count` validators' answers, or fewer if the last one `is_proven`.
+
+        A failed or slow call starts another, to a further validator.
+        """
+        validators = self.order_validators()
+        calls: dict[asyncio.Task[T], Validator] = {}
+        answers: list[T] = []
+        errors: list[UnavailableError] = []
+        start_count = 1 if is_proven else answer_count
+        try:
+            while True:
+                for validator in validators[:start_count]:
+                    call = asyncio.create_task(read(self.session.select_validator(validator)))
+                    calls[call] = validator
+                del validators[:start_count]
+                if not calls:
+                    raise self._choose_error(errors)
+                finished_calls, _ = await asyncio.wait(
+                    calls, timeout=self._response_timeout_s, return_when=asyncio.FIRST_COMPLETED
+                )
+                start_count = 0 if finished_calls else len(calls)
+                for call in finished_calls:
+                    validator = calls.pop(call)
+                    try:
+                        answers.append(call.result())
+                    except UnavailableError as error:
+                        errors.append(error)
+                        start_count += 1
+                        continue
+                    is_final = bool(is_proven and is_proven(answers[-1]))
+                    if is_final or len(answers) == 1:
+                        self._preferred_member = validator.member
+                    if is_final or len(answers) == answer_count:
+                        return answers
+                if answers:
+                    start_count = max(start_count, answer_count - len(answers) - len(calls))
+        finally:
+            await cancel_tasks(calls)
+
+    def order_validators(self) -> list[Validator]:
+        validators = list(self.session.consortium.validators)
+        random.Random(self._order_seed).shuffle(validators)
+        return sorted(validators, key=lambda it: it.member != self._preferred_member)
+
+    def _choose_error(self, errors: list[UnavailableError]) -> UnavailableError:
+        refusals = [error for error in errors if isinstance(error, UnauthorizedError)]
+        if len(refusals) >= self.session.consortium.weak_quorum:
+            return refusals[0]
+        return UnavailableError(f"{len(errors)} validators failed; the first: {errors[0]}")
+
+
+def cancel_tasks(tasks: Iterable["asyncio.Future[Any]"]) -> "asyncio.Future[Any]":
+    """Returns the end of `tasks`, and discards their results."""
+    tasks = list(tasks)
+    for task in tasks:
+        task.cancel()
+    return asyncio.gather(*tasks, return_exceptions=True)

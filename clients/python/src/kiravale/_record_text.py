@@ -1,0 +1,72 @@
+"""A verified certificate as text, exactly as `kiravale verify` prints it."""
+
+import unicodedata
+from datetime import UTC, datetime, timedelta
+
+from kiravale.certificate import CommitCertificate
+from kiravale.consortium import Consortium
+
+_MAX_PAYLOAD_PREVIEW_BYTES = 2048
+_LAST_FORMATTED_TIMESTAMP = 253_402_207_200_000
+_ESCAPE_SEQUENCES = {"\\": "\\\\", "\0": "\\0", "\t": "\\t", "\r": "\\r", "\n": "\\n"}
+
+
+def format_record(certificate: CommitCertificate, consortium: Consortium) -> str:
+    entry, head = certificate.entry, certificate.head
+    envelope, votes = entry.request.envelope, head.votes
+    validator_count = len(consortium.get_committee_at(head.header.height).validators)
+    fields = {
+        "position": entry.position,
+        "height": entry.height,
+        "timestamp": format_timestamp(entry.timestamp),
+        "kind": envelope.kind.name.lower(),
+        "trade_id": envelope.trade_id,
+        "request_id": envelope.request_id,
+        "after": envelope.after,
+        "client": envelope.client.hex(),
+        "member": consortium.find_member(envelope.client),
+        "ledger_id": envelope.ledger_id.hex(),
+        "certified_by": f"{len(votes.signatures)} {votes.body.kind.name.title()} votes of "
+        f"{validator_count} validators, at height {head.header.height} in epoch {votes.body.epoch}",
+        "payload": f"{envelope.payload_length} bytes, SHA-256 {envelope.payload_digest.hex()}",
+    }
+    return "\n".join([format_fields(fields), *_format_payload_preview(entry.request.payload)])
+
+
+def format_fields(fields: dict[str, object]) -> str:
+    items = [(name, value) for name, value in fields.items() if value is not None]
+    return "\n".join(f"{name:<13} {escape_text(str(value))}" for name, value in items)
+
+
+def format_timestamp(timestamp: int) -> str:
+    if timestamp > _LAST_FORMATTED_TIMESTAMP:
+        return f"{timestamp} ms after the Unix epoch"
+    time = datetime(1970, 1, 1, tzinfo=UTC) + timedelta(milliseconds=timestamp)
+    return time.isoformat(timespec="milliseconds").replace("+00:00", "Z")
+
+
+def escape_text(text: str) -> str:
+    """Escapes backslashes, control and invisible characters, and a leading combining mark."""
+
+    def escape_character(index: int, character: str) -> str:
+        is_leading_mark = index == 0 and unicodedata.category(character) in ("Mn", "Me")
+        is_plain = character.isprintable() and not is_leading_mark
+        return _ESCAPE_SEQUENCES.get(
+            character, character if is_plain else f"\\u{{{ord(character):x}}}"
+        )
+
+    return "".join(escape_character(*item) for item in enumerate(text))
+
+
+def _format_payload_preview(payload: bytes) -> list[str]:
+    """Prefixes each line, so that a payload cannot pass for other fields."""
+    try:
+        payload.decode()
+    except UnicodeDecodeError:
+        return ["  (not UTF-8; --payload-output saves it)"]
+    preview = payload[:_MAX_PAYLOAD_PREVIEW_BYTES].decode(errors="ignore")
+    texts = preview.replace("\r\n", "\n").removesuffix("\n").split("\n") if preview else []
+    lines = [f"  | {escape_text(text)}" for text in texts]
+    if byte_count := len(payload) - len(preview.encode()):
+        lines.append(f"  ({byte_count} more bytes; --payload-output saves all)")
+    return lines

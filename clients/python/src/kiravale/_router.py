@@ -1,0 +1,70 @@
+"""The choice of validators after refusals and failures. It does no I/O."""
+
+import random
+import time
+from collections.abc import Sequence
+
+from kiravale.committee import Validator
+from kiravale.consortium import Consortium
+
+#: The shortest and the longest time for which a validator is avoided. Repetitions double it.
+FAULT_AVOIDANCE_S = (4.0, 64.0)
+REFUSAL_AVOIDANCE_S = (1.0, 8.0)
+_MIN_BACKOFF_S, _MAX_BACKOFF_S = 0.02, 1.0
+#: Changes of validator further apart than this are not consecutive.
+_BACKOFF_RESET_INTERVAL_S = 3.0
+#: Hints can name accomplices, so only this many consecutive changes follow them.
+_MAX_HINTED_CHANGE_COUNT = 2
+
+
+class Router:
+    def __init__(self, consortium: Consortium, home_member: str) -> None:
+        self._consortium = consortium
+        self.home_member = home_member
+        #: The end and the duration of each validator's last avoidance.
+        self._avoidances: dict[Validator, tuple[float, float]] = {}
+        self.hints: Sequence[int] = ()
+        self._change_count = 0
+        #: No request is sent before this monotonic time.
+        self.resume_at = 0.0
+
+    def is_avoided(self, validator: Validator) -> bool:
+        return time.monotonic() < self._avoidances.get(validator, (0, 0))[0]
+
+    def avoid_validator(self, validator: Validator, durations: tuple[float, float]) -> None:
+        (shortest, longest), now = durations, time.monotonic()
+        end, duration = self._avoidances.get(validator, (0, 0))
+        duration = min(max(2 * duration, shortest), longest) if now < end + longest else shortest
+        self._avoidances[validator] = (max(end, now + add_jitter(duration)), duration)
+
+    def start_backoff(self) -> None:
+        """Delays sending, exponentially longer while changes of validator follow one another."""
+        now = time.monotonic()
+        if now > self.resume_at + _BACKOFF_RESET_INTERVAL_S:
+            self._change_count = 0
+        exponent = min(self._change_count - 1, 8)
+        backoff = min(_MIN_BACKOFF_S * 2.0**exponent, _MAX_BACKOFF_S) if exponent >= 0 else 0
+        self._change_count += 1
+        self.resume_at = now + add_jitter(backoff)
+
+    def choose_validator(self, excluded: Validator | None = None) -> Validator:
+        """Prefers the home validator, then a hinted one; an avoided one only if all are."""
+        hints = self.hints if self._change_count <= _MAX_HINTED_CHANGE_COUNT else ()
+        self.hints = ()
+        ranks = {
+            it: (self.is_avoided(it), not self._is_usable_home(it), index not in hints)
+            for index, it in enumerate(self._consortium.validators)
+            if it != excluded
+        }
+        return min(ranks, key=lambda validator: (ranks[validator], random.random()))
+
+    def get_usable_home(self) -> Validator | None:
+        return next(filter(self._is_usable_home, self._consortium.validators), None)
+
+    def _is_usable_home(self, validator: Validator) -> bool:
+        return validator.member == self.home_member and not self.is_avoided(validator)
+
+
+def add_jitter(duration: float) -> float:
+    """Keeps clients that failed together from retrying together."""
+    return duration * random.uniform(1, 1.25)

@@ -1,0 +1,148 @@
+"""The root of trust of a client or an offline verifier: the genesis file and the set changes."""
+
+import threading
+from dataclasses import dataclass
+from hashlib import sha256
+from pathlib import Path
+from typing import Annotated, Self
+
+from kiravale.certificate import CommitCertificate
+from kiravale.committee import CertifiedHead, Committee, Header, Validator, ValidatorKeys
+from kiravale.encoding import U8, U64, FilePath, FixedBytesCodec, decode_binary, read_json_file
+from kiravale.errors import FormatError, UnknownValidatorSetError, VerificationError
+from kiravale.genesis import MEMBER_COUNT_RANGE, Genesis
+from kiravale.request import EntryKind
+
+
+@dataclass(frozen=True)
+class Addresses:
+    peer_address: str
+    api_address: str
+
+
+@dataclass(frozen=True)
+class SetMember:
+    name: str
+    keys: ValidatorKeys
+    addresses: Addresses | None
+
+
+@dataclass(frozen=True)
+class SetChange:
+    number: U64
+    validators: tuple[SetMember, ...]
+    seed_proof: Annotated[bytes, FixedBytesCodec(48)]
+
+
+@dataclass(frozen=True)
+class ValidatorSetHistory:
+    """The content of `validator-sets.json`."""
+
+    version: U8
+    changes: tuple[CommitCertificate, ...]
+
+
+class Consortium:
+    """A client adds the validator-set changes that it learns of; `get_history` returns them."""
+
+    def __init__(self, genesis: Genesis, history: ValidatorSetHistory | None = None) -> None:
+        self.genesis = genesis
+        self.ledger_id = genesis.compute_ledger_id()
+        validators = tuple(
+            Validator(
+                member.name,
+                ValidatorKeys(member.validator.public_key, member.validator.vrf_key),
+                member.validator.api_address,
+            )
+            for member in genesis.members
+        )
+        #: The validator sets by number.
+        self.committees = [Committee(self.ledger_id, validators)]
+        self._changes: list[CommitCertificate] = []
+        self._lock = threading.Lock()
+        if history and history.version != 1:
+            raise FormatError(f"validator-set history version is {history.version}, expected 1")
+        for change in history.changes if history else ():
+            self.add_change(change)
+
+    @classmethod
+    def read_files(cls, genesis_path: FilePath, history_path: FilePath | None = None) -> Self:
+        """`history_path` defaults to `validator-sets.json` beside the genesis file, if it exists."""
+        default_path = Path(genesis_path).with_name("validator-sets.json")
+        history_path = history_path or (default_path if default_path.exists() else None)
+        genesis = read_json_file(Genesis, genesis_path)
+        history = read_json_file(ValidatorSetHistory, history_path) if history_path else None
+        return cls(genesis, history)
+
+    @property
+    def validators(self) -> tuple[Validator, ...]:
+        """The newest known set."""
+        return self.committees[-1].validators
+
+    @property
+    def weak_quorum(self) -> int:
+        return self.committees[-1].weak_quorum
+
+    def get_history(self) -> ValidatorSetHistory:
+        return ValidatorSetHistory(1, tuple(self._changes))
+
+    def get_committee_at(self, height: int) -> Committee:
+        return next(it for it in reversed(self.committees) if it.first_height <= height)
+
+    def get_genesis_header(self) -> Header:
+        empty_root, set_hash = sha256().digest(), self.committees[0].hash
+        return Header(0, self.ledger_id, 0, 0, bytes(32), 0, empty_root, set_hash)
+
+    def find_member(self, key: bytes) -> str | None:
+        """Returns the name of the member whose validator or client key this is in the genesis file."""
+        members = self.genesis.members
+        names = (it.name for it in members if key in (it.validator.public_key, *it.clients))
+        return next(names, None)
+
+    def verify_head(self, head: CertifiedHead) -> None:
+        header = head.header
+        committee = self.get_committee_at(header.height)
+        if header.validator_set_hash != committee.hash:
+            message = f"the header at height {header.height} names another validator set"
+            is_newest = committee is self.committees[-1]
+            raise UnknownValidatorSetError(message) if is_newest else VerificationError(message)
+        committee.verify_votes(head)
+
+    def verify_certificate(self, certificate: CommitCertificate) -> None:
+        """Raises `VerificationError` unless `certificate` proves its entry."""
+        if certificate.version != 1:
+            raise VerificationError(f"certificate version is {certificate.version}, expected 1")
+        certificate.entry.request.verify(self.ledger_id)
+        self.verify_head(certificate.head)
+        certificate.verify_inclusion()
+
+    def add_change(self, certificate: CommitCertificate) -> None:
+        """Verifies and adopts the next validator set. A known change has no effect."""
+        with self._lock:
+            if all(change.entry != certificate.entry for change in self._changes):
+                self.committees.append(self._build_next_committee(certificate))
+                self._changes.append(certificate)
+
+    def _build_next_committee(self, certificate: CommitCertificate) -> Committee:
+        self.verify_certificate(certificate)
+        entry, header = certificate.entry, certificate.head.header
+        if entry.request.envelope.kind != EntryKind.SET_CHANGE or entry.height != header.height:
+            raise VerificationError("expected a set_change entry, certified by its own block")
+        change = decode_binary(SetChange, entry.request.payload)
+        if (
+            change.number != len(self.committees)
+            or header.height < self.committees[-1].first_height
+        ):
+            raise VerificationError(f"set {change.number} does not follow the newest known set")
+        if len(change.validators) not in MEMBER_COUNT_RANGE:
+            raise VerificationError(f"set {change.number} has {len(change.validators)} validators")
+        addresses = {validator.member: validator.api_address for validator in self.validators}
+        validators = []
+        for member in change.validators:
+            address = (
+                member.addresses.api_address if member.addresses else addresses.get(member.name)
+            )
+            if address is None:
+                raise VerificationError(f"new member {member.name!r} has no addresses")
+            validators.append(Validator(member.name, member.keys, address))
+        return Committee(self.ledger_id, tuple(validators), header.height + 1, header.epoch + 2)

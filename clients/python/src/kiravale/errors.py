@@ -1,0 +1,57 @@
+"""The exceptions of the SDK."""
+
+from typing import TYPE_CHECKING
+
+if TYPE_CHECKING:
+    from kiravale.certificate import CommitCertificate
+
+
+class KiravaleError(Exception):
+    """The base class of all others."""
+
+
+class FormatError(KiravaleError, ValueError):
+    """Bytes or JSON do not encode the expected value, or a value exceeds its limit."""
+
+
+class VerificationError(KiravaleError):
+    """A signature, digest or proof is invalid."""
+
+
+class UnknownValidatorSetError(VerificationError):
+    """Undecided: the signers belong to a validator set that the verifier does not know."""
+
+
+class SignerError(KiravaleError):
+    """The signing callback failed or returned an invalid signature. The request was not sent."""
+
+
+class ConflictError(KiravaleError):
+    """The request id is recorded with other content, which `certificate` holds."""
+
+    def __init__(self, certificate: "CommitCertificate") -> None:
+        position = certificate.entry.position
+        super().__init__(
+            f"request id is already recorded with other content at position {position}"
+        )
+        self.certificate = certificate
+
+
+class ExpiredError(KiravaleError):
+    """The request never commits: f + 1 validators report it absent after `expires_at`."""
+
+
+class PredecessorFailedError(KiravaleError):
+    """In ordered mode, an earlier record failed. Submit both again, with their ids."""
+
+
+class ClosedError(KiravaleError):
+    """The client was closed. The outcome of a pending submission is unknown."""
+
+
+class UnavailableError(KiravaleError):
+    """A validator did not answer, or sent a response that does not verify."""
+
+
+class UnauthorizedError(UnavailableError):
+    """The key was refused: by one validator in a call to it, otherwise by f + 1."""

@@ -1,0 +1,235 @@
+"""Records, signed requests and ledger entries."""
+
+import base64
+import enum
+import secrets
+import struct
+import threading
+import time
+from dataclasses import dataclass, field
+from hashlib import sha256
+from typing import Annotated, Self
+from uuid import UUID
+
+from kiravale.crypto import is_valid_signature
+from kiravale.encoding import (
+    U32,
+    U64,
+    ByteReader,
+    Codec,
+    Digest,
+    PublicKey,
+    Signature,
+    check_json_type,
+    decode_enum,
+    decode_utf8,
+    encode_utf8,
+    get_codec,
+)
+from kiravale.errors import FormatError, VerificationError
+
+MAX_PAYLOAD_BYTES = 256 << 10
+MAX_TRADE_ID_BYTES = 128
+_ENVELOPE_VERSION = 1
+#: The fields from `version` to `payload_digest`.
+_FIXED_FIELDS = struct.Struct("<B32s32s16sQBI32s")
+
+
+class EntryKind(enum.IntEnum):
+    """Clients author the kinds below 128."""
+
+    LETTER_OF_CREDIT = 1
+    SHIPMENT_HANDOFF = 2
+    PAYMENT_RELEASE = 3
+    HANDOVER = 128
+    SEAL = 129
+    REJOIN = 130
+    EVIDENCE = 131
+    GOVERNANCE = 132
+    SET_CHANGE = 133
+
+
+_id_lock = threading.Lock()
+_last_id_time = 0
+
+
+def generate_request_id() -> UUID:
+    """Returns a UUIDv7 above all earlier ones, which saves the validators an index look-up."""
+    global _last_id_time
+    with _id_lock:
+        _last_id_time = max(_last_id_time + 1, (time.time_ns() << 12) // 1_000_000)
+        milliseconds, fraction = divmod(_last_id_time, 1 << 12)
+    return UUID(int=milliseconds << 80 | 7 << 76 | fraction << 64 | 2 << 62 | secrets.randbits(62))
+
+
+def read_clock_ms() -> int:
+    return time.time_ns() // 1_000_000
+
+
+@dataclass(frozen=True, slots=True)
+class Record:
+    """What a member system records. Submitting one `request_id` again is always safe."""
+
+    kind: EntryKind
+    trade_id: str
+    payload: bytes
+    request_id: UUID = field(default_factory=generate_request_id)
+
+
+@dataclass(frozen=True, slots=True)
+class Envelope:
+    """The part of a request that its client signs. Times are Unix milliseconds."""
+
+    ledger_id: Digest
+    client: PublicKey
+    request_id: UUID
+    expires_at: U64
+    after: UUID | None
+    kind: EntryKind
+    trade_id: str
+    payload_length: U32
+    payload_digest: Digest
+    encoding: bytes = field(init=False, repr=False, compare=False)
+
+    def __post_init__(self) -> None:
+        trade_id = encode_utf8(self.trade_id)
+        for name, length, limit in [
+            ("trade_id", len(trade_id), MAX_TRADE_ID_BYTES),
+            ("payload", self.payload_length, MAX_PAYLOAD_BYTES),
+        ]:
+            if length > limit:
+                raise FormatError(f"{name} has {length} bytes, expected at most {limit}")
+        encoding = _FIXED_FIELDS.pack(
+            _ENVELOPE_VERSION,
+            self.ledger_id,
+            self.client,
+            self.request_id.bytes,
+            self.expires_at,
+            self.kind,
+            self.payload_length,
+            self.payload_digest,
+        )
+        encoding += b"\0" if self.after is None else b"\1" + self.after.bytes
+        object.__setattr__(self, "encoding", encoding + bytes([len(trade_id)]) + trade_id)
+
+    @classmethod
+    def read_binary(cls, reader: ByteReader) -> Self:
+        fields = _FIXED_FIELDS.unpack(reader.read_bytes(_FIXED_FIELDS.size))
+        version, ledger_id, client, id_bytes, expires_at, kind, length, digest = fields
+        if version != _ENVELOPE_VERSION:
+            raise FormatError(f"request version is {version}, expected {_ENVELOPE_VERSION}")
+        after = UUID(bytes=reader.read_bytes(16)) if reader.read_flag() else None
+        trade_id = decode_utf8(reader.read_bytes(reader.read_integer(1)))
+        request_id, kind = UUID(bytes=id_bytes), decode_enum(EntryKind, kind)
+        return cls(ledger_id, client, request_id, expires_at, after, kind, trade_id, length, digest)
+
+    def get_signing_message(self) -> bytes:
+        return b"\x13kiravale/request/v1" + self.encoding
+
+    def has_same_content(self, other: "Envelope") -> bool:
+        """Distinguishes a retry from a conflict."""
+        content = (self.kind, self.trade_id, self.payload_digest)
+        return content == (other.kind, other.trade_id, other.payload_digest)
+
+
+@dataclass(frozen=True, slots=True)
+class Request:
+    envelope: Envelope
+    signature: bytes
+    payload: bytes
+
+    @classmethod
+    def read_binary(cls, reader: ByteReader) -> Self:
+        envelope = Envelope.read_binary(reader)
+        return cls(envelope, reader.read_bytes(64), reader.read_bytes(envelope.payload_length))
+
+    @classmethod
+    def decode_bytes(cls, data: bytes) -> Self:
+        reader = ByteReader(data)
+        request = cls.read_binary(reader)
+        reader.check_end()
+        return request
+
+    def encode_bytes(self) -> bytes:
+        return self.envelope.encoding + self.signature + self.payload
+
+    def verify_payload(self) -> None:
+        actual = (len(self.payload), sha256(self.payload).digest())
+        if actual != (self.envelope.payload_length, self.envelope.payload_digest):
+            raise VerificationError("the payload does not match payload_length and payload_digest")
+
+    def verify(self, ledger_id: bytes) -> None:
+        envelope = self.envelope
+        if envelope.ledger_id != ledger_id:
+            raise VerificationError(f"the request is for ledger {envelope.ledger_id.hex()}")
+        self.verify_payload()
+        if not is_valid_signature(envelope.client, envelope.get_signing_message(), self.signature):
+            raise VerificationError("the client's signature is invalid")
+
+
+class Base64Codec(Codec):
+    """A `list<u8>`, which is standard padded Base64 in JSON."""
+
+    def read_value(self, reader: ByteReader) -> bytes:
+        return reader.read_bytes(reader.read_integer(4))
+
+    def encode_value(self, value: bytes) -> bytes:
+        return len(value).to_bytes(4, "little") + value
+
+    def import_json(self, item: object) -> bytes:
+        text = check_json_type(item, str)
+        try:
+            value = base64.b64decode(text)
+        except ValueError:
+            value = None
+        if value is None or self.export_json(value) != text:
+            raise FormatError("expected standard padded Base64")
+        return value
+
+    def export_json(self, value: bytes) -> str:
+        return base64.b64encode(value).decode()
+
+
+Base64Bytes = Annotated[bytes, Base64Codec()]
+
+
+@dataclass
+class _JsonRequest:
+    envelope: Envelope
+    signature: Signature
+    payload_base64: Base64Bytes
+
+
+class _RequestCodec(Codec):
+    def read_value(self, reader: ByteReader) -> Request:
+        return Request.decode_bytes(Base64Codec().read_value(reader))
+
+    def encode_value(self, value: Request) -> bytes:
+        return Base64Codec().encode_value(value.encode_bytes())
+
+    def import_json(self, item: object) -> Request:
+        fields = get_codec(_JsonRequest).import_json(item)
+        if len(fields.payload_base64) != fields.envelope.payload_length:
+            raise FormatError("the payload does not match payload_length")
+        return Request(fields.envelope, fields.signature, fields.payload_base64)
+
+    def export_json(self, value: Request) -> object:
+        fields = _JsonRequest(value.envelope, value.signature, value.payload)
+        return get_codec(_JsonRequest).export_json(fields)
+
+
+NestedRequest = Annotated[Request, _RequestCodec()]
+
+
+@dataclass(frozen=True, slots=True)
+class Entry:
+    """A recorded request, with the height and timestamp of its block."""
+
+    position: U64
+    height: U64
+    timestamp: U64
+    request: NestedRequest
+
+    def compute_leaf_hash(self) -> bytes:
+        prefix = struct.pack("<BQQ", 0, self.height, self.timestamp)
+        return sha256(prefix + self.request.envelope.encoding + self.request.signature).digest()

@@ -1,0 +1,56 @@
+"""The key that signs requests and access tokens."""
+
+import inspect
+from collections.abc import Awaitable, Callable
+from typing import Self
+
+from cryptography.exceptions import UnsupportedAlgorithm
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from cryptography.hazmat.primitives.serialization import load_pem_private_key
+
+from kiravale.crypto import is_valid_signature
+from kiravale.encoding import FilePath, read_text_file
+from kiravale.errors import FormatError, SignerError
+
+_MAX_KEY_FILE_BYTES = 4096
+
+
+class Signer:
+    """An Ed25519 key, which may be held by a hardware module or a remote service.
+
+    `callback` returns the 64-byte pure Ed25519 signature of its argument, or an awaitable of it.
+    It runs on the client's event loop, so wrap a slow call in `asyncio.to_thread`.
+    """
+
+    def __init__(
+        self, public_key: bytes, callback: Callable[[bytes], bytes | Awaitable[bytes]]
+    ) -> None:
+        if len(public_key) != 32:
+            raise FormatError(f"public_key has {len(public_key)} bytes, expected 32")
+        self.public_key = bytes(public_key)
+        self._callback = callback
+        self._is_checked = False
+
+    @classmethod
+    def read_key_file(cls, path: FilePath, password: bytes | None = None) -> Self:
+        """Reads a PKCS#8 PEM file, as `kiravale keygen` and `openssl genpkey` write it."""
+        try:
+            key = load_pem_private_key(read_text_file(path, _MAX_KEY_FILE_BYTES).encode(), password)
+        except (ValueError, TypeError, UnsupportedAlgorithm) as error:
+            raise FormatError(f'cannot read key file "{path}": {error}') from None
+        if not isinstance(key, Ed25519PrivateKey):
+            raise FormatError(f'key file "{path}" holds a {type(key).__name__}, expected Ed25519')
+        return cls(key.public_key().public_bytes_raw(), key.sign)
+
+    async def sign_message(self, message: bytes) -> bytes:
+        """Verifies the first signature, which detects a callback for another key or algorithm."""
+        try:
+            result = self._callback(message)
+            signature = bytes(await result if inspect.isawaitable(result) else result)
+        except Exception as error:
+            raise SignerError(f"the signing callback failed: {error!r}") from error
+        is_trusted = self._is_checked and len(signature) == 64
+        if not is_trusted and not is_valid_signature(self.public_key, message, signature):
+            raise SignerError(f"the callback's signature is invalid for {self.public_key.hex()}")
+        self._is_checked = True
+        return signature

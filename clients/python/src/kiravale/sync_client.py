@@ -1,0 +1,110 @@
+"""The blocking client."""
+
+import asyncio
+import threading
+from collections.abc import AsyncGenerator, Awaitable, Callable, Generator, Iterable
+from typing import Self, TypeVar
+from uuid import UUID
+
+from kiravale._reader import cancel_tasks
+from kiravale._validator import EntryRange
+from kiravale.certificate import CommitCertificate
+from kiravale.client import AsyncClient, ClientConfig
+from kiravale.committee import CertifiedHead
+from kiravale.consortium import Consortium
+from kiravale.errors import ClosedError
+from kiravale.request import Entry, Record
+from kiravale.signer import Signer
+from kiravale.v1.status_pb2 import ValidatorStatus
+
+T = TypeVar("T")
+
+
+class Client:
+    """The methods of `AsyncClient`, run on a background thread. Threads may share one client.
+
+    A call raises `TimeoutError` after its `timeout_s`. A submission may then still commit, so
+    submit the same record again.
+    """
+
+    def __init__(
+        self, consortium: Consortium, signer: Signer, config: ClientConfig | None = None
+    ) -> None:
+        self._client = AsyncClient(consortium, signer, config)
+        self._loop = asyncio.new_event_loop()
+        self._thread = threading.Thread(target=self._loop.run_forever, name="kiravale", daemon=True)
+        self._thread.start()
+        self._closing_lock = threading.Lock()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Fails the pending calls with `ClosedError`, and ends the thread."""
+
+        async def stop_tasks() -> None:
+            await self._client.close()
+            await cancel_tasks(asyncio.all_tasks() - {asyncio.current_task()})
+            await self._loop.shutdown_asyncgens()
+
+        with self._closing_lock:
+            if not self._loop.is_closed():
+                asyncio.run_coroutine_threadsafe(stop_tasks(), self._loop).result()
+                self._loop.call_soon_threadsafe(self._loop.stop)
+                self._thread.join()
+                self._loop.close()
+
+    def submit(self, record: Record, timeout_s: float | None = 30) -> CommitCertificate:
+        return self._run_call(lambda: self._client.submit(record), timeout_s)
+
+    def submit_many(
+        self, records: Iterable[Record], timeout_s: float | None = None
+    ) -> list[CommitCertificate]:
+        record_list = list(records)
+        return self._run_call(lambda: self._client.submit_many(record_list), timeout_s)
+
+    def get_outcome(
+        self, request_id: UUID, client: bytes | None = None, timeout_s: float | None = 30
+    ) -> CommitCertificate | None:
+        return self._run_call(lambda: self._client.get_outcome(request_id, client), timeout_s)
+
+    def get_entry(self, position: int, timeout_s: float | None = 30) -> CommitCertificate | None:
+        return self._run_call(lambda: self._client.get_entry(position), timeout_s)
+
+    def read_range(self, start: int, max_count: int, timeout_s: float | None = 30) -> EntryRange:
+        return self._run_call(lambda: self._client.read_range(start, max_count), timeout_s)
+
+    def get_head(self, timeout_s: float | None = 30) -> CertifiedHead | None:
+        return self._run_call(self._client.get_head, timeout_s)
+
+    def follow(self, start: int, timeout_s: float | None = None) -> Generator[Entry]:
+        """`timeout_s` limits the wait for each entry."""
+        return self._iterate_stream(self._client.follow(start), timeout_s)
+
+    def get_status(self, timeout_s: float | None = 30) -> ValidatorStatus:
+        return self._run_call(self._client.get_status, timeout_s)
+
+    def _iterate_stream(self, stream: AsyncGenerator[T], timeout_s: float | None) -> Generator[T]:
+        # The event loop closes `stream` once that is no longer referenced.
+        while True:
+            yield self._run_call(stream.__anext__, timeout_s)
+
+    def _run_call(self, call: Callable[[], Awaitable[T]], timeout_s: float | None) -> T:
+        async def await_call() -> T:
+            try:
+                async with asyncio.timeout(timeout_s):
+                    return await call()
+            except asyncio.CancelledError:
+                raise ClosedError("the client was closed") from None
+
+        with self._closing_lock:
+            if self._loop.is_closed():
+                raise ClosedError("the client is closed")
+            result = asyncio.run_coroutine_threadsafe(await_call(), self._loop)
+        try:
+            return result.result()
+        finally:
+            result.cancel()

@@ -1,0 +1,80 @@
+"""Runs `kiravale devnet`. The binary is `KIRAVALE_EXECUTABLE`, or else the debug build."""
+
+import contextlib
+import os
+import signal
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Self
+
+from kiravale import Client, ClientConfig, Consortium, Signer
+
+REPOSITORY = Path(__file__).parents[3]
+EXECUTABLE = Path(
+    os.environ.get("KIRAVALE_EXECUTABLE", REPOSITORY / "target/debug/kiravale")
+).resolve()
+#: Only bounds a test that would otherwise hang.
+TIMEOUT_S = 120
+
+
+class Devnet:
+    def __init__(self, working_directory: Path, validator_count: int = 4) -> None:
+        self.directory = working_directory / "devnet"
+        self.genesis_path = self.directory / "genesis.json"
+        options = ["--validators", str(validator_count), "--data-directory", str(self.directory)]
+        self._process = subprocess.Popen([EXECUTABLE, "devnet", *options], stdout=subprocess.PIPE)
+        assert self._process.stdout
+        assert any(b"Press Ctrl-C" in line for line in self._process.stdout), "no devnet started"
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._process.terminate()
+        self._process.communicate(timeout=TIMEOUT_S)
+
+    def get_key_path(self, name: str = "client-0") -> Path:
+        return self.directory / "keys" / f"{name}.key"
+
+    def read_consortium(self) -> Consortium:
+        return Consortium.read_files(self.genesis_path)
+
+    def read_signer(self, name: str = "client-0") -> Signer:
+        return Signer.read_key_file(self.get_key_path(name))
+
+    def open_client(self, name: str = "client-0", config: ClientConfig | None = None) -> Client:
+        return Client(self.read_consortium(), self.read_signer(name), config)
+
+    def build_environment(self) -> dict[str, str]:
+        return os.environ | {
+            "KIRAVALE_GENESIS": str(self.genesis_path),
+            "KIRAVALE_KEY": str(self.get_key_path()),
+            "PATH": f"{EXECUTABLE.parent}:{os.environ['PATH']}",
+        }
+
+    def run_command(self, *arguments: object) -> str:
+        command = [str(EXECUTABLE), *map(str, arguments)]
+        environment = self.build_environment()
+        return subprocess.check_output(command, env=environment, text=True, timeout=TIMEOUT_S)
+
+    def send_signal(self, validator_index: int, signal_number: int) -> None:
+        data_directory = bytes(self.directory / f"validator-{validator_index}")
+        children = Path(f"/proc/{self._process.pid}/task").glob("*/children")
+        (process_id,) = [
+            int(child)
+            for path in children
+            for child in path.read_text().split()
+            if data_directory in Path(f"/proc/{child}/cmdline").read_bytes().split(b"\0")
+        ]
+        os.kill(process_id, signal_number)
+
+    @contextlib.contextmanager
+    def pause_validators(self, *indexes: int) -> Iterator[None]:
+        for index in indexes:
+            self.send_signal(index, signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            for index in indexes:
+                self.send_signal(index, signal.SIGCONT)

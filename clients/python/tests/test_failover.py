@@ -1,0 +1,185 @@
+"""Exactly-once submission and reads while validators crash, stall or send wrong responses."""
+
+import asyncio
+import json
+import signal
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+
+from devnet import TIMEOUT_S, Devnet
+from kiravale import (
+    AsyncClient,
+    Client,
+    ClientConfig,
+    Consortium,
+    EntryKind,
+    ExpiredError,
+    PredecessorFailedError,
+    Record,
+    UnavailableError,
+)
+from kiravale._grpc import Call
+from kiravale.v1 import ledger_pb2
+
+
+def build_records(count: int) -> list[Record]:
+    return [
+        Record(EntryKind.SHIPMENT_HANDOFF, "LC-1", b"MARK %d" % index) for index in range(count)
+    ]
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
+def test_records_are_recorded_once_and_in_order_when_the_home_validator_fails(
+    tmp_path: Path, signal_number: int
+) -> None:
+    records = build_records(3000)
+
+    async def submit_and_follow(devnet: Devnet) -> None:
+        config = ClientConfig(is_ordered=True, max_pending_requests=500)
+        client = AsyncClient(devnet.read_consortium(), devnet.read_signer(), config)
+        async with client, asyncio.timeout(TIMEOUT_S):
+            submission, entries = asyncio.create_task(client.submit_many(records)), []
+            async for entry in client.follow(0):
+                if entry.request.envelope.kind == EntryKind.SHIPMENT_HANDOFF:
+                    entries.append(entry)
+                    if len(entries) == 100:
+                        devnet.send_signal(0, signal_number)
+                    if len(entries) == len(records):
+                        break
+            assert [certificate.entry for certificate in await submission] == entries
+            assert [entry.request.payload for entry in entries] == [it.payload for it in records]
+
+    with Devnet(tmp_path) as devnet:
+        asyncio.run(submit_and_follow(devnet))
+        if signal_number == signal.SIGSTOP:
+            devnet.send_signal(0, signal.SIGKILL)
+
+
+def test_without_a_quorum_a_submission_times_out_and_a_retry_records_it_once(
+    devnet: Devnet,
+) -> None:
+    (record,) = build_records(1)
+    with devnet.open_client() as client:
+        with devnet.pause_validators(2, 3), pytest.raises(TimeoutError):
+            client.submit(record, timeout_s=3)
+        certificate = client.submit(record, TIMEOUT_S)
+        recorded = client.get_outcome(record.request_id)
+        assert recorded and recorded.entry == certificate.entry
+
+
+def test_an_expired_request_fails_with_its_successors(devnet: Devnet) -> None:
+    async def submit_records() -> None:
+        # Below -10 s, no block timestamp can precede expires_at (R5).
+        config = ClientConfig(is_ordered=True, request_lifetime_s=-11)
+        async with AsyncClient(devnet.read_consortium(), devnet.read_signer(), config) as client:
+            first, second = [await client.start_submission(it) for it in build_records(2)]
+            async with asyncio.timeout(TIMEOUT_S):
+                errors = await asyncio.gather(first, second, return_exceptions=True)
+        assert isinstance(errors[0], ExpiredError)
+        assert isinstance(errors[1], ExpiredError | PredecessorFailedError)
+
+    asyncio.run(submit_records())
+
+
+def alter_submit_response(
+    alter: Callable[[ledger_pb2.SubmitResponse], object],
+) -> Callable[[bytes], bytes]:
+    def alter_message(data: bytes) -> bytes:
+        response = ledger_pb2.SubmitResponse.FromString(data)
+        alter(response)
+        return response.SerializeToString()
+
+    return alter_message
+
+
+def alter_responses(
+    monkeypatch: pytest.MonkeyPatch, key: bytes, alter: Callable[[bytes], bytes]
+) -> list[bytes]:
+    """Passes the messages of one validator through `alter`. Returns those that it changed."""
+    receive_message, changed_messages = Call.receive_message, []
+
+    async def receive_altered_message(call: Call) -> bytes:
+        original = await receive_message(call)
+        message = alter(original) if call._connection._server_key == key else original
+        if message != original:
+            changed_messages.append(message)
+        return message
+
+    monkeypatch.setattr(Call, "receive_message", receive_altered_message)
+    return changed_messages
+
+
+@pytest.mark.parametrize(
+    "alter",
+    [
+        alter_submit_response(
+            lambda it: setattr(it.committed, "position", it.committed.position + 1)
+        ),
+        alter_submit_response(
+            lambda it: setattr(it.committed, "head", it.committed.head[:-1] + b"\xff")
+        ),
+        alter_submit_response(lambda it: setattr(it.committed, "request", b"\1")),
+        alter_submit_response(lambda it: setattr(it, "tag", it.tag ^ 1)),
+        alter_submit_response(lambda it: setattr(it.rejected, "reason", 6)),
+        alter_submit_response(lambda it: setattr(it.refused, "retry_after_ms", 2**32 - 1)),
+        lambda data: data[:-1],
+    ],
+    ids=["position", "vote", "request", "tag", "rejection", "refusal", "truncation"],
+)
+def test_wrong_submit_responses_cause_a_failover(
+    devnet: Devnet, monkeypatch: pytest.MonkeyPatch, alter: Callable[[bytes], bytes]
+) -> None:
+    consortium, records = devnet.read_consortium(), build_records(10)
+    changed_messages = alter_responses(monkeypatch, consortium.validators[0].public_key, alter)
+    with devnet.open_client() as client:
+        certificates = client.submit_many(records, TIMEOUT_S)
+    assert changed_messages
+    for record, certificate in zip(records, certificates, strict=True):
+        consortium.verify_certificate(certificate)
+        assert certificate.entry.request.envelope.request_id == record.request_id
+
+
+@pytest.mark.parametrize(
+    "alter", [lambda data: data.replace(b"MARK", b"FAKE"), lambda _: b""], ids=["edit", "omission"]
+)
+def test_wrong_read_responses_cause_a_failover(
+    devnet: Devnet, monkeypatch: pytest.MonkeyPatch, alter: Callable[[bytes], bytes]
+) -> None:
+    with devnet.open_client() as client:
+        entry = client.submit(build_records(1)[0]).entry
+    for index in range(1, 4):
+        config = ClientConfig(home_member=devnet.read_consortium().validators[index].member)
+        with devnet.open_client(config=config) as client:
+            assert next(client.follow(entry.position, TIMEOUT_S)) == entry
+    key = devnet.read_consortium().validators[0].public_key
+    changed_messages = alter_responses(monkeypatch, key, alter)
+    reads: list[Callable[[Client], object]] = [
+        lambda client: getattr(client.get_entry(entry.position), "entry", None),
+        lambda client: getattr(
+            client.get_outcome(entry.request.envelope.request_id), "entry", None
+        ),
+        lambda client: client.read_range(entry.position, 1).entries[0],
+        lambda client: next(client.follow(entry.position, TIMEOUT_S)),
+    ]
+    for read in reads:
+        changed_messages.clear()
+        with devnet.open_client() as client:
+            assert read(client) == entry
+        assert changed_messages
+
+
+def test_a_server_with_another_validators_key_is_refused(devnet: Devnet, tmp_path: Path) -> None:
+    genesis = json.loads(devnet.genesis_path.read_text())
+    validators = [member["validator"] for member in genesis["members"]]
+    addresses = [validator["api_address"] for validator in validators]
+    for validator, address in zip(validators, addresses[1:] + addresses[:1], strict=True):
+        validator["api_address"] = address
+    (tmp_path / "genesis.json").write_text(json.dumps(genesis))
+    consortium = Consortium.read_files(tmp_path / "genesis.json")
+    with (
+        Client(consortium, devnet.read_signer()) as client,
+        pytest.raises(UnavailableError, match="TLS key"),
+    ):
+        client.get_head()
