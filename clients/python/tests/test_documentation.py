@@ -6,6 +6,7 @@ import sys
 from pathlib import Path
 
 import pytest
+
 from devnet import EXECUTABLE, REPOSITORY, TIMEOUT_S, Devnet
 
 

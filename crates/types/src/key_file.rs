@@ -29,6 +29,8 @@ pub fn read_key_file(path: &Path) -> io::Result<SecretKey> {
         return Err(io::Error::new(io::ErrorKind::PermissionDenied, message));
     }
     let pem = io::read_to_string(file.take(MAX_KEY_FILE_BYTES))?;
+    // `openssl genpkey -text` appends a description of the key.
+    let pem = pem.split_inclusive("-----END PRIVATE KEY-----").next().unwrap_or_default();
     let lines = pem.trim_start_matches('\u{feff}').trim().lines().map(str::trim);
     SigningKey::from_pkcs8_pem(&lines.collect::<Vec<_>>().join("\n")).map(SecretKey).map_err(
         |error| {

@@ -67,7 +67,7 @@ class Consortium:
 
     @classmethod
     def read_files(cls, genesis_path: FilePath, history_path: FilePath | None = None) -> Self:
-        """`history_path` defaults to `validator-sets.json` beside the genesis file, if it exists."""
+        """`history_path` defaults to a `validator-sets.json` beside the genesis file."""
         default_path = Path(genesis_path).with_name("validator-sets.json")
         history_path = history_path or (default_path if default_path.exists() else None)
         genesis = read_json_file(Genesis, genesis_path)
@@ -94,7 +94,7 @@ class Consortium:
         return Header(0, self.ledger_id, 0, 0, bytes(32), 0, empty_root, set_hash)
 
     def find_member(self, key: bytes) -> str | None:
-        """Returns the name of the member whose validator or client key this is in the genesis file."""
+        """Returns the member that has this validator or client key in the genesis file."""
         members = self.genesis.members
         names = (it.name for it in members if key in (it.validator.public_key, *it.clients))
         return next(names, None)
