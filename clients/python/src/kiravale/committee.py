@@ -3,10 +3,12 @@
 import enum
 from dataclasses import dataclass
 
-from kiravale.crypto import build_statement, compute_hash, is_valid_signature
+from kiravale.crypto import compute_hash, verify_statement
 from kiravale.encoding import U16, U64, Digest, PublicKey, Signature, encode_binary, get_codec
 from kiravale.errors import VerificationError
 from kiravale.genesis import VrfKey
+
+VOTE_TAG = "kiravale/vote/v1"
 
 
 @dataclass(frozen=True)
@@ -98,15 +100,9 @@ class Committee:
         if len(signatures) < required_count:
             raise VerificationError(f"found {len(signatures)} votes, expected {required_count}")
         signers = [signer for signer, _ in signatures]
-        if signers != sorted(set(signers)):
-            raise VerificationError("the signer indexes do not strictly increase")
+        if signers != sorted(set(signers)) or signers[-1] >= len(self.validators):
+            raise VerificationError("the signer indexes must be in the set, and strictly increase")
         body = encode_binary(vote)
         for signer, signature in signatures:
-            self.verify_signature("kiravale/vote/v1", body, signer, signature)
-
-    def verify_signature(self, tag: str, body: bytes, signer: int, signature: bytes) -> None:
-        if signer >= len(self.validators):
-            raise VerificationError(f"signer {signer} is not in the validator set")
-        statement = build_statement(tag, self.ledger_id, body)
-        if not is_valid_signature(self.validators[signer].public_key, statement, signature):
-            raise VerificationError(f"the signature of validator {signer} is invalid")
+            public_key = self.validators[signer].public_key
+            verify_statement(VOTE_TAG, self.ledger_id, body, public_key, signature)

@@ -5,6 +5,8 @@ from hashlib import sha256, sha512
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
+from kiravale.errors import VerificationError
+
 #: Extended coordinates (X, Y, Z, T) with x = X / Z, y = Y / Z and x y = T / Z.
 Point = tuple[int, int, int, int]
 
@@ -23,6 +25,13 @@ def compute_hash(tag: str, data: bytes) -> bytes:
 def build_statement(tag: str, ledger_id: bytes, body: bytes) -> bytes:
     """Returns the bytes that are signed for `body`."""
     return bytes([len(tag)]) + tag.encode() + ledger_id + body
+
+
+def verify_statement(
+    tag: str, ledger_id: bytes, body: bytes, signer: bytes, signature: bytes
+) -> None:
+    if not is_valid_signature(signer, build_statement(tag, ledger_id, body), signature):
+        raise VerificationError(f"the signature of key {signer.hex()} is invalid")
 
 
 def is_valid_signature(public_key: bytes, message: bytes, signature: bytes) -> bool:

@@ -8,6 +8,7 @@ import re
 import types
 import typing
 from abc import ABC, abstractmethod
+from collections.abc import Callable, Iterable
 from os import PathLike
 from typing import Annotated, Any, TypeVar, cast
 from uuid import UUID
@@ -103,8 +104,27 @@ class IntegerCodec(Codec):
         return value
 
 
+class ByteListCodec(Codec):
+    """A `list<u8>`, which is hexadecimal in JSON."""
+
+    def read_value(self, reader: ByteReader) -> bytes:
+        return reader.read_bytes(reader.read_integer(4))
+
+    def encode_value(self, value: bytes) -> bytes:
+        return len(value).to_bytes(4, "little") + value
+
+    def import_json(self, item: object) -> bytes:
+        text = check_json_type(item, str)
+        if len(text) % 2 or not re.fullmatch("[0-9a-fA-F]*", text):
+            raise FormatError("expected pairs of hexadecimal digits")
+        return bytes.fromhex(text)
+
+    def export_json(self, value: bytes) -> str:
+        return value.hex()
+
+
 @dataclasses.dataclass(frozen=True)
-class FixedBytesCodec(Codec):
+class FixedBytesCodec(ByteListCodec):
     length: int
 
     def read_value(self, reader: ByteReader) -> bytes:
@@ -114,13 +134,9 @@ class FixedBytesCodec(Codec):
         return value
 
     def import_json(self, item: object) -> bytes:
-        text = check_json_type(item, str)
-        if len(text) != 2 * self.length or not re.fullmatch("[0-9a-fA-F]*", text):
+        if len(value := super().import_json(item)) != self.length:
             raise FormatError(f"expected {2 * self.length} hexadecimal digits")
-        return bytes.fromhex(text)
-
-    def export_json(self, value: bytes) -> str:
-        return value.hex()
+        return value
 
 
 U8 = Annotated[int, IntegerCodec(1)]
@@ -239,9 +255,10 @@ class _ListCodec(Codec):
 @dataclasses.dataclass
 class _TupleCodec(Codec):
     codecs: list[Codec]
+    build_tuple: Callable[[Iterable[Any]], tuple[Any, ...]] = tuple
 
     def read_value(self, reader: ByteReader) -> tuple[Any, ...]:
-        return tuple(codec.read_value(reader) for codec in self.codecs)
+        return self.build_tuple(codec.read_value(reader) for codec in self.codecs)
 
     def encode_value(self, value: tuple[Any, ...]) -> bytes:
         return b"".join(codec.encode_value(value[index]) for index, codec in enumerate(self.codecs))
@@ -250,7 +267,7 @@ class _TupleCodec(Codec):
         items = check_json_type(item, list)
         if len(items) != len(self.codecs):
             raise FormatError(f"found {len(items)} items, expected {len(self.codecs)}")
-        return tuple(codec.import_json(items[index]) for index, codec in enumerate(self.codecs))
+        return self.build_tuple(it.import_json(items[index]) for index, it in enumerate(self.codecs))
 
     def export_json(self, value: tuple[Any, ...]) -> list[object]:
         return [codec.export_json(value[index]) for index, codec in enumerate(self.codecs)]
@@ -292,31 +309,40 @@ class _StructureCodec(Codec):
         return {name: it.export_json(getattr(value, name)) for name, it in self.codecs.items()}
 
 
-class _VariantCodec(Codec):
-    """An enumeration with fields: a union of dataclasses, each named like its variant."""
+class VariantCodec(Codec):
+    """An enumeration with fields. Each variant has its own Python type, or `None` for no field."""
 
-    def __init__(self, variant_types: tuple[type, ...]) -> None:
-        self.variant_types = variant_types
-        self.names = [re.sub("(?<!^)(?=[A-Z])", "_", it.__name__).lower() for it in variant_types]
+    def __init__(self, **variant_types: type | None) -> None:
+        self.names = list(variant_types)
+        self.types = [it or types.NoneType for it in variant_types.values()]
+        self.codecs = [it and get_codec(it) for it in variant_types.values()]
 
     def read_value(self, reader: ByteReader) -> Any:
         index = reader.read_integer(1)
-        if index >= len(self.variant_types):
+        if index >= len(self.names):
             raise FormatError(f"variant index is {index}, expected one of {self.names}")
-        return get_codec(self.variant_types[index]).read_value(reader)
+        codec = self.codecs[index]
+        return codec.read_value(reader) if codec else None
 
     def encode_value(self, value: Any) -> bytes:
-        return bytes([self.variant_types.index(type(value))]) + encode_binary(value)
+        index = self.types.index(type(value))
+        codec = self.codecs[index]
+        return bytes([index]) + (codec.encode_value(value) if codec else b"")
 
     def import_json(self, item: object) -> Any:
-        items = check_json_type(item, dict)
-        if len(items) != 1 or (name := next(iter(items))) not in self.names:
-            raise FormatError(f"expected an object with one key of {self.names}")
-        return get_codec(self.variant_types[self.names.index(name)]).import_json(items[name])
+        for name, codec in zip(self.names, self.codecs, strict=True):
+            if not codec and item == name:
+                return None
+            if codec and isinstance(item, dict) and item.keys() == {name}:
+                return codec.import_json(item[name])
+        raise FormatError(f"expected one of the variants {self.names}")
 
-    def export_json(self, value: Any) -> dict[str, object]:
-        name = self.names[self.variant_types.index(type(value))]
-        return {name: get_codec(type(value)).export_json(value)}
+    def export_json(self, value: Any) -> object:
+        name, codec = self.get_name(value), self.codecs[self.types.index(type(value))]
+        return {name: codec.export_json(value)} if codec else name
+
+    def get_name(self, value: object) -> str:
+        return self.names[self.types.index(type(value))]
 
 
 def get_codec(annotation: Any) -> Codec:
@@ -325,8 +351,7 @@ def get_codec(annotation: Any) -> Codec:
         codecs = (argument for argument in arguments if isinstance(argument, Codec))
         return next(codecs, None) or get_codec(arguments[0])
     if origin in (types.UnionType, typing.Union):
-        is_option = arguments[-1] is types.NoneType
-        return _OptionCodec(get_codec(arguments[0])) if is_option else _VariantCodec(arguments)
+        return _OptionCodec(get_codec(arguments[0]))
     if origin is tuple:
         if arguments[-1] is ...:
             return _ListCodec(get_codec(arguments[0]))
@@ -335,9 +360,12 @@ def get_codec(annotation: Any) -> Codec:
 
 
 @functools.cache
-def _get_class_codec(value_type: type) -> Codec:
+def _get_class_codec(value_type: Any) -> Codec:
     if issubclass(value_type, enum.IntEnum):
         return _EnumCodec(value_type)
+    if hasattr(value_type, "_fields"):
+        field_types = value_type.__annotations__.values()
+        return _TupleCodec(list(map(get_codec, field_types)), value_type._make)
     codecs = {bool: _BoolCodec(), str: _StringCodec(), UUID: _UuidCodec()}
     return codecs.get(value_type) or _StructureCodec(value_type)
 

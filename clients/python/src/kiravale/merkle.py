@@ -33,24 +33,36 @@ def compute_inclusion_root(
     return root if last_index == 0 else None
 
 
+def compute_subtree_hashes(leaves: Sequence[bytes], start: int) -> tuple[bytes, ...]:
+    """Returns the roots of the complete subtrees that cover `leaves`, from position `start`."""
+    hashes, offset = [], 0
+    for size in _split_range(start, start + len(leaves)):
+        level = leaves[offset : offset + size]
+        while len(level) > 1:
+            level = list(map(hash_node, level[::2], level[1::2]))
+        hashes.append(level[0])
+        offset += size
+    return tuple(hashes)
+
+
 def compute_range_root(
-    leaves: Sequence[bytes], start: int, entry_count: int, proof: Sequence[bytes]
+    subtree_hashes: Sequence[bytes], start: int, end: int, entry_count: int, proof: Sequence[bytes]
 ) -> bytes | None:
-    """Returns `None` if there is no leaf, or `proof` does not have the shape for the range."""
-    end = start + len(leaves)
-    if not start < end <= entry_count:
+    """Returns `None` if `subtree_hashes` or `proof` does not have the shape for the range."""
+    if not start <= end <= entry_count:
         return None
-    left_sizes, right_sizes = list(_split_range(0, start)), list(_split_range(end, entry_count))
-    if len(proof) != len(left_sizes) + len(right_sizes):
+    left_sizes, middle_sizes, right_sizes = (
+        list(_split_range(*bounds)) for bounds in [(0, start), (start, end), (end, entry_count)]
+    )
+    if len(proof) != len(left_sizes) + len(right_sizes) or len(subtree_hashes) != len(middle_sizes):
         return None
-    sizes = left_sizes + [1] * len(leaves) + right_sizes
-    hashes = [*proof[: len(left_sizes)], *leaves, *proof[len(left_sizes) :]]
+    hashes = [*proof[: len(left_sizes)], *subtree_hashes, *proof[len(left_sizes) :]]
     stack: list[tuple[int, bytes]] = []
-    for size, digest in zip(sizes, hashes, strict=True):
+    for size, digest in zip(left_sizes + middle_sizes + right_sizes, hashes, strict=True):
         while stack and stack[-1][0] == size:
             size, digest = 2 * size, hash_node(stack.pop()[1], digest)
         stack.append((size, digest))
-    root = stack.pop()[1]
+    root = stack.pop()[1] if stack else sha256().digest()
     while stack:
         root = hash_node(stack.pop()[1], root)
     return root

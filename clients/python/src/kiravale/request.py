@@ -15,6 +15,7 @@ from kiravale.crypto import is_valid_signature
 from kiravale.encoding import (
     U32,
     U64,
+    ByteListCodec,
     ByteReader,
     Codec,
     Digest,
@@ -167,15 +168,7 @@ class Request:
             raise VerificationError("the client's signature is invalid")
 
 
-class Base64Codec(Codec):
-    """A `list<u8>`, which is standard padded Base64 in JSON."""
-
-    def read_value(self, reader: ByteReader) -> bytes:
-        return reader.read_bytes(reader.read_integer(4))
-
-    def encode_value(self, value: bytes) -> bytes:
-        return len(value).to_bytes(4, "little") + value
-
+class _Base64Codec(ByteListCodec):
     def import_json(self, item: object) -> bytes:
         text = check_json_type(item, str)
         try:
@@ -190,22 +183,21 @@ class Base64Codec(Codec):
         return base64.b64encode(value).decode()
 
 
-Base64Bytes = Annotated[bytes, Base64Codec()]
 
 
 @dataclass
 class _JsonRequest:
     envelope: Envelope
     signature: Signature
-    payload_base64: Base64Bytes
+    payload_base64: Annotated[bytes, _Base64Codec()]
 
 
 class _RequestCodec(Codec):
     def read_value(self, reader: ByteReader) -> Request:
-        return Request.decode_bytes(Base64Codec().read_value(reader))
+        return Request.decode_bytes(ByteListCodec().read_value(reader))
 
     def encode_value(self, value: Request) -> bytes:
-        return Base64Codec().encode_value(value.encode_bytes())
+        return ByteListCodec().encode_value(value.encode_bytes())
 
     def import_json(self, item: object) -> Request:
         fields = get_codec(_JsonRequest).import_json(item)
@@ -218,6 +210,21 @@ class _RequestCodec(Codec):
         return get_codec(_JsonRequest).export_json(fields)
 
 
+class _EnvelopeCodec(Codec):
+    def read_value(self, reader: ByteReader) -> Envelope:
+        return Envelope.read_binary(reader)
+
+    def encode_value(self, value: Envelope) -> bytes:
+        return value.encoding
+
+    def import_json(self, item: object) -> object:
+        return get_codec(Envelope).import_json(item)
+
+    def export_json(self, value: Envelope) -> object:
+        return get_codec(Envelope).export_json(value)
+
+
+NestedEnvelope = Annotated[Envelope, _EnvelopeCodec()]
 NestedRequest = Annotated[Request, _RequestCodec()]
 
 
@@ -231,5 +238,10 @@ class Entry:
     request: NestedRequest
 
     def compute_leaf_hash(self) -> bytes:
-        prefix = struct.pack("<BQQ", 0, self.height, self.timestamp)
-        return sha256(prefix + self.request.envelope.encoding + self.request.signature).digest()
+        request = self.request
+        return hash_leaf(self.height, self.timestamp, request.envelope, request.signature)
+
+
+def hash_leaf(height: int, timestamp: int, envelope: Envelope, signature: bytes) -> bytes:
+    prefix = struct.pack("<BQQ", 0, height, timestamp)
+    return sha256(prefix + envelope.encoding + signature).digest()
