@@ -1,6 +1,6 @@
 """Client and offline verifier for the Kiravale ledger. docs/python.md is its manual."""
 
-from kiravale._validator import EntryRange
+from kiravale._responses import EntryRange
 from kiravale.certificate import CommitCertificate
 from kiravale.client import AsyncClient, ClientConfig
 from kiravale.committee import CertifiedHead

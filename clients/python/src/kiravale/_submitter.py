@@ -12,8 +12,9 @@ from typing import Any
 
 from kiravale._grpc import Call
 from kiravale._reader import Reader, cancel_tasks
+from kiravale._responses import ResponseVerifier
 from kiravale._router import FAULT_AVOIDANCE_S, REFUSAL_AVOIDANCE_S, Router, add_jitter
-from kiravale._validator import CALL_TIMEOUT_S, ResponseVerifier, get_certificate_message
+from kiravale._validator import CALL_TIMEOUT_S, get_certificate_message
 from kiravale.certificate import CommitCertificate
 from kiravale.committee import Validator
 from kiravale.errors import (
@@ -27,6 +28,7 @@ from kiravale.errors import (
     UnavailableError,
     VerificationError,
 )
+from kiravale.receipt import RequestQuery
 from kiravale.request import Request, read_clock_ms
 from kiravale.v1 import ledger_pb2, status_pb2
 
@@ -161,9 +163,7 @@ class Submitter:
                     while stream is self._current or stream.sending_times:
                         data = await stream.call.receive_message()
                         response = ledger_pb2.SubmitResponse.FromString(data)
-                        if certificate := get_certificate_message(response):
-                            await verifier.update_head(certificate.head)
-                        self._handle_response(stream, response, verifier)
+                        await self._handle_response(stream, response, verifier)
             self._close_stream(stream)
         except (UnavailableError, SignerError) as error:
             self._abandon_stream(stream, error)
@@ -172,18 +172,23 @@ class Submitter:
                 if len(self._key_refusers) >= self._session.consortium.weak_quorum:
                     self._fail_all_requests(error)
 
-    def _handle_response(
+    async def _handle_response(
         self, stream: _Stream, response: ledger_pb2.SubmitResponse, verifier: ResponseVerifier
     ) -> None:
         """If it raises an error, the request is still on `stream`, and is resent with the rest."""
         sequence = response.tag
         if sequence not in stream.sending_times:
             raise VerificationError(f"no request has the tag {sequence}")
-        if not (job := self._jobs.get(sequence)):
-            pass
-        elif message := get_certificate_message(response):
-            self._complete_request(sequence, verifier.verify_certificate(message, job.request))
+        job = self._jobs.get(sequence)
+        if message := get_certificate_message(response):
+            if job:
+                certificate = await verifier.verify_submission(message, job.request)
+                self._complete_request(sequence, certificate)
+            else:
+                await verifier.update_head(message.head)
             self._window = min(self._window + 1, _MAX_WINDOW)
+        elif not job:
+            pass
         elif response.HasField("refused"):
             if stream is self._current:
                 if response.refused.reason == status_pb2.REFUSAL_REASON_OVERLOADED:
@@ -317,23 +322,25 @@ class Submitter:
 
     async def _resolve_expired_request(self, sequence: int, request: Request) -> None:
         """Waits for a certificate, or for f + 1 reports of absence after `expires_at`."""
-        key = (request.envelope.client, request.envelope.request_id, request.envelope.expires_at)
+        envelope = request.envelope
+        query = RequestQuery(envelope.client, envelope.request_id)
         async with self._expiry_slots:
             while sequence in self._jobs:
                 try:
                     outcome = await self._reader.read_until_proven(
-                        lambda client: client.get_outcome(*key),
-                        lambda outcome: isinstance(outcome, CommitCertificate),
+                        lambda client: client.get_outcome(query, envelope.expires_at), bool
                     )
                 except UnauthorizedError as error:
                     self._fail_all_requests(error)
                 except (UnavailableError, SignerError):
                     await asyncio.sleep(add_jitter(_EXPIRY_RETRY_DELAY_S))
                 else:
-                    if isinstance(outcome, CommitCertificate):
+                    if outcome:
                         self._complete_request(sequence, outcome)
                     else:
-                        self._fail_request(sequence, ExpiredError(f"request {key[1]} expired"))
+                        self._fail_request(
+                            sequence, ExpiredError(f"request {query.request_id} expired")
+                        )
 
     def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> "asyncio.Task[None]":
         task = asyncio.create_task(coroutine)

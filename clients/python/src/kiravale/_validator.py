@@ -3,25 +3,31 @@
 import asyncio
 import base64
 import contextlib
-from collections.abc import AsyncIterator, Iterator
-from dataclasses import dataclass
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from typing import TypeVar
-from uuid import UUID
 
 from google.protobuf.message import DecodeError, Message
 
 from kiravale._grpc import Call, Connection
+from kiravale._responses import (
+    EntryRange,
+    ResponseVerifier,
+    check_request_key,
+    covers_position,
+    get_height,
+)
 from kiravale.certificate import CommitCertificate
 from kiravale.committee import CertifiedHead, Header, Validator
 from kiravale.consortium import Consortium
 from kiravale.crypto import build_statement
-from kiravale.encoding import ByteReader, decode_binary, get_codec
 from kiravale.errors import ClosedError, FormatError, UnavailableError, VerificationError
-from kiravale.merkle import compute_range_root, split_digests
-from kiravale.request import Entry, Request, read_clock_ms
+from kiravale.evidence import Evidence
+from kiravale.receipt import RequestQuery
+from kiravale.request import Request, read_clock_ms
 from kiravale.signer import Signer
 from kiravale.v1 import ledger_pb2, status_pb2
 
+T = TypeVar("T")
 M = TypeVar("M", bound=Message)
 
 #: It exceeds the time after which an honest validator answers an undecided submission.
@@ -29,21 +35,7 @@ CALL_TIMEOUT_S = 20
 #: A token is renewed at half of its lifetime, which tolerates 15 minutes of clock error.
 _TOKEN_LIFETIME_MS = 1_800_000
 _MAX_CACHED_HEAD_COUNT = 1024
-
-
-@dataclass(frozen=True)
-class EntryRange:
-    """Consecutive entries, and a head that covers them. It is `None` at height 0."""
-
-    entries: tuple[Entry, ...]
-    head: CertifiedHead | None
-
-
-@dataclass(frozen=True)
-class Absence:
-    """A validator's claim that an entry is not in the ledger up to `head`."""
-
-    head: CertifiedHead | None
+_LAG_RETRY_DELAY_S = 0.05
 
 
 class Session:
@@ -52,6 +44,11 @@ class Session:
     def __init__(self, consortium: Consortium, signer: Signer) -> None:
         self.consortium = consortium
         self.signer = signer
+        #: The highest verified head, which dates receipts.
+        self.recent_head: CertifiedHead | None = None
+        #: No read reflects less than this height.
+        self.minimum_height = 0
+        self.handle_evidence: Callable[[Evidence], None] = lambda _: None
         self._heads: dict[Header, CertifiedHead] = {}
         self._clients: dict[Validator, ValidatorClient] = {}
         self._is_closed = False
@@ -61,16 +58,16 @@ class Session:
             self._clients[validator] = ValidatorClient(self, validator)
         return self._clients[validator]
 
-    async def verify_head(self, data: bytes, source: "ValidatorClient") -> CertifiedHead:
+    async def verify_head(self, head: CertifiedHead, source: "ValidatorClient") -> CertifiedHead:
         """For a known header it returns the votes that were verified, and ignores the new ones."""
-        header = get_codec(Header).read_value(ByteReader(data))
-        if header not in self._heads:
-            head = decode_binary(CertifiedHead, data)
+        if head.header not in self._heads:
             self.consortium.verify_head(head)
             if len(self._heads) == _MAX_CACHED_HEAD_COUNT:
                 del self._heads[next(iter(self._heads))]
-            self._heads[header] = head
-        return self._heads[header]
+            self._heads[head.header] = head
+            if head.header.height > get_height(self.recent_head):
+                self.recent_head = head
+        return self._heads[head.header]
 
     def check_open(self) -> None:
         if self._is_closed:
@@ -80,68 +77,6 @@ class Session:
         self._is_closed = True
         for client in self._clients.values():
             client.close()
-
-
-class ResponseVerifier:
-    """Verifies the responses of one call. A stream sends each head once."""
-
-    def __init__(self, client: "ValidatorClient") -> None:
-        self._client = client
-        self.head: CertifiedHead | None = None
-
-    async def update_head(self, data: bytes) -> CertifiedHead | None:
-        if data:
-            self.head = await self._client.session.verify_head(data, self._client)
-        return self.head
-
-    def verify_certificate(
-        self, message: ledger_pb2.Certificate, submitted: Request | None = None
-    ) -> CommitCertificate:
-        """Call `update_head` first. The client's signature is left to the voters."""
-        request = submitted
-        if message.request or request is None:
-            request = Request.decode_bytes(message.request)
-            request.verify_payload()
-        if self.head is None:
-            raise VerificationError("the certificate has no head")
-        entry = Entry(message.position, message.height, message.timestamp_ms, request)
-        certificate = CommitCertificate(1, entry, split_digests(message.merkle_path), self.head)
-        certificate.verify_inclusion()
-        if submitted:
-            check_request_key(certificate, submitted.envelope.client, submitted.envelope.request_id)
-        return certificate
-
-    async def verify_lookup(
-        self, response: ledger_pb2.LookupResponse
-    ) -> CommitCertificate | Absence:
-        if not response.HasField("found"):
-            return Absence(await self.update_head(response.absent_at_head))
-        await self.update_head(response.found.head)
-        return self.verify_certificate(response.found)
-
-    async def verify_range(self, response: ledger_pb2.EntryRange, start: int) -> EntryRange:
-        head = await self.update_head(response.head)
-        if not response.entries and (head is None or head.header.entry_count <= start):
-            return EntryRange((), head)
-        entries = tuple(
-            Entry(position, entry.height, entry.timestamp_ms, Request.decode_bytes(entry.request))
-            for position, entry in enumerate(response.entries, start)
-        )
-        for entry in entries:
-            entry.request.verify_payload()
-        leaves = [entry.compute_leaf_hash() for entry in entries]
-        proof = split_digests(response.range_proof)
-        if not head or head.header.tree_root != compute_range_root(
-            leaves, start, head.header.entry_count, proof
-        ):
-            raise VerificationError(f"the range proof does not prove entries from {start}")
-        return EntryRange(entries, head)
-
-
-def check_request_key(certificate: CommitCertificate, client: bytes, request_id: UUID) -> None:
-    envelope = certificate.entry.request.envelope
-    if (envelope.client, envelope.request_id) != (client, request_id):
-        raise VerificationError("the certificate is for another request")
 
 
 class ValidatorClient:
@@ -162,46 +97,78 @@ class ValidatorClient:
             response = await self.call_method("Submit", message, ledger_pb2.SubmitResponse)
             if not (certificate := get_certificate_message(response)):
                 raise UnavailableError("the request was refused or rejected")
-            verifier = ResponseVerifier(self)
-            await verifier.update_head(certificate.head)
-            return verifier.verify_certificate(certificate, request)
+            return await ResponseVerifier(self).verify_submission(certificate, request)
 
     async def get_outcome(
-        self, client: bytes, request_id: UUID, expires_at: int | None = None
-    ) -> CommitCertificate | Absence:
+        self, query: RequestQuery, expires_at: int | None = None
+    ) -> CommitCertificate | None:
         """With `expires_at`, only absence at a later head is an answer."""
         message = ledger_pb2.GetOutcomeRequest(
-            client=client, request_id=request_id.bytes, expires_at_ms=expires_at
+            client=query.client, request_id=query.request_id.bytes, expires_at_ms=expires_at
         )
+        certificate, head = await self._look_up_entry("GetOutcome", message, query)
         with self.report_failures():
-            response = await self.call_method("GetOutcome", message, ledger_pb2.LookupResponse)
-            outcome = await ResponseVerifier(self).verify_lookup(response)
-            if isinstance(outcome, CommitCertificate):
-                check_request_key(outcome, client, request_id)
-            elif expires_at and (not outcome.head or outcome.head.header.timestamp <= expires_at):
+            if certificate:
+                check_request_key(certificate, query)
+            elif expires_at and (not head or head.header.timestamp <= expires_at):
                 raise UnavailableError(f"the head is not later than expires_at {expires_at}")
-            return outcome
+        return certificate
 
     async def get_entry(self, position: int) -> CommitCertificate | None:
         message = ledger_pb2.GetEntryRequest(position=position)
+        certificate, head = await self._look_up_entry("GetEntry", message, None)
         with self.report_failures():
-            response = await self.call_method("GetEntry", message, ledger_pb2.LookupResponse)
-            match await ResponseVerifier(self).verify_lookup(response):
-                case CommitCertificate() as certificate if certificate.entry.position == position:
-                    return certificate
-                case Absence(head) if not head or head.header.entry_count <= position:
-                    return None
-            raise VerificationError(f"the response lacks the entry at position {position}")
+            if (
+                certificate.entry.position != position
+                if certificate
+                else covers_position(head, position)
+            ):
+                raise VerificationError(f"the response lacks the entry at position {position}")
+        return certificate
 
     async def read_range(self, start: int, max_count: int) -> EntryRange:
         message = ledger_pb2.ReadRangeRequest(start_position=start, max_count=max_count)
-        with self.report_failures():
+
+        async def read_once(verifier: ResponseVerifier) -> EntryRange:
+            message.recent_head = verifier.recent_hash
             response = await self.call_method("ReadRange", message, ledger_pb2.EntryRange)
-            verifier = ResponseVerifier(self)
-            if max_count == 0:
-                return EntryRange((), await verifier.update_head(response.head))
-            result = await verifier.verify_range(response, start)
+            result = await verifier.verify_range(response, start if max_count else None)
             return EntryRange(result.entries[:max_count], result.head)
+
+        return await self.read_recent_state(read_once)
+
+    async def get_latest_head(self) -> CertifiedHead | None:
+        verifier = ResponseVerifier(self)
+        message = ledger_pb2.GetLatestHeadRequest(recent_head=verifier.recent_hash)
+        with self.report_failures():
+            response = await self.call_method("GetLatestHead", message, ledger_pb2.EntryRange)
+            return (await verifier.verify_range(response, None)).head
+
+    async def read_recent_state(self, read_once: Callable[[ResponseVerifier], Awaitable[T]]) -> T:
+        """Repeats a read while the validator's head is below the session's minimum height."""
+        minimum_height = self.session.minimum_height
+        with self.report_failures():
+            async with asyncio.timeout(CALL_TIMEOUT_S):
+                while True:
+                    result = await read_once(verifier := ResponseVerifier(self))
+                    if get_height(verifier.head) >= minimum_height:
+                        return result
+                    await asyncio.sleep(_LAG_RETRY_DELAY_S)
+
+    async def _look_up_entry(
+        self,
+        method: str,
+        message: ledger_pb2.GetOutcomeRequest | ledger_pb2.GetEntryRequest,
+        query: RequestQuery | None,
+    ) -> tuple[CommitCertificate | None, CertifiedHead | None]:
+        async def read_once(
+            verifier: ResponseVerifier,
+        ) -> tuple[CommitCertificate | None, CertifiedHead | None]:
+            message.recent_head = verifier.recent_hash
+            response = await self.call_method(method, message, ledger_pb2.LookupResponse)
+            return await verifier.verify_lookup(response, query), verifier.head
+
+        return await self.read_recent_state(read_once)
 
     async def get_status(self) -> status_pb2.ValidatorStatus:
         with self.report_failures():

@@ -11,13 +11,15 @@ from uuid import UUID
 
 from kiravale._follower import follow_entries
 from kiravale._reader import Reader, cancel_tasks
+from kiravale._responses import EntryRange, get_height
 from kiravale._router import Router
 from kiravale._submitter import Submitter
-from kiravale._validator import EntryRange, Session
+from kiravale._validator import Session
 from kiravale.certificate import CommitCertificate
 from kiravale.committee import CertifiedHead
 from kiravale.consortium import Consortium
 from kiravale.errors import FormatError
+from kiravale.receipt import RequestQuery
 from kiravale.request import Entry, EntryKind, Envelope, Record, Request, read_clock_ms
 from kiravale.signer import Signer
 from kiravale.v1.status_pb2 import ValidatorStatus
@@ -118,12 +120,8 @@ class AsyncClient:
 
         `client` is the public key that signed it, by default this client's.
         """
-        key = client or self._session.signer.public_key
-        outcome = await self._reader.read_until_proven(
-            lambda validator: validator.get_outcome(key, request_id),
-            lambda outcome: isinstance(outcome, CommitCertificate),
-        )
-        return outcome if isinstance(outcome, CommitCertificate) else None
+        query = RequestQuery(client or self._session.signer.public_key, request_id)
+        return await self._reader.read_until_proven(lambda it: it.get_outcome(query), bool)
 
     async def get_entry(self, position: int) -> CommitCertificate | None:
         """Returns `None` if f + 1 validators lack the entry."""
@@ -139,6 +137,25 @@ class AsyncClient:
     async def get_head(self) -> CertifiedHead | None:
         """Returns one validator's certified head, or `None` at height 0."""
         return (await self.read_range(0, 0)).head
+
+    async def get_latest_head(self) -> CertifiedHead | None:
+        """Returns a head that covers every entry certified before the call. It needs a quorum.
+
+        No later read of this client reflects less, so such a read is linearizable.
+        """
+        committees = self._session.consortium.committees
+        while True:
+            committee = committees[-1]
+            heads = await self._reader.collect_answers(
+                lambda validator: validator.get_latest_head(), committee.quorum
+            )
+            if committee is committees[-1]:
+                break
+        # A retired set knows nothing above its seal, so the seal is a lower bound too.
+        seal_heads = [change.head for change in self._session.consortium.get_history().changes]
+        head = max([*heads, *seal_heads], key=get_height)
+        self._session.minimum_height = max(self._session.minimum_height, get_height(head))
+        return head
 
     def follow(self, start: int) -> AsyncGenerator[Entry]:
         """Yields every entry from position `start`, once and in order, without end."""

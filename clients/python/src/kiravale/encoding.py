@@ -267,7 +267,9 @@ class _TupleCodec(Codec):
         items = check_json_type(item, list)
         if len(items) != len(self.codecs):
             raise FormatError(f"found {len(items)} items, expected {len(self.codecs)}")
-        return self.build_tuple(it.import_json(items[index]) for index, it in enumerate(self.codecs))
+        return self.build_tuple(
+            it.import_json(items[index]) for index, it in enumerate(self.codecs)
+        )
 
     def export_json(self, value: tuple[Any, ...]) -> list[object]:
         return [codec.export_json(value[index]) for index, codec in enumerate(self.codecs)]
@@ -315,7 +317,7 @@ class VariantCodec(Codec):
     def __init__(self, **variant_types: type | None) -> None:
         self.names = list(variant_types)
         self.types = [it or types.NoneType for it in variant_types.values()]
-        self.codecs = [it and get_codec(it) for it in variant_types.values()]
+        self.codecs = [get_codec(it) if it else None for it in variant_types.values()]
 
     def read_value(self, reader: ByteReader) -> Any:
         index = reader.read_integer(1)

@@ -9,7 +9,17 @@ from kiravale.committee import VOTE_TAG, CertifiedHead, Vote, VoteKind
 from kiravale.consortium import Consortium
 from kiravale.crypto import is_valid_signature, verify_statement
 from kiravale.encoding import (
-    U8, U16, U32, U64, ByteListCodec, ByteReader, Digest, PublicKey, Signature, VariantCodec, encode_binary,
+    U8,
+    U16,
+    U32,
+    U64,
+    ByteListCodec,
+    ByteReader,
+    Digest,
+    PublicKey,
+    Signature,
+    VariantCodec,
+    encode_binary,
 )
 from kiravale.errors import FormatError, UnknownValidatorSetError, VerificationError
 from kiravale.receipt import FalseRead
@@ -93,7 +103,10 @@ class InvalidBatch:
     def is_proven(self, consortium: Consortium, accused: bytes) -> bool:
         _verify_statements(BATCH_TAG, [self.batch], consortium, accused)
         runs = self.batch.body.runs
-        if self.run_index >= len(runs) or runs[self.run_index].requests != sha256(self.run).digest():
+        if (
+            self.run_index >= len(runs)
+            or runs[self.run_index].requests != sha256(self.run).digest()
+        ):
             return False
         reader = ByteReader(self.run)
         try:

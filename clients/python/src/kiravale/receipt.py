@@ -137,7 +137,7 @@ class FalseRead:
 
 
 def compute_served_leaf(entry: Entry) -> bytes:
-    """Returns a hash of every byte of `entry`, which is its leaf if the payload is the signed one."""
+    """Returns a hash of every byte of `entry`: its leaf, if the payload is the signed one."""
     leaf, digest = entry.compute_leaf_hash(), sha256(entry.request.payload).digest()
     is_intact = digest == entry.request.envelope.payload_digest
     return leaf if is_intact else sha256(b"\2" + leaf + digest).digest()

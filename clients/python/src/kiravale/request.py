@@ -183,8 +183,6 @@ class _Base64Codec(ByteListCodec):
         return base64.b64encode(value).decode()
 
 
-
-
 @dataclass
 class _JsonRequest:
     envelope: Envelope

@@ -7,7 +7,7 @@ from typing import Self, TypeVar
 from uuid import UUID
 
 from kiravale._reader import cancel_tasks
-from kiravale._validator import EntryRange
+from kiravale._responses import EntryRange
 from kiravale.certificate import CommitCertificate
 from kiravale.client import AsyncClient, ClientConfig
 from kiravale.committee import CertifiedHead
@@ -79,6 +79,9 @@ class Client:
 
     def get_head(self, timeout_s: float | None = 30) -> CertifiedHead | None:
         return self._run_call(self._client.get_head, timeout_s)
+
+    def get_latest_head(self, timeout_s: float | None = 30) -> CertifiedHead | None:
+        return self._run_call(self._client.get_latest_head, timeout_s)
 
     def follow(self, start: int, timeout_s: float | None = None) -> Generator[Entry]:
         """`timeout_s` limits the wait for each entry."""

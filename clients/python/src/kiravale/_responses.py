@@ -1,0 +1,158 @@
+"""Verification of the responses of one call, and of their read receipts."""
+
+from dataclasses import dataclass
+from typing import TYPE_CHECKING
+
+from kiravale.certificate import CommitCertificate
+from kiravale.committee import CertifiedHead
+from kiravale.encoding import decode_binary
+from kiravale.errors import UnknownValidatorSetError, VerificationError
+from kiravale.evidence import Evidence, FalseResponse
+from kiravale.merkle import compute_subtree_hashes, split_digests
+from kiravale.receipt import (
+    Content,
+    EntryContent,
+    FalseRead,
+    RangeContent,
+    Receipt,
+    RequestQuery,
+    SearchContent,
+    SignedReceipt,
+    compute_served_leaf,
+)
+from kiravale.request import Entry, Request
+from kiravale.v1 import ledger_pb2
+
+if TYPE_CHECKING:
+    from kiravale._validator import ValidatorClient
+
+
+@dataclass(frozen=True)
+class EntryRange:
+    """Consecutive entries, and a head that covers them. It is `None` at height 0."""
+
+    entries: tuple[Entry, ...]
+    head: CertifiedHead | None
+
+
+class ResponseVerifier:
+    """It leaves the clients' signatures to the voters, who verified them before they certified."""
+
+    def __init__(self, client: "ValidatorClient") -> None:
+        self._client, self._session = client, client.session
+        self._recent_head = recent_head = self._session.recent_head
+        header = (
+            recent_head.header if recent_head else self._session.consortium.get_genesis_header()
+        )
+        #: The `recent_head` of the call.
+        self.recent_hash = header.compute_hash()
+        #: The last head as it was served, and as it was verified. A stream sends each head once.
+        self._served_head: CertifiedHead | None = None
+        self.head: CertifiedHead | None = None
+
+    def is_dated_in_current_epoch(self) -> bool:
+        recent_epoch = self._recent_head.header.epoch if self._recent_head else 0
+        return self.head is None or self.head.header.epoch <= recent_epoch
+
+    async def update_head(self, data: bytes) -> None:
+        if data:
+            self.head = await self._session.verify_head(self._decode_head(data), self._client)
+
+    async def verify_submission(
+        self, message: ledger_pb2.Certificate, submitted: Request
+    ) -> CommitCertificate:
+        await self.update_head(message.head)
+        request = submitted
+        if message.request:
+            request = Request.decode_bytes(message.request)
+            request.verify_payload()
+        if self.head is None:
+            raise VerificationError("the certificate has no head")
+        entry = Entry(message.position, message.height, message.timestamp_ms, request)
+        certificate = CommitCertificate(1, entry, split_digests(message.merkle_path), self.head)
+        certificate.verify_inclusion()
+        if request is not submitted:
+            envelope = submitted.envelope
+            check_request_key(certificate, RequestQuery(envelope.client, envelope.request_id))
+        return certificate
+
+    async def verify_lookup(
+        self, response: ledger_pb2.LookupResponse, query: RequestQuery | None
+    ) -> CommitCertificate | None:
+        is_found, message = response.HasField("found"), response.found
+        head = self._decode_optional_head(message.head if is_found else response.absent_at_head)
+        if not is_found:
+            entry_count = head.header.entry_count if head else 0
+            content = SearchContent(query, 0, entry_count, (), ()) if query else None
+            await self.verify_receipt(content, response.receipt_signature)
+            return None
+        entry, path = decode_entry(message.position, message), split_digests(message.merkle_path)
+        entry_content = EntryContent(entry.position, compute_served_leaf(entry), path)
+        await self.verify_receipt(entry_content, response.receipt_signature)
+        assert self.head, "no entry is proven without a head"
+        return CommitCertificate(1, entry, path, self.head)
+
+    async def verify_range(self, response: ledger_pb2.EntryRange, start: int | None) -> EntryRange:
+        """`start` is `None` if only a head was requested."""
+        head = self._decode_optional_head(response.head)
+        if start is None or not response.entries:
+            if start is not None and covers_position(head, start):
+                raise VerificationError(f"the range lacks the entry at position {start}")
+            await self.verify_receipt(None, response.receipt_signature)
+            return EntryRange((), self.head)
+        entries = tuple(decode_entry(*item) for item in enumerate(response.entries, start))
+        hashes = compute_subtree_hashes(list(map(compute_served_leaf, entries)), start)
+        proof = split_digests(response.range_proof)
+        content = RangeContent(start, start + len(entries), hashes, proof)
+        await self.verify_receipt(content, response.receipt_signature)
+        return EntryRange(entries, self.head)
+
+    async def verify_receipt(self, content: Content, signature: bytes) -> SignedReceipt:
+        """Verifies `content` under the served head. A signed false response becomes evidence."""
+        body = Receipt(self.recent_hash, self._served_head, content)
+        receipt = SignedReceipt(body, self._client.validator.public_key, signature)
+        receipt.verify_signature(self._session.consortium.ledger_id)
+        try:
+            if not body.is_content_proven():
+                raise VerificationError("the proof does not prove the entries")
+            if body.head:
+                self.head = await self._session.verify_head(body.head, self._client)
+        except UnknownValidatorSetError:
+            raise
+        except VerificationError:
+            self.report_false_read(FalseRead(receipt, None))
+            raise
+        return receipt
+
+    def report_false_read(self, read: FalseRead) -> None:
+        offense, ledger_id = (
+            FalseResponse(read, self._recent_head),
+            self._session.consortium.ledger_id,
+        )
+        self._session.handle_evidence(Evidence(1, ledger_id, read.receipt.signer, offense))
+
+    def _decode_head(self, data: bytes) -> CertifiedHead:
+        self._served_head = decode_binary(CertifiedHead, data)
+        return self._served_head
+
+    def _decode_optional_head(self, data: bytes) -> CertifiedHead | None:
+        return self._decode_head(data) if data else self._served_head
+
+
+def decode_entry(position: int, message: ledger_pb2.Entry | ledger_pb2.Certificate) -> Entry:
+    request = Request.decode_bytes(message.request)
+    return Entry(position, message.height, message.timestamp_ms, request)
+
+
+def check_request_key(certificate: CommitCertificate, expected: RequestQuery) -> None:
+    envelope = certificate.entry.request.envelope
+    if RequestQuery(envelope.client, envelope.request_id) != expected:
+        raise VerificationError("the certificate is for another request")
+
+
+def covers_position(head: CertifiedHead | None, position: int) -> bool:
+    return head is not None and position < head.header.entry_count
+
+
+def get_height(head: CertifiedHead | None) -> int:
+    return head.header.height if head else 0
