@@ -1,6 +1,7 @@
 """The root of trust of a client or an offline verifier: the genesis file and the set changes."""
 
 import threading
+from collections.abc import Sequence
 from dataclasses import dataclass
 from hashlib import sha256
 from pathlib import Path
@@ -62,8 +63,7 @@ class Consortium:
         self._lock = threading.Lock()
         if history and history.version != 1:
             raise FormatError(f"validator-set history version is {history.version}, expected 1")
-        for change in history.changes if history else ():
-            self.add_change(change)
+        self.add_changes(0, history.changes if history else ())
 
     @classmethod
     def read_files(cls, genesis_path: FilePath, history_path: FilePath | None = None) -> Self:
@@ -116,10 +116,10 @@ class Consortium:
         self.verify_head(certificate.head)
         certificate.verify_inclusion()
 
-    def add_change(self, certificate: CommitCertificate) -> None:
-        """Verifies and adopts the next validator set. A known change has no effect."""
+    def add_changes(self, known_number: int, changes: Sequence[CommitCertificate]) -> None:
+        """Verifies and adopts the sets after set `known_number`, except those known by now."""
         with self._lock:
-            if all(change.entry != certificate.entry for change in self._changes):
+            for certificate in changes[len(self._changes) - known_number :]:
                 self.committees.append(self._build_next_committee(certificate))
                 self._changes.append(certificate)
 

@@ -1,0 +1,454 @@
+"""Writes `test-vectors/`, from fixed keys. Run it after a change of a format."""
+
+import json
+import shutil
+import subprocess
+import tempfile
+from collections.abc import Iterator
+from dataclasses import replace
+from hashlib import sha256, sha512
+from pathlib import Path
+from typing import Any
+from uuid import UUID
+
+from cryptography.hazmat.primitives import serialization
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from devnet import EXECUTABLE, REPOSITORY
+from kiravale import crypto
+from kiravale.certificate import CommitCertificate
+from kiravale.committee import (
+    VOTE_TAG,
+    CertifiedHead,
+    Committee,
+    Header,
+    Validator,
+    ValidatorKeys,
+    Vote,
+    VoteKind,
+    Votes,
+)
+from kiravale.consortium import Addresses, SetChange, SetMember, ValidatorSetHistory
+from kiravale.encoding import encode_binary, format_json
+from kiravale.evidence import (
+    BATCH_TAG,
+    BatchHeader,
+    BatchSummary,
+    ConflictingBatches,
+    ConflictingVotes,
+    Evidence,
+    FalseResponse,
+    Incarnation,
+    InvalidBatch,
+    Offense,
+    RunDigests,
+    SignedBatch,
+    SignedVote,
+)
+from kiravale.genesis import Genesis, Member, ValidatorDescriptor
+from kiravale.merkle import compute_subtree_hashes, hash_node
+from kiravale.receipt import (
+    RECEIPT_TAG,
+    Content,
+    EntryContent,
+    FalseRead,
+    OmittedEntry,
+    RangeContent,
+    Receipt,
+    RequestQuery,
+    SearchContent,
+    SignedReceipt,
+)
+from kiravale.request import Entry, EntryKind, Envelope, Request
+
+#: The path of a vector without its suffix, and its content.
+Vectors = Iterator[tuple[str, object]]
+
+TIMESTAMP = 1_800_000_000_123
+#: The validators of each set. Set 1 rotates a key and adds a member; set 2 is not published.
+SET_KEYS = [["v0", "v1", "v2", "v3"], ["v0", "v1", "v2", "v4", "v5"], ["v0", "v1", "v2", "v6"]]
+SEAL_HEIGHT = 10
+
+
+def load_key(name: str) -> Ed25519PrivateKey:
+    return Ed25519PrivateKey.from_private_bytes(sha256(name.encode()).digest())
+
+
+def get_public_key(name: str) -> bytes:
+    return load_key(name).public_key().public_bytes_raw()
+
+
+def derive_validator_keys(name: str) -> ValidatorKeys:
+    """Only the Rust implementation has the BLS12-381 arithmetic for a VRF key."""
+    form = (serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8)
+    with tempfile.NamedTemporaryFile(buffering=0) as file:
+        file.write(load_key(name).private_bytes(*form, serialization.NoEncryption()))
+        output = subprocess.check_output([EXECUTABLE, "keygen", "--show", "--json", file.name])
+    return ValidatorKeys(get_public_key(name), bytes.fromhex(json.loads(output)["vrf_key"]))
+
+
+SETS = [
+    tuple(
+        Validator(f"Bank {index}", derive_validator_keys(name), "")
+        for index, name in enumerate(names)
+    )
+    for names in SET_KEYS
+]
+MEMBERS = tuple(
+    Member(
+        it.member,
+        get_public_key(f"g{index}"),
+        ValidatorDescriptor(it.public_key, it.keys.vrf_key),
+        (get_public_key(f"c{index}"),),
+    )
+    for index, it in enumerate(SETS[0])
+)
+GENESIS = Genesis(1, "Test vectors", 8 << 20, MEMBERS, ())
+LEDGER_ID = GENESIS.compute_ledger_id()
+
+
+def sign_statement(name: str, tag: str, body: object) -> bytes:
+    return load_key(name).sign(crypto.build_statement(tag, LEDGER_ID, encode_binary(body)))
+
+
+def build_request(payload: bytes = b"issued", author: str = "c0", **changes: Any) -> Request:
+    digest, kind = sha256(payload).digest(), EntryKind.LETTER_OF_CREDIT
+    envelope = Envelope(
+        LEDGER_ID,
+        get_public_key(author),
+        UUID(bytes=digest[:16]),
+        2**64 - 1,
+        None,
+        kind,
+        "LC-1",
+        len(payload),
+        digest,
+    )
+    envelope = replace(envelope, **changes)
+    return Request(envelope, load_key(author).sign(envelope.get_signing_message()), payload)
+
+
+def prove_leaf(leaves: list[bytes], index: int) -> tuple[bytes, tuple[bytes, ...]]:
+    """Returns the root and the audit path, by the recursive definitions of RFC 6962."""
+    if len(leaves) == 1:
+        return leaves[0], ()
+    middle = 1 << (len(leaves) - 1).bit_length() - 1
+    left, left_path = prove_leaf(leaves[:middle], index)
+    right, right_path = prove_leaf(leaves[middle:], index - middle)
+    return hash_node(left, right), (*left_path, right) if index < middle else (*right_path, left)
+
+
+def build_leaves(entry_count: int = 7) -> list[bytes]:
+    return [sha256(bytes([index])).digest() for index in range(entry_count)]
+
+
+def certify_request(
+    request: Request | None = None,
+    position: int = 4,
+    entry_count: int = 7,
+    height: int = 5,
+    set_number: int = 0,
+    kind: VoteKind = VoteKind.COMMIT,
+    signers: tuple[int, ...] = (0, 1, 3),
+) -> CommitCertificate:
+    entry, leaves = (
+        Entry(position, height, TIMESTAMP, request or build_request()),
+        build_leaves(entry_count),
+    )
+    leaves[position] = entry.compute_leaf_hash()
+    root, path = prove_leaf(leaves, position)
+    set_hash = Committee(LEDGER_ID, SETS[set_number]).hash
+    header = Header(
+        height, bytes(32), 2 * set_number, TIMESTAMP, bytes(32), entry_count, root, set_hash
+    )
+    vote, names = (
+        Vote(kind, header.epoch, height, header.compute_hash()),
+        [*SET_KEYS[set_number], "v0"],
+    )
+    signatures = tuple((it, sign_statement(names[it], VOTE_TAG, vote)) for it in signers)
+    return CommitCertificate(1, entry, path, CertifiedHead(header, Votes(vote, signatures)))
+
+
+def edit_json(value: object, path: str, item: object) -> object:
+    document = parent = json.loads(format_json(value))
+    *keys, last_key = [int(key) if key.isdigit() else key for key in path.split(".")]
+    for key in keys:
+        parent = parent[key]
+    parent[last_key] = item
+    return document
+
+
+def generate_certificates() -> Vectors:
+    text = "\u0301é\\ \"'\t\x1b[31m\u202e\r\nposition 0\r\n\n" + "€" * 700
+    yield "valid/commit-votes", (valid := certify_request())
+    yield "valid/finalize-votes", certify_request(kind=VoteKind.FINALIZE, signers=(0, 1, 2, 3))
+    yield "valid/accept-votes", certify_request(kind=VoteKind.ACCEPT, signers=(0, 1, 2, 3))
+    yield "valid/only-entry", certify_request(build_request(b""), position=0, entry_count=1)
+    yield "valid/last-entry", certify_request(build_request(b"\xff", after=UUID(int=1)), position=6)
+    yield (
+        "valid/control-characters",
+        certify_request(build_request(text.encode(), trade_id=text[:40])),
+    )
+    yield "invalid/too-few-commit-votes", certify_request(signers=(0, 1))
+    yield "invalid/too-few-accept-votes", certify_request(kind=VoteKind.ACCEPT)
+    yield "invalid/notarize-votes", certify_request(kind=VoteKind.NOTARIZE, signers=(0, 1, 2, 3))
+    yield "invalid/repeated-signer", certify_request(signers=(0, 1, 1))
+    yield "invalid/unordered-signers", certify_request(signers=(1, 0, 2))
+    yield "invalid/unknown-signer", certify_request(signers=(0, 1, 2, 4))
+    yield "invalid/other-ledger", certify_request(build_request(ledger_id=bytes(32)))
+    yield "invalid/client-signature", certify_request(build_request(client=get_public_key("c1")))
+    yield "invalid/long-path", replace(valid, merkle_path=(*valid.merkle_path, bytes(32)))
+    yield "invalid/short-path", replace(valid, merkle_path=valid.merkle_path[:-1])
+    for name, path, item in [
+        ("version", "version", 2),
+        ("position", "entry.position", 5),
+        ("position-beyond-tree", "entry.position", 12),
+        ("position-as-fraction", "entry.position", 4.0),
+        ("timestamp", "entry.timestamp", TIMESTAMP + 1),
+        ("payload", "entry.request.payload_base64", "aXNzdWVz"),
+        ("trade-id", "entry.request.envelope.trade_id", "LC-2"),
+        ("header", "head.header.epoch", 1),
+        ("vote-round", "head.votes.body.round", 6),
+        ("vote-signature", "head.votes.signatures.2.1", valid.head.votes.signatures[0][1].hex()),
+        ("unknown-field", "entry.note", ""),
+    ]:
+        yield f"invalid/{name}", edit_json(valid, path, item)
+
+
+def generate_signature_edge_cases() -> Vectors:
+    """RFC 8032 libraries disagree on these. ZIP-215 decides each."""
+    key_hash = sha512(sha256(b"c0").digest()).digest()
+    secret = int.from_bytes(key_hash[:32], "little") & (2**254 - 8) | 2**254
+    request, order = build_request(), crypto.GROUP_ORDER
+
+    def sign_with_commitment(commitment: int, scalar_offset: int = 0) -> CommitCertificate:
+        """The nonce is 0, so the signature is valid exactly if the commitment has small order."""
+        encoding, envelope = commitment.to_bytes(32, "little"), request.envelope
+        challenge = sha512(encoding + envelope.client + envelope.get_signing_message()).digest()
+        scalar = int.from_bytes(challenge, "little") * secret % order + scalar_offset
+        return certify_request(replace(request, signature=encoding + scalar.to_bytes(32, "little")))
+
+    order_8_y = 0x7A03AC9277FDC74EC6CC392CFA53202A0F67100D760B3CBA4FD84D3D706A17C7
+    yield "valid/signature-with-identity-r", sign_with_commitment(1)
+    yield "valid/signature-with-r-of-order-8", sign_with_commitment(order_8_y)
+    yield "valid/signature-with-unreduced-r", sign_with_commitment(crypto.FIELD_ORDER + 1)
+    yield "valid/signature-with-negative-zero-r", sign_with_commitment(2**255 + 1)
+    yield "invalid/signature-with-unreduced-s", sign_with_commitment(1, order)
+    yield "invalid/signature-with-r-off-the-curve", sign_with_commitment(2)
+    yield "invalid/signature-with-r-of-large-order", sign_with_commitment(3)
+
+
+def certify_set_change(
+    number: int = 1,
+    has_addresses: bool = True,
+    kind: EntryKind = EntryKind.SET_CHANGE,
+    signers: tuple[int, ...] = (0, 1, 2),
+) -> CommitCertificate:
+    addresses = Addresses("", "") if has_addresses else None
+    members = tuple(
+        SetMember(it.member, it.keys, addresses if it.member == "Bank 4" else None)
+        for it in SETS[1]
+    )
+    request = build_request(
+        encode_binary(SetChange(number, members, bytes(48))), "v0", kind=kind, trade_id=""
+    )
+    return certify_request(request, 6, 7, SEAL_HEIGHT, 0, VoteKind.FINALIZE, signers)
+
+
+def generate_set_changes() -> Vectors:
+    change, later, quorum = certify_set_change(), SEAL_HEIGHT + 1, (0, 1, 3, 4)
+    yield "validator-sets", ValidatorSetHistory(1, (change,))
+    yield "valid/set-change", change
+    yield "valid/new-set", certify_request(height=later, set_number=1, signers=quorum)
+    yield "invalid/new-set-with-old-quorum", certify_request(height=later, set_number=1)
+    yield (
+        "invalid/new-set-before-its-seal",
+        certify_request(height=SEAL_HEIGHT, set_number=1, signers=quorum),
+    )
+    yield "undecided/retired-set-above-its-seal", certify_request(height=later)
+    yield "undecided/unknown-set", certify_request(height=later, set_number=2)
+    for name, changes in {
+        "skipped-number": (certify_set_change(number=2),),
+        "repeated-change": (change, change),
+        "missing-addresses": (certify_set_change(has_addresses=False),),
+        "client-kind": (certify_set_change(kind=EntryKind.LETTER_OF_CREDIT),),
+        "too-few-votes": (certify_set_change(signers=(0, 1)),),
+    }.items():
+        yield f"invalid-validator-sets/{name}", ValidatorSetHistory(1, changes)
+
+
+def accuse(offense: Offense, accused: str = "v2") -> Evidence:
+    return Evidence(1, LEDGER_ID, get_public_key(accused), offense)
+
+
+def generate_vote_evidence() -> Vectors:
+    def build_evidence(first_kind: VoteKind, author: str = "v2", **changes: Any) -> Evidence:
+        first = Vote(first_kind, 2, 7, bytes(32))
+        votes = [
+            SignedVote(it, sign_statement(author, VOTE_TAG, it))
+            for it in (first, replace(first, **changes))
+        ]
+        return accuse(ConflictingVotes(*votes), author)
+
+    other = sha256().digest()
+    yield "valid/evidence-votes", (valid := build_evidence(VoteKind.ACCEPT, digest=other))
+    yield (
+        "valid/evidence-finalize-nullify",
+        build_evidence(VoteKind.FINALIZE, kind=VoteKind.NULLIFY),
+    )
+    yield "valid/evidence-retired-key", build_evidence(VoteKind.NOTARIZE, "v3", digest=other)
+    yield "invalid/evidence-same-vote", build_evidence(VoteKind.ACCEPT)
+    yield "invalid/evidence-other-round", build_evidence(VoteKind.ACCEPT, digest=other, round=8)
+    yield (
+        "invalid/evidence-accept-commit",
+        build_evidence(VoteKind.ACCEPT, digest=other, kind=VoteKind.COMMIT),
+    )
+    yield (
+        "invalid/evidence-notarize-nullify",
+        build_evidence(VoteKind.NOTARIZE, kind=VoteKind.NULLIFY),
+    )
+    yield "invalid/evidence-other-signer", accuse(valid.offense, "v1")
+    yield "invalid/evidence-other-ledger", replace(valid, ledger_id=other)
+    yield "undecided/evidence-unknown-key", build_evidence(VoteKind.ACCEPT, "v6", digest=other)
+
+
+def generate_batch_evidence() -> Vectors:
+    def sign_batch(
+        run: bytes, sequence: int = 3, detached_payload: bytes | None = None
+    ) -> SignedBatch:
+        header = BatchHeader(2, Incarnation(None, 1), sequence, bytes(32), bytes(32))
+        summary = BatchSummary(header, (RunDigests(sha256(run).digest(), detached_payload),))
+        return SignedBatch(summary, sign_statement("v2", BATCH_TAG, summary))
+
+    def build_evidence(
+        second_request: bytes, index: int = 1, detached_payload: bytes | None = None
+    ) -> Evidence:
+        run = request.encode_bytes() + second_request
+        return accuse(InvalidBatch(sign_batch(run, 3, detached_payload), 0, run, index))
+
+    request, large = build_request(), build_request(bytes(70_000))
+    forged = replace(request, signature=large.signature).encode_bytes()
+    detached = large.envelope.encoding + large.signature
+    yield "valid/evidence-batches", accuse(ConflictingBatches(sign_batch(b"a"), sign_batch(b"b")))
+    yield (
+        "invalid/evidence-same-batch",
+        accuse(ConflictingBatches(sign_batch(b"a"), sign_batch(b"a"))),
+    )
+    yield (
+        "invalid/evidence-other-sequence",
+        accuse(ConflictingBatches(sign_batch(b"a"), sign_batch(b"b", 4))),
+    )
+    yield "valid/evidence-batch-signature", build_evidence(forged)
+    yield "valid/evidence-batch-payload", build_evidence(request.encode_bytes()[:-1] + b"?")
+    yield (
+        "valid/evidence-batch-ledger",
+        build_evidence(build_request(ledger_id=bytes(32)).encode_bytes()),
+    )
+    yield "valid/evidence-batch-detached-payload", build_evidence(detached, 1, bytes(32))
+    yield (
+        "invalid/evidence-batch-correct-detached-payload",
+        build_evidence(detached, 1, large.envelope.payload_digest),
+    )
+    yield "invalid/evidence-batch-correct-request", build_evidence(forged, 0)
+    yield "invalid/evidence-batch-missing-request", build_evidence(forged, 2)
+    yield "invalid/evidence-batch-other-run", accuse(InvalidBatch(sign_batch(b"a"), 0, forged, 0))
+
+
+def generate_read_evidence() -> Vectors:
+    certificate = certify_request()
+    entry, head, request = certificate.entry, certificate.head, certificate.entry.request
+    omitted = OmittedEntry(
+        4,
+        entry.height,
+        entry.timestamp,
+        request.envelope,
+        request.signature,
+        certificate.merkle_path,
+        head,
+    )
+
+    def build_evidence(
+        content: Content,
+        served_head: CertifiedHead | None = head,
+        omitted: OmittedEntry | None = None,
+        recent_head: CertifiedHead | None = None,
+    ) -> Evidence:
+        receipt = Receipt(head.header.compute_hash(), served_head, content)
+        signed = SignedReceipt(
+            receipt, get_public_key("v2"), sign_statement("v2", RECEIPT_TAG, receipt)
+        )
+        return accuse(FalseResponse(FalseRead(signed, omitted), recent_head))
+
+    leaves = build_leaves()
+    leaves[4] = entry.compute_leaf_hash()
+    proof = compute_subtree_hashes(leaves[:1], 0) + compute_subtree_hashes(leaves[5:], 5)
+    correct_range = RangeContent(1, 5, compute_subtree_hashes(leaves[1:5], 1), proof)
+    correct_entry = EntryContent(4, leaves[4], certificate.merkle_path)
+    false_entry, search = (
+        replace(correct_entry, leaf=bytes(32)),
+        SearchContent("LC-1", 0, 7, (), ()),
+    )
+    query = RequestQuery(request.envelope.client, request.envelope.request_id)
+    uncommitted, unknown = (
+        certify_request(signers=(0, 1)).head,
+        certify_request(height=20, set_number=2).head,
+    )
+    for name, evidence in {
+        "valid/evidence-read-entry": build_evidence(false_entry, recent_head=head),
+        "valid/evidence-read-entry-without-head": build_evidence(correct_entry, None),
+        "valid/evidence-read-range": build_evidence(replace(correct_range, start=2)),
+        "valid/evidence-read-range-beyond-head": build_evidence(replace(correct_range, end=9)),
+        "valid/evidence-read-uncommitted-head": build_evidence(None, uncommitted),
+        "valid/evidence-read-omitted-trade": build_evidence(search, head, omitted),
+        "valid/evidence-read-omitted-request": build_evidence(
+            replace(search, query=query), head, omitted
+        ),
+        "valid/evidence-read-search-entry": build_evidence(replace(search, entries=(false_entry,))),
+        "valid/evidence-read-entry-of-unknown-set": build_evidence(false_entry, unknown),
+        "invalid/evidence-read-correct-entry": build_evidence(correct_entry),
+        "invalid/evidence-read-correct-range": build_evidence(correct_range),
+        "invalid/evidence-read-correct-head": build_evidence(None),
+        "invalid/evidence-read-listed-position": build_evidence(
+            replace(search, positions=(4,)), head, omitted
+        ),
+        "invalid/evidence-read-other-trade": build_evidence(
+            replace(search, query="LC-2"), head, omitted
+        ),
+        "invalid/evidence-read-omitted-outside-range": build_evidence(
+            replace(search, end=4), head, omitted
+        ),
+        "invalid/evidence-read-omitted-uncommitted": build_evidence(
+            search, head, replace(omitted, head=uncommitted)
+        ),
+        "invalid/evidence-read-other-recent-head": build_evidence(
+            false_entry, recent_head=certify_request(height=6).head
+        ),
+        "undecided/evidence-read-unknown-set": build_evidence(None, unknown),
+        "undecided/evidence-read-retired-set": build_evidence(
+            None, certify_request(height=20).head
+        ),
+    }.items():
+        yield name, evidence
+
+
+def write_vectors(output_directory: Path) -> None:
+    vectors = [
+        ("genesis", GENESIS),
+        *generate_certificates(),
+        *generate_signature_edge_cases(),
+        *generate_set_changes(),
+        *generate_vote_evidence(),
+        *generate_batch_evidence(),
+        *generate_read_evidence(),
+    ]
+    for directory in output_directory.glob("*/"):
+        shutil.rmtree(directory)
+    for name, value in vectors:
+        document = value if isinstance(value, dict) else json.loads(format_json(value))
+        path = output_directory / f"{name}.json"
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_text(json.dumps(document, separators=(",", ":")) + "\n")
+
+
+if __name__ == "__main__":
+    write_vectors(REPOSITORY / "test-vectors")
