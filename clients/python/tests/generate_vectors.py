@@ -393,7 +393,7 @@ def generate_read_evidence() -> Vectors:
         certify_request(signers=(0, 1)).head,
         certify_request(height=20, set_number=2).head,
     )
-    for name, evidence in {
+    yield from {
         "valid/evidence-read-entry": build_evidence(false_entry, recent_head=head),
         "valid/evidence-read-entry-without-head": build_evidence(correct_entry, None),
         "valid/evidence-read-range": build_evidence(replace(correct_range, start=2)),
@@ -427,8 +427,7 @@ def generate_read_evidence() -> Vectors:
         "undecided/evidence-read-retired-set": build_evidence(
             None, certify_request(height=20).head
         ),
-    }.items():
-        yield name, evidence
+    }.items()
 
 
 def write_vectors(output_directory: Path) -> None:
