@@ -8,7 +8,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     compiler
         .include_source_info(true)
         .include_imports(true)
-        .open_file("kiravale/v1/ledger.proto")?;
+        .open_files(["kiravale/v1/ledger.proto", "kiravale/v1/governance.proto"])?;
     let descriptor_path = std::env::var("OUT_DIR")? + "/descriptors.bin";
     std::fs::write(descriptor_path, compiler.encode_file_descriptor_set())?;
     let serde_attributes = r#"#[derive(serde::Serialize)] #[serde(rename_all = "snake_case")]"#;

@@ -14,8 +14,8 @@ use kiravale_harness::bench::{BenchOptions, run_bench};
 use tokio::runtime::Builder;
 
 use commands::{
-    completions, demo, describe, devnet, genesis, get, init, keygen, reconstruct_log, run, sign,
-    status, submit, token, verify,
+    completions, demo, describe, devnet, genesis, get, governance, init, keygen, reconstruct_log,
+    run, sign, status, submit, token, verify,
 };
 
 const MAX_WORKER_COUNT: usize = 8;
@@ -53,6 +53,10 @@ enum Command {
     Status(status::Arguments),
     /// Verify a commit certificate offline and print its record
     Verify(verify::Arguments),
+    /// Register and revoke keys, and propose, approve and list changes to the validators
+    Governance(governance::Arguments),
+    /// Print a key's consent to its registration, for a member that must not hold the private key
+    ProveKey(governance::ProofArguments),
     /// Run a cluster on this machine until Ctrl-C
     Devnet(devnet::Arguments),
     /// Record a trade on 31 validators, kill the sequencer under load, and check all ledgers
@@ -87,6 +91,8 @@ fn execute_command(command: Command) -> Result<()> {
         Command::Get(arguments) => run_async(get::get_record(&arguments)),
         Command::Status(arguments) => run_async(status::print_statuses(&arguments)),
         Command::Verify(arguments) => verify::verify_certificate(&arguments),
+        Command::Governance(arguments) => run_async(governance::run_governance(arguments)),
+        Command::ProveKey(arguments) => governance::print_key_proof(&arguments),
         Command::Devnet(arguments) => run_async(devnet::run_devnet(&arguments)),
         Command::Demo(arguments) => run_async(demo::run_demo(&arguments)),
         Command::Bench(options) => run_bench(&options, &find_executable()?),

@@ -4,6 +4,7 @@ use std::fmt;
 use std::path::PathBuf;
 
 use anyhow::Result;
+use kiravale_client::Consortium;
 use kiravale_types::encoding::format_json;
 use kiravale_types::{CommitCertificate, EntryKind, Genesis, PublicKey, Timestamp};
 
@@ -35,7 +36,7 @@ pub struct RecordOutput {
 
 struct RecordText<'a> {
     certificate: &'a CommitCertificate,
-    genesis: &'a Genesis,
+    consortium: &'a Consortium,
 }
 
 impl RecordArguments {
@@ -52,7 +53,11 @@ impl RecordArguments {
 
 impl RecordOutput {
     /// Writes the files and prints `certificate`, which the caller has verified.
-    pub fn write_record(self, certificate: &CommitCertificate, genesis: &Genesis) -> Result<()> {
+    pub fn write_record(
+        self,
+        certificate: &CommitCertificate,
+        consortium: &Consortium,
+    ) -> Result<()> {
         if let Some(file) = self.certificate_file {
             file.write_content(format_json(certificate))?;
         }
@@ -62,7 +67,7 @@ impl RecordOutput {
         if self.is_json {
             print_json(certificate)
         } else {
-            print_line(RecordText { certificate, genesis })
+            print_line(RecordText { certificate, consortium })
         }
     }
 }
@@ -80,7 +85,7 @@ impl fmt::Display for RecordText<'_> {
             "{} {:?} votes of {} validators, at height {} in epoch {}",
             head.votes.signatures.len(),
             head.votes.body.kind,
-            self.genesis.members.len(),
+            self.consortium.get_committee().get_set_at_height(head.header.height).get_size(),
             head.header.height,
             head.votes.body.epoch,
         );
@@ -93,7 +98,7 @@ impl fmt::Display for RecordText<'_> {
             ("request_id", Some(envelope.request_id.to_string())),
             ("after", envelope.after.map(|request_id| request_id.to_string())),
             ("client", Some(envelope.client.to_string())),
-            ("member", find_member_name(self.genesis, &envelope.client)),
+            ("member", find_member_name(self.consortium.get_genesis(), &envelope.client)),
             ("ledger_id", Some(envelope.ledger_id.to_string())),
             ("certified_by", Some(votes)),
         ];
@@ -127,12 +132,14 @@ fn write_payload_preview(formatter: &mut fmt::Formatter<'_>, payload: &[u8]) -> 
 
 fn find_member_name(genesis: &Genesis, key: &PublicKey) -> Option<String> {
     let mut members = genesis.members.iter();
-    let member =
-        members.find(|member| member.validator.public_key == *key || member.clients.contains(key));
+    let member = members.find(|member| {
+        [member.validator.public_key, member.governance_key].contains(key)
+            || member.clients.contains(key)
+    });
     member.map(|member| member.name.clone())
 }
 
-fn format_timestamp(timestamp: Timestamp) -> String {
+pub fn format_timestamp(timestamp: Timestamp) -> String {
     let milliseconds = i64::try_from(timestamp.0).unwrap_or(i64::MAX);
     match jiff::Timestamp::from_millisecond(milliseconds) {
         Ok(time) => format!("{time:.3}"),

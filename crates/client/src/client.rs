@@ -75,15 +75,23 @@ impl Client {
         signer: Arc<dyn Signer>,
         config: ClientConfig,
     ) -> Result<Self, Error> {
-        let key = signer.get_public_key();
-        let validator_count = consortium.get_committee().get_size() as u16;
-        let home = match (config.home, consortium.get_role(&key).ok_or(Error::UnknownKey(key))?) {
-            (Some(home), _) | (_, Role::Client { member: home } | Role::Validator(home)) => home,
-            (None, _) => ValidatorIndex(rand::random_range(0..validator_count)),
+        let committee = consortium.get_committee();
+        let home = match (config.home, consortium.get_initial_role(&signer.get_public_key())) {
+            (Some(home), _) => {
+                let member = committee.get_validators().get(home.as_usize());
+                let build_error =
+                    || Error::new_unavailable(home, "index is not in the validator set");
+                &member.ok_or_else(build_error)?.name
+            }
+            (
+                _,
+                Some(
+                    Role::Client { member } | Role::Governance { member } | Role::Validator(member),
+                ),
+            ) => &consortium.get_genesis().members[member.as_usize()].name,
+            _ => &committee.get_validators()[rand::random_range(0..committee.get_size())].name,
         };
-        if home.0 >= validator_count {
-            return Err(Error::new_unavailable(home, "index is not in the genesis file"));
-        }
+        let home = home.clone();
         let capacity = Semaphore::new(config.max_pending_requests.min(Semaphore::MAX_PERMITS));
         let identity = Arc::new(Identity { consortium, signer, config });
         let reader = Arc::new(Reader::new(ConnectionPool::new(identity, home)));
@@ -95,7 +103,7 @@ impl Client {
 
     /// Opens and authenticates the connection to the home validator now.
     pub async fn connect(&self) -> Result<(), Error> {
-        self.0.reader.pool.home.get_status().await.map(drop)
+        self.0.reader.pool.get_home().get_status().await.map(drop)
     }
 
     /// Signs and submits `record`, and retries until it is certified or can never commit. Without
@@ -125,13 +133,14 @@ impl Client {
     /// Submits a request that any client key has signed, with the retries of [`Client::submit`].
     /// It fails with [`Error::QueueFull`] instead of waiting.
     pub fn submit_signed(&self, request: Request) -> Submission {
-        let Identity { consortium, config, .. } = self.get_identity();
-        let permit = consortium.check_author(&request).and_then(|()| {
-            self.check_own_role()?;
-            request.verify_payload()?;
-            let permit = self.0.capacity.clone().try_acquire_owned();
-            permit.map_err(|_| Error::QueueFull(config.max_pending_requests))
-        });
+        let Identity { consortium, signer, config } = self.get_identity();
+        let permit =
+            consortium.check_author(request.get_client(), request.get_kind()).and_then(|()| {
+                consortium.check_author(signer.get_public_key(), request.get_kind())?;
+                request.verify_payload()?;
+                let permit = self.0.capacity.clone().try_acquire_owned();
+                permit.map_err(|_| Error::QueueFull(config.max_pending_requests))
+            });
         match permit {
             Ok(permit) => self.queue_job(request, None, permit),
             Err(error) => {
@@ -186,20 +195,20 @@ impl Client {
         self.0.reader.pool.select_validator(validator)
     }
 
+    /// Returns the root of trust, with the newest validator set that any of its clients knows.
+    pub fn get_consortium(&self) -> &Arc<Consortium> {
+        &self.get_identity().consortium
+    }
+
     fn get_identity(&self) -> &Identity {
         &self.0.reader.pool.identity
     }
 
-    fn check_own_role(&self) -> Result<(), Error> {
-        let Identity { consortium, signer, .. } = self.get_identity();
-        let key = signer.get_public_key();
-        match consortium.get_role(&key) {
-            Some(Role::Client { .. }) => Ok(()),
-            _ => Err(Error::NotAuthor(key)),
-        }
+    pub(crate) fn get_reader(&self) -> &Reader {
+        &self.0.reader
     }
 
-    async fn sign_record(
+    pub(crate) async fn sign_record(
         &self,
         record: Record,
         after: Option<RequestId>,
@@ -208,12 +217,11 @@ impl Client {
         let Record { request_id, kind, trade_id, payload } = record;
         let expires_at = Timestamp::read_system_clock().saturating_add(config.request_lifetime);
         let content = RequestContent { request_id, expires_at, after, kind, trade_id, payload };
-        let ledger_id = *consortium.get_committee().get_ledger_id();
+        let ledger_id = *consortium.get_ledger_id();
+        consortium.check_author(signer.get_public_key(), kind)?;
         let envelope = Envelope::new(ledger_id, signer.get_public_key(), &content)?;
         let signature = signer.sign_message(&envelope.get_signing_message()).await?;
-        let request = Request::assemble(&envelope, &signature, &content.payload)?;
-        consortium.check_author(&request)?;
-        Ok(request)
+        Ok(Request::assemble(&envelope, &signature, &content.payload)?)
     }
 
     fn queue_job(

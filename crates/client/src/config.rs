@@ -15,8 +15,8 @@ use crate::Error;
 /// The settings of a [`crate::Client`].
 #[derive(Clone)]
 pub struct ClientConfig {
-    /// The validator to use while it works. The default is that of the key's member, or a random
-    /// one for an auditor.
+    /// The validator to use while it works. The default is that of the key's member in the
+    /// genesis file, and else a random one.
     pub home: Option<ValidatorIndex>,
     /// Whether each record names the previous one in `after`, so that no validator can reorder
     /// them (L6). It is off by default because one delayed record then delays all later ones.
@@ -55,7 +55,7 @@ pub trait Signer: Send + Sync {
 
 /// Opens byte streams to validators. The SDK runs TLS on top, so a connector is not trusted.
 pub trait Connector: Send + Sync {
-    /// Connects to `validator`, whose `api_address` in the genesis file is `address`.
+    /// Connects to `validator`, whose `api_address` is `address`.
     fn connect<'a>(
         &'a self,
         validator: ValidatorIndex,

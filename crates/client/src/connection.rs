@@ -11,11 +11,12 @@ use hyper::header::HeaderValue;
 use hyper::{Request, Response, Uri};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use kiravale_network::tls;
-use kiravale_proto::v1::ledger_client::LedgerClient;
 use kiravale_proto::{
     AUTHORIZATION_HEADER, AccessClaims, CONNECTION_WINDOW_BYTES, STREAM_WINDOW_BYTES,
 };
-use kiravale_types::{PublicKey, Signable, Timestamp, ValidatorDescriptor, ValidatorIndex};
+use kiravale_types::{
+    Committee, PublicKey, Signable, Timestamp, ValidatorDescriptor, ValidatorIndex,
+};
 use tokio::io::BufReader;
 use tokio::sync::Mutex;
 use tokio::time::timeout;
@@ -51,6 +52,8 @@ pub(crate) struct Connection {
 #[derive(Clone)]
 pub(crate) struct Channel {
     sender: SendRequest<Body>,
+    /// The set in which the connection's index names its server.
+    pub set_number: u64,
     token: HeaderValue,
     renew_token_at: Timestamp,
 }
@@ -60,30 +63,39 @@ impl Connection {
         Self { identity, validator, channel: Mutex::new(None) }
     }
 
-    /// Returns a stub with an open connection and a valid token.
-    pub async fn get_stub(&self) -> Result<LedgerClient<Channel>, Error> {
+    /// Returns an open connection, with a valid token, to the validator at this index of the newest
+    /// set.
+    pub async fn get_channel(&self) -> Result<Channel, Error> {
         let mut slot = self.channel.lock().await;
         let now = Timestamp::read_system_clock();
-        let channel = match slot.take().filter(|channel| !channel.sender.is_closed()) {
-            Some(channel) if now < channel.renew_token_at => channel,
-            Some(channel) => self.build_channel(channel.sender, now).await?,
+        let consortium = &self.identity.consortium;
+        let is_usable = |channel: &Channel| {
+            !channel.sender.is_closed() && channel.set_number == consortium.get_set_number()
+        };
+        let sender = match slot.take().filter(is_usable) {
+            Some(channel) if now < channel.renew_token_at => {
+                return Ok(slot.insert(channel).clone());
+            }
+            channel => channel.map(|channel| channel.sender),
+        };
+        let committee = consortium.get_committee();
+        let sender = match sender {
+            Some(sender) => sender,
             None => {
-                let sender = timeout(CONNECT_TIMEOUT, self.open_connection()).await;
-                let sender = sender.map_err(|_| self.build_error("connection timed out"))??;
-                self.build_channel(sender, now).await?
+                let sender = timeout(CONNECT_TIMEOUT, self.open_connection(&committee)).await;
+                sender.map_err(|_| self.build_error("connection timed out"))??
             }
         };
-        let origin = Uri::from_static("https://kiravale");
-        Ok(LedgerClient::with_origin(slot.insert(channel).clone(), origin))
+        Ok(slot.insert(self.build_channel(sender, &committee, now).await?).clone())
     }
 
     /// Returns the key that signs the server's handshakes and receipts.
     pub fn get_server_key(&self) -> Result<PublicKey, Error> {
-        Ok(self.get_descriptor()?.public_key)
+        Ok(self.get_descriptor(&self.identity.consortium.get_committee())?.public_key)
     }
 
-    async fn open_connection(&self) -> Result<SendRequest<Body>, Error> {
-        let descriptor = self.get_descriptor()?;
+    async fn open_connection(&self, committee: &Committee) -> Result<SendRequest<Body>, Error> {
+        let descriptor = self.get_descriptor(committee)?;
         let address = &descriptor.api_address;
         let handshake = async {
             let stream = self.identity.config.connector.connect(self.validator, address).await?;
@@ -110,29 +122,43 @@ impl Connection {
     async fn build_channel(
         &self,
         sender: SendRequest<Body>,
+        committee: &Committee,
         now: Timestamp,
     ) -> Result<Channel, Error> {
         let Identity { consortium, signer, .. } = &*self.identity;
         let claims = AccessClaims {
-            validator: self.get_descriptor()?.public_key,
+            validator: self.get_descriptor(committee)?.public_key,
             caller: signer.get_public_key(),
             expires_at: now.saturating_add(TOKEN_LIFETIME),
         };
-        let message = claims.get_signing_message(consortium.get_committee().get_ledger_id());
+        let message = claims.get_signing_message(consortium.get_ledger_id());
         let header = claims.encode_header(&signer.sign_message(&message).await?);
         let mut token = HeaderValue::try_from(header).expect("a token is ASCII");
         token.set_sensitive(true);
-        Ok(Channel { sender, token, renew_token_at: now.saturating_add(TOKEN_LIFETIME / 2) })
+        Ok(Channel {
+            sender,
+            set_number: committee.get_number(),
+            token,
+            renew_token_at: now.saturating_add(TOKEN_LIFETIME / 2),
+        })
     }
 
-    fn get_descriptor(&self) -> Result<&ValidatorDescriptor, Error> {
-        let member = self.identity.consortium.get_genesis().members.get(self.validator.as_usize());
-        Ok(&member.ok_or_else(|| self.build_error("index is not in the genesis file"))?.validator)
+    fn get_descriptor<'a>(
+        &self,
+        committee: &'a Committee,
+    ) -> Result<&'a ValidatorDescriptor, Error> {
+        let member = committee.get_validators().get(self.validator.as_usize());
+        Ok(&member.ok_or_else(|| self.build_error("index is not in the validator set"))?.validator)
     }
 
     fn build_error(&self, cause: impl std::fmt::Display) -> Error {
         Error::new_unavailable(self.validator, cause)
     }
+}
+
+/// Returns the URI of every call. The connection decides its destination.
+pub(crate) fn get_origin() -> Uri {
+    Uri::from_static("https://kiravale")
 }
 
 impl tonic::codegen::Service<Request<Body>> for Channel {

@@ -1,14 +1,19 @@
-//! What the clients of one process share: the genesis file and the heads verified so far.
+//! What the clients of one process share: the genesis file, the validator sets and the heads verified so far.
 
 use std::collections::HashMap;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use borsh::BorshDeserialize;
-use kiravale_types::encoding::decode;
+use kiravale_types::encoding::{decode, format_json};
+use kiravale_types::text_file::FileError;
 use kiravale_types::{
-    CertifiedHead, Committee, DecodeError, Digest, Genesis, Header, PublicKey, Request, Role,
+    CertifiedHead, Committee, DecodeError, Digest, EntryKind, Genesis, Header, PublicKey, Role,
+    ValidatorSetHistory,
 };
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use tokio::sync::OnceCell;
 
 use crate::Error;
@@ -19,8 +24,11 @@ const CACHE_GENERATION_SIZE: usize = 1024;
 /// The root of trust of one ledger. Clients that share it verify each head's votes once.
 pub struct Consortium {
     genesis: Genesis,
-    committee: Arc<Committee>,
-    roles: HashMap<PublicKey, Role>,
+    first_set: Arc<Committee>,
+    committee: RwLock<Arc<Committee>>,
+    /// The number of `committee`, which every call and submission reads.
+    set_number: AtomicU64,
+    history_path: Option<PathBuf>,
     /// The current and the previous generation of heads, by header hash.
     heads: Mutex<[HashMap<Digest, HeadCell>; 2]>,
     /// The highest of them, which dates read receipts (T1).
@@ -30,11 +38,24 @@ pub struct Consortium {
 type HeadCell = Arc<OnceCell<Arc<CertifiedHead>>>;
 
 impl Consortium {
-    /// Returns the consortium that `genesis` defines.
+    /// Returns the consortium that `genesis` defines. It learns later validator sets from the
+    /// validators, which needs one of the genesis file to have kept its key and address.
     pub fn new(genesis: Genesis) -> Arc<Self> {
-        let (committee, roles) = (Arc::new(Committee::new(&genesis)), genesis.build_role_map());
-        let (heads, newest_head) = Default::default();
-        Arc::new(Self { genesis, committee, roles, heads, newest_head })
+        let committee = Arc::new(Committee::new(&genesis));
+        Self::from_committee(genesis, committee)
+    }
+
+    /// Like [`Consortium::new`], starting from `committee`, a set of the same ledger.
+    pub fn from_committee(genesis: Genesis, committee: Arc<Committee>) -> Arc<Self> {
+        Arc::new(Self::build(genesis, committee, None))
+    }
+
+    /// Like [`Consortium::new`], but starts from the changes in the file at `history_path`, if it
+    /// exists, and writes each newer set to it. Retired keys then stay refused across restarts.
+    pub fn open(genesis: Genesis, history_path: &Path) -> Result<Arc<Self>, FileError> {
+        let first_set = Arc::new(Committee::new(&genesis));
+        let committee = ValidatorSetHistory::load_committee(history_path, first_set)?;
+        Ok(Arc::new(Self::build(genesis, committee, Some(history_path.to_owned()))))
     }
 
     /// Returns the genesis file.
@@ -42,23 +63,65 @@ impl Consortium {
         &self.genesis
     }
 
-    /// Returns the validators.
-    pub fn get_committee(&self) -> &Arc<Committee> {
-        &self.committee
+    /// Returns the ledger id.
+    pub fn get_ledger_id(&self) -> &Digest {
+        self.first_set.get_ledger_id()
     }
 
-    pub(crate) fn get_role(&self, key: &PublicKey) -> Option<Role> {
-        self.roles.get(key).copied()
+    /// Returns the newest known validator set.
+    pub fn get_committee(&self) -> Arc<Committee> {
+        self.committee.read().clone()
     }
 
-    /// Checks that the signer of `request` may author its kind.
-    pub(crate) fn check_author(&self, request: &Request) -> Result<(), Error> {
-        let (client, kind) = (request.get_client(), request.get_kind());
-        match self.get_role(&client) {
-            Some(Role::Client { .. }) if kind.is_system() => Err(Error::SystemKind(kind)),
-            Some(Role::Client { .. }) => Ok(()),
-            _ => Err(Error::NotAuthor(client)),
+    /// Returns the number of that set.
+    pub fn get_set_number(&self) -> u64 {
+        self.set_number.load(Ordering::Acquire)
+    }
+
+    /// Makes `committee` the newest set, unless a later one is known.
+    pub(crate) fn adopt_committee(&self, committee: Arc<Committee>) {
+        let mut current = self.committee.write();
+        if committee.get_number() <= current.get_number() {
+            return;
         }
+        *current = committee.clone();
+        self.set_number.store(committee.get_number(), Ordering::Release);
+        // A retired set may have signed a cached head above its seal.
+        *self.heads.lock() = Default::default();
+        self.newest_head.lock().take_if(|head| head.verify(&committee).is_err());
+        if let Some(path) = &self.history_path
+            && let Err(error) = store_history(path, committee)
+        {
+            tracing::warn!(?path, %error, "cannot store the validator-set changes");
+        }
+    }
+
+    /// Returns the role of `key` in the genesis file. A key never gets another role, but the index
+    /// in it is that of the first set.
+    pub(crate) fn get_initial_role(&self, key: &PublicKey) -> Option<Role> {
+        self.first_set.get_genesis_registry().get_role(key)
+    }
+
+    /// Fails if `key` can never author entries of `kind`. Whether it is registered now is for the
+    /// validators to say.
+    pub(crate) fn check_author(&self, key: PublicKey, kind: EntryKind) -> Result<(), Error> {
+        match self.get_initial_role(&key) {
+            role if kind == EntryKind::Governance && role.is_none_or(Role::may_sign_governance) => {
+                Ok(())
+            }
+            Some(Role::Client { .. }) | None if kind.is_system() => Err(Error::SystemKind(kind)),
+            Some(Role::Client { .. }) | None => Ok(()),
+            Some(_) => Err(Error::NotAuthor(key)),
+        }
+    }
+
+    fn build(genesis: Genesis, committee: Arc<Committee>, history_path: Option<PathBuf>) -> Self {
+        let sets = std::iter::successors(Some(&committee), |set| set.get_previous_set());
+        let first_set = sets.last().unwrap_or(&committee).clone();
+        let set_number = committee.get_number().into();
+        let (committee, heads, newest_head) =
+            (committee.into(), Mutex::default(), Mutex::default());
+        Self { genesis, first_set, committee, set_number, history_path, heads, newest_head }
     }
 
     /// Returns a verified head with the header in `bytes`. If that header is cached, the votes in
@@ -93,7 +156,7 @@ impl Consortium {
         // Concurrent callers wait for the first; if its votes are invalid the next tries its own.
         let verification = cell.get_or_try_init(async || {
             let head = get_head()?;
-            head.verify(&self.committee).map_err(|error| DecodeError(error.to_string()))?;
+            head.verify(&self.get_committee()).map_err(|error| DecodeError(error.to_string()))?;
             let mut newest_head = self.newest_head.lock();
             if newest_head.as_ref().is_none_or(|newest| newest.header.height < header.height) {
                 *newest_head = Some(head.clone());
@@ -114,4 +177,15 @@ impl Consortium {
         }
         generations[0].entry(hash).or_default().clone()
     }
+}
+
+/// Atomically replaces the file at `path`. Another process may have stored a later set in it.
+fn store_history(path: &Path, committee: Arc<Committee>) -> io::Result<()> {
+    let newest = ValidatorSetHistory::load_committee(path, committee).map_err(io::Error::other)?;
+    let permissions = std::os::unix::fs::PermissionsExt::from_mode(0o666);
+    let directory = path.parent().unwrap_or(path);
+    let mut file = tempfile::Builder::new().permissions(permissions).tempfile_in(directory)?;
+    file.write_all(format_json(&ValidatorSetHistory::from_committee(&newest)).as_bytes())?;
+    file.as_file().sync_all()?;
+    Ok(file.persist(path).map(drop)?)
 }

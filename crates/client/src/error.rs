@@ -9,7 +9,7 @@ use kiravale_types::{CommitCertificate, EntryKind, PublicKey, RequestError, Vali
 use crate::{RefusalReason, RejectionReason};
 
 /// Why a call failed. The variants that name a validator prove nothing about the ledger, and a
-/// submission through [`crate::Client`] never ends in one.
+/// submission through [`crate::Client`] ends in one only if a quorum refuses its key.
 #[derive(Debug, Clone, thiserror::Error)]
 #[allow(missing_docs)]
 pub enum Error {
@@ -17,7 +17,7 @@ pub enum Error {
     #[error("invalid request: {0}")]
     Invalid(#[from] RequestError),
     /// The request never commits: its signer may not author records.
-    #[error("key {0} is not a client key in the genesis file")]
+    #[error("key {0} is not a client key")]
     NotAuthor(PublicKey),
     /// The request never commits: only validators author its kind.
     #[error("kind {0:?} is a system kind")]
@@ -35,8 +35,9 @@ pub enum Error {
     /// The request was not sent.
     #[error("max_pending_requests ({0}) submissions are already pending")]
     QueueFull(usize),
-    #[error("key {0} is not registered in the genesis file")]
-    UnknownKey(PublicKey),
+    /// f + 1 validators rejected the governance entry; this is the reason of the last.
+    #[error("the governance entry was rejected: {0:?}")]
+    GovernanceRejected(String),
     #[error("signer failed: {0}")]
     Signer(String),
     /// The outcome is unknown.

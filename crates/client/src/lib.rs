@@ -24,6 +24,7 @@ mod connection;
 mod consortium;
 mod error;
 mod false_reads;
+mod governance;
 mod read_verifier;
 mod reads;
 pub mod record_file;

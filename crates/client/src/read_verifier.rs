@@ -55,11 +55,7 @@ impl ReadVerifier {
         let recent_head = consortium.get_newest_head();
         let recent_hash = match &recent_head {
             Some(head) => head.votes.body.digest,
-            None => {
-                let committee = consortium.get_committee();
-                Header::new_genesis(committee.get_set_by_number(0).unwrap_or(committee))
-                    .compute_hash()
-            }
+            None => Header::new_genesis(&consortium.get_committee()).compute_hash(),
         };
         Self { connection, recent_head, recent_hash, served_head: None, verified_head: None }
     }
@@ -173,7 +169,7 @@ impl ReadVerifier {
                 .try_into()
                 .map_err(|_| self.build_error("response has no receipt"))?,
         };
-        if !receipt.verify_signature(identity.consortium.get_committee().get_ledger_id()) {
+        if !receipt.verify_signature(identity.consortium.get_ledger_id()) {
             return Err(self.build_error("receipt does not match the response"));
         }
         if let Some(observer) = &identity.config.read_observer {

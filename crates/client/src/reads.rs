@@ -1,5 +1,6 @@
 //! Reads that fail over between validators.
 
+use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -35,7 +36,7 @@ pub(crate) struct Reader {
     /// After a linearizable read, every validator, so that the next one needs no handshake.
     quorum_clients: Mutex<Vec<ValidatorClient>>,
     /// The order of the others. It is random but fixed, so concurrent reads share connections.
-    fallback_order: Vec<ValidatorIndex>,
+    fallback_order: RandomState,
     /// The latest certified timestamp that [`Self::wait_for_expiry`] has seen. Its lock lets only
     /// one expired request poll.
     ledger_time: tokio::sync::Mutex<Timestamp>,
@@ -55,14 +56,11 @@ struct Follower {
 
 impl Reader {
     pub fn new(pool: ConnectionPool) -> Self {
-        let committee = pool.identity.consortium.get_committee();
-        let mut fallback_order: Vec<_> = committee.iter_validators().collect();
-        fallback_order.shuffle(&mut rand::rng());
         Self {
-            preferred: Mutex::new(pool.home.clone()),
+            preferred: Mutex::new(pool.get_home()),
             absence_reporters: Mutex::default(),
             quorum_clients: Mutex::default(),
-            fallback_order,
+            fallback_order: RandomState::new(),
             ledger_time: tokio::sync::Mutex::new(Timestamp(0)),
             min_height: Mutex::default(),
             pool,
@@ -80,6 +78,27 @@ impl Reader {
     /// Returns the first answer that `is_proven`, or else the last of f + 1 other answers, at
     /// least one of which is honest. A failed or slow call starts another, to a further validator.
     pub async fn read_until_proven<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        read: impl Fn(ValidatorClient) -> F,
+        is_proven: impl Fn(&T) -> bool,
+    ) -> Result<T, Error> {
+        self.read_within_one_set(|| self.read_until_proven_once(&read, &is_proven)).await
+    }
+
+    /// Repeats `read` until no validator-set change is learned during it, because its answers count
+    /// only as those of distinct validators of one set (B8).
+    async fn read_within_one_set<T, F: Future<Output = T>>(&self, read: impl Fn() -> F) -> T {
+        let consortium = &self.pool.identity.consortium;
+        loop {
+            let set_number = consortium.get_set_number();
+            let result = read().await;
+            if consortium.get_set_number() == set_number {
+                return result;
+            }
+        }
+    }
+
+    async fn read_until_proven_once<T, F: Future<Output = Result<T, Error>>>(
         &self,
         read: impl Fn(ValidatorClient) -> F,
         is_proven: impl Fn(&T) -> bool,
@@ -122,6 +141,10 @@ impl Reader {
 
     /// Returns the highest head among the answers of q validators (T5).
     pub async fn get_latest_head(&self) -> Result<Option<Arc<CertifiedHead>>, Error> {
+        self.read_within_one_set(|| self.query_latest_heads()).await
+    }
+
+    async fn query_latest_heads(&self) -> Result<Option<Arc<CertifiedHead>>, Error> {
         let committee = self.pool.identity.consortium.get_committee();
         let clients: Vec<_> = committee
             .iter_validators()
@@ -261,9 +284,11 @@ impl Reader {
     fn order_validators(&self) -> Vec<ValidatorIndex> {
         let first = self.preferred.lock().get_validator();
         let reporters = self.absence_reporters.lock();
-        let mut validators = self.fallback_order.clone();
-        validators.sort_by_key(|&validator| {
-            (validator != first, !reporters.iter().any(|it| it.get_validator() == validator))
+        let mut validators =
+            self.pool.identity.consortium.get_committee().iter_validators().collect::<Vec<_>>();
+        validators.sort_by_cached_key(|&validator| {
+            let is_reporter = reporters.iter().any(|it| it.get_validator() == validator);
+            (validator != first, !is_reporter, self.fallback_order.hash_one(validator))
         });
         validators
     }

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
-use futures::{Stream, StreamExt, TryFutureExt};
+use futures::{FutureExt, Stream, StreamExt, TryFutureExt};
+use kiravale_proto::VALIDATOR_SET_HEADER;
 use kiravale_proto::v1::{self, ledger_client::LedgerClient};
 use kiravale_types::{
     CertifiedHead, CommitCertificate, Position, Request, RequestKey, Timestamp, ValidatorIndex,
@@ -14,7 +15,7 @@ use kiravale_types::{
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
-use crate::connection::{Channel, Connection, Identity};
+use crate::connection::{Channel, Connection, Identity, get_origin};
 use crate::read_verifier::{DatedReceipt, LookupKey, ReadVerifier};
 use crate::verifier::{ResponseVerifier, SubmitReply};
 use crate::{EntryRange, Error, RequestOutcome, ValidatorStatus};
@@ -28,10 +29,10 @@ const MAX_FOLLOW_CALL_DURATION: Duration = Duration::from_secs(20);
 #[derive(Clone)]
 pub struct ValidatorClient(pub(crate) Arc<Connection>);
 
-/// At most one connection per validator. Only that to the home validator stays open while unused.
+/// At most one connection per validator. It closes with its last client.
 pub(crate) struct ConnectionPool {
     pub identity: Arc<Identity>,
-    pub home: ValidatorClient,
+    home: String,
     connections: Mutex<HashMap<ValidatorIndex, Weak<Connection>>>,
 }
 
@@ -180,14 +181,44 @@ impl ValidatorClient {
         &self,
         send_call: impl FnOnce(LedgerClient<Channel>) -> F,
     ) -> Result<T, Error> {
-        let validator = self.get_validator();
+        self.call_channel(|channel| send_call(LedgerClient::with_origin(channel, get_origin())))
+            .await
+    }
+
+    /// A response that reveals a later validator set is discarded, after that set is adopted.
+    pub(crate) async fn call_channel<T, F: Future<Output = tonic::Result<tonic::Response<T>>>>(
+        &self,
+        send_call: impl FnOnce(Channel) -> F,
+    ) -> Result<T, Error> {
         // Boxing keeps the handshake's large state out of the futures of long-lived streams.
-        let stub = Box::pin(self.0.get_stub()).await?;
-        match timeout(CALL_TIMEOUT, send_call(stub)).await {
-            Ok(Ok(response)) => Ok(response.into_inner()),
-            Ok(Err(status)) => Err(Error::from_status(validator, &status)),
-            Err(_) => Err(Error::new_unavailable(validator, "call timed out")),
+        let channel = Box::pin(self.0.get_channel()).await?;
+        let call = send_call(channel.clone()).map(|result| {
+            let metadata =
+                result.as_ref().map_or_else(|status| status.metadata(), |it| it.metadata());
+            let header = metadata.get(VALIDATOR_SET_HEADER).and_then(|value| value.to_str().ok());
+            Ok((header.and_then(|text| text.parse().ok()).unwrap_or(0u64), result))
+        });
+        let (set_number, result) = self.limit_call(call).await?;
+        if set_number > channel.set_number {
+            Box::pin(self.fetch_changes_through(channel)).await?;
+            return Err(Error::new_unavailable(
+                self.get_validator(),
+                "the validator set has changed",
+            ));
         }
+        result
+            .map(tonic::Response::into_inner)
+            .map_err(|status| Error::from_status(self.get_validator(), &status))
+    }
+
+    pub(crate) async fn limit_call<T>(
+        &self,
+        call: impl Future<Output = tonic::Result<T>>,
+    ) -> Result<T, Error> {
+        let validator = self.get_validator();
+        let result = timeout(CALL_TIMEOUT, call).await;
+        let result = result.map_err(|_| Error::new_unavailable(validator, "call timed out"))?;
+        result.map_err(|status| Error::from_status(validator, &status))
     }
 
     async fn receive_message<T>(&self, responses: &mut tonic::Streaming<T>) -> Result<T, Error> {
@@ -216,10 +247,18 @@ impl FollowCall {
 }
 
 impl ConnectionPool {
-    pub fn new(identity: Arc<Identity>, home: ValidatorIndex) -> Self {
-        let connection = Arc::new(Connection::new(identity.clone(), home));
-        let connections = Mutex::new(HashMap::from([(home, Arc::downgrade(&connection))]));
-        Self { identity, home: ValidatorClient(connection), connections }
+    /// `home` is the name of a member.
+    pub fn new(identity: Arc<Identity>, home: String) -> Self {
+        Self { identity, home, connections: Mutex::default() }
+    }
+
+    /// Returns the home member's validator, or a random one if the member is not in the set.
+    pub fn get_home(&self) -> ValidatorClient {
+        let committee = self.identity.consortium.get_committee();
+        let validators = committee.get_validators();
+        let index = validators.iter().position(|member| member.name == self.home);
+        let index = index.unwrap_or_else(|| rand::random_range(0..validators.len()));
+        self.select_validator(ValidatorIndex(index as u16))
     }
 
     pub fn select_validator(&self, validator: ValidatorIndex) -> ValidatorClient {

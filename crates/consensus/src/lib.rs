@@ -39,6 +39,6 @@ pub use message::{
     AbortHistory, Announcement, BftProposal, DamageReport, FetchItem, Heartbeat, Message,
     OptimisticProposal, SignedHistory,
 };
-pub use record::{Record, StateRecord};
+pub use record::{LogError, Record, StateRecord, decode_log};
 pub use recovery::{ReconstructionError, is_state_lost, reconstruct_log};
 pub use validator::Validator;

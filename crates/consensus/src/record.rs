@@ -43,6 +43,39 @@ pub enum StateRecord {
         /// Their highest accept vote, which this validator's abort history reports as its own.
         accepted: Option<Vote>,
     },
+    /// The records from here on belong to the validator set with this number (B8). Before the first
+    /// such record they belong to set 0.
+    ValidatorSet(u64),
+}
+
+/// Why a vote log cannot be replayed.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum LogError {
+    /// The state is lost (D4).
+    #[error("a record does not decode: {0}")]
+    Damaged(#[from] DecodeError),
+    /// The log is intact, and the ledger must first reach the set with this number.
+    #[error("the vote log belongs to validator set {0}, which the ledger has not reached")]
+    LaterSet(u64),
+}
+
+/// Decodes the records of a log that apply under `committee`. Those of earlier sets name validators
+/// by other indexes, and no epoch of theirs is open, so only a validator's own state carries over.
+pub fn decode_log(payloads: Vec<Bytes>, committee: &Committee) -> Result<Vec<Record>, LogError> {
+    let (mut set_number, mut records) = (0, Vec::new());
+    for payload in payloads {
+        let record = Record::parse(payload)?;
+        if let Record::State(StateRecord::ValidatorSet(number)) = record {
+            set_number = number;
+        }
+        if set_number > committee.get_number() {
+            return Err(LogError::LaterSet(set_number));
+        }
+        if set_number == committee.get_number() || record.outlives_set() {
+            records.push(record.check_range(committee)?);
+        }
+    }
+    Ok(records)
 }
 
 impl From<Message> for Record {
@@ -60,19 +93,38 @@ impl Record {
         }
     }
 
-    /// Decodes the concatenated parts. The core replays records without verifying their signatures,
-    /// so this refuses the values that only a signature check keeps from it otherwise.
+    /// Decodes the concatenated parts of one record of the set `committee`.
     pub fn decode(bytes: Bytes, committee: &Committee) -> Result<Self, DecodeError> {
-        let record = match bytes.split_at_checked(1) {
+        Self::parse(bytes)?.check_range(committee)
+    }
+
+    /// Returns the record that starts a log file of `committee`. Set 0 needs none.
+    pub(crate) fn build_set_marker(committee: &Committee) -> Option<Self> {
+        let number = committee.get_number();
+        (number > 0).then_some(Self::State(StateRecord::ValidatorSet(number)))
+    }
+
+    fn outlives_set(&self) -> bool {
+        use StateRecord::{Rejoined, Started, StateLost};
+        matches!(self, Self::State(Started(_) | StateLost | Rejoined(..)))
+    }
+
+    fn parse(bytes: Bytes) -> Result<Self, DecodeError> {
+        match bytes.split_at_checked(1) {
             Some((BATCH_TAG, _)) => Batch::parse(bytes.slice(1..)).map(Self::Batch),
             Some((STATE_TAG, body)) => decode(body).map(Self::State),
             _ => Err(DecodeError("vote log record has an unknown tag".to_owned())),
-        }?;
-        if !record.is_in_range(committee) {
+        }
+    }
+
+    /// The core replays records without verifying their signatures, so this refuses the values that
+    /// only a signature check keeps from it otherwise.
+    fn check_range(self, committee: &Committee) -> Result<Self, DecodeError> {
+        if !self.is_in_range(committee) {
             let message = "vote log record has a validator index or round that is out of range";
             return Err(DecodeError(message.to_owned()));
         }
-        Ok(record)
+        Ok(self)
     }
 
     fn is_in_range(&self, committee: &Committee) -> bool {

@@ -1,5 +1,6 @@
 //! A block together with its entries.
 
+use kiravale_types::governance::GovernanceError;
 use kiravale_types::merkle::Frontier;
 use kiravale_types::{Block, Digest, Entry, Header, Height, Position, Request, Timestamp};
 
@@ -38,6 +39,10 @@ pub enum SkipReason {
     Expired,
     /// Its `after` is not yet in the ledger.
     AfterMissing,
+    /// It is a governance entry that is not valid at this position.
+    Governance(GovernanceError),
+    /// It is a governance entry beyond its signer's limit for one block.
+    GovernanceLimit,
 }
 
 /// What a block adds to the Merkle tree.

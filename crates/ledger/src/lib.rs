@@ -19,8 +19,8 @@ pub use file_system::{AppendFile, Disk, DiskFile, FileSystem};
 pub use file_system::{DiskFaults, MemoryFile, MemoryFileSystem, emulate_power_loss};
 pub use store::{
     CheckHandler, CheckReport, Corruption, Damage, EntryRange, ImportError, Ledger, LedgerChecker,
-    LedgerOptions, LedgerReader, LedgerScanner, LedgerSyncer, RangeHeader, ScanError,
-    VerifiedHeader, VerifiedRange,
+    LedgerOptions, LedgerReader, LedgerScanner, LedgerSyncer, MissingSetChange, RangeHeader,
+    ScanError, VerifiedHeader, VerifiedRange, load_committee, store_committee,
 };
 #[cfg(feature = "fault-injection")]
 pub use store::{EditKind, HistoryEdit, edit_history};

@@ -55,7 +55,11 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let (mut transports, mut recorders) = (Vec::new(), Vec::new());
     for (index, listener) in consortium.committee.iter_validators().zip(listeners) {
         let key = consortium.validator_keys[index.as_usize()].clone();
-        let config = TransportConfig::from_genesis(&consortium.genesis, index, key);
+        let config = TransportConfig::from_committee(
+            &kiravale_types::Committee::new(&consortium.genesis),
+            index,
+            key,
+        );
         let transport = Transport::new(config);
         transport.get_emulator().set_conditions(&conditions);
         let recorder = LatencyRecorder { origin, latencies_us: Arc::default() };

@@ -4,11 +4,12 @@ use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use kiravale_ledger::{Disk, VoteLog};
+use kiravale_ledger::{Disk, VoteLog, load_committee};
 use kiravale_types::text_file::parse_text_file;
-use kiravale_types::{Genesis, SecretKey, ValidatorIndex, key_file};
+use kiravale_types::{Committee, Genesis, SecretKey, ValidatorIndex, key_file};
 
 use crate::NodeConfig;
 
@@ -20,14 +21,13 @@ pub struct DataDirectory {
     pub(crate) path: PathBuf,
     pub(crate) config: NodeConfig,
     pub(crate) genesis: Genesis,
-    pub(crate) key: SecretKey,
-    pub(crate) own_index: ValidatorIndex,
     _lock: File,
 }
 
 /// Creates the data directory of the validator that has `key`. `path` must be absent or empty.
 ///
-/// Call it once per key: the new vote log states that the key has never voted (D4).
+/// Call it once per key: the new vote log states that the key has never voted (D4). If the
+/// key is not in the genesis file, the validator follows the ledger until governance adds it.
 pub fn init_data_directory(
     path: &Path,
     genesis: &Genesis,
@@ -35,7 +35,7 @@ pub fn init_data_directory(
     config: &NodeConfig,
 ) -> Result<()> {
     genesis.validate()?;
-    find_own_index(genesis, key)?;
+    find_own_index(&Committee::new(genesis), key)?;
     let create_files = || -> Result<()> {
         DirBuilder::new().recursive(true).mode(0o700).create(path)?;
         ensure!(path.read_dir()?.next().is_none(), "it is not empty");
@@ -59,6 +59,8 @@ impl DataDirectory {
     pub const GENESIS_FILE: &str = "genesis.json";
     /// The name of the private key file.
     pub const KEY_FILE: &str = "validator.key";
+    /// The name of the private key file that replaces [`Self::KEY_FILE`] at a rotation.
+    pub const NEXT_KEY_FILE: &str = "next-validator.key";
     /// The name of the file that holds the version of the directory's layout.
     pub const VERSION_FILE: &str = "version";
     /// The name of the file that a running validator locks.
@@ -81,11 +83,29 @@ impl DataDirectory {
         let lock = lock_directory(path)?;
         let config = parse_text_file(&path.join(Self::CONFIG_FILE), NodeConfig::from_toml)?;
         let genesis = parse_text_file(&path.join(Self::GENESIS_FILE), Genesis::from_json)?;
-        let key_path = path.join(Self::KEY_FILE);
-        let key = key_file::read_key_file(&key_path)
-            .with_context(|| format!("cannot read {}", key_path.display()))?;
-        let own_index = find_own_index(&genesis, &key)?;
-        Ok(Self { path: path.to_owned(), config, genesis, key, own_index, _lock: lock })
+        read_key(&path.join(Self::KEY_FILE))?;
+        Ok(Self { path: path.to_owned(), config, genesis, _lock: lock })
+    }
+
+    /// Returns the newest validator set that the directory records.
+    pub fn load_committee(&self) -> Arc<Committee> {
+        let first_set = Arc::new(Committee::new(&self.genesis));
+        load_committee(&self.path.join(Self::LEDGER_DIRECTORY), first_set)
+    }
+
+    /// Reads the validator's key. If `committee` has its next key, that first replaces it.
+    pub(crate) fn load_key(&self, committee: &Committee) -> Result<SecretKey> {
+        let next_key = read_next_key(&self.path).unwrap_or_else(|error| {
+            tracing::warn!(error = format!("{error:#}"), "ignoring the next validator key");
+            None
+        });
+        let key_path = self.path.join(Self::KEY_FILE);
+        if next_key.is_some_and(|key| committee.find_validator(&key.get_public_key()).is_some()) {
+            fs::rename(self.path.join(Self::NEXT_KEY_FILE), &key_path)?;
+            File::open(&self.path)?.sync_all()?;
+            tracing::info!("rotated the validator key");
+        }
+        read_key(&key_path)
     }
 }
 
@@ -98,20 +118,29 @@ fn check_layout_version(text: &str) -> Result<()> {
     Ok(())
 }
 
-fn find_own_index(genesis: &Genesis, key: &SecretKey) -> Result<ValidatorIndex> {
-    let public_key = key.get_public_key();
-    let mut members = (0..).map(ValidatorIndex).zip(&genesis.members);
-    let Some((index, member)) =
-        members.find(|(_, member)| member.validator.public_key == public_key)
-    else {
-        bail!("public key {public_key} is not the key of a validator in the genesis file");
-    };
+/// Reads the key that replaces the validator's key at a rotation, if the operator has generated one.
+pub(crate) fn read_next_key(data_directory: &Path) -> Result<Option<SecretKey>> {
+    let path = data_directory.join(DataDirectory::NEXT_KEY_FILE);
+    fs::exists(&path)?.then(|| read_key(&path)).transpose()
+}
+
+fn read_key(path: &Path) -> Result<SecretKey> {
+    key_file::read_key_file(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// Returns the index of the validator of `committee` that has `key`, if there is one.
+pub(crate) fn find_own_index(
+    committee: &Committee,
+    key: &SecretKey,
+) -> Result<Option<ValidatorIndex>> {
+    let Some(index) = committee.find_validator(&key.get_public_key()) else { return Ok(None) };
+    let member = &committee.get_validators()[index.as_usize()];
     ensure!(
         member.validator.vrf_key == key.get_vrf_public_key(),
-        "vrf_key of member {:?} in the genesis file is not derived from its validator's key",
+        "vrf_key of member {:?} is not derived from its validator's key",
         member.name
     );
-    Ok(index)
+    Ok(Some(index))
 }
 
 fn lock_directory(path: &Path) -> Result<File> {

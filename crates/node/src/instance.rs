@@ -1,32 +1,40 @@
-//! One run of a validator, from recovery until a stop or a disk failure.
+//! One run of a validator, from recovery until a stop, a disk failure or a change of the
+//! validator set.
+
+mod resources;
 
 use std::io;
-use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
+use kiravale_client::Consortium;
 use kiravale_consensus::{Config, Parameters, RecoveredState};
-use kiravale_ledger::{Disk, Ledger, LedgerOptions};
-use kiravale_network::socket::bind_listener;
+use kiravale_ledger::{Disk, Ledger, VoteLog};
 use kiravale_network::{Transport, TransportConfig};
-use kiravale_types::{Committee, Genesis, Position};
+use kiravale_types::{Committee, Position, SecretKey, ValidatorIndex};
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
 
+use self::resources::{bind_listeners, open_ledger, open_vote_log};
 use crate::DataDirectory;
 use crate::api::{Api, ApiContext};
 use crate::catch_up::{CatchUpContext, CatchUpGoal, spawn_catch_up};
 use crate::core_handle::CoreHandle;
+use crate::data_directory::find_own_index;
 use crate::driver::core_thread::{CoreThread, Dispatcher};
 use crate::driver::integrity::IntegrityContext;
 use crate::driver::ledger_thread::{LedgerQueue, LedgerThread, run_pruner_thread};
-use crate::driver::log_thread::{LogQueue, recover_log, run_log_thread};
+use crate::driver::log_thread::run_log_thread;
 use crate::driver::peer_input::PeerInput;
 #[cfg(feature = "fault-injection")]
 use crate::faults::{CoreFaults, FaultSettings, apply_fault_changes};
+use crate::membership::{
+    SetWatcher, build_follower_status, create_client, request_blocks, run_follower_thread,
+    submit_matches,
+};
 use crate::queue::WorkQueue;
 use crate::verification::VerificationPool;
 
@@ -38,6 +46,8 @@ pub(crate) struct Environment {
     pub disk: Disk,
     /// Called when a thread of an instance fails. That instance has stopped voting.
     pub report_failure: Arc<dyn Fn(anyhow::Error) + Send + Sync>,
+    /// Called when an instance must be replaced by one that knows this validator set.
+    pub request_replacement: Arc<dyn Fn(Arc<Committee>) + Send + Sync>,
     #[cfg(feature = "fault-injection")]
     pub faults: watch::Receiver<FaultSettings>,
 }
@@ -60,49 +70,65 @@ impl Instance {
     /// Recovers the ledger and the vote log, and starts every thread.
     pub fn start(environment: &Environment) -> Result<Self> {
         let Environment { directory, disk, .. } = environment;
-        let DataDirectory { path, genesis, key, own_index, .. } = directory;
-        let committee = Arc::new(Committee::new(genesis));
         let runtime = build_runtime()?;
-        let (peer_listener, api_listener) = runtime.block_on(bind_listeners(directory))?;
-
-        let ledger_path = path.join(DataDirectory::LEDGER_DIRECTORY);
-        let options = LedgerOptions { disk: disk.clone(), ..LedgerOptions::default() };
-        let ledger = Ledger::open(&ledger_path, genesis, committee.clone(), options)
-            .with_context(|| format!("cannot open the ledger in {}", ledger_path.display()))?;
-        let log_path = path.join(DataDirectory::VOTE_LOG_DIRECTORY);
-        let (log, records) = recover_log(disk.clone(), &log_path, &committee)
-            .with_context(|| format!("cannot open the vote log in {}", log_path.display()))?;
-        let recovered = RecoveredState {
-            chain_state: ledger.get_chain_state(),
-            head: ledger.get_head(),
-            records,
+        let runtime_handle = runtime.handle().clone();
+        let _runtime_context = runtime_handle.enter();
+        let ledger = open_ledger(environment, &runtime)?;
+        let (committee, state) = (ledger.get_committee().clone(), ledger.get_chain_state());
+        let key = directory.load_key(&committee)?;
+        let set_index = find_own_index(&committee, &key)?;
+        let is_ledger_behind = state.registry.get_set_number() < committee.get_number();
+        let vote_log = match set_index.filter(|_| !is_ledger_behind) {
+            Some(_) => open_vote_log(disk, directory, &committee)?,
+            None => None,
         };
-        tracing::info!(
-            validator = %own_index,
-            height = %recovered.chain_state.header.height,
-            peer_address = %peer_listener.local_addr()?,
-            api_address = %api_listener.local_addr()?,
-            "validator started"
-        );
+        let is_follower = vote_log.is_none();
+        // A follower opens no peer connection and admits no request, so its index is not used.
+        let own_index = set_index.unwrap_or_default();
+        let listeners = bind_listeners(directory, &committee, &key, is_follower);
+        let (peer_listener, api_listener) = runtime.block_on(listeners)?;
+        let (set_number, height) = (committee.get_number(), state.header.height);
+        if is_follower {
+            let public_key = key.get_public_key();
+            tracing::info!(set_number, %height, %public_key, "following the ledger without a vote");
+        } else {
+            let get_address = |listener: &Option<TcpListener>| listener.as_ref()?.local_addr().ok();
+            tracing::info!(
+                validator = %own_index,
+                set_number,
+                %height,
+                peer_address = get_address(&peer_listener).map(tracing::field::display),
+                api_address = get_address(&api_listener).map(tracing::field::display),
+                "validator started"
+            );
+        }
 
-        let config = build_core_config(directory, committee.clone());
-        #[cfg(feature = "fault-injection")]
-        let core_faults = CoreFaults::new(&config, environment.faults.clone());
-        let core_thread = CoreThread::new(
-            config,
-            recovered,
+        let voter = vote_log.map(|(log, records)| {
+            let recovered =
+                RecoveredState { chain_state: state.clone(), head: ledger.get_head(), records };
+            let config = build_core_config(directory, committee.clone(), own_index, key.clone());
             #[cfg(feature = "fault-injection")]
-            core_faults,
-        );
-        let core = CoreHandle::new(core_thread.get_status());
+            let core_faults = CoreFaults::new(&config, environment.faults.clone());
+            let core_thread = CoreThread::new(
+                config,
+                recovered,
+                #[cfg(feature = "fault-injection")]
+                core_faults,
+            );
+            (log, core_thread)
+        });
+        let core = CoreHandle::new(match &voter {
+            Some((_, core_thread)) => core_thread.get_status(),
+            None => build_follower_status(&state, &committee),
+        });
         let verification_pool = VerificationPool::new(committee.clone(), core.clone());
         let transport =
-            Transport::new(TransportConfig::from_genesis(genesis, *own_index, key.clone()));
+            Transport::new(TransportConfig::from_committee(&committee, own_index, key.clone()));
         let reader = ledger.get_reader();
         let api = Api::new(ApiContext {
-            genesis: Arc::new(Genesis::clone(genesis)),
+            initial_state: state,
             committee: committee.clone(),
-            own_index: *own_index,
+            own_index,
             key: key.clone(),
             ledger: reader.clone(),
             core: core.clone(),
@@ -124,47 +150,39 @@ impl Instance {
         };
         let (checks, lost_positions) = (Arc::new(WorkQueue::new()), ledger.get_lost_positions());
         let ledger_queue = instance.spawn_ledger_threads(ledger, api.clone(), checks.clone())?;
-        let log_queue = Arc::new(LogQueue::default());
-        let (log_core, log_ledger_queue) = (core.clone(), ledger_queue.clone());
-        instance.spawn_worker(
-            "vote-log",
-            log_queue.clone(),
-            |queue| queue.close(),
-            |queue| run_log_thread(log, queue, log_core, log_ledger_queue),
-        )?;
-        instance.spawn_verification_threads(&verification_pool)?;
         let (catch_up_goal, goal) = watch::channel(CatchUpGoal::default());
-        let dispatcher = Dispatcher {
-            transport: transport.clone(),
-            log_queue,
-            ledger_queue: ledger_queue.clone(),
-            verification_pool,
-            catch_up_goal,
-            api: api.clone(),
-        };
-        instance.spawn_worker(
-            "core",
-            core.clone(),
-            |core| core.inbox.close(),
-            |core| {
-                core_thread.run(&core, dispatcher);
-                Ok(())
-            },
-        )?;
+        if let Some((log, core_thread)) = voter {
+            let dispatcher = Dispatcher {
+                transport: transport.clone(),
+                log_queue: Arc::default(),
+                ledger_queue: ledger_queue.clone(),
+                verification_pool,
+                catch_up_goal,
+                api: api.clone(),
+            };
+            instance.spawn_consensus_threads(log, core_thread, dispatcher)?;
+        } else {
+            tokio::spawn(request_blocks(catch_up_goal, committee.clone(), key.get_public_key()));
+            let committee = committee.clone();
+            instance.spawn_core_thread(move |core| run_follower_thread(core, &committee))?;
+        }
 
-        let _runtime_context = instance.runtime.enter();
+        let consortium = Consortium::from_committee(directory.genesis.clone(), committee.clone());
+        let client = create_client(consortium, &key)?;
         let bulk_router = spawn_catch_up(CatchUpContext {
             committee: committee.clone(),
             key: key.clone(),
             core: core.clone(),
             transport: transport.clone(),
+            follower_client: is_follower.then(|| client.clone()),
             reader: reader.clone(),
             ledger_queue,
             goal,
             #[cfg(feature = "fault-injection")]
             faults: environment.faults.clone(),
         });
-        let integrity = IntegrityContext {
+        api.set_catch_up_server(bulk_router.get_responder());
+        let integrity = Arc::new(IntegrityContext {
             reader,
             core: core.clone(),
             repair_client: bulk_router.get_repair_client(),
@@ -172,18 +190,61 @@ impl Instance {
             scrub_bytes_per_s: directory.config.get_scrub_bytes_per_s(),
             checks,
             state: Default::default(),
+        });
+        instance.spawn_integrity_threads(integrity.clone(), lost_positions)?;
+        tokio::spawn(submit_matches(client.clone(), key.get_public_key(), api.clone(), integrity));
+        let watcher = SetWatcher {
+            data_directory: directory.path.clone(),
+            committee: committee.clone(),
+            client,
+            api: api.clone(),
+            core: core.clone(),
+            is_waiting_to_vote: set_index.is_some() && is_ledger_behind,
         };
-        instance.spawn_integrity_threads(Arc::new(integrity), lost_positions)?;
-        let peer_input = PeerInput::new(core, bulk_router, committee.get_size());
+        let request_replacement = environment.request_replacement.clone();
+        tokio::spawn(async move { request_replacement(watcher.wait_for_change().await) });
         #[cfg(feature = "fault-injection")]
         let emulator = transport.get_emulator().clone();
         #[cfg(feature = "fault-injection")]
         let wrap_stream = move |stream| emulator.wrap_stream(stream);
         #[cfg(not(feature = "fault-injection"))]
         let wrap_stream = std::convert::identity;
-        tokio::spawn(api.serve(api_listener, wrap_stream));
-        tokio::spawn(transport.run(peer_listener, peer_input));
+        if let Some(listener) = api_listener {
+            tokio::spawn(api.serve(listener, wrap_stream));
+        }
+        if let Some(listener) = peer_listener {
+            let peer_input = PeerInput::new(core, bulk_router, committee.get_size());
+            tokio::spawn(transport.run(listener, peer_input));
+        }
         Ok(instance)
+    }
+
+    fn spawn_consensus_threads(
+        &mut self,
+        log: VoteLog,
+        core_thread: CoreThread,
+        dispatcher: Dispatcher,
+    ) -> io::Result<()> {
+        let (core, ledger_queue) = (self.core.clone(), dispatcher.ledger_queue.clone());
+        self.spawn_worker(
+            "vote-log",
+            dispatcher.log_queue.clone(),
+            |queue| queue.close(),
+            |queue| run_log_thread(log, queue, core, ledger_queue),
+        )?;
+        self.spawn_verification_threads(&dispatcher.verification_pool)?;
+        self.spawn_core_thread(|core| core_thread.run(core, dispatcher))
+    }
+
+    fn spawn_core_thread(
+        &mut self,
+        run: impl FnOnce(&CoreHandle) + Send + 'static,
+    ) -> io::Result<()> {
+        let run = |core| {
+            run(&core);
+            Ok(())
+        };
+        self.spawn_worker("core", self.core.clone(), |core| core.inbox.close(), run)
     }
 
     fn spawn_ledger_threads(
@@ -278,11 +339,16 @@ impl Drop for Instance {
     }
 }
 
-fn build_core_config(directory: &DataDirectory, committee: Arc<Committee>) -> Config {
+fn build_core_config(
+    directory: &DataDirectory,
+    committee: Arc<Committee>,
+    own_index: ValidatorIndex,
+    key: SecretKey,
+) -> Config {
     Config {
         committee,
-        own_index: directory.own_index,
-        key: directory.key.clone(),
+        own_index,
+        key,
         lane_quota_bytes: directory.genesis.lane_quota_bytes as usize,
         start_nonce: rand::random(),
         parameters: Parameters {
@@ -300,17 +366,4 @@ fn build_runtime() -> io::Result<Runtime> {
         .thread_name("api")
         .enable_all()
         .build()
-}
-
-/// Binds the peer listener and the API listener.
-async fn bind_listeners(directory: &DataDirectory) -> Result<(TcpListener, TcpListener)> {
-    let bind = async |configured: Option<SocketAddr>, genesis_address: &str| {
-        let address = configured.map_or(genesis_address.to_owned(), |address| address.to_string());
-        bind_listener(&address).await.with_context(|| format!("cannot listen on {address:?}"))
-    };
-    let descriptor = &directory.genesis.members[directory.own_index.as_usize()].validator;
-    Ok((
-        bind(directory.config.peer_listen_address, &descriptor.peer_address).await?,
-        bind(directory.config.api_listen_address, &descriptor.api_address).await?,
-    ))
 }

@@ -11,6 +11,7 @@ mod driver;
 #[cfg(feature = "fault-injection")]
 mod faults;
 mod instance;
+mod membership;
 mod monitoring;
 mod node;
 mod process;

@@ -1,4 +1,5 @@
-//! A validator that restarts itself from its disk after a disk failure.
+//! A validator that restarts itself from its disk after a disk failure, and at each change of the
+//! validator set.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -8,7 +9,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use kiravale_consensus::Status;
-use kiravale_ledger::Disk;
+use kiravale_ledger::{Disk, store_committee};
+use kiravale_types::Committee;
 use parking_lot::Mutex;
 
 use crate::DataDirectory;
@@ -36,6 +38,8 @@ pub struct Node {
 enum Command {
     Stop,
     Recover,
+    /// Start a new instance that knows this validator set.
+    Replace(Arc<Committee>),
 }
 
 impl Node {
@@ -55,6 +59,10 @@ impl Node {
         let environment = Environment {
             directory: DataDirectory::open(data_directory)?,
             disk,
+            request_replacement: {
+                let commands = commands.clone();
+                Arc::new(move |committee| drop(commands.send(Command::Replace(committee))))
+            },
             report_failure: Arc::new(move |error| {
                 tracing::error!(
                     error = format!("{error:#}"),
@@ -104,7 +112,7 @@ impl Drop for Node {
     }
 }
 
-/// Replaces each failed instance with a new one, until [`Command::Stop`]. Nothing in memory
+/// Replaces each failed or retired instance with a new one, until [`Command::Stop`]. Nothing in memory
 /// survives a failure, because the state of the files after it is unknown (D1).
 fn supervise_instances(
     mut instance: Instance,
@@ -112,11 +120,19 @@ fn supervise_instances(
     commands: &mpsc::Receiver<Command>,
     core: &Mutex<Option<CoreHandle>>,
 ) {
-    while let Ok(Command::Recover) = commands.recv() {
+    while let Ok(command @ (Command::Recover | Command::Replace(_))) = commands.recv() {
         *core.lock() = None;
         drop(instance);
+        let mut delay = RECOVERY_INTERVAL;
+        if let Command::Replace(committee) = command {
+            let path = environment.directory.path.join(DataDirectory::LEDGER_DIRECTORY);
+            match store_committee(&environment.disk, &path, committee) {
+                Ok(()) => delay = Duration::ZERO,
+                Err(error) => tracing::error!(%error, "cannot store the validator-set changes"),
+            }
+        }
         instance = loop {
-            if is_stopped_within(commands, RECOVERY_INTERVAL) {
+            if is_stopped_within(commands, std::mem::replace(&mut delay, RECOVERY_INTERVAL)) {
                 return;
             }
             match Instance::start(environment) {
@@ -128,12 +144,12 @@ fn supervise_instances(
     }
 }
 
-/// Waits for [`Command::Stop`], and discards the further failures of the instance that has ended.
+/// Waits for [`Command::Stop`], and discards the further commands of the instance that has ended.
 fn is_stopped_within(commands: &mpsc::Receiver<Command>, timeout: Duration) -> bool {
     let deadline = Instant::now() + timeout;
     loop {
         match commands.recv_timeout(deadline.saturating_duration_since(Instant::now())) {
-            Ok(Command::Recover) => {}
+            Ok(Command::Recover | Command::Replace(_)) => {}
             Ok(Command::Stop) | Err(RecvTimeoutError::Disconnected) => return true,
             Err(RecvTimeoutError::Timeout) => return false,
         }

@@ -5,16 +5,19 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use kiravale_consensus::{Record, is_state_lost, reconstruct_log};
 use kiravale_ledger::Disk;
-use kiravale_types::Committee;
 
 use crate::DataDirectory;
+use crate::data_directory::find_own_index;
 use crate::driver::log_thread::recover_log;
 
 /// Replaces the lost vote log in `data_directory` with one derived from the vote log directories
 /// `donor_paths`. `docs/operations.md` states when that is safe. It truncates a donor's torn tail.
 pub fn reconstruct_vote_log(data_directory: &Path, donor_paths: &[PathBuf]) -> Result<()> {
     let directory = DataDirectory::open(data_directory)?;
-    let committee = Committee::new(&directory.genesis);
+    let committee = directory.load_committee();
+    let key = directory.load_key(&committee)?;
+    let own_index =
+        find_own_index(&committee, &key)?.context("the key is not in the validator set")?;
     let open_log = |path: &Path| {
         recover_log(Disk::default(), path, &committee)
             .with_context(|| format!("cannot open the vote log in {}", path.display()))
@@ -30,7 +33,7 @@ pub fn reconstruct_vote_log(data_directory: &Path, donor_paths: &[PathBuf]) -> R
         open_log(path)?.1.with_context(|| format!("{} holds no intact vote log", path.display()))
     };
     let donor_logs = donor_paths.iter().map(read_donor_log).collect::<Result<Vec<_>>>()?;
-    let records = reconstruct_log(&committee, (directory.own_index, &directory.key), &donor_logs)
+    let records = reconstruct_log(&committee, (own_index, &key), &donor_logs)
         .with_context(|| format!("cannot use the donor logs {donor_paths:?}"))?;
     log.mark_lost();
     log.rotate(records.iter().map(Record::encode))

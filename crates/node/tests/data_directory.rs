@@ -34,15 +34,6 @@ fn init_refuses_to_overwrite() {
 }
 
 #[test]
-fn init_refuses_a_key_that_is_not_a_validator() {
-    let (directory, TestConsortium { genesis, client_keys, .. }) = create_directory();
-    let path = directory.path().join("other");
-    let result = init_data_directory(&path, &genesis, &client_keys[0], &NodeConfig::default());
-    assert!(result.unwrap_err().to_string().contains("not the key of a validator"));
-    assert!(!path.exists());
-}
-
-#[test]
 fn the_lock_lasts_until_the_directory_is_dropped() {
     let (directory, _) = create_directory();
     let opened = DataDirectory::open(directory.path()).unwrap();

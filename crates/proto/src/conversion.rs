@@ -33,6 +33,7 @@ impl From<AbortCause> for v1::Abort {
             AbortCause::Complaints(cause) => match cause {
                 ComplaintCause::SequencerSilent => (v1::AbortCause::SequencerSilent, 0),
                 ComplaintCause::NoProgress => (v1::AbortCause::NoProgress, 0),
+                ComplaintCause::Governance => (v1::AbortCause::Governance, 0),
                 ComplaintCause::BatchDelayed => (v1::AbortCause::BatchDelayed, 0),
                 ComplaintCause::ValidatorFlagged(validator) => {
                     (v1::AbortCause::ValidatorFlagged, validator.0)
@@ -55,6 +56,7 @@ impl TryFrom<v1::Abort> for AbortCause {
             v1::AbortCause::FaultReport => return Ok(Self::FaultReport(validator)),
             v1::AbortCause::SequencerSilent => ComplaintCause::SequencerSilent,
             v1::AbortCause::NoProgress => ComplaintCause::NoProgress,
+            v1::AbortCause::Governance => ComplaintCause::Governance,
             v1::AbortCause::BatchDelayed => ComplaintCause::BatchDelayed,
             v1::AbortCause::ValidatorStalled => ComplaintCause::ValidatorStalled(validator),
             v1::AbortCause::ValidatorFlagged => ComplaintCause::ValidatorFlagged(validator),

@@ -16,6 +16,9 @@ pub mod v1 {
 /// The encoded `FileDescriptorSet` of `proto/`, for reflection.
 pub const FILE_DESCRIPTOR_SET: &[u8] = tonic::include_file_descriptor_set!("descriptors");
 
+/// The response metadata that holds the number of the newest validator set, unless that is 0.
+pub const VALIDATOR_SET_HEADER: &str = "kiravale-validator-set";
+
 /// The most requests of one stream that a validator holds unanswered. It reads no further request
 /// until it has answered one.
 pub const MAX_STREAM_REQUEST_COUNT: usize = 4096;

@@ -31,7 +31,7 @@ pub struct AccessClaims {
 pub enum TokenError {
     #[error("`authorization` metadata is missing or is not a version {VERSION} bearer token")]
     Malformed,
-    #[error("token key {0} is not registered in the genesis file")]
+    #[error("token key {0} is not registered, or is revoked or suspended")]
     UnknownKey(PublicKey),
     #[error("token signature is invalid, or is for another validator or ledger")]
     Signature,

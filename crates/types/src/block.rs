@@ -96,7 +96,7 @@ impl Header {
             inputs_digest: Digest::ZERO,
             entry_count: 0,
             tree_root: merkle::Frontier::default().compute_root(),
-            validator_set_hash: committee.get_hash(),
+            validator_set_hash: committee.get_set_at_height(Height(0)).get_hash(),
         }
     }
 
@@ -139,6 +139,16 @@ impl Cut {
     /// Returns whether `id` is later in its lane than the lane's tip.
     pub fn is_below(&self, id: &BatchId) -> bool {
         self.get_tip(id.owner).is_none_or(|tip| tip.get_slot() < id.get_slot())
+    }
+
+    /// Returns the cut whose lanes are those at `previous_indexes`, and empty for `None`.
+    pub(crate) fn reorder_lanes(&self, previous_indexes: &[Option<ValidatorIndex>]) -> Self {
+        let lanes = (0..).map(ValidatorIndex).zip(previous_indexes);
+        Self(
+            lanes
+                .map(|(owner, &previous)| Some(BatchId { owner, ..*self.get_tip(previous?)? }))
+                .collect(),
+        )
     }
 
     /// Returns `None` if the owner of `tip` is out of range.

@@ -9,16 +9,18 @@ use serde::{Deserialize, Serialize};
 
 use crate::encoding::decode;
 use crate::evidence::Evidence;
+use crate::governance::{EntryLocation, SetChange};
 use crate::{
     AbortCause, Block, Committee, ComplaintCause, ConductRecord, Conviction, Cut, Digest,
-    EntryKind, Epoch, Handover, Header, Height, Position, Request, RequestId, Seal, Timestamp,
-    ValidatorIndex, ValidatorSet,
+    EntryKind, Epoch, Handover, Header, Height, Position, Registry, Request, RequestId, Seal,
+    Timestamp, ValidatorIndex, ValidatorSet,
 };
 
 /// The time without a fault after which a [`Backoff`] halves (S4).
 const BACKOFF_HALF_LIFE: Duration = Duration::from_secs(600);
 /// Bounds the time that a [`Backoff`] needs to decay.
 const MAX_BACKOFF_LEVEL: u8 = 7;
+const GOVERNANCE_ABORT: AbortCause = AbortCause::Complaints(ComplaintCause::Governance);
 
 /// The state after one block.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -50,6 +52,11 @@ pub struct ChainState {
     pub validators: Vec<ValidatorRecord>,
     /// Every evidence entry, in ledger order (T2).
     pub convictions: Arc<Vec<Conviction>>,
+    /// The members and their keys.
+    pub registry: Arc<Registry>,
+    /// Whether the block is a seal that changes the validator set. Indexes are still those of the
+    /// outgoing set, and no block follows before [`ChainState::enter_next_set`].
+    pub is_set_retired: bool,
 }
 
 /// The protocol of an epoch.
@@ -89,6 +96,8 @@ pub struct ValidatorRecord {
     pub leader_backoff: Backoff,
     /// The convictions of its key (T2).
     pub conduct: ConductRecord,
+    /// Whether it was suspended at the last seal into optimistic mode. That epoch ignores it (S6).
+    pub is_exempt: bool,
 }
 
 /// A committed Rejoin entry.
@@ -112,6 +121,7 @@ pub struct Backoff {
 impl ChainState {
     /// Returns the state at height 0.
     pub fn new_genesis(committee: &Committee) -> Self {
+        let committee = committee.get_set_at_height(Height(0));
         let header = Header::new_genesis(committee);
         Self {
             header,
@@ -127,6 +137,8 @@ impl ChainState {
             abort_backoff: Backoff::default(),
             validators: vec![ValidatorRecord::default(); committee.get_size()],
             convictions: Arc::default(),
+            registry: committee.get_genesis_registry().clone(),
+            is_set_retired: false,
         }
     }
 
@@ -139,7 +151,11 @@ impl ChainState {
         block: &Block,
         entries: impl IntoIterator<Item = &'a Request>,
     ) -> Option<Self> {
+        if self.is_set_retired {
+            return None;
+        }
         let header = block.header;
+        let committee = committee.get_set_at_height(header.height);
         let mut state = Self { header, head: header.compute_hash(), ..self.clone() };
         for &tip in &block.inputs.tips {
             state.cut.set_tip(tip)?;
@@ -160,10 +176,47 @@ impl ChainState {
                 EntryKind::Evidence => {
                     state.apply_evidence(committee, &decode(entry.get_payload()).ok()?, position)?
                 }
+                EntryKind::Governance => {
+                    let (height, timestamp) = (header.height, header.timestamp);
+                    let ledger_id = *committee.get_ledger_id();
+                    let location = EntryLocation { ledger_id, position, height, timestamp };
+                    Arc::make_mut(&mut state.registry).apply_entry(entry, &location).ok()?;
+                }
+                EntryKind::SetChange => {
+                    state.apply_set_change(&decode(entry.get_payload()).ok()?)?
+                }
                 _ => {}
             }
         }
         Some(state)
+    }
+
+    /// Returns the state with which the next set starts. `is_set_retired` must be true. A validator
+    /// keeps its record and its lane's tip under its new index, unless its key is new.
+    pub fn enter_next_set(&self) -> Self {
+        let mut registry = Registry::clone(&self.registry);
+        let previous_indexes = registry.start_next_set(Position(self.header.entry_count - 1));
+        let records = (0..).map(ValidatorIndex).zip(&previous_indexes).map(|(index, previous)| {
+            let previous = previous.map(|previous| self.validators[previous.as_usize()]);
+            let mut record = previous.unwrap_or_default();
+            record.conduct.flag.iter_mut().for_each(|flag| flag.validator = index);
+            record
+        });
+        Self {
+            cut: self.cut.reorder_lanes(&previous_indexes),
+            validators: records.collect(),
+            // Other causes name a validator of the outgoing set.
+            last_abort: self.last_abort.filter(|&cause| cause == GOVERNANCE_ABORT),
+            registry: Arc::new(registry),
+            is_set_retired: false,
+            ..self.clone()
+        }
+    }
+
+    /// Returns the validators that the current optimistic epoch ignores (S6).
+    pub fn get_exempt(&self) -> ValidatorSet {
+        let records = (0..).map(ValidatorIndex).zip(&self.validators);
+        records.filter(|(_, record)| record.is_exempt).map(|(validator, _)| validator).collect()
     }
 
     /// Returns the validators whose flag is not cleared (T2).
@@ -179,6 +232,12 @@ impl ChainState {
     fn apply_handover(&mut self, handover: &Handover) -> Option<()> {
         let Mode::Optimistic { sequencer } = self.mode else { return None };
         let cause = handover.abort.get_cause();
+        if cause == GOVERNANCE_ABORT {
+            // No validator is at fault, so no backoff rises.
+            self.last_abort = Some(cause);
+            self.start_epoch(Mode::Bft);
+            return Some(());
+        }
         let culprit = match cause {
             AbortCause::FaultReport(validator)
             | AbortCause::Complaints(
@@ -210,9 +269,27 @@ impl ChainState {
         for statement in &seal.matches {
             self.validators.get_mut(statement.signer.as_usize())?.conduct.clear_flag(&self.header);
         }
+        let suspended = self.registry.get_suspended();
+        for (validator, record) in (0..).map(ValidatorIndex).zip(&mut self.validators) {
+            record.is_exempt = suspended.contains(validator);
+        }
         self.seed = seal.seed_proof.get_output();
         self.start_epoch(Mode::Optimistic { sequencer: seal.sequencer });
         Some(())
+    }
+
+    /// B8: the set is exactly the result of the governance entries.
+    fn apply_set_change(&mut self, change: &SetChange) -> Option<()> {
+        let is_expected = self.registry.is_set_change_due()
+            && change.number == self.registry.get_set_number() + 1
+            && change.validators == self.registry.compute_next_set();
+        is_expected.then(|| {
+            self.seed = change.seed_proof.get_output();
+            self.is_set_retired = true;
+            // BFT epochs are even.
+            self.epoch = self.epoch.next();
+            self.start_epoch(Mode::Bft);
+        })
     }
 
     /// Block building has verified `evidence`, and that it is new.

@@ -89,6 +89,8 @@ pub enum ComplaintCause {
     ValidatorStalled(ValidatorIndex),
     /// The signer holds new evidence against the named validator, or the ledger flags it (T2).
     ValidatorFlagged(ValidatorIndex),
+    /// Committed governance entries change the validator set or the suspended validators.
+    Governance,
 }
 
 /// A validator's statement that it cannot take part in an optimistic epoch (A2).
@@ -167,6 +169,9 @@ impl std::fmt::Display for AbortCause {
             }
             Self::Complaints(ComplaintCause::ValidatorFlagged(validator)) => {
                 write!(formatter, "validator {validator} was flagged")
+            }
+            Self::Complaints(ComplaintCause::Governance) => {
+                write!(formatter, "governance changed the validators")
             }
             Self::FaultReport(validator) => {
                 write!(formatter, "validator {validator} reported its own fault")

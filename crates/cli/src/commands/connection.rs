@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use kiravale_client::{Client, ClientConfig, Consortium};
-use kiravale_types::{Genesis, PublicKey, SecretKey, ValidatorIndex};
+use kiravale_types::{PublicKey, SecretKey, ValidatorIndex};
 
 use super::GenesisArgument;
 use crate::signals::StopSignals;
@@ -15,7 +15,7 @@ use crate::signals::StopSignals;
 pub struct CredentialArguments {
     #[command(flatten)]
     genesis: GenesisArgument,
-    /// A private key file whose public key is in the genesis file
+    /// A private key file whose public key is registered
     #[arg(long, value_name = "FILE", env = "KIRAVALE_KEY")]
     key: PathBuf,
 }
@@ -46,7 +46,7 @@ pub struct Connection {
 
 impl CredentialArguments {
     pub fn read_credentials(&self) -> Result<(Arc<Consortium>, Arc<SecretKey>)> {
-        Ok((Consortium::new(self.genesis.read_genesis()?), Arc::new(super::read_key(&self.key)?)))
+        Ok((self.genesis.open_consortium()?, Arc::new(super::read_key(&self.key)?)))
     }
 }
 
@@ -73,8 +73,8 @@ impl ConnectionArguments {
 }
 
 impl Connection {
-    pub fn get_genesis(&self) -> &Genesis {
-        self.consortium.get_genesis()
+    pub fn get_consortium(&self) -> &Consortium {
+        &self.consortium
     }
 
     /// Returns a further client of the same key, with its own connections.

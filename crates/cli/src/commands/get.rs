@@ -39,7 +39,7 @@ pub async fn get_record(arguments: &Arguments) -> Result<()> {
         }
         (None, None) => unreachable!("the selector group is required"),
     };
-    output.write_record(&certificate, connection.get_genesis())
+    output.write_record(&certificate, connection.get_consortium())
 }
 
 async fn get_by_position(connection: &Connection, position: Position) -> Result<CommitCertificate> {

@@ -2,8 +2,9 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
-use kiravale_node::{NodeConfig, init_data_directory};
+use anyhow::{Result, ensure};
+use kiravale_ledger::{Disk, store_committee};
+use kiravale_node::{DataDirectory, NodeConfig, init_data_directory};
 use kiravale_types::text_file::parse_text_file;
 
 use super::GenesisArgument;
@@ -22,16 +23,29 @@ pub struct Arguments {
     /// The initial settings (docs/operations.md)
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
+    /// Accept a key that is in no known validator set. The validator joins once a quorum adds it
+    #[arg(long)]
+    join: bool,
 }
 
 pub fn initialize_validator(arguments: &Arguments) -> Result<()> {
-    let genesis = arguments.genesis.read_genesis()?;
+    let consortium = arguments.genesis.open_consortium()?;
+    let (genesis, committee) = (consortium.get_genesis(), consortium.get_committee());
     let key = super::read_key(&arguments.key)?;
+    let public_key = key.get_public_key();
+    ensure!(
+        arguments.join || committee.find_validator(&public_key).is_some(),
+        "public key {public_key} is not the key of a validator; a new member needs --join"
+    );
     let config = match &arguments.config {
         Some(path) => parse_text_file(path, NodeConfig::from_toml)?,
         None => NodeConfig::default(),
     };
-    init_data_directory(&arguments.data_directory, &genesis, &key, &config)?;
+    init_data_directory(&arguments.data_directory, genesis, &key, &config)?;
+    if committee.get_number() > 0 {
+        let ledger_path = arguments.data_directory.join(DataDirectory::LEDGER_DIRECTORY);
+        store_committee(&Disk::default(), &ledger_path, committee)?;
+    }
     print_line(format_args!(
         "Initialized a validator of ledger {}\nStart it with: kiravale run --data-directory {}",
         genesis.compute_ledger_id(),

@@ -7,6 +7,7 @@ pub mod describe;
 pub mod devnet;
 pub mod genesis;
 pub mod get;
+pub mod governance;
 pub mod init;
 pub mod keygen;
 pub mod reconstruct_log;
@@ -20,21 +21,34 @@ pub mod verify;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use kiravale_client::Consortium;
 use kiravale_types::key_file::read_key_file;
 use kiravale_types::text_file::parse_text_file;
-use kiravale_types::{Genesis, SecretKey};
+use kiravale_types::{Genesis, SecretKey, ValidatorSetHistory};
+use std::sync::Arc;
 
-/// The `--genesis` argument.
+/// The `--genesis` and `--validator-sets` arguments.
 #[derive(clap::Args)]
 struct GenesisArgument {
     /// The ledger's genesis file
     #[arg(long, value_name = "FILE", env = "KIRAVALE_GENESIS")]
     genesis: PathBuf,
+    /// The validator-set changes since genesis, which commands that call validators keep up to date
+    /// [default: validator-sets.json beside the genesis file]
+    #[arg(long, value_name = "FILE", env = "KIRAVALE_VALIDATOR_SETS")]
+    validator_sets: Option<PathBuf>,
 }
 
 impl GenesisArgument {
     fn read_genesis(&self) -> Result<Genesis> {
         Ok(parse_text_file(&self.genesis, Genesis::from_json)?)
+    }
+
+    /// Reads the genesis file and the validator-set changes, if there are any.
+    fn open_consortium(&self) -> Result<Arc<Consortium>> {
+        let default_path = self.genesis.with_file_name(ValidatorSetHistory::FILE_NAME);
+        let history_path = self.validator_sets.as_ref().unwrap_or(&default_path);
+        Ok(Consortium::open(self.read_genesis()?, history_path)?)
     }
 }
 

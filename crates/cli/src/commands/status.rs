@@ -49,11 +49,20 @@ enum Response {
 
 pub async fn print_statuses(arguments: &Arguments) -> Result<()> {
     let connection = arguments.connection.open_connection()?;
-    let validators = (0..connection.get_genesis().members.len() as u16)
-        .map(ValidatorIndex)
-        .filter(|&validator| connection.validator.is_none_or(|selected| selected == validator));
-    let reports =
-        join_all(validators.map(|validator| query_validator(&connection, validator))).await;
+    let consortium = connection.get_consortium();
+    let reports = loop {
+        let committee = consortium.get_committee();
+        let members = committee.iter_validators().zip(committee.get_validators());
+        let queries = members
+            .filter(|(validator, _)| connection.validator.is_none_or(|it| it == *validator))
+            .map(|(validator, member)| {
+                query_validator(&connection, validator, member.name.clone())
+            });
+        let reports = join_all(queries).await;
+        if consortium.get_set_number() == committee.get_number() {
+            break reports;
+        }
+    };
     if arguments.json {
         print_json(&reports)?;
     } else {
@@ -65,14 +74,17 @@ pub async fn print_statuses(arguments: &Arguments) -> Result<()> {
     Ok(())
 }
 
-async fn query_validator(connection: &Connection, validator: ValidatorIndex) -> Report {
+async fn query_validator(
+    connection: &Connection,
+    validator: ValidatorIndex,
+    member: String,
+) -> Report {
     let client = connection.client.select_validator(validator);
     let response = match tokio::time::timeout(connection.timeout, client.get_status()).await {
         Ok(Ok(status)) => Response::Status(Box::new(status)),
         Ok(Err(error)) => Response::Error(error.to_string()),
         Err(_) => Response::Error(format!("timeout after {:?}", connection.timeout)),
     };
-    let member = connection.get_genesis().members[validator.as_usize()].name.clone();
     Report { validator, member, response }
 }
 

@@ -3,9 +3,9 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
+use kiravale_types::CommitCertificate;
 use kiravale_types::encoding::parse_json;
 use kiravale_types::text_file::parse_text_file;
-use kiravale_types::{CommitCertificate, Committee};
 
 use super::GenesisArgument;
 use crate::record::RecordArguments;
@@ -21,11 +21,11 @@ pub struct Arguments {
 }
 
 pub fn verify_certificate(arguments: &Arguments) -> Result<()> {
-    let genesis = arguments.genesis.read_genesis()?;
+    let consortium = arguments.genesis.open_consortium()?;
     let path = &arguments.certificate;
     let certificate: CommitCertificate = parse_text_file(path, parse_json)?;
-    certificate.verify(&Committee::new(&genesis)).with_context(|| {
-        format!("certificate {path:?} is not valid for ledger {}", genesis.compute_ledger_id())
+    certificate.verify(&consortium.get_committee()).with_context(|| {
+        format!("certificate {path:?} is not valid for ledger {}", consortium.get_ledger_id())
     })?;
-    arguments.record.open_output()?.write_record(&certificate, &genesis)
+    arguments.record.open_output()?.write_record(&certificate, &consortium)
 }

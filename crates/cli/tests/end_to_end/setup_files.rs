@@ -93,12 +93,11 @@ fn client_commands_explain_failures_without_a_running_validator() {
     let (workspace, _ports) = create_consortium();
     let submit = "submit --genesis genesis.json --kind payment_release --timeout-s 1";
     workspace.write_file("large.bin", vec![0; (256 << 10) + 1]);
-    workspace.run_command("keygen unregistered.key");
     let long_trade_id = format!("--key client.key --payload x --trade-id {}", "x".repeat(129));
     for (arguments, expected) in [
         ("--key client.key --trade-id T --payload-file large.bin", "limit of 262144 bytes"),
         (&long_trade_id, "trade_id has 129 bytes"),
-        ("--key unregistered.key --trade-id T --payload x", "unregistered.key"),
+        ("--key auditor.key --trade-id T --payload x", "is not a client key"),
         ("--key client.key --trade-id T --payload x --validator 4", "expected 0 to 3"),
         ("--key client.key --trade-id T --payload x --certificate-output large.bin", "exists"),
         ("--key client.key --trade-id T --payload x", "repeat the command with --request-id"),

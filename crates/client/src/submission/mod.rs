@@ -9,8 +9,11 @@
 //! | Silence | A probe sends only the oldest request to another validator. |
 //! | A probe commits and the silence lasts | All of the silent validator's requests are resent. |
 //! | `expires_at` passes | f + 1 validators are asked for the outcome (R3). |
+//! | The validator set changes | All requests are resent, first to the home validator. |
+//! | A quorum refuses the access token | All pending requests fail, with an unknown outcome. |
 //! | The home validator is no longer avoided | If it reports itself ready, new requests go there. |
 
+mod membership;
 mod probes;
 mod queue;
 mod router;
@@ -29,6 +32,7 @@ use kiravale_types::{CommitCertificate, Request, Timestamp, ValidatorIndex};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use self::membership::TokenRefusals;
 use self::probes::{Probe, Probes};
 pub(crate) use self::queue::{Chain, Job};
 use self::queue::{PendingQueue, Transmission};
@@ -36,7 +40,7 @@ use self::router::{Router, add_jitter};
 use self::window::Window;
 use crate::reads::Reader;
 use crate::verifier::{SubmitReply, check_content};
-use crate::{Error, Phase, RefusalReason, RejectionReason, RequestOutcome};
+use crate::{Error, Phase, RefusalReason, RejectionReason, RequestOutcome, ValidatorClient};
 
 /// The pause after a refusal by a validator that names no alternative.
 const OVERLOAD_PAUSE: Duration = Duration::from_millis(150);
@@ -46,6 +50,11 @@ const EXPIRY_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub(crate) struct Submitter {
     reader: Arc<Reader>,
+    /// The validator set that the indexes below refer to.
+    set_number: u64,
+    /// It keeps the connection open while it is unused.
+    home: ValidatorClient,
+    token_refusals: TokenRefusals,
     queue: PendingQueue,
     router: Router,
     /// At most one per validator. All but the current one only await replies.
@@ -82,9 +91,13 @@ enum Event {
 
 impl Submitter {
     pub fn new(reader: Arc<Reader>) -> Self {
-        let validator_count = reader.pool.identity.consortium.get_committee().get_size();
+        let (committee, home) =
+            (reader.pool.identity.consortium.get_committee(), reader.pool.get_home());
         Self {
-            router: Router::new(reader.pool.home.get_validator(), validator_count, Instant::now()),
+            router: Router::new(home.get_validator(), committee.get_size(), Instant::now()),
+            set_number: committee.get_number(),
+            home,
+            token_refusals: None,
             reader,
             queue: PendingQueue::default(),
             streams: Vec::new(),
@@ -112,6 +125,7 @@ impl Submitter {
                 },
             }
             let now = Instant::now();
+            self.follow_set_change(now);
             self.handle_deadlines(now);
             self.query_expired_requests();
             self.send_requests(now);
@@ -157,6 +171,7 @@ impl Submitter {
         let now = Instant::now();
         match event {
             Event::Reply(validator, Ok((tag, reply))) => {
+                self.token_refusals = None;
                 self.handle_reply(validator, tag, reply, now);
             }
             Event::Reply(validator, Err(error)) => self.abandon_validator(validator, &error, now),
@@ -165,7 +180,7 @@ impl Submitter {
                 self.queue.complete_request(sequence, outcome);
             }
             Event::HomeChecked { is_ready } => {
-                let home = self.reader.pool.home.get_validator();
+                let home = self.home.get_validator();
                 if is_ready {
                     self.set_current_validator(home);
                 } else {
@@ -204,8 +219,7 @@ impl Submitter {
                 }
             }
             Err(error @ Error::Rejected { reason, .. }) => {
-                let ledger_id =
-                    self.reader.pool.identity.consortium.get_committee().get_ledger_id();
+                let ledger_id = self.reader.pool.identity.consortium.get_ledger_id();
                 let is_expired = request.get_expires_at() < Timestamp::read_system_clock();
                 // A rejection counts only if the SDK finds the cause in the request itself (R3).
                 if let Err(cause) = request.verify(ledger_id) {
@@ -296,6 +310,9 @@ impl Submitter {
 
     fn abandon_validator(&mut self, validator: ValidatorIndex, error: &Error, now: Instant) {
         tracing::debug!(%error, "client changes its validator");
+        if let Error::Unauthenticated { .. } = error {
+            self.record_token_refusal(validator, error, now);
+        }
         self.streams.retain(|stream| stream.validator != validator);
         self.queue.requeue_validator(validator);
         self.router.record_fault(validator, now);
@@ -305,7 +322,7 @@ impl Submitter {
     }
 
     fn start_home_check(&mut self, now: Instant) {
-        let home = &self.reader.pool.home;
+        let home = &self.home;
         if self.current == Some(home.get_validator())
             || self.router.is_avoided(home.get_validator(), now)
             || !self.home_checks.is_empty()

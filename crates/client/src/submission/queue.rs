@@ -201,6 +201,14 @@ impl PendingQueue {
         let _ = job.outcome.send(outcome);
     }
 
+    /// Ends every pending request with `error`.
+    pub fn fail_all_requests(&mut self, error: &Error) {
+        // The last goes first, so that none is reported as a dependent of another.
+        while let Some((&sequence, _)) = self.requests.last_key_value() {
+            self.complete_request(sequence, Err(error.clone()));
+        }
+    }
+
     fn break_chain(&mut self, chain: &Chain, failed_sequence: u64) {
         chain.0.store(true, Ordering::Relaxed);
         let dependents = self.requests.range(failed_sequence..).filter(|(_, pending)| {

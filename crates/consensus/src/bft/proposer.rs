@@ -10,6 +10,7 @@ use kiravale_types::{
 use super::{Bft, MAX_PIPELINE_DEPTH};
 use crate::instance::Context;
 use crate::readiness::{NotReady, Readiness, require};
+use crate::switch_policy::build_set_change;
 use crate::voter::Attachment;
 use crate::{BftProposal, BuildId};
 
@@ -95,6 +96,11 @@ impl Bft {
                 && lanes.get_oldest_pending_time(&parent.cut).is_some_and(|since| {
                     since + env.peers.get_progress_timeout() / 2 < env.get_time()
                 });
+            if !is_batch_late && let Some(change) = build_set_change(env, &parent) {
+                inputs.system_entry =
+                    Some(env.sign_epoch_entry(EntryKind::SetChange, self.epoch, &change));
+                return Ok((parent, inputs));
+            }
             if !is_batch_late && let Some(seal) = switch_policy.build_seal(env, &parent) {
                 inputs.system_entry =
                     Some(context.env.sign_epoch_entry(EntryKind::Seal, self.epoch, &seal));

@@ -44,10 +44,11 @@ impl LeaderSchedule {
     /// all validators agree even if they have finalized different prefixes.
     pub fn get_leader(&self, parent: &ChainState, view: View) -> ValidatorIndex {
         let now = parent.header.timestamp;
+        let suspended = parent.registry.get_suspended();
         let mut skip_ends: Vec<_> = (self.order.iter())
             .filter_map(|&validator| {
                 let record = &parent.validators[validator.as_usize()];
-                if record.conduct.flag.is_some() {
+                if record.conduct.flag.is_some() || suspended.contains(validator) {
                     return Some((Reverse(Timestamp(u64::MAX)), validator));
                 }
                 let backoff = record.leader_backoff;

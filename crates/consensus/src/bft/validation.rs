@@ -5,13 +5,16 @@ use std::time::Duration;
 
 use borsh::BorshDeserialize;
 use kiravale_types::encoding::decode;
-use kiravale_types::{BatchId, Block, ChainState, EntryKind, Handover, Seal, ValidatorSet, View};
+use kiravale_types::governance::SetChange;
+use kiravale_types::{
+    BatchId, Block, ChainState, EntryKind, Handover, Seal, ValidatorIndex, ValidatorSet, View,
+};
 
 use super::Bft;
 use crate::BftProposal;
 use crate::instance::Context;
 use crate::readiness::{NotReady, Readiness, require};
-use crate::switch_policy::is_seal_valid;
+use crate::switch_policy::{is_seal_valid, is_seed_valid};
 
 /// B5: the margin, beyond two round trips, before an available batch counts as omitted.
 const OMISSION_MARGIN: Duration = Duration::from_millis(300);
@@ -36,20 +39,20 @@ impl Bft {
             let parent = parent.filter(|parent| parent.head == head).ok_or(NotReady::Invalid)?;
             return self.check_omission(context, &parent, &[]);
         };
-        let (parent, seal) = match parent {
+        let (parent, is_seal) = match parent {
             Some(parent) => {
                 let failed_leader = self.get_failed_leader((parent_view, view), &parent);
                 require(parent.epoch == self.epoch && block.inputs.failed_leader == failed_leader)?;
-                (parent, decode_system_entry::<Seal>(block, EntryKind::Seal)?)
+                (parent, block.inputs.system_entry.is_some())
             }
-            None => (self.check_handover(context, block, holders)?, None),
+            None => (self.check_handover(context, block, holders)?, false),
         };
         require(block.header.parent == parent.head)?;
         require(context.env.is_timestamp_current(block.header.timestamp, parent.header.timestamp))?;
-        if let Some(seal) = seal {
+        if is_seal {
             // A lane could hold a Rejoin, which would be later than its validator's Match (S3).
             require(block.inputs.tips.is_empty())?;
-            require(is_seal_valid(context, &parent, block.header.timestamp, &seal, vote.signer))?;
+            check_seal(context, &parent, block, vote.signer)?;
         } else {
             self.check_omission(context, &parent, &block.inputs.tips)?;
         }
@@ -96,6 +99,20 @@ impl Bft {
         }
         require(!is_omitted)
     }
+}
+
+/// B8: the system entry of `block` must be a seal into optimistic mode or into the next set.
+fn check_seal(
+    context: &Context,
+    parent: &ChainState,
+    block: &Block,
+    proposer: ValidatorIndex,
+) -> Readiness<()> {
+    if let Ok(Some(change)) = decode_system_entry::<SetChange>(block, EntryKind::SetChange) {
+        return require(is_seed_valid(context.env.get_committee(), parent, &change, proposer));
+    }
+    let seal = decode_system_entry::<Seal>(block, EntryKind::Seal)?.ok_or(NotReady::Invalid)?;
+    require(is_seal_valid(context, parent, block.header.timestamp, &seal, proposer))
 }
 
 /// Returns the payload of the block's system entry, which must be of `kind` if it is present.

@@ -116,12 +116,18 @@ fn find_causes(
     {
         causes.push(ComplaintCause::BatchDelayed);
     }
+    // S6: the epoch ignores the validators that were suspended at its seal, and ends if those change.
+    let (committed, exempt) = (chain.get_committed(), chain.get_committed().get_exempt());
+    if committed.registry.is_set_change_due() || committed.registry.get_suspended() != exempt {
+        causes.push(ComplaintCause::Governance);
+    }
     let stalled = env
         .get_committee()
         .iter_validators()
+        .filter(|&validator| !exempt.contains(validator))
         .filter(|&validator| env.peers.get_delay(validator) > env.peers.get_stall_timeout());
     causes.extend(stalled.map(ComplaintCause::ValidatorStalled));
-    let flagged = evidence.get_accused().union(chain.get_committed().get_flagged());
+    let flagged = evidence.get_accused().union(committed.get_flagged()).difference(exempt);
     causes.extend(flagged.iter().map(ComplaintCause::ValidatorFlagged));
     causes
 }

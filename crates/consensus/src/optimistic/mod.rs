@@ -229,7 +229,11 @@ impl Instance for Optimistic {
             }
             Message::Abort(certificate) if self.abort.is_none() => {
                 let is_valid = certificate.verify(context.env.get_committee());
-                self.abort = context.env.require_valid(from, is_valid).then_some(certificate);
+                // S6.
+                let is_exempt = matches!(&*certificate, AbortCertificate::FaultReport(report)
+                    if context.chain.get_committed().get_exempt().contains(report.signer));
+                self.abort = (context.env.require_valid(from, is_valid) && !is_exempt)
+                    .then_some(certificate);
             }
             _ => {}
         }

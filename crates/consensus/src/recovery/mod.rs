@@ -95,6 +95,7 @@ impl Recovery {
         }
         let is_forgotten = |vote: Signed<Vote>| {
             vote.signer == env.config.own_index
+                && vote.body.epoch >= env.get_committee().get_first_epoch()
                 && voter.is_above_mark(vote.body.kind, vote.body.get_slot())
                 && env.get_committee().verify(&vote)
         };

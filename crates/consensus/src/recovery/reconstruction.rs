@@ -64,7 +64,9 @@ pub fn reconstruct_log(
         return Err(ReconstructionError::TooFewDonors { found, expected });
     }
 
-    let MergedLog { mut records, certificates, accepted, .. } = merged;
+    let MergedLog { records, certificates, accepted, .. } = merged;
+    let mut records: Vec<_> =
+        Record::build_set_marker(committee).into_iter().chain(records).collect();
     let slots = certificates.keys().chain(&accepted).map(Vote::get_slot);
     let slot = slots.max().unwrap_or_default();
     records.push(Record::State(StateRecord::Reconstructed { slot, accepted }));

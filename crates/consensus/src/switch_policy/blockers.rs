@@ -4,7 +4,7 @@ use kiravale_types::ValidatorIndex;
 use kiravale_types::status::{Blocker, BlockerReason};
 
 use super::seal::{is_match_acceptable, is_min_duration_over, is_ready_acceptable};
-use super::{SwitchPolicy, get_reread_causes};
+use super::{SwitchPolicy, get_reread_causes, iter_unsuspended};
 use crate::environment::Environment;
 use crate::instance::Context;
 
@@ -26,7 +26,7 @@ impl SwitchPolicy {
 pub(crate) fn list_blockers(context: &Context) -> Vec<Blocker> {
     let Context { env, chain, switch_policy, .. } = context;
     let committed = chain.get_committed();
-    let validators = env.get_committee().iter_validators();
+    let validators = iter_unsuspended(committed);
     let mut blockers: Vec<_> = (validators.clone())
         .filter_map(|validator| {
             let reason = find_validator_reason(context, validator)?;

@@ -10,6 +10,7 @@ mod observation;
 mod own_ledger;
 mod seal;
 mod sequencer_choice;
+mod set_change;
 mod suspicion;
 
 use std::time::Duration;
@@ -25,6 +26,7 @@ use self::own_ledger::{OwnLedger, RereadCauses};
 pub(crate) use self::seal::is_seal_valid;
 use self::seal::{are_matches_sufficient, is_min_duration_over};
 use self::sequencer_choice::choose_sequencer;
+pub(crate) use self::set_change::{build_set_change, is_seed_valid};
 use self::suspicion::Suspicions;
 use crate::chain::Chain;
 use crate::environment::Environment;
@@ -164,12 +166,14 @@ impl SwitchPolicy {
             }
         }
         let since = self.seal_permitted_since.unwrap_or(env.get_time());
-        self.seal_permitted_since = self.is_seal_permitted(env, committed).then_some(since);
+        let is_permitted =
+            committed.registry.is_set_change_due() || self.is_seal_permitted(env, committed);
+        self.seal_permitted_since = is_permitted.then_some(since);
         if env.config.parameters.pin_bft_mode {
             return;
         }
         let remaining = self.observation.get_longest_remaining(env, committed);
-        let is_ready = remaining.is_zero() && !self.has_objection(env);
+        let is_ready = remaining.is_zero() && !self.has_objection(committed);
         if let Some(statement) = self.own_match.take_if(|statement| statement.is_ready != is_ready)
         {
             self.send_match(env, committed, statement);
@@ -179,8 +183,8 @@ impl SwitchPolicy {
                 && (remaining <= CHECK_LEAD_TIME
                     || self.count_ready_peers(env, committed)
                         >= env.get_committee().get_weak_quorum());
-        let is_seal_possible = committed.iter_flags().all(|flag| {
-            !committed.validators[flag.validator.as_usize()].conduct.is_rotation_required()
+        let is_seal_possible = iter_unsuspended(committed).all(|validator| {
+            !committed.validators[validator.as_usize()].conduct.is_rotation_required()
         });
         // A whole re-read is slow, so it does not wait for the windows.
         let causes = get_reread_causes(&self.own_ledger, env, chain, voter);
@@ -192,7 +196,7 @@ impl SwitchPolicy {
     /// Returns a seal for a block on `parent`, if S3 and S4 permit one.
     pub fn build_seal(&self, env: &Environment, parent: &ChainState) -> Option<Seal> {
         self.is_seal_permitted(env, parent).then(|| {
-            let matches: Vec<_> = self.confirmed.iter().flatten().cloned().collect();
+            let matches: Vec<_> = self.iter_matches(parent).cloned().collect();
             Seal {
                 sequencer: choose_sequencer(env.get_committee(), parent, &matches),
                 seed_proof: env.prove_vrf(&get_seed_input(parent)),
@@ -210,12 +214,20 @@ impl SwitchPolicy {
                 env.get_committee(),
                 parent,
                 timestamp,
-                self.confirmed.iter().flatten(),
+                self.iter_matches(parent),
             )
     }
 
-    fn has_objection(&self, env: &Environment) -> bool {
-        env.get_committee().iter_validators().any(|peer| self.find_objection(peer).is_some())
+    fn iter_matches(
+        &self,
+        state: &ChainState,
+    ) -> impl Iterator<Item = &Signed<LedgerMatch>> + Clone {
+        iter_unsuspended(state)
+            .filter_map(|validator| self.confirmed[validator.as_usize()].as_ref())
+    }
+
+    fn has_objection(&self, committed: &ChainState) -> bool {
+        iter_unsuspended(committed).any(|peer| self.find_objection(peer).is_some())
     }
 
     fn withdraw_matches(&mut self, signer: ValidatorIndex) {
@@ -248,7 +260,7 @@ impl SwitchPolicy {
             return;
         }
         statement.is_ready = self.observation.get_longest_remaining(env, committed).is_zero()
-            && !self.has_objection(env);
+            && !self.has_objection(committed);
         let round_trips =
             env.get_committee().iter_validators().map(|peer| env.peers.get_round_trip(peer));
         statement.round_trips_ms =
@@ -259,6 +271,13 @@ impl SwitchPolicy {
         self.unconfirmed[env.config.own_index.as_usize()] = Some(signed);
         env.request_poll();
     }
+}
+
+/// S6: iterates over the validators that the return to optimistic mode depends on.
+fn iter_unsuspended(state: &ChainState) -> impl Iterator<Item = ValidatorIndex> + Clone + use<> {
+    let suspended = state.registry.get_suspended();
+    let validators = (0..state.validators.len() as u16).map(ValidatorIndex);
+    validators.filter(move |&validator| !suspended.contains(validator))
 }
 
 fn get_reread_causes(

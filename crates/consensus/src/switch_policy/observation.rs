@@ -73,7 +73,7 @@ impl Observation {
     }
 
     pub fn get_longest_remaining(&self, env: &Environment, committed: &ChainState) -> Duration {
-        let validators = env.get_committee().iter_validators();
+        let validators = super::iter_unsuspended(committed);
         validators.map(|peer| self.get_remaining(env, committed, peer)).max().unwrap_or_default()
     }
 }

@@ -7,8 +7,8 @@ use kiravale_types::{
     ValidatorRecord,
 };
 
-use super::get_seed_input;
 use super::sequencer_choice::choose_sequencer;
+use super::{get_seed_input, iter_unsuspended};
 use crate::instance::Context;
 
 /// S3: the age up to which a Match is recent. It covers the clock errors of two validators (R5).
@@ -47,8 +47,8 @@ pub(super) fn is_min_duration_over(state: &ChainState, now: Timestamp) -> bool {
     now.duration_since(state.epoch_started_at) >= duration
 }
 
-/// S3: returns whether `matches` holds, in order, an acceptable statement of every validator, and
-/// whether a quorum of them are Ready.
+/// S3: returns whether `matches` holds, in order, an acceptable statement of every validator that
+/// is not suspended (S6), and whether a quorum of them are Ready. A due set change comes first (B8).
 pub(super) fn are_matches_sufficient<'a>(
     committee: &Committee,
     parent: &ChainState,
@@ -56,7 +56,8 @@ pub(super) fn are_matches_sufficient<'a>(
     matches: impl Iterator<Item = &'a Signed<LedgerMatch>> + Clone,
 ) -> bool {
     let ready = matches.clone().filter(|statement| is_ready_acceptable(parent, &statement.body));
-    matches.clone().map(|statement| statement.signer).eq(committee.iter_validators())
+    matches.clone().map(|statement| statement.signer).eq(iter_unsuspended(parent))
+        && !parent.registry.is_set_change_due()
         && matches.clone().all(|statement| is_match_acceptable(committee, parent, now, statement))
         && ready.count() >= committee.get_quorum()
 }

@@ -3,29 +3,31 @@
 use kiravale_types::{ChainState, Committee, LedgerMatch, Signed, ValidatorIndex};
 
 /// Chooses among the validators with the fewest convictions, then the fewest recent aborts.
-/// `matches` holds one statement per validator,
+/// `matches` holds one statement per candidate,
 /// in order, each with one round trip per validator.
 pub(super) fn choose_sequencer(
     committee: &Committee,
     parent: &ChainState,
     matches: &[Signed<LedgerMatch>],
 ) -> ValidatorIndex {
-    let size = committee.get_size();
+    let size = matches.len();
     // A link counts with the larger of its two reports, so a liar can only lengthen its own links.
-    let get_report = |from: usize, to: usize| u32::from(matches[from].body.round_trips_ms[to]);
+    let get_report = |from: usize, to: usize| {
+        u32::from(matches[from].body.round_trips_ms[matches[to].signer.as_usize()])
+    };
     let round_trips: Vec<Vec<_>> = (0..size)
         .map(|from| (0..size).map(|to| get_report(from, to).max(get_report(to, from))).collect())
         .collect();
-    let get_rank = |&candidate: &ValidatorIndex| {
-        let record = &parent.validators[candidate.as_usize()];
-        let latency = predict_latency(&round_trips, candidate.as_usize(), committee.get_quorum());
+    let get_rank = |&candidate: &usize| {
+        let record = &parent.validators[matches[candidate].signer.as_usize()];
+        let latency = predict_latency(&round_trips, candidate, committee.get_quorum());
         (
             record.conduct.conviction_count,
             record.abort_backoff.get_level(parent.header.timestamp),
             latency,
         )
     };
-    committee.iter_validators().min_by_key(get_rank).expect("a committee is not empty")
+    matches[(0..size).min_by_key(get_rank).expect("a seal has a quorum of statements")].signer
 }
 
 /// Returns the sum of the `quorum` lowest commit latencies (O3) over all ingress validators, in

@@ -24,7 +24,8 @@ use crate::recovery::{Recovery, Witness};
 use crate::switch_policy::list_blockers;
 use crate::{Action, Diagnostics, Event, Message, Now, PeerStatus, Phase, Recipient, Status};
 
-/// The consensus state machine of one validator.
+/// The consensus state machine of one validator in one validator set. Once it commits the seal that
+/// retires the set, it only helps its peers to that seal, and the driver replaces it.
 pub struct Validator {
     context: Context,
     instance: Box<dyn Instance>,
@@ -186,6 +187,10 @@ impl Validator {
         if self.context.chain.poll_commit(&mut self.context.env, &mut self.context.lanes) {
             self.handle_commit();
         }
+        // B8: the next epoch belongs to another validator set, and to another `Validator`.
+        if self.context.chain.get_committed().is_set_retired {
+            return;
+        }
         self.catch_up.poll(&mut self.context.env, self.context.chain.get_height());
         self.poll_recovery();
         self.poll_evidence();
@@ -216,7 +221,10 @@ impl Validator {
         let instance = self.instance.get_summary();
         let is_faulty = self.recovery.get_phase() == Phase::Rejoining
             || self.context.switch_policy.own_ledger.has_report();
-        if is_faulty && instance.mode != Mode::Bft {
+        let own_index = self.context.env.config.own_index;
+        let is_exempt =
+            self.context.chain.get_committed().validators[own_index.as_usize()].is_exempt;
+        if is_faulty && instance.mode != Mode::Bft && !is_exempt {
             // A2.
             let report = self.context.env.sign(FaultReport { epoch: instance.epoch });
             let abort = Message::Abort(Arc::new(AbortCertificate::FaultReport(report)));
@@ -237,6 +245,11 @@ impl Validator {
         let committed = Arc::clone(chain.get_committed());
         lanes.advance_cut(env, &committed);
         self.own_lane.handle_commit(env, &committed);
+        if let Some(head) = chain.get_head().filter(|_| committed.is_set_retired) {
+            env.count_branch("set_retired");
+            env.send(Recipient::All, Message::Head(head.clone()));
+            return self.own_lane.reset(env, None);
+        }
         let epoch = self.instance.get_summary().epoch;
         if committed.epoch >= epoch {
             self.pending_abort = None;

@@ -51,6 +51,10 @@ impl Validator {
             is_rotation_requested: false,
             context,
         };
+        if replay.set_number != committee.get_number() {
+            // The marker precedes every vote of this set.
+            validator.rotate_log();
+        }
         for message in replay.instance_messages {
             validator.route_to_instance(own_index, message);
         }
@@ -59,7 +63,8 @@ impl Validator {
 
     /// Starts a log file that restores everything above the committed head.
     pub(super) fn rotate_log(&mut self) {
-        let mut records = Vec::new();
+        let mut records =
+            Vec::from_iter(Record::build_set_marker(self.context.env.get_committee()));
         self.context.voter.append_records(&mut records);
         self.recovery.append_records(&mut records);
         self.context.lanes.append_records(&mut records);
@@ -78,6 +83,7 @@ impl Validator {
 /// What the log says beyond the [`Context`].
 #[derive(Default)]
 struct Replay {
+    set_number: u64,
     start_counter: u64,
     is_state_lost: bool,
     instance_messages: Vec<Message>,
@@ -94,6 +100,7 @@ impl Replay {
             Record::State(StateRecord::Started(counter)) => {
                 self.start_counter = self.start_counter.max(counter)
             }
+            Record::State(StateRecord::ValidatorSet(number)) => self.set_number = number,
             Record::State(StateRecord::StateLost) => self.is_state_lost = true,
             Record::State(StateRecord::Rejoined(epoch, view)) => {
                 self.is_state_lost = false;

@@ -30,7 +30,7 @@ use crate::Target;
 use crate::samples::{self, CONSORTIUM, SIGNER};
 
 const TARGET_INDEX: usize = 1;
-const HELLO_BYTES: usize = 37;
+const HELLO_BYTES: usize = 45;
 /// Only bounds an input that would otherwise hang.
 const TIMEOUT: Duration = Duration::from_secs(50);
 /// How long an input waits for a response that a valid call may never get.
@@ -289,5 +289,5 @@ async fn connect_tls(connector: TlsConnector, address: &str) -> TlsStream<TcpStr
 }
 
 fn encode_hello(channel: Channel) -> Vec<u8> {
-    encode(&(1u16, 1u16, CONSORTIUM.committee.get_ledger_id(), channel as u8))
+    encode(&(1u16, 1u16, CONSORTIUM.committee.get_ledger_id(), channel as u8, 0u64))
 }

@@ -248,7 +248,7 @@ impl Injector<'_> {
             Mode::Bft => (status.epoch, TermLength::DEFAULT.get_last_view(status.view).next()),
         };
         let cluster = self.setup.environment.get_cluster();
-        let committee = cluster.get_consortium().get_committee();
+        let committee = &cluster.get_consortium().get_committee();
         let input = VrfInput { epoch, view, seed: status.seed };
         let mut outputs = Vec::new();
         for validator in committee.iter_validators() {

@@ -1,6 +1,7 @@
 //! Block building (R1, R2) on a tree of uncommitted blocks. It performs no I/O of its own.
 
 mod evidence;
+mod governance;
 mod pending;
 mod selection;
 
@@ -9,23 +10,23 @@ use std::sync::Arc;
 
 use ahash::AHashMap;
 use evidence::EvidenceFilter;
+use governance::{GovernanceFilter, RoleCache};
+use kiravale_types::governance::EntryLocation;
 use kiravale_types::merkle::Frontier;
 use kiravale_types::{
-    Block, BlockDraft, ChainState, Committee, Digest, Genesis, Header, Height, Position,
-    RequestKey, Role,
+    Block, BlockDraft, ChainState, Committee, Digest, Genesis, Header, Height, Position, RequestKey,
 };
 use pending::PendingIndex;
 use selection::Selection;
 
 use crate::LedgerBlock;
 use crate::block::TreeExtension;
-use crate::key_table::KeyTable;
 
 /// Builds blocks on the committed head and on the blocks built since.
 #[derive(Debug)]
 pub struct BlockBuilder {
     committee: Arc<Committee>,
-    roles: KeyTable<Role>,
+    roles: RoleCache,
     head: Arc<ChainState>,
     frontier: Frontier,
     /// The uncommitted blocks by hash. Each descends from `head`.
@@ -66,9 +67,9 @@ struct BuiltBlock {
 
 impl BlockBuilder {
     /// Returns a builder whose committed head is the genesis header.
-    pub fn new(genesis: &Genesis, committee: Arc<Committee>) -> Self {
+    pub fn new(_genesis: &Genesis, committee: Arc<Committee>) -> Self {
         Self {
-            roles: KeyTable::new(genesis.build_role_map()),
+            roles: RoleCache::new(committee.get_genesis_registry()),
             head: Arc::new(ChainState::new_genesis(&committee)),
             committee,
             frontier: Frontier::default(),
@@ -105,14 +106,21 @@ impl BlockBuilder {
         let mut ancestors: Vec<_> =
             iter_chain(&self.built, draft.parent).map(Arc::as_ref).collect();
         ancestors.reverse();
+        let height = parent.header.height.next();
+        let committee = self.committee.get_set_at_height(height);
+        let first_position = Position(parent.header.entry_count);
+        let (ledger_id, timestamp) = (*committee.get_ledger_id(), draft.timestamp);
+        let location = EntryLocation { ledger_id, position: first_position, height, timestamp };
+        self.roles.refresh_roles(&self.head.registry);
         let mut selection = Selection {
+            governance: GovernanceFilter::new(&self.roles, parent.registry.clone(), location),
             roles: &self.roles,
-            evidence: EvidenceFilter::new(&self.committee, &parent, draft.epoch),
+            evidence: EvidenceFilter::new(committee, &parent, draft.epoch),
             index,
             pending: &mut self.pending,
             ancestors,
             first_uncommitted_position: Position(self.head.header.entry_count),
-            first_position: Position(parent.header.entry_count),
+            first_position,
             entries: Vec::new(),
             skipped: Vec::new(),
         };
@@ -122,7 +130,6 @@ impl BlockBuilder {
 
         let Selection { entries, skipped, .. } = selection;
         let entries: Vec<_> = entries.into_iter().cloned().collect();
-        let height = parent.header.height.next();
         let tree = TreeExtension::compute(frontier, height, draft.timestamp, &entries);
         let header = Header {
             height,
@@ -132,7 +139,7 @@ impl BlockBuilder {
             inputs_digest: draft.inputs.compute_digest(),
             entry_count: tree.frontier.get_leaf_count(),
             tree_root: tree.frontier.compute_root(),
-            validator_set_hash: self.committee.get_hash(),
+            validator_set_hash: committee.get_hash(),
         };
         let block = Block { header, inputs: draft.inputs.clone() };
         let state = parent.apply_block(&self.committee, &block, &entries).map(Arc::new);
@@ -182,7 +189,11 @@ impl BlockBuilder {
     }
 
     /// Replaces the committed head, and discards the built blocks that do not descend from it.
-    pub(crate) fn set_head(&mut self, state: Arc<ChainState>, frontier: Frontier) {
+    /// After a seal that retires a set, blocks follow only if the builder knows the next one.
+    pub(crate) fn set_head(&mut self, mut state: Arc<ChainState>, frontier: Frontier) {
+        if state.is_set_retired && self.committee.get_number() > state.registry.get_set_number() {
+            state = Arc::new(state.enter_next_set());
+        }
         (self.head, self.frontier) = (state, frontier);
         let mut blocks: Vec<_> =
             self.built.iter().map(|(hash, built)| (built.state.header.height, *hash)).collect();

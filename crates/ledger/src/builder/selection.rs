@@ -6,15 +6,16 @@ use kiravale_types::{BlockDraft, EntryKind, Position, Request, RequestKey, Role}
 
 use super::RequestIndex;
 use super::evidence::EvidenceFilter;
+use super::governance::{GovernanceFilter, RoleCache};
 use super::pending::PendingIndex;
-use crate::key_table::KeyTable;
 use crate::position_table::ShortHash;
 use crate::prefetch::{CHUNK_LENGTH, prefetch_slices};
 use crate::{LedgerBlock, SkipReason, SkippedRequest};
 
 /// The block under construction.
 pub struct Selection<'a, Index> {
-    pub roles: &'a KeyTable<Role>,
+    pub roles: &'a RoleCache,
+    pub governance: GovernanceFilter<'a>,
     pub evidence: EvidenceFilter<'a>,
     pub index: &'a Index,
     pub pending: &'a mut PendingIndex,
@@ -32,7 +33,9 @@ impl<'a, Index: RequestIndex> Selection<'a, Index> {
         let (handover, seal) = match &draft.inputs.system_entry {
             None => (None, None),
             Some(entry) if entry.get_kind() == EntryKind::Handover => (Some(entry), None),
-            Some(entry) if entry.get_kind() == EntryKind::Seal => (None, Some(entry)),
+            Some(entry) if matches!(entry.get_kind(), EntryKind::Seal | EntryKind::SetChange) => {
+                (None, Some(entry))
+            }
             Some(_) => return Ok(false),
         };
         if !self.record_system_entry(handover)? {
@@ -67,7 +70,7 @@ impl<'a, Index: RequestIndex> Selection<'a, Index> {
         for (index, &request) in requests.iter().enumerate() {
             let (key, hash) = (&keys[index], hashes[index]);
             let position = committed_positions[index].or_else(|| self.find_pending(key, hash));
-            let role = signer_numbers[index].map(|number| *self.roles.get_value(number));
+            let role = self.governance.get_role(&key.client, signer_numbers[index]);
             let reason = if let Some(position) = position {
                 SkipReason::Duplicate(position)
             } else if !is_authorized(role, request) {
@@ -82,6 +85,10 @@ impl<'a, Index: RequestIndex> Selection<'a, Index> {
                 && !self.evidence.admit_entry(request)
             {
                 SkipReason::Unauthorized
+            } else if request.get_kind() == EntryKind::Governance
+                && let Err(reason) = self.governance.admit_entry(request, self.get_next_position())
+            {
+                reason
             } else {
                 self.record_entry(request, hash);
                 continue;
@@ -117,9 +124,12 @@ impl<'a, Index: RequestIndex> Selection<'a, Index> {
         Some(&block.entries[(position - block.get_first_position().0) as usize])
     }
 
+    fn get_next_position(&self) -> Position {
+        Position(self.first_position.0 + self.entries.len() as u64)
+    }
+
     fn record_entry(&mut self, request: &'a Request, hash: ShortHash) {
-        let position = Position(self.first_position.0 + self.entries.len() as u64);
-        self.pending.insert_position(hash, position);
+        self.pending.insert_position(hash, self.get_next_position());
         self.entries.push(request);
     }
 }
@@ -129,6 +139,7 @@ fn is_authorized(role: Option<Role>, request: &Request) -> bool {
         (Some(Role::Client { .. }), kind) => !kind.is_system(),
         (Some(Role::Validator(_)), EntryKind::Rejoin) => request.get_payload().is_empty(),
         (Some(Role::Validator(_)), EntryKind::Evidence) => true,
+        (Some(role), EntryKind::Governance) => role.may_sign_governance(),
         _ => false,
     }
 }

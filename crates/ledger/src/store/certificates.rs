@@ -128,6 +128,24 @@ impl LastHead {
     }
 }
 
+/// Returns, unverified, the last records of both files in `directory`.
+pub fn read_newest_heads(
+    directory: &Path,
+    committee: &Committee,
+) -> io::Result<Vec<Arc<CertifiedHead>>> {
+    let mut heads = Vec::new();
+    for name in [CERTIFICATE_FILE, HEAD_FILE] {
+        let file = RecordFile::open_read_only(&directory.join(name), get_content_bytes(committee));
+        let Some(file) = ignore_damage(file)? else { continue };
+        for index in (0..file.count_records()?).rev().take(HEAD_RECORD_COUNT as usize) {
+            heads.extend(
+                ignore_damage(file.read_value::<StoredHead>(index))?.map(|stored| stored.head),
+            );
+        }
+    }
+    Ok(heads)
+}
+
 impl Certificates {
     pub fn open(
         directory: &Path,
@@ -302,7 +320,7 @@ impl SparseFile {
     }
 }
 
-/// Returns the size of a [`StoredHead`] with a vote of every validator.
+/// Returns the size of a [`StoredHead`] with the votes of the largest set that the ledger can have.
 fn get_content_bytes(committee: &Committee) -> usize {
     const VOTE_BYTES: usize = 49;
     const SIGNER_BYTES: usize = 66;
@@ -310,5 +328,5 @@ fn get_content_bytes(committee: &Committee) -> usize {
         + HEADER_BYTES
         + VOTE_BYTES
         + size_of::<u32>()
-        + SIGNER_BYTES * committee.get_size()
+        + SIGNER_BYTES * committee.get_genesis_registry().get_max_validator_count()
 }

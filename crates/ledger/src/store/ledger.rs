@@ -14,6 +14,7 @@ use super::index::Memtable;
 use super::reader::LedgerReader;
 use super::recovery::recover_ledger;
 use super::scan::ScanStart;
+use super::set_history::load_complete_committee;
 use super::shared::Shared;
 use crate::{BlockBuilder, ImportError, LedgerBlock, LedgerOptions, VerifiedRange};
 
@@ -43,7 +44,12 @@ impl Ledger {
         committee: Arc<Committee>,
         options: LedgerOptions,
     ) -> io::Result<Self> {
-        recover_ledger(directory, genesis, committee, options)
+        let committee = load_complete_committee(directory, committee)?;
+        let ledger = recover_ledger(directory, genesis, committee, options.clone())?;
+        // A crash between a seal and its record in the history file.
+        let Some(next_set) = ledger.store_set_change()? else { return Ok(ledger) };
+        drop(ledger);
+        recover_ledger(directory, genesis, next_set, options)
     }
 
     /// Returns the certificate of the last block, or `None` at height 0.
@@ -191,7 +197,7 @@ impl Ledger {
         if interval_count >= if is_checkpoint_running { MAX_MEMTABLE_INTERVALS } else { 1 } {
             self.freeze_memtable(&blocks[blocks.len() - 1])?;
         }
-        Ok(())
+        self.store_set_change().map(drop)
     }
 }
 

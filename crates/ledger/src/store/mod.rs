@@ -24,6 +24,7 @@ mod scan;
 mod scanner;
 mod segment_writer;
 mod segments;
+mod set_history;
 mod shared;
 mod workers;
 
@@ -36,6 +37,7 @@ pub use ledger::{Ledger, LedgerSyncer};
 pub use reader::{EntryRange, LedgerReader};
 pub use scan::ScanError;
 pub use scanner::LedgerScanner;
+pub use set_history::{MissingSetChange, load_committee, store_committee};
 
 use crate::Disk;
 

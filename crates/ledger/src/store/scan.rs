@@ -96,7 +96,10 @@ impl BlockScan {
             offset: start.offset,
             end_offset,
             batch_bytes: BATCH_BYTES * workers.get_thread_count() as u64,
-            max_block_bytes: (committee.get_size() as u64 + 1) * lane_bytes,
+            max_block_bytes: (committee.iter_sets().map(Committee::get_size).max().unwrap_or(0)
+                as u64
+                + 1)
+                * lane_bytes,
         };
         Self {
             next_batch: reader.read_batch(),

@@ -43,6 +43,7 @@ impl LedgerScanner {
             return Err(io::Error::new(io::ErrorKind::NotFound, message));
         }
         let segment_bytes = layout::read_segment_bytes(directory, &committee)?;
+        let committee = super::set_history::load_complete_committee(directory, committee)?;
         let segment_bytes = segment_bytes.unwrap_or(LedgerOptions::default().segment_bytes);
         let segments = Segments::new(directory, segment_bytes);
         let durable_bytes = layout::read_durable_length(directory)?;

@@ -177,7 +177,7 @@ fn only_clients_record_and_only_validators_rejoin() {
         sign_kind(client, EntryKind::Rejoin, 1, b""),
         sign_kind(validator, EntryKind::Rejoin, 2, b"payload"),
         sign_kind(validator, EntryKind::Evidence, 3, b""),
-        sign_kind(validator, EntryKind::Governance, 4, b""),
+        sign_kind(validator, EntryKind::SetChange, 4, b""),
         sign_kind(client, EntryKind::Governance, 2, b""),
         sign_seal(5),
         sign_handover(6),

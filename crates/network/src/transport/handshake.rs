@@ -10,7 +10,7 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
-use super::{Channel, Transport};
+use super::{Channel, Transport, TransportConfig};
 use crate::{socket, tls};
 
 /// The protocol versions that this build speaks. A connection uses the highest common one.
@@ -27,11 +27,13 @@ type Socket = crate::emulation::EmulatedStream<TcpStream>;
 /// An authenticated connection.
 pub(super) type PeerStream = TlsStream<BufReader<Socket>>;
 
-/// On the wire: lowest and highest version (`u16`, little-endian), ledger id, channel (`u8`).
+/// On the wire: lowest and highest version (`u16`, little-endian), ledger id, channel (`u8`),
+/// number of the validator set (`u64`). Every version keeps this layout.
 struct Hello {
     versions: RangeInclusive<u16>,
     ledger_id: Digest,
     channel: Channel,
+    set_number: u64,
 }
 
 /// Opens `channel` to `peer`.
@@ -51,7 +53,7 @@ pub(super) async fn dial_peer(
         transport.get_emulator().assign_peer(&socket, peer);
         let socket = BufReader::with_capacity(SOCKET_BUFFER_BYTES, socket);
         let mut stream = connector.connect(tls::get_server_name(), socket).await?.into();
-        let own_hello = Hello { versions: VERSIONS, ledger_id: config.ledger_id, channel };
+        let own_hello = Hello::new(config, channel);
         own_hello.write_to(&mut stream).await?;
         own_hello.check_compatibility(&Hello::read_from(&mut stream).await?)?;
         Ok(stream)
@@ -78,7 +80,7 @@ pub(super) async fn accept_peer(
         transport.get_emulator().assign_peer(stream.get_ref().0.get_ref(), peer);
         let peer_hello = Hello::read_from(&mut stream).await?;
         let channel = peer_hello.channel;
-        let own_hello = Hello { versions: VERSIONS, ledger_id: config.ledger_id, channel };
+        let own_hello = Hello::new(config, channel);
         // The reply precedes the check, so that the dialer can log the cause of a refusal.
         own_hello.write_to(&mut stream).await?;
         own_hello.check_compatibility(&peer_hello)?;
@@ -93,12 +95,22 @@ fn identify_peer(transport: &Transport, stream: &PeerStream) -> Option<Validator
 }
 
 impl Hello {
+    fn new(config: &TransportConfig, channel: Channel) -> Self {
+        Self {
+            versions: VERSIONS,
+            ledger_id: config.ledger_id,
+            channel,
+            set_number: config.set_number,
+        }
+    }
+
     async fn write_to(&self, stream: &mut PeerStream) -> io::Result<()> {
-        let parts: [&[u8]; 4] = [
+        let parts: [&[u8]; 5] = [
             &self.versions.start().to_le_bytes(),
             &self.versions.end().to_le_bytes(),
             &self.ledger_id.0,
             &[self.channel as u8],
+            &self.set_number.to_le_bytes(),
         ];
         stream.write_all(&parts.concat()).await?;
         stream.flush().await
@@ -112,7 +124,7 @@ impl Hello {
         let channel = *Channel::ALL
             .get(usize::from(code))
             .ok_or_else(|| build_error(format!("unknown channel code {code}")))?;
-        Ok(Self { versions, ledger_id, channel })
+        Ok(Self { versions, ledger_id, channel, set_number: stream.read_u64_le().await? })
     }
 
     fn check_compatibility(&self, peer: &Self) -> io::Result<()> {
@@ -120,6 +132,8 @@ impl Hello {
             format!("peer has protocol versions {:?}, expected {:?}", peer.versions, self.versions)
         } else if peer.ledger_id != self.ledger_id {
             format!("peer has ledger id {}, expected {}", peer.ledger_id, self.ledger_id)
+        } else if peer.set_number != self.set_number {
+            format!("peer is in validator set {}, expected {}", peer.set_number, self.set_number)
         } else if peer.channel != self.channel {
             format!("peer opened channel {:?}, expected {:?}", peer.channel, self.channel)
         } else {

@@ -23,7 +23,7 @@ mod send_queue;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kiravale_types::{Digest, Genesis, PublicKey, SecretKey, ValidatorIndex, ValidatorSet};
+use kiravale_types::{Committee, Digest, PublicKey, SecretKey, ValidatorIndex, ValidatorSet};
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
@@ -51,6 +51,8 @@ pub enum Channel {
 pub struct TransportConfig {
     /// Peers with another ledger id are refused.
     pub ledger_id: Digest,
+    /// Peers in a validator set with another number are refused, because its indexes differ.
+    pub set_number: u64,
     /// This validator's index in `validators`.
     pub own_index: ValidatorIndex,
     /// This validator's key.
@@ -132,13 +134,23 @@ impl Channel {
 }
 
 impl TransportConfig {
-    /// Takes the ledger id, keys and peer addresses from `genesis`.
-    pub fn from_genesis(genesis: &Genesis, own_index: ValidatorIndex, key: SecretKey) -> Self {
-        let descriptors = genesis.members.iter().map(|member| &member.validator);
+    /// Takes the ledger id, keys and peer addresses from `committee`.
+    pub fn from_committee(
+        committee: &Committee,
+        own_index: ValidatorIndex,
+        key: SecretKey,
+    ) -> Self {
+        let descriptors = committee.get_validators().iter().map(|member| &member.validator);
         let validators = descriptors
             .map(|descriptor| (descriptor.public_key, descriptor.peer_address.clone()))
             .collect();
-        Self { ledger_id: genesis.compute_ledger_id(), own_index, key, validators }
+        Self {
+            ledger_id: *committee.get_ledger_id(),
+            set_number: committee.get_number(),
+            own_index,
+            key,
+            validators,
+        }
     }
 }
 

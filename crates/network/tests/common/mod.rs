@@ -20,7 +20,7 @@ use tokio_rustls::client::TlsStream;
 pub const FIRST: ValidatorIndex = ValidatorIndex(0);
 pub const SECOND: ValidatorIndex = ValidatorIndex(1);
 pub const THIRD: ValidatorIndex = ValidatorIndex(2);
-pub const HELLO_BYTES: usize = 37;
+pub const HELLO_BYTES: usize = 45;
 
 /// Validators with bound ports, none of them started.
 pub struct Cluster {
@@ -54,7 +54,11 @@ impl Cluster {
     }
 
     pub fn build_config(&self, index: ValidatorIndex) -> TransportConfig {
-        TransportConfig::from_genesis(&self.consortium.genesis, index, self.get_key(index).clone())
+        TransportConfig::from_committee(
+            &kiravale_types::Committee::new(&self.consortium.genesis),
+            index,
+            self.get_key(index).clone(),
+        )
     }
 
     pub fn get_key(&self, index: ValidatorIndex) -> &SecretKey {
@@ -145,7 +149,7 @@ impl FrameHandler for Recorder {
 }
 
 pub fn encode_hello(versions: [u16; 2], ledger_id: Digest, channel_code: u8) -> Vec<u8> {
-    [versions.map(u16::to_le_bytes).as_flattened(), &ledger_id.0, &[channel_code]].concat()
+    [versions.map(u16::to_le_bytes).as_flattened(), &ledger_id.0, &[channel_code], &[0; 8]].concat()
 }
 
 pub fn encode_frame(frame: &[u8]) -> Vec<u8> {

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use kiravale_consensus::Phase;
-use kiravale_types::{Request, RequestError, RequestKey, Role, Timestamp};
+use kiravale_types::{EntryKind, Request, RequestError, RequestKey, Role, Timestamp};
 use tokio::time::{sleep, timeout};
 
 use super::Handlers;
@@ -68,15 +68,28 @@ impl Handlers {
         bytes: Bytes,
     ) -> Result<(Request, Reservation), Decision> {
         let reject_invalid = |error| Decision::Rejected(Rejection::Invalid(error));
-        let Role::Client { member } = caller else {
-            return Err(Decision::Rejected(Rejection::UnauthorizedCaller));
+        let member = match caller {
+            Role::Client { member } | Role::Governance { member } | Role::Validator(member) => {
+                member
+            }
+            Role::Candidate => self.context.own_index,
+            Role::Auditor => return Err(Decision::Rejected(Rejection::UnauthorizedCaller)),
         };
         let request = Request::parse(bytes).map_err(reject_invalid)?;
         if request.get_ledger_id() != *self.context.committee.get_ledger_id() {
             return Err(reject_invalid(RequestError::OtherLedger(request.get_ledger_id())));
         }
-        let author = self.roles.get(&request.get_client());
-        if !matches!(author, Some(Role::Client { .. })) || request.get_kind().is_system() {
+        let kind = request.get_kind();
+        let may_submit = |role: Role| match role {
+            Role::Client { .. } => !kind.is_system(),
+            _ => kind == EntryKind::Governance && role.may_sign_governance(),
+        };
+        // A follower's registry may name members that its validator set lacks.
+        let is_member = self.context.committee.contains(member);
+        if !is_member
+            || !may_submit(caller)
+            || !self.authority.get_role(&request.get_client()).is_some_and(may_submit)
+        {
             return Err(Decision::Rejected(Rejection::UnauthorizedAuthor));
         }
         let status = self.context.core.get_status();

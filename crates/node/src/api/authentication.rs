@@ -1,4 +1,5 @@
-//! The check of each call's access token. A connection's token is verified once.
+//! The check of each call's access token. A connection's token is verified once, and its key's
+//! registration at every call.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -33,7 +34,8 @@ pub(super) struct Authenticator {
     key_connections: KeyConnections,
     /// A slot among the unauthenticated connections, then among those of the first caller's key.
     slot: OwnedSemaphorePermit,
-    last_token: Option<(HeaderValue, AccessClaims, Role)>,
+    last_token: Option<(HeaderValue, AccessClaims)>,
+    callers: HashMap<PublicKey, Caller>,
     failure_count: usize,
 }
 
@@ -52,7 +54,14 @@ impl Authenticator {
         unauthenticated_slot: OwnedSemaphorePermit,
     ) -> Self {
         let slot = unauthenticated_slot;
-        Self { handlers, key_connections, slot, last_token: None, failure_count: 0 }
+        Self {
+            handlers,
+            key_connections,
+            slot,
+            last_token: None,
+            callers: HashMap::new(),
+            failure_count: 0,
+        }
     }
 
     /// Returns whether any call on the connection had a valid token.
@@ -67,13 +76,13 @@ impl Authenticator {
     ) -> Result<Caller, AuthenticationError> {
         let header = header.ok_or(TokenError::Malformed)?;
         let now = Timestamp::read_system_clock();
-        if let Some((verified, claims, role)) = &self.last_token
+        if let Some((verified, claims)) = &self.last_token
             && verified == header
         {
             claims.check_expiry(now)?;
-            return Ok(Caller { key: claims.caller, role: *role });
+            return Ok(self.find_caller(claims.caller)?);
         }
-        let (claims, role) = self.verify_token(header, now)?;
+        let (claims, caller) = self.verify_token(header, now)?;
         if !self.is_authenticated() {
             let mut limits = self.key_connections.0.lock();
             let limit = limits.entry(claims.caller);
@@ -81,25 +90,36 @@ impl Authenticator {
             let slot = limit.clone().try_acquire_owned();
             self.slot = slot.map_err(|_| AuthenticationError::ConnectionLimit(claims.caller))?;
         }
-        self.last_token = Some((header.clone(), claims, role));
-        Ok(Caller { key: claims.caller, role })
+        self.last_token = Some((header.clone(), claims));
+        self.callers.insert(caller.key, caller);
+        Ok(caller)
+    }
+
+    /// Returns everyone who has made a call on the connection.
+    pub fn list_callers(&self) -> Vec<Caller> {
+        self.callers.values().copied().collect()
+    }
+
+    fn find_caller(&self, key: PublicKey) -> Result<Caller, TokenError> {
+        let role = self.handlers.authority.get_role(&key).ok_or(TokenError::UnknownKey(key))?;
+        Ok(Caller { key, role })
     }
 
     fn verify_token(
         &mut self,
         header: &HeaderValue,
         now: Timestamp,
-    ) -> Result<(AccessClaims, Role), TokenError> {
-        let Handlers { context, roles, .. } = &*self.handlers;
+    ) -> Result<(AccessClaims, Caller), TokenError> {
+        let context = &self.handlers.context;
         let own_key = context.key.get_public_key();
         let (claims, signature) = AccessClaims::decode_header(header.as_bytes(), own_key)?;
-        let role = *roles.get(&claims.caller).ok_or(TokenError::UnknownKey(claims.caller))?;
+        let caller = self.find_caller(claims.caller)?;
         claims.check_expiry(now)?;
         if self.failure_count >= MAX_FAILURE_COUNT {
             return Err(TokenError::Signature);
         }
         let verification = claims.verify_signature(context.committee.get_ledger_id(), &signature);
         verification.inspect_err(|_| self.failure_count += 1)?;
-        Ok((claims, role))
+        Ok((claims, caller))
     }
 }

@@ -70,10 +70,17 @@ pub(super) async fn accept_connections<S: AsyncRead + AsyncWrite + Send + Unpin 
         }
         let authenticator = Authenticator::new(handlers.clone(), key_connections.clone(), slot);
         let handshake = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(wrap_stream(stream)));
-        let services = services.clone();
+        let (services, handlers) = (services.clone(), handlers.clone());
         connections.spawn(async move {
             if let Ok(Ok(stream)) = handshake.await {
-                serve_connection(stream, services, authenticator).await;
+                let authenticator = Arc::new(Mutex::new(authenticator));
+                let list_callers = || authenticator.lock().list_callers();
+                // Closing the connection ends its open streams.
+                tokio::select! {
+                    biased;
+                    () = handlers.authority.wait_for_revocation(list_callers) => {}
+                    () = serve_connection(stream, services, authenticator.clone()) => {}
+                }
             }
         });
     }
@@ -82,9 +89,8 @@ pub(super) async fn accept_connections<S: AsyncRead + AsyncWrite + Send + Unpin 
 async fn serve_connection(
     stream: TlsStream<impl AsyncRead + AsyncWrite + Send + Unpin + 'static>,
     services: Arc<Services<impl Ledger>>,
-    authenticator: Authenticator,
+    authenticator: Arc<Mutex<Authenticator>>,
 ) {
-    let authenticator = Arc::new(Mutex::new(authenticator));
     let call_authenticator = authenticator.clone();
     let service =
         service_fn(move |request| services.route_call(&mut call_authenticator.lock(), request));

@@ -9,6 +9,7 @@ mod admission;
 mod authentication;
 #[cfg(any(test, feature = "fault-injection"))]
 mod false_replies;
+mod governance;
 mod grpc;
 mod http;
 mod listener;
@@ -20,31 +21,30 @@ mod session;
 mod tests;
 mod window;
 
-use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use kiravale_consensus::RefusalReason;
 use kiravale_ledger::{LedgerBlock, LedgerReader};
-use kiravale_types::{
-    CertifiedHead, Committee, Genesis, PublicKey, Request, Role, SecretKey, ValidatorIndex,
-};
+use kiravale_types::{CertifiedHead, ChainState, Committee, Request, SecretKey, ValidatorIndex};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, watch};
 
+use self::governance::Authority;
 use self::pending::PendingTable;
 use self::reads::ReadResources;
 #[cfg(any(test, feature = "fault-injection"))]
 pub use self::reads::false_history::FalseHistorySettings;
 use self::window::SharedWindow;
+use crate::catch_up::Responder;
 use crate::config::ReadLimits;
 use crate::core_handle::CoreHandle;
 use crate::verification::VerificationPool;
 
 /// What the API needs from the rest of the validator.
 pub struct ApiContext {
-    /// The registered keys.
-    pub genesis: Arc<Genesis>,
+    /// The state after the ledger's last block at the start.
+    pub initial_state: Arc<ChainState>,
     /// The validators.
     pub committee: Arc<Committee>,
     /// This validator.
@@ -67,7 +67,8 @@ pub struct Api(Arc<Handlers>);
 
 struct Handlers {
     context: ApiContext,
-    roles: HashMap<PublicKey, Role>,
+    authority: Authority,
+    catch_up_server: OnceLock<Arc<Responder>>,
     window: SharedWindow,
     pending: PendingTable,
     reads: ReadResources,
@@ -81,7 +82,8 @@ impl Api {
     /// Returns a server that is not listening yet.
     pub fn new(context: ApiContext) -> Self {
         Self(Arc::new(Handlers {
-            roles: context.genesis.build_role_map(),
+            authority: Authority::new(context.initial_state.clone(), context.committee.clone()),
+            catch_up_server: OnceLock::new(),
             window: SharedWindow::new(context.own_index, context.committee.get_size()),
             pending: PendingTable::default(),
             reads: ReadResources::new(context.read_limits),
@@ -103,6 +105,31 @@ impl Api {
         let service = grpc::GrpcService(self.0.clone());
         let connections = listener::accept_connections(&self.0, service, listener, wrap_stream);
         tokio::join!(connections, self.0.supervise_pending_requests());
+    }
+
+    /// Applies the registry of `state`, the new head's, and closes the connections of revoked keys.
+    pub fn notify_state(&self, state: Arc<ChainState>) {
+        self.0.authority.set_state(state);
+    }
+
+    /// Announces `committee`, the successor of this validator's set, to every caller.
+    pub fn notify_next_set(&self, committee: Arc<Committee>) {
+        self.0.authority.set_newest_set(committee);
+    }
+
+    /// Waits for [`Api::notify_next_set`].
+    pub async fn wait_for_next_set(&self) {
+        self.0.authority.wait_for_set_after(self.0.context.committee.get_number()).await;
+    }
+
+    /// Returns the argument of the last [`Api::notify_state`].
+    pub fn get_chain_state(&self) -> Arc<ChainState> {
+        self.0.authority.get_state()
+    }
+
+    /// Lets `server` answer the catch-up requests of followers. Call it once.
+    pub fn set_catch_up_server(&self, server: Arc<Responder>) {
+        let _ = self.0.catch_up_server.set(server);
     }
 
     /// Answers the requests that `blocks` record or skip. The ledger reader must show `head`,

@@ -58,6 +58,10 @@ impl PendingTable {
                         continue;
                     }
                     SkipReason::Unauthorized => Decision::Rejected(Rejection::UnauthorizedAuthor),
+                    SkipReason::Governance(error) => {
+                        Decision::Rejected(Rejection::Governance(error))
+                    }
+                    SkipReason::GovernanceLimit => Decision::Refused(RefusalCause::Overloaded),
                     SkipReason::Expired => Decision::Rejected(Rejection::Expired),
                     SkipReason::AfterMissing => Decision::Refused(RefusalCause::PredecessorMissing),
                 };

@@ -10,29 +10,38 @@ use futures::{FutureExt, TryFutureExt, future};
 use hyper::body::Incoming;
 use hyper::header::CONTENT_TYPE;
 use hyper::{Request, Response};
-use kiravale_proto::AUTHORIZATION_HEADER;
+use kiravale_proto::v1::governance_server::GovernanceServer;
 use kiravale_proto::v1::ledger_server::{Ledger, LedgerServer};
+use kiravale_proto::{AUTHORIZATION_HEADER, VALIDATOR_SET_HEADER};
 use tonic::Status;
 use tonic::body::Body;
 use tonic::codegen::Service;
 
 use super::authentication::Authenticator;
+use super::governance::GovernanceService;
 use super::listener::MAX_MESSAGE_BYTES;
 use super::{Handlers, grpc, http};
 
 const LEDGER_PATH_PREFIX: &str = "/kiravale.v1.Ledger/";
+const GOVERNANCE_PATH_PREFIX: &str = "/kiravale.v1.Governance/";
 
 /// Every service of the API port.
 pub(super) struct Services<L> {
     /// It is outside `router`, whose matching and boxing its calls would otherwise pay for.
     ledger: LedgerServer<L>,
     router: Router,
+    handlers: Arc<Handlers>,
 }
 
 impl<L: Ledger> Services<L> {
     pub fn new(handlers: &Arc<Handlers>, ledger: L) -> Self {
         let router = http::build_router(handlers.clone());
+        let governance = GovernanceServer::new(GovernanceService(handlers.clone()));
+        let governance = governance.max_decoding_message_size(MAX_MESSAGE_BYTES);
+        let router =
+            router.route_service(&format!("{GOVERNANCE_PATH_PREFIX}{{method}}"), governance);
         Self {
+            handlers: handlers.clone(),
             ledger: LedgerServer::new(ledger).max_decoding_message_size(MAX_MESSAGE_BYTES),
             router: router.merge(grpc::build_standard_router(handlers.clone())),
         }
@@ -45,17 +54,35 @@ impl<L: Ledger> Services<L> {
         mut request: Request<Incoming>,
     ) -> BoxFuture<'static, Result<Response<Body>, Infallible>> {
         let path = request.uri().path();
-        let is_ledger_call = path.starts_with(LEDGER_PATH_PREFIX);
         let is_public = http::is_public_path(path) || grpc::is_health_path(path);
         match authenticator.authenticate_call(request.headers().get(AUTHORIZATION_HEADER)) {
             Ok(caller) => drop(request.extensions_mut().insert(caller)),
-            Err(_) if is_public => {}
+            Err(_) if is_public => return self.dispatch_call(request),
             Err(error) => return future::ok(refuse_call(&request, error.into())).boxed(),
         }
-        if is_ledger_call {
+        let set_number = self.handlers.authority.get_set_number();
+        let call = self.dispatch_call(request);
+        if set_number == 0 {
+            return call;
+        }
+        let add_header = move |mut response: Response<Body>| {
+            response.headers_mut().insert(VALIDATOR_SET_HEADER, set_number.into());
+            response
+        };
+        call.map_ok(add_header).boxed()
+    }
+
+    fn dispatch_call(
+        &self,
+        request: Request<Incoming>,
+    ) -> BoxFuture<'static, Result<Response<Body>, Infallible>> {
+        let path = request.uri().path();
+        if path.starts_with(LEDGER_PATH_PREFIX) {
             return self.ledger.clone().call(request);
         }
-        if is_grpc_call(&request) && !request.uri().path().starts_with("/grpc.") {
+        let is_known_service =
+            path.starts_with("/grpc.") || path.starts_with(GOVERNANCE_PATH_PREFIX);
+        if is_grpc_call(&request) && !is_known_service {
             let status = Status::unimplemented("unknown service");
             return future::ok(status.into_http()).boxed();
         }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kiravale_consensus::{RefusalReason, Status};
 use kiravale_proto::MAX_STREAM_REQUEST_COUNT;
+use kiravale_types::governance::GovernanceError;
 use kiravale_types::{
     CertifiedHead, CommitCertificate, Position, Request, RequestError, Role, ValidatorIndex,
 };
@@ -94,10 +95,12 @@ pub(super) enum RefusalCause {
 pub(super) enum Rejection {
     #[error(transparent)]
     Invalid(RequestError),
-    #[error("the access token's key is not a client key")]
+    #[error("the access token's key may only read")]
     UnauthorizedCaller,
-    #[error("the request's key is not a client key, or its kind is a system kind")]
+    #[error("the request's key is not registered for its kind, or is revoked")]
     UnauthorizedAuthor,
+    #[error(transparent)]
+    Governance(GovernanceError),
     #[error("expires_at has passed")]
     Expired,
 }

@@ -31,6 +31,7 @@ use self::chunk::EncodedChunk;
 use self::client::Client;
 pub use self::repair::RepairClient;
 use self::requests::Requester;
+pub use self::server::Responder;
 use self::server::Server;
 use crate::core_handle::CoreHandle;
 use crate::driver::ledger_thread::LedgerQueue;
@@ -58,6 +59,8 @@ pub struct CatchUpContext {
     pub key: SecretKey,
     pub core: CoreHandle,
     pub transport: Transport,
+    /// A follower has no peer connections, and sends its requests through the API.
+    pub follower_client: Option<kiravale_client::Client>,
     pub reader: LedgerReader,
     pub ledger_queue: Arc<LedgerQueue>,
     pub goal: watch::Receiver<CatchUpGoal>,
@@ -121,6 +124,10 @@ pub fn spawn_catch_up(context: CatchUpContext) -> BulkRouter {
 impl BulkRouter {
     pub fn get_repair_client(&self) -> RepairClient {
         RepairClient(self.requester.clone())
+    }
+
+    pub fn get_responder(&self) -> Arc<Responder> {
+        self.server.responder.clone()
     }
 
     pub fn route_frame(&self, peer: ValidatorIndex, frame: &[u8]) -> Result<(), DecodeError> {

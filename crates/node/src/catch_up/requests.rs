@@ -5,9 +5,10 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use kiravale_client::ValidatorClient;
 use kiravale_ledger::{LedgerReader, VerifiedHeader};
 use kiravale_network::{Channel, Transport};
-use kiravale_types::encoding::encode;
+use kiravale_types::encoding::{decode, encode};
 use kiravale_types::evidence::Evidence;
 use kiravale_types::{CertifiedHead, Committee, Position, ValidatorIndex, ValidatorSet};
 use parking_lot::{Mutex, MutexGuard};
@@ -22,6 +23,8 @@ use crate::core_handle::CoreHandle;
 pub(super) struct Requester {
     pub committee: Arc<Committee>,
     transport: Transport,
+    /// By validator index, for a follower. They keep their connections open.
+    api_clients: Option<Vec<ValidatorClient>>,
     reader: LedgerReader,
     core: CoreHandle,
     /// The highest certificate that a source has sent.
@@ -56,6 +59,13 @@ impl Requester {
         Self {
             committee: context.committee.clone(),
             transport: context.transport.clone(),
+            api_clients: context.follower_client.as_ref().map(|client| {
+                context
+                    .committee
+                    .iter_validators()
+                    .map(|peer| client.select_validator(peer))
+                    .collect()
+            }),
             reader: context.reader.clone(),
             core: context.core.clone(),
             highest_head: Mutex::default(),
@@ -71,7 +81,10 @@ impl Requester {
     }
 
     pub fn list_connected_peers(&self) -> Vec<ValidatorIndex> {
-        self.transport.get_connected_peers(Channel::Bulk).iter().collect()
+        match self.api_clients {
+            Some(_) => self.committee.iter_validators().collect(),
+            None => self.transport.get_connected_peers(Channel::Bulk).iter().collect(),
+        }
     }
 
     /// Returns the highest known certificate, this validator's own included.
@@ -212,6 +225,10 @@ impl PendingRequest<'_> {
             (timeout.as_millis() as u32, get_recent_hash(&self.recent_head));
         let request = Request { request_id, timeout_ms, recent_head, query };
         let exchange = async {
+            if let Some(clients) = &requester.api_clients {
+                let call = clients[source.as_usize()].exchange_catch_up(encode(&request).into());
+                return decode(&call.await.ok()?).ok();
+            }
             let frame = encode(&BulkMessage::Request(request));
             requester.transport.send_bulk(source, frame.into()).await.ok()?;
             response.await.ok()

@@ -3,14 +3,18 @@
 //! Each peer's requests are served one at a time, and only a few reads run at once. Reads have
 //! normal priority: on a saturated machine a lower one would starve the recovering validators.
 
+use std::collections::HashMap;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use kiravale_ledger::LedgerReader;
 use kiravale_network::{Channel, Transport};
-use kiravale_types::{Digest, Position, SecretKey, ValidatorIndex};
+use kiravale_types::encoding::{decode, encode};
+use kiravale_types::{DecodeError, Digest, Position, PublicKey, SecretKey, ValidatorIndex};
+use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc};
 
 use super::chunk::{ChunkContent, EncodedChunk};
@@ -22,17 +26,21 @@ const MAX_QUEUED_REQUEST_COUNT: usize = 2 * MAX_WINDOW;
 const MAX_CONCURRENT_READ_COUNT: usize = 2;
 
 pub(super) struct Server {
+    pub responder: Arc<Responder>,
     transport: Transport,
     /// By validator index, each request with its time of arrival.
     request_queues: Vec<mpsc::Sender<(Request, Instant)>>,
 }
 
-struct Responder {
+/// Answers requests from the stored ledger.
+pub struct Responder {
     transport: Transport,
     reader: LedgerReader,
     ledger_id: Digest,
     key: SecretKey,
     read_permits: Semaphore,
+    /// Serializes the requests of each follower, so that it gets the share of one peer.
+    follower_locks: Mutex<HashMap<PublicKey, Arc<tokio::sync::Mutex<()>>>>,
     #[cfg(feature = "fault-injection")]
     faults: tokio::sync::watch::Receiver<crate::faults::FaultSettings>,
 }
@@ -45,6 +53,7 @@ impl Server {
             ledger_id: *context.committee.get_ledger_id(),
             key: context.key.clone(),
             read_permits: Semaphore::new(MAX_CONCURRENT_READ_COUNT),
+            follower_locks: Mutex::default(),
             #[cfg(feature = "fault-injection")]
             faults: context.faults.clone(),
         });
@@ -53,7 +62,11 @@ impl Server {
             tokio::spawn(responder.clone().serve_peer(peer, receiver));
             sender
         });
-        Self { transport: context.transport.clone(), request_queues: request_queues.collect() }
+        Self {
+            transport: context.transport.clone(),
+            request_queues: request_queues.collect(),
+            responder,
+        }
     }
 
     pub fn queue_request(&self, peer: ValidatorIndex, request: Request) {
@@ -71,24 +84,46 @@ impl Responder {
         mut requests: mpsc::Receiver<(Request, Instant)>,
     ) {
         while let Some((request, received_at)) = requests.recv().await {
-            let Ok(permit) = self.read_permits.acquire().await else { return };
-            if received_at.elapsed() >= Duration::from_millis(request.timeout_ms.into()) {
-                continue;
-            }
-            let responder = self.clone();
-            let task = tokio::task::spawn_blocking(move || {
-                let response = responder.read_response(request).unwrap_or_else(|error| {
-                    tracing::debug!(%peer, ?request.query, %error, "cannot serve a request");
-                    Response::Unavailable
-                });
-                response.encode_frame(request.request_id)
-            });
-            let frame = task.await;
-            drop(permit);
-            if let Ok(frame) = frame {
+            let encode_frame = move |response: Response| response.encode_frame(request.request_id);
+            if let Some(frame) = self.answer_request(request, received_at, encode_frame).await {
                 let _ = self.transport.send_bulk(peer, frame).await;
             }
         }
+    }
+
+    /// Answers an encoded request that the validator with `key` sent through the API.
+    pub async fn answer_follower(
+        self: &Arc<Self>,
+        key: PublicKey,
+        frame: &[u8],
+    ) -> Result<Bytes, DecodeError> {
+        let (request, received_at) = (decode(frame)?, Instant::now());
+        let lock = self.follower_locks.lock().entry(key).or_default().clone();
+        let _guard = lock.lock().await;
+        let encode_frame = |response: Response| encode(&response).into();
+        let frame = self.answer_request(request, received_at, encode_frame).await;
+        Ok(frame.unwrap_or_else(|| encode_frame(Response::Unavailable)))
+    }
+
+    /// Returns `None` if the request has timed out.
+    async fn answer_request(
+        self: &Arc<Self>,
+        request: Request,
+        received_at: Instant,
+        encode_frame: impl FnOnce(Response) -> Bytes + Send + 'static,
+    ) -> Option<Bytes> {
+        let _permit = self.read_permits.acquire().await.ok()?;
+        if received_at.elapsed() >= Duration::from_millis(request.timeout_ms.into()) {
+            return None;
+        }
+        let responder = self.clone();
+        let task = tokio::task::spawn_blocking(move || {
+            encode_frame(responder.read_response(request).unwrap_or_else(|error| {
+                tracing::debug!(?request.query, %error, "cannot serve a request");
+                Response::Unavailable
+            }))
+        });
+        task.await.ok()
     }
 
     fn read_response(&self, Request { recent_head, query, .. }: Request) -> io::Result<Response> {

@@ -110,12 +110,14 @@ async fn run_transfer(filter: ResponseFilter, is_lying: bool) -> Transfer {
     for (own_index, listener) in fixture.committee.iter_validators().zip(listeners) {
         let transport = Transport::new(TransportConfig {
             ledger_id: *fixture.committee.get_ledger_id(),
+            set_number: 0,
             own_index,
             key: fixture.validator_keys[own_index.as_usize()].clone(),
             validators: validators.clone(),
         });
         let goal = watch::Sender::new(CatchUpGoal::default());
         let router = spawn_catch_up(CatchUpContext {
+            follower_client: None,
             committee: fixture.committee.clone(),
             key: fixture.validator_keys[own_index.as_usize()].clone(),
             core: core.clone(),

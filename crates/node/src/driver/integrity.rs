@@ -98,6 +98,11 @@ impl IntegrityContext {
         Ok(())
     }
 
+    /// Re-reads the whole ledger on the calling thread. It returns `None` after a repair or a failure.
+    pub fn check_whole_ledger(&self) -> Option<CheckReport> {
+        self.create_checker(URGENT_BYTES_PER_S).check_ledger(true).ok()?
+    }
+
     /// Scrubs until the threads stop. `lost_positions` is what opening the ledger had to drop.
     pub fn run_scrub_thread(&self, lost_positions: Option<Range<Position>>) -> io::Result<()> {
         super::lower_thread_priority();

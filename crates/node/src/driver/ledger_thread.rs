@@ -76,6 +76,7 @@ impl LedgerThread {
             LedgerCommand::Commit(head) => {
                 let blocks = self.ledger.commit(&head)?;
                 if !blocks.is_empty() {
+                    self.publish_registry()?;
                     self.api.notify_committed(&head, &blocks);
                 }
             }
@@ -101,7 +102,16 @@ impl LedgerThread {
         self.ledger.get_syncer().sync()?;
         let head = self.ledger.get_head().expect("an import has set the head");
         self.core.push_event(Event::CaughtUp(head, self.ledger.get_chain_state()));
+        self.publish_registry()?;
         self.api.notify_caught_up();
+        Ok(())
+    }
+
+    fn publish_registry(&self) -> io::Result<()> {
+        self.api.notify_state(self.ledger.get_chain_state());
+        if let Some(next_set) = self.ledger.find_next_set()? {
+            self.api.notify_next_set(next_set);
+        }
         Ok(())
     }
 }

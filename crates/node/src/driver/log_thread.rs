@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use bytes::Bytes;
-use kiravale_consensus::{Event, Record, SyncTicket};
+use kiravale_consensus::{Event, LogError, Record, SyncTicket, decode_log};
 use kiravale_ledger::{Disk, Recovery, VoteLog};
 use kiravale_types::Committee;
 
@@ -36,7 +36,8 @@ pub struct LogQueue {
     is_rotation_due: AtomicBool,
 }
 
-/// Opens the log in `directory`, and returns it with [`RecoveredState::records`].
+/// Opens the log in `directory`, and returns it with [`RecoveredState::records`]. A log of a later
+/// set than `committee` is an error that holds a [`LogError`].
 ///
 /// [`RecoveredState::records`]: kiravale_consensus::RecoveredState::records
 pub fn recover_log(
@@ -45,11 +46,11 @@ pub fn recover_log(
     committee: &Committee,
 ) -> io::Result<(VoteLog, Option<Vec<Record>>)> {
     let (mut log, recovery) = VoteLog::open(disk, directory)?;
-    let decode_record = |bytes| Record::decode(bytes, committee);
     let reason = match recovery {
-        Recovery::Records(records) => match records.into_iter().map(decode_record).collect() {
+        Recovery::Records(payloads) => match decode_log(payloads, committee) {
             Ok(records) => return Ok((log, Some(records))),
-            Err(error) => format!("a record does not decode: {error}"),
+            Err(error @ LogError::LaterSet(_)) => return Err(io::Error::other(error)),
+            Err(error @ LogError::Damaged(_)) => error.to_string(),
         },
         Recovery::Lost(reason) => reason,
     };

@@ -139,6 +139,19 @@ impl GovernanceEntry {
     }
 }
 
+impl GovernanceAction {
+    /// Returns the member that may perform the action without a quorum, within its limits.
+    pub fn get_self_governing_member(&self) -> Option<&String> {
+        match self {
+            Self::RegisterClient { member, .. }
+            | Self::RevokeClient { member, .. }
+            | Self::ReplaceGovernanceKey { member, .. }
+            | Self::ChangeAddresses { member, .. } => Some(member),
+            _ => None,
+        }
+    }
+}
+
 impl ProvenKey {
     /// Signs the consent of `key` to its registration by `member`.
     pub fn prove_possession(key: &SecretKey, ledger_id: &Digest, member: &str) -> Self {

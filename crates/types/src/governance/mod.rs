@@ -6,6 +6,7 @@ mod proposals;
 mod registry;
 mod rules;
 mod set_change;
+mod view;
 
 pub use entry::{Addresses, GovernanceAction, GovernanceEntry, ProvenKey, ValidatorKeys};
 pub use proposals::Proposal;
@@ -13,3 +14,4 @@ pub use registry::{AuditorRecord, MemberRecord, MemberStatus, Registry, Role, Su
 pub(crate) use rules::is_name_valid;
 pub use rules::{EntryLocation, GovernanceError};
 pub use set_change::{SetChange, SetChangeError, SetMember, ValidatorSetHistory};
+pub use view::RegistryView;

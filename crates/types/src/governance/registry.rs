@@ -293,6 +293,13 @@ impl Registry {
     }
 }
 
+impl Role {
+    /// Returns whether the role signs governance entries: a member's, or a validator's Match.
+    pub fn may_sign_governance(self) -> bool {
+        matches!(self, Self::Governance { .. } | Self::Validator(_) | Self::Candidate)
+    }
+}
+
 impl MemberRecord {
     pub(super) fn new(
         validator: SetMember,

@@ -359,19 +359,17 @@ pub(crate) fn is_name_valid(name: &str) -> bool {
 /// Returns whether `signer` may perform `action` without a quorum. Beyond its limits, the action
 /// becomes a proposal.
 fn is_own_action(signer: &MemberRecord, action: &GovernanceAction, now: Timestamp) -> bool {
-    let (member, is_within_limit) = match action {
-        GovernanceAction::RegisterClient { member, .. }
-        | GovernanceAction::RevokeClient { member, .. } => (member, true),
-        GovernanceAction::ReplaceGovernanceKey { member, .. } => {
-            (member, signer.registration_count < MAX_REGISTRATION_COUNT)
+    let is_within_limit = match action {
+        GovernanceAction::ReplaceGovernanceKey { .. } => {
+            signer.registration_count < MAX_REGISTRATION_COUNT
         }
-        GovernanceAction::ChangeAddresses { member, .. } => {
+        GovernanceAction::ChangeAddresses { .. } => {
             let is_elapsed = |time| now.duration_since(time) >= ADDRESS_CHANGE_INTERVAL;
-            (member, signer.addresses_changed_at.is_none_or(is_elapsed))
+            signer.addresses_changed_at.is_none_or(is_elapsed)
         }
-        _ => return false,
+        _ => true,
     };
-    is_within_limit && *member == signer.validator.name
+    is_within_limit && action.get_self_governing_member() == Some(&signer.validator.name)
 }
 
 /// S3 needs a quorum of Ready statements from validators that are not suspended.

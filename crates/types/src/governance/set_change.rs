@@ -1,13 +1,16 @@
 //! The seal that changes the validator set (B8), and the file that lists such seals.
 
+use std::error::Error;
+use std::path::Path;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use super::{Addresses, ValidatorKeys};
-use crate::encoding::decode;
+use crate::encoding::{decode, parse_json};
 use crate::limits::{MAX_VALIDATOR_COUNT, MIN_VALIDATOR_COUNT};
+use crate::text_file::{FileError, parse_text_file};
 use crate::{CertificateError, CommitCertificate, Committee, EntryKind, Genesis, VrfProof};
 
 /// The payload of an entry of kind [`EntryKind::SetChange`]: the only entry of the last block that
@@ -93,10 +96,25 @@ impl ValidatorSetHistory {
 
     /// Verifies every change, and returns the newest set.
     pub fn build_committee(&self, genesis: &Genesis) -> Result<Arc<Committee>, SetChangeError> {
+        self.extend_committee(Arc::new(Committee::new(genesis)))
+    }
+
+    /// Extends `known` by the changes in the file at `path`, if that exists.
+    pub fn load_committee(path: &Path, known: Arc<Committee>) -> Result<Arc<Committee>, FileError> {
+        if path.try_exists().is_ok_and(|exists| !exists) {
+            return Ok(known);
+        }
+        parse_text_file(path, |text| -> Result<_, Box<dyn Error + Send + Sync>> {
+            Ok(parse_json::<Self>(text)?.extend_committee(known)?)
+        })
+    }
+
+    /// Verifies the changes after `known`, and returns the newest set.
+    fn extend_committee(&self, known: Arc<Committee>) -> Result<Arc<Committee>, SetChangeError> {
         if self.version != Self::VERSION {
             return Err(SetChangeError::Version(self.version));
         }
-        let first = Arc::new(Committee::new(genesis));
-        self.changes.iter().try_fold(first, |committee, change| committee.apply_change(change))
+        let mut changes = self.changes.iter().skip(known.get_number() as usize);
+        changes.try_fold(known, |committee, change| committee.apply_change(change))
     }
 }

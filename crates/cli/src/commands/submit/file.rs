@@ -147,7 +147,7 @@ async fn submit_rows(
         row_senders.push(row_sender);
     }
     drop(outcome_sender);
-    let window_bytes = connection.get_genesis().lane_quota_bytes as usize;
+    let window_bytes = connection.get_consortium().get_genesis().lane_quota_bytes as usize;
     let distribution = tokio::spawn(distribute_rows(read_rows(file)?, row_senders, window_bytes));
 
     let (mut signals, progress_bar) = (StopSignals::install()?, create_progress_bar(row_count));

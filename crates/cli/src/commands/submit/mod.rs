@@ -88,7 +88,7 @@ pub async fn submit_record(arguments: &Arguments) -> Result<()> {
     };
     let position = certificate.entry.position;
     output
-        .write_record(&certificate, connection.get_genesis())
+        .write_record(&certificate, connection.get_consortium())
         .with_context(|| format!("request {request_id} is committed at position {position}"))
 }
 

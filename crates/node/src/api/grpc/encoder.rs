@@ -116,6 +116,7 @@ pub(in crate::api) fn encode_rejection(rejection: &Rejection) -> v1::RejectionRe
         Rejection::UnauthorizedCaller | Rejection::UnauthorizedAuthor => {
             v1::RejectionReason::Unauthorized
         }
+        Rejection::Governance(_) => v1::RejectionReason::Governance,
         Rejection::Expired => v1::RejectionReason::Expired,
         Rejection::Invalid(error) => match error {
             RequestError::Truncated

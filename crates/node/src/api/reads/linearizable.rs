@@ -1,7 +1,9 @@
 //! One validator's answer to a linearizable head query (T5).
 
+use std::sync::Arc;
+
 use kiravale_consensus::Phase;
-use kiravale_types::Header;
+use kiravale_types::{CertifiedHead, EntryKind, Header, Position, VoteKind};
 use tokio::time::{Instant, timeout};
 
 use super::budget::ReadClass;
@@ -28,6 +30,9 @@ impl Handlers {
         loop {
             let head = self.context.ledger.get_head();
             if status.read_barrier.is_covered_by(head.as_deref(), &genesis_hash) {
+                if let Some(head) = &head {
+                    self.check_set_is_current(head).await?;
+                }
                 return self.sign_reading(call, Reading::from_head(head));
             }
             if Instant::now() >= deadline {
@@ -38,5 +43,21 @@ impl Handlers {
                 self.context.core.request_fresh_head();
             }
         }
+    }
+
+    /// Fails if `head` is the seal that retires this validator's set: the next set may have committed
+    /// beyond it (B8).
+    async fn check_set_is_current(&self, head: &Arc<CertifiedHead>) -> Result<(), ReadError> {
+        let Header { height, entry_count, .. } = head.header;
+        let may_retire_set = head.votes.body.kind == VoteKind::Finalize
+            && height >= self.context.committee.get_first_height();
+        let Some(position) = entry_count.checked_sub(1).filter(|_| may_retire_set) else {
+            return Ok(());
+        };
+        let last = self.read_certificate(Position(position), head.clone(), true).await?;
+        let is_seal = last.is_none_or(|last| {
+            last.entry.height == height && last.entry.request.get_kind() == EntryKind::SetChange
+        });
+        if is_seal { Err(ReadError::NotLinearizable) } else { Ok(()) }
     }
 }

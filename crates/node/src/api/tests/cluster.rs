@@ -184,7 +184,7 @@ impl FakeValidator {
         let worker = verification.clone();
         thread::spawn(move || worker.run_primary_worker());
         let api = Api::new(ApiContext {
-            genesis: Arc::new(fixture.genesis.clone()),
+            initial_state: Arc::new(kiravale_types::ChainState::new_genesis(&fixture.committee)),
             committee: fixture.committee.clone(),
             own_index,
             key: fixture.validator_keys[own_index.as_usize()].clone(),

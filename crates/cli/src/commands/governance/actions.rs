@@ -1,0 +1,173 @@
+//! The arguments of each governance action.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, bail};
+use kiravale_types::governance::{GovernanceAction, ProvenKey, ValidatorKeys};
+use kiravale_types::text_file::parse_text_file;
+use kiravale_types::{Addresses, Digest, PublicKey, Signature, VrfPublicKey};
+
+use crate::commands::describe::read_public_key;
+use crate::commands::read_key;
+use crate::descriptor::{Descriptor, MemberDescriptor};
+
+/// What a member does alone. With `--member` of another member, it is a proposal.
+#[derive(clap::Subcommand)]
+pub enum MemberAction {
+    /// Register the key of a member system
+    RegisterClient(NewKey),
+    /// Revoke the key of a member system for good
+    RevokeClient {
+        /// The public key in hexadecimal, or the private key file
+        client_key: String,
+        #[command(flatten)]
+        owner: Owner,
+    },
+    /// Replace the member's governance key
+    ReplaceKey(NewKey),
+    /// Change the addresses of the member's validator. A second change within a day is a proposal
+    ChangeAddresses {
+        /// Where other validators reach the validator
+        #[arg(long, value_name = "HOST:PORT")]
+        peer_address: String,
+        /// Where clients reach the validator
+        #[arg(long, value_name = "HOST:PORT")]
+        api_address: String,
+        #[command(flatten)]
+        owner: Owner,
+    },
+}
+
+/// What needs the approval of a quorum of members.
+#[derive(clap::Subcommand)]
+pub enum QuorumAction {
+    /// Add a member and its validator
+    AddValidator {
+        /// The member's file from `kiravale describe member`, without clients
+        descriptor: PathBuf,
+    },
+    /// Remove a member and its validator, and revoke all of its keys
+    RemoveValidator { member: String },
+    /// Let the ledger run in optimistic mode without a member's validator
+    SuspendValidator { member: String },
+    /// End a validator's suspension
+    ReinstateValidator { member: String },
+    /// Replace a validator's key by the one that `kiravale keygen` printed
+    RotateValidatorKey {
+        member: String,
+        /// The new public key
+        #[arg(long, value_name = "HEX")]
+        public_key: PublicKey,
+        /// The new VRF key
+        #[arg(long, value_name = "HEX")]
+        vrf_key: VrfPublicKey,
+    },
+    /// Add an auditor
+    AddAuditor {
+        /// The auditor's file from `kiravale describe auditor`
+        descriptor: PathBuf,
+    },
+    /// Revoke an auditor's key for good
+    RemoveAuditor { auditor: String },
+    /// Refuse an auditor's key until it is reinstated
+    SuspendAuditor { auditor: String },
+    /// End an auditor's suspension
+    ReinstateAuditor { auditor: String },
+}
+
+#[derive(clap::Args)]
+pub struct Owner {
+    /// The member to act on, if it is not the signer's own
+    #[arg(long, value_name = "NAME")]
+    member: Option<String>,
+}
+
+#[derive(clap::Args)]
+pub struct NewKey {
+    /// The new private key file or, with --proof, the public key in hexadecimal
+    new_key: String,
+    /// What `kiravale prove-key` printed for the new key
+    #[arg(long, value_name = "HEX")]
+    proof: Option<Signature>,
+    #[command(flatten)]
+    owner: Owner,
+}
+
+impl MemberAction {
+    /// `signer` is the name of the member whose governance key signs.
+    pub fn build_action(self, ledger_id: &Digest, signer: &str) -> Result<GovernanceAction> {
+        let get_name = |owner: Owner| owner.member.unwrap_or_else(|| signer.to_owned());
+        let prove_key = |NewKey { new_key, proof, owner }| -> Result<_> {
+            let member = get_name(owner);
+            let key = match proof {
+                Some(proof) => ProvenKey { public_key: read_public_key(&new_key)?, proof },
+                None => {
+                    ProvenKey::prove_possession(&read_key(new_key.as_ref())?, ledger_id, &member)
+                }
+            };
+            Ok((member, key))
+        };
+        Ok(match self {
+            Self::RegisterClient(arguments) => {
+                let (member, key) = prove_key(arguments)?;
+                GovernanceAction::RegisterClient { member, key }
+            }
+            Self::ReplaceKey(arguments) => {
+                let (member, key) = prove_key(arguments)?;
+                GovernanceAction::ReplaceGovernanceKey { member, key }
+            }
+            Self::RevokeClient { client_key, owner } => {
+                let public_key = read_public_key(&client_key)?;
+                GovernanceAction::RevokeClient { member: get_name(owner), public_key }
+            }
+            Self::ChangeAddresses { peer_address, api_address, owner } => {
+                let addresses = Addresses { peer_address, api_address };
+                GovernanceAction::ChangeAddresses { member: get_name(owner), addresses }
+            }
+        })
+    }
+}
+
+impl QuorumAction {
+    pub fn build_action(self) -> Result<GovernanceAction> {
+        use GovernanceAction as Action;
+        Ok(match self {
+            Self::AddValidator { descriptor } => parse_text_file(&descriptor, parse_member)?,
+            Self::RemoveValidator { member } => Action::RemoveValidator { member },
+            Self::SuspendValidator { member } => Action::SuspendValidator { member },
+            Self::ReinstateValidator { member } => Action::ReinstateValidator { member },
+            Self::RotateValidatorKey { member, public_key, vrf_key } => {
+                Action::RotateValidatorKey { member, keys: ValidatorKeys { public_key, vrf_key } }
+            }
+            Self::AddAuditor { descriptor } => parse_text_file(&descriptor, parse_auditor)?,
+            Self::RemoveAuditor { auditor } => Action::RemoveAuditor { auditor },
+            Self::SuspendAuditor { auditor } => Action::SuspendAuditor { auditor },
+            Self::ReinstateAuditor { auditor } => Action::ReinstateAuditor { auditor },
+        })
+    }
+}
+
+fn parse_member(text: &str) -> Result<GovernanceAction> {
+    let Descriptor { members, auditors } = Descriptor::from_toml(text)?;
+    let (Ok([member]), []) = (<[_; 1]>::try_from(members), auditors.as_slice()) else {
+        bail!("expected the descriptor of exactly one member");
+    };
+    let MemberDescriptor { public_key, vrf_key, peer_address, api_address, .. } = member;
+    if !member.clients.is_empty() {
+        bail!("the descriptor lists clients; an added member registers them once it is active");
+    }
+    Ok(GovernanceAction::AddValidator {
+        member: member.name,
+        governance_key: member.governance_key,
+        keys: ValidatorKeys { public_key, vrf_key },
+        addresses: Addresses { peer_address, api_address },
+    })
+}
+
+fn parse_auditor(text: &str) -> Result<GovernanceAction> {
+    let Descriptor { members, auditors } = Descriptor::from_toml(text)?;
+    let ([], Ok([auditor])) = (members.as_slice(), <[_; 1]>::try_from(auditors)) else {
+        bail!("expected the descriptor of exactly one auditor");
+    };
+    Ok(GovernanceAction::AddAuditor { auditor: auditor.name, public_key: auditor.public_key })
+}

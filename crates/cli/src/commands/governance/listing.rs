@@ -1,0 +1,84 @@
+//! The text and JSON forms of the registry.
+
+use anyhow::Result;
+use kiravale_types::Committee;
+use kiravale_types::governance::{
+    GovernanceAction, MemberRecord, MemberStatus, Proposal, RegistryView, Suspension,
+};
+use serde_json::json;
+
+use crate::output::{escape_text, print_json, print_line};
+use crate::record::format_timestamp;
+
+pub fn print_registry_json(view: &RegistryView) -> Result<()> {
+    let mut value = json!(view);
+    for (index, proposal) in view.proposals.iter().enumerate() {
+        value["proposals"][index]["id"] = json!(proposal.get_id());
+    }
+    print_json(&value)
+}
+
+pub fn print_registry(view: &RegistryView, committee: &Committee) -> Result<()> {
+    let RegistryView { set_number, entry_count, approval_quorum, .. } = view;
+    let mut lines = vec![format!("Validator set {set_number}, after {entry_count} entries")];
+    for member in &view.members {
+        let index = member.index.map_or("-".to_owned(), |index| index.to_string());
+        let name = &member.validator.name;
+        lines.push(format!("{index:>3}  {}: {}", escape_text(name), describe_status(member)));
+        lines.push(format_field("public_key", member.validator.keys.public_key));
+        lines.push(format_field("governance_key", member.governance_key));
+        if let Some(known) = committee.get_validators().iter().find(|known| known.name == *name) {
+            lines.push(format_field("peer_address", &known.validator.peer_address));
+            lines.push(format_field("api_address", &known.validator.api_address));
+        }
+    }
+    for auditor in &view.auditors {
+        let status = if auditor.is_suspended { "suspended" } else { "active" };
+        lines.push(format!("Auditor {}: {status}", escape_text(&auditor.name)));
+        lines.push(format_field("public_key", auditor.public_key));
+    }
+    lines.extend(view.clients.iter().map(|key| format!("Client {key}")));
+    for proposal in &view.proposals {
+        let Proposal { proposer, approvals, expires_at, action, .. } = proposal;
+        lines.push(format!("Proposal {}", proposal.get_id()));
+        lines.extend(format_action(action));
+        lines.push(format_field("proposer", proposer));
+        let count = format!("{} of {approval_quorum}", approvals.len());
+        lines.push(format_field("approvals", format!("{count}: {}", approvals.join(", "))));
+        lines.push(format_field("expires_at", format_timestamp(*expires_at)));
+    }
+    print_line(lines.join("\n"))
+}
+
+/// Returns one line per field of `action`, its name first.
+pub fn format_action(action: &GovernanceAction) -> Vec<String> {
+    let mut fields = Vec::new();
+    collect_fields(&json!(action), &mut fields);
+    fields.sort_by_key(|(name, _)| !["action", "member", "auditor"].contains(&name.as_str()));
+    fields.iter().map(|(name, value)| format_field(name, value)).collect()
+}
+
+fn collect_fields(object: &serde_json::Value, fields: &mut Vec<(String, String)>) {
+    for (name, value) in object.as_object().into_iter().flatten() {
+        match value.as_str() {
+            Some(text) => fields.push((name.clone(), text.to_owned())),
+            None => collect_fields(value, fields),
+        }
+    }
+}
+
+fn format_field(name: &str, value: impl ToString) -> String {
+    format!("     {name:<15} {}", escape_text(&value.to_string()))
+}
+
+fn describe_status(member: &MemberRecord) -> &'static str {
+    match (member.status, member.suspension) {
+        (MemberStatus::Candidate(_), _) => "added, waiting for its validator's Match",
+        (MemberStatus::Joining, _) => "joins at the next seal",
+        (MemberStatus::Leaving | MemberStatus::Removed, _) => "leaves at the next seal",
+        (_, Some(Suspension::Suspended)) => "suspended",
+        (_, Some(Suspension::Reinstating(_))) => "reinstated, waiting for its validator's Match",
+        _ if member.next_validator.is_some() => "changes at the next seal",
+        _ => "active",
+    }
+}

@@ -1,0 +1,26 @@
+//! B8: the seal that changes the validator set.
+
+use kiravale_types::governance::SetChange;
+use kiravale_types::{ChainState, Committee, ValidatorIndex};
+
+use super::get_seed_input;
+use crate::environment::Environment;
+
+/// Returns the seal for a block on `parent`, if the governance entries up to it change the set.
+pub(crate) fn build_set_change(env: &Environment, parent: &ChainState) -> Option<SetChange> {
+    parent.registry.is_set_change_due().then(|| SetChange {
+        number: parent.registry.get_set_number() + 1,
+        validators: parent.registry.compute_next_set(),
+        seed_proof: env.prove_vrf(&get_seed_input(parent)),
+    })
+}
+
+/// Returns whether `change` has the seed of `proposer`. Building its block checks the set.
+pub(crate) fn is_seed_valid(
+    committee: &Committee,
+    parent: &ChainState,
+    change: &SetChange,
+    proposer: ValidatorIndex,
+) -> bool {
+    committee.verify_vrf(proposer, &get_seed_input(parent), &change.seed_proof)
+}

@@ -1,0 +1,86 @@
+//! The choice of one block's governance entries, and the roles that they change within it (R1).
+
+use std::sync::Arc;
+
+use ahash::AHashMap;
+use bytes::Bytes;
+use kiravale_types::governance::{EntryLocation, GovernanceError};
+use kiravale_types::{Position, PublicKey, Registry, Request, Role};
+
+use crate::SkipReason;
+use crate::key_table::KeyTable;
+
+/// The most governance entries of one signer that a block evaluates. Each may cost a signature
+/// verification on the thread that builds blocks.
+const MAX_EVALUATION_COUNT: usize = 32;
+
+/// The roles of one registry, in a table whose look-ups are batched.
+#[derive(Debug)]
+pub struct RoleCache {
+    registry: Arc<Registry>,
+    table: KeyTable<Role>,
+}
+
+/// The registry at the next position of the block under construction.
+pub struct GovernanceFilter<'a> {
+    cache: &'a RoleCache,
+    registry: Arc<Registry>,
+    /// Its `position` is that of the last evaluated entry.
+    location: EntryLocation,
+    /// A faulty validator cannot exhaust a signer's limit with copies of one refused entry.
+    refused: AHashMap<Bytes, GovernanceError>,
+    evaluation_counts: AHashMap<PublicKey, usize>,
+}
+
+impl RoleCache {
+    pub fn new(registry: &Arc<Registry>) -> Self {
+        Self { table: KeyTable::new(registry.iter_roles()), registry: registry.clone() }
+    }
+
+    /// Rebuilds the table unless it has the roles of `registry`.
+    pub fn refresh_roles(&mut self, registry: &Arc<Registry>) {
+        if !self.registry.shares_roles(registry) {
+            *self = Self::new(registry);
+        }
+    }
+
+    /// Returns, for each of `keys`, the argument of [`GovernanceFilter::get_role`].
+    pub fn find_numbers<'a>(
+        &self,
+        keys: impl Iterator<Item = &'a PublicKey> + Clone,
+    ) -> Vec<Option<u32>> {
+        self.table.find_numbers(keys)
+    }
+}
+
+impl<'a> GovernanceFilter<'a> {
+    pub fn new(cache: &'a RoleCache, registry: Arc<Registry>, location: EntryLocation) -> Self {
+        let (refused, evaluation_counts) = Default::default();
+        Self { cache, registry, location, refused, evaluation_counts }
+    }
+
+    pub fn get_role(&self, key: &PublicKey, cached_number: Option<u32>) -> Option<Role> {
+        if self.registry.shares_roles(&self.cache.registry) {
+            cached_number.map(|number| *self.cache.table.get_value(number))
+        } else {
+            self.registry.get_role(key)
+        }
+    }
+
+    /// Applies `entry`, a governance entry that no other rule of R1 skips, at `position`.
+    pub fn admit_entry(&mut self, entry: &Request, position: Position) -> Result<(), SkipReason> {
+        if let Some(&error) = self.refused.get(entry.as_bytes()) {
+            return Err(SkipReason::Governance(error));
+        }
+        let count = self.evaluation_counts.entry(entry.get_client()).or_default();
+        if *count == MAX_EVALUATION_COUNT {
+            return Err(SkipReason::GovernanceLimit);
+        }
+        *count += 1;
+        self.location.position = position;
+        Arc::make_mut(&mut self.registry).apply_entry(entry, &self.location).map_err(|error| {
+            self.refused.insert(entry.as_bytes().clone(), error);
+            SkipReason::Governance(error)
+        })
+    }
+}

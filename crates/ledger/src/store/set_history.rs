@@ -1,0 +1,84 @@
+//! The certificates of the validator-set changes (B8). They are never pruned, and each is durable
+//! before a block of the set that it starts.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use kiravale_types::encoding::format_json;
+use kiravale_types::{CertificateError, Committee, Position, ValidatorSetHistory};
+
+use super::certificates::read_newest_heads;
+use super::layout;
+use crate::{Disk, FileSystem, Ledger};
+
+/// A ledger has blocks of a validator set that its history file lacks. Opening it would discard
+/// them as uncertified.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the ledger has blocks of a later validator set than set {0}; copy {file} from another validator",
+    file = ValidatorSetHistory::FILE_NAME
+)]
+pub struct MissingSetChange(u64);
+
+/// Returns the newest set that `known` and the history file in the ledger `directory` define.
+pub fn load_committee(directory: &Path, known: Arc<Committee>) -> Arc<Committee> {
+    let path = directory.join(ValidatorSetHistory::FILE_NAME);
+    ValidatorSetHistory::load_committee(&path, known.clone()).unwrap_or_else(|error| {
+        tracing::warn!(?error, "ignoring a damaged validator-set history");
+        known
+    })
+}
+
+/// Durably adds the changes that led to `committee` to the history file in the ledger `directory`.
+pub fn store_committee(disk: &Disk, directory: &Path, committee: Arc<Committee>) -> io::Result<()> {
+    let text =
+        format_json(&ValidatorSetHistory::from_committee(&load_committee(directory, committee)));
+    disk.create_directory(directory)?;
+    disk.replace_file(&directory.join(ValidatorSetHistory::FILE_NAME), text.as_bytes())
+}
+
+/// Like [`load_committee`], but fails with [`MissingSetChange`] if that is not enough to verify the
+/// stored head.
+pub(super) fn load_complete_committee(
+    directory: &Path,
+    known: Arc<Committee>,
+) -> io::Result<Arc<Committee>> {
+    // It fails for another ledger, whose heads name unknown sets too.
+    layout::read_segment_bytes(directory, &known)?;
+    let committee = load_committee(directory, known);
+    for head in read_newest_heads(directory, &committee)? {
+        if let Err(CertificateError::ValidatorSet(_)) = head.verify(&committee) {
+            return Err(io::Error::other(MissingSetChange(committee.get_number())));
+        }
+    }
+    Ok(committee)
+}
+
+impl Ledger {
+    /// Returns the newest validator set that was known when the ledger was opened. The ledger may
+    /// end before that set's first block, or at the seal that retires it.
+    pub fn get_committee(&self) -> &Arc<Committee> {
+        &self.shared.committee
+    }
+
+    /// Returns the next set, if the head is the seal that retires [`Ledger::get_committee`].
+    pub fn find_next_set(&self) -> io::Result<Option<Arc<Committee>>> {
+        if !self.builder.get_chain_state().is_set_retired {
+            return Ok(None);
+        }
+        let head = self.get_head().expect("a seal has a certificate");
+        let position = Position(head.header.entry_count - 1);
+        let certificate = self.get_reader().read_certificate(position, &head)?;
+        let certificate = certificate.expect("a head covers its last entry");
+        self.get_committee().apply_change(&certificate).map(Some).map_err(io::Error::other)
+    }
+
+    /// If the head is the seal that retires [`Ledger::get_committee`], adds its certificate to the
+    /// history file and returns the next set. The ledger then accepts no block until it is reopened.
+    pub(super) fn store_set_change(&self) -> io::Result<Option<Arc<Committee>>> {
+        let Some(next_set) = self.find_next_set()? else { return Ok(None) };
+        store_committee(&self.shared.options.disk, &self.shared.directory, next_set.clone())?;
+        Ok(Some(next_set))
+    }
+}

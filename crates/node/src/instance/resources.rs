@@ -1,0 +1,93 @@
+//! The files and sockets that an instance opens at its start.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use kiravale_client::Consortium;
+use kiravale_consensus::{LogError, Record};
+use kiravale_ledger::{Disk, Ledger, LedgerOptions, MissingSetChange, VoteLog, store_committee};
+use kiravale_network::socket::bind_listener;
+use kiravale_types::{Committee, SecretKey};
+use tokio::net::TcpListener;
+use tokio::runtime::Runtime;
+
+use super::Environment;
+use crate::DataDirectory;
+use crate::driver::log_thread::recover_log;
+use crate::membership::{create_client, poll_peers};
+
+/// Opens the ledger. If its validator-set history is damaged, the peers supply the changes.
+pub(super) fn open_ledger(
+    Environment { directory, disk, .. }: &Environment,
+    runtime: &Runtime,
+) -> Result<Ledger> {
+    let path = directory.path.join(DataDirectory::LEDGER_DIRECTORY);
+    let committee = directory.load_committee();
+    let open = |committee: Arc<Committee>| {
+        let options = LedgerOptions { disk: disk.clone(), ..LedgerOptions::default() };
+        Ledger::open(&path, &directory.genesis, committee, options)
+    };
+    let result = match open(committee.clone()) {
+        Err(error) if has_cause::<MissingSetChange>(&error) => {
+            let consortium =
+                Consortium::from_committee(directory.genesis.clone(), committee.clone());
+            let client = create_client(consortium.clone(), &directory.load_key(&committee)?)?;
+            runtime.block_on(poll_peers(&client, committee.iter_validators()));
+            store_committee(disk, &path, consortium.get_committee())?;
+            open(consortium.get_committee())
+        }
+        result => result,
+    };
+    result.with_context(|| format!("cannot open the ledger in {}", path.display()))
+}
+
+/// Returns the log with its records, or `None` if it belongs to a later set than `committee`. That
+/// log stays as it is while the ledger catches up.
+pub(super) fn open_vote_log(
+    disk: &Disk,
+    directory: &DataDirectory,
+    committee: &Committee,
+) -> Result<Option<(VoteLog, Option<Vec<Record>>)>> {
+    let path = directory.path.join(DataDirectory::VOTE_LOG_DIRECTORY);
+    match recover_log(disk.clone(), &path, committee) {
+        Err(error) if has_cause::<LogError>(&error) => Ok(None),
+        result => result
+            .map(Some)
+            .with_context(|| format!("cannot open the vote log in {}", path.display())),
+    }
+}
+
+/// Binds the peer listener, unless `is_follower`, and the API listener, if an address is known.
+///
+/// A retired validator keeps its last API address, because its peers may need the seal from it.
+pub(super) async fn bind_listeners(
+    directory: &DataDirectory,
+    committee: &Committee,
+    key: &SecretKey,
+    is_follower: bool,
+) -> Result<(Option<TcpListener>, Option<TcpListener>)> {
+    let bind = async |configured: Option<SocketAddr>, registered: Option<&String>| {
+        let address = configured.map(|address| address.to_string()).or(registered.cloned());
+        let Some(address) = address else { return Ok(None) };
+        let listener = bind_listener(&address).await;
+        listener.map(Some).with_context(|| format!("cannot listen on {address:?}"))
+    };
+    let validators = committee.iter_sets().flat_map(Committee::get_validators);
+    let mut descriptors = validators.map(|member| &member.validator);
+    let descriptor = descriptors.find(|descriptor| descriptor.public_key == key.get_public_key());
+    let config = &directory.config;
+    let peer_listener = match is_follower {
+        true => None,
+        false => bind(config.peer_listen_address, descriptor.map(|it| &it.peer_address)).await?,
+    };
+    Ok((
+        peer_listener,
+        bind(config.api_listen_address, descriptor.map(|it| &it.api_address)).await?,
+    ))
+}
+
+fn has_cause<E: std::error::Error + 'static>(error: &io::Error) -> bool {
+    error.get_ref().is_some_and(|cause| cause.is::<E>())
+}

@@ -1,0 +1,50 @@
+//! The registry as a validator reports it.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::Serialize;
+
+use super::{AuditorRecord, MemberRecord, MemberStatus, Proposal};
+use crate::{ChainState, PublicKey, Role, Timestamp};
+
+/// One validator's report of its registry. No header covers it, so it is not proven.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct RegistryView {
+    /// The number of entries that it reflects.
+    pub entry_count: u64,
+    /// The number of the current validator set.
+    pub set_number: u64,
+    /// The number of approvals that a proposal needs.
+    pub approval_quorum: u16,
+    /// The members that have not been removed.
+    pub members: Vec<MemberRecord>,
+    /// The auditors.
+    pub auditors: Vec<AuditorRecord>,
+    /// The open proposals.
+    pub proposals: Vec<Proposal>,
+    /// The client keys of the member that the caller named.
+    pub clients: Vec<PublicKey>,
+}
+
+impl RegistryView {
+    /// Describes the registry of `state` at time `now`, with the clients of the member `clients_of`.
+    pub fn new(state: &ChainState, now: Timestamp, clients_of: Option<&str>) -> Self {
+        let registry = &state.registry;
+        let members = registry.get_members().iter();
+        let members: Vec<_> =
+            members.filter(|member| member.status != MemberStatus::Removed).cloned().collect();
+        let owner = members.iter().find(|member| Some(&*member.validator.name) == clients_of);
+        let clients = owner.and_then(|owner| owner.index).into_iter().flat_map(|member| {
+            let roles = registry.iter_roles();
+            roles.filter_map(move |(key, role)| (role == Role::Client { member }).then_some(key))
+        });
+        Self {
+            entry_count: state.header.entry_count,
+            set_number: registry.get_set_number(),
+            approval_quorum: registry.get_approval_quorum() as u16,
+            clients: clients.collect(),
+            members,
+            auditors: registry.get_auditors().to_vec(),
+            proposals: registry.iter_proposals(now).cloned().collect(),
+        }
+    }
+}
