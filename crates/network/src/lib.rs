@@ -3,10 +3,13 @@
 //! - [`tls`]: TLS 1.3 with Ed25519 keys pinned by the genesis file.
 //! - [`socket`]: the TCP options of every connection, to peers and to clients.
 //! - `Transport` (feature `validator`, on by default): framed links between validators.
+//! - `session` (the same feature): the protocol that carries a link over datagrams with parity.
 //! - `emulation` (feature `fault-injection`): delay, loss, partitions and bandwidth limits.
 
 #[cfg(feature = "fault-injection")]
 pub mod emulation;
+#[cfg(feature = "validator")]
+pub mod session;
 pub mod socket;
 pub mod tls;
 #[cfg(feature = "validator")]

@@ -85,13 +85,13 @@ async fn listener_refuses_a_wrong_key_ledger_version_or_channel() {
         (key, encode_hello([1, 1], ledger_id, 3)),
     ];
     for (key, hello) in cases {
-        let input = [hello, encode_frame(b"refused")].concat();
+        let input = [hello, encode_chunks(&[b"refused"])].concat();
         if let Ok(stream) = cluster.dial_second(key, &input).await {
             assert_eq!(read_until_closed(stream).await, b"");
         }
         assert!(second.connections.try_recv().is_err() && !second.has_frames());
     }
-    let input = [encode_hello([1, 9], ledger_id, 1), encode_frame(b"accepted")].concat();
+    let input = [encode_hello([1, 9], ledger_id, 1), encode_chunks(&[b"accepted"])].concat();
     let _stream = cluster.dial_second(key, &input).await.unwrap();
     assert_eq!(second.receive_frames(FIRST, Channel::Lane).await, ["accepted"]);
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use common::*;
+use kiravale_network::session::{Feedback, Record};
 use kiravale_network::{Channel, SendError};
 use kiravale_types::ValidatorIndex;
 use tokio::io::AsyncWriteExt;
@@ -13,6 +14,71 @@ use tokio::io::AsyncWriteExt;
 /// Returns a frame of `index` followed by `padding_bytes` bytes.
 fn build_frame(index: usize, padding_bytes: usize) -> Bytes {
     [&index.to_le_bytes()[..], &vec![index as u8; padding_bytes]].concat().into()
+}
+
+fn encode_keepalive() -> Vec<u8> {
+    let feedback = Feedback { consumed_count: 0, loss: 0 };
+    encode_frame(&Record::Status { feedback, probe_attempt: 0 }.encode())
+}
+
+async fn wait_for_datagrams(nodes: &[&Node], channel: Channel) {
+    let has_datagrams = |node: &&Node| !node.transport.get_datagram_peers(channel).is_empty();
+    wait_until(|| nodes.iter().all(has_datagrams)).await;
+}
+
+/// Sends frames of many sizes from `FIRST` to `SECOND` on the lane channel, and checks them.
+async fn transfer_frames(first: &Node, second: &mut Node) {
+    let expected: Vec<_> = (0..300).map(|index| build_frame(index, index * index)).collect();
+    for frame in &expected {
+        first.transport.send(SECOND, Channel::Lane, frame.clone());
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
+    let mut frames = Vec::new();
+    while frames.len() < expected.len() {
+        frames.extend(second.receive_frames(FIRST, Channel::Lane).await);
+    }
+    assert!(frames == expected);
+}
+
+#[tokio::test]
+async fn both_directions_change_to_datagrams_and_ignore_foreign_ones() {
+    let cluster = Cluster::new(2);
+    let [first, mut second] = cluster.start_nodes().await;
+    wait_for_datagrams(&[&first, &second], Channel::Control).await;
+    wait_for_datagrams(&[&first, &second], Channel::Lane).await;
+    let socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    for length in [0, 7, 8, 32, 1335, 60_000] {
+        socket.send_to(&vec![1; length], cluster.get_address(SECOND)).unwrap();
+    }
+    transfer_frames(&first, &mut second).await;
+    assert!(second.connections.try_recv().is_err());
+}
+
+#[tokio::test]
+async fn links_use_tcp_until_the_udp_port_is_free() {
+    let cluster = Cluster::new(2);
+    let socket = std::net::UdpSocket::bind(cluster.get_address(SECOND)).unwrap();
+    let [first, mut second] = cluster.start_nodes().await;
+    transfer_frames(&first, &mut second).await;
+    assert!(first.transport.get_datagram_peers(Channel::Lane).is_empty());
+    drop(socket);
+    wait_for_datagrams(&[&first, &second], Channel::Lane).await;
+}
+
+#[cfg(feature = "fault-injection")]
+#[tokio::test]
+async fn frames_survive_loss_and_a_bandwidth_limit() {
+    use kiravale_network::emulation::{LinkConditions, NetworkConditions};
+
+    let [first, mut second] = Cluster::new(2).start_nodes().await;
+    for (loss_percent, bandwidth_mbit_s) in [(2.0, None), (0.0, Some(50.0))] {
+        wait_for_datagrams(&[&first], Channel::Lane).await;
+        let link = LinkConditions { delay_ms: 5.0, loss_percent, ..Default::default() };
+        let conditions = NetworkConditions { links: [(SECOND, link)].into(), bandwidth_mbit_s };
+        first.transport.get_emulator().set_conditions(&conditions);
+        transfer_frames(&first, &mut second).await;
+    }
+    assert!(second.connections.try_recv().is_err());
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -75,8 +141,8 @@ async fn oversized_incoming_frame_closes_the_connection() {
     let cluster = Cluster::new(2);
     let mut second = cluster.start_node(SECOND);
     let mut stream = cluster.open_control_channel().await;
-    let oversized = encode_frame(&vec![0; Channel::Control.get_max_frame_bytes() + 1]);
-    let input = [encode_frame(b"before"), oversized, encode_frame(b"after")].concat();
+    let oversized = vec![0; Channel::Control.get_max_frame_bytes() + 1];
+    let input = encode_chunks(&[b"before", &oversized, b"after"]);
     let _ = stream.write_all(&input).await;
     read_until_closed(stream).await;
     assert_eq!(second.receive_frames(FIRST, Channel::Control).await, ["before"]);
@@ -116,8 +182,8 @@ async fn newer_connection_replaces_the_older() {
     second.wait_for_connections(1).await;
     second.transport.send(FIRST, Channel::Control, "reply".into());
     // The older connection has received less than three keepalives, so it did not time out.
-    assert!(read_until_closed(older).await.len() < 12);
-    newer.write_all(&encode_frame(b"request")).await.unwrap();
+    assert!(read_until_closed(older).await.len() < 3 * encode_keepalive().len());
+    newer.write_all(&encode_chunks(&[b"request"])).await.unwrap();
     assert_eq!(second.receive_frames(FIRST, Channel::Control).await, ["request"]);
 }
 
@@ -127,7 +193,7 @@ async fn silent_peer_is_disconnected_and_idle_peer_is_not() {
     let cluster = Cluster::new(2);
     let second = cluster.start_node(SECOND);
     let keepalives = read_until_closed(cluster.open_control_channel().await).await;
-    assert!(keepalives.starts_with(&u32::MAX.to_le_bytes()));
+    assert!(keepalives.starts_with(&encode_keepalive()));
     assert!(second.transport.get_connected_peers(Channel::Control).is_empty());
     tokio::time::sleep(Duration::from_millis(500)).await;
     for node in &mut idle_nodes {

@@ -5,6 +5,7 @@ mod consensus;
 mod formats;
 mod ledger;
 mod record_file;
+mod session;
 mod validator;
 mod vote_log;
 
@@ -26,6 +27,7 @@ pub fn create_target(name: &str) -> Option<Box<dyn Target>> {
         "vote_log_records" => Box::new(vote_log::LogRecordTarget::new()),
         "ledger_files" => Box::new(ledger::LedgerFileTarget::new()),
         "range_import" => Box::new(ledger::RangeTarget),
+        "peer_session" => Box::new(session::SessionTarget),
         "peer_stream" => Box::new(validator::PeerStreamTarget::new()),
         "peer_frame" => Box::new(validator::PeerFrameTarget::new()),
         "api_call" => Box::new(validator::ApiTarget::new()),

@@ -12,6 +12,7 @@ use hyper_util::rt::{TokioExecutor, TokioIo};
 use kiravale_client::{Client, ClientConfig, Consortium, Record};
 use kiravale_harness::cluster::PortReservation;
 use kiravale_network::Channel;
+use kiravale_network::session::{self, MAX_CHUNK_BYTES};
 use kiravale_network::tls::{self, Identity};
 use kiravale_node::{Node, NodeConfig, init_data_directory};
 use kiravale_proto::{AUTHORIZATION_HEADER, AccessClaims, v1};
@@ -41,8 +42,8 @@ pub struct PeerStreamTarget(Cluster);
 
 /// The input is a channel code and one frame.
 pub struct PeerFrameTarget {
-    /// By channel code.
-    connections: Vec<WriteHalf<TlsStream<TcpStream>>>,
+    /// By channel code, the connection and the number of its next chunk.
+    connections: Vec<(WriteHalf<TlsStream<TcpStream>>, u64)>,
     cluster: Cluster,
 }
 
@@ -72,7 +73,9 @@ impl Target for PeerStreamTarget {
     fn build_seeds(&self) -> Vec<Vec<u8>> {
         let keepalive = u32::MAX.to_le_bytes().to_vec();
         let frames = [keepalive, encode(&encode(&samples::build_messages(1)[0]))].concat();
-        Channel::ALL.map(|channel| [encode_hello(channel), frames.clone()].concat()).into()
+        let build_seed =
+            |channel| [encode_hello(channel), encode_stream(channel, &mut 0, &frames)].concat();
+        Channel::ALL.map(build_seed).into()
     }
 
     fn process_input(&mut self, input: &[u8]) -> bool {
@@ -90,7 +93,7 @@ impl Target for PeerStreamTarget {
 impl PeerFrameTarget {
     pub fn new() -> Self {
         let cluster = Cluster::start();
-        let connections = Channel::ALL.map(|channel| cluster.open_channel(channel)).into();
+        let connections = Channel::ALL.map(|channel| (cluster.open_channel(channel), 0)).into();
         Self { connections, cluster }
     }
 }
@@ -118,14 +121,15 @@ impl Target for PeerFrameTarget {
     fn process_input(&mut self, input: &[u8]) -> bool {
         let Some((&code, frame)) = input.split_first() else { return false };
         let index = usize::from(code) % Channel::ALL.len();
-        let connection = &mut self.connections[index];
+        let (connection, sequence) = &mut self.connections[index];
+        let bytes = encode_stream(Channel::ALL[index], sequence, &encode(frame));
         let result = self.cluster.run_with_timeout(async {
-            connection.write_all(&encode(frame)).await?;
+            connection.write_all(&bytes).await?;
             connection.flush().await
         });
         // The validator closes a connection that stays silent.
         if result.is_err() {
-            *connection = self.cluster.open_channel(Channel::ALL[index]);
+            self.connections[index] = (self.cluster.open_channel(Channel::ALL[index]), 0);
         }
         true
     }
@@ -286,6 +290,19 @@ impl Drop for Cluster {
 async fn connect_tls(connector: TlsConnector, address: &str) -> TlsStream<TcpStream> {
     let stream = kiravale_network::socket::connect_stream(address).await.unwrap();
     connector.connect(tls::get_server_name(), stream).await.unwrap()
+}
+
+/// Wraps `frames` in chunks from `next_sequence`, if `channel` has a session.
+fn encode_stream(channel: Channel, next_sequence: &mut u64, frames: &[u8]) -> Vec<u8> {
+    if channel == Channel::Bulk {
+        return frames.to_vec();
+    }
+    let encode_chunk = |bytes| {
+        let (sequence, bytes) = (*next_sequence, Bytes::copy_from_slice(bytes));
+        *next_sequence += 1;
+        encode(&session::Record::Chunk { sequence, bytes }.encode())
+    };
+    frames.chunks(MAX_CHUNK_BYTES).flat_map(encode_chunk).collect()
 }
 
 fn encode_hello(channel: Channel) -> Vec<u8> {

@@ -17,10 +17,10 @@ const LIMITED_CHUNK_BYTES: usize = 16 << 10;
 const UNLIMITED_CHUNK_BYTES: usize = 256 << 10;
 /// A stream may queue this far ahead at a bandwidth limit. It exceeds the timer error, so that one
 /// stream can saturate the limit, and is short, so that a bulk stream delays the others little.
-const MAX_BACKLOG: Duration = Duration::from_millis(4);
+pub(super) const MAX_BACKLOG: Duration = Duration::from_millis(4);
 /// Tokio's timers fire 0 to 2 ms late. Running the model this far ahead reduces that error, and
 /// keeps the mean delay above the configured one.
-const TIMER_LEAD: Duration = Duration::from_micros(500);
+pub(super) const TIMER_LEAD: Duration = Duration::from_micros(500);
 
 pub(super) struct DelayLine {
     link: EmulatedLink,

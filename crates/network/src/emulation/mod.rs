@@ -4,6 +4,7 @@
 //! belongs to its sender; its bandwidth limit applies to both directions. A client wraps its socket
 //! in an [`EmulatedStream`], which applies conditions to both directions.
 
+mod datagram_queue;
 mod delay_line;
 mod stream;
 mod tcp_model;
@@ -18,6 +19,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+pub(crate) use datagram_queue::DatagramQueue;
 pub use stream::EmulatedStream;
 pub use tcp_model::TcpModel;
 
@@ -32,7 +34,7 @@ pub struct LinkConditions {
     pub delay_ms: f64,
     /// Upper bound of a uniform addition to the one-way delay.
     pub jitter_ms: f64,
-    /// Probability that a packet of up to 1,448 bytes is lost.
+    /// Probability that a datagram, or a TCP packet of up to 1,448 bytes, is lost.
     pub loss_percent: f64,
     /// Nothing arrives. Data is retransmitted after the partition, if the connection survives.
     pub is_blocked: bool,
@@ -168,6 +170,20 @@ impl NetworkEmulator {
 
     /// Applies the link to `peer` to what `stream` sends from now on.
     pub(crate) fn assign_peer<S>(&self, stream: &EmulatedStream<S>, peer: ValidatorIndex) {
-        stream.set_outbound_link(self.peer_links[peer.as_usize()].clone());
+        stream.set_outbound_link(self.get_peer_link(peer).clone());
+    }
+
+    pub(crate) fn get_peer_link(&self, peer: ValidatorIndex) -> &EmulatedLink {
+        &self.peer_links[peer.as_usize()]
+    }
+
+    /// Waits until `byte_count` received bytes have passed the bandwidth limit. Meanwhile the
+    /// socket's buffer is the queue, and drops what it cannot hold.
+    pub(crate) async fn wait_for_downlink(&self, byte_count: usize) {
+        let now = Instant::now();
+        let end_time = self.downlink.bandwidth.reserve_transmission(now, byte_count);
+        if end_time > now + delay_line::MAX_BACKLOG {
+            tokio::time::sleep_until(end_time - delay_line::MAX_BACKLOG).await;
+        }
     }
 }

@@ -67,6 +67,10 @@ impl<S> EmulatedStream<S> {
         }
     }
 
+    pub(crate) fn read_inner<T>(&self, read: impl FnOnce(&S) -> T) -> T {
+        read(&self.shared.lock().inner)
+    }
+
     pub(super) fn set_outbound_link(&self, link: EmulatedLink) {
         self.shared.lock().outbound.set_link(link);
     }

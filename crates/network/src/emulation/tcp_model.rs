@@ -57,11 +57,11 @@ enum SegmentState {
 }
 
 /// [`LinkConditions`] with every value in its valid range.
-struct Path {
-    delay: Duration,
-    jitter: Duration,
-    loss_probability: f64,
-    is_blocked: bool,
+pub(super) struct Path {
+    pub delay: Duration,
+    pub jitter: Duration,
+    pub loss_probability: f64,
+    pub is_blocked: bool,
 }
 
 impl TcpModel {
@@ -181,7 +181,7 @@ impl TcpModel {
 }
 
 impl Path {
-    fn new(conditions: &LinkConditions) -> Self {
+    pub fn new(conditions: &LinkConditions) -> Self {
         // Unlike `clamp`, this maps NaN to zero.
         let limit_value = |value: f64, max: f64| if value > 0.0 { value.min(max) } else { 0.0 };
         let convert_ms = |ms| Duration::from_secs_f64(limit_value(ms, MAX_DELAY_MS) / 1e3);

@@ -3,21 +3,22 @@
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::io;
-use std::pin::{Pin, pin};
+use std::pin::pin;
 use std::sync::Arc;
-use std::task::{Context, Poll};
 use std::time::Duration;
 
-use bytes::Bytes;
 use kiravale_types::ValidatorIndex;
-use tokio::io::{AsyncRead, AsyncWriteExt, BufWriter, ReadBuf, ReadHalf, WriteHalf};
+use tokio::io::{AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_rustls::TlsConnector;
 
-use super::framing::{FrameDecoder, KEEPALIVE_LENGTH};
+use super::framing::{
+    FrameReader, KEEPALIVE_LENGTH, READ_BUDGET_BYTES, create_writer, write_frame,
+};
 use super::handshake::{PeerStream, dial_peer};
 use super::send_queue::{OpenQueue, WriterStep};
+use super::session_link::SessionSetup;
 use super::{Channel, FrameHandler, Transport};
 use crate::tls::Identity;
 
@@ -30,12 +31,6 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 /// A connection fails after this many consecutive keepalive intervals with no input. Counting
 /// timer expirations, and not elapsed time, keeps a pause of this process from counting in full.
 const MAX_SILENT_INTERVAL_COUNT: u32 = 4;
-/// The plaintext of the largest TLS record.
-const RECORD_BYTES: usize = 16 << 10;
-/// What rustls encrypts before it writes to the socket.
-const WRITE_BUFFER_BYTES: usize = 64 << 10;
-/// After this much input the task yields, so that a flooding peer cannot monopolize a worker.
-const READ_BUDGET_BYTES: usize = 64 << 10;
 
 /// One channel to one peer.
 pub(super) struct Link<H> {
@@ -45,12 +40,12 @@ pub(super) struct Link<H> {
     pub(super) channel: Channel,
 }
 
-/// Requests the keepalives of all links together, so that an idle validator wakes once for them.
+/// Requests the keepalives of all bulk links together, so that an idle validator wakes once for them.
 pub(super) async fn run_keepalive_timer(transport: Transport) {
     loop {
         sleep(KEEPALIVE_INTERVAL).await;
-        for queue in transport.0.queues.iter().flatten() {
-            queue.handle_keepalive_tick();
+        for queues in &transport.0.queues {
+            queues[Channel::Bulk as usize].handle_keepalive_tick();
         }
     }
 }
@@ -108,16 +103,21 @@ impl<H: FrameHandler> Link<H> {
 
     async fn serve_connection(&self, stream: PeerStream) {
         let Self { peer, channel, .. } = *self;
+        let session_setup = (channel != Channel::Bulk).then(|| SessionSetup::new(&stream));
         // `reader` outlives `queue`, so the link counts as disconnected before the socket closes.
         let (mut reader, writer) = tokio::io::split(stream);
         let queue = self.transport.get_queue(peer, channel).open();
         tracing::debug!(%peer, ?channel, "link connected");
         self.handler.handle_connected(peer, channel);
-        // The writer goes first: the reader may use up the task's cooperative budget.
-        let Err(error) = tokio::select! {
-            biased;
-            result = self.write_frames(writer, &queue) => result,
-            result = self.read_frames(&mut reader) => result,
+        let Err(error) = match session_setup {
+            Some(Ok(setup)) => self.run_session(setup, &mut reader, writer, &queue).await,
+            Some(Err(error)) => Err(error),
+            // The writer goes first: the reader may use up the task's cooperative budget.
+            None => tokio::select! {
+                biased;
+                result = self.write_frames(writer, &queue) => result,
+                result = self.read_frames(&mut reader) => result,
+            },
         };
         if error.kind() == io::ErrorKind::InvalidData {
             tracing::warn!(%peer, ?channel, %error, "peer violated the link protocol");
@@ -131,14 +131,13 @@ impl<H: FrameHandler> Link<H> {
         writer: WriteHalf<PeerStream>,
         queue: &OpenQueue<'_>,
     ) -> io::Result<Infallible> {
-        let mut writer = BufWriter::with_capacity(WRITE_BUFFER_BYTES, writer);
+        let mut writer = create_writer(writer);
         let mut frames = Vec::new();
         loop {
             match queue.wait_for_step(&mut frames).await {
                 WriterStep::WriteFrames => {
                     for frame in frames.drain(..) {
-                        writer.write_u32_le(frame.len() as u32).await?;
-                        writer.write_all(&frame).await?;
+                        write_frame(&mut writer, &frame).await?;
                     }
                 }
                 WriterStep::WriteKeepalive => writer.write_u32_le(KEEPALIVE_LENGTH).await?,
@@ -151,8 +150,7 @@ impl<H: FrameHandler> Link<H> {
     }
 
     async fn read_frames(&self, stream: &mut ReadHalf<PeerStream>) -> io::Result<Infallible> {
-        let decoder = FrameDecoder::new(self.channel.get_max_frame_bytes());
-        let mut reader = FrameReader { stream, decoder, buffer: vec![0; RECORD_BYTES] };
+        let mut reader = FrameReader::new(stream, self.channel.get_max_frame_bytes());
         // The timer is periodic, because resetting it on every read would take the runtime's lock.
         let mut timer = pin!(sleep(KEEPALIVE_INTERVAL));
         let mut silent_interval_count = 0;
@@ -178,34 +176,5 @@ impl<H: FrameHandler> Link<H> {
                 }
             }
         }
-    }
-}
-
-struct FrameReader<'a> {
-    stream: &'a mut ReadHalf<PeerStream>,
-    decoder: FrameDecoder,
-    buffer: Vec<u8>,
-}
-
-impl FrameReader<'_> {
-    /// Decodes the available input, up to [`READ_BUDGET_BYTES`], and returns its size.
-    fn poll_frames(
-        &mut self,
-        context: &mut Context<'_>,
-        frames: &mut Vec<Bytes>,
-    ) -> Poll<io::Result<usize>> {
-        let mut read_bytes = 0;
-        while read_bytes < READ_BUDGET_BYTES {
-            let mut buffer = ReadBuf::new(&mut self.buffer);
-            if Pin::new(&mut self.stream).poll_read(context, &mut buffer)?.is_pending() {
-                break;
-            }
-            if buffer.filled().is_empty() {
-                return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into()));
-            }
-            read_bytes += buffer.filled().len();
-            self.decoder.decode_frames(buffer.filled(), frames)?;
-        }
-        if read_bytes == 0 { Poll::Pending } else { Poll::Ready(Ok(read_bytes)) }
     }
 }

@@ -1,12 +1,23 @@
 //! Frames on the wire: a little-endian `u32` length, then that many bytes.
 
 use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll};
 
 use bytes::Bytes;
+use tokio::io::{AsyncRead, AsyncWriteExt, BufWriter, ReadBuf, ReadHalf, WriteHalf};
+
+use super::handshake::PeerStream;
 
 /// A length with no frame after it. It shows that the connection is alive.
 pub(super) const KEEPALIVE_LENGTH: u32 = u32::MAX;
 const HEADER_BYTES: usize = size_of::<u32>();
+/// The plaintext of the largest TLS record.
+const RECORD_BYTES: usize = 16 << 10;
+/// What rustls encrypts before it writes to the socket.
+const WRITE_BUFFER_BYTES: usize = 64 << 10;
+/// After this much input the task yields, so that a flooding peer cannot monopolize a worker.
+pub(super) const READ_BUDGET_BYTES: usize = 64 << 10;
 
 /// Splits a byte stream into frames. Each frame is copied to an allocation of its own, because a
 /// slice of the read buffer would keep the whole buffer alive for as long as the frame is retained.
@@ -55,6 +66,52 @@ impl FrameDecoder {
             self.body = Some((length, Vec::with_capacity(length)));
         }
     }
+}
+
+/// Reads frames from a connection.
+pub(super) struct FrameReader<'a> {
+    stream: &'a mut ReadHalf<PeerStream>,
+    decoder: FrameDecoder,
+    buffer: Vec<u8>,
+}
+
+impl<'a> FrameReader<'a> {
+    pub(super) fn new(stream: &'a mut ReadHalf<PeerStream>, max_frame_bytes: usize) -> Self {
+        Self { stream, decoder: FrameDecoder::new(max_frame_bytes), buffer: vec![0; RECORD_BYTES] }
+    }
+
+    /// Decodes the available input, up to [`READ_BUDGET_BYTES`], and returns its size.
+    pub(super) fn poll_frames(
+        &mut self,
+        context: &mut Context<'_>,
+        frames: &mut Vec<Bytes>,
+    ) -> Poll<io::Result<usize>> {
+        let mut read_bytes = 0;
+        while read_bytes < READ_BUDGET_BYTES {
+            let mut buffer = ReadBuf::new(&mut self.buffer);
+            if Pin::new(&mut self.stream).poll_read(context, &mut buffer)?.is_pending() {
+                break;
+            }
+            if buffer.filled().is_empty() {
+                return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into()));
+            }
+            read_bytes += buffer.filled().len();
+            self.decoder.decode_frames(buffer.filled(), frames)?;
+        }
+        if read_bytes == 0 { Poll::Pending } else { Poll::Ready(Ok(read_bytes)) }
+    }
+}
+
+pub(super) fn create_writer(stream: WriteHalf<PeerStream>) -> BufWriter<WriteHalf<PeerStream>> {
+    BufWriter::with_capacity(WRITE_BUFFER_BYTES, stream)
+}
+
+pub(super) async fn write_frame(
+    writer: &mut BufWriter<WriteHalf<PeerStream>>,
+    frame: &[u8],
+) -> io::Result<()> {
+    writer.write_u32_le(frame.len() as u32).await?;
+    writer.write_all(frame).await
 }
 
 /// Moves bytes from `input` to `buffer`, and returns whether `buffer` has reached `length`.

@@ -89,6 +89,14 @@ pub(super) async fn accept_peer(
     timeout(HANDSHAKE_TIMEOUT, handshake).await?
 }
 
+pub(super) fn get_peer_address(stream: &PeerStream) -> io::Result<std::net::SocketAddr> {
+    let socket = stream.get_ref().0.get_ref();
+    #[cfg(feature = "fault-injection")]
+    return socket.read_inner(TcpStream::peer_addr);
+    #[cfg(not(feature = "fault-injection"))]
+    socket.peer_addr()
+}
+
 fn identify_peer(transport: &Transport, stream: &PeerStream) -> Option<ValidatorIndex> {
     let key = tls::parse_certificate_key(stream.get_ref().1.peer_certificates()?.first()?).ok()?;
     transport.iter_peers().find(|peer| transport.0.config.validators[peer.as_usize()].0 == key)

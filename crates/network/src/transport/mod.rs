@@ -1,7 +1,8 @@
 //! Framed, authenticated links between validators.
 //!
 //! Each pair of validators has one TCP connection per [`Channel`], used in both directions so that
-//! acknowledgements travel with data. The validator with the lower index dials.
+//! acknowledgements travel with data. The validator with the lower index dials. Control and lane
+//! frames travel in a [`crate::session`], which uses datagrams while the path allows it.
 //!
 //! | Event | Reaction |
 //! |---|---|
@@ -13,12 +14,15 @@
 //! So the frames of one channel arrive in order and at most once, and a sender gets a call to
 //! [`FrameHandler::handle_connected`] after every gap.
 
+mod cipher;
 mod connection;
+mod endpoint;
 mod framing;
 mod handshake;
 mod io_thread;
 mod listener;
 mod send_queue;
+mod session_link;
 
 use std::sync::Arc;
 
@@ -106,6 +110,7 @@ struct Shared {
     config: TransportConfig,
     /// By validator index, then channel. This validator's own queues are never connected.
     queues: Vec<[SendQueue; Channel::ALL.len()]>,
+    endpoint: endpoint::Endpoint,
     /// By validator index, the address to dial.
     addresses: Vec<watch::Sender<String>>,
     #[cfg(feature = "fault-injection")]
@@ -130,6 +135,11 @@ impl Channel {
             Self::Control | Self::Bulk => 4 << 20,
             Self::Lane => 32 << 20,
         }
+    }
+
+    /// Returns the number of bytes that a session may send ahead of the peer's handler.
+    const fn get_window_bytes(self) -> usize {
+        self.get_queue_limit_bytes() / 4
     }
 }
 
@@ -160,6 +170,7 @@ impl Transport {
         let addresses = config.validators.iter().map(|(_, address)| address.clone());
         Self(Arc::new(Shared {
             addresses: addresses.map(watch::Sender::new).collect(),
+            endpoint: endpoint::Endpoint::default(),
             queues: config.validators.iter().map(|_| Channel::ALL.map(SendQueue::new)).collect(),
             #[cfg(feature = "fault-injection")]
             emulator: NetworkEmulator::new(config.own_index, config.validators.len()),
@@ -198,6 +209,12 @@ impl Transport {
             }
         }
         tasks.spawn_on(connection::run_keepalive_timer(self.clone()), io_runtime);
+        tasks.spawn_on(self.clone().run_session_timer(), io_runtime);
+        if let Ok(address) = listener.local_addr() {
+            tasks.spawn_on(self.clone().run_endpoint(address), io_runtime);
+        }
+        #[cfg(feature = "fault-injection")]
+        tasks.spawn_on(self.clone().run_delay_queue(), io_runtime);
         tokio::select! {
             () = listener::accept_peers(self, listener, &identity, routes, io_runtime) => {}
             // A task ends only by a panic, or by cancellation when the runtime shuts down.
@@ -236,6 +253,12 @@ impl Transport {
     /// Returns the peers that have a connection on `channel`.
     pub fn get_connected_peers(&self, channel: Channel) -> ValidatorSet {
         self.iter_peers().filter(|&peer| self.get_queue(peer, channel).is_connected()).collect()
+    }
+
+    /// Returns the peers to which `channel` sends datagrams. The other connected ones get TCP, and
+    /// so a round trip of delay for each lost packet.
+    pub fn get_datagram_peers(&self, channel: Channel) -> ValidatorSet {
+        self.0.endpoint.get_datagram_peers(channel)
     }
 
     /// Returns the emulator of this validator's network.

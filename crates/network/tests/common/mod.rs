@@ -6,6 +6,7 @@ use std::io;
 use std::time::Duration;
 
 use bytes::Bytes;
+use kiravale_network::session::{MAX_CHUNK_BYTES, Record};
 use kiravale_network::tls::{self, Identity};
 use kiravale_network::{Channel, FrameHandler, Transport, TransportConfig, socket};
 use kiravale_types::fixtures::TestConsortium;
@@ -154,6 +155,14 @@ pub fn encode_hello(versions: [u16; 2], ledger_id: Digest, channel_code: u8) -> 
 
 pub fn encode_frame(frame: &[u8]) -> Vec<u8> {
     [&(frame.len() as u32).to_le_bytes(), frame].concat()
+}
+
+/// Encodes `frames` as the first chunks of a session.
+pub fn encode_chunks(frames: &[&[u8]]) -> Vec<u8> {
+    let stream: Vec<_> = frames.iter().flat_map(|frame| encode_frame(frame)).collect();
+    let chunks = (0..).zip(stream.chunks(MAX_CHUNK_BYTES).map(Bytes::copy_from_slice));
+    let records = chunks.map(|(sequence, bytes)| Record::Chunk { sequence, bytes });
+    records.flat_map(|record| encode_frame(&record.encode())).collect()
 }
 
 pub async fn run_with_timeout<T>(future: impl Future<Output = T>) -> T {

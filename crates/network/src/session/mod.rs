@@ -1,0 +1,163 @@
+//! One ordered, reliable byte stream in each direction, over datagrams with parity and a TCP
+//! connection. This is a state machine with no I/O; its clock is [`Session::handle_tick`].
+//!
+//! TCP stalls for a round trip after each lost packet, and BBR stalls every 10 s without one
+//! (`journal/packet-loss.md`). So the stream is cut into numbered chunks, and a chunk travels as
+//! data and parity shards, of which any sufficient subset restores it.
+//!
+//! | Event | Reaction |
+//! |---|---|
+//! | The peer confirms a full-size probe | New chunks travel as datagrams |
+//! | The peer reports its packet loss | The number of parity shards follows it |
+//! | A chunk is incomplete when the second next one starts, or for a whole tick | The receiver requests it, and it is resent over TCP |
+//! | Many requests, over 5% loss, or no acknowledgement | All chunks travel over TCP, and probes resume after a backoff |
+//! | The window is full | The sender waits until the peer has consumed chunks |
+//!
+//! The fourth rule is the congestion control: a congested path is handed over to BBR.
+
+mod parity;
+mod receiver;
+mod sender;
+#[cfg(test)]
+mod tests;
+mod wire;
+
+use std::io;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kiravale_types::encoding::decode;
+
+pub use receiver::ReceivedChunk;
+use receiver::Receiver;
+use sender::Sender;
+pub use wire::{
+    Datagrams, Feedback, MAX_CHUNK_BYTES, MAX_RECORD_BYTES, PREFIX_BYTES, PacketHeader, Record,
+    ShardHeader, TAG_BYTES,
+};
+
+/// The interval between calls to [`Session::handle_tick`].
+pub const TICK_INTERVAL: Duration = Duration::from_millis(250);
+/// A session that has sent nothing for this long sends a status record.
+const KEEPALIVE_TICK_COUNT: u32 = 4;
+/// A session fails after this long with no record and no chunk. Counting ticks, and not elapsed
+/// time, keeps a pause of this process from counting in full.
+const MAX_SILENT_TICK_COUNT: u32 = 14;
+/// Counted for each chunk in addition to its length, which bounds the number of chunks in a window.
+const CHUNK_OVERHEAD_BYTES: usize = 256;
+
+/// Both directions of one connection. An error from any method ends the session.
+pub struct Session {
+    sender: Sender,
+    receiver: Receiver,
+    ticks_since_output: u32,
+    ticks_since_input: u32,
+}
+
+impl Session {
+    /// Creates a session that uses TCP. Both peers must pass the same `window_bytes`.
+    pub fn new(window_bytes: usize) -> Self {
+        Self {
+            sender: Sender::new(window_bytes),
+            receiver: Receiver::new(window_bytes),
+            ticks_since_output: 0,
+            ticks_since_input: 0,
+        }
+    }
+
+    /// Returns whether the window has room for [`Session::send_chunk`].
+    pub fn has_capacity(&self) -> bool {
+        self.sender.has_capacity()
+    }
+
+    /// Returns whether new chunks travel as datagrams.
+    pub fn is_using_datagrams(&self) -> bool {
+        self.sender.is_using_datagrams()
+    }
+
+    /// Appends the concatenation of `parts`, which has 1 to [`MAX_CHUNK_BYTES`] bytes, to the
+    /// stream. Returns its datagrams, or `None` if [`Session::poll_record`] will yield it.
+    pub fn send_chunk(&mut self, parts: Vec<Bytes>) -> Option<Datagrams> {
+        self.ticks_since_output = 0;
+        self.sender.send_chunk(parts, || self.receiver.take_feedback())
+    }
+
+    /// Returns the next record to write to the TCP connection.
+    pub fn poll_record(&mut self) -> Option<Record> {
+        if self.receiver.is_status_due() || self.ticks_since_output >= KEEPALIVE_TICK_COUNT {
+            self.ticks_since_output = 0;
+            return Some(self.receiver.take_status());
+        }
+        self.receiver.take_request().or_else(|| self.sender.take_record())
+    }
+
+    /// Returns a probe, if one is due.
+    pub fn poll_probe(&mut self) -> Option<Datagrams> {
+        self.sender.take_probe()
+    }
+
+    /// Returns the next chunk of the peer's stream.
+    pub fn poll_chunk(&mut self) -> Option<ReceivedChunk> {
+        let chunk = self.receiver.take_chunk()?;
+        self.ticks_since_input = 0;
+        Some(chunk)
+    }
+
+    /// Returns whether [`Session::poll_record`] or [`Session::poll_chunk`] has a result.
+    pub fn has_output(&self) -> bool {
+        self.receiver.has_output()
+            || self.sender.has_record()
+            || self.ticks_since_output >= KEEPALIVE_TICK_COUNT
+    }
+
+    /// Handles an encoded [`Record`] from the TCP connection.
+    pub fn handle_record(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.ticks_since_input = 0;
+        match decode(bytes).map_err(build_violation)? {
+            Record::Chunk { sequence, bytes } => self.receiver.handle_chunk(sequence, bytes),
+            Record::Status { feedback, probe_attempt } => {
+                self.sender.handle_feedback(feedback)?;
+                self.sender.handle_probe_confirmation(probe_attempt);
+                Ok(())
+            }
+            Record::Request { start, end } => {
+                self.sender.handle_request(start..end);
+                Ok(())
+            }
+        }
+    }
+
+    /// Handles the plaintext of an authenticated datagram, which may be a replay. Returns whether
+    /// `packet_number` is the highest so far.
+    pub fn handle_packet(&mut self, packet_number: u64, mut plaintext: &[u8]) -> io::Result<bool> {
+        let header = borsh::BorshDeserialize::deserialize(&mut plaintext);
+        let is_newest = self.receiver.count_packet(packet_number);
+        match header.map_err(build_violation)? {
+            PacketHeader::Probe { attempt } if is_newest => self.receiver.handle_probe(attempt),
+            PacketHeader::Probe { .. } => {}
+            PacketHeader::Shard { feedback, shard } => {
+                if is_newest {
+                    self.sender.handle_feedback(feedback)?;
+                }
+                self.receiver.handle_shard(shard, plaintext)?;
+            }
+        }
+        Ok(is_newest)
+    }
+
+    /// Advances the time by [`TICK_INTERVAL`].
+    pub fn handle_tick(&mut self) -> io::Result<()> {
+        self.sender.handle_tick();
+        self.receiver.handle_tick();
+        self.ticks_since_output += 1;
+        self.ticks_since_input += 1;
+        if self.ticks_since_input >= MAX_SILENT_TICK_COUNT {
+            return Err(io::Error::new(io::ErrorKind::TimedOut, "no keepalive"));
+        }
+        Ok(())
+    }
+}
+
+fn build_violation(cause: impl ToString) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, cause.to_string())
+}

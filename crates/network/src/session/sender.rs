@@ -1,0 +1,231 @@
+//! The sending half of a session: the window, the choice of path, and retransmission.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::io;
+use std::ops::Range;
+
+use bytes::Bytes;
+
+use super::parity::Layout;
+use super::wire::MAX_SHARD_BYTES;
+use super::{
+    CHUNK_OVERHEAD_BYTES, Datagrams, Feedback, MAX_CHUNK_BYTES, PacketHeader, Record, ShardHeader,
+    build_violation,
+};
+
+/// The age at which an unacknowledged chunk ends the use of datagrams. The receiver delays an
+/// acknowledgement by up to two ticks, which leaves at least 750 ms for the round trip.
+const TIMEOUT_TICK_COUNT: u64 = 6;
+/// More loss than this indicates congestion, which parity would only increase.
+const MAX_LOSS_PROBABILITY: f64 = 0.05;
+/// The tolerated burst of requested chunks. The allowance refills by one per tick.
+const MAX_RETRANSMISSION_COUNT: u32 = 8;
+const PROBE_INTERVAL_TICK_COUNT: u64 = 2;
+const MIN_BACKOFF_TICK_COUNT: u64 = 4;
+/// Datagrams that worked for this long also reset the backoff.
+const MAX_BACKOFF_TICK_COUNT: u64 = 128;
+
+pub(super) struct Sender {
+    window_bytes: usize,
+    /// The unacknowledged chunks, from `first_sequence`.
+    chunks: VecDeque<SentChunk>,
+    first_sequence: u64,
+    unacknowledged_bytes: usize,
+    /// The chunks that wait for the TCP connection.
+    tcp_queue: BTreeSet<u64>,
+    /// Every chunk before it has been requested or skipped, so a repeated request costs nothing.
+    request_end: u64,
+    path: Path,
+    probe_attempt: u64,
+    backoff_tick_count: u64,
+    loss_probability: f64,
+    tick: u64,
+}
+
+struct SentChunk {
+    parts: Vec<Bytes>,
+    chunk_bytes: usize,
+    sent_tick: u64,
+    is_on_tcp: bool,
+}
+
+enum Path {
+    Tcp { next_probe_tick: u64 },
+    Datagrams { start_tick: u64, retransmission_count: u32 },
+}
+
+impl Sender {
+    pub fn new(window_bytes: usize) -> Self {
+        Self {
+            window_bytes,
+            chunks: VecDeque::new(),
+            first_sequence: 0,
+            unacknowledged_bytes: 0,
+            tcp_queue: BTreeSet::new(),
+            request_end: 0,
+            path: Path::Tcp { next_probe_tick: 0 },
+            probe_attempt: 1,
+            backoff_tick_count: 0,
+            loss_probability: 0.0,
+            tick: 0,
+        }
+    }
+
+    pub fn has_capacity(&self) -> bool {
+        self.unacknowledged_bytes + MAX_CHUNK_BYTES + CHUNK_OVERHEAD_BYTES <= self.window_bytes
+    }
+
+    pub fn is_using_datagrams(&self) -> bool {
+        matches!(self.path, Path::Datagrams { .. })
+    }
+
+    pub fn has_record(&self) -> bool {
+        !self.tcp_queue.is_empty()
+    }
+
+    pub fn send_chunk(
+        &mut self,
+        parts: Vec<Bytes>,
+        take_feedback: impl FnOnce() -> Feedback,
+    ) -> Option<Datagrams> {
+        let (sequence, is_on_tcp) = (self.get_next_sequence(), !self.is_using_datagrams());
+        let chunk_bytes = parts.iter().map(Bytes::len).sum();
+        let chunk = SentChunk { parts, chunk_bytes, sent_tick: self.tick, is_on_tcp };
+        let datagrams = if is_on_tcp {
+            self.tcp_queue.insert(sequence);
+            None
+        } else {
+            Some(chunk.build_datagrams(sequence, take_feedback(), self.loss_probability))
+        };
+        self.unacknowledged_bytes += chunk_bytes + CHUNK_OVERHEAD_BYTES;
+        self.chunks.push_back(chunk);
+        datagrams
+    }
+
+    pub fn take_record(&mut self) -> Option<Record> {
+        let sequence = self.tcp_queue.pop_first()?;
+        let chunk = &self.chunks[(sequence - self.first_sequence) as usize];
+        Some(Record::Chunk { sequence, bytes: chunk.parts.concat().into() })
+    }
+
+    /// There is no probe while TCP has a backlog, because datagrams would only queue behind it.
+    pub fn take_probe(&mut self) -> Option<Datagrams> {
+        let has_backlog = self.has_overdue_chunk();
+        let Path::Tcp { next_probe_tick } = &mut self.path else { return None };
+        if self.tick < *next_probe_tick || has_backlog {
+            return None;
+        }
+        *next_probe_tick = self.tick + PROBE_INTERVAL_TICK_COUNT;
+        let mut datagrams = Datagrams::with_capacity(1, MAX_SHARD_BYTES);
+        datagrams.push_packet(&PacketHeader::Probe { attempt: self.probe_attempt }, &[]);
+        Some(datagrams)
+    }
+
+    pub fn handle_probe_confirmation(&mut self, attempt: u64) {
+        if attempt == self.probe_attempt && !self.is_using_datagrams() {
+            self.path = Path::Datagrams { start_tick: self.tick, retransmission_count: 0 };
+        }
+    }
+
+    pub fn handle_feedback(&mut self, feedback: Feedback) -> io::Result<()> {
+        let (consumed_count, sent_count) = (feedback.consumed_count, self.get_next_sequence());
+        if consumed_count > sent_count {
+            let message = format!("{consumed_count} chunks are acknowledged, of {sent_count} sent");
+            return Err(build_violation(message));
+        }
+        while self.first_sequence < consumed_count
+            && let Some(chunk) = self.chunks.pop_front()
+        {
+            self.unacknowledged_bytes -= chunk.chunk_bytes + CHUNK_OVERHEAD_BYTES;
+            self.tcp_queue.remove(&self.first_sequence);
+            self.first_sequence += 1;
+        }
+        self.loss_probability = f64::from(feedback.loss) / 65536.0;
+        if self.loss_probability > MAX_LOSS_PROBABILITY {
+            self.fall_back_to_tcp("the packet loss exceeds 5%");
+        }
+        Ok(())
+    }
+
+    pub fn handle_request(&mut self, sequences: Range<u64>) {
+        let start = sequences.start.max(self.first_sequence).max(self.request_end);
+        let end = sequences.end.min(self.get_next_sequence());
+        self.request_end = self.request_end.max(end);
+        let resent_count = self.move_to_tcp(start..end);
+        if let Path::Datagrams { retransmission_count, .. } = &mut self.path {
+            *retransmission_count += resent_count;
+            if *retransmission_count > MAX_RETRANSMISSION_COUNT {
+                self.fall_back_to_tcp("parity restores too few chunks");
+            }
+        }
+    }
+
+    pub fn handle_tick(&mut self) {
+        self.tick += 1;
+        if let Path::Datagrams { retransmission_count, .. } = &mut self.path {
+            *retransmission_count = retransmission_count.saturating_sub(1);
+        }
+        if self.has_overdue_chunk() {
+            self.fall_back_to_tcp("an acknowledgement is overdue");
+            self.move_to_tcp(self.first_sequence..self.get_next_sequence());
+        }
+    }
+
+    fn get_next_sequence(&self) -> u64 {
+        self.first_sequence + self.chunks.len() as u64
+    }
+
+    fn has_overdue_chunk(&self) -> bool {
+        self.chunks.front().is_some_and(|chunk| self.tick >= chunk.sent_tick + TIMEOUT_TICK_COUNT)
+    }
+
+    /// Queues those of `sequences` that TCP has not carried, and returns their number.
+    fn move_to_tcp(&mut self, sequences: Range<u64>) -> u32 {
+        let mut moved_count = 0;
+        for sequence in sequences {
+            let chunk = &mut self.chunks[(sequence - self.first_sequence) as usize];
+            if !std::mem::replace(&mut chunk.is_on_tcp, true) {
+                self.tcp_queue.insert(sequence);
+                moved_count += 1;
+            }
+        }
+        moved_count
+    }
+
+    fn fall_back_to_tcp(&mut self, cause: &str) {
+        let Path::Datagrams { start_tick, .. } = self.path else { return };
+        let has_worked = self.tick - start_tick >= MAX_BACKOFF_TICK_COUNT;
+        let tick_count = if has_worked { 0 } else { self.backoff_tick_count * 2 };
+        self.backoff_tick_count = tick_count.clamp(MIN_BACKOFF_TICK_COUNT, MAX_BACKOFF_TICK_COUNT);
+        self.path = Path::Tcp { next_probe_tick: self.tick + self.backoff_tick_count };
+        self.probe_attempt += 1;
+        tracing::debug!(cause, self.backoff_tick_count, "a link falls back from datagrams to TCP");
+    }
+}
+
+impl SentChunk {
+    fn build_datagrams(
+        &self,
+        sequence: u64,
+        feedback: Feedback,
+        loss_probability: f64,
+    ) -> Datagrams {
+        let layout = Layout::new(self.chunk_bytes);
+        let parity_count = layout.choose_parity_count(loss_probability);
+        let mut data = Vec::with_capacity(layout.get_padded_bytes());
+        self.parts.iter().for_each(|part| data.extend_from_slice(part));
+        data.resize(layout.get_padded_bytes(), 0);
+        let mut datagrams =
+            Datagrams::with_capacity(layout.data_count + parity_count, layout.shard_bytes);
+        let (chunk_bytes, index) = (self.chunk_bytes as u16, 0);
+        let mut shard =
+            ShardHeader { sequence, chunk_bytes, parity_count: parity_count as u8, index };
+        let mut push_shard = |body: &[u8]| {
+            datagrams.push_packet(&PacketHeader::Shard { feedback, shard }, body);
+            shard.index += 1;
+        };
+        data.chunks(layout.shard_bytes).for_each(&mut push_shard);
+        layout.compute_parity(&data, parity_count, push_shard);
+        datagrams
+    }
+}

@@ -1,0 +1,206 @@
+//! Two sessions on a simulated path with no delay.
+
+use rand::{Rng, RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::parity::Layout;
+use super::*;
+
+const WINDOW_BYTES: usize = 1 << 20;
+
+/// A stream from `sender` to `receiver`.
+struct Pair {
+    sender: Session,
+    receiver: Session,
+    random: ChaCha8Rng,
+    loss_probability: f64,
+    next_packet_number: u64,
+    sent: Vec<u8>,
+    received: Vec<u8>,
+    tcp_chunk_count: usize,
+}
+
+impl Pair {
+    fn start_on_datagrams() -> Self {
+        let mut pair = Self {
+            sender: Session::new(WINDOW_BYTES),
+            receiver: Session::new(WINDOW_BYTES),
+            random: ChaCha8Rng::seed_from_u64(1),
+            loss_probability: 0.0,
+            next_packet_number: 0,
+            sent: Vec::new(),
+            received: Vec::new(),
+            tcp_chunk_count: 0,
+        };
+        assert!(!pair.sender.is_using_datagrams());
+        pair.run_ticks(1);
+        assert!(pair.sender.is_using_datagrams());
+        pair
+    }
+
+    /// Returns the number and the plaintext of each datagram of a new chunk.
+    fn create_packets(&mut self, chunk_bytes: usize) -> Vec<(u64, Vec<u8>)> {
+        let mut bytes = vec![0; chunk_bytes];
+        self.random.fill_bytes(&mut bytes);
+        self.sent.extend(&bytes);
+        assert!(self.sender.has_capacity());
+        let datagrams = self.sender.send_chunk(vec![bytes.into()]);
+        self.split_datagrams(datagrams)
+    }
+
+    fn split_datagrams(&mut self, datagrams: Option<Datagrams>) -> Vec<(u64, Vec<u8>)> {
+        let datagrams = datagrams.iter().flat_map(|it| it.bytes.chunks(it.datagram_bytes));
+        let plaintexts = datagrams.map(|bytes| bytes[PREFIX_BYTES..bytes.len() - TAG_BYTES].into());
+        let packets: Vec<_> = (self.next_packet_number..).zip(plaintexts).collect();
+        self.next_packet_number += packets.len() as u64;
+        packets
+    }
+
+    fn deliver_packets(&mut self, packets: Vec<(u64, Vec<u8>)>) {
+        for (number, plaintext) in packets {
+            if !self.random.random_bool(self.loss_probability) {
+                self.receiver.handle_packet(number, &plaintext).unwrap();
+            }
+        }
+        while self.sender.has_output() || self.receiver.has_output() {
+            while let Some(record) = self.sender.poll_record() {
+                self.tcp_chunk_count += usize::from(matches!(record, Record::Chunk { .. }));
+                self.receiver.handle_record(&record.encode()).unwrap();
+            }
+            while let Some(chunk) = self.receiver.poll_chunk() {
+                self.received.extend(chunk.into_bytes().unwrap());
+            }
+            while let Some(record) = self.receiver.poll_record() {
+                self.sender.handle_record(&record.encode()).unwrap();
+            }
+        }
+    }
+
+    /// Sends chunks of random lengths, ten per tick.
+    fn send_chunks(&mut self, chunk_count: usize) {
+        for index in 1..=chunk_count {
+            let chunk_bytes = self.random.random_range(1..=MAX_CHUNK_BYTES >> (index % 8));
+            let packets = self.create_packets(chunk_bytes);
+            self.deliver_packets(packets);
+            self.run_ticks(usize::from(index % 10 == 0));
+        }
+    }
+
+    fn run_ticks(&mut self, tick_count: usize) {
+        for _ in 0..tick_count {
+            self.sender.handle_tick().unwrap();
+            self.receiver.handle_tick().unwrap();
+            let probe = self.sender.poll_probe();
+            let packets = self.split_datagrams(probe);
+            self.deliver_packets(packets);
+        }
+    }
+
+    #[track_caller]
+    fn assert_delivered(&self) {
+        assert!(self.received == self.sent, "{} of {} bytes", self.received.len(), self.sent.len());
+    }
+}
+
+#[test]
+fn parity_restores_nearly_every_chunk_at_one_percent_loss() {
+    let mut pair = Pair::start_on_datagrams();
+    pair.loss_probability = 0.01;
+    pair.send_chunks(300);
+    pair.tcp_chunk_count = 0;
+    pair.send_chunks(3000);
+    pair.assert_delivered();
+    assert!(pair.sender.is_using_datagrams() && pair.tcp_chunk_count <= 1);
+}
+
+#[test]
+fn any_sufficient_subset_restores_a_chunk_in_any_order() {
+    let mut pair = Pair::start_on_datagrams();
+    for chunk_bytes in [1, 1280, 1281, 9999, MAX_CHUNK_BYTES] {
+        let data_count = Layout::new(chunk_bytes).data_count;
+        for rotation in 0..=data_count {
+            let (numbers, mut plaintexts): (Vec<_>, Vec<_>) =
+                pair.create_packets(chunk_bytes).into_iter().unzip();
+            plaintexts.rotate_left(rotation);
+            plaintexts[..data_count].reverse();
+            let mut packets: Vec<_> = numbers.into_iter().zip(plaintexts).collect();
+            let late_packets = packets.split_off(data_count);
+            pair.deliver_packets(packets.iter().flat_map(|it| [it, it]).cloned().collect());
+            pair.assert_delivered();
+            pair.deliver_packets(late_packets);
+        }
+    }
+    assert_eq!(pair.tcp_chunk_count, 0);
+}
+
+#[test]
+fn lost_chunk_is_resent_over_tcp_without_a_fallback() {
+    let mut pair = Pair::start_on_datagrams();
+    pair.create_packets(100);
+    pair.send_chunks(2);
+    pair.assert_delivered();
+
+    let mut packets = pair.create_packets(3000);
+    packets.truncate(1);
+    pair.deliver_packets(packets);
+    pair.run_ticks(2);
+    pair.assert_delivered();
+    assert!(pair.sender.is_using_datagrams() && pair.tcp_chunk_count == 2);
+}
+
+#[test]
+fn blocked_or_congested_path_falls_back_to_tcp_and_returns() {
+    for loss_probability in [1.0, 0.1] {
+        let mut pair = Pair::start_on_datagrams();
+        pair.loss_probability = loss_probability;
+        pair.send_chunks(2000);
+        assert!(pair.tcp_chunk_count > 1500, "{} chunks", pair.tcp_chunk_count);
+        pair.loss_probability = 0.0;
+        pair.run_ticks(130);
+        pair.assert_delivered();
+        assert!(pair.sender.is_using_datagrams());
+    }
+}
+
+#[test]
+fn sender_waits_until_the_receiver_consumes() {
+    let mut pair = Pair::start_on_datagrams();
+    while pair.sender.has_capacity() {
+        for (number, plaintext) in pair.create_packets(30_000) {
+            pair.receiver.handle_packet(number, &plaintext).unwrap();
+        }
+    }
+    assert!((WINDOW_BYTES * 9 / 10..=WINDOW_BYTES).contains(&pair.sent.len()));
+    pair.deliver_packets(Vec::new());
+    pair.assert_delivered();
+    assert!(pair.sender.has_capacity());
+}
+
+#[test]
+fn records_outside_the_window_end_the_session() {
+    let build_chunk = |sequence, length| Record::Chunk { sequence, bytes: vec![0; length].into() };
+    let feedback = Feedback { consumed_count: 1, loss: 0 };
+    let scripts = [
+        vec![build_chunk(0, 0)],
+        vec![build_chunk(0, MAX_CHUNK_BYTES + 1)],
+        vec![build_chunk(u64::MAX, 1)],
+        vec![build_chunk(1, 1), build_chunk(1, 2)],
+        (0..26).map(|sequence| build_chunk(sequence, MAX_CHUNK_BYTES)).collect(),
+        vec![Record::Status { feedback, probe_attempt: 0 }],
+    ];
+    for mut records in scripts {
+        let (mut session, last) = (Session::new(WINDOW_BYTES), records.pop().unwrap());
+        records.iter().for_each(|record| session.handle_record(&record.encode()).unwrap());
+        let error = session.handle_record(&last.encode()).unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::InvalidData);
+    }
+}
+
+#[test]
+fn parity_count_follows_the_loss_and_the_length() {
+    let choose_counts = |chunk_bytes| {
+        [0.0, 0.01, 0.05].map(|loss| Layout::new(chunk_bytes).choose_parity_count(loss))
+    };
+    assert_eq!(choose_counts(300), [1, 2, 3]);
+    assert_eq!(choose_counts(MAX_CHUNK_BYTES), [2, 5, 8]);
+}

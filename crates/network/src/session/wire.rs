@@ -1,0 +1,93 @@
+//! The records and datagrams of a session, in Borsh (`docs/formats.md`).
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use kiravale_types::encoding::encode;
+
+/// The bytes before a datagram's plaintext: the session id and the packet number.
+pub const PREFIX_BYTES: usize = 16;
+/// The bytes after a datagram's plaintext: the authentication tag.
+pub const TAG_BYTES: usize = 16;
+/// With its headers a shard takes 1,383 bytes over IPv6, which also fits common tunnels.
+pub(super) const MAX_SHARD_BYTES: usize = 1280;
+/// The largest chunk. With its parity it fits one system call with segmentation offload.
+pub const MAX_CHUNK_BYTES: usize = 32 * MAX_SHARD_BYTES;
+/// The largest encoded [`Record`].
+pub const MAX_RECORD_BYTES: usize = MAX_CHUNK_BYTES + 13;
+/// The encoded length of [`PacketHeader::Shard`].
+const SHARD_HEADER_BYTES: usize = 23;
+
+/// What a session writes to its TCP connection.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs)]
+pub enum Record {
+    /// A whole chunk.
+    Chunk { sequence: u64, bytes: Bytes },
+    /// Also the keepalive. `probe_attempt` is that of the last probe that arrived, or 0.
+    Status { feedback: Feedback, probe_attempt: u64 },
+    /// Asks for the chunks from `start` to before `end`.
+    Request { start: u64, end: u64 },
+}
+
+/// The start of a datagram's plaintext.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs)]
+pub enum PacketHeader {
+    /// Padding to the largest datagram follows. `attempt` starts at 1 and rises with each fallback.
+    Probe { attempt: u64 },
+    /// The shard follows.
+    Shard { feedback: Feedback, shard: ShardHeader },
+}
+
+/// What a receiver tells the sender of the opposite direction.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Feedback {
+    /// The number of chunks that it has consumed.
+    pub consumed_count: u64,
+    /// The recent fraction of lost datagrams, in units of 2^-16.
+    pub loss: u16,
+}
+
+/// Identifies one shard of a chunk.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ShardHeader {
+    /// The chunk's number, from 0.
+    pub sequence: u64,
+    /// The chunk's length, which determines the number and length of its data shards.
+    pub chunk_bytes: u16,
+    /// The number of parity shards.
+    pub parity_count: u8,
+    /// Data shards come first.
+    pub index: u8,
+}
+
+/// Consecutive datagrams of one length. Each has room for the prefix and the tag.
+#[derive(Debug, Clone)]
+pub struct Datagrams {
+    /// Their concatenation.
+    pub bytes: Vec<u8>,
+    /// The length of each.
+    pub datagram_bytes: usize,
+}
+
+impl Datagrams {
+    pub(super) fn with_capacity(datagram_count: usize, shard_bytes: usize) -> Self {
+        let datagram_bytes = PREFIX_BYTES + SHARD_HEADER_BYTES + shard_bytes + TAG_BYTES;
+        Self { bytes: Vec::with_capacity(datagram_count * datagram_bytes), datagram_bytes }
+    }
+
+    pub(super) fn push_packet(&mut self, header: &PacketHeader, body: &[u8]) {
+        let end = self.bytes.len() + self.datagram_bytes;
+        self.bytes.extend_from_slice(&[0; PREFIX_BYTES]);
+        header.serialize(&mut self.bytes).expect("a write to a vector cannot fail");
+        self.bytes.extend_from_slice(body);
+        self.bytes.resize(end, 0);
+    }
+}
+
+impl Record {
+    /// Returns the encoding, without the length that precedes it on the connection.
+    pub fn encode(&self) -> Vec<u8> {
+        encode(self)
+    }
+}

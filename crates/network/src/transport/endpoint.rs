@@ -1,0 +1,174 @@
+//! The UDP socket that all sessions share. It has the address of the TCP listener.
+
+use std::collections::HashMap;
+use std::io::{self, IoSliceMut};
+use std::net::SocketAddr;
+use std::sync::{Arc, OnceLock};
+
+use kiravale_types::{ValidatorIndex, ValidatorSet};
+use parking_lot::Mutex;
+use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
+use tokio::io::Interest;
+use tokio::net::UdpSocket;
+use tokio::time::sleep;
+
+use super::cipher::SessionId;
+use super::session_link::SharedSession;
+use super::{Channel, Transport};
+use crate::session::{Datagrams, TICK_INTERVAL};
+
+/// Holds the input of a validator at peak load for 150 ms. The kernel caps it at `rmem_max`.
+const SOCKET_BUFFER_BYTES: usize = 4 << 20;
+/// The most that the kernel merges into one read.
+const READ_BUFFER_BYTES: usize = 64 << 10;
+const READ_BUFFER_COUNT: usize = 16;
+
+/// Routes datagrams and ticks to the open sessions.
+#[derive(Default)]
+pub(super) struct Endpoint {
+    socket: OnceLock<(UdpSocket, UdpSocketState)>,
+    sessions: Mutex<HashMap<SessionId, Arc<SharedSession>>>,
+    #[cfg(feature = "fault-injection")]
+    delay_queue: crate::emulation::DatagramQueue,
+}
+
+/// Dropping it removes the session from its endpoint.
+pub(super) struct Registration<'a>(&'a Endpoint, SessionId);
+
+impl Endpoint {
+    pub fn register_session(&self, id: SessionId, session: Arc<SharedSession>) -> Registration<'_> {
+        self.sessions.lock().insert(id, session);
+        Registration(self, id)
+    }
+
+    pub fn get_datagram_peers(&self, channel: Channel) -> ValidatorSet {
+        let sessions = self.sessions.lock();
+        let matching = sessions.values().filter(|it| it.channel == channel);
+        matching.filter(|it| it.is_using_datagrams()).map(|session| session.peer).collect()
+    }
+
+    /// Sends `datagrams`, and waits while the socket's buffer is full. A failure counts as loss.
+    async fn transmit_datagrams(&self, destination: SocketAddr, datagrams: &Datagrams) {
+        let Some((socket, state)) = self.socket.get() else { return };
+        let datagram_bytes = datagrams.datagram_bytes;
+        for contents in datagrams.bytes.chunks(datagram_bytes * state.max_gso_segments()) {
+            let segment_size = Some(datagram_bytes);
+            let transmit =
+                Transmit { destination, ecn: None, contents, segment_size, src_ip: None };
+            let send = || state.try_send(socket.into(), &transmit);
+            if let Err(error) = socket.async_io(Interest::WRITABLE, send).await {
+                tracing::trace!(%destination, %error, "cannot send datagrams");
+            }
+        }
+    }
+
+    fn route_datagrams(&self, source: SocketAddr, bytes: &mut [u8], datagram_bytes: usize) {
+        let sessions = self.sessions.lock();
+        for datagram in bytes.chunks_mut(datagram_bytes.max(1)) {
+            if let Some(session) = datagram.first_chunk().and_then(|id| sessions.get(id)) {
+                session.handle_datagram(source, datagram);
+            }
+        }
+    }
+}
+
+impl Drop for Registration<'_> {
+    fn drop(&mut self) {
+        self.0.sessions.lock().remove(&self.1);
+    }
+}
+
+impl Transport {
+    /// Sends sealed `datagrams` to `peer` at `destination`.
+    pub(super) async fn send_datagrams(
+        &self,
+        #[cfg_attr(not(feature = "fault-injection"), expect(unused_variables))]
+        peer: ValidatorIndex,
+        destination: SocketAddr,
+        datagrams: Datagrams,
+    ) {
+        let endpoint = &self.0.endpoint;
+        #[cfg(feature = "fault-injection")]
+        let Some(datagrams) = endpoint.delay_queue.delay_datagrams(
+            self.get_emulator().get_peer_link(peer),
+            destination,
+            datagrams,
+        ) else {
+            return;
+        };
+        endpoint.transmit_datagrams(destination, &datagrams).await;
+    }
+
+    /// Sends the datagrams that the emulator has delayed.
+    #[cfg(feature = "fault-injection")]
+    pub(super) async fn run_delay_queue(self) {
+        loop {
+            let (destination, datagrams) = self.0.endpoint.delay_queue.wait_for_arrival().await;
+            self.0.endpoint.transmit_datagrams(destination, &datagrams).await;
+        }
+    }
+
+    /// Ticks all sessions together, so that an idle validator wakes once for them.
+    pub(super) async fn run_session_timer(self) {
+        loop {
+            sleep(TICK_INTERVAL).await;
+            self.0.endpoint.sessions.lock().values().for_each(|session| session.handle_tick());
+        }
+    }
+
+    /// Binds `address` and receives datagrams. Until the bind succeeds, every session uses TCP.
+    pub(super) async fn run_endpoint(self, address: SocketAddr) {
+        let (endpoint, socket) = (&self.0.endpoint, wait_for_socket(address).await);
+        let (socket, state) = endpoint.socket.get_or_init(|| socket);
+        let mut storage = vec![0; READ_BUFFER_COUNT * READ_BUFFER_BYTES];
+        let mut buffers: Vec<_> =
+            storage.chunks_mut(READ_BUFFER_BYTES).map(IoSliceMut::new).collect();
+        let mut reads = [RecvMeta::default(); READ_BUFFER_COUNT];
+        loop {
+            let receive = || state.recv(socket.into(), &mut buffers, &mut reads);
+            // An error is the report of an earlier datagram's failure, which counts as loss.
+            let read_count = socket.async_io(Interest::READABLE, receive).await.unwrap_or(0);
+            for (buffer, read) in buffers.iter_mut().zip(&reads[..read_count]) {
+                #[cfg(feature = "fault-injection")]
+                self.get_emulator().wait_for_downlink(read.len).await;
+                endpoint.route_datagrams(read.addr, &mut buffer[..read.len], read.stride);
+            }
+            if read_count == READ_BUFFER_COUNT {
+                // A flood must not keep the links from running.
+                tokio::task::yield_now().await;
+            }
+        }
+    }
+}
+
+/// Retries, because a transport that this process has just dropped may still hold the port.
+async fn wait_for_socket(address: SocketAddr) -> (UdpSocket, UdpSocketState) {
+    let mut failure_count = 0u64;
+    loop {
+        match bind_socket(address).await {
+            Ok(socket) => return socket,
+            Err(error) if failure_count == 1 => {
+                tracing::warn!(%address, %error, "cannot bind the UDP port, so all links use TCP");
+            }
+            Err(_) => {}
+        }
+        failure_count += 1;
+        sleep(TICK_INTERVAL).await;
+    }
+}
+
+async fn bind_socket(address: SocketAddr) -> io::Result<(UdpSocket, UdpSocketState)> {
+    let socket = UdpSocket::bind(address).await?;
+    let state = UdpSocketState::new((&socket).into())?;
+    state.set_send_buffer_size((&socket).into(), SOCKET_BUFFER_BYTES)?;
+    state.set_recv_buffer_size((&socket).into(), SOCKET_BUFFER_BYTES)?;
+    let buffer_bytes = state.recv_buffer_size((&socket).into())?;
+    if buffer_bytes < SOCKET_BUFFER_BYTES {
+        tracing::warn!(
+            buffer_bytes,
+            "the UDP receive buffer is small, so links will fall back to TCP under load: set \
+             net.core.rmem_max to at least {SOCKET_BUFFER_BYTES}"
+        );
+    }
+    Ok((socket, state))
+}

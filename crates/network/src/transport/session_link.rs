@@ -1,0 +1,268 @@
+//! Drives a [`Session`] for one connection of the control or the lane channel.
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::future::poll_fn;
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::task::{Poll, Waker};
+
+use bytes::Bytes;
+use kiravale_types::ValidatorIndex;
+use parking_lot::Mutex;
+use tokio::io::{AsyncWriteExt, ReadHalf, WriteHalf};
+use tokio_rustls::TlsStream;
+use tracing::Span;
+
+use super::cipher::{Opener, Sealer, export_keys};
+use super::connection::Link;
+use super::framing::{FrameDecoder, FrameReader, READ_BUDGET_BYTES, create_writer, write_frame};
+use super::handshake::{PeerStream, get_peer_address};
+use super::send_queue::{OpenQueue, WriterStep};
+use super::{Channel, FrameHandler};
+use crate::session::{Datagrams, MAX_CHUNK_BYTES, MAX_RECORD_BYTES, Session};
+
+/// What the task of a link shares with the endpoint.
+pub(super) struct SharedSession {
+    pub peer: ValidatorIndex,
+    pub channel: Channel,
+    /// Datagrams go only to the host at the other end of the TCP connection.
+    peer_ip: IpAddr,
+    state: Mutex<State>,
+}
+
+struct State {
+    session: Session,
+    opener: Opener,
+    /// The dialer starts with the address that it dialed. The acceptor learns the port from the
+    /// dialer's datagrams, which also works through network address translation.
+    destination: Option<SocketAddr>,
+    probe: Option<Datagrams>,
+    error: Option<io::Error>,
+    waker: Option<Waker>,
+    span: Span,
+}
+
+/// The keys and the address of a connection, taken before it is split.
+pub(super) struct SessionSetup {
+    sealer: Sealer,
+    opener: Opener,
+    peer_address: SocketAddr,
+    is_dialer: bool,
+}
+
+impl SessionSetup {
+    pub fn new(stream: &PeerStream) -> io::Result<Self> {
+        let (sealer, opener) = export_keys(stream)?;
+        let is_dialer = matches!(stream, TlsStream::Client(_));
+        Ok(Self { sealer, opener, peer_address: get_peer_address(stream)?, is_dialer })
+    }
+}
+
+impl<H: FrameHandler> Link<H> {
+    pub(super) async fn run_session(
+        &self,
+        setup: SessionSetup,
+        reader: &mut ReadHalf<PeerStream>,
+        writer: WriteHalf<PeerStream>,
+        queue: &OpenQueue<'_>,
+    ) -> io::Result<Infallible> {
+        let Self { peer, channel, .. } = *self;
+        let SessionSetup { sealer, opener, peer_address, is_dialer } = setup;
+        let (id, mut session) = (opener.get_id(), Session::new(channel.get_window_bytes()));
+        let state = State {
+            probe: session.poll_probe(),
+            session,
+            opener,
+            destination: is_dialer.then_some(peer_address),
+            error: None,
+            waker: None,
+            span: tracing::debug_span!("link", %peer, ?channel),
+        };
+        let peer_ip = peer_address.ip().to_canonical();
+        let shared = Arc::new(SharedSession { peer, channel, peer_ip, state: Mutex::new(state) });
+        let _registration = self.transport.0.endpoint.register_session(id, shared.clone());
+        let sealer = Mutex::new(sealer);
+        // Each branch creates work only for later ones, and a poll visits all of them in order. So
+        // they need not wake one another.
+        tokio::select! {
+            biased;
+            result = read_records(reader, &shared) => result,
+            result = self.deliver_frames(&shared) => result,
+            result = self.send_frames(&shared, &sealer, queue) => result,
+            result = self.send_probes(&shared, &sealer) => result,
+            result = write_records(writer, &shared) => result,
+        }
+    }
+
+    async fn deliver_frames(&self, shared: &SharedSession) -> io::Result<Infallible> {
+        let mut decoder = FrameDecoder::new(self.channel.get_max_frame_bytes());
+        let mut read_bytes = 0;
+        loop {
+            let chunk = shared.wait_for(|state| state.session.poll_chunk()).await?;
+            let needs_decoding = chunk.needs_decoding();
+            let (bytes, mut frames) = (chunk.into_bytes()?, Vec::new());
+            let result = decoder.decode_frames(&bytes, &mut frames);
+            if !frames.is_empty() {
+                self.handler.handle_frames(self.peer, self.channel, frames).await;
+            }
+            result?;
+            read_bytes += bytes.len();
+            if needs_decoding || read_bytes >= READ_BUDGET_BYTES {
+                read_bytes = 0;
+                tokio::task::yield_now().await;
+            }
+        }
+    }
+
+    async fn send_frames(
+        &self,
+        shared: &SharedSession,
+        sealer: &Mutex<Sealer>,
+        queue: &OpenQueue<'_>,
+    ) -> io::Result<Infallible> {
+        let (mut frames, mut parts) = (Vec::new(), VecDeque::new());
+        loop {
+            if queue.wait_for_step(&mut frames).await == WriterStep::ReportRecovery {
+                self.handler.handle_connected(self.peer, self.channel);
+            }
+            for frame in frames.drain(..) {
+                parts.extend([Bytes::copy_from_slice(&(frame.len() as u32).to_le_bytes()), frame]);
+            }
+            while !parts.is_empty() {
+                let send_chunk = |state: &mut State| {
+                    let has_capacity = state.session.has_capacity();
+                    has_capacity.then(|| state.session.send_chunk(take_chunk(&mut parts)))
+                };
+                if let Some(datagrams) = shared.wait_for(send_chunk).await? {
+                    self.send_sealed(shared, sealer, datagrams).await;
+                }
+            }
+        }
+    }
+
+    async fn send_probes(
+        &self,
+        shared: &SharedSession,
+        sealer: &Mutex<Sealer>,
+    ) -> io::Result<Infallible> {
+        loop {
+            let probe = shared.wait_for(|state| state.probe.take()).await?;
+            self.send_sealed(shared, sealer, probe).await;
+        }
+    }
+
+    async fn send_sealed(
+        &self,
+        shared: &SharedSession,
+        sealer: &Mutex<Sealer>,
+        mut datagrams: Datagrams,
+    ) {
+        let Some(destination) = shared.state.lock().destination else { return };
+        sealer.lock().seal_datagrams(&mut datagrams);
+        self.transport.send_datagrams(self.peer, destination, datagrams).await;
+    }
+}
+
+impl SharedSession {
+    pub fn is_using_datagrams(&self) -> bool {
+        self.state.lock().session.is_using_datagrams()
+    }
+
+    pub fn handle_datagram(&self, source: SocketAddr, datagram: &mut [u8]) {
+        self.update_state(|state| {
+            if let Some((packet_number, plaintext)) = state.opener.open_datagram(datagram)
+                && state.session.handle_packet(packet_number, plaintext)?
+                && source.ip().to_canonical() == self.peer_ip
+            {
+                state.destination = Some(source);
+            }
+            Ok(())
+        });
+    }
+
+    pub fn handle_tick(&self) {
+        self.update_state(|state| {
+            state.span.in_scope(|| state.session.handle_tick())?;
+            state.probe = state.session.poll_probe();
+            Ok(())
+        });
+    }
+
+    /// Applies `update`, and wakes the task of the link if that has work.
+    fn update_state(&self, update: impl FnOnce(&mut State) -> io::Result<()>) {
+        let state = &mut *self.state.lock();
+        let had_capacity = state.session.has_capacity();
+        if state.error.is_none() {
+            state.error = update(state).err();
+        }
+        if (state.error.is_some()
+            || state.probe.is_some()
+            || state.session.has_output()
+            || state.session.has_capacity() != had_capacity)
+            && let Some(waker) = state.waker.take()
+        {
+            waker.wake();
+        }
+    }
+
+    /// Waits until `take` returns a value, or the session fails. Only the link's task may call it.
+    async fn wait_for<T>(&self, mut take: impl FnMut(&mut State) -> Option<T>) -> io::Result<T> {
+        poll_fn(|context| {
+            let state = &mut *self.state.lock();
+            if let Some(error) = state.error.take() {
+                return Poll::Ready(Err(error));
+            }
+            state.waker.get_or_insert_with(|| context.waker().clone());
+            take(state).map_or(Poll::Pending, |value| Poll::Ready(Ok(value)))
+        })
+        .await
+    }
+}
+
+async fn read_records(
+    stream: &mut ReadHalf<PeerStream>,
+    shared: &SharedSession,
+) -> io::Result<Infallible> {
+    let (mut reader, mut records) = (FrameReader::new(stream, MAX_RECORD_BYTES), Vec::new());
+    loop {
+        let result = poll_fn(|context| reader.poll_frames(context, &mut records)).await;
+        for record in records.drain(..) {
+            let state = &mut *shared.state.lock();
+            state.span.in_scope(|| state.session.handle_record(&record))?;
+        }
+        if result.as_ref().is_ok_and(|&read_bytes| read_bytes < READ_BUDGET_BYTES) {
+            continue;
+        }
+        // After an error, this lets the last chunks reach the handler.
+        tokio::task::yield_now().await;
+        result?;
+    }
+}
+
+async fn write_records(
+    writer: WriteHalf<PeerStream>,
+    shared: &SharedSession,
+) -> io::Result<Infallible> {
+    let mut writer = create_writer(writer);
+    loop {
+        let mut next_record = Some(shared.wait_for(|state| state.session.poll_record()).await?);
+        while let Some(record) = next_record {
+            write_frame(&mut writer, &record.encode()).await?;
+            next_record = shared.state.lock().session.poll_record();
+        }
+        writer.flush().await?;
+    }
+}
+
+/// Removes the first [`MAX_CHUNK_BYTES`] bytes of `parts`, or all.
+fn take_chunk(parts: &mut VecDeque<Bytes>) -> Vec<Bytes> {
+    let (mut chunk, mut free_bytes) = (Vec::new(), MAX_CHUNK_BYTES);
+    while let Some(part) = parts.pop_front_if(|part| part.len() <= free_bytes) {
+        free_bytes -= part.len();
+        chunk.push(part);
+    }
+    chunk.extend(parts.front_mut().map(|part| part.split_to(free_bytes)));
+    chunk
+}
