@@ -37,6 +37,7 @@ define_tests! {
     vote_log_records: 1000,
     ledger_files: 100,
     range_import: 2000,
+    peer_session: 3000,
     peer_stream: 60,
     peer_frame: 10_000,
     api_call: 1000,
