@@ -124,6 +124,8 @@ impl Transport {
         let mut buffers: Vec<_> =
             storage.chunks_mut(READ_BUFFER_BYTES).map(IoSliceMut::new).collect();
         let mut reads = [RecvMeta::default(); READ_BUFFER_COUNT];
+        // Tokio's cooperative budget lets the links run during a flood. Yielding sooner would let
+        // the socket overflow while they send.
         loop {
             let receive = || state.recv(socket.into(), &mut buffers, &mut reads);
             // An error is the report of an earlier datagram's failure, which counts as loss.
@@ -132,10 +134,6 @@ impl Transport {
                 #[cfg(feature = "fault-injection")]
                 self.get_emulator().wait_for_downlink(read.len).await;
                 endpoint.route_datagrams(read.addr, &mut buffer[..read.len], read.stride);
-            }
-            if read_count == READ_BUFFER_COUNT {
-                // A flood must not keep the links from running.
-                tokio::task::yield_now().await;
             }
         }
     }
