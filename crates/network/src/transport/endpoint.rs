@@ -124,8 +124,7 @@ impl Transport {
         let mut buffers: Vec<_> =
             storage.chunks_mut(READ_BUFFER_BYTES).map(IoSliceMut::new).collect();
         let mut reads = [RecvMeta::default(); READ_BUFFER_COUNT];
-        // Tokio's cooperative budget lets the links run during a flood. Yielding sooner would let
-        // the socket overflow while they send.
+        let mut read_bytes = 0;
         loop {
             let receive = || state.recv(socket.into(), &mut buffers, &mut reads);
             // An error is the report of an earlier datagram's failure, which counts as loss.
@@ -134,6 +133,13 @@ impl Transport {
                 #[cfg(feature = "fault-injection")]
                 self.get_emulator().wait_for_downlink(read.len).await;
                 endpoint.route_datagrams(read.addr, &mut buffer[..read.len], read.stride);
+                read_bytes += read.len;
+            }
+            // This lets the links run during a flood. Yielding sooner would let the socket overflow
+            // while they send.
+            if read_bytes >= SOCKET_BUFFER_BYTES {
+                read_bytes = 0;
+                tokio::task::yield_now().await;
             }
         }
     }
