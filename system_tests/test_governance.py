@@ -1,0 +1,83 @@
+"""The life of a consortium under load, from the examples in docs/."""
+
+import json
+import shutil
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from system_tests.consortium import Consortium, Load, read_examples
+from system_tests.support import wait_until
+
+
+@pytest.fixture
+def consortium(tmp_path: Path) -> Iterator[Consortium]:
+    consortium = Consortium(tmp_path)
+    try:
+        consortium.run_section("Founding")
+        yield consortium
+    finally:
+        consortium.stop_all_validators()
+
+
+def test_documented_life_cycle_loses_no_record(consortium: Consortium) -> None:
+    process_ids = [consortium.find_validator_process(bank) for bank in (1, 2, 3, 4)]
+    with Load(consortium, bank=3) as load:
+        consortium.run_section("With curl", page="http.md")
+        consortium.run_section("Client keys")
+        consortium.run_section("Adding a member")
+        consortium.run_section("Rotating a validator key")
+        consortium.run_section("Verifying across changes")
+        assert [consortium.find_validator_process(bank) for bank in (1, 2, 3, 4)] == process_ids
+
+        suspension, reinstatement = read_examples(
+            "governance.md", "Runbook: suspending a validator"
+        )
+        consortium.stop_validator(4)
+        consortium.run_example(suspension)
+        consortium.wait_for_mode("optimistic", [1, 2, 3, 5])
+        consortium.start_validator(4)
+        consortium.run_example(reinstatement)
+    consortium.check_ledgers([1, 2, 3, 4, 5], load.positions)
+
+    without_changes = ("kiravale", "verify", "--validator-sets=absent.json")
+    consortium.run_command(*without_changes, "first.json")
+    consortium.run_command(*without_changes, "second.json", expected_code=1)
+    revoked_submission = "--key bank-2/shipping.key --kind payment_release --trade-id T --payload x"
+    output = consortium.run_script(f"! kiravale submit {revoked_submission} 2>&1")
+    assert "is revoked" in output
+
+
+def test_validators_that_miss_changes_catch_up_across_them(consortium: Consortium) -> None:
+    directory = consortium.working_directory
+    with Load(consortium, bank=3) as load:
+        consortium.run_section("Adding a member")
+        # Bank 5 is down while its own key is rotated, and while a removal shifts its index.
+        consortium.stop_validator(5)
+        keys = consortium.run_json_command("keygen", "bank-5/data/next-validator.key")
+        new_keys = f"--public-key {keys['public_key']} --vrf-key {keys['vrf_key']}"
+        consortium.pass_proposal(f"propose rotate-validator-key 'Bank 5' {new_keys}", [5, 1, 2, 3])
+        consortium.pass_proposal("propose remove-validator 'Bank 2'", [1, 3, 4, 5])
+        wait_until(lambda: consortium.run_json_command("governance", "list")["set_number"] >= 2)
+        consortium.wait_for_mode("bft", [1, 3, 4])
+        consortium.start_validator(5)
+        consortium.wait_for_mode("", [1, 3, 4, 5])
+
+        # Bank 4 loses its ledger and keeps a vote log of the newest set.
+        consortium.stop_validator(4)
+        shutil.rmtree(directory / "bank-4/data/ledger")
+        consortium.start_validator(4)
+        consortium.wait_for_mode("", [1, 3, 4, 5])
+
+        # Bank 1 loses only its validator-set history, and then moves to other ports.
+        consortium.stop_validator(1)
+        (directory / "bank-1/data/ledger/validator-sets.json").write_text("{")
+        consortium.start_validator(1)
+        consortium.run_example(
+            "kiravale governance --key bank-1/governance.key change-addresses"
+            " --peer-address 127.0.0.1:7106 --api-address 127.0.0.1:7206"
+        )
+    consortium.check_ledgers([1, 3, 4, 5], load.positions)
+    registry = json.loads(consortium.run_script("kiravale governance list --json"))
+    assert registry["members"][0]["api_address"] == f"127.0.0.1:{consortium.port_prefix + 1}6"
