@@ -127,8 +127,11 @@ impl Fetch {
             return None;
         }
         let nearest = peers.sort_by_distance(self.holders.difference(self.asked)).first().copied();
-        let get_timeout_at =
-            |peer| now + peers.get_round_trip(peer) + 2 * peers.get_pacing_interval();
+        // The answer of a distant holder still counts after the next one has been asked.
+        let get_timeout_at = |peer| {
+            let round_trip = peers.get_round_trip(peer).min(peers.get_quorum_round_trip());
+            now + round_trip + 2 * peers.get_pacing_interval()
+        };
         if let Some(timeout_at) = self.timeout_at.filter(|&timeout_at| now < timeout_at) {
             // An answer is outstanding. A new holder is asked only if it is much nearer.
             if self.timeout_count > 0
@@ -149,7 +152,8 @@ impl Fetch {
         self.asked.insert(peer);
         // An answer that is late because of overload still arrives, and each further request adds a copy.
         let backoff = 4 * peers.get_pacing_interval() * ((1 << self.timeout_count.min(6)) - 1);
-        self.due_at = get_timeout_at(peer) + backoff.min(MAX_BACKOFF);
+        let max_backoff = if peers.is_congested() { MAX_BACKOFF } else { Duration::ZERO };
+        self.due_at = get_timeout_at(peer) + backoff.min(max_backoff);
         self.timeout_at = Some(self.due_at);
         Some(peer)
     }

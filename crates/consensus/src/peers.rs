@@ -193,10 +193,13 @@ impl Peers {
         self.peers[peer.as_usize()].round_trip
     }
 
-    /// Returns the other validators among `candidates`: the live ones first, the nearest first.
+    /// Returns the other validators among `candidates`: the live ones that are not ignored first,
+    /// the nearest first.
     pub fn sort_by_distance(&self, candidates: ValidatorSet) -> Vec<ValidatorIndex> {
         let mut peers: Vec<_> = candidates.iter().filter(|&peer| peer != self.own_index).collect();
-        peers.sort_by_key(|&peer| (!self.alive.contains(peer), self.get_round_trip(peer)));
+        peers.sort_by_key(|&peer| {
+            (!self.alive.contains(peer), self.is_ignored(peer), self.get_round_trip(peer))
+        });
         peers
     }
 

@@ -102,8 +102,14 @@ impl Bft {
         if !is_complete && !env.is_due(started_at + collection_timeout / 2) {
             return;
         }
-        let is_collected = is_complete || env.is_due(started_at + collection_timeout);
         let is_data_late = env.is_due(started_at + 3 * collection_timeout);
+        // A quorum of honest validators proposes, and the slowest may have the lowest output.
+        let is_collected = is_complete
+            || is_data_late
+            || env.is_due(started_at + collection_timeout)
+                && (proposers.len() >= env.get_committee().get_quorum()
+                    || leading_count >= env.get_committee().get_weak_quorum()
+                    || self.get_leader_proposal().is_some_and(|it| it.vrf_proof.is_none()));
         // Only a few validators found work overdue, and the others follow the leader.
         if self.proposals.count_open(self.current.view) < env.get_committee().get_quorum()
             && let Some(proposal) = self.get_leader_proposal()

@@ -3,7 +3,7 @@
 use std::cmp::Ordering;
 use std::sync::Arc;
 
-use kiravale_types::{Block, CertifiedHead, ValidatorIndex};
+use kiravale_types::{Block, CertifiedHead, Header, ValidatorIndex};
 
 use super::Validator;
 use crate::fetcher::MAX_FETCH_ITEM_COUNT;
@@ -28,7 +28,8 @@ impl Validator {
             }
             Message::Fetch(items) => {
                 if env.require_valid(from, items.len() <= MAX_FETCH_ITEM_COUNT) {
-                    items.iter().for_each(|item| self.answer_fetch(from, item));
+                    let block_count = MAX_ANSWER_BLOCK_COUNT.div_ceil(items.len().max(1));
+                    items.iter().for_each(|item| self.answer_fetch(from, item, block_count));
                 }
             }
             Message::RecoveryQuery { nonce } => {
@@ -75,7 +76,9 @@ impl Validator {
         }
     }
 
-    fn answer_fetch(&mut self, peer: ValidatorIndex, item: &FetchItem) {
+    /// The answer for a block holds up to `block_count`: it, then the ancestors that `peer` has not
+    /// committed.
+    fn answer_fetch(&mut self, peer: ValidatorIndex, item: &FetchItem, block_count: usize) {
         let Context { env, lanes, chain, .. } = &mut self.context;
         let messages = match item {
             FetchItem::Batch(id) => {
@@ -87,7 +90,12 @@ impl Validator {
                 return;
             }
             FetchItem::Block(hash) => {
-                chain.tree.get_block(hash).cloned().map(Message::Block).into_iter().collect()
+                let height = env.peers.get_heartbeat(peer).map(|heartbeat| heartbeat.height);
+                let blocks = std::iter::successors(chain.tree.get_block(hash), |child| {
+                    let parent = chain.tree.get_block(&child.header.parent);
+                    parent.filter(|parent| Some(parent.header.height) > height)
+                });
+                blocks.take(block_count).cloned().map(Message::Block).collect()
             }
             _ => self.instance.get_fetched(item),
         };
@@ -102,13 +110,22 @@ impl Validator {
     }
 
     fn handle_block(&mut self, from: ValidatorIndex, block: &Arc<Block>) {
-        let Context { env, chain, .. } = &mut self.context;
+        let Context { env, lanes, chain, .. } = &mut self.context;
         let hash = block.header.compute_hash();
         if env.fetcher.is_requested(&FetchItem::Block(hash))
             && env.require_valid(from, block.is_well_formed(env.get_committee()))
         {
             env.count_branch("block_fetched");
             chain.tree.insert_block(env, hash, block);
+            let (holders, Header { parent, height, .. }) =
+                ([from].into_iter().collect(), block.header);
+            if chain.tree.is_within_depth(height) {
+                lanes.prefetch_tips(env, &block.inputs.tips, holders);
+                // The parent is probably the next message of this answer.
+                if height > chain.get_height().next() && chain.tree.get_block(&parent).is_none() {
+                    env.fetch(FetchItem::Block(parent), holders);
+                }
+            }
         }
     }
 
@@ -123,5 +140,7 @@ impl Validator {
     }
 }
 
+/// Parent links would reveal a missing chain one block per round trip.
+const MAX_ANSWER_BLOCK_COUNT: usize = 16;
 /// One vote per kind.
 const MAX_ANSWER_VOTE_COUNT: usize = 7;
