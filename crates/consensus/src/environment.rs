@@ -15,9 +15,6 @@ use crate::fetcher::Fetcher;
 use crate::peers::Peers;
 use crate::{Action, Config, FetchItem, Message, Now, Recipient, Record, SyncTicket};
 
-/// R5: how far the timestamp of a proposed block may be from a voter's clock.
-const MAX_CLOCK_OFFSET: Duration = Duration::from_secs(10);
-
 /// Counters for tests and operators. No rule reads them.
 #[derive(Debug, Default, Clone, PartialEq, Eq)]
 pub struct Diagnostics {
@@ -198,12 +195,6 @@ impl Environment {
     pub fn report_faulty(&mut self, peer: ValidatorIndex) {
         self.diagnostics.faulty_peers.insert(peer);
         self.peers.set_faulty(peer, self.get_time());
-    }
-
-    /// R5: the clock check of an accept or notarize vote.
-    pub fn is_timestamp_current(&self, timestamp: Timestamp, parent: Timestamp) -> bool {
-        self.now.wall.duration_since(timestamp) <= MAX_CLOCK_OFFSET
-            && (timestamp.duration_since(self.now.wall) <= MAX_CLOCK_OFFSET || timestamp == parent)
     }
 
     pub fn count_branch(&mut self, name: &'static str) {

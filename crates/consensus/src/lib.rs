@@ -7,6 +7,7 @@
 pub mod adversary;
 mod bft;
 mod chain;
+mod clock;
 mod config;
 mod environment;
 mod evidence;

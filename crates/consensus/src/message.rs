@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use kiravale_types::evidence::Evidence;
 use kiravale_types::{
     AbortCertificate, BatchId, Block, CertifiedHead, Complaint, Digest, Epoch, Header, Height,
-    LedgerMatch, PositionRange, Request, Signed, ValidatorIndex, View, Vote, VoteCertificate,
-    VrfProof,
+    LedgerMatch, PositionRange, Request, Signed, Timestamp, ValidatorIndex, View, Vote,
+    VoteCertificate, VrfProof,
 };
 
 /// A control message, in the canonical encoding on the wire. Nothing in it is verified yet.
@@ -87,6 +87,10 @@ pub struct Heartbeat {
     pub is_busy: bool,
     /// The round trip within which it reaches f others. It ranks the sender as a verifier (L4).
     pub verifier_round_trip_us: u32,
+    /// The round trip within which a quorum answers it (B7).
+    pub quorum_round_trip_us: u32,
+    /// Its wall clock (R5).
+    pub wall_clock: Timestamp,
     /// Its monotonic clock.
     pub sent_at_us: u64,
     /// The `sent_at_us` of the receiver's last heartbeat, plus the time since that arrived.

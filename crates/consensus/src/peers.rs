@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use kiravale_types::{ValidatorIndex, ValidatorSet};
+use kiravale_types::{Timestamp, ValidatorIndex, ValidatorSet};
 
 use crate::{Config, Heartbeat, Parameters};
 
@@ -30,6 +30,8 @@ pub(crate) struct Peers {
     /// Alive, voting, neither lagging nor faulty. Includes this validator.
     healthy: ValidatorSet,
     quorum_round_trip: Duration,
+    /// The quorum round trip that f + 1 live validators report or exceed.
+    reported_round_trip: Duration,
     pacing_interval: Duration,
     /// It follows only large changes, so that the ranks of verifiers are stable.
     verifier_round_trip: Duration,
@@ -65,6 +67,7 @@ impl Peers {
             alive: only_self,
             healthy: only_self,
             quorum_round_trip: DEFAULT_ROUND_TRIP,
+            reported_round_trip: Duration::ZERO,
             pacing_interval: config.parameters.min_pacing_interval,
             verifier_round_trip: MAX_ROUND_TRIP,
         }
@@ -134,6 +137,11 @@ impl Peers {
         if let Some(&round_trip) = round_trips.get(self.quorum - 1) {
             self.quorum_round_trip = round_trip;
         }
+        let heartbeats = self.alive.iter().filter_map(|peer| self.get_heartbeat(peer));
+        let mut reports: Vec<_> = heartbeats.map(|it| it.quorum_round_trip_us).collect();
+        reports.sort_unstable();
+        let report_us = reports.iter().nth_back(self.fault_limit).copied().unwrap_or(0);
+        self.reported_round_trip = Duration::from_micros(report_us.into()).min(MAX_ROUND_TRIP);
         if let Some(&round_trip) = round_trips.get(self.fault_limit)
             && round_trip.abs_diff(self.verifier_round_trip)
                 > self.verifier_round_trip / 4 + self.pacing_interval
@@ -151,6 +159,12 @@ impl Peers {
     /// round trip to the farthest honest validator.
     pub fn get_quorum_round_trip(&self) -> Duration {
         self.quorum_round_trip
+    }
+
+    /// B7: returns the round trip from which the timeouts of a view derive. A validator whose own
+    /// quorum holds near faulty ones would otherwise act before the honest ones can be heard.
+    pub fn get_common_round_trip(&self) -> Duration {
+        self.quorum_round_trip.max(self.reported_round_trip)
     }
 
     /// Returns the time between this validator's batches, announcements or proposals. It grows with
@@ -244,6 +258,12 @@ impl Peers {
 
     pub fn get_heartbeat(&self, peer: ValidatorIndex) -> Option<&Heartbeat> {
         self.peers[peer.as_usize()].heartbeat.as_ref().map(|(heartbeat, _)| heartbeat)
+    }
+
+    /// Returns the wall clock of `peer`, from its last heartbeat.
+    pub fn estimate_clock(&self, peer: ValidatorIndex, now: Duration) -> Option<Timestamp> {
+        let (heartbeat, received_at) = self.peers[peer.as_usize()].heartbeat?;
+        Some(heartbeat.wall_clock.saturating_add(now - received_at))
     }
 
     /// Returns [`Heartbeat::echo_us`] for `peer`.

@@ -113,6 +113,8 @@ pub fn build_messages(signer_count: usize) -> Vec<Message> {
             is_voting,
             is_busy: false,
             verifier_round_trip_us: 2000,
+            quorum_round_trip_us: 3000,
+            wall_clock: Timestamp(1),
             sent_at_us,
             echo_us,
         }),

@@ -69,7 +69,7 @@ pub(crate) struct Bft {
 struct CurrentView {
     view: View,
     entered_at: Duration,
-    /// B6: decided once, on entry.
+    /// B6. An open view stays open.
     is_open: bool,
     /// B5: decided once, on entry. The leader of the term has left work undone.
     is_work_overdue: bool,
@@ -81,6 +81,8 @@ struct CurrentView {
     progressed_at: Duration,
     /// B6: when the collection of proposals began.
     collection_started_at: Option<Duration>,
+    /// B6: the collection ended without a proposal that this validator can vote for.
+    has_no_candidate: bool,
     /// B6: the proposer whose proposal this validator voted for.
     selected_proposer: Option<ValidatorIndex>,
     /// When a quorum had voted without notarizing anything.
@@ -166,11 +168,12 @@ impl Bft {
             return;
         }
         self.proposals.insert(env, from, proposal);
-        if is_leader
-            && let Some(proposal) = self.proposals.get(view, proposer)
-            && let Some(block) = &proposal.block
-        {
+        let Some(proposal) = self.proposals.get(view, proposer) else { return };
+        let Some(block) = &proposal.block else { return };
+        if is_leader {
             chain.tree.insert_block(env, proposal.head, block);
+        }
+        if is_leader || view == self.terms.get_first_view(view) {
             lanes.prefetch_tips(env, &block.inputs.tips, [proposer].into_iter().collect());
         }
     }
@@ -193,7 +196,14 @@ impl Bft {
             has_unfinalized_block.then(|| self.unfinalized_since.unwrap_or(now));
         self.detect_premature_timeout(context, was_unfinalized);
         let (ended_view, notarized_head) = self.certificates.get_last_ended_view();
+        // A term can end by both certificates, and those who see only the notarization would follow
+        // the next leader while the others collect proposals.
+        let is_new_term = ended_view == self.terms.get_last_view(ended_view);
+        let has_term_failed = is_new_term
+            && (self.certificates.get_nullification(ended_view).is_some()
+                || context.voter.has_given_up(self.epoch, ended_view));
         if ended_view < self.current.view {
+            self.current.is_open |= has_term_failed;
             return;
         }
         if notarized_head.is_none() {
@@ -201,14 +211,13 @@ impl Bft {
             self.timeouts.record_nullification();
         }
         let is_overdue = notarized_head.is_some_and(|head| self.is_work_overdue(context, head));
-        let is_new_term = ended_view == self.terms.get_last_view(ended_view);
         if is_overdue && is_new_term {
             context.env.count_branch("view_opened_by_overdue_work");
         }
         self.current = CurrentView {
             view: ended_view.next(),
             entered_at: now,
-            is_open: is_new_term && (is_overdue || notarized_head.is_none()),
+            is_open: has_term_failed || (is_new_term && is_overdue),
             // After an open view, the leader has had no view yet.
             is_work_overdue: is_overdue && !is_new_term && !self.current.is_open,
             ..CurrentView::default()

@@ -71,7 +71,7 @@ impl Bft {
             }
             return Ok(());
         }
-        let timestamp = env.now.wall.max(parent.header.timestamp);
+        let timestamp = env.choose_timestamp(parent.header.timestamp);
         let id = chain.tree.start_own_build(env, lanes, &parent, (self.epoch, timestamp), inputs);
         self.build = id.map(|id| OwnBuild { id, parent_view, view });
         self.propose_at = env.get_time() + env.peers.get_pacing_interval();

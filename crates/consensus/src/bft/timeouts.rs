@@ -8,7 +8,7 @@ use crate::environment::Environment;
 const STEP_MARGIN: Duration = Duration::from_millis(400);
 const EXCHANGE_MARGIN: Duration = Duration::from_millis(50);
 /// The most that doubling adds to a timeout. The view that is under way when the network recovers
-/// can last three exchange timeouts and two step timeouts, and the next must commit within 5 s.
+/// can last a data timeout and a step timeout, and the next must commit within 5 s.
 const MAX_EXCHANGE_GROWTH: Duration = Duration::from_millis(200);
 const MAX_STEP_GROWTH: Duration = Duration::from_millis(600);
 /// The same after premature timeouts, which show that a quorum needs the time.
@@ -57,7 +57,7 @@ impl Timeouts {
     pub fn get_step_timeout(&self, env: &Environment, has_voted: bool) -> Duration {
         let peers = &env.peers;
         let base =
-            2 * peers.get_quorum_round_trip() + 6 * peers.get_pacing_interval() + STEP_MARGIN;
+            2 * peers.get_common_round_trip() + 6 * peers.get_pacing_interval() + STEP_MARGIN;
         let premature_count = if has_voted { self.count_premature_timeouts(env) } else { 0 };
         grow(base, self.count_excess_views(env), MAX_STEP_GROWTH).max(grow(
             base,
@@ -70,6 +70,11 @@ impl Timeouts {
     /// arrives. They reach the step up to one delay apart.
     pub fn get_exchange_timeout(&self, env: &Environment) -> Duration {
         grow(get_base_exchange_timeout(env), self.count_excess_views(env), MAX_EXCHANGE_GROWTH)
+    }
+
+    /// B6: returns the time from the start of a collection until missing data is given up.
+    pub fn get_data_timeout(&self, env: &Environment) -> Duration {
+        self.get_exchange_timeout(env) + 2 * get_base_exchange_timeout(env)
     }
 
     /// Returns the wait for the remaining votes after a quorum has voted. The measured quorum may
@@ -100,7 +105,7 @@ impl Timeouts {
 }
 
 fn get_base_exchange_timeout(env: &Environment) -> Duration {
-    env.peers.get_quorum_round_trip() * 3 / 2
+    env.peers.get_common_round_trip() * 3 / 2
         + 2 * env.peers.get_pacing_interval()
         + EXCHANGE_MARGIN
 }

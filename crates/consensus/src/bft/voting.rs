@@ -102,7 +102,7 @@ impl Bft {
         if !is_complete && !env.is_due(started_at + collection_timeout / 2) {
             return;
         }
-        let is_data_late = env.is_due(started_at + 3 * collection_timeout);
+        let is_data_late = env.is_due(started_at + self.timeouts.get_data_timeout(env));
         // A quorum of honest validators proposes, and the slowest may have the lowest output.
         let is_collected = is_complete
             || is_data_late
@@ -132,7 +132,9 @@ impl Bft {
                 Err(NotReady::Invalid) => {}
                 Err(NotReady::Pending)
                     if (is_data_late
-                        || (is_collected && self.is_outvoted(&context.env, &proposal)))
+                        || (is_collected
+                            && (self.is_outvoted(&context.env, &proposal)
+                                || !has_known_holders(context, &proposal))))
                         && !context.chain.tree.is_building(&proposal.head) =>
                 {
                     excluded.insert(proposal.vote.signer);
@@ -140,6 +142,7 @@ impl Bft {
                 _ => return,
             }
         }
+        self.current.has_no_candidate = is_collected;
     }
 
     /// Returns whether an honest validator has voted for another head, and none is known to have
@@ -195,6 +198,8 @@ impl Bft {
         // D4: the quorum may need this validator, which can vote notarize only in the next term.
         let is_excluded =
             !has_voted && !context.voter.can_cast(VoteKind::Notarize, self.epoch, view.0);
+        let last_proposal = context.voter.get_last_vote(VoteKind::Propose, self.epoch);
+        let has_proposed = last_proposal.is_some_and(|vote| vote.round == view.0);
         let env = &mut context.env;
         // Without the validators that have given up, no quorum is left to finalize in this term.
         let reachable = if env.peers.has_quorum() {
@@ -231,12 +236,22 @@ impl Bft {
         if self.is_vote_split(env) {
             return Some("nullify_vote_split");
         }
-        let mut started_at = pending_since.max(self.current.progressed_at);
-        if self.current.is_open && !has_voted {
-            started_at += 3 * self.timeouts.get_exchange_timeout(env);
+        if self.current.has_no_candidate && !has_voted {
+            return Some("nullify_no_candidate");
         }
-        env.is_due(started_at + self.timeouts.get_step_timeout(env, has_voted))
-            .then_some("nullify_timeout")
+        let started_at = pending_since.max(self.current.progressed_at);
+        let mut deadline = started_at + self.timeouts.get_step_timeout(env, has_voted);
+        if self.current.is_open {
+            // The timeout does not count the fsync of this validator's proposal.
+            let is_syncing = has_proposed && !has_voted && !is_excluded;
+            let collection_started_at =
+                self.current.collection_started_at.or((!is_syncing).then_some(started_at))?;
+            // Other voters may wait for the data of the lowest proposal, and their votes must arrive.
+            let data_timeout = self.timeouts.get_data_timeout(env);
+            let vote_delay = env.peers.get_common_round_trip();
+            deadline = deadline.max(collection_started_at + data_timeout + vote_delay);
+        }
+        env.is_due(deadline).then_some("nullify_timeout")
     }
 
     /// Returns whether a quorum has voted, notarize or nullify, and the others cannot or do not
@@ -254,4 +269,12 @@ impl Bft {
         votes.get_leading_count(round) + outstanding_count < quorum
             || env.is_due(split_at + self.timeouts.get_split_timeout(env))
     }
+}
+
+/// An honest proposer of an open view names only available tips, which f + 1 honest validators have
+/// announced to everyone.
+fn has_known_holders(context: &Context, proposal: &BftProposal) -> bool {
+    let threshold = context.env.get_committee().get_weak_quorum();
+    let mut tips = proposal.block.iter().flat_map(|block| &block.inputs.tips);
+    tips.all(|tip| context.lanes.count_holders(tip) >= threshold)
 }

@@ -17,7 +17,8 @@ pub(crate) struct CatchUp {
     target_height: Height,
     /// An earlier target, and when to download if it has not been reached.
     deadline: Option<(Height, Duration)>,
-    repeat_at: Duration,
+    /// The height at the last request, and when to repeat that unless the height rises first.
+    last_request: (Height, Duration),
     is_active: bool,
 }
 
@@ -40,7 +41,10 @@ impl CatchUp {
             self.deadline = (height < self.target_height).then_some(deadline);
         }
         self.is_active = self.deadline.is_some_and(|(_, deadline)| env.is_due(deadline));
-        if self.is_active && env.is_interval_due(&mut self.repeat_at, REPEAT_INTERVAL) {
+        if self.last_request.0 != height {
+            self.last_request = (height, Duration::ZERO);
+        }
+        if self.is_active && env.is_interval_due(&mut self.last_request.1, REPEAT_INTERVAL) {
             let is_ahead = |&peer: &ValidatorIndex| {
                 env.peers.get_heartbeat(peer).is_some_and(|heartbeat| heartbeat.height > height)
             };

@@ -171,6 +171,10 @@ impl Lanes {
             .filter(move |batch| batch.get_id() != id)
     }
 
+    pub fn count_holders(&self, id: &BatchId) -> usize {
+        self.get_slot(id).map_or(0, |slot| slot.holders.len())
+    }
+
     /// Drops what `state`, the new committed state, has ordered or made unorderable.
     pub fn advance_cut(&mut self, env: &mut Environment, state: &ChainState) {
         for owner in env.get_committee().iter_validators() {

@@ -176,10 +176,13 @@ impl Lanes {
     fn expedite_batches(&mut self, env: &mut Environment, tip: &BatchId, holders: ValidatorSet) {
         let verify_at = self.compute_needed_deadline(env);
         let lane = &mut self.lanes[tip.owner.as_usize()];
+        let has_room = lane.has_room();
         for (id, slot) in
             lane.slots.range_mut(..=tip).rev().take_while(|(_, slot)| !slot.is_ordered)
         {
-            if slot.is_missing() && (id == tip || slot.holders.contains(id.owner)) {
+            // The owner may be down, or have lost the batch.
+            let is_vouched = || has_room && slot.holders.iter().any(|peer| holders.contains(peer));
+            if slot.is_missing() && (id == tip || slot.holders.contains(id.owner) || is_vouched()) {
                 fetch_needed_batch(env, *id, slot.holders.union(holders));
             } else if slot.batch.is_some()
                 && slot.validity == Validity::Unknown

@@ -51,7 +51,7 @@ impl Sequencer {
         };
         let tips = lanes.select_received_tips(env, &parent);
         if !tips.is_empty() {
-            let timestamp = env.now.wall.max(parent.header.timestamp);
+            let timestamp = env.choose_timestamp(parent.header.timestamp);
             let inputs = BlockInputs { tips, ..BlockInputs::default() };
             self.build =
                 chain.tree.start_own_build(env, lanes, &parent, (epoch, timestamp), inputs);

@@ -206,7 +206,7 @@ impl SwitchPolicy {
     }
 
     fn is_seal_permitted(&self, env: &Environment, parent: &ChainState) -> bool {
-        let timestamp = env.now.wall.max(parent.header.timestamp);
+        let timestamp = env.choose_timestamp(parent.header.timestamp);
         // A flag would abort the new epoch at once.
         self.accused.is_empty()
             && is_min_duration_over(parent, timestamp)
@@ -216,6 +216,8 @@ impl SwitchPolicy {
                 timestamp,
                 self.iter_matches(parent),
             )
+            // The Matches may be older than a partition or a crash, which would abort the new epoch.
+            && self.observation.get_longest_remaining(env, parent).is_zero()
     }
 
     fn iter_matches(

@@ -130,6 +130,8 @@ impl Validator {
             is_voting: voter.is_enabled(),
             is_busy: self.own_lane.is_busy(env),
             verifier_round_trip_us: env.peers.get_verifier_round_trip_us(env.config.own_index),
+            quorum_round_trip_us: env.peers.get_quorum_round_trip().as_micros() as u32,
+            wall_clock: env.now.wall,
             sent_at_us: env.get_time().as_micros() as u64,
             echo_us: env.peers.get_echo_us(peer, env.get_time()),
         };

@@ -6,12 +6,13 @@ use kiravale_consensus::{
     AbortHistory, Announcement, BftProposal, Message, OptimisticProposal, TermLength,
     get_leader_order,
 };
-use kiravale_simulator::{NodeId, Payload};
+use kiravale_simulator::{NodeId, Payload, Settings};
 use kiravale_types::encoding::encode;
 use kiravale_types::fixtures::TestConsortium;
+use kiravale_types::limits::MAX_BATCH_BYTES;
 use kiravale_types::{
     AbortCertificate, Batch, BatchHeader, Block, BlockDraft, BlockInputs, Digest, EntryKind, Epoch,
-    Handover, Incarnation, Request, RequestContent, Seal, Timestamp, ValidatorIndex, View, Vote,
+    Handover, Incarnation, Position, Request, RequestContent, Seal, ValidatorIndex, View, Vote,
     VoteKind, VrfInput, VrfProof,
 };
 
@@ -109,6 +110,52 @@ fn tip_from_the_other_fork_of_a_lane_gets_no_vote() {
     });
 }
 
+/// L2: each batch is within the quota, and the two together are not.
+#[test]
+fn tip_beyond_the_lane_quota_gets_no_vote() {
+    for (payload_bytes, is_valid) in [(MAX_BATCH_BYTES / 5, true), (MAX_BATCH_BYTES / 3, false)] {
+        let edit_settings = |settings: &mut Settings| {
+            (settings.lane_quota_bytes, settings.payload_bytes) = (MAX_BATCH_BYTES, payload_bytes)
+        };
+        run_with_settings(4, edit_settings, |script| {
+            script.wait_for_optimistic_mode()?;
+            let [a, b, c, z] = script.assign_roles();
+            script.drop_packets(move |packet| is_protocol_packet_from(packet, z));
+            let requests = [(); 4].map(|()| script.create_request());
+            let first = sign_batch(script, z, None, &requests[..2]);
+            let tip = sign_batch(script, z, Some(&first), &requests[2..]);
+            let mut draft = add_batch(build_draft(script, z), &tip);
+            draft.batches.insert(0, first);
+            propose_with_batches(script, [a, b, c], z, &draft, is_valid)
+        });
+    }
+}
+
+/// L1, L2: a stolen key could close its lane for good with the highest incarnation.
+#[test]
+fn tip_whose_incarnation_names_no_committed_rejoin_gets_no_vote() {
+    for (rejoin_position, is_valid) in [(None, true), (Some(Position(0)), false)] {
+        run_with_scripted_sequencer(|script, honest, z| {
+            let incarnation = Incarnation { rejoin_position, start_counter: 1 };
+            let batch = sign_batch_of_incarnation(script, (z, incarnation), None, &[]);
+            let draft = add_batch(build_draft(script, z), &batch);
+            propose_with_batches(script, honest, z, &draft, is_valid)
+        });
+    }
+}
+
+/// O2: the header claims an entry that its inputs do not yield.
+#[test]
+fn header_that_differs_from_the_built_one_gets_no_vote() {
+    run_with_scripted_sequencer(|script, honest, z| {
+        let draft = build_draft(script, z);
+        let mut block = Arc::unwrap_or_clone(script.build_block(z, &draft).unwrap());
+        block.header.entry_count += 1;
+        script.inject_proposals(z, &honest, &[Arc::new(block)]);
+        require_last_accepted(script, &honest, None)
+    });
+}
+
 /// L4: the statement of `z` and the proposal arrive before a local verification can start.
 #[test]
 fn invalid_batch_with_f_verification_statements_gets_no_vote() {
@@ -131,13 +178,15 @@ fn invalid_batch_with_f_verification_statements_gets_no_vote() {
 
 /// R5.
 #[test]
-fn bft_block_gets_a_vote_only_within_ten_seconds_of_the_clock() {
-    for (offset_ms, is_valid) in [(-10_500, false), (-9_500, true), (9_500, true), (10_500, false)]
-    {
+fn bft_block_gets_a_vote_only_if_its_timestamp_is_current() {
+    for (offset_ms, is_valid) in [(-10_500, false), (-9_500, true), (1_500, true), (2_500, false)] {
         run_bft(|script| {
             let [a, b, c, z] = script.assign_roles();
             script.drop_packets(move |packet| is_protocol_packet_from(packet, z));
-            let timestamp = Timestamp(script.read_wall_clock(z).0.strict_add_signed(offset_ms));
+            // Its heartbeats report the same false time.
+            script.set_clock_offset(z, offset_ms);
+            script.run_for_ms(300)?;
+            let timestamp = script.read_wall_clock(z);
             let block =
                 script.inject_first_block(z, (View(0), View(1)), timestamp, BlockInputs::default());
             script.require_progress(&[a, b, c])?;
@@ -145,6 +194,51 @@ fn bft_block_gets_a_vote_only_within_ten_seconds_of_the_clock() {
             Ok(())
         });
     }
+}
+
+/// R5: the proposer takes the time from its peers, so requests with a short lifetime do not expire.
+#[test]
+fn sequencer_with_a_fast_clock_does_not_advance_ledger_time() {
+    run_optimistic(|script| {
+        let nodes @ [a, .., sequencer] = script.assign_roles();
+        script.set_clock_offset(sequencer, 9000);
+        script.run_for_ms(300)?;
+        script.require_progress(&nodes)?;
+        let header = script.read_state(a).header;
+        assert_eq!(header.epoch, Epoch(1));
+        assert!(header.timestamp.duration_since(script.read_wall_clock(a)).as_millis() <= 500);
+        Ok(())
+    });
+}
+
+/// B6: `z` searches other inputs for an output that is lower than every honest one.
+#[test]
+fn proposal_with_a_vrf_proof_for_another_view_gets_no_vote() {
+    run_bft(|script| {
+        let [a, b, z, leader] = script.assign_roles();
+        let view = TermLength::DEFAULT.get_last_view(View(1)).next();
+        let (_, lowest_proof) = find_vrf_winner(script, Epoch(0), view);
+        let TestConsortium { committee, validator_keys, .. } = &**script.get_consortium();
+        let seed = script.read_state(z).seed;
+        let inputs = (1000..).map(|view| VrfInput { epoch: Epoch(0), view: View(view), seed });
+        let proof = inputs
+            .map(|input| validator_keys[z].prove_vrf(committee.get_ledger_id(), &input))
+            .find(|proof| proof.get_output() < lowest_proof.get_output());
+        script.drop_packets(move |packet| {
+            let is_own = packet.get_message().and_then(Message::get_vote).is_some_and(|vote| {
+                vote.body.kind == VoteKind::Propose && vote.signer.as_usize() == packet.source
+            });
+            is_own && (packet.source == z || packet.get_vote().unwrap().round < view.0)
+        });
+        let mut draft = build_draft(script, z);
+        draft.inputs.failed_leader = Some(ValidatorIndex(leader as u16));
+        let proposal = sign_bft_proposal(script, z, (View(0), view), &draft, proof);
+        let block = proposal.block.clone().unwrap();
+        script.inject_message(z, &[a, b, leader], Message::BftProposal(Arc::new(proposal)));
+        script.require_progress(&[a, b, leader])?;
+        assert!(!script.has_committed(a, &block));
+        Ok(())
+    });
 }
 
 /// B8: the seal of view 1 is notarized but not finalized, and `z` leads view 2.
@@ -297,6 +391,22 @@ fn run_with_scripted_sequencer(run: impl Fn(&mut Script, [NodeId; 3], NodeId) ->
     });
 }
 
+/// Sends the batches of `draft` and then its block, and requires votes exactly if `is_valid`.
+fn propose_with_batches(
+    script: &mut Script,
+    honest: [NodeId; 3],
+    sequencer: NodeId,
+    draft: &BlockDraft,
+    is_valid: bool,
+) -> Outcome {
+    let block = script.build_block(sequencer, draft).unwrap();
+    for batch in draft.batches.iter().cloned() {
+        script.inject_payload(sequencer, &honest, Payload::Batch(batch));
+    }
+    script.inject_proposals(sequencer, &honest, std::slice::from_ref(&block));
+    require_last_accepted(script, &honest, is_valid.then_some(&block))
+}
+
 fn require_last_accepted(script: &mut Script, nodes: &[NodeId], block: Option<&Block>) -> Outcome {
     script.run_for_ms(300)?;
     let expected = block.map(|block| build_vote(VoteKind::Accept, block));
@@ -317,21 +427,30 @@ fn build_child_draft(script: &Script, node: NodeId, parent: &Block) -> BlockDraf
     BlockDraft { parent: parent.header.compute_hash(), ..build_draft(script, node) }
 }
 
-fn add_batch(mut draft: BlockDraft, batch: &Batch) -> BlockDraft {
+pub fn add_batch(mut draft: BlockDraft, batch: &Batch) -> BlockDraft {
     draft.inputs.tips.push(*batch.get_id());
     draft.batches.push(batch.clone());
     draft
 }
 
-fn sign_batch(
+pub fn sign_batch(
     script: &Script,
     owner: NodeId,
     parent: Option<&Batch>,
     requests: &[Request],
 ) -> Batch {
+    sign_batch_of_incarnation(script, (owner, Incarnation::default()), parent, requests)
+}
+
+fn sign_batch_of_incarnation(
+    script: &Script,
+    (owner, incarnation): (NodeId, Incarnation),
+    parent: Option<&Batch>,
+    requests: &[Request],
+) -> Batch {
     let header = BatchHeader {
         owner: ValidatorIndex(owner as u16),
-        incarnation: Incarnation::default(),
+        incarnation,
         sequence: parent.map_or(0, |parent| parent.get_id().sequence + 1),
         parent: parent.map_or(Digest::ZERO, |parent| parent.get_id().digest),
         recent_head: Digest::ZERO,

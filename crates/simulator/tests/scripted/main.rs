@@ -2,7 +2,9 @@
 //! operators of other BFT ledgers have reported. The cluster checks its invariants throughout.
 
 mod bft;
+mod complaints;
 mod evidence;
+mod fetching;
 mod field_failures;
 mod forgeries;
 mod handover;

@@ -1,9 +1,12 @@
 //! Seals whose Matches are correctly signed, but do not satisfy S3.
 
-use kiravale_types::{LedgerMatch, Seal};
+use std::time::Duration;
 
-use super::require_rejection;
-use crate::script::Script;
+use kiravale_consensus::Message;
+use kiravale_types::{EntryKind, Epoch, Height, LedgerMatch, Seal, VoteKind};
+
+use super::{require_rejection, run_before_first_seal};
+use crate::script::{Script, has_kind};
 
 #[test]
 fn seal_with_fewer_than_a_quorum_of_ready_statements_is_rejected() {
@@ -16,6 +19,61 @@ fn seal_with_fewer_than_a_quorum_of_ready_statements_is_rejected() {
 fn seal_with_an_expired_match_is_rejected() {
     require_rejection(|script, _, seal| {
         edit_match(script, seal, 0, |body| body.checked_at.0 -= 16_000);
+    });
+}
+
+/// The Matches are still recent, but the new epoch would abort at once.
+#[test]
+fn matches_from_before_a_partition_permit_no_seal() {
+    run_before_first_seal(|script, [a, b, c, z]| {
+        script.drop_packets(|packet| has_kind(packet, VoteKind::Propose));
+        script.wait_for_votes(&[z], VoteKind::Propose, Epoch(0))?;
+        script.partition_nodes(&[a, b, z], &[c]);
+        script.run_for(Duration::from_secs(3))?;
+        // The last proposals are resent, and may be seals.
+        let first_view = script.read_status(a).view;
+        script.drop_packets(move |packet| {
+            has_kind(packet, VoteKind::Propose) && packet.get_vote().unwrap().round <= first_view.0
+        });
+        script.require_progress(&[a, b, z])?;
+        script.run_for(Duration::from_secs(5))?;
+        assert_eq!(script.read_state(a).epoch, Epoch(0));
+        Ok(())
+    });
+}
+
+/// The Match of `z` describes the ledger that it had before it lost its state.
+#[test]
+fn match_from_before_its_signers_rejoin_permits_no_seal() {
+    run_before_first_seal(|script, nodes @ [a, b, c, z]| {
+        script.drop_packets(move |packet| {
+            // Its core then lacks a seal to propose, and the others lack its Match.
+            (packet.source == z || packet.destination == z)
+                && matches!(packet.get_message(), Some(Message::Match(_)))
+        });
+        let genesis_head = script.read_state(a).head;
+        let rejoin = script.sign_system_entry(z, EntryKind::Rejoin, &[]);
+        script.submit_request(z, &rejoin);
+        script.require_progress(&nodes)?;
+        let rejoin_height = script.read_state(a).validators[z].rejoin.unwrap().height;
+        let rejoin_head = script.get_header(a, rejoin_height).unwrap().compute_hash();
+        for (height, head) in [(Height(0), genesis_head), (rejoin_height, rejoin_head)] {
+            assert_eq!(script.read_state(a).epoch, Epoch(0));
+            let (checked_at, round_trips_ms) = (script.read_wall_clock(z), vec![1; 4]);
+            let statement = LedgerMatch {
+                epoch: Epoch(0),
+                height,
+                head,
+                checked_at,
+                is_ready: true,
+                round_trips_ms,
+            };
+            let message = Message::Match(script.sign(z, statement));
+            script.inject_message(z, &[a, b, c], message);
+            script.run_for(Duration::from_secs(5))?;
+        }
+        assert!(script.read_state(a).epoch > Epoch(0));
+        Ok(())
     });
 }
 

@@ -1,0 +1,47 @@
+//! R5: block timestamps, checked against this validator's clock and against those of its peers.
+
+use std::time::Duration;
+
+use kiravale_types::Timestamp;
+
+use crate::environment::Environment;
+
+/// How far the timestamp of a proposed block may be from a voter's clock.
+const MAX_CLOCK_OFFSET: Duration = Duration::from_secs(10);
+/// How far it may be ahead of the clock that f + 1 validators have reached, one of them honest.
+const MAX_LEAD: Duration = Duration::from_secs(2);
+/// How far a proposer's clock may be ahead of the f + 1 slowest before it is corrected. A reading
+/// is one message delay old.
+const MAX_PROPOSER_LEAD: Duration = Duration::from_millis(500);
+
+impl Environment {
+    /// Returns the timestamp for this validator's block on a parent with timestamp `parent`.
+    pub fn choose_timestamp(&self, parent: Timestamp) -> Timestamp {
+        let limit = self.find_clock_range().map(|(low, _)| low.saturating_add(MAX_PROPOSER_LEAD));
+        limit.map_or(self.now.wall, |limit| limit.min(self.now.wall)).max(parent)
+    }
+
+    /// The clock check of an accept or notarize vote.
+    pub fn is_timestamp_current(&self, timestamp: Timestamp, parent: Timestamp) -> bool {
+        let is_ahead = timestamp.duration_since(self.now.wall) > MAX_CLOCK_OFFSET
+            || self
+                .find_clock_range()
+                .is_some_and(|(_, high)| timestamp.duration_since(high) > MAX_LEAD);
+        self.now.wall.duration_since(timestamp) <= MAX_CLOCK_OFFSET
+            && (!is_ahead || timestamp == parent)
+    }
+
+    /// Returns the lowest and highest clock of the live validators after dropping f at each end, or
+    /// `None` without a quorum. Whatever f liars report, the low end of one honest validator is at
+    /// most the median of the honest clocks, and the high end of another at least that.
+    fn find_clock_range(&self) -> Option<(Timestamp, Timestamp)> {
+        let peers = self.peers.get_alive().iter().filter(|&peer| peer != self.config.own_index);
+        let peer_clocks = peers.filter_map(|peer| self.peers.estimate_clock(peer, self.get_time()));
+        let mut clocks: Vec<_> = peer_clocks.chain([self.now.wall]).collect();
+        clocks.sort_unstable();
+        let committee = self.get_committee();
+        let fault_limit = committee.get_fault_limit();
+        (clocks.len() >= committee.get_quorum())
+            .then(|| (clocks[fault_limit], clocks[clocks.len() - 1 - fault_limit]))
+    }
+}

@@ -1,0 +1,76 @@
+//! L3: a validator that a quorum needs must recover missed data in few round trips.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use kiravale_consensus::{Announcement, FetchItem, Message};
+use kiravale_simulator::{NodeId, Packet};
+use kiravale_types::VoteKind::Finalize;
+use kiravale_types::{Batch, View};
+
+use crate::invalid_blocks::{add_batch, build_draft, sign_batch, sign_bft_proposal};
+use crate::script::{Script, has_kind, is_protocol_packet_from, run_bft};
+
+const CHAIN_LENGTH: u64 = 8;
+
+/// `a` learns only the finalization of the last block, and only its first fetch is answered.
+#[test]
+fn missing_chain_of_blocks_is_fetched_in_one_round_trip() {
+    run_bft(|script| {
+        let [a, _, _, leader] = script.assign_roles();
+        script.run_for_ms(1000)?;
+        script.hold_packets(move |packet| {
+            let is_last = packet.get_vote().is_some_and(|vote| vote.round == CHAIN_LENGTH);
+            let is_hidden = packet.destination == a || has_kind(packet, Finalize);
+            (packet.get_vote().is_some() && is_hidden && !(is_last && has_kind(packet, Finalize)))
+                || is_fetch_from(packet, a)
+        });
+        for view in 1..=CHAIN_LENGTH {
+            script.submit_new_request(leader);
+            script
+                .wait_until("the view ends", |script| script.read_status(leader).view.0 > view)?;
+        }
+        script.wait_until("a fetches", |script| !collect_fetched(script, a).is_empty())?;
+        assert_eq!(collect_fetched(script, a).len(), 1);
+        script.release_packets(|packet| is_fetch_from(packet, a));
+        script.wait_until("a commits", |script| script.get_max_height(&[a]).0 == CHAIN_LENGTH)
+    });
+}
+
+/// Only the leader has announced the batches, whose owner may be down.
+#[test]
+fn missing_batches_that_the_proposer_announced_are_fetched_together() {
+    run_bft(|script| {
+        let [a, owner, _, leader] = script.assign_roles();
+        script.hold_packets(move |packet| {
+            is_fetch_from(packet, a) || is_protocol_packet_from(packet, leader)
+        });
+        let first = sign_batch(script, owner, None, &[]);
+        let sign_next = |parent: &Batch| Some(sign_batch(script, owner, Some(parent), &[]));
+        let batches: Vec<_> = std::iter::successors(Some(first), sign_next).take(4).collect();
+        let ids = batches.iter().map(|batch| *batch.get_id());
+        let announcements = ids.clone().map(|id| Announcement { id, is_verified: false });
+        script.inject_message(leader, &[a], Message::Announcements(announcements.collect()));
+        let mut draft = add_batch(build_draft(script, leader), &batches[3]);
+        draft.batches = batches.clone();
+        let proposal = sign_bft_proposal(script, leader, (View(0), View(1)), &draft, None);
+        script.inject_message(leader, &[a], Message::BftProposal(Arc::new(proposal)));
+        script.run_for_ms(100)?;
+        assert_eq!(collect_fetched(script, a), ids.map(FetchItem::Batch).collect());
+        Ok(())
+    });
+}
+
+fn is_fetch_from(packet: &Packet, node: NodeId) -> bool {
+    packet.source == node && matches!(packet.get_message(), Some(Message::Fetch(_)))
+}
+
+/// Returns the blocks and batches in the held fetches of `node`.
+fn collect_fetched(script: &Script, node: NodeId) -> BTreeSet<FetchItem> {
+    let packets = script.get_held_packets().iter().filter(|packet| packet.source == node);
+    let items = packets.flat_map(|packet| match packet.get_message() {
+        Some(Message::Fetch(items)) => items.clone(),
+        _ => Vec::new(),
+    });
+    items.filter(|item| matches!(item, FetchItem::Block(_) | FetchItem::Batch(_))).collect()
+}
