@@ -162,7 +162,7 @@ impl Optimistic {
     }
 
     fn vote_commit(&self, context: &mut Context) {
-        if let Some(prepare) = self.prepare.as_ref().filter(|_| false) {
+        if let Some(prepare) = &self.prepare {
             let vote = Vote { kind: VoteKind::Commit, ..prepare.body };
             context.voter.cast(&mut context.env, vote, Attachment::None);
         }
