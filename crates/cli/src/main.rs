@@ -14,8 +14,8 @@ use kiravale_harness::bench::{BenchOptions, run_bench};
 use tokio::runtime::Builder;
 
 use commands::{
-    completions, demo, describe, devnet, genesis, get, governance, init, keygen, reconstruct_log,
-    run, sign, status, submit, token, verify,
+    completions, demo, describe, devnet, evidence, genesis, get, governance, init, keygen,
+    reconstruct_log, run, sign, status, submit, token, verify,
 };
 
 const MAX_WORKER_COUNT: usize = 8;
@@ -51,7 +51,10 @@ enum Command {
     Get(get::Arguments),
     /// Show the state that each validator reports
     Status(status::Arguments),
-    /// Verify a commit certificate offline and print its record
+    /// List, download or submit evidence against validators
+    #[command(subcommand)]
+    Evidence(evidence::Arguments),
+    /// Verify a commit certificate or an evidence file offline
     Verify(verify::Arguments),
     /// Register and revoke keys, and propose, approve and list changes to the validators
     Governance(governance::Arguments),
@@ -72,7 +75,11 @@ fn main() -> ExitCode {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             output::print_error(&error);
-            ExitCode::FAILURE
+            if error.is::<verify::Undecided>() {
+                verify::Undecided::EXIT_CODE.into()
+            } else {
+                ExitCode::FAILURE
+            }
         }
     }
 }
@@ -90,7 +97,8 @@ fn execute_command(command: Command) -> Result<()> {
         Command::Token(arguments) => token::print_token(&arguments),
         Command::Get(arguments) => run_async(get::get_record(&arguments)),
         Command::Status(arguments) => run_async(status::print_statuses(&arguments)),
-        Command::Verify(arguments) => verify::verify_certificate(&arguments),
+        Command::Verify(arguments) => verify::verify_file(&arguments),
+        Command::Evidence(arguments) => run_async(evidence::run_evidence_command(&arguments)),
         Command::Governance(arguments) => run_async(governance::run_governance(arguments)),
         Command::ProveKey(arguments) => governance::print_key_proof(&arguments),
         Command::Devnet(arguments) => run_async(devnet::run_devnet(&arguments)),

@@ -40,6 +40,11 @@ struct RecordText<'a> {
 }
 
 impl RecordArguments {
+    /// Returns whether an argument names a file to write.
+    pub fn has_output_file(&self) -> bool {
+        self.certificate_output.is_some() || self.payload_output.is_some()
+    }
+
     /// Fails if an output file cannot be created.
     pub fn open_output(&self) -> Result<RecordOutput> {
         let create = |path: &Option<PathBuf>| path.as_deref().map(OutputFile::create).transpose();

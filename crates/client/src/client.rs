@@ -7,6 +7,7 @@ use std::task::{Context, Poll};
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt};
+use kiravale_types::evidence::{Evidence, Standing};
 use kiravale_types::{
     CertifiedHead, CommitCertificate, EntryKind, Envelope, Position, Request, RequestContent,
     RequestId, RequestKey, Role, Timestamp, ValidatorIndex,
@@ -14,6 +15,7 @@ use kiravale_types::{
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
 use crate::connection::Identity;
+use crate::evidence::submit_evidence;
 use crate::reads::Reader;
 use crate::submission::{Chain, Job, Submitter};
 use crate::validator_client::ConnectionPool;
@@ -188,6 +190,12 @@ impl Client {
     /// Returns the status of one validator, at first the home validator.
     pub async fn get_status(&self) -> Result<ValidatorStatus, Error> {
         self.0.reader.read_any(|client| async move { client.get_status().await }).await
+    }
+
+    /// Submits `evidence` until f + 1 validators other than the accused have taken it (T2). Reads
+    /// do this by themselves for a false response.
+    pub async fn submit_evidence(&self, evidence: &Evidence) -> Result<Standing, Error> {
+        submit_evidence(&self.0.reader.pool.identity, evidence).await
     }
 
     /// Returns a client that calls only `validator`, and does not retry.

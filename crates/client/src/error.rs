@@ -58,6 +58,8 @@ pub enum Error {
     Unauthenticated { validator: ValidatorIndex, message: String },
     #[error("validator {validator} sent a response that does not verify: {message}")]
     InvalidResponse { validator: ValidatorIndex, message: String },
+    #[error("validator {validator} rejected the evidence: {message:?}")]
+    EvidenceRejected { validator: ValidatorIndex, message: String },
     #[error("validator {validator} signed a false response: {fault}")]
     FalseResponse { validator: ValidatorIndex, fault: ReadFault },
 }

@@ -23,6 +23,7 @@ mod config;
 mod connection;
 mod consortium;
 mod error;
+mod evidence;
 mod false_reads;
 mod governance;
 mod read_verifier;

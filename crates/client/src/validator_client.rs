@@ -9,6 +9,8 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt, TryFutureExt};
 use kiravale_proto::VALIDATOR_SET_HEADER;
 use kiravale_proto::v1::{self, ledger_client::LedgerClient};
+use kiravale_types::encoding::encode;
+use kiravale_types::evidence::{Evidence, Standing};
 use kiravale_types::{
     CertifiedHead, CommitCertificate, Position, Request, RequestKey, Timestamp, ValidatorIndex,
 };
@@ -43,6 +45,10 @@ struct FollowCall {
 }
 
 impl ValidatorClient {
+    pub(crate) fn new(connection: Connection) -> Self {
+        Self(Arc::new(connection))
+    }
+
     /// Returns the validator that is called.
     pub fn get_validator(&self) -> ValidatorIndex {
         self.0.validator
@@ -119,6 +125,25 @@ impl ValidatorClient {
         let response = self.call(|mut stub| async move { stub.get_status(message).await }).await?;
         ValidatorStatus::decode_message(self.get_validator(), &response)
             .map_err(|cause| Error::new_invalid_response(self.get_validator(), cause))
+    }
+
+    /// Submits `evidence` to this validator alone, and returns what it says the evidence does.
+    pub async fn submit_evidence(&self, evidence: &Evidence) -> Result<Standing, Error> {
+        let (validator, evidence) = (self.get_validator(), encode(evidence).into());
+        let call = self.call(|mut stub| async move {
+            match stub.submit_evidence(v1::SubmitEvidenceRequest { evidence }).await {
+                Err(status) if status.code() == tonic::Code::InvalidArgument => {
+                    Ok(tonic::Response::new(Err(status.message().to_owned())))
+                }
+                result => result.map(|response| response.map(Ok)),
+            }
+        });
+        let response =
+            call.await?.map_err(|message| Error::EvidenceRejected { validator, message })?;
+        response
+            .standing()
+            .try_into()
+            .map_err(|cause| Error::new_invalid_response(validator, cause))
     }
 
     /// With `expires_at`, the validator tries to answer at a head with a later timestamp (R3).

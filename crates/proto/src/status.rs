@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kiravale_types::evidence::OffenseKind;
+use kiravale_types::evidence::{OffenseKind, Standing};
 use kiravale_types::status::{Blocker, BlockerReason, PeerStatus, Phase, RefusalReason, Status};
 use kiravale_types::{
     Conviction, DecodeError, Epoch, Height, Mode, Position, PositionRange, Timestamp, View,
@@ -39,6 +39,7 @@ macro_rules! map_enum {
 
 map_enum!(Phase, Starting, Rejoining, Voting);
 map_enum!(RefusalReason, NotReady, NoQuorum, WindowFull = Overloaded);
+map_enum!(Standing, New, AlreadyFlagged, NotCurrent);
 map_enum!(OffenseKind, ConflictingVotes, ConflictingBatches, InvalidBatch, FalseResponse);
 map_enum!(
     BlockerReason,

@@ -128,6 +128,11 @@ impl Committee {
         self.iter_sets().find(|set| set.get_first_epoch() <= epoch).unwrap_or(self)
     }
 
+    /// Returns the validator with `key`, from the newest set that has it.
+    pub fn find_member(&self, key: &PublicKey) -> Option<&CommitteeMember> {
+        self.iter_sets().find_map(|set| Some(&set.validators[set.find_validator(key)?.as_usize()]))
+    }
+
     /// Returns the known set with this number.
     pub fn get_set_by_number(&self, number: u64) -> Option<&Self> {
         self.iter_sets().find(|set| set.number == number)

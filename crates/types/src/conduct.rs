@@ -24,7 +24,9 @@ pub struct ConductRecord {
 }
 
 /// A committed evidence entry.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize, Serialize,
+)]
 pub struct Conviction {
     /// The validator that it flagged.
     pub validator: ValidatorIndex,

@@ -28,3 +28,5 @@ pub const MAX_ADDRESS_BYTES: usize = 260;
 pub const MAX_REGISTRATION_COUNT: u32 = 10_000;
 /// The proposals that one member may have open.
 pub const MAX_OPEN_PROPOSAL_COUNT: usize = 16;
+/// Largest encoded read receipt. With it, evidence has room for two more heads and an envelope.
+pub const MAX_RECEIPT_BYTES: usize = 192 << 10;

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use crate::limits::MAX_RECEIPT_BYTES;
 use crate::{
     CertificateError, CertifiedHead, CommitCertificate, Committee, Digest, Entry, Envelope, Height,
     Position, PublicKey, RequestKey, SecretKey, Signable, Signature, Timestamp, merkle,
@@ -245,9 +246,11 @@ impl SearchQuery {
 }
 
 impl SignedReceipt {
-    /// Returns whether `signer` signed the receipt for the ledger `ledger_id`.
+    /// Returns whether `signer` signed the receipt for the ledger `ledger_id`. An oversized receipt
+    /// counts as unsigned, so every false receipt that a reader takes fits the limit of evidence.
     pub fn verify_signature(&self, ledger_id: &Digest) -> bool {
-        self.signer.verify(&self.body.get_signing_message(ledger_id), &self.signature)
+        borsh::object_length(&self.body).is_ok_and(|length| length <= MAX_RECEIPT_BYTES)
+            && self.signer.verify(&self.body.get_signing_message(ledger_id), &self.signature)
     }
 }
 

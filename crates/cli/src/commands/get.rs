@@ -42,7 +42,10 @@ pub async fn get_record(arguments: &Arguments) -> Result<()> {
     output.write_record(&certificate, connection.get_consortium())
 }
 
-async fn get_by_position(connection: &Connection, position: Position) -> Result<CommitCertificate> {
+pub(super) async fn get_by_position(
+    connection: &Connection,
+    position: Position,
+) -> Result<CommitCertificate> {
     let certificate = match connection.validator {
         Some(validator) => connection.client.select_validator(validator).get_entry(position).await,
         None => connection.client.get_entry(position).await,

@@ -5,6 +5,7 @@ mod connection;
 pub mod demo;
 pub mod describe;
 pub mod devnet;
+pub mod evidence;
 pub mod genesis;
 pub mod get;
 pub mod governance;

@@ -1,13 +1,17 @@
 //! `kiravale status`.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use anyhow::{Result, ensure};
 use futures::future::join_all;
 use kiravale_client::ValidatorStatus;
-use kiravale_types::{Mode, ValidatorIndex};
+use kiravale_types::{Committee, Conviction, Mode, ValidatorIndex};
 
 use super::connection::{Connection, ConnectionArguments};
 use crate::output::{escape_text, print_json, print_line};
 
+/// The most blockers of one validator. An honest one has no more.
+const MAX_BLOCKER_COUNT: usize = kiravale_types::limits::MAX_VALIDATOR_COUNT + 1;
 const COLUMN_NAMES: [&str; 10] = [
     "VALIDATOR",
     "MEMBER",
@@ -33,7 +37,7 @@ pub struct Arguments {
 }
 
 #[derive(serde::Serialize)]
-struct Report {
+pub(super) struct Report {
     validator: ValidatorIndex,
     member: String,
     #[serde(flatten)]
@@ -47,31 +51,46 @@ enum Response {
     Error(String),
 }
 
+impl Report {
+    pub fn get_status(&self) -> Option<&ValidatorStatus> {
+        match &self.response {
+            Response::Status(status) => Some(status),
+            Response::Error(_) => None,
+        }
+    }
+}
+
 pub async fn print_statuses(arguments: &Arguments) -> Result<()> {
     let connection = arguments.connection.open_connection()?;
-    let consortium = connection.get_consortium();
-    let reports = loop {
-        let committee = consortium.get_committee();
-        let members = committee.iter_validators().zip(committee.get_validators());
-        let queries = members
-            .filter(|(validator, _)| connection.validator.is_none_or(|it| it == *validator))
-            .map(|(validator, member)| {
-                query_validator(&connection, validator, member.name.clone())
-            });
-        let reports = join_all(queries).await;
-        if consortium.get_set_number() == committee.get_number() {
-            break reports;
-        }
-    };
+    let reports = query_validators(&connection).await;
     if arguments.json {
         print_json(&reports)?;
     } else {
         print_table(&reports)?;
         reports.iter().filter_map(describe_catch_up).try_for_each(print_line)?;
+        describe_blockers(&reports, &connection.get_consortium().get_committee())
+            .iter()
+            .try_for_each(print_line)?;
     }
-    let has_status = reports.iter().any(|report| matches!(report.response, Response::Status(_)));
+    let has_status = reports.iter().any(|report| report.get_status().is_some());
     ensure!(has_status, "no validator answered");
     Ok(())
+}
+
+/// Asks the validator of `--validator`, or all of the newest set.
+pub(super) async fn query_validators(connection: &Connection) -> Vec<Report> {
+    let consortium = connection.get_consortium();
+    loop {
+        let committee = consortium.get_committee();
+        let members = committee.iter_validators().zip(committee.get_validators());
+        let queries = members
+            .filter(|(validator, _)| connection.validator.is_none_or(|it| it == *validator))
+            .map(|(validator, member)| query_validator(connection, validator, member.name.clone()));
+        let reports = join_all(queries).await;
+        if consortium.get_set_number() == committee.get_number() {
+            break reports;
+        }
+    }
 }
 
 async fn query_validator(
@@ -104,8 +123,40 @@ fn print_table(reports: &[Report]) -> Result<()> {
     })
 }
 
+/// Lists the flags and the blockers, each once, with the number of validators that report it.
+fn describe_blockers(reports: &[Report], committee: &Committee) -> Vec<String> {
+    let statuses: Vec<_> = reports.iter().filter_map(Report::get_status).collect();
+    let (mut flags, mut blockers) = (BTreeMap::<_, usize>::new(), BTreeMap::<_, usize>::new());
+    for status in &statuses {
+        // An index may have shifted since the conviction, but the key has not changed.
+        let members = committee.iter_validators().zip(committee.get_validators());
+        for ((validator, member), _) in members.zip(&status.peers).filter(|(_, it)| it.is_flagged) {
+            let key = member.validator.public_key;
+            if let Some(flag) = status.convictions.iter().rfind(|it| it.accused == key) {
+                *flags.entry(Conviction { validator, ..*flag }).or_default() += 1;
+            }
+        }
+        for blocker in BTreeSet::from_iter(status.blockers.iter().take(MAX_BLOCKER_COUNT)) {
+            *blockers.entry(blocker).or_default() += 1;
+        }
+    }
+    let flags =
+        flags.into_iter().map(|(Conviction { validator, offense, position, .. }, count)| {
+            (
+                format!(
+                    "flagged: validator {validator} {offense}, evidence at position {position}"
+                ),
+                count,
+            )
+        });
+    let blockers =
+        blockers.into_iter().map(|(it, count)| (format!("blocks optimistic mode: {it}"), count));
+    let format_line = |(text, count)| format!("{text} (reported by {count} of {})", statuses.len());
+    flags.chain(blockers).map(format_line).collect()
+}
+
 fn describe_catch_up(report: &Report) -> Option<String> {
-    let Response::Status(status) = &report.response else { return None };
+    let status = report.get_status()?;
     let progress = status.catch_up?;
     let [fetched_count, missing_count] = [status.entry_count, progress.target_entry_count]
         .map(|count| count.saturating_sub(progress.first_entry_count) as f64);

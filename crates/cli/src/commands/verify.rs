@@ -1,31 +1,107 @@
 //! `kiravale verify`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
-use kiravale_types::CommitCertificate;
+use anyhow::{Context, Result, ensure};
 use kiravale_types::encoding::parse_json;
+use kiravale_types::evidence::Evidence;
 use kiravale_types::text_file::parse_text_file;
+use kiravale_types::{CommitCertificate, Committee};
+use serde::de::IgnoredAny;
+use serde_json::json;
 
 use super::GenesisArgument;
+use crate::output::{escape_text, print_json, print_line};
 use crate::record::RecordArguments;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The commit certificate's JSON file
-    certificate: PathBuf,
+    /// The JSON file of a commit certificate or of evidence
+    file: PathBuf,
     #[command(flatten)]
     genesis: GenesisArgument,
     #[command(flatten)]
     record: RecordArguments,
 }
 
-pub fn verify_certificate(arguments: &Arguments) -> Result<()> {
+/// The context of an error that later validator sets could remove.
+#[derive(Debug)]
+pub struct Undecided;
+
+enum Document {
+    Certificate(CommitCertificate),
+    Evidence(Evidence),
+}
+
+/// The key that only an evidence file has.
+#[derive(serde::Deserialize)]
+struct DocumentKeys {
+    offense: Option<IgnoredAny>,
+}
+
+pub fn verify_file(arguments: &Arguments) -> Result<()> {
     let consortium = arguments.genesis.open_consortium()?;
-    let path = &arguments.certificate;
-    let certificate: CommitCertificate = parse_text_file(path, parse_json)?;
-    certificate.verify(&consortium.get_committee()).with_context(|| {
-        format!("certificate {path:?} is not valid for ledger {}", consortium.get_ledger_id())
-    })?;
-    arguments.record.open_output()?.write_record(&certificate, &consortium)
+    let (path, committee) = (&arguments.file, consortium.get_committee());
+    match parse_text_file(path, parse_document)? {
+        Document::Certificate(certificate) => {
+            certificate.verify(&committee).with_context(|| {
+                format!(
+                    "certificate {path:?} is not valid for ledger {}",
+                    committee.get_ledger_id()
+                )
+            })?;
+            arguments.record.open_output()?.write_record(&certificate, &consortium)
+        }
+        Document::Evidence(evidence) => {
+            verify_evidence(path, &evidence, &committee, &arguments.record)
+        }
+    }
+}
+
+/// Names the offender and the offense of evidence that the caller has verified.
+pub(super) fn describe_evidence(evidence: &Evidence, committee: &Committee) -> String {
+    let name = committee.find_member(&evidence.accused).map_or("?", |member| &member.name);
+    let (name, key, offense) = (escape_text(name), evidence.accused, evidence.get_kind());
+    let description = format!("the validator of {name}, with key {key}, {offense}");
+    match evidence.get_disputed_range() {
+        range if range.is_empty() => description,
+        range => format!("{description} at positions {} to {}", range.start, range.end - 1),
+    }
+}
+
+fn parse_document(text: &str) -> serde_json::Result<Document> {
+    if parse_json(text).is_ok_and(|keys: DocumentKeys| keys.offense.is_some()) {
+        parse_json(text).map(Document::Evidence)
+    } else {
+        parse_json(text).map(Document::Certificate)
+    }
+}
+
+fn verify_evidence(
+    path: &Path,
+    evidence: &Evidence,
+    committee: &Committee,
+    record: &RecordArguments,
+) -> Result<()> {
+    ensure!(!record.has_output_file(), "{path:?} is evidence, which has no certificate or payload");
+    let member = match evidence.verify(committee) {
+        Err(error) if error.is_undecided() => return Err(error).context(Undecided),
+        result => result.with_context(|| format!("evidence {path:?} is not valid"))?,
+    };
+    if record.json {
+        let (accused, offense) = (evidence.accused, evidence.get_kind());
+        print_json(&json!({ "member": member.name, "accused": accused, "offense": offense }))
+    } else {
+        print_line(format!("valid evidence: {}", describe_evidence(evidence, committee)))
+    }
+}
+
+impl Undecided {
+    pub const EXIT_CODE: u8 = 3;
+}
+
+impl std::fmt::Display for Undecided {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("undecided; --validator-sets may lack a later validator set")
+    }
 }

@@ -4,6 +4,7 @@ mod bulk;
 mod crash_recovery;
 mod demo;
 mod devnet;
+mod evidence;
 #[cfg(feature = "fault-injection")]
 mod injected_faults;
 mod loaded_cluster;

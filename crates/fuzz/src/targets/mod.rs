@@ -2,6 +2,7 @@
 
 mod client;
 mod consensus;
+mod evidence;
 mod formats;
 mod ledger;
 mod record_file;
@@ -19,6 +20,7 @@ pub fn create_target(name: &str) -> Option<Box<dyn Target>> {
         "message" => Box::new(formats::MessageTarget),
         "genesis_file" => Box::new(formats::GenesisTarget),
         "certificate_file" => Box::new(formats::CertificateTarget),
+        "evidence" => Box::new(evidence::EvidenceTarget),
         "key_file" => Box::new(formats::KeyFileTarget::new()),
         "config_file" => Box::new(formats::ConfigTarget),
         "record_file" => Box::new(record_file::RecordFileTarget),

@@ -52,7 +52,9 @@ pub enum Offense {
 }
 
 /// An [`Offense`] without its statements.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize, Serialize,
+)]
 #[serde(rename_all = "snake_case")]
 #[allow(missing_docs)]
 pub enum OffenseKind {
@@ -72,14 +74,14 @@ pub struct Statement<T> {
 }
 
 /// What valid evidence does to a ledger.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Standing {
     /// It flags its validator.
     New,
     /// The validator is flagged already. All evidence before one clearance is one conviction.
     AlreadyFlagged,
-    /// It is dated before the validator's last clearance, or after the current epoch.
+    /// Its key is retired, or it is dated before the last clearance or after the current epoch.
     NotCurrent,
 }
 
@@ -121,10 +123,7 @@ impl Evidence {
         committee: &'a Committee,
     ) -> Result<&'a CommitteeMember, EvidenceError> {
         self.verify_offense(committee, false)?;
-        let find_member = |set: &'a Committee| {
-            Some(&set.get_validators()[set.find_validator(&self.accused)?.as_usize()])
-        };
-        committee.iter_sets().find_map(find_member).ok_or(EvidenceError::UnknownKey(self.accused))
+        committee.find_member(&self.accused).ok_or(EvidenceError::UnknownKey(self.accused))
     }
 
     /// Verifies the evidence for a block that `committee` votes on. Evidence precedes its block, so

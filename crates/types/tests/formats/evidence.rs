@@ -7,11 +7,11 @@ use kiravale_types::evidence::{
     Evidence, EvidenceError, InvalidBatch, MAX_EVIDENCE_BYTES, Offense, Standing,
 };
 use kiravale_types::fixtures::TestConsortium;
-use kiravale_types::limits::MAX_PAYLOAD_BYTES;
+use kiravale_types::limits::{MAX_PAYLOAD_BYTES, MAX_RECEIPT_BYTES, MAX_VALIDATOR_COUNT};
 use kiravale_types::receipt::{FalseRead, ReadReceipt, ServedContent, ServedEntry};
 use kiravale_types::{
-    Batch, CertifiedHead, Clearance, ConductRecord, Digest, Epoch, Header, Height, Request,
-    SecretKey, Signature, ValidatorIndex, Vote, VoteKind,
+    Batch, CertifiedHead, Clearance, CommitCertificate, ConductRecord, Digest, Epoch, Header,
+    Height, Request, SecretKey, Signature, ValidatorIndex, Vote, VoteKind,
 };
 
 use crate::support::{CONSORTIUM, build_certificate};
@@ -179,6 +179,31 @@ fn correct_receipt_is_no_evidence() {
         verify_evidence(&evidence),
         Err(EvidenceError::NoOffense("the response is correct"))
     );
+}
+
+/// A liar can pad its proof to any length.
+#[test]
+fn largest_receipt_that_counts_as_signed_yields_evidence_within_the_limit() {
+    let consortium = TestConsortium::new(MAX_VALIDATOR_COUNT, 1);
+    let (committee, certificate) = (&consortium.committee, build_certificate());
+    let header = Header { validator_set_hash: committee.get_hash(), ..certificate.head.header };
+    let votes =
+        consortium.sign_by_many(consortium.certify_header(header).votes.body, MAX_VALIDATOR_COUNT);
+    let head = Arc::new(CertifiedHead { header, votes });
+    let sign_padded = |hash_count| {
+        let entry = ServedEntry::hash_entry(&certificate.entry, vec![Digest::ZERO; hash_count]);
+        let (recent_head, content) = (header.compute_hash(), ServedContent::Entry(entry));
+        let receipt = ReadReceipt { recent_head, head: Some(head.clone()), content };
+        receipt.sign(committee.get_ledger_id(), &consortium.validator_keys[0])
+    };
+    let hash_count = (MAX_RECEIPT_BYTES - encode(&sign_padded(0).body).len()) / 32;
+    assert!(!sign_padded(hash_count + 1).verify_signature(committee.get_ledger_id()));
+    let omitted =
+        CommitCertificate::new(certificate.entry.clone(), vec![Digest::ZERO; 64], head.clone());
+    let read =
+        FalseRead { receipt: sign_padded(hash_count), omitted: Some(Box::new((&omitted).into())) };
+    let evidence = Evidence::from_false_read(committee, read, Some(head.clone()));
+    assert_eq!(evidence.verify_in_ledger(committee), Ok(ValidatorIndex(0)));
 }
 
 #[test]

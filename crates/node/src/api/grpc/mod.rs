@@ -18,7 +18,7 @@ pub(super) use self::retry::build_retry_status;
 pub(super) use self::standard_services::{build_standard_router, is_health_path};
 use super::Handlers;
 use super::authentication::Caller;
-use super::reads::{ReadCall, ReadError};
+use super::reads::{EvidenceRefusal, ReadCall, ReadError};
 use super::session::Session;
 
 pub(super) struct GrpcService(pub Arc<Handlers>);
@@ -121,6 +121,17 @@ impl Ledger for GrpcService {
         Ok(Response::new(responses.boxed()))
     }
 
+    async fn submit_evidence(
+        &self,
+        call: Request<v1::SubmitEvidenceRequest>,
+    ) -> Result<Response<v1::SubmitEvidenceResponse>> {
+        let read = decode_read_call(&call, &[])?;
+        let standing = self.0.submit_evidence(read, call.into_inner().evidence).await?;
+        Ok(Response::new(v1::SubmitEvidenceResponse {
+            standing: v1::Standing::from(standing).into(),
+        }))
+    }
+
     async fn get_status(
         &self,
         _call: Request<v1::GetStatusRequest>,
@@ -160,6 +171,15 @@ impl SubmitStream {
         };
         let tag = decided.tag;
         Some(Ok(self.encoder.encode_outcome(tag, self.session.build_outcome(decided).await)))
+    }
+}
+
+impl From<EvidenceRefusal> for Status {
+    fn from(refusal: EvidenceRefusal) -> Self {
+        match refusal {
+            EvidenceRefusal::Unavailable(error) => error.into(),
+            _ => Self::invalid_argument(refusal.to_string()),
+        }
     }
 }
 

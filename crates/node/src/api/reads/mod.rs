@@ -2,6 +2,7 @@
 //! a signed receipt (T1). A reader that is slow only delays itself.
 
 mod budget;
+mod evidence;
 #[cfg(any(test, feature = "fault-injection"))]
 pub(crate) mod false_history;
 mod linearizable;
@@ -24,6 +25,7 @@ use kiravale_types::{
 use tokio::time::{Instant, sleep, timeout};
 
 use self::budget::{ReadBudget, ReadClass, Reservation};
+pub(super) use self::evidence::EvidenceRefusal;
 use self::threads::ReadThreads;
 use super::Handlers;
 use super::authentication::Caller;

@@ -10,6 +10,7 @@ use kiravale_client::{Client, ClientConfig, Consortium, Record};
 use kiravale_consensus::{Event, PeerStatus, Phase, RefusalReason, Status};
 use kiravale_ledger::{Ledger, LedgerOptions, LedgerReader};
 use kiravale_network::socket::bind_listener;
+use kiravale_types::evidence::Evidence;
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::{
     Auditor, Batch, BatchHeader, BlockDraft, BlockInputs, CommitCertificate, Committee, Digest,
@@ -49,6 +50,8 @@ pub struct FakeValidator {
     pub tampering: Arc<Mutex<Option<Tampering>>>,
     /// The number of requests that admission has passed to the core.
     lane_request_count: Mutex<usize>,
+    /// What the API has handed to the core.
+    pub evidence: Mutex<Vec<Arc<Evidence>>>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -194,7 +197,13 @@ impl FakeValidator {
             read_limits: Default::default(),
         });
         let behavior = Mutex::new(LaneBehavior::Order);
-        Self { api, behavior, tampering: Arc::default(), lane_request_count: Mutex::new(0) }
+        Self {
+            api,
+            behavior,
+            tampering: Arc::default(),
+            lane_request_count: Mutex::new(0),
+            evidence: Mutex::default(),
+        }
     }
 
     pub fn update_status(&self, update: impl FnOnce(&mut Status)) {
@@ -210,7 +219,10 @@ impl FakeValidator {
         let mut is_head_requested = false;
         for queued in events.unwrap() {
             let Event::Requests(requests) = queued.event else {
-                is_head_requested = true;
+                match queued.event {
+                    Event::Evidence(evidence) => self.evidence.lock().push(evidence),
+                    _ => is_head_requested = true,
+                }
                 continue;
             };
             *self.lane_request_count.lock() += requests.len();

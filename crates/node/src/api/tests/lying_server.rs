@@ -153,6 +153,13 @@ impl Ledger for LyingService {
         self.honest.get_latest_head(call).await
     }
 
+    async fn submit_evidence(
+        &self,
+        call: Request<v1::SubmitEvidenceRequest>,
+    ) -> Result<Response<v1::SubmitEvidenceResponse>> {
+        self.honest.submit_evidence(call).await
+    }
+
     async fn get_status(
         &self,
         call: Request<v1::GetStatusRequest>,

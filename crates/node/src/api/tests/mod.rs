@@ -2,6 +2,7 @@
 
 mod authentication;
 mod cluster;
+mod evidence;
 mod failover;
 mod http;
 mod lying_server;

@@ -1,0 +1,63 @@
+//! The submission of evidence (T2). It is paid from the caller's read budget, and verified on the
+//! read threads, so that fabricated evidence never reaches the core.
+
+use bytes::Bytes;
+use kiravale_consensus::Phase;
+use kiravale_types::DecodeError;
+use kiravale_types::encoding::decode;
+use kiravale_types::evidence::{Evidence, EvidenceError, MAX_EVIDENCE_BYTES, Standing};
+
+use super::budget::ReadClass;
+use super::{ReadCall, ReadError};
+use crate::api::Handlers;
+
+/// About the CPU time of the most expensive verification. The default budget pays for 15 a second.
+const SUBMISSION_COST_BYTES: u64 = 4 << 20;
+
+/// Why a validator does not take evidence.
+#[derive(Debug, thiserror::Error)]
+pub(in crate::api) enum EvidenceRefusal {
+    #[error(transparent)]
+    Malformed(#[from] DecodeError),
+    #[error(transparent)]
+    Invalid(#[from] EvidenceError),
+    #[error(transparent)]
+    Unavailable(#[from] ReadError),
+}
+
+impl Handlers {
+    /// Verifies the canonical encoding `bytes`, and hands the evidence to the core if it is new.
+    pub(in crate::api) async fn submit_evidence(
+        &self,
+        call: ReadCall,
+        bytes: Bytes,
+    ) -> Result<Standing, EvidenceRefusal> {
+        if bytes.len() > MAX_EVIDENCE_BYTES {
+            return Err(EvidenceError::TooLarge(bytes.len()).into());
+        }
+        let status = self.context.core.get_status();
+        if status.phase == Phase::Starting {
+            return Err(ReadError::Starting.into());
+        }
+        self.reserve_call(call, ReadClass::Essential, SUBMISSION_COST_BYTES).await?;
+        let evidence: Evidence = decode(&bytes)?;
+        let committee = self.context.committee.clone();
+        let verify = move || Ok((evidence.verify_in_ledger(&committee), evidence));
+        let verification = self.reads.threads.run_read(ReadClass::Essential, verify);
+        let (result, evidence) = verification.await.map_err(ReadError::from)?;
+        let is_retired = |key| self.context.committee.find_member(key).is_some();
+        let accused = match result {
+            Err(EvidenceError::UnknownKey(key)) if is_retired(&key) => {
+                return Ok(Standing::NotCurrent);
+            }
+            result => result?,
+        };
+        let state = self.authority.get_state();
+        // The state is already that of the next validator set while this instance shuts down.
+        let record = state.validators.get(accused.as_usize()).ok_or(ReadError::Starting)?;
+        let standing = evidence.get_standing(&record.conduct, status.epoch.max(state.epoch));
+        // The core judges again, with a state that may be newer.
+        self.context.core.submit_evidence(evidence);
+        Ok(standing)
+    }
+}

@@ -1,0 +1,63 @@
+//! SubmitEvidence, and the SDK's submission of what its reads find.
+
+use futures::future::join_all;
+use kiravale_client::Error;
+use kiravale_consensus::Phase;
+use kiravale_types::evidence::{MAX_EVIDENCE_BYTES, Offense, OffenseKind, Standing};
+use kiravale_types::{Digest, Epoch, Position, ValidatorIndex};
+
+use super::cluster::{Cluster, wait_until};
+use crate::api::FalseHistorySettings;
+
+const ACCUSED: ValidatorIndex = ValidatorIndex(0);
+
+fn count_evidence(cluster: &Cluster) -> Vec<usize> {
+    cluster.validators.iter().map(|validator| validator.evidence.lock().len()).collect()
+}
+
+#[tokio::test]
+async fn false_response_is_submitted_to_f_plus_one_other_validators() {
+    let cluster = Cluster::start().await;
+    let client = cluster.create_client(1);
+    cluster.submit_records(&client, 2).await;
+    let settings = FalseHistorySettings { start: Position(0), readers: None, log_path: None };
+    cluster.validators[0].api.set_false_history(Some(settings));
+    cluster.validators[1].update_status(|status| status.phase = Phase::Starting);
+    client.select_validator(ACCUSED).get_entry(Position(1)).await.unwrap_err();
+    wait_until(|| count_evidence(&cluster) == [0, 0, 1, 1]).await;
+    let evidence = cluster.validators[2].evidence.lock()[0].clone();
+    assert_eq!(evidence.verify_in_ledger(&cluster.fixture.committee), Ok(ACCUSED));
+    assert_eq!(evidence.get_kind(), OffenseKind::FalseResponse);
+    assert_eq!(evidence.get_disputed_range(), (1..2).into());
+}
+
+#[tokio::test]
+async fn invalid_and_oversized_evidence_is_rejected_before_the_core() {
+    let cluster = Cluster::start().await;
+    let client = cluster.create_client(1);
+    for (run_bytes, expected) in [(1, "no offense"), (MAX_EVIDENCE_BYTES, "expected at most")] {
+        let mut evidence = cluster.fixture.sign_invalid_batch(ACCUSED, Digest::ZERO);
+        let Offense::InvalidBatch(invalid) = &mut evidence.offense else { unreachable!() };
+        invalid.run.resize(run_bytes, 0);
+        let error = client.submit_evidence(&evidence).await.unwrap_err();
+        assert!(
+            matches!(&error, Error::EvidenceRejected { message, .. } if message.contains(expected)),
+            "{error}"
+        );
+    }
+    assert_eq!(count_evidence(&cluster), [0; 4]);
+}
+
+#[tokio::test]
+async fn flood_of_evidence_exhausts_only_its_own_keys_budget() {
+    let cluster = Cluster::start().await;
+    let evidence = cluster.fixture.sign_conflicting_votes(ACCUSED, Epoch(0));
+    let [flooder, other] =
+        [1, 2].map(|it| cluster.create_client(it).select_validator(ValidatorIndex(1)));
+    let flood = join_all((0..60).map(|_| flooder.submit_evidence(&evidence)));
+    let (results, other_result) = tokio::join!(flood, other.submit_evidence(&evidence));
+    assert!(
+        results.iter().any(|it| it.as_ref().is_err_and(|it| it.to_string().contains("budget")))
+    );
+    assert_eq!(other_result.unwrap(), Standing::New);
+}
