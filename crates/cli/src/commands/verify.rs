@@ -30,7 +30,7 @@ pub struct Undecided;
 
 enum Document {
     Certificate(CommitCertificate),
-    Evidence(Evidence),
+    Evidence(Box<Evidence>),
 }
 
 /// The key that only an evidence file has.

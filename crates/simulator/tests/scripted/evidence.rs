@@ -228,11 +228,11 @@ fn false_accusations_by_f_validators_convict_nobody_and_abort_nothing() {
     );
 }
 
-/// B5: nothing else would skip `z`, which fails no view.
+/// B5: nothing else would end the term of `z`, which fails no view.
 #[test]
 fn flagged_validator_leads_no_view() {
     run_bft(|script| {
-        let nodes @ [a, _, z, _] = script.assign_roles();
+        let nodes @ [a, _, _, z] = script.assign_roles();
         let evidence = script.get_consortium().sign_conflicting_votes(to_index(z), Epoch(0));
         submit_evidence(script, a, z, evidence);
         wait_for_conviction(script, z, OffenseKind::ConflictingVotes)?;
