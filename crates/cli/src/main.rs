@@ -14,8 +14,8 @@ use kiravale_harness::bench::{BenchOptions, run_bench};
 use tokio::runtime::Builder;
 
 use commands::{
-    completions, demo, describe, devnet, evidence, genesis, get, governance, init, keygen,
-    reconstruct_log, run, sign, status, submit, token, verify,
+    completions, console, demo, describe, devnet, doctor, evidence, genesis, get, governance, init,
+    keygen, reconstruct_log, run, sign, status, submit, token, verify,
 };
 
 const MAX_WORKER_COUNT: usize = 8;
@@ -51,6 +51,10 @@ enum Command {
     Get(get::Arguments),
     /// Show the state that each validator reports
     Status(status::Arguments),
+    /// Serve the web console on loopback until Ctrl-C
+    Console(console::Arguments),
+    /// Check a validator's configuration, clock, disk, congestion control and peers
+    Doctor(doctor::Arguments),
     /// List, download or submit evidence against validators
     #[command(subcommand)]
     Evidence(evidence::Arguments),
@@ -97,6 +101,8 @@ fn execute_command(command: Command) -> Result<()> {
         Command::Token(arguments) => token::print_token(&arguments),
         Command::Get(arguments) => run_async(get::get_record(&arguments)),
         Command::Status(arguments) => run_async(status::print_statuses(&arguments)),
+        Command::Console(arguments) => run_async(console::run_console(&arguments)),
+        Command::Doctor(arguments) => run_async(doctor::print_findings(&arguments)),
         Command::Verify(arguments) => verify::verify_file(&arguments),
         Command::Evidence(arguments) => run_async(evidence::run_evidence_command(&arguments)),
         Command::Governance(arguments) => run_async(governance::run_governance(arguments)),

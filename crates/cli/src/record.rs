@@ -11,7 +11,7 @@ use kiravale_types::{CommitCertificate, EntryKind, Genesis, PublicKey, Timestamp
 use crate::output::{OutputFile, escape_text, print_json, print_line};
 
 /// The text form shows this much of a payload.
-const MAX_PAYLOAD_PREVIEW_BYTES: usize = 2_048;
+pub const MAX_PAYLOAD_PREVIEW_BYTES: usize = 2_048;
 
 /// The arguments that select where a record goes.
 #[derive(clap::Args)]
@@ -135,7 +135,8 @@ fn write_payload_preview(formatter: &mut fmt::Formatter<'_>, payload: &[u8]) -> 
     }
 }
 
-fn find_member_name(genesis: &Genesis, key: &PublicKey) -> Option<String> {
+/// Returns the member whose validator or client has `key`.
+pub fn find_member_name(genesis: &Genesis, key: &PublicKey) -> Option<String> {
     let mut members = genesis.members.iter();
     let member = members.find(|member| {
         [member.validator.public_key, member.governance_key].contains(key)
@@ -144,6 +145,7 @@ fn find_member_name(genesis: &Genesis, key: &PublicKey) -> Option<String> {
     member.map(|member| member.name.clone())
 }
 
+/// Returns `timestamp` in the form of RFC 3339.
 pub fn format_timestamp(timestamp: Timestamp) -> String {
     let milliseconds = i64::try_from(timestamp.0).unwrap_or(i64::MAX);
     match jiff::Timestamp::from_millisecond(milliseconds) {

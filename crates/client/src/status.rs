@@ -4,7 +4,7 @@ use std::ops::Deref;
 
 use kiravale_proto::v1;
 use kiravale_types::status::Status;
-use kiravale_types::{DecodeError, ValidatorIndex};
+use kiravale_types::{DecodeError, Timestamp, ValidatorIndex};
 use serde::Serialize;
 
 /// The state of one validator, as it reports it. It is the only result that has no proof.
@@ -14,6 +14,12 @@ pub struct ValidatorStatus {
     pub validator: ValidatorIndex,
     /// The size of its stored ledger.
     pub ledger_bytes: u64,
+    /// Its clock when it answered.
+    pub wall_clock: Timestamp,
+    /// A cumulative histogram of the time from admission to commit since its start, with the
+    /// bounds [`kiravale_proto::COMMIT_LATENCY_BOUNDS_MS`].
+    #[serde(skip)]
+    pub commit_latency_counts: Vec<u64>,
     /// The state of its consensus core, whose fields are also reached through [`Deref`].
     #[serde(flatten)]
     pub core: Status,
@@ -25,7 +31,13 @@ impl ValidatorStatus {
         validator: ValidatorIndex,
         message: &v1::ValidatorStatus,
     ) -> Result<Self, DecodeError> {
-        Ok(Self { validator, ledger_bytes: message.ledger_bytes, core: message.try_into()? })
+        Ok(Self {
+            validator,
+            ledger_bytes: message.ledger_bytes,
+            wall_clock: Timestamp(message.wall_clock_ms),
+            commit_latency_counts: message.commit_latency_counts.clone(),
+            core: message.try_into()?,
+        })
     }
 }
 

@@ -42,6 +42,7 @@ define_tests! {
     peer_stream: 60,
     peer_frame: 10_000,
     api_call: 1000,
+    http_call: 1000,
     api_response: 1000,
 }
 

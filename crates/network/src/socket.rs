@@ -9,6 +9,10 @@ use std::time::Duration;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 
+/// The consequence and the remedy of a failure to select BBR.
+pub const BBR_ADVICE: &str = "cannot set TCP_CONGESTION to bbr, so throughput will collapse on \
+    lossy paths: run `modprobe tcp_bbr` and add bbr to net.ipv4.tcp_allowed_congestion_control";
+
 /// Holds the simultaneous reconnection of every client. The kernel caps it at `somaxconn`.
 const LISTEN_BACKLOG: u32 = 4096;
 const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(10);
@@ -53,14 +57,15 @@ pub fn configure_stream(stream: &TcpStream) -> io::Result<()> {
     if let Err(error) = enable_bbr(&socket) {
         static WARNING: std::sync::Once = std::sync::Once::new();
         WARNING.call_once(|| {
-            tracing::warn!(
-                %error,
-                "cannot set TCP_CONGESTION to bbr, so throughput will collapse on lossy paths: \
-                 run `modprobe tcp_bbr` and add bbr to net.ipv4.tcp_allowed_congestion_control"
-            );
+            tracing::warn!(%error, "{BBR_ADVICE}");
         });
     }
     Ok(())
+}
+
+/// Checks that this process may select BBR.
+pub fn probe_bbr() -> io::Result<()> {
+    enable_bbr(&SockRef::from(&TcpSocket::new_v4()?))
 }
 
 #[cfg(target_os = "linux")]

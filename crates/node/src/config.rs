@@ -18,6 +18,9 @@ pub struct NodeConfig {
     /// Where to listen for clients. The default is this validator's `api_address` in the genesis
     /// file.
     pub api_listen_address: Option<SocketAddr>,
+    /// Where to serve `/metrics`, `/healthz` and `/readyz`, which need no credential. The default is
+    /// `127.0.0.1:7300`, or any free loopback port if that one is taken.
+    pub metrics_listen_address: Option<SocketAddr>,
     /// See [`kiravale_consensus::Parameters::pin_bft_mode`].
     pub pin_bft_mode: bool,
     /// The rate at which the stored ledger is continuously re-read, in MB/s. The default is 4.

@@ -2,22 +2,26 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
-use kiravale_consensus::{Event, Message, Status};
+use kiravale_consensus::{Event, Message, RefusalReason, Status};
 use kiravale_types::evidence::Evidence;
 use kiravale_types::status::CatchUpProgress;
 use kiravale_types::{Request, ValidatorIndex};
 use parking_lot::Mutex;
 use tokio::sync::OwnedSemaphorePermit;
 
+use crate::monitoring::EventMetrics;
 use crate::queue::WorkQueue;
 
 /// A handle to the thread of the consensus core. No method blocks.
 #[derive(Clone)]
 pub struct CoreHandle {
     pub(crate) inbox: Arc<WorkQueue<QueuedEvent>>,
+    pub(crate) metrics: Arc<EventMetrics>,
     status: Arc<Mutex<Arc<Status>>>,
+    is_stopping: Arc<AtomicBool>,
 }
 
 /// An event that waits for the core.
@@ -32,7 +36,12 @@ pub(crate) struct QueuedEvent {
 impl CoreHandle {
     /// Returns a handle with an empty event queue.
     pub fn new(status: Status) -> Self {
-        Self { inbox: Arc::new(WorkQueue::new()), status: Arc::new(Mutex::new(Arc::new(status))) }
+        Self {
+            inbox: Arc::new(WorkQueue::new()),
+            metrics: Arc::default(),
+            is_stopping: Arc::default(),
+            status: Arc::new(Mutex::new(Arc::new(status))),
+        }
     }
 
     /// Offers verified requests to this validator's lane. The caller bounds the bytes in flight.
@@ -95,10 +104,20 @@ impl CoreHandle {
         Arc::make_mut(&mut self.status.lock()).catch_up = progress;
     }
 
+    /// Makes the status refuse requests from now on.
+    pub(crate) fn stop_admission(&self) {
+        let mut status = self.status.lock();
+        self.is_stopping.store(true, Ordering::Relaxed);
+        Arc::make_mut(&mut status).refusal = Some(RefusalReason::NotReady);
+    }
+
     /// Replaces everything but [`Status::catch_up`], which the core does not know.
     pub(crate) fn publish_status(&self, mut status: Arc<Status>) {
         let mut published = self.status.lock();
         Arc::make_mut(&mut status).catch_up = published.catch_up;
+        if self.is_stopping.load(Ordering::Relaxed) {
+            Arc::make_mut(&mut status).refusal = Some(RefusalReason::NotReady);
+        }
         *published = status;
     }
 }

@@ -21,7 +21,22 @@ pub struct DataDirectory {
     pub(crate) path: PathBuf,
     pub(crate) config: NodeConfig,
     pub(crate) genesis: Genesis,
-    _lock: File,
+    _lock: Option<File>,
+}
+
+/// The size and the free space of a file system.
+pub(crate) struct DiskSpace {
+    pub size_bytes: u64,
+    /// What a process without privileges may still use.
+    pub available_bytes: u64,
+}
+
+pub(crate) fn measure_disk_space(path: &Path) -> io::Result<DiskSpace> {
+    let statistics = rustix::fs::statvfs(path)?;
+    Ok(DiskSpace {
+        size_bytes: statistics.f_blocks.saturating_mul(statistics.f_frsize),
+        available_bytes: statistics.f_bavail.saturating_mul(statistics.f_frsize),
+    })
 }
 
 /// Creates the data directory of the validator that has `key`. `path` must be absent or empty.
@@ -72,6 +87,12 @@ impl DataDirectory {
 
     /// Locks the directory at `path` and reads its configuration, genesis and key.
     pub fn open(path: &Path) -> Result<Self> {
+        let directory = Self::read_unlocked(path)?;
+        Ok(Self { _lock: Some(lock_directory(path)?), ..directory })
+    }
+
+    /// Reads the directory for a caller that changes nothing in it.
+    pub(crate) fn read_unlocked(path: &Path) -> Result<Self> {
         let version_path = path.join(Self::VERSION_FILE);
         ensure!(
             fs::exists(&version_path)?,
@@ -80,11 +101,20 @@ impl DataDirectory {
             Self::VERSION_FILE
         );
         parse_text_file(&version_path, check_layout_version)?;
-        let lock = lock_directory(path)?;
         let config = parse_text_file(&path.join(Self::CONFIG_FILE), NodeConfig::from_toml)?;
         let genesis = parse_text_file(&path.join(Self::GENESIS_FILE), Genesis::from_json)?;
         read_key(&path.join(Self::KEY_FILE))?;
-        Ok(Self { path: path.to_owned(), config, genesis, _lock: lock })
+        Ok(Self { path: path.to_owned(), config, genesis, _lock: None })
+    }
+
+    /// Returns whether a process, normally the validator, holds the lock.
+    pub(crate) fn is_locked(&self) -> io::Result<bool> {
+        match File::open(self.path.join(Self::LOCK_FILE)).map(|file| file.try_lock_shared()) {
+            Ok(Ok(())) => Ok(false),
+            Ok(Err(TryLockError::WouldBlock)) => Ok(true),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+            Ok(Err(TryLockError::Error(error))) | Err(error) => Err(error),
+        }
     }
 
     /// Returns the newest validator set that the directory records.
@@ -124,7 +154,7 @@ pub(crate) fn read_next_key(data_directory: &Path) -> Result<Option<SecretKey>> 
     fs::exists(&path)?.then(|| read_key(&path)).transpose()
 }
 
-fn read_key(path: &Path) -> Result<SecretKey> {
+pub(crate) fn read_key(path: &Path) -> Result<SecretKey> {
     key_file::read_key_file(path).with_context(|| format!("cannot read {}", path.display()))
 }
 

@@ -18,7 +18,8 @@ use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
 
-use self::resources::{bind_listeners, open_ledger, open_vote_log};
+pub(crate) use self::resources::bind_listeners;
+use self::resources::{open_ledger, open_vote_log};
 use crate::DataDirectory;
 use crate::api::{Api, ApiContext};
 use crate::catch_up::{CatchUpContext, CatchUpGoal, spawn_catch_up};
@@ -35,6 +36,7 @@ use crate::membership::{
     SetWatcher, build_follower_status, create_client, request_blocks, run_follower_thread,
     submit_matches,
 };
+use crate::monitoring::{Attachment, Monitor};
 use crate::queue::WorkQueue;
 use crate::verification::VerificationPool;
 
@@ -44,6 +46,7 @@ const MAX_BLOCKING_THREAD_COUNT: usize = 16;
 pub(crate) struct Environment {
     pub directory: DataDirectory,
     pub disk: Disk,
+    pub monitor: Monitor,
     /// Called when a thread of an instance fails. That instance has stopped voting.
     pub report_failure: Arc<dyn Fn(anyhow::Error) + Send + Sync>,
     /// Called when an instance must be replaced by one that knows this validator set.
@@ -59,6 +62,7 @@ pub(crate) struct Instance {
     /// They stop in reverse order, so the log and the ledger finish the work of the core.
     workers: Vec<Worker>,
     runtime: Runtime,
+    _attachment: Attachment,
 }
 
 struct Worker {
@@ -147,6 +151,7 @@ impl Instance {
             report_failure: environment.report_failure.clone(),
             workers: Vec::new(),
             runtime,
+            _attachment: environment.monitor.attach_instance(api.clone()),
         };
         let (checks, lost_positions) = (Arc::new(WorkQueue::new()), ledger.get_lost_positions());
         let ledger_queue = instance.spawn_ledger_threads(ledger, api.clone(), checks.clone())?;

@@ -7,6 +7,7 @@ mod catch_up;
 mod config;
 mod core_handle;
 mod data_directory;
+mod doctor;
 mod driver;
 #[cfg(feature = "fault-injection")]
 mod faults;
@@ -24,8 +25,10 @@ pub use api::FalseHistorySettings;
 pub use config::{NodeConfig, ReadLimits};
 pub use core_handle::CoreHandle;
 pub use data_directory::{DataDirectory, init_data_directory};
+pub use doctor::{Finding, Severity, diagnose_validator};
 #[cfg(feature = "fault-injection")]
 pub use faults::FaultSettings;
+pub use monitoring::serve_plain_http;
 pub use node::Node;
 pub use process::{RunOptions, run_node};
 pub use reconstruction::reconstruct_vote_log;

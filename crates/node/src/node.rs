@@ -1,6 +1,7 @@
 //! A validator that restarts itself from its disk after a disk failure, and at each change of the
 //! validator set.
 
+use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -18,6 +19,7 @@ use crate::core_handle::CoreHandle;
 #[cfg(feature = "fault-injection")]
 use crate::faults::FaultSettings;
 use crate::instance::{Environment, Instance};
+use crate::monitoring::{Monitor, MonitoringServer};
 
 /// The time between a disk failure and each attempt to recover from it.
 const RECOVERY_INTERVAL: Duration = Duration::from_secs(1);
@@ -29,6 +31,8 @@ pub struct Node {
     supervisor: Option<JoinHandle<()>>,
     /// `None` between a disk failure and the next successful recovery.
     core: Arc<Mutex<Option<CoreHandle>>>,
+    monitor: Monitor,
+    monitoring_server: MonitoringServer,
     #[cfg(feature = "fault-injection")]
     disk: Disk,
     #[cfg(feature = "fault-injection")]
@@ -47,7 +51,11 @@ impl Node {
     pub fn start(data_directory: &Path) -> Result<Self> {
         let (commands, command_receiver) = mpsc::channel();
         let disk = Disk::default();
+        let directory = DataDirectory::open(data_directory)?;
+        let monitor = Monitor::new(data_directory.to_owned());
         let mut node = Self {
+            monitoring_server: monitor.start_server(directory.config.metrics_listen_address)?,
+            monitor: monitor.clone(),
             commands: commands.clone(),
             supervisor: None,
             core: Arc::default(),
@@ -57,7 +65,8 @@ impl Node {
             faults: Default::default(),
         };
         let environment = Environment {
-            directory: DataDirectory::open(data_directory)?,
+            directory,
+            monitor,
             disk,
             request_replacement: {
                 let commands = commands.clone();
@@ -95,6 +104,18 @@ impl Node {
     /// Returns the core's last status, or `None` while the node recovers from a disk failure.
     pub fn get_status(&self) -> Option<Arc<Status>> {
         self.core.lock().as_ref().map(CoreHandle::get_status)
+    }
+
+    /// Returns the address of `/metrics`.
+    pub fn get_metrics_address(&self) -> SocketAddr {
+        self.monitoring_server.address
+    }
+
+    /// Stops gracefully: unlike a drop, it first answers the requests that it has admitted.
+    pub fn stop_gracefully(self) {
+        if let Some(api) = self.monitor.get_api() {
+            api.drain_requests();
+        }
     }
 
     /// Replaces the injected faults.

@@ -17,6 +17,8 @@ pub struct RunOptions {
     /// Stop when standard input reaches its end, so that a validator never outlives the process
     /// that started it.
     pub exit_on_stdin_close: bool,
+    /// Log one JSON object per line instead of text.
+    pub logs_json: bool,
 }
 
 /// Runs the validator of `data_directory` until SIGTERM or SIGINT. It creates its own threads and
@@ -25,7 +27,7 @@ pub fn run_node(data_directory: &Path, options: RunOptions) -> Result<()> {
     // The handlers come first, so that a signal during a long recovery waits for its end.
     let mut signals = Signals::new([SIGTERM, SIGINT, SIGUSR1])?;
     abort_on_panic();
-    install_log_subscriber();
+    install_log_subscriber(options.logs_json);
     if options.exit_on_stdin_close {
         let signals = signals.handle();
         thread::Builder::new().name("stdin".to_owned()).spawn(move || {
@@ -38,19 +40,25 @@ pub fn run_node(data_directory: &Path, options: RunOptions) -> Result<()> {
         #[cfg(feature = "fault-injection")]
         node.set_faults(crate::FaultSettings::read_file(data_directory)?);
     }
-    drop(node);
+    tracing::info!("validator is stopping");
+    node.stop_gracefully();
     tracing::info!("validator stopped");
     Ok(())
 }
 
 /// Logs to standard error, at the levels that `RUST_LOG` names or else from `info`. A subscriber
 /// that the caller has installed stays.
-fn install_log_subscriber() {
+fn install_log_subscriber(logs_json: bool) {
     let filter =
         EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).from_env_lossy();
     // Reporting a failed write to standard error would panic, and a full disk can cause one.
     let subscriber = tracing_subscriber::fmt().with_writer(io::stderr).log_internal_errors(false);
-    let _ = subscriber.with_ansi(io::stderr().is_terminal()).with_env_filter(filter).try_init();
+    let subscriber = subscriber.with_env_filter(filter);
+    let _ = if logs_json {
+        subscriber.json().flatten_event(true).try_init()
+    } else {
+        subscriber.with_ansi(io::stderr().is_terminal()).try_init()
+    };
 }
 
 /// A validator that has lost one thread would look alive without doing its work.

@@ -19,6 +19,11 @@ pub const FILE_DESCRIPTOR_SET: &[u8] = tonic::include_file_descriptor_set!("desc
 /// The response metadata that holds the number of the newest validator set, unless that is 0.
 pub const VALIDATOR_SET_HEADER: &str = "kiravale-validator-set";
 
+/// The upper bounds of `ValidatorStatus.commit_latency_counts`, which has one more, unbounded bucket.
+pub const COMMIT_LATENCY_BOUNDS_MS: [u32; 25] = [
+    2, 5, 10, 15, 20, 30, 50, 75, 100, 150, 200, 250, 300, 350, 400, 450, 500, 600, 750, 1000,
+    1500, 2000, 3000, 5000, 10_000,
+];
 /// The most requests of one stream that a validator holds unanswered. It reads no further request
 /// until it has answered one.
 pub const MAX_STREAM_REQUEST_COUNT: usize = 4096;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use kiravale_client::{Client, ClientConfig, Consortium};
+use kiravale_client::{Client, ClientConfig, Consortium, ValidatorStatus};
 use kiravale_types::{PublicKey, SecretKey, ValidatorIndex};
 
 use super::GenesisArgument;
@@ -75,6 +75,15 @@ impl ConnectionArguments {
 impl Connection {
     pub fn get_consortium(&self) -> &Consortium {
         &self.consortium
+    }
+
+    /// Returns the status of `validator`, or why it gave none within the timeout.
+    pub async fn query_status(&self, validator: ValidatorIndex) -> Result<ValidatorStatus, String> {
+        let client = self.client.select_validator(validator);
+        match tokio::time::timeout(self.timeout, client.get_status()).await {
+            Ok(result) => result.map_err(|error| error.to_string()),
+            Err(_) => Err(format!("timeout after {:?}", self.timeout)),
+        }
     }
 
     /// Returns a further client of the same key, with its own connections.

@@ -2,9 +2,11 @@
 
 pub mod completions;
 mod connection;
+pub mod console;
 pub mod demo;
 pub mod describe;
 pub mod devnet;
+pub mod doctor;
 pub mod evidence;
 pub mod genesis;
 pub mod get;

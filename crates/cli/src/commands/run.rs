@@ -14,10 +14,22 @@ pub struct Arguments {
     /// Stop when standard input closes, so that the validator ends with its parent process
     #[arg(long)]
     exit_on_stdin_close: bool,
+    /// The format of the log on standard error
+    #[arg(long, value_enum, env = "KIRAVALE_LOG_FORMAT", default_value = "text")]
+    log_format: LogFormat,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum LogFormat {
+    Text,
+    Json,
 }
 
 pub fn run_validator(arguments: &Arguments) -> Result<()> {
     raise_open_file_limit();
-    let options = RunOptions { exit_on_stdin_close: arguments.exit_on_stdin_close };
+    let options = RunOptions {
+        exit_on_stdin_close: arguments.exit_on_stdin_close,
+        logs_json: arguments.log_format == LogFormat::Json,
+    };
     run_node(&arguments.data_directory, options)
 }

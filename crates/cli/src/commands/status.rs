@@ -98,12 +98,8 @@ async fn query_validator(
     validator: ValidatorIndex,
     member: String,
 ) -> Report {
-    let client = connection.client.select_validator(validator);
-    let response = match tokio::time::timeout(connection.timeout, client.get_status()).await {
-        Ok(Ok(status)) => Response::Status(Box::new(status)),
-        Ok(Err(error)) => Response::Error(error.to_string()),
-        Err(_) => Response::Error(format!("timeout after {:?}", connection.timeout)),
-    };
+    let result = connection.query_status(validator).await;
+    let response = result.map(Box::new).map_or_else(Response::Error, Response::Status);
     Report { validator, member, response }
 }
 

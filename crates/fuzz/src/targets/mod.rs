@@ -4,6 +4,7 @@ mod client;
 mod consensus;
 mod evidence;
 mod formats;
+mod http;
 mod ledger;
 mod record_file;
 mod session;
@@ -33,6 +34,7 @@ pub fn create_target(name: &str) -> Option<Box<dyn Target>> {
         "peer_stream" => Box::new(validator::PeerStreamTarget::new()),
         "peer_frame" => Box::new(validator::PeerFrameTarget::new()),
         "api_call" => Box::new(validator::ApiTarget::new()),
+        "http_call" => Box::new(http::HttpTarget::new()),
         "api_response" => Box::new(client::ResponseTarget::new()),
         _ => return None,
     })

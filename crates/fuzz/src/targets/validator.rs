@@ -55,7 +55,7 @@ pub struct ApiTarget {
 }
 
 /// Dropping it asserts that it still commits.
-struct Cluster {
+pub(super) struct Cluster {
     genesis: Genesis,
     runtime: Runtime,
     _nodes: Vec<Node>,
@@ -204,7 +204,7 @@ impl Target for ApiTarget {
 }
 
 impl Cluster {
-    fn start() -> Self {
+    pub fn start() -> Self {
         let mut genesis = CONSORTIUM.genesis.clone();
         let ports = PortReservation::reserve(2 * genesis.members.len(), None).unwrap();
         for (member, addresses) in genesis.members.iter_mut().zip(ports.get_addresses().chunks(2)) {
@@ -247,7 +247,7 @@ impl Cluster {
         connect_tls(identity.build_peer_client_config(*public_key).into(), peer_address).await
     }
 
-    fn connect_as_client(&self) -> SendRequest<Full<Bytes>> {
+    pub fn connect_as_client(&self) -> SendRequest<Full<Bytes>> {
         let ValidatorDescriptor { public_key, api_address, .. } = self.get_target();
         self.run_with_timeout(async {
             let stream = connect_tls(tls::build_api_client_config(*public_key).into(), api_address);
@@ -258,7 +258,7 @@ impl Cluster {
         })
     }
 
-    fn sign_token(&self) -> String {
+    pub fn sign_token(&self) -> String {
         let key = &CONSORTIUM.client_keys[0];
         let claims = AccessClaims {
             validator: self.get_target().public_key,
@@ -273,7 +273,7 @@ impl Cluster {
         &self.genesis.members[TARGET_INDEX].validator
     }
 
-    fn run_with_timeout<T>(&self, future: impl Future<Output = T>) -> T {
+    pub fn run_with_timeout<T>(&self, future: impl Future<Output = T>) -> T {
         let result = self.runtime.block_on(async { timeout(TIMEOUT, future).await });
         result.unwrap_or_else(|_| panic!("the cluster did not respond within {TIMEOUT:?}"))
     }

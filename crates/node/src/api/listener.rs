@@ -56,14 +56,7 @@ pub(super) async fn accept_connections<S: AsyncRead + AsyncWrite + Send + Unpin 
     let key_connections = KeyConnections::default();
     let mut connections = JoinSet::new();
     while let Ok(slot) = unauthenticated.clone().acquire_owned().await {
-        let stream = match listener.accept().await {
-            Ok((stream, _)) => stream,
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept an API connection");
-                sleep(ACCEPT_RETRY_DELAY).await;
-                continue;
-            }
-        };
+        let stream = accept_stream(&listener).await;
         while connections.try_join_next().is_some() {}
         if connections.len() >= MAX_CONNECTION_COUNT || socket::configure_stream(&stream).is_err() {
             continue;
@@ -86,6 +79,17 @@ pub(super) async fn accept_connections<S: AsyncRead + AsyncWrite + Send + Unpin 
     }
 }
 
+/// Waits for the next connection, however often `accept` fails.
+pub(crate) async fn accept_stream(listener: &TcpListener) -> TcpStream {
+    loop {
+        match listener.accept().await {
+            Ok((stream, _)) => return stream,
+            Err(error) => tracing::warn!(%error, "cannot accept a connection"),
+        }
+        sleep(ACCEPT_RETRY_DELAY).await;
+    }
+}
+
 async fn serve_connection(
     stream: TlsStream<impl AsyncRead + AsyncWrite + Send + Unpin + 'static>,
     services: Arc<Services<impl Ledger>>,
@@ -98,6 +102,8 @@ async fn serve_connection(
         let connection = http2::Builder::new(TokioExecutor::new())
             .timer(TokioTimer::new())
             .max_concurrent_streams(MAX_STREAM_COUNT)
+            // With the default of 20, cancelling all calls at once could close the connection.
+            .max_pending_accept_reset_streams(MAX_STREAM_COUNT as usize)
             .initial_stream_window_size(STREAM_WINDOW_BYTES)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
             .keep_alive_interval(KEEP_ALIVE_INTERVAL)

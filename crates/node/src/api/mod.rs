@@ -7,6 +7,7 @@
 
 mod admission;
 mod authentication;
+mod drain;
 #[cfg(any(test, feature = "fault-injection"))]
 mod false_replies;
 mod governance;
@@ -31,6 +32,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, watch};
 
 use self::governance::Authority;
+pub(crate) use self::listener::accept_stream;
 use self::pending::PendingTable;
 use self::reads::ReadResources;
 #[cfg(any(test, feature = "fault-injection"))]
@@ -95,6 +97,11 @@ impl Api {
         }))
     }
 
+    /// Returns what the server was created with.
+    pub fn get_context(&self) -> &ApiContext {
+        &self.0.context
+    }
+
     /// Serves clients, with `wrap_stream` applied to each socket below TLS. Dropping the future
     /// closes every connection.
     pub async fn serve<S: AsyncRead + AsyncWrite + Send + Unpin + 'static>(
@@ -135,7 +142,7 @@ impl Api {
     /// Answers the requests that `blocks` record or skip. The ledger reader must show `head`,
     /// which covers them.
     pub fn notify_committed(&self, head: &Arc<CertifiedHead>, blocks: &[Arc<LedgerBlock>]) {
-        self.0.pending.resolve_blocks(blocks, head);
+        self.0.pending.resolve_blocks(blocks, head, &self.0.context.core.metrics);
         self.0.head_changes.send_replace(());
     }
 

@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 
 use super::session::{Decision, RefusalCause, Rejection, Ticket};
 use super::window::Reservation;
+use crate::monitoring::EventMetrics;
 
 /// The reservations bound its size. A key has several waiters if it was submitted several times;
 /// each of them has its own copy in the lane.
@@ -33,12 +34,21 @@ impl PendingTable {
         self.0.lock().entry(key).or_insert_with(|| Vec::with_capacity(1)).push(waiter);
     }
 
+    pub fn get_key_count(&self) -> usize {
+        self.0.lock().len()
+    }
+
     pub fn list_keys(&self) -> Vec<RequestKey> {
         self.0.lock().keys().copied().collect()
     }
 
     /// Answers the waiters whose requests `blocks` record or skip. `head` covers the blocks.
-    pub fn resolve_blocks(&self, blocks: &[Arc<LedgerBlock>], head: &Arc<CertifiedHead>) {
+    pub fn resolve_blocks(
+        &self,
+        blocks: &[Arc<LedgerBlock>],
+        head: &Arc<CertifiedHead>,
+        metrics: &EventMetrics,
+    ) {
         for block in blocks {
             let mut waiters = self.0.lock();
             let entries = (block.get_first_position().0..).map(Position).zip(&block.entries);
@@ -48,6 +58,7 @@ impl PendingTable {
             });
             let recorded: Vec<_> = recorded.collect();
             drop(waiters);
+            metrics.sample_commit_latency(&recorded, |(_, waiters)| waiters[0].admitted_at);
             for (position, waiters) in recorded {
                 send_recorded(waiters, position, head);
             }

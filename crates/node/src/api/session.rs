@@ -14,6 +14,7 @@ use rand::seq::SliceRandom;
 use tokio::sync::mpsc;
 
 use super::Handlers;
+use super::grpc::encode_refusal;
 
 /// The most request bytes of one session without an outcome.
 const MAX_SESSION_BYTES: usize = 16 << 20;
@@ -165,6 +166,7 @@ impl Session {
     /// spread out without crossing the world.
     fn build_refusal(&self, cause: RefusalCause) -> Outcome {
         let context = &self.handlers.context;
+        context.core.metrics.count_refusal(encode_refusal(cause));
         let status = context.core.get_status();
         let peers = context.committee.iter_validators().zip(&status.peers);
         let mut peers: Vec<_> = peers

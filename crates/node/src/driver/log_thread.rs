@@ -4,6 +4,7 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::Instant;
 
 use bytes::Bytes;
 use kiravale_consensus::{Event, LogError, Record, SyncTicket, decode_log};
@@ -85,7 +86,9 @@ pub fn run_log_thread(
             }
         }
         if let Some(ticket) = last_ticket {
+            let started_at = Instant::now();
             log.sync()?;
+            core.metrics.record_vote_log_sync(started_at.elapsed());
             core.push_event(Event::Synced(ticket));
         }
         queue.backlog_bytes.fetch_sub(command_bytes, Ordering::Relaxed);

@@ -62,7 +62,7 @@ pub(super) fn open_vote_log(
 /// Binds the peer listener, unless `is_follower`, and the API listener, if an address is known.
 ///
 /// A retired validator keeps its last API address, because its peers may need the seal from it.
-pub(super) async fn bind_listeners(
+pub(crate) async fn bind_listeners(
     directory: &DataDirectory,
     committee: &Committee,
     key: &SecretKey,

@@ -1,6 +1,51 @@
-//! What operators observe: readiness.
+//! What operators observe: metrics, liveness and readiness, on a listener of their own.
+//!
+//! Gauges are read from the published status when they are scraped. Only [`EventMetrics`] are
+//! updated by the validator's threads.
 
+mod event_metrics;
+mod http_server;
+mod scrape;
+
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::{io, thread};
+
+use anyhow::{Context, Result};
+use axum::Router;
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use axum::routing::get;
 use kiravale_consensus::{Phase, RefusalReason, Status};
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+
+pub(crate) use self::event_metrics::EventMetrics;
+pub use self::http_server::serve_plain_http;
+use crate::api::Api;
+
+const DEFAULT_PORT: u16 = 7300;
+
+/// The state that the endpoints read. It outlives the validator's instances.
+#[derive(Clone)]
+pub(crate) struct Monitor {
+    data_directory: Arc<PathBuf>,
+    /// `None` while the validator recovers from its files.
+    api: Arc<Mutex<Option<Api>>>,
+}
+
+/// Keeps an instance visible to the monitor.
+pub(crate) struct Attachment(Monitor);
+
+/// The thread that serves the endpoints. Dropping it closes the listener.
+pub(crate) struct MonitoringServer {
+    pub address: SocketAddr,
+    stop_sender: Option<oneshot::Sender<()>>,
+    thread: Option<thread::JoinHandle<()>>,
+}
 
 /// Returns why clients should use another validator now. A full window is no such reason: it
 /// passes within a round trip, and a load balancer would move the overload to the next validator.
@@ -11,5 +56,80 @@ pub(crate) fn check_readiness(status: &Status) -> Result<(), &'static str> {
         (Phase::Voting, Some(RefusalReason::NotReady)) => Err("catching up or stopping"),
         (Phase::Voting, Some(RefusalReason::NoQuorum)) => Err("no quorum is reachable"),
         (Phase::Voting, Some(RefusalReason::WindowFull) | None) => Ok(()),
+    }
+}
+
+impl Monitor {
+    pub fn new(data_directory: PathBuf) -> Self {
+        Self { data_directory: Arc::new(data_directory), api: Arc::default() }
+    }
+
+    pub fn attach_instance(&self, api: Api) -> Attachment {
+        *self.api.lock() = Some(api);
+        Attachment(self.clone())
+    }
+
+    pub fn get_api(&self) -> Option<Api> {
+        self.api.lock().clone()
+    }
+
+    /// Serves the endpoints at `configured_address`, or else on loopback.
+    pub fn start_server(&self, configured_address: Option<SocketAddr>) -> Result<MonitoringServer> {
+        let listener = match configured_address {
+            Some(address) => TcpListener::bind(address)
+                .with_context(|| format!("cannot listen on metrics_listen_address {address}"))?,
+            None => bind_default_address().context("cannot listen for metrics on loopback")?,
+        };
+        let address = listener.local_addr()?;
+        listener.set_nonblocking(true)?;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let listener = runtime.block_on(async { tokio::net::TcpListener::from_std(listener) })?;
+        let router = Router::new()
+            .route("/metrics", get(get_metrics))
+            .route("/healthz", get("ok\n"))
+            .route("/readyz", get(get_readiness))
+            .with_state(self.clone());
+        let (stop_sender, stop_receiver) = oneshot::channel();
+        let thread = thread::Builder::new().name("monitoring".to_owned()).spawn(move || {
+            runtime.spawn(serve_plain_http(listener, router));
+            let _ = runtime.block_on(stop_receiver);
+        })?;
+        tracing::info!(%address, "serving metrics");
+        Ok(MonitoringServer { address, stop_sender: Some(stop_sender), thread: Some(thread) })
+    }
+}
+
+impl Drop for Attachment {
+    fn drop(&mut self) {
+        self.0.api.lock().take();
+    }
+}
+
+impl Drop for MonitoringServer {
+    fn drop(&mut self) {
+        self.stop_sender.take();
+        let _ = self.thread.take().map(thread::JoinHandle::join);
+    }
+}
+
+/// Further validators on one machine get any free port, so that they start without configuration.
+fn bind_default_address() -> io::Result<TcpListener> {
+    TcpListener::bind([DEFAULT_PORT, 0].map(|port| (Ipv4Addr::LOCALHOST, port).into()).as_slice())
+}
+
+async fn get_metrics(State(monitor): State<Monitor>) -> impl IntoResponse {
+    let text = scrape::encode_metrics(&monitor.data_directory, monitor.get_api().as_ref());
+    let text = text.map_err(|error| (StatusCode::INTERNAL_SERVER_ERROR, error.to_string()));
+    ([(CONTENT_TYPE, prometheus::TEXT_FORMAT)], text)
+}
+
+async fn get_readiness(State(monitor): State<Monitor>) -> (StatusCode, String) {
+    let readiness = match monitor.get_api() {
+        Some(api) => check_readiness(&api.get_context().core.get_status()),
+        None => Err("recovering from its files"),
+    };
+    match readiness {
+        Ok(()) => (StatusCode::OK, "ready\n".to_owned()),
+        Err(reason) => (StatusCode::SERVICE_UNAVAILABLE, format!("not ready: {reason}\n")),
     }
 }

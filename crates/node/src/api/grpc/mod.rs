@@ -142,7 +142,12 @@ impl Ledger for GrpcService {
 
 impl Handlers {
     pub(super) fn build_status_message(&self) -> v1::ValidatorStatus {
-        encode_status(&self.context.core.get_status(), self.context.ledger.get_byte_count())
+        let core = &self.context.core;
+        v1::ValidatorStatus {
+            wall_clock_ms: Timestamp::read_system_clock().0,
+            commit_latency_counts: core.metrics.get_commit_latency_counts(),
+            ..encode_status(&core.get_status(), self.context.ledger.get_byte_count())
+        }
     }
 }
 

@@ -17,6 +17,9 @@ use tonic_reflection::server::Builder;
 use crate::api::Handlers;
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(250);
+/// tonic allocates a message's declared length before it arrives, by default up to 4 MiB, and the
+/// health service has callers without a token.
+const MAX_MESSAGE_BYTES: usize = 1024;
 
 /// Reads the status only when it is asked, so it costs nothing without callers.
 #[derive(Clone)]
@@ -39,15 +42,21 @@ pub(in crate::api) fn build_standard_router(handlers: Arc<Handlers>) -> Router {
     Router::new()
         .route_service(
             &format_path(health_server::SERVICE_NAME),
-            HealthServer::new(HealthService(handlers)),
+            HealthServer::new(HealthService(handlers)).max_decoding_message_size(MAX_MESSAGE_BYTES),
         )
         .route_service(
             &format_path(v1::server_reflection_server::SERVICE_NAME),
-            configure_reflection().build_v1().expect("the descriptors are generated"),
+            configure_reflection()
+                .build_v1()
+                .expect("the descriptors are generated")
+                .max_decoding_message_size(MAX_MESSAGE_BYTES),
         )
         .route_service(
             &format_path(v1alpha::server_reflection_server::SERVICE_NAME),
-            configure_reflection().build_v1alpha().expect("the descriptors are generated"),
+            configure_reflection()
+                .build_v1alpha()
+                .expect("the descriptors are generated")
+                .max_decoding_message_size(MAX_MESSAGE_BYTES),
         )
 }
 

@@ -241,6 +241,8 @@ async fn health_needs_no_token_and_follows_readiness() {
     let response = health.check(build_request("kiravale.v1.Ledger")).await.unwrap();
     assert_eq!(response.get_ref().status(), ServingStatus::Serving);
     assert_eq!(health.check(build_request("other")).await.unwrap_err().code(), Code::NotFound);
+    let oversized = build_request(&"x".repeat(2000));
+    assert_eq!(health.check(oversized).await.unwrap_err().code(), Code::OutOfRange);
 
     let call = HttpClient::new(&cluster).build_call(build_request(""));
     let mut changes = health.watch(call).await.unwrap().into_inner();

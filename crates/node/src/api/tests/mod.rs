@@ -2,6 +2,7 @@
 
 mod authentication;
 mod cluster;
+mod drain;
 mod evidence;
 mod failover;
 mod http;

@@ -1,0 +1,93 @@
+// The summary cards and the validators.
+
+import { showEntryAt } from "./entries.js";
+import { createButton, createElement, formatNumber, getElement, setText } from "./page.js";
+
+/** A validator that lags by this much is about to cause a mode switch. */
+const WARNING_LAG_MS = 1000;
+const MAX_BLOCKER_COUNT = 2;
+const COMPLAINT_TEXTS = {
+  sequencer_silent: "the sequencer was silent",
+  no_progress: "nothing committed",
+  batch_delayed: "the sequencer delayed a batch",
+  governance: "a governance decision took effect",
+};
+
+export function renderOverview(overview) {
+  const { status, validators } = overview;
+  document.title = `${overview.name} · Kiravale console`;
+  setText("ledger-name", overview.name);
+  setText("ledger-id", overview.ledger_id);
+  renderMode(overview);
+  setText("entry-count", formatNumber(status.entry_count));
+  setText("ledger-detail", `Height ${formatNumber(status.height)} · ${formatBytes(status.ledger_bytes)}`);
+  const votingCount = validators.filter((row) => row.is_alive && row.phase === "voting").length;
+  setText("quorum-detail", `${votingCount} of ${validators.length} validators vote. A commit needs ${overview.quorum}.`);
+  const list = getElement("validators");
+  validators.forEach((row, index) => updateTile(list, index, row, status));
+  [...list.children].slice(validators.length).forEach((tile) => tile.remove());
+}
+
+function renderMode({ status, validators, blockers }) {
+  const getName = (index) => validators[index]?.member ?? `validator ${index}`;
+  const isOptimistic = status.mode !== "bft";
+  const hasQuorum = status.refusal !== "no_quorum";
+  getElement("mode").className = `figure ${hasQuorum ? (isOptimistic ? "good" : "warning") : "bad"}`;
+  setText("mode", hasQuorum ? (isOptimistic ? "Optimistic" : "BFT") : "No quorum");
+  const round = isOptimistic ? `sequencer ${getName(status.leader)}` : `view ${formatNumber(status.view)}`;
+  setText("mode-detail", `Epoch ${status.epoch} · ${round}`);
+  const abort = status.last_abort && describeAbort(status.last_abort, getName);
+  let reasons;
+  if (isOptimistic) {
+    reasons = ["Entered because all ledgers matched.", abort && `Last abort: ${abort}.`];
+  } else {
+    const hiddenCount = blockers.length - MAX_BLOCKER_COUNT;
+    const blockerText = blockers.slice(0, MAX_BLOCKER_COUNT).join("; ") + (hiddenCount > 0 ? `; ${hiddenCount} more` : "");
+    const cause = abort ? `Entered because ${abort}.` : status.epoch === 0 && "A ledger starts in this mode.";
+    reasons = [cause, blockerText && `It stays because ${blockerText}.`];
+  }
+  setText("mode-reason", reasons.filter(Boolean).join(" "));
+}
+
+function describeAbort({ complaints, fault_report }, getName) {
+  if (fault_report !== undefined) return `${getName(fault_report)} reported its own fault`;
+  if (complaints?.validator_stalled !== undefined) return `${getName(complaints.validator_stalled)} was silent or lagged`;
+  if (complaints?.validator_flagged !== undefined) return `evidence accused ${getName(complaints.validator_flagged)}`;
+  return COMPLAINT_TEXTS[complaints] ?? JSON.stringify(complaints);
+}
+
+/** Returns the tone and the label of a validator's state. */
+function classifyValidator(row, isSequencer) {
+  if (row.is_flagged) return ["bad", "flagged"];
+  if (!row.is_alive) return ["bad", "silent"];
+  if (row.error) return ["warning", "no API"];
+  if (row.phase !== "voting") return ["warning", row.phase];
+  if (row.lag_ms >= WARNING_LAG_MS) return ["warning", "lagging"];
+  return ["good", isSequencer ? "sequencer" : ""];
+}
+
+/** A tile's button is replaced only when it changes, so that it keeps the focus. */
+function updateTile(list, index, row, status) {
+  const tile = list.children[index] ?? list.appendChild(createElement("li", "", createElement("div", "")));
+  const [tone, label] = classifyValidator(row, status.mode.optimistic?.sequencer === index);
+  tile.className = tone;
+  tile.title = row.error ?? row.member;
+  const lag = row.lag_ms >= 10_000 ? `${formatNumber(row.lag_ms / 1000)} s` : `${formatNumber(row.lag_ms)} ms`;
+  tile.firstChild.replaceChildren(
+    createElement("div", "name", createElement("span", "muted", `${index} `), row.member),
+    createElement("div", "state", createElement("span", "muted", `lag ${lag}`), label && createElement("span", "badge", label)),
+  );
+  if (tile.dataset.evidence !== String(row.evidence_position)) {
+    tile.dataset.evidence = row.evidence_position;
+    tile.children[1]?.remove();
+    if (row.evidence_position !== null) {
+      const label = `Evidence at ${formatNumber(row.evidence_position)}`;
+      tile.append(createButton("quiet", label, () => showEntryAt(row.evidence_position)));
+    }
+  }
+}
+
+function formatBytes(byteCount) {
+  const exponent = Math.min(4, Math.floor(Math.log10(Math.max(1, byteCount)) / 3));
+  return `${Number((byteCount / 1000 ** exponent).toPrecision(3))} ${["bytes", "kB", "MB", "GB", "TB"][exponent]}`;
+}

@@ -1,0 +1,67 @@
+// Element construction and calls to the console's server. Data reaches the page only as text
+// nodes; the content security policy makes every HTML sink throw.
+
+const TOKEN_STORAGE_KEY = "kiravale-console-token";
+
+export const getElement = (id) => document.getElementById(id);
+
+export const formatNumber = (value) => Math.round(value).toLocaleString("en-US");
+
+/** Makes control, invisible and bidirectional characters visible, so that no text imitates another. */
+export function escapeText(text) {
+  return text.replace(/[^\P{C}\n\t]/gu, (character) => `\\u{${character.codePointAt(0).toString(16)}}`);
+}
+
+/** `children` are elements, or strings that become text nodes. */
+export function createElement(tagName, className, ...children) {
+  const element = document.createElement(tagName);
+  element.className = className;
+  element.append(...children.map((child) => (typeof child === "string" ? escapeText(child) : child)));
+  return element;
+}
+
+export function createButton(className, label, handleClick) {
+  const button = createElement("button", className, label);
+  button.addEventListener("click", handleClick);
+  return button;
+}
+
+export function setText(id, text) {
+  getElement(id).textContent = escapeText(text);
+}
+
+/** Shows `message` in the banner `id`, or hides the banner for "". */
+export function setBanner(id, message) {
+  setText(id, message);
+  getElement(id).hidden = !message;
+}
+
+/** Moves the session token from the URL, where the history would keep it, to this tab's storage. */
+export function storeSessionToken() {
+  if (location.hash.length > 1) {
+    sessionStorage.setItem(TOKEN_STORAGE_KEY, location.hash.slice(1));
+    history.replaceState(null, "", location.pathname);
+  }
+}
+
+async function fetchResponse(path) {
+  const headers = { authorization: `Bearer ${sessionStorage.getItem(TOKEN_STORAGE_KEY)}` };
+  const response = await fetch(path, { headers }).catch(() => {
+    throw new Error("`kiravale console` does not answer. Start it again and open the URL that it prints.");
+  });
+  if (!response.ok) throw new Error(await response.text());
+  return response;
+}
+
+export async function fetchJson(path) {
+  return (await fetchResponse(path)).json();
+}
+
+/** Saves the response unparsed: JavaScript would round the 64-bit integers of a certificate. */
+export async function downloadFile(path, fileName) {
+  const link = document.createElement("a");
+  link.href = URL.createObjectURL(await (await fetchResponse(path)).blob());
+  link.download = fileName;
+  link.click();
+  URL.revokeObjectURL(link.href);
+}

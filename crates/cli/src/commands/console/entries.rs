@@ -1,0 +1,213 @@
+//! Searches and downloads. The SDK has verified everything that they return.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use axum::extract::{Path, Query, State};
+use axum::http::StatusCode;
+use axum::routing::get;
+use axum::{Json, Router};
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use kiravale_client::RequestOutcome;
+use kiravale_types::encoding::{decode, format_json};
+use kiravale_types::evidence::Evidence;
+use kiravale_types::{
+    CommitCertificate, Digest, Entry, EntryKind, Position, PublicKey, RequestId, RequestKey,
+    ValidatorIndex,
+};
+use serde::{Deserialize, Serialize};
+
+use super::{Console, ConsoleError};
+use crate::record::{MAX_PAYLOAD_PREVIEW_BYTES, find_member_name, format_timestamp};
+
+const LATEST_ENTRY_COUNT: u32 = 8;
+/// Below a validator's limit of calls per connection.
+const MAX_CONCURRENT_LOOKUP_COUNT: usize = 48;
+
+type ConsoleState = State<Arc<Console>>;
+
+#[derive(Deserialize)]
+struct SearchParameters {
+    text: String,
+}
+
+#[derive(Serialize)]
+struct EntryPage {
+    entries: Vec<EntryRow>,
+}
+
+#[derive(Serialize)]
+struct EntryRow {
+    position: Position,
+    height: u64,
+    time: String,
+    kind: EntryKind,
+    trade_id: String,
+    request_id: RequestId,
+    client: PublicKey,
+    member: Option<String>,
+    payload_length: u32,
+    payload_digest: Digest,
+    /// The start of the payload, unless it is binary.
+    payload_preview: Option<String>,
+    is_preview_complete: bool,
+}
+
+pub(super) fn build_router() -> Router<Arc<Console>> {
+    Router::new()
+        .route("/api/entries-before/{end}", get(list_entries_before))
+        .route("/api/search/position", get(search_position))
+        .route("/api/search/request", get(search_request))
+        .route("/api/entries/{position}/certificate", get(download_certificate))
+        .route("/api/entries/{position}/payload", get(download_payload))
+        .route("/api/entries/{position}/evidence", get(download_evidence))
+}
+
+/// Lists the last entries before `end`, newest first.
+async fn list_entries_before(
+    State(console): ConsoleState,
+    Path(end): Path<u64>,
+) -> Result<Json<EntryPage>, ConsoleError> {
+    let mut position = end.saturating_sub(LATEST_ENTRY_COUNT.into());
+    let mut entries = Vec::new();
+    while position < end {
+        let read =
+            console.connection.client.read_range(Position(position), (end - position) as u32);
+        let range = console.wait_for_read(read).await?;
+        if range.entries.is_empty() {
+            break;
+        }
+        position += range.entries.len() as u64;
+        entries.extend(range.entries);
+    }
+    Ok(console.build_page(entries.iter().rev()))
+}
+
+async fn search_position(
+    State(console): ConsoleState,
+    Query(parameters): Query<SearchParameters>,
+) -> Result<Json<EntryPage>, ConsoleError> {
+    let position = parameters.text.trim().replace(',', "").parse();
+    let position = position.map_err(|_| build_input_error("a position, such as 1204"))?;
+    let read = console.connection.client.get_entry(Position(position));
+    Ok(console.build_page(console.wait_for_read(read).await?.iter().map(|found| &found.entry)))
+}
+
+/// The text is a request id, optionally followed by its client's key. Ids are unique only per
+/// client, so without a key the id is looked up under each client key, at one validator.
+async fn search_request(
+    State(console): ConsoleState,
+    Query(parameters): Query<SearchParameters>,
+) -> Result<Json<EntryPage>, ConsoleError> {
+    let build_error = || build_input_error("a UUID, optionally followed by a client's public key");
+    let mut words = parameters.text.split_whitespace();
+    let request_id = words.next().and_then(|word| word.parse().ok()).ok_or_else(build_error)?;
+    let outcomes = match words.next() {
+        Some(word) => {
+            let key = RequestKey { client: word.parse().map_err(|_| build_error())?, request_id };
+            vec![console.wait_for_read(console.connection.client.get_outcome(key)).await?]
+        }
+        None => console.look_up_under_all_clients(request_id).await?,
+    };
+    Ok(console.build_page(outcomes.iter().filter_map(|outcome| match outcome {
+        RequestOutcome::Committed(certificate) => Some(&certificate.entry),
+        RequestOutcome::Absent(_) => None,
+    })))
+}
+
+async fn download_certificate(
+    State(console): ConsoleState,
+    Path(position): Path<u64>,
+) -> Result<String, ConsoleError> {
+    Ok(format_json(&console.read_certificate(position).await?))
+}
+
+async fn download_payload(
+    State(console): ConsoleState,
+    Path(position): Path<u64>,
+) -> Result<Vec<u8>, ConsoleError> {
+    Ok(console.read_certificate(position).await?.entry.request.get_payload().to_vec())
+}
+
+async fn download_evidence(
+    State(console): ConsoleState,
+    Path(position): Path<u64>,
+) -> Result<String, ConsoleError> {
+    let request = console.read_certificate(position).await?.entry.request;
+    match decode::<Evidence>(request.get_payload()) {
+        Ok(evidence) if request.get_kind() == EntryKind::Evidence => Ok(format_json(&evidence)),
+        _ => Err((StatusCode::NOT_FOUND, format!("Entry {position} holds no evidence."))),
+    }
+}
+
+impl Console {
+    async fn wait_for_read<T>(
+        &self,
+        read: impl Future<Output = Result<T, kiravale_client::Error>>,
+    ) -> Result<T, ConsoleError> {
+        let result = async { anyhow::Ok(self.connection.limit_wait(read).await??) };
+        result.await.map_err(|error| (StatusCode::BAD_GATEWAY, format!("{error:#}")))
+    }
+
+    async fn read_certificate(&self, position: u64) -> Result<CommitCertificate, ConsoleError> {
+        let read = self.connection.client.get_entry(Position(position));
+        let certificate = self.wait_for_read(read).await?;
+        certificate.ok_or((StatusCode::NOT_FOUND, format!("There is no entry {position}.")))
+    }
+
+    async fn look_up_under_all_clients(
+        &self,
+        request_id: RequestId,
+    ) -> Result<Vec<RequestOutcome>, ConsoleError> {
+        let client = &self.connection.client;
+        let validator: ValidatorIndex = self.wait_for_read(client.get_status()).await?.validator;
+        let validator = &client.select_validator(validator);
+        let consortium = self.connection.get_consortium();
+        let committee = consortium.get_committee();
+        let reads = committee
+            .get_validators()
+            .iter()
+            .map(|member| self.wait_for_read(validator.get_registry(Some(&member.name))));
+        let mut clients: HashSet<_> =
+            try_join_all(reads).await?.into_iter().flat_map(|view| view.clients).collect();
+        // The registry omits revoked keys.
+        clients.extend(consortium.get_genesis().members.iter().flat_map(|member| &member.clients));
+        let keys: Vec<_> =
+            clients.into_iter().map(|client| RequestKey { client, request_id }).collect();
+        let lookups = stream::iter(keys).map(|key| self.wait_for_read(validator.get_outcome(key)));
+        lookups.buffer_unordered(MAX_CONCURRENT_LOOKUP_COUNT).try_collect().await
+    }
+
+    fn build_page<'a>(&self, entries: impl Iterator<Item = &'a Entry>) -> Json<EntryPage> {
+        Json(EntryPage { entries: entries.map(|entry| self.build_row(entry)).collect() })
+    }
+
+    fn build_row(&self, entry: &Entry) -> EntryRow {
+        let envelope = entry.request.to_envelope();
+        let text = str::from_utf8(entry.request.get_payload()).ok();
+        let text = text.filter(|_| !envelope.kind.is_system());
+        let preview = text.map(|text| &text[..text.floor_char_boundary(MAX_PAYLOAD_PREVIEW_BYTES)]);
+        EntryRow {
+            position: entry.position,
+            height: entry.height.0,
+            time: format_timestamp(entry.timestamp),
+            kind: envelope.kind,
+            member: find_member_name(
+                self.connection.get_consortium().get_genesis(),
+                &envelope.client,
+            ),
+            trade_id: envelope.trade_id,
+            request_id: envelope.request_id,
+            client: envelope.client,
+            payload_length: envelope.payload_length,
+            payload_digest: envelope.payload_digest,
+            payload_preview: preview.map(str::to_owned),
+            is_preview_complete: preview == text,
+        }
+    }
+}
+
+fn build_input_error(expected: &str) -> ConsoleError {
+    (StatusCode::BAD_REQUEST, format!("Expected {expected}."))
+}

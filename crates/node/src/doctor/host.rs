@@ -1,0 +1,124 @@
+//! The checks that need no other validator.
+
+use std::fs;
+use std::io::Write;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use kiravale_network::socket;
+use rustix::process::{Resource, getrlimit};
+
+use super::{Severity, Subject};
+use crate::DataDirectory;
+use crate::data_directory::measure_disk_space;
+use crate::instance::bind_listeners;
+
+const MIN_OPEN_FILE_COUNT: u64 = 16_384;
+/// The kernel's overhead can take half of a buffer.
+const MIN_SOCKET_BUFFER_BYTES: u64 = 2 * kiravale_proto::STREAM_WINDOW_BYTES as u64;
+/// The vote log alone can take this much during a backlog.
+const MIN_AVAILABLE_BYTES: u64 = 1 << 30;
+const LOW_AVAILABLE_PERCENT: u64 = 15;
+const SYNC_SAMPLE_COUNT: usize = 21;
+/// Each commit waits for one or two fsyncs.
+const MAX_SYNC_LATENCY: Duration = Duration::from_millis(10);
+/// `TMPFS_MAGIC` in statfs(2).
+const TMPFS_TYPE: i64 = 0x0102_1994;
+
+/// The files have parsed. A stopped validator must also be able to bind its ports.
+pub(super) async fn check_configuration(subject: &Subject) -> Result<(Severity, String)> {
+    let Subject { directory, committee, key, own_index } = subject;
+    let DataDirectory { path, config, genesis, .. } = directory;
+    if !directory.is_locked()? {
+        bind_listeners(directory, committee, key, own_index.is_none()).await?;
+    }
+    let summary = format!("the files are valid; the ledger id is {}", genesis.compute_ledger_id());
+    let public_address = config.metrics_listen_address.filter(|it| !it.ip().is_loopback());
+    let warning = if own_index.is_none() {
+        "its key is not in the validator set, so it only follows the ledger".to_owned()
+    } else if cfg!(feature = "fault-injection") {
+        "this binary has the fault-injection feature, which is only for tests".to_owned()
+    } else if !path.join(DataDirectory::VOTE_LOG_DIRECTORY).try_exists()? {
+        "the vote log is missing, so the validator will rejoin before it votes".to_owned()
+    } else if config.pin_bft_mode {
+        "pin_bft_mode holds the whole ledger in BFT mode".to_owned()
+    } else if let Some(address) = public_address {
+        format!("metrics_listen_address {address} is not loopback and needs no credential")
+    } else {
+        return Ok((Severity::Ok, summary));
+    };
+    Ok((Severity::Warning, format!("{summary}; {warning}")))
+}
+
+pub(super) fn check_congestion_control() -> (Severity, String) {
+    match socket::probe_bbr() {
+        Ok(()) => (Severity::Ok, "this user may select BBR".to_owned()),
+        Err(error) => (Severity::Warning, format!("{}: {error}", socket::BBR_ADVICE)),
+    }
+}
+
+pub(super) fn check_socket_buffers() -> Result<(Severity, String)> {
+    for name in ["tcp_wmem", "tcp_rmem"] {
+        let path = format!("/proc/sys/net/ipv4/{name}");
+        let Ok(text) = fs::read_to_string(&path) else {
+            return Ok((Severity::Warning, format!("cannot read {path}")));
+        };
+        let maximum: u64 = text.split_whitespace().last().unwrap_or_default().parse()?;
+        if maximum < MIN_SOCKET_BUFFER_BYTES {
+            let message = format!(
+                "the maximum in net.ipv4.{name} is {maximum}, expected at least \
+                 {MIN_SOCKET_BUFFER_BYTES} for distant readers at peak load"
+            );
+            return Ok((Severity::Warning, message));
+        }
+    }
+    Ok((Severity::Ok, "they can grow enough for intercontinental paths".to_owned()))
+}
+
+pub(super) fn check_open_file_limit() -> (Severity, String) {
+    match getrlimit(Resource::Nofile).maximum {
+        Some(limit) if limit < MIN_OPEN_FILE_COUNT => (
+            Severity::Warning,
+            format!("the hard limit is {limit}, expected at least {MIN_OPEN_FILE_COUNT}"),
+        ),
+        Some(limit) => (Severity::Ok, format!("the hard limit is {limit}")),
+        None => (Severity::Ok, "there is no hard limit".to_owned()),
+    }
+}
+
+pub(super) fn check_disk_space(path: &Path) -> Result<(Severity, String)> {
+    let space = measure_disk_space(path)?;
+    let percent = space.available_bytes / (space.size_bytes / 100).max(1);
+    let severity = if space.available_bytes < MIN_AVAILABLE_BYTES {
+        Severity::Error
+    } else if percent < LOW_AVAILABLE_PERCENT {
+        Severity::Warning
+    } else {
+        Severity::Ok
+    };
+    Ok((severity, format!("{:.1} GB ({percent}%) is free", space.available_bytes as f64 / 1e9)))
+}
+
+pub(super) fn check_sync_latency(path: &Path) -> Result<(Severity, String)> {
+    #[allow(clippy::unnecessary_cast, reason = "the field's type depends on the platform")]
+    if rustix::fs::statfs(path)?.f_type as i64 == TMPFS_TYPE {
+        let message = "the data directory is on tmpfs, so a reboot loses the votes and the key";
+        return Ok((Severity::Error, message.to_owned()));
+    }
+    let mut file = tempfile::tempfile_in(path).context("cannot write to the data directory")?;
+    let mut latencies = Vec::new();
+    for _ in 0..SYNC_SAMPLE_COUNT {
+        let started_at = Instant::now();
+        file.write_all(&[1; 4096]).and_then(|()| file.sync_data()).context("cannot sync a file")?;
+        latencies.push(started_at.elapsed());
+    }
+    latencies.sort_unstable();
+    let median = latencies[SYNC_SAMPLE_COUNT / 2];
+    let message = format!("an append with fsync takes {median:.1?} (median)");
+    Ok(if median <= MAX_SYNC_LATENCY {
+        (Severity::Ok, message)
+    } else {
+        (Severity::Warning, format!("{message}, expected at most {MAX_SYNC_LATENCY:?}"))
+    })
+}

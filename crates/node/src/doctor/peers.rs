@@ -1,0 +1,144 @@
+//! The checks that call the validators: reachability, this validator's state, and the clock.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use futures::future::join_all;
+use kiravale_client::{Client, ClientConfig, Consortium, ValidatorStatus};
+use kiravale_network::socket::connect_stream;
+use kiravale_types::{CommitteeMember, Timestamp, ValidatorIndex};
+use tokio::time::timeout;
+
+use super::{Finding, Severity, Subject};
+use crate::monitoring::check_readiness;
+
+const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+const WARNING_CLOCK_OFFSET_MS: u64 = 1_000;
+/// Beyond it a validator counts as faulty (R5).
+const MAX_CLOCK_OFFSET_MS: u64 = 5_000;
+
+struct Probe {
+    status: ValidatorStatus,
+    /// The local clock minus the validator's, at the middle of the call.
+    clock_offset_ms: i64,
+}
+
+pub(super) async fn check_cluster(subject: &Subject) -> Result<Vec<Finding>> {
+    let Subject { directory, committee, key, own_index } = subject;
+    let consortium = Consortium::from_committee(directory.genesis.clone(), committee.clone());
+    let client = Client::new(consortium, Arc::new(key.clone()), ClientConfig::default())?;
+    let members: Vec<_> = committee.iter_validators().zip(committee.get_validators()).collect();
+    let probes = members.iter().map(async |&(index, member)| {
+        let probe = timeout(PROBE_TIMEOUT, probe_validator(&client, index, member)).await;
+        probe.with_context(|| format!("no answer within {PROBE_TIMEOUT:?}"))?
+    });
+    let probes = join_all(probes).await;
+    let mut findings = Vec::new();
+    if let Some(index) = own_index.map(ValidatorIndex::as_usize) {
+        let state = check_own_state(directory.is_locked()?, index, &probes[index]);
+        findings.push(Finding::new("validator", state));
+    }
+    let running_index = own_index.map(ValidatorIndex::as_usize).filter(|&it| probes[it].is_ok());
+
+    let mut clock_offsets_ms = Vec::new();
+    let mut reachable_count = 0;
+    for (&(index, member), probe) in
+        members.iter().zip(&probes).filter(|it| Some(it.0.0) != *own_index)
+    {
+        clock_offsets_ms.extend(probe.iter().map(|probe| probe.clock_offset_ms));
+        let misses_own = |probe: &Probe| {
+            running_index.and_then(|it| probe.status.peers.get(it)).is_some_and(|it| !it.is_alive)
+        };
+        let problem = match probe {
+            Err(error) => format!("{error:#}"),
+            Ok(probe) if misses_own(probe) => {
+                "it does not hear this validator; check the firewall of peer_address".to_owned()
+            }
+            Ok(_) => {
+                reachable_count += 1;
+                continue;
+            }
+        };
+        let message = format!("validator {index} ({}): {problem}", member.name);
+        findings.push(Finding::new("peer", Ok((Severity::Warning, message))));
+    }
+    let own_count = usize::from(own_index.is_some());
+    let (peer_count, required_count) =
+        (committee.get_size() - own_count, committee.get_quorum() - own_count);
+    let severity = if reachable_count < required_count { Severity::Error } else { Severity::Ok };
+    let message = format!(
+        "{reachable_count} of {peer_count} peers are reachable; a quorum needs {required_count}"
+    );
+    findings.push(Finding::new("peers", Ok((severity, message))));
+    findings.push(Finding::new("clock", Ok(check_clock(clock_offsets_ms))));
+    Ok(findings)
+}
+
+async fn probe_validator(
+    client: &Client,
+    index: ValidatorIndex,
+    member: &CommitteeMember,
+) -> Result<Probe> {
+    let address = &member.validator.peer_address;
+    connect_stream(address)
+        .await
+        .with_context(|| format!("cannot reach peer_address {address}"))?;
+    let client = client.select_validator(index);
+    // The first call includes the handshakes, which would skew the estimate of the clock.
+    client.get_status().await?;
+    let started_at = Timestamp::read_system_clock();
+    let status = client.get_status().await?;
+    let local_time_ms = started_at.0.midpoint(Timestamp::read_system_clock().0);
+    Ok(Probe { clock_offset_ms: local_time_ms.wrapping_sub(status.wall_clock.0) as i64, status })
+}
+
+fn check_own_state(
+    is_running: bool,
+    own_index: usize,
+    probe: &Result<Probe>,
+) -> Result<(Severity, String)> {
+    let status = match (is_running, probe) {
+        (false, Err(_)) => return Ok((Severity::Warning, "it is not running".to_owned())),
+        (false, Ok(_)) => {
+            bail!("its key answers from another data directory; never run a key twice")
+        }
+        (true, Err(error)) => bail!("it runs, but not at its public addresses: {error:#}"),
+        (true, Ok(probe)) => &probe.status,
+    };
+    if status.peers.get(own_index).is_some_and(|peer| peer.is_flagged) {
+        bail!("committed evidence flags it; see docs/runbooks.md");
+    }
+    Ok(match check_readiness(status) {
+        Ok(()) => (Severity::Ok, format!("it votes, at height {}", status.height)),
+        Err(reason) => (Severity::Warning, format!("it is not ready: {reason}")),
+    })
+}
+
+/// The median is within the range of the honest clocks while most of those that answer are honest.
+fn check_clock(mut offsets_ms: Vec<i64>) -> (Severity, String) {
+    offsets_ms.sort_unstable();
+    let Some(offset_ms) = offsets_ms.get(offsets_ms.len() / 2) else {
+        return (Severity::Warning, "no peer answered, so it was not compared".to_owned());
+    };
+    let message = format!("it differs by {offset_ms:+} ms from the median of the peers' clocks");
+    let severity = match offset_ms.unsigned_abs() {
+        ..=WARNING_CLOCK_OFFSET_MS => return (Severity::Ok, message),
+        offset_ms if offset_ms <= MAX_CLOCK_OFFSET_MS => Severity::Warning,
+        _ => Severity::Error,
+    };
+    (severity, format!("{message}; the limit is {MAX_CLOCK_OFFSET_MS} ms, so check NTP"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn clock_is_judged_by_the_median_offset() {
+        assert_eq!(check_clock(vec![i64::MIN, 3, -4, 9, i64::MAX]).0, Severity::Ok);
+        assert_eq!(check_clock(vec![0, 2_000, 2_100]).0, Severity::Warning);
+        assert_eq!(check_clock(vec![-6_000, -6_100, 0]).0, Severity::Error);
+        assert_eq!(check_clock(Vec::new()).0, Severity::Warning);
+    }
+}

@@ -1,0 +1,114 @@
+//! The text of `/metrics`. `docs/monitoring.md` lists the metrics.
+
+use std::path::Path;
+
+use kiravale_consensus::{PeerStatus, Phase};
+use kiravale_types::Mode;
+use prometheus::process_collector::ProcessCollector;
+use prometheus::{Gauge, GaugeVec, IntCounter, Registry, Result, TextEncoder, opts};
+
+use super::check_readiness;
+use crate::api::Api;
+use crate::data_directory::measure_disk_space;
+
+/// The metrics of one scrape.
+struct Scrape(Registry);
+
+/// `api` is `None` while the validator recovers from its files.
+pub(super) fn encode_metrics(data_directory: &Path, api: Option<&Api>) -> Result<String> {
+    let scrape = Scrape(Registry::new_custom(Some("kiravale".to_owned()), None)?);
+    let version = [([env!("CARGO_PKG_VERSION")], 1.0)];
+    scrape.add_gauges("build_info", "The version of the binary.", ["version"], version)?;
+    let is_ready =
+        api.is_some_and(|api| check_readiness(&api.get_context().core.get_status()).is_ok());
+    scrape.add_gauge("ready", "1 if /readyz succeeds.", is_ready)?;
+    let help = "1 while it recovers from its files, at a start or after a disk failure.";
+    scrape.add_gauge("recovering", help, api.is_none())?;
+    if let Ok(space) = measure_disk_space(data_directory) {
+        let help = "The free space of the data directory's file system.";
+        scrape.add_gauge("disk_available_bytes", help, space.available_bytes as f64)?;
+        let help = "The size of the data directory's file system.";
+        scrape.add_gauge("disk_size_bytes", help, space.size_bytes as f64)?;
+    }
+    if let Some(api) = api {
+        scrape.add_own_metrics(api)?;
+        scrape.add_peer_metrics(api)?;
+    }
+    let process = Registry::new();
+    process.register(Box::new(ProcessCollector::for_self()))?;
+    TextEncoder.encode_to_string(&[scrape.0.gather(), process.gather()].concat())
+}
+
+impl Scrape {
+    fn add_own_metrics(&self, api: &Api) -> Result<()> {
+        let context = api.get_context();
+        let status = context.core.get_status();
+        let phases = [
+            ("starting", Phase::Starting),
+            ("rejoining", Phase::Rejoining),
+            ("voting", Phase::Voting),
+        ];
+        let phases = phases.map(|(name, phase)| ([name], f64::from(phase == status.phase)));
+        self.add_gauges("phase", "1 for the current phase.", ["phase"], phases)?;
+        let is_optimistic = status.mode != Mode::Bft;
+        self.add_gauge("optimistic_mode", "1 in optimistic mode, 0 in BFT mode.", is_optimistic)?;
+        self.add_gauge("epoch", "Each mode switch adds 1.", status.epoch.0 as f64)?;
+        self.add_gauge("view", "The BFT view, or 0 in optimistic mode.", status.view.0 as f64)?;
+        self.add_gauge("height", "The committed height.", status.height.0 as f64)?;
+        let entry_count = IntCounter::new("entries_total", "The entries in the ledger.")?;
+        entry_count.inc_by(status.entry_count);
+        self.0.register(Box::new(entry_count))?;
+        let ledger_bytes = context.ledger.get_byte_count() as f64;
+        self.add_gauge("ledger_bytes", "The size of the stored ledger.", ledger_bytes)?;
+        let help = "The bytes that its lane still admits.";
+        self.add_gauge("lane_free_window_bytes", help, status.free_window_bytes as f64)?;
+        let conviction_count = status.convictions.len() as f64;
+        self.add_gauge("convictions", "The evidence entries in the ledger.", conviction_count)?;
+        let quorum = context.committee.get_quorum() as f64;
+        self.add_gauge("quorum_size", "The validators that a commit needs.", quorum)?;
+        context.core.metrics.register_metrics(&self.0)
+    }
+
+    fn add_peer_metrics(&self, api: &Api) -> Result<()> {
+        let context = api.get_context();
+        let status = context.core.get_status();
+        let add_peer_gauges = |name, help, get_value: fn(&PeerStatus) -> Option<f64>| {
+            let peers = context.committee.get_validators().iter().zip(&status.peers);
+            let values =
+                peers.filter_map(|(member, peer)| Some(([member.name.as_str()], get_value(peer)?)));
+            self.add_gauges(name, help, ["member"], values)
+        };
+        add_peer_gauges("peer_alive", "1 if the member's validator is heard.", |peer| {
+            Some(peer.is_alive.into())
+        })?;
+        add_peer_gauges("peer_flagged", "1 if committed evidence flags it.", |peer| {
+            Some(peer.is_flagged.into())
+        })?;
+        add_peer_gauges("peer_lag_seconds", "How far its commits are behind.", |peer| {
+            Some(peer.lag.as_secs_f64())
+        })?;
+        add_peer_gauges("peer_round_trip_seconds", "The round trip to it.", |peer| {
+            Some(peer.round_trip?.as_secs_f64())
+        })
+    }
+
+    fn add_gauge(&self, name: &str, help: &str, value: impl Into<f64>) -> Result<()> {
+        let gauge = Gauge::new(name, help)?;
+        gauge.set(value.into());
+        self.0.register(Box::new(gauge))
+    }
+
+    fn add_gauges<'a, const LABEL_COUNT: usize>(
+        &self,
+        name: &str,
+        help: &str,
+        label_names: [&str; LABEL_COUNT],
+        values: impl IntoIterator<Item = ([&'a str; LABEL_COUNT], f64)>,
+    ) -> Result<()> {
+        let gauges = GaugeVec::new(opts!(name, help), &label_names)?;
+        for (labels, value) in values {
+            gauges.with_label_values(&labels).set(value);
+        }
+        self.0.register(Box::new(gauges))
+    }
+}
