@@ -111,7 +111,12 @@ impl Client {
     fn poll(&mut self, nodes: &mut [Node], world: &mut World) {
         let node = &nodes[self.node];
         if node.is_responsive() {
-            self.pending.retain(|request| node.find_position(&request.get_key()).is_none());
+            // The keys of a removed member are revoked.
+            let registry = &node.get_chain_state().expect("the node is running").registry;
+            self.pending.retain(|request| {
+                node.find_position(&request.get_key()).is_none()
+                    && registry.get_role(&request.get_client()).is_some()
+            });
         }
         let now = world.scheduler.get_now();
         let must_retry =

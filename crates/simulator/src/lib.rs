@@ -14,6 +14,7 @@ mod scenario;
 mod scheduler;
 mod settings;
 mod trace;
+mod validator_sets;
 mod world;
 
 pub use campaign::{CampaignReport, RunReport, run_campaign, run_seed};
@@ -21,10 +22,10 @@ pub use cluster::Cluster;
 pub use invariants::Violation;
 pub use network::{LinkFaults, Packet, Payload, Verdict};
 pub use node::Disk;
-pub use scenario::COMMIT_RESUME_TIMEOUT;
+pub use scenario::{COMMIT_RESUME_TIMEOUT, FIRST_SET_CHANGE_SEED};
 pub use settings::Settings;
 pub use world::BranchCounts;
 
 /// The index of a simulated machine. Node `i` below n has the key of validator `i`; higher nodes
-/// are duplicates.
+/// are duplicates or added members.
 pub type NodeId = usize;

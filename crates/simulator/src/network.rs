@@ -22,6 +22,8 @@ pub struct Packet {
     pub source: NodeId,
     /// The receiver.
     pub destination: NodeId,
+    /// The validator set of the sender. A receiver in another set has no connection to it.
+    pub set_number: u64,
     /// The content, shared by the packets of one broadcast.
     pub payload: Rc<Payload>,
 }
@@ -66,7 +68,7 @@ pub(crate) type Filter = Box<dyn FnMut(&Packet) -> Verdict>;
 pub(crate) struct Network {
     pub(crate) filter: Option<Filter>,
     pub(crate) held_packets: Vec<Packet>,
-    /// The validator whose key each node has.
+    /// The member number of each node.
     validators: Vec<ValidatorIndex>,
     /// By source, then destination.
     links: Vec<Vec<Link>>,

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
 use kiravale_types::fixtures::TestConsortium;
-use kiravale_types::{Batch, Digest, RequestKey};
+use kiravale_types::{Batch, Committee, Digest, RequestKey, SecretKey};
 
 use crate::invariants::Invariants;
 use crate::network::Network;
@@ -28,7 +28,14 @@ pub(crate) struct World {
     pub(crate) refusing_nodes: Vec<NodeId>,
     /// The requests that any node has ever refused.
     pub(crate) refused_keys: HashSet<RequestKey>,
-    batch_validity: HashMap<Digest, bool>,
+    /// By member number, the keys that its validator has had or will have.
+    pub(crate) validator_keys: Vec<Vec<SecretKey>>,
+    /// By member number.
+    pub(crate) governance_keys: Vec<SecretKey>,
+    /// Whether any governance entry has been signed.
+    pub(crate) has_governance: bool,
+    /// By set number and digest.
+    batch_validity: HashMap<(u64, Digest), bool>,
 }
 
 impl World {
@@ -41,6 +48,9 @@ impl World {
             branch_counts: BranchCounts::new(),
             refusing_nodes: Vec::new(),
             refused_keys: HashSet::new(),
+            validator_keys: consortium.validator_keys.iter().map(|key| vec![key.clone()]).collect(),
+            governance_keys: consortium.governance_keys.clone(),
+            has_governance: false,
             batch_validity: HashMap::new(),
             settings,
             consortium,
@@ -55,11 +65,13 @@ impl World {
         self.trace.record(self.scheduler.get_now(), node, describe);
     }
 
-    /// Validity is a function of the digest (L4), so one verification serves all nodes.
-    pub(crate) fn verify_batch(&mut self, batch: &Batch) -> bool {
-        let verify =
-            || Batch::verify_each(std::slice::from_ref(batch), &self.consortium.committee)[0];
-        *self.batch_validity.entry(batch.get_id().digest).or_insert_with(verify)
+    /// Validity is a function of the digest and the set (L4), so one verification serves all nodes.
+    pub(crate) fn verify_batch(&mut self, batch: &Batch, committee: &Committee) -> bool {
+        let verify = || Batch::verify_each(std::slice::from_ref(batch), committee)[0];
+        *self
+            .batch_validity
+            .entry((committee.get_number(), batch.get_id().digest))
+            .or_insert_with(verify)
     }
 }
 

@@ -1,6 +1,6 @@
 //! Fixed seeds of the random scenario.
 
-use kiravale_simulator::{run_campaign, run_seed};
+use kiravale_simulator::{FIRST_SET_CHANGE_SEED, run_campaign, run_seed};
 
 const TRACE_LINE_COUNT: usize = 300;
 
@@ -24,4 +24,15 @@ fn seed_reproduces_a_run() {
         let untraced = run_seed(seed, None, 0);
         assert_eq!((untraced.head, untraced.branch_counts), (traced.head, traced.branch_counts));
     }
+}
+
+#[test]
+fn fixed_seeds_pass_with_set_changes() {
+    let seed_count = 120;
+    let report = run_campaign(FIRST_SET_CHANGE_SEED..FIRST_SET_CHANGE_SEED + seed_count, None, 2);
+    if let Some(failure) = report.failures.first() {
+        panic!("{}\n{report}", run_seed(failure.seed, None, TRACE_LINE_COUNT));
+    }
+    assert!(report.branch_run_counts["set_retired"] >= seed_count / 2, "{report}");
+    assert!(report.branch_run_counts["set_learned_from_peer"] >= seed_count / 10, "{report}");
 }

@@ -94,7 +94,10 @@ impl Chain {
         peer: ValidatorIndex,
         certificate: Arc<VoteCertificate>,
     ) {
-        if self.is_new(&certificate) && env.verify_certificate(peer, &certificate) {
+        if certificate.body.epoch >= env.get_committee().get_first_epoch()
+            && self.is_new(&certificate)
+            && env.verify_certificate(peer, &certificate)
+        {
             self.insert_certificate(env, certificate);
         }
     }
@@ -170,9 +173,11 @@ impl Chain {
         self.pending.len() + self.tree.count_items()
     }
 
-    pub fn append_records(&self, records: &mut Vec<Record>) {
+    /// A certificate before `first_epoch` names the validators of the previous set (B8).
+    pub fn append_records(&self, records: &mut Vec<Record>, first_epoch: Epoch) {
         self.tree.append_records(records);
-        let committed = self.head.iter().map(|head| Arc::new(head.votes.clone()));
+        let committed = self.head.iter().filter(|head| head.votes.body.epoch >= first_epoch);
+        let committed = committed.map(|head| Arc::new(head.votes.clone()));
         let certificates = committed.chain(self.pending.values().cloned());
         records.extend(certificates.map(|certificate| Message::Certificate(certificate).into()));
     }

@@ -63,12 +63,12 @@ impl Validator {
 
     /// Starts a log file that restores everything above the committed head.
     pub(super) fn rotate_log(&mut self) {
-        let mut records =
-            Vec::from_iter(Record::build_set_marker(self.context.env.get_committee()));
+        let committee = self.context.env.get_committee();
+        let mut records = Vec::from_iter(Record::build_set_marker(committee));
         self.context.voter.append_records(&mut records);
         self.recovery.append_records(&mut records);
         self.context.lanes.append_records(&mut records);
-        self.context.chain.append_records(&mut records);
+        self.context.chain.append_records(&mut records, committee.get_first_epoch());
         records.extend(
             self.instance.get_retained_messages(&self.context).into_iter().map(Record::from),
         );

@@ -14,9 +14,12 @@ impl Cluster {
         if self.nodes[node].is_running() {
             return Ok(());
         }
-        self.record_fault(|| format!("n{node} starts"));
+        let was_following = self.nodes[node].is_following;
         self.nodes[node].start(&mut self.world)?;
-        self.reconnect_node(node);
+        if !was_following || self.nodes[node].is_running() {
+            self.record_fault(|| format!("n{node} starts"));
+            self.reconnect_node(node);
+        }
         Ok(())
     }
 

@@ -1,6 +1,7 @@
 //! The event loop of a simulated cluster, and the queries that tests make of it.
 
 mod faults;
+mod membership;
 mod scripting;
 mod tampering;
 
@@ -213,7 +214,8 @@ impl Cluster {
         let Mode::Optimistic { sequencer } = self.get_chain_state(node)?.mode else { return None };
         let status = self.get_status(node)?;
         (status.phase == Phase::Voting && status.mode == Mode::Optimistic { sequencer })
-            .then_some(sequencer.as_usize())
+            .then_some(self.nodes[node].get_membership()?.set.get_member(sequencer))
+            .and_then(|member| self.nodes.iter().position(|node| node.index == member))
     }
 
     /// Returns how many requests of the retrying clients have no certificate.
@@ -236,6 +238,7 @@ impl Cluster {
             Some(Status { phase, epoch, mode, view, height, refusal, .. }) => format!(
                 "n{node}: {phase:?}, epoch {epoch}, {mode:?}, view {view}, height {height}, refusal {refusal:?}\n"
             ),
+            None if self.nodes[node].is_following => format!("n{node}: following\n"),
             None => format!("n{node}: down\n"),
         };
         self.world.trace.format() + &self.iter_nodes().map(describe_node).collect::<String>()
@@ -261,6 +264,7 @@ impl Cluster {
             Task::PollClients => {
                 self.clients.poll(&mut self.nodes, &mut self.world);
                 self.run_challenges();
+                self.run_membership_steps()?;
                 let next_poll_at = self.get_now() + clients::POLL_INTERVAL;
                 self.world.scheduler.schedule_at(next_poll_at, Task::PollClients);
             }
@@ -268,8 +272,12 @@ impl Cluster {
         Ok(())
     }
 
-    fn deliver_packet(&mut self, Packet { source, destination, payload }: Packet) {
-        let sender = self.nodes[source].index;
+    fn deliver_packet(&mut self, Packet { source, destination, set_number, payload }: Packet) {
+        let membership = self.nodes[destination].get_membership();
+        let set = membership.map(|it| &it.set).filter(|set| set.get_number() == set_number);
+        let Some(sender) = set.and_then(|set| set.find_index(self.nodes[source].index)) else {
+            return;
+        };
         let event = match Rc::unwrap_or_clone(payload) {
             Payload::Message(message) => Event::Message(sender, message),
             Payload::Batch(batch) => Event::Batch(sender, batch),
@@ -281,9 +289,14 @@ impl Cluster {
     fn reconnect_link(&mut self, source: NodeId, peer: ValidatorIndex) {
         self.world.network.finish_reconnect(source, peer);
         let is_reachable = |node: &Node| {
-            node.index == peer && node.is_running() && self.world.network.is_open(source, node.id)
+            node.index == peer
+                && self.get_set_number(node.id) == self.get_set_number(source)
+                && self.world.network.is_open(source, node.id)
         };
-        if self.nodes.iter().any(is_reachable) {
+        if self.nodes.iter().any(is_reachable)
+            && let Some(peer) =
+                self.nodes[source].get_membership().and_then(|it| it.set.find_index(peer))
+        {
             self.nodes[source].push_event(Event::PeerConnected(peer), &mut self.world);
         }
     }
@@ -292,13 +305,17 @@ impl Cluster {
     /// data has the same effect as none.
     fn download_blocks(&mut self, node: NodeId, sources: &[ValidatorIndex]) -> Vec<StoredBlock> {
         let block_count = self.nodes[node].disk.get_blocks().len();
+        let set = &self.nodes[node].get_membership().expect("a process runs the job").set;
         let World { network, invariants, scheduler, .. } = &mut self.world;
-        let candidates = sources
-            .iter()
-            .flat_map(|&peer| self.nodes.iter().filter(move |node| node.index == peer));
+        let candidates = sources.iter().flat_map(|&peer| {
+            self.nodes.iter().filter(move |node| node.index == set.get_member(peer))
+        });
         for source in candidates {
             let blocks = source.disk.get_blocks().get(block_count..).unwrap_or_default();
             let is_served = source.is_responsive()
+                && source
+                    .get_membership()
+                    .is_some_and(|it| it.set.get_number() == set.get_number())
                 && network.is_open(node, source.id)
                 && network.is_open(source.id, node)
                 && (!invariants.faulty.contains(source.index) || scheduler.rng.random());

@@ -40,9 +40,9 @@ impl Cluster {
     /// [`Cluster::get_consortium`] sign the content.
     pub fn inject_payload(&mut self, source: NodeId, destinations: &[NodeId], payload: Payload) {
         self.mark_faulty(source);
-        let payload = Rc::new(payload);
+        let (payload, set_number) = (Rc::new(payload), self.nodes[source].disk.set_number);
         for &destination in destinations {
-            let packet = Packet { source, destination, payload: payload.clone() };
+            let packet = Packet { source, destination, set_number, payload: payload.clone() };
             self.world.network.transmit(packet, &mut self.world.scheduler);
         }
     }

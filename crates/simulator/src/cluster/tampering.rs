@@ -5,6 +5,7 @@ use kiravale_types::{PositionRange, ValidatorIndex};
 
 use super::Cluster;
 use crate::NodeId;
+use crate::node::Node;
 
 impl Cluster {
     /// Damages `range` in the ledger of `node`, whose scrubber finds that at once.
@@ -36,7 +37,10 @@ impl Cluster {
     pub(super) fn run_challenges(&mut self) {
         for node in self.iter_nodes() {
             let Some(status) = self.get_status(node) else { continue };
-            for (peer, peer_status) in status.peers.iter().enumerate() {
+            let set = self.nodes[node].get_membership().expect("the node is running").set.clone();
+            for (index, peer_status) in (0..).map(ValidatorIndex).zip(&status.peers) {
+                let is_server = |server: &Node| server.index == set.get_member(index);
+                let peer = self.nodes.iter().position(is_server).expect("each member has a node");
                 let (server, network) = (&self.nodes[peer], &self.world.network);
                 if let Some(range) = peer_status.required_range
                     && server.is_responsive()
@@ -45,7 +49,7 @@ impl Cluster {
                 {
                     let is_passed =
                         !server.disk.is_ledger_damaged && !server.is_serving_false_history;
-                    let peer = ValidatorIndex(peer as u16);
+                    let peer = index;
                     self.push_event(node, Event::ChallengeFinished { peer, range, is_passed });
                 }
             }

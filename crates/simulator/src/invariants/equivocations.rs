@@ -5,10 +5,9 @@ use std::collections::{BTreeMap, HashMap};
 use kiravale_consensus::{Action, Event, Record, Status};
 use kiravale_types::evidence::are_votes_conflicting;
 use kiravale_types::{
-    BatchId, ChainState, Digest, Epoch, Incarnation, Signed, ValidatorIndex, Vote, VoteKind,
+    BatchId, ChainState, Committee, Digest, Epoch, Incarnation, Signed, ValidatorIndex,
+    ValidatorSet, Vote, VoteKind,
 };
-
-use super::Invariants;
 
 /// Only votes this close to the observer's view or height must be compared.
 const MAX_ROUND_DISTANCE: u64 = 8;
@@ -27,14 +26,15 @@ impl SeenOffenses {
     pub(crate) fn record_event(
         &mut self,
         event: &Event,
-        invariants: &Invariants,
+        committee: &Committee,
+        get_faulty: impl FnOnce() -> ValidatorSet,
         get_status: impl FnOnce() -> Status,
     ) {
         if let Event::Message(_, message) = event
             && let Some(vote) = message.get_vote()
-            && invariants.faulty.contains(vote.signer)
+            && get_faulty().contains(vote.signer)
             && is_vote_current(&vote.body, &get_status())
-            && invariants.committee.verify(vote)
+            && committee.verify(vote)
         {
             let Signed { body, signer, .. } = *vote;
             let known = self.votes.entry((signer, body.epoch, body.round)).or_default();

@@ -10,9 +10,11 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use kiravale_consensus::Message;
+use kiravale_ledger::LedgerBlock;
+use kiravale_types::merkle::Frontier;
 use kiravale_types::{
-    BatchId, CertifiedHead, ChainState, Committee, Epoch, Header, Height, Position, Signed,
-    ValidatorIndex, ValidatorSet, Vote, VoteKind,
+    BatchId, CertifiedHead, ChainState, CommitCertificate, Committee, Entry, Epoch, Header, Height,
+    Position, Signed, ValidatorIndex, ValidatorSet, Vote, VoteKind,
 };
 
 pub(crate) use self::chain::BlockTree;
@@ -20,6 +22,8 @@ pub(crate) use self::durability::{DurableState, LogIndex};
 pub(crate) use self::entries::EntryLog;
 pub(crate) use self::equivocations::SeenOffenses;
 use self::signatures::SignatureLog;
+use crate::node::StoredBlock;
+use crate::validator_sets::{MemberSet, Membership};
 
 /// A broken safety or liveness property.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -49,6 +53,8 @@ pub enum Violation {
     FalseConviction(ValidatorIndex),
     #[error("validator {0} signed Match while it knew of unrepaired damage")]
     MatchWhileDamaged(ValidatorIndex),
+    #[error("honest validator {signer} voted in epoch {epoch}, which belongs to another set")]
+    VoteInOtherSet { signer: ValidatorIndex, epoch: Epoch },
     #[error("validator {0} declared state loss with an intact disk")]
     FalseStateLoss(ValidatorIndex),
     #[error("validator {validator} holds {count} items, expected at most {limit}")]
@@ -65,10 +71,11 @@ pub enum Violation {
 pub(crate) struct Invariants {
     pub(crate) tree: BlockTree,
     pub(crate) entries: EntryLog,
-    /// The validators that were ever Byzantine, duplicated or rolled back unnoticed. The checks
+    /// The members that were ever Byzantine, duplicated or rolled back unnoticed. The checks
     /// assume that they sign every vote.
     pub(crate) faulty: ValidatorSet,
-    committee: Arc<Committee>,
+    /// Every set whose seal some node has committed, by number.
+    pub(crate) sets: Vec<MemberSet>,
     signatures: SignatureLog,
     signers: HashMap<Vote, ValidatorSet>,
 }
@@ -79,7 +86,7 @@ impl Invariants {
             tree: BlockTree::new(Header::new_genesis(&committee)),
             entries: EntryLog::default(),
             faulty: ValidatorSet::default(),
-            committee,
+            sets: vec![MemberSet::new(committee)],
             signatures: SignatureLog::default(),
             signers: HashMap::new(),
         }
@@ -88,48 +95,56 @@ impl Invariants {
     /// Checks the votes of `sender` in a message that it sends, in certificates too.
     pub(crate) fn check_message(
         &mut self,
-        sender: ValidatorIndex,
+        membership: &Membership,
         message: &Message,
         durable: &DurableState,
     ) -> Result<(), Violation> {
+        let sender = membership.own_index;
         let vote = match message {
             Message::Certificate(votes) => votes.get_signed(sender),
+            Message::Head(head)
+                if head.header.height < membership.set.committee.get_first_height() =>
+            {
+                None
+            }
             Message::Head(head) => head.votes.get_signed(sender),
             message => message.get_vote().copied(),
         };
         vote.filter(|vote| vote.signer == sender)
-            .map_or(Ok(()), |vote| self.check_vote(&vote, durable))
+            .map_or(Ok(()), |vote| self.check_vote(&membership.set, vote, durable))
     }
 
     /// Checks a batch that `sender` sends.
     pub(crate) fn check_batch(
         &mut self,
-        sender: ValidatorIndex,
+        Membership { set, own_index }: &Membership,
         id: &BatchId,
     ) -> Result<(), Violation> {
-        if id.owner != sender || self.faulty.contains(sender) {
+        let sender = set.get_member(*own_index);
+        if id.owner != *own_index || self.faulty.contains(sender) {
             return Ok(());
         }
-        self.signatures.insert_batch(id)
+        self.signatures.insert_batch(&BatchId { owner: sender, ..*id })
     }
 
-    /// Checks a head that `validator` commits, and may therefore put in certificates for clients.
+    /// Checks a head that a validator commits, and may therefore put in certificates for clients.
     pub(crate) fn check_commit(
         &mut self,
-        validator: ValidatorIndex,
+        Membership { set, own_index }: &Membership,
         head: &CertifiedHead,
         durable: &DurableState,
     ) -> Result<(), Violation> {
-        head.verify(&self.committee).map_err(|error| Violation::Contract(error.to_string()))?;
-        if let Some(vote) = head.votes.get_signed(validator) {
-            self.check_vote(&vote, durable)?;
+        head.verify(&set.committee).map_err(|error| Violation::Contract(error.to_string()))?;
+        if let Some(vote) = head.votes.get_signed(*own_index) {
+            self.check_vote(set, vote, durable)?;
         }
         self.tree.commit_head(&head.votes.body)
     }
 
     /// Checks the state after a committed block.
     pub(crate) fn check_convictions(&self, state: &ChainState) -> Result<(), Violation> {
-        let honest = state.get_flagged().difference(self.faulty).iter().next();
+        let set = &self.sets[state.registry.get_set_number() as usize];
+        let honest = set.get_members(state.get_flagged()).difference(self.faulty).iter().next();
         honest.map_or(Ok(()), |validator| Err(Violation::FalseConviction(validator)))
     }
 
@@ -140,7 +155,44 @@ impl Invariants {
         later_votes.for_each(|(_, signers)| signers.remove(signer));
     }
 
-    fn check_vote(&mut self, vote: &Signed<Vote>, durable: &DurableState) -> Result<(), Violation> {
+    /// Records the seal `block`, which follows `earlier` blocks, and returns the number of its set.
+    pub(crate) fn record_set_change(
+        &mut self,
+        earlier: &[StoredBlock],
+        block: &LedgerBlock,
+        head: &Arc<CertifiedHead>,
+    ) -> Result<u64, Violation> {
+        let height = head.header.height;
+        let newest = &self.sets[self.sets.len() - 1].committee;
+        if height < newest.get_first_height() {
+            return Ok(newest.get_set_at_height(height.next()).get_number());
+        }
+        let entries: Vec<_> = earlier.iter().flat_map(|it| it.block.iter_entries()).collect();
+        let mut frontier = Frontier::default();
+        frontier.append_leaves(Entry::compute_leaf_hashes(&entries));
+        // The audit path of the last leaf is the frontier before it, the smallest subtree first.
+        let path = frontier.get_hashes().iter().rev().copied().collect();
+        let seal = block.iter_entries().next().expect("a seal's block holds the seal");
+        let next = newest.apply_change(&CommitCertificate::new(seal, path, head.clone()));
+        let next = MemberSet::new(next.map_err(|error| Violation::Contract(format!("{error:?}")))?);
+        self.sets.push(next);
+        Ok(self.sets.len() as u64 - 1)
+    }
+
+    /// `vote` names its signer by its index in `set`.
+    fn check_vote(
+        &mut self,
+        set: &MemberSet,
+        vote: Signed<Vote>,
+        durable: &DurableState,
+    ) -> Result<(), Violation> {
+        let vote = &Signed { signer: set.get_member(vote.signer), ..vote };
+        let (newest, epoch) = (&self.sets[self.sets.len() - 1].committee, vote.body.epoch);
+        if newest.get_set_at_epoch(epoch).get_number() != set.get_number()
+            && !self.faulty.contains(vote.signer)
+        {
+            return Err(Violation::VoteInOtherSet { signer: vote.signer, epoch });
+        }
         if self.faulty.contains(vote.signer) || !self.signatures.insert_vote(vote)? {
             return Ok(());
         }
@@ -148,15 +200,15 @@ impl Invariants {
         durable.check_vote(&vote.body, &self.tree)?;
         let signers = self.signers.entry(vote.body).or_default();
         signers.insert(vote.signer);
-        let signer_count = signers.union(self.faulty).len();
+        let signer_count = set.find_indexes(signers.union(self.faulty)).len();
         // B9: a faulty leader can lead a minority along a chain that is never notarized.
         if kind == VoteKind::Accept
             || kind == VoteKind::Notarize
-                && (signer_count >= self.committee.get_quorum() || !self.is_pipelined(vote)?)
+                && (signer_count >= set.committee.get_quorum() || !self.is_pipelined(vote)?)
         {
             self.tree.check_init_order(&vote.body)?;
         }
-        if kind.get_commit_threshold(&self.committee).is_some_and(|count| signer_count >= count) {
+        if kind.get_commit_threshold(&set.committee).is_some_and(|count| signer_count >= count) {
             self.tree.commit_head(&vote.body)?;
         }
         Ok(())

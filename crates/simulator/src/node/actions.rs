@@ -12,6 +12,7 @@ use crate::Violation;
 use crate::invariants::DurableState;
 use crate::network::{Packet, Payload};
 use crate::trace::describe_action;
+use crate::validator_sets::Membership;
 use crate::world::World;
 
 /// Per validator of the committee: the items that a core and its builder may hold. The protocol's
@@ -62,7 +63,8 @@ impl Node {
         if faulty.contains(self.index) {
             return Ok(());
         }
-        let accused = process.validator.get_diagnostics().faulty_peers.difference(faulty);
+        let accused = process.validator.get_diagnostics().faulty_peers;
+        let accused = process.membership.set.get_members(accused).difference(faulty);
         if let Some(peer) = accused.iter().next() {
             return Err(Violation::FalseAccusation { observer: self.index, peer });
         }
@@ -86,15 +88,15 @@ impl Node {
     ) -> Result<(), Violation> {
         let ledger_height = self.disk.get_synced_height();
         let durable = DurableState { log_files: &process.log.files, ledger_height };
-        let invariants = &mut world.invariants;
+        let (invariants, membership) = (&mut world.invariants, &process.membership);
         match action {
             Action::Send(Recipient::One(peer), _) | Action::SendBatch(Recipient::One(peer), _)
-                if *peer == self.index =>
+                if *peer == membership.own_index =>
             {
                 Err(Violation::Contract(format!("validator {peer} sends to itself")))
             }
             Action::Send(_, Message::Match(statement))
-                if statement.signer == self.index
+                if statement.signer == membership.own_index
                     && process.is_damage_known
                     && !invariants.faulty.contains(self.index) =>
             {
@@ -103,10 +105,10 @@ impl Node {
             Action::Send(_, message) => {
                 self.is_state_lost &=
                     self.behavior.is_some() || !matches!(message, Message::Vote(_));
-                invariants.check_message(self.index, message, &durable)
+                invariants.check_message(membership, message, &durable)
             }
-            Action::SendBatch(_, batch) => invariants.check_batch(self.index, batch.get_id()),
-            Action::Commit(head) => invariants.check_commit(self.index, head, &durable),
+            Action::SendBatch(_, batch) => invariants.check_batch(membership, batch.get_id()),
+            Action::Commit(head) => invariants.check_commit(membership, head, &durable),
             Action::Log(Record::State(StateRecord::StateLost))
                 if !self.is_state_lost && !invariants.faulty.contains(self.index) =>
             {
@@ -119,10 +121,10 @@ impl Node {
     fn perform_action(&self, action: Action, process: &mut Process, world: &mut World) {
         match action {
             Action::Send(recipient, message) => {
-                self.send(recipient, Payload::Message(message), world)
+                self.send(&process.membership, recipient, Payload::Message(message), world)
             }
             Action::SendBatch(recipient, batch) => {
-                self.send(recipient, Payload::Batch(batch), world)
+                self.send(&process.membership, recipient, Payload::Batch(batch), world)
             }
             Action::Log(record) => {
                 process.record_count += 1;
@@ -135,7 +137,7 @@ impl Node {
             Action::VerifyBatch { batch, .. } => {
                 let event = Event::BatchVerified {
                     id: *batch.get_id(),
-                    is_valid: world.verify_batch(&batch),
+                    is_valid: world.verify_batch(&batch, &process.membership.set.committee),
                 };
                 process.schedule_job(
                     world.settings.max_compute_latency,
@@ -167,12 +169,25 @@ impl Node {
     }
 
     /// Sends to every node that has a recipient's key.
-    fn send(&self, recipient: Recipient, payload: Payload, world: &mut World) {
+    fn send(
+        &self,
+        Membership { set, own_index }: &Membership,
+        recipient: Recipient,
+        payload: Payload,
+        world: &mut World,
+    ) {
         let payload = Rc::new(payload);
         for destination in 0..world.network.get_node_count() {
-            let peer = world.network.get_validator(destination);
-            if peer != self.index && [Recipient::All, Recipient::One(peer)].contains(&recipient) {
-                let packet = Packet { source: self.id, destination, payload: payload.clone() };
+            let Some(peer) = set.find_index(world.network.get_validator(destination)) else {
+                continue;
+            };
+            if peer != *own_index && [Recipient::All, Recipient::One(peer)].contains(&recipient) {
+                let packet = Packet {
+                    source: self.id,
+                    destination,
+                    set_number: set.get_number(),
+                    payload: payload.clone(),
+                };
                 world.network.send(packet, &mut world.scheduler);
             }
         }

@@ -19,6 +19,8 @@ pub struct Disk {
     /// The block at height h has index h - 1. The last block has a certificate.
     pub(super) blocks: Vec<StoredBlock>,
     pub(super) synced_block_count: usize,
+    /// The newest validator set in its history file, which is always durable.
+    pub(crate) set_number: u64,
     pub(super) faults: DiskFaults,
     /// Whether every check of the stored ledger fails (S1).
     pub(crate) is_ledger_damaged: bool,
@@ -37,6 +39,7 @@ impl Disk {
             file_system: MemoryFileSystem::default(),
             blocks: Vec::new(),
             synced_block_count: 0,
+            set_number: 0,
             is_ledger_damaged: false,
             faults: DiskFaults::default(),
         }
@@ -60,6 +63,7 @@ impl Disk {
             file_system: self.file_system.copy_files(),
             blocks: self.blocks.clone(),
             synced_block_count: self.blocks.len(),
+            set_number: self.set_number,
             is_ledger_damaged: self.is_ledger_damaged,
             faults: DiskFaults::default(),
         }
@@ -88,6 +92,13 @@ impl Disk {
 
     pub(crate) fn get_blocks(&self) -> &[StoredBlock] {
         &self.blocks
+    }
+
+    /// Durably appends the blocks that a follower has downloaded.
+    pub(crate) fn import_blocks(&mut self, blocks: Vec<StoredBlock>) {
+        self.blocks.extend(blocks);
+        while self.blocks.pop_if(|stored| stored.head.is_none()).is_some() {}
+        self.synced_block_count = self.blocks.len();
     }
 
     pub(super) fn get_synced_height(&self) -> Height {

@@ -10,6 +10,7 @@ use kiravale_types::{BlockDraft, CertifiedHead, ChainState, Position, RequestKey
 use super::disk::{Disk, StoredBlock};
 use crate::Violation;
 use crate::invariants::Invariants;
+use crate::validator_sets::MemberSet;
 
 pub(super) struct Ledger {
     builder: BlockBuilder,
@@ -25,8 +26,8 @@ pub(super) enum LedgerOperation {
 }
 
 impl Ledger {
-    pub(super) fn open(consortium: &TestConsortium, disk: &Disk) -> Self {
-        let mut builder = BlockBuilder::new(&consortium.genesis, consortium.committee.clone());
+    pub(super) fn open(consortium: &TestConsortium, set: &MemberSet, disk: &Disk) -> Self {
+        let mut builder = BlockBuilder::new(&consortium.genesis, set.committee.clone());
         let mut index = MemoryIndex::default();
         for stored in &disk.blocks {
             builder.import_block(stored.block.clone()).expect("the stored blocks form a chain");
@@ -109,6 +110,10 @@ impl Ledger {
             invariants.entries.check_entry(entry.position, &entry.request)?;
         }
         invariants.check_convictions(self.get_chain_state())?;
+        if let Some(head) = head.as_ref().filter(|_| self.get_chain_state().is_set_retired) {
+            let set_number = invariants.record_set_change(disk.get_blocks(), &block, head)?;
+            disk.set_number = disk.set_number.max(set_number);
+        }
         self.index.insert_block(&block);
         disk.blocks.push(StoredBlock { block, head });
         Ok(())

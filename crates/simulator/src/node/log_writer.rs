@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::path::Path;
 
-use kiravale_consensus::{Record, SyncTicket};
+use kiravale_consensus::{Record, SyncTicket, decode_log};
 use kiravale_ledger::{LogPruner, MemoryFileSystem, Recovery, VoteLog};
 use kiravale_types::{Committee, Height};
 
@@ -37,10 +37,10 @@ impl LogWriter {
     ) -> io::Result<(Self, Option<Vec<Record>>)> {
         let (log, recovery) = VoteLog::open(disk.file_system.clone(), Path::new(LOG_DIRECTORY))?;
         let records: Option<Vec<_>> = match recovery {
-            Recovery::Records(records) => {
-                let records = records.into_iter().map(|bytes| Record::decode(bytes, committee));
-                Some(records.map(|record| record.expect("a recovered record decodes")).collect())
-            }
+            Recovery::Records(records) => Some(
+                decode_log(records, committee)
+                    .expect("a recovered log is of this set or an earlier one"),
+            ),
             Recovery::Lost(_) => None,
         };
         let files = vec![index_records(records.as_deref().unwrap_or_default())];

@@ -17,6 +17,7 @@ pub use self::disk::Disk;
 pub(crate) use self::disk::StoredBlock;
 use self::ledger::LedgerOperation;
 use self::process::Process;
+use crate::validator_sets::Membership;
 use crate::world::{BranchCounts, World, add_branch_counts};
 use crate::{NodeId, Violation};
 
@@ -25,7 +26,10 @@ const WALL_CLOCK_ORIGIN_MS: u64 = 1_798_761_600_000;
 
 pub(crate) struct Node {
     pub(crate) id: NodeId,
+    /// Its member number.
     pub(crate) index: ValidatorIndex,
+    /// Whether it is up without a process, because it cannot vote in the newest set that it knows.
+    pub(crate) is_following: bool,
     pub(crate) disk: Disk,
     pub(crate) clock_offset_ms: i64,
     /// Whether the disk was replaced and the validator has not voted since.
@@ -59,6 +63,7 @@ impl Node {
             index,
             disk,
             clock_offset_ms: 0,
+            is_following: false,
             is_state_lost: false,
             is_serving_false_history: false,
             crash_trigger: None,
@@ -76,6 +81,14 @@ impl Node {
         self.process.as_ref().is_some_and(|process| !process.is_paused)
     }
 
+    pub(crate) fn is_serving_api(&self) -> bool {
+        self.is_following || self.is_responsive()
+    }
+
+    pub(crate) fn get_membership(&self) -> Option<&Membership> {
+        Some(&self.process.as_ref()?.membership)
+    }
+
     pub(crate) fn has_storage_failed(&self) -> bool {
         self.process.as_ref().is_some_and(|process| process.has_storage_failed)
     }
@@ -90,6 +103,7 @@ impl Node {
             return Ok(());
         }
         self.start_count += 1;
+        self.is_following = false;
         let wall = self.read_wall_clock(world);
         self.process = Process::start(self, wall, world)?.map(Box::new);
         self.set_behavior(self.behavior.clone(), world);
@@ -98,6 +112,7 @@ impl Node {
 
     /// Ends the process. Its queued log writes are interrupted at a random file operation.
     pub(crate) fn kill(&mut self, world: &mut World) {
+        self.is_following = false;
         if let Some(process) = self.process.take() {
             add_branch_counts(
                 &mut world.branch_counts,

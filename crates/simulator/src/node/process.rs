@@ -13,6 +13,7 @@ use super::{Disk, Job, Node};
 use crate::invariants::SeenOffenses;
 use crate::scheduler::Task;
 use crate::trace::describe_event;
+use crate::validator_sets::Membership;
 use crate::world::World;
 use crate::{NodeId, Violation};
 
@@ -21,6 +22,7 @@ const MAX_IMMEDIATE_POLL_COUNT: u32 = 100;
 
 pub(super) struct Process {
     pub(super) validator: Validator,
+    pub(super) membership: Membership,
     pub(super) adversary: Adversary,
     pub(super) log: LogWriter,
     pub(super) ledger: Ledger,
@@ -50,24 +52,35 @@ pub(super) struct Process {
 }
 
 impl Process {
-    /// Returns `None` if the disk fails during recovery.
+    /// Returns `None` if the node must follow, or the disk fails during recovery.
     pub(super) fn start(
         node: &mut Node,
         wall: Timestamp,
         world: &mut World,
     ) -> Result<Option<Self>, Violation> {
-        let Ok((log, records)) = LogWriter::open(&node.disk, &world.consortium.committee) else {
+        let set = world.invariants.sets[node.disk.set_number as usize].clone();
+        let ledger = Ledger::open(&world.consortium, &set, &node.disk);
+        let is_ledger_current =
+            ledger.get_chain_state().registry.get_set_number() == set.get_number();
+        let keys = world.validator_keys[node.index.as_usize()].iter().filter(|_| is_ledger_current);
+        let mut identities = keys.filter_map(|key| {
+            Some((set.committee.find_validator(&key.get_public_key())?, key.clone()))
+        });
+        let Some((own_index, key)) = identities.next() else {
+            node.is_following = true;
+            return Ok(None);
+        };
+        let Ok((log, records)) = LogWriter::open(&node.disk, &set.committee) else {
             return Ok(None);
         };
         if records.is_none() && !node.is_state_lost {
             return Err(Violation::FalseStateLoss(node.index));
         }
         node.disk.synced_block_count = node.disk.blocks.len();
-        let ledger = Ledger::open(&world.consortium, &node.disk);
         let config = Config {
-            committee: world.consortium.committee.clone(),
-            own_index: node.index,
-            key: world.consortium.validator_keys[node.index.as_usize()].clone(),
+            committee: set.committee.clone(),
+            own_index,
+            key,
             lane_quota_bytes: world.settings.lane_quota_bytes,
             start_nonce: world.scheduler.rng.random(),
             parameters: world.settings.parameters.clone(),
@@ -76,6 +89,7 @@ impl Process {
         let recovered =
             RecoveredState { chain_state: ledger.get_chain_state().clone(), head, records };
         Ok(Some(Self {
+            membership: Membership { set, own_index },
             adversary: Adversary::new(&config),
             validator: Validator::new(config, recovered, Now { monotonic: Duration::ZERO, wall }),
             log,
@@ -127,8 +141,13 @@ impl Process {
         self.is_poll_requested = false;
         for event in self.events.drain(..) {
             world.record(Some(self.node), || describe_event(&event));
-            self.seen_offenses
-                .record_event(&event, &world.invariants, || self.validator.get_status());
+            let set = &self.membership.set;
+            self.seen_offenses.record_event(
+                &event,
+                &set.committee,
+                || set.find_indexes(world.invariants.faulty),
+                || self.validator.get_status(),
+            );
             match event {
                 Event::DamageFound(_) => self.is_damage_known = true,
                 Event::DamageRepaired => self.is_damage_known = false,

@@ -1,6 +1,7 @@
 //! Random runs. A seed determines the settings, the load, the faults and the final demands.
 
 mod faults;
+mod set_changes;
 
 use std::time::Duration;
 
@@ -11,6 +12,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+pub use self::set_changes::FIRST_SET_CHANGE_SEED;
 use crate::{Cluster, Disk, NodeId, Settings, Violation};
 
 /// The promise for a stable network with at most f faults.
@@ -33,8 +35,11 @@ pub(crate) struct Scenario<'a> {
 }
 
 /// Returns the validator count of `seed`: 31 for one seed in 20, and 4, 5 or 7 for the others.
+/// Runs with set changes start with 4, 5 or 8.
 pub fn get_validator_count(seed: u64) -> usize {
     match seed % 20 {
+        0..=9 if seed >= FIRST_SET_CHANGE_SEED => 5,
+        10..=12 if seed >= FIRST_SET_CHANGE_SEED => 8,
         0 => 31,
         1 => 5,
         2..=6 => 7,
@@ -88,6 +93,9 @@ impl<'a> Scenario<'a> {
 
     /// Returns the time from healing a quorum to its next commit.
     pub(crate) fn run(mut self) -> Result<Duration, Violation> {
+        if self.cluster.world.settings.seed >= FIRST_SET_CHANGE_SEED {
+            return self.run_with_set_changes();
+        }
         let is_large = self.get_validator_count() > 7;
         let request_rate =
             if is_large { self.choose(&[1.0, 3.0]) } else { self.choose(&[0.5, 4.0, 4.0, 15.0]) };

@@ -7,6 +7,7 @@ mod evidence;
 mod fetching;
 mod field_failures;
 mod forgeries;
+mod governance;
 mod handover;
 mod invalid_blocks;
 mod lanes;
