@@ -140,6 +140,70 @@ paths:
             application/json:
               schema: { $ref: "#/components/schemas/Range" }
         default: { $ref: "#/components/responses/Error" }
+  /v1/evidence:
+    post:
+      operationId: SubmitEvidence
+      summary: Submit evidence against a validator
+      description: Submit it to f + 1 validators. `GET /v1/status` lists what has committed as `convictions`.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              description: An evidence file, as `docs/formats.md` specifies it.
+              required: [version, ledger_id, accused, offense]
+      responses:
+        "200":
+          description: The evidence is valid. Only new evidence is recorded.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [standing]
+                properties:
+                  standing: { enum: [new, already_flagged, not_current] }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/validator-sets:
+    get:
+      operationId: GetSetChanges
+      summary: Get the certificate of every validator-set change
+      description: Once the set has changed, every authenticated response has its number in the header `Kiravale-Validator-Set`.
+      responses:
+        "200":
+          description: A `validator-sets.json` file.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [version, changes]
+                properties:
+                  version: { const: 1 }
+                  changes: { type: array, items: { $ref: "#/components/schemas/Certificate" } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/registry:
+    get:
+      operationId: GetRegistry
+      summary: Get the validator's own, unproven view of the members, auditors and open proposals
+      parameters:
+        - name: clients_of
+          in: query
+          description: The name of a member whose client keys to list.
+          schema: { type: string }
+      responses:
+        "200":
+          description: The output of `kiravale governance list --json`.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [entry_count, set_number, approval_quorum, members, auditors, proposals, clients]
+                properties:
+                  members: { type: array, items: { type: object } }
+                  auditors: { type: array, items: { type: object } }
+                  proposals: { type: array, items: { type: object } }
+                  clients: { type: array, items: { $ref: "#/components/schemas/Hex32" } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/status:
     get:
       operationId: GetStatus
@@ -225,7 +289,7 @@ components:
       properties:
         error: { type: string }
     Kind:
-      enum: [letter_of_credit, shipment_handoff, payment_release, handover, seal, rejoin, evidence, governance]
+      enum: [letter_of_credit, shipment_handoff, payment_release, handover, seal, rejoin, evidence, governance, set_change]
     Request:
       type: object
       additionalProperties: false
@@ -343,7 +407,7 @@ components:
           type: object
           required: [reason, message]
           properties:
-            reason: { enum: [malformed, oversized, unauthorized, other_ledger, bad_signature, expired] }
+            reason: { enum: [malformed, oversized, unauthorized, other_ledger, bad_signature, expired, governance] }
             message: { type: string }
     Status:
       type: object
@@ -374,12 +438,16 @@ components:
             - $ref: "#/components/schemas/RefusalReason"
             - type: "null"
         free_window_bytes: { $ref: "#/components/schemas/U64" }
+        wall_clock: { $ref: "#/components/schemas/U64" }
+        convictions: { type: array, items: { type: object } }
+        blockers: { type: array, items: { type: object } }
         peers:
           type: array
           items:
             type: object
             properties:
               is_alive: { type: boolean }
+              is_flagged: { type: boolean }
               round_trip_ms: { type: [number, "null"] }
               height: { $ref: "#/components/schemas/U64" }
               lag_ms: { $ref: "#/components/schemas/U64" }

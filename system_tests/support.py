@@ -3,6 +3,8 @@
 import json
 import os
 import re
+import signal
+import struct
 import subprocess
 import tempfile
 import time
@@ -69,6 +71,46 @@ class Devnet:
 
     def find_process_id(self, validator: int) -> int:
         return int(self.run_command("pgrep", "-f", f"{self.get_data_directory(validator)}( |$)"))
+
+    @contextmanager
+    def pause_validators(self, *validators: int) -> Iterator[None]:
+        process_ids = list(map(self.find_process_id, validators))
+        try:
+            for process_id in process_ids:
+                os.kill(process_id, signal.SIGSTOP)
+            yield
+        finally:
+            for process_id in process_ids:
+                os.kill(process_id, signal.SIGCONT)
+
+    def sign_evidence(self, validator: int) -> dict[str, Any]:
+        """Signs two conflicting accept votes with the key of `validator` (docs/formats.md)."""
+        key_path = self.get_data_directory(validator) / "validator.key"
+        ledger_id = self.submit_record("LC-0", "x")["entry"]["request"]["envelope"]["ledger_id"]
+        tag = b"kiravale/vote/v1"
+        votes = []
+        for digest in [b"\1" * 32, b"\2" * 32]:
+            vote = struct.pack("<BQQ", 0, 0, 1) + digest
+            statement = bytes([len(tag)]) + tag + bytes.fromhex(ledger_id) + vote
+            (self.working_directory / "vote.bin").write_bytes(statement)
+            command = f"openssl pkeyutl -sign -rawin -inkey {key_path} -in vote.bin | xxd -p -c 64"
+            body = {"kind": "accept", "epoch": 0, "round": 1, "digest": digest.hex()}
+            votes.append({"body": body, "signature": self.run_script(command).strip()})
+        return {
+            "version": 1,
+            "ledger_id": ledger_id,
+            "accused": self.run_json_command("keygen", str(key_path), "--show")["public_key"],
+            "offense": {"conflicting_votes": votes},
+        }
+
+    @contextmanager
+    def register_temporary_client(self) -> Iterator[str]:
+        """Yields the path of a new client key of member 0, and revokes the key at the end."""
+        self.run_command("kiravale", "keygen", "temporary.key")
+        command = ["kiravale", "governance", f"--key={self.path}/keys/governance-0.key"]
+        self.run_command(*command, "register-client", "temporary.key")
+        yield "temporary.key"
+        self.run_command(*command, "revoke-client", "temporary.key")
 
     @contextmanager
     def start_command(self, ready_pattern: str, *arguments: str) -> Iterator[re.Match[str]]:

@@ -1,10 +1,11 @@
 """The web console in Chromium."""
 
+import json
 import os
 import re
 import shutil
-import signal
 from collections.abc import Iterator
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
@@ -111,17 +112,39 @@ def test_throughput_and_latency_follow_the_load(devnet: Devnet, page: Page) -> N
 def test_mode_switch_is_shown_with_its_cause(devnet: Devnet, page: Page) -> None:
     expect(page.locator("#mode")).to_have_text("Optimistic")
     sequencer = devnet.run_json_command("status", "--validator=0")[0]["status"]["leader"]
-    process_id = devnet.find_process_id(sequencer)
-    os.kill(process_id, signal.SIGSTOP)
-    try:
+    with devnet.pause_validators(sequencer):
         expect(page.locator("#mode")).to_have_text("BFT")
         expect(page.locator("#mode-reason")).to_contain_text(
             re.compile(f"Entered because .* silent.*validator {sequencer} is silent")
         )
         expect(page.locator("#validators li").nth(sequencer)).to_contain_text("silent")
-    finally:
-        os.kill(process_id, signal.SIGCONT)
     expect(page.locator("#mode-reason")).to_contain_text("all ledgers matched")
+
+
+def test_flag_is_shown_and_its_evidence_is_downloaded(devnet: Devnet, page: Page) -> None:
+    evidence = devnet.sign_evidence(3)
+    (devnet.working_directory / "evidence.json").write_text(json.dumps(evidence))
+    # While the validator is paused, no seal clears its flag.
+    with devnet.pause_validators(3):
+        devnet.run_command("kiravale", "evidence", "submit", "evidence.json")
+        tile = page.locator("#validators li").nth(3)
+        expect(tile).to_contain_text("flagged")
+        tile.get_by_role("button", name="Evidence at").click()
+        evidence_path = download_file(page, "evidence")
+    assert devnet.run_json_command("verify", str(evidence_path))["accused"] == evidence["accused"]
+
+
+def test_revoked_key_gets_no_further_data(devnet: Devnet, browser: Browser) -> None:
+    with browser.new_page() as page, ExitStack() as stack:
+        with devnet.register_temporary_client() as key_path:
+            console = devnet.start_command(URL_PATTERN, "console", f"--key={key_path}")
+            origin, token = stack.enter_context(console).group().split("#")
+            page.goto(f"{origin}#{token}")
+            expect(page.locator("#validators li")).to_have_count(4)
+        expect(page.locator("#connection-error")).to_contain_text("refused the access token")
+        headers = {"authorization": f"Bearer {token}"}
+        response = page.request.get(f"{origin}api/entries/0/certificate", headers=headers)
+        assert "refused the access token" in response.text()
 
 
 @pytest.mark.parametrize("fragment", ["", "#" + "0" * 64])

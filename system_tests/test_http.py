@@ -1,6 +1,7 @@
 """The examples in docs/http.md, and the responses against docs/openapi.yaml."""
 
 import json
+import os
 import re
 from typing import Any
 
@@ -8,15 +9,16 @@ import jsonschema
 import openapi_spec_validator
 import yaml
 
-from system_tests.support import REPOSITORY, Devnet
+from system_tests.support import REPOSITORY, Devnet, wait_until
 
 OPENAPI = yaml.safe_load((REPOSITORY / "docs/openapi.yaml").read_text())
+OPERATIONS = [item for methods in OPENAPI["paths"].values() for item in methods.values()]
 CURL = ("curl", "-sS", "-K", "validator.curlrc")
 CURL_PIN_MISMATCH_CODE = 90
 
 
-def write_curl_config(devnet: Devnet) -> None:
-    devnet.run_script("kiravale token --validator 0 --curl-config > validator.curlrc")
+def write_curl_config(devnet: Devnet, options: str = "") -> None:
+    devnet.run_script(f"kiravale token {options} --validator 0 --curl-config > validator.curlrc")
 
 
 def call_operation(devnet: Devnet, operation_id: str, path: str, body: Any = None) -> Any:
@@ -24,8 +26,7 @@ def call_operation(devnet: Devnet, operation_id: str, path: str, body: Any = Non
     body_options = [] if body is None else ["--json", json.dumps(body)]
     options = [*body_options, "--write-out", "\n%{http_code}", f"https://validator{path}"]
     text, status_code = devnet.run_command(*CURL, *options).rsplit("\n", 1)
-    operations = [item for methods in OPENAPI["paths"].values() for item in methods.values()]
-    [responses] = [item["responses"] for item in operations if item["operationId"] == operation_id]
+    [responses] = [item["responses"] for item in OPERATIONS if item["operationId"] == operation_id]
     response = responses.get(status_code, responses["default"])
     if "$ref" in response:
         response = OPENAPI["components"]["responses"][response["$ref"].rsplit("/", 1)[1]]
@@ -59,6 +60,25 @@ def test_openapi_document_is_valid() -> None:
     openapi_spec_validator.validate(OPENAPI)
 
 
+def test_every_rpc_has_an_operation() -> None:
+    text = "".join(path.read_text() for path in (REPOSITORY / "proto").rglob("*.proto"))
+    # Only validators call ExchangeCatchUp.
+    rpc_names = set(re.findall(r"rpc (\w+)\(", text)) - {"ExchangeCatchUp"}
+    assert {operation["operationId"] for operation in OPERATIONS} == rpc_names
+
+
+def test_every_path_refuses_a_revoked_key(devnet: Devnet) -> None:
+    def get_status_code(path: str) -> str:
+        options = ["--output", os.devnull, "--write-out", "%{http_code}"]
+        return devnet.run_command(*CURL, *options, f"https://validator{re.sub('[{}]', '', path)}")
+
+    with devnet.register_temporary_client() as key_path:
+        write_curl_config(devnet, f"--key {key_path}")
+        wait_until(lambda: get_status_code("/v1/status") == "200")
+    wait_until(lambda: get_status_code("/v1/status") == "401")
+    assert {get_status_code(path) for path in OPENAPI["paths"]} == {"401"}
+
+
 def test_responses_match_the_openapi_document(devnet: Devnet) -> None:
     write_curl_config(devnet)
     request = sign_request(devnet, "--payload=paid")
@@ -66,6 +86,7 @@ def test_responses_match_the_openapi_document(devnet: Devnet) -> None:
     conflicting = sign_request(devnet, "--payload=other", f"--request-id={request_id}")
     forged = request | {"signature": "00" * 64}
     position = call_operation(devnet, "Submit", "/v1/requests", request)["entry"]["position"]
+    evidence = devnet.sign_evidence(3)
     cases: list[tuple[str, str, Any, str]] = [
         ("Submit", "/v1/requests", conflicting, "conflict"),
         ("Submit", "/v1/requests", forged, "rejected"),
@@ -74,6 +95,11 @@ def test_responses_match_the_openapi_document(devnet: Devnet) -> None:
         ("GetEntry", f"/v1/entries/{position}", None, "entry"),
         ("GetEntry", "/v1/entries/1000000", None, "absent_at_head"),
         ("ReadRange", "/v1/entries?start_position=0&max_count=100", None, "entries"),
+        ("GetLatestHead", "/v1/latest-head", None, "head"),
+        ("GetRegistry", "/v1/registry?clients_of=member-0", None, "clients"),
+        ("GetSetChanges", "/v1/validator-sets", None, "changes"),
+        ("SubmitEvidence", "/v1/evidence", evidence | {"accused": "00" * 32}, "error"),
+        ("SubmitEvidence", "/v1/evidence", evidence, "standing"),
         ("GetStatus", "/v1/status", None, "peers"),
     ]
     for operation_id, path, body, expected_key in cases:

@@ -5,8 +5,6 @@ import os
 import re
 import signal
 import subprocess
-from collections.abc import Iterator
-from contextlib import contextmanager
 from typing import Any
 
 from system_tests.support import REPOSITORY, Devnet, wait_until
@@ -36,18 +34,6 @@ def run_doctor(devnet: Devnet, validator: int) -> dict[str, Any]:
     path = devnet.get_data_directory(validator)
     output = devnet.run_script(f"kiravale doctor --json --data-directory {path} || [ $? = 1 ]")
     return {finding["check"]: finding for finding in json.loads(output)}
-
-
-@contextmanager
-def pause_validators(devnet: Devnet, *validators: int) -> Iterator[None]:
-    process_ids = list(map(devnet.find_process_id, validators))
-    try:
-        for process_id in process_ids:
-            os.kill(process_id, signal.SIGSTOP)
-        yield
-    finally:
-        for process_id in process_ids:
-            os.kill(process_id, signal.SIGCONT)
 
 
 def test_alert_rules_pass_their_tests() -> None:
@@ -89,7 +75,7 @@ def test_lost_quorum_fails_readiness_and_doctor_but_not_liveness(devnet: Devnet)
     wait_until(lambda: fetch_endpoint(devnet, "/readyz") == "ready\n#200\n")
     findings = run_doctor(devnet, 0)
     assert [findings[check]["severity"] for check in ["validator", "peers", "clock"]] == ["ok"] * 3
-    with pause_validators(devnet, 2, 3):
+    with devnet.pause_validators(2, 3):
         wait_until(lambda: "no quorum is reachable\n#503" in fetch_endpoint(devnet, "/readyz"))
         assert fetch_endpoint(devnet, "/healthz") == "ok\n#200\n"
         metrics = read_metrics(devnet)

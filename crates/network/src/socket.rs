@@ -13,6 +13,10 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 pub const BBR_ADVICE: &str = "cannot set TCP_CONGESTION to bbr, so throughput will collapse on \
     lossy paths: run `modprobe tcp_bbr` and add bbr to net.ipv4.tcp_allowed_congestion_control";
 
+/// The buffers of the UDP socket between validators. They hold the input of a validator at peak load
+/// for 150 ms. The kernel caps them at `rmem_max` and `wmem_max`.
+pub const UDP_BUFFER_BYTES: usize = 4 << 20;
+
 /// Holds the simultaneous reconnection of every client. The kernel caps it at `somaxconn`.
 const LISTEN_BACKLOG: u32 = 4096;
 const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(10);

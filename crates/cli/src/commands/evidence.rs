@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use kiravale_types::encoding::{decode, format_json, parse_json};
 use kiravale_types::evidence::{Evidence, Standing};
 use kiravale_types::text_file::parse_text_file;
-use kiravale_types::{Conviction, EntryKind, Position};
+use kiravale_types::{Conviction, Entry, EntryKind, Position};
 
 use super::connection::{Connection, ConnectionArguments};
 use super::get::get_by_position;
@@ -100,7 +100,11 @@ async fn list_evidence(connection: &Connection, is_json: bool) -> Result<()> {
 
 async fn get_evidence(connection: &Connection, position: Position) -> Result<Evidence> {
     let certificate = connection.wait_for_response(get_by_position(connection, position)).await??;
-    let request = &certificate.entry.request;
+    extract_evidence(&certificate.entry)
+}
+
+/// Fails unless `entry` is an evidence entry.
+pub(super) fn extract_evidence(Entry { position, request, .. }: &Entry) -> Result<Evidence> {
     ensure!(
         request.get_kind() == EntryKind::Evidence,
         "the entry at position {position} is not evidence"

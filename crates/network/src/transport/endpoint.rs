@@ -16,9 +16,8 @@ use super::cipher::SessionId;
 use super::session_link::SharedSession;
 use super::{Channel, Transport};
 use crate::session::{Datagrams, TICK_INTERVAL};
+use crate::socket::UDP_BUFFER_BYTES;
 
-/// Holds the input of a validator at peak load for 150 ms. The kernel caps it at `rmem_max`.
-const SOCKET_BUFFER_BYTES: usize = 4 << 20;
 /// The most that the kernel merges into one read.
 const READ_BUFFER_BYTES: usize = 64 << 10;
 const READ_BUFFER_COUNT: usize = 16;
@@ -137,7 +136,7 @@ impl Transport {
             }
             // This lets the links run during a flood. Yielding sooner would let the socket overflow
             // while they send.
-            if read_bytes >= SOCKET_BUFFER_BYTES {
+            if read_bytes >= UDP_BUFFER_BYTES {
                 read_bytes = 0;
                 tokio::task::yield_now().await;
             }
@@ -164,14 +163,14 @@ async fn wait_for_socket(address: SocketAddr) -> (UdpSocket, UdpSocketState) {
 async fn bind_socket(address: SocketAddr) -> io::Result<(UdpSocket, UdpSocketState)> {
     let socket = UdpSocket::bind(address).await?;
     let state = UdpSocketState::new((&socket).into())?;
-    state.set_send_buffer_size((&socket).into(), SOCKET_BUFFER_BYTES)?;
-    state.set_recv_buffer_size((&socket).into(), SOCKET_BUFFER_BYTES)?;
+    state.set_send_buffer_size((&socket).into(), UDP_BUFFER_BYTES)?;
+    state.set_recv_buffer_size((&socket).into(), UDP_BUFFER_BYTES)?;
     let buffer_bytes = state.recv_buffer_size((&socket).into())?;
-    if buffer_bytes < SOCKET_BUFFER_BYTES {
+    if buffer_bytes < UDP_BUFFER_BYTES {
         tracing::warn!(
             buffer_bytes,
             "the UDP receive buffer is small, so links will fall back to TCP under load: set \
-             net.core.rmem_max to at least {SOCKET_BUFFER_BYTES}"
+             net.core.rmem_max to at least {UDP_BUFFER_BYTES}"
         );
     }
     Ok((socket, state))

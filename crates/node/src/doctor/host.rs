@@ -16,7 +16,7 @@ use crate::instance::bind_listeners;
 
 const MIN_OPEN_FILE_COUNT: u64 = 16_384;
 /// The kernel's overhead can take half of a buffer.
-const MIN_SOCKET_BUFFER_BYTES: u64 = 2 * kiravale_proto::STREAM_WINDOW_BYTES as u64;
+const MIN_TCP_BUFFER_BYTES: usize = 2 * kiravale_proto::STREAM_WINDOW_BYTES as usize;
 /// The vote log alone can take this much during a backlog.
 const MIN_AVAILABLE_BYTES: u64 = 1 << 30;
 const LOW_AVAILABLE_PERCENT: u64 = 15;
@@ -59,19 +59,24 @@ pub(super) fn check_congestion_control() -> (Severity, String) {
 }
 
 pub(super) fn check_socket_buffers() -> Result<(Severity, String)> {
-    for name in ["tcp_wmem", "tcp_rmem"] {
-        let path = format!("/proc/sys/net/ipv4/{name}");
+    let mut problems = Vec::new();
+    for (name, expected_bytes) in [
+        ("net.core.rmem_max", socket::UDP_BUFFER_BYTES),
+        ("net.core.wmem_max", socket::UDP_BUFFER_BYTES),
+        ("net.ipv4.tcp_rmem", MIN_TCP_BUFFER_BYTES),
+        ("net.ipv4.tcp_wmem", MIN_TCP_BUFFER_BYTES),
+    ] {
+        let path = format!("/proc/sys/{}", name.replace('.', "/"));
         let Ok(text) = fs::read_to_string(&path) else {
             return Ok((Severity::Warning, format!("cannot read {path}")));
         };
-        let maximum: u64 = text.split_whitespace().last().unwrap_or_default().parse()?;
-        if maximum < MIN_SOCKET_BUFFER_BYTES {
-            let message = format!(
-                "the maximum in net.ipv4.{name} is {maximum}, expected at least \
-                 {MIN_SOCKET_BUFFER_BYTES} for distant readers at peak load"
-            );
-            return Ok((Severity::Warning, message));
+        let maximum: usize = text.split_whitespace().last().unwrap_or_default().parse()?;
+        if maximum < expected_bytes {
+            problems.push(format!("{name} allows {maximum}, expected at least {expected_bytes}"));
         }
+    }
+    if !problems.is_empty() {
+        return Ok((Severity::Warning, problems.join("; ")));
     }
     Ok((Severity::Ok, "they can grow enough for intercontinental paths".to_owned()))
 }

@@ -10,8 +10,7 @@ use axum::{Json, Router};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use kiravale_client::RequestOutcome;
-use kiravale_types::encoding::{decode, format_json};
-use kiravale_types::evidence::Evidence;
+use kiravale_types::encoding::format_json;
 use kiravale_types::{
     CommitCertificate, Digest, Entry, EntryKind, Position, PublicKey, RequestId, RequestKey,
     ValidatorIndex,
@@ -19,6 +18,7 @@ use kiravale_types::{
 use serde::{Deserialize, Serialize};
 
 use super::{Console, ConsoleError};
+use crate::commands::evidence::extract_evidence;
 use crate::record::{MAX_PAYLOAD_PREVIEW_BYTES, find_member_name, format_timestamp};
 
 const LATEST_ENTRY_COUNT: u32 = 8;
@@ -134,11 +134,8 @@ async fn download_evidence(
     State(console): ConsoleState,
     Path(position): Path<u64>,
 ) -> Result<String, ConsoleError> {
-    let request = console.read_certificate(position).await?.entry.request;
-    match decode::<Evidence>(request.get_payload()) {
-        Ok(evidence) if request.get_kind() == EntryKind::Evidence => Ok(format_json(&evidence)),
-        _ => Err((StatusCode::NOT_FOUND, format!("Entry {position} holds no evidence."))),
-    }
+    let evidence = extract_evidence(&console.read_certificate(position).await?.entry);
+    Ok(format_json(&evidence.map_err(|error| (StatusCode::NOT_FOUND, error.to_string()))?))
 }
 
 impl Console {

@@ -4,6 +4,7 @@
 //! certificate is a certificate file.
 
 mod error;
+mod governance;
 mod reads;
 mod submission;
 
@@ -41,6 +42,9 @@ pub(super) fn build_router(handlers: Arc<Handlers>) -> Router {
         .route("/v1/entries/{position}", get(reads::get_entry))
         .route("/v1/follow", get(reads::follow_ledger))
         .route("/v1/latest-head", get(reads::get_latest_head))
+        .route("/v1/evidence", post(submission::submit_evidence))
+        .route("/v1/validator-sets", get(governance::get_validator_sets))
+        .route("/v1/registry", get(governance::get_registry))
         .route("/v1/status", get(reads::get_status))
         .route(OPENAPI_PATH, get(([(CONTENT_TYPE, "application/yaml")], OPENAPI_DOCUMENT)))
         .fallback(HttpError::new(StatusCode::NOT_FOUND, "no such path; see /openapi.yaml"))

@@ -1,4 +1,4 @@
-//! The routes that submit signed requests.
+//! The routes that submit signed requests and evidence.
 
 use std::time::Duration;
 
@@ -9,15 +9,19 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use bytes::Bytes;
 use kiravale_proto::v1::{RefusalReason, RejectionReason};
-use kiravale_types::encoding::parse_json;
+use kiravale_types::encoding::{encode, parse_json};
+use kiravale_types::evidence::Evidence;
 use kiravale_types::{CommitCertificate, Request, ValidatorIndex};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+use tonic::Status;
 
 use super::error::set_retry_after;
 use super::{HandlersState, HttpError};
 use crate::api::authentication::Caller;
 use crate::api::grpc::{encode_refusal, encode_rejection};
+use crate::api::reads::ReadCall;
 use crate::api::session::{Outcome, Session};
 
 /// Each certificate repeats its head, which has 5 KB of JSON with 31 validators.
@@ -56,8 +60,18 @@ pub(super) async fn submit_batch(
     Ok(Json(submit_in_order(Session::new(handlers, caller.role), &requests).await))
 }
 
+pub(super) async fn submit_evidence(
+    State(handlers): HandlersState,
+    call: ReadCall,
+    body: Result<Bytes, BytesRejection>,
+) -> Result<Json<Value>, HttpError> {
+    let evidence: Evidence = parse_body(&body?)?;
+    let standing = handlers.submit_evidence(call, encode(&evidence).into()).await;
+    Ok(Json(json!({ "standing": standing.map_err(Status::from)? })))
+}
+
 /// The content type is ignored: `curl --data` declares a form, and there are no cookies to protect.
-pub(super) fn parse_body<T: DeserializeOwned>(body: &[u8]) -> Result<T, HttpError> {
+fn parse_body<T: DeserializeOwned>(body: &[u8]) -> Result<T, HttpError> {
     let build_error =
         |cause: String| HttpError::new(StatusCode::BAD_REQUEST, format!("invalid body: {cause}"));
     let text = str::from_utf8(body).map_err(|error| build_error(error.to_string()))?;
