@@ -113,7 +113,7 @@ pub struct PeerStatus {
 }
 
 /// An unmet condition of the return to optimistic mode.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, serde::Deserialize)]
 pub struct Blocker {
     /// The condition.
     pub reason: BlockerReason,
@@ -122,7 +122,7 @@ pub struct Blocker {
 }
 
 /// The conditions of S1 to S4, with those that need an operator first.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, serde::Deserialize)]
 #[serde(rename_all = "snake_case")]
 #[allow(missing_docs)]
 pub enum BlockerReason {

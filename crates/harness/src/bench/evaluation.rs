@@ -1,80 +1,106 @@
 //! Checks a run's history and builds its report.
 
-use std::time::{Duration, Instant};
+use std::collections::HashMap;
+use std::time::Duration;
 
 use anyhow::Result;
 use kiravale_types::{Epoch, Mode};
 
-use super::execution::Observations;
-use super::{BenchOptions, EpochEntry};
+use super::execution::LocalRun;
+use super::observations::{EpochRecord, Observations};
+use super::{LocalOptions, RunParameters};
 use crate::checker::check_histories;
+use crate::faults::FaultLog;
+use crate::history::{History, Submission};
 use crate::report::{
     Hardware, IntervalReport, ModeSwitchReport, Report, RequestSample, RequestStatistics,
 };
-use crate::workload::Workload;
+use crate::workload::{Topology, Workload};
 
 /// The subdirectory of `--history` that this process writes.
 pub(super) const HISTORY_NAME: &str = "local";
 
 /// It blocks and uses every core.
-pub(super) fn evaluate_run(
+pub(super) fn evaluate_local_run(
     workload: &Workload,
-    options: &BenchOptions,
+    options: &LocalOptions,
     hardware: Hardware,
-    observations: Observations,
+    run: LocalRun,
 ) -> Result<Report> {
-    let Observations { start, mut history, mut faults, resources, .. } = observations;
+    let LocalRun { mut history, ledger_directories, faults, observations } = run;
     eprintln!("checking the history");
-    history.scan_ledgers(&observations.ledger_directories);
+    history.scan_ledgers(&ledger_directories);
     if let Some(directory) = &options.history {
         history.write_to_directory(directory, HISTORY_NAME)?;
     }
-    let verdict = check_histories(std::slice::from_ref(&history))?;
+    build_report(workload, options.parameters, hardware, &[history], faults, observations)
+}
 
-    let submissions = history.submissions.iter();
-    let samples =
-        submissions.filter_map(|it| RequestSample::from_submission(it, history.started_at));
-    let requests = RequestStatistics::new(samples.collect());
+/// Checks `histories`, which have one start time. It blocks and uses every core.
+pub(super) fn build_report(
+    workload: &Workload,
+    parameters: RunParameters,
+    hardware: Hardware,
+    histories: &[History],
+    mut faults: FaultLog,
+    observations: Observations,
+) -> Result<Report> {
+    let Observations { offered_count, events, auditors, resources } = observations;
+    let verdict = check_histories(histories)?;
+    let requests = collect_requests(&workload.topology, histories);
     let schedule_lag = requests.compute_schedule_lag();
     faults.invalid_reasons.extend(schedule_lag.describe_missed_schedule());
-    let end = resources.0.last().map_or(Duration::ZERO, |sample| sample.time);
+    let end = resources.iter().filter_map(|series| Some(series.0.last()?.time)).max();
+    let end = end.unwrap_or_default();
     let has_deadline = workload.request_deadline_s.is_some();
     Ok(Report {
         version: Report::VERSION,
         workload: workload.name.clone(),
         seed: workload.seed,
-        mode: options.mode,
-        load_scale: options.load_scale,
-        has_random_request_ids: options.random_request_ids,
+        mode: parameters.mode,
+        load_scale: parameters.load_scale,
+        has_random_request_ids: parameters.random_request_ids,
         hardware,
         invalid_reasons: faults.invalid_reasons,
         errors: faults.errors,
-        offered_count: observations.offered_count,
+        offered_count,
         certified_count: requests.count_certified(Duration::ZERO..Duration::MAX) as u64,
         expired_count: if has_deadline { requests.count_rejected() as u64 } else { 0 },
         phases: IntervalReport::summarize_phases(workload, &requests, &resources),
-        mode_switches: list_mode_switches(&observations.epochs, start, &requests),
-        convictions: observations.flags.list_convictions(start),
-        blockers: observations.blockers,
+        mode_switches: list_mode_switches(&events.epochs, &requests),
+        convictions: events.convictions,
+        blockers: events.blockers,
         catch_ups: faults.catch_ups,
         verdict,
         faults: faults.injections,
         schedule_lag,
-        auditors: observations.auditors,
+        auditors,
         timeline: IntervalReport::summarize_seconds(end, &requests, &resources),
     })
+}
+
+fn collect_requests(topology: &Topology, histories: &[History]) -> RequestStatistics {
+    let mut sites = HashMap::new();
+    for (index, member) in topology.iter_validators().zip(&histories[0].genesis.members) {
+        sites.extend(member.clients.iter().map(|&key| (key, topology.get_site(index))));
+    }
+    let create_sample = |submission: &Submission| {
+        let site = *sites.get(&submission.request?.key.client)?;
+        RequestSample::from_submission(submission, site, histories[0].started_at)
+    };
+    let submissions = histories.iter().flat_map(|history| &history.submissions);
+    RequestStatistics::new(submissions.filter_map(create_sample).collect())
 }
 
 /// Lists the switches after the first of `epochs`. Modes alternate, so an epoch that was too short
 /// to be observed is still reported, at the time of the next one.
 fn list_mode_switches(
-    epochs: &[EpochEntry],
-    start: Instant,
+    epochs: &[EpochRecord],
     requests: &RequestStatistics,
 ) -> Vec<ModeSwitchReport> {
     let mut switches = Vec::new();
     for (previous, entry) in epochs.iter().zip(epochs.iter().skip(1)) {
-        let time = entry.observed_at - start;
+        let time = entry.time;
         for epoch in (previous.epoch.0 + 1..=entry.epoch.0).map(Epoch) {
             let has_same_mode = (entry.epoch.0 - epoch.0).is_multiple_of(2);
             let cause = entry.cause.filter(|_| epoch == entry.epoch);
@@ -98,15 +124,16 @@ mod tests {
 
     #[test]
     fn reports_an_epoch_that_was_not_observed() {
-        let start = Instant::now();
         let optimistic = Mode::Optimistic { sequencer: ValidatorIndex(0) };
         let epochs = [(0, 1, optimistic), (3, 2, Mode::Bft), (9, 4, Mode::Bft)].map(
-            |(time_s, epoch, mode)| {
-                let observed_at = start + Duration::from_secs(time_s);
-                EpochEntry { observed_at, epoch: Epoch(epoch), mode, cause: None }
+            |(time_s, epoch, mode)| EpochRecord {
+                time: Duration::from_secs(time_s),
+                epoch: Epoch(epoch),
+                mode,
+                cause: None,
             },
         );
-        let switches = list_mode_switches(&epochs, start, &RequestStatistics::new(Vec::new()));
+        let switches = list_mode_switches(&epochs, &RequestStatistics::new(Vec::new()));
         let switches: Vec<_> = switches.iter().map(|switch| (switch.at_s, switch.to)).collect();
         assert_eq!(switches, [(3.0, "bft"), (9.0, "optimistic"), (9.0, "bft")]);
     }

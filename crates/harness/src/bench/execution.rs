@@ -8,16 +8,16 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use kiravale_client::Phase;
 use kiravale_node::DataDirectory;
-use kiravale_types::status::Blocker;
 use kiravale_types::{Position, SecretKey, ValidatorIndex};
 
-use super::{BenchMode, BenchOptions, ClusterView, EpochEntry, FlagLog, Monitor};
+use super::observations::{ClusterEvents, Observations};
+use super::{ClusterView, LocalOptions, Monitor};
 use crate::cluster::{LocalCluster, ModeKind};
 use crate::faults::{Environment, FaultLog, FaultSetup, run_faults};
-use crate::history::{History, ModeSwitch, Recorder};
+use crate::history::{History, Recorder};
 use crate::load::{
-    AuditorGroup, AuditorProgress, LoadGenerator, LoadSetup, Participant, Schedule,
-    assign_auditor_validators, rank_members,
+    AuditorGroup, LoadGenerator, LoadSetup, Participant, Schedule, assign_auditor_validators,
+    rank_members,
 };
 use crate::report::{ResourceSampler, ResourceSeries};
 use crate::workload::{Fault, Workload};
@@ -27,23 +27,15 @@ use crate::workload::{Fault, Workload};
 pub const PROGRESS_TIMEOUT: Duration = Duration::from_secs(60);
 const START_TIMEOUT: Duration = Duration::from_secs(180);
 /// How long the auditors get to read the end of the ledger.
-const AUDITOR_TIMEOUT: Duration = Duration::from_secs(5);
-const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
+pub(super) const AUDITOR_TIMEOUT: Duration = Duration::from_secs(5);
+pub(super) const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
 
-/// Everything that a run recorded.
-pub(super) struct Observations {
-    pub start: Instant,
-    pub offered_count: u64,
+/// Everything that a run on this machine recorded.
+pub(super) struct LocalRun {
     pub history: History,
     pub ledger_directories: Vec<(ValidatorIndex, PathBuf)>,
-    /// The epoch at time 0 and all later ones.
-    pub epochs: Vec<EpochEntry>,
-    pub flags: FlagLog,
-    /// What an honest validator reported to block optimistic mode at the end.
-    pub blockers: Vec<Blocker>,
     pub faults: FaultLog,
-    pub auditors: Vec<AuditorProgress>,
-    pub resources: ResourceSeries,
+    pub observations: Observations,
 }
 
 /// Returns the member of each client: first the workload's, then the additional ones of its faults,
@@ -59,9 +51,9 @@ pub(super) async fn execute_workload(
     cluster: &Arc<LocalCluster>,
     workload: &Workload,
     schedule: Schedule,
-    options: &BenchOptions,
+    options: &LocalOptions,
     preloaded_count: u64,
-) -> Result<Observations> {
+) -> Result<LocalRun> {
     let (directory, consortium) = (cluster.get_directory(), cluster.get_consortium());
     let offered_count = schedule.arrivals.len() as u64;
     let recorder = Recorder::new(directory.get_genesis().clone(), options.history.is_some());
@@ -69,18 +61,21 @@ pub(super) async fn execute_workload(
     let environment = Environment::new(cluster, workload)?;
     let (mut clients, auditors) = create_participants(&environment, workload);
     let additional_clients = clients.split_off(workload.clients.count);
-    let mode = if options.mode == BenchMode::Bft { ModeKind::Bft } else { ModeKind::Optimistic };
+    let mode = ModeKind::from(options.parameters.mode);
 
     eprintln!("starting {} validators", workload.topology.get_validator_count());
     cluster.start_all()?;
-    let monitor = Monitor::start(cluster)?;
+    let (client, processes) =
+        (cluster.create_client(directory.get_monitor_key())?, cluster.clone());
+    let monitor = Monitor::start(&client, move |validator| processes.get_process_id(validator));
     cluster.wait_for_all_voting(START_TIMEOUT, |_, _| true).await?;
     eprintln!("connecting {} clients and signing {offered_count} requests", clients.len());
     let load_setup = LoadSetup {
         consortium: consortium.clone(),
         clients,
         recorder: recorder.clone(),
-        has_random_ids: options.random_request_ids,
+        has_random_ids: options.parameters.random_request_ids,
+        start: None,
     };
     let wait_for_mode = async || {
         let epoch = cluster.wait_for_mode(mode, START_TIMEOUT).await?.epoch;
@@ -90,6 +85,7 @@ pub(super) async fn execute_workload(
             .await;
         Ok(())
     };
+    let auditors: Vec<_> = auditors.into_iter().enumerate().collect();
     let auditors =
         AuditorGroup::start(workload, consortium, &auditors, &recorder, Position(preloaded_count))?;
     let generator = LoadGenerator::start(workload, schedule, load_setup, wait_for_mode).await?;
@@ -113,39 +109,26 @@ pub(super) async fn execute_workload(
         };
         tokio::join!(run_faults(fault_setup), drain).0
     };
-    let (mut faults, resources) = sample_resources_during(cluster, start, run_and_drain).await;
+    let list_process_ids =
+        || directory.iter_validators().filter_map(|it| cluster.get_process_id(it)).collect();
+    let (mut faults, resources) =
+        sample_resources_during(list_process_ids, start, run_and_drain).await;
     let entry_count = monitor.read_view(|view| view.get_entry_count(Duration::ZERO));
     faults.errors.extend(wait_for_convergence(&monitor, workload, &faults.byzantine).await);
     let auditors = auditors.stop(entry_count, AUDITOR_TIMEOUT).await;
-    let mut epochs = monitor.read_view(|view| view.epochs.clone());
-    epochs.drain(..epochs.partition_point(|entry| entry.observed_at < start).saturating_sub(1));
-    let (flags, blockers) = monitor.read_view(|view| {
-        let status = view.iter_voting().find(|it| !faults.byzantine.contains(&it.validator));
-        (view.flags.clone(), status.map(|status| status.blockers.clone()).unwrap_or_default())
-    });
+    let events =
+        monitor.read_view(|view| ClusterEvents::record(view, &faults.byzantine, &recorder, start));
     drop(monitor);
     faults.errors.extend(cluster.stop_all().await.err().map(|error| format!("{error:#}")));
 
-    let mut history = recorder.take_history();
-    history.flags = flags.list_flags(&recorder);
-    history.mode_switches.extend(epochs.iter().skip(1).map(|entry| {
-        let observed_at = recorder.convert_instant(entry.observed_at);
-        ModeSwitch { observed_at, epoch: entry.epoch, mode: entry.mode }
-    }));
     let ledger_directories = directory.iter_validators().map(|validator| {
         (validator, directory.get_data_directory(validator).join(DataDirectory::LEDGER_DIRECTORY))
     });
-    Ok(Observations {
-        start,
-        offered_count,
-        history,
+    Ok(LocalRun {
+        history: recorder.take_history(),
         ledger_directories: ledger_directories.collect(),
-        epochs,
-        flags,
-        blockers,
         faults,
-        auditors,
-        resources,
+        observations: Observations { offered_count, events, auditors, resources: vec![resources] },
     })
 }
 
@@ -170,17 +153,14 @@ fn create_participants(
     )
 }
 
-async fn sample_resources_during<T>(
-    cluster: &LocalCluster,
+pub(super) async fn sample_resources_during<T>(
+    list_process_ids: impl Fn() -> Vec<u32>,
     start: Instant,
     work: impl Future<Output = T>,
 ) -> (T, ResourceSeries) {
     let (mut sampler, mut series) = (ResourceSampler::default(), ResourceSeries::default());
-    let mut take_sample = || {
-        let validators = cluster.get_directory().iter_validators();
-        let process_ids: Vec<_> = validators.filter_map(|it| cluster.get_process_id(it)).collect();
-        series.0.push(sampler.take_sample(start.elapsed(), &process_ids));
-    };
+    let mut take_sample =
+        || series.0.push(sampler.take_sample(start.elapsed(), &list_process_ids()));
     let mut ticks = tokio::time::interval_at(start.into(), SAMPLE_INTERVAL);
     let mut work = std::pin::pin!(work);
     let output = loop {
@@ -195,7 +175,7 @@ async fn sample_resources_during<T>(
 
 /// Waits until every honest validator votes and holds every entry that was committed before the
 /// call. Returns an error message if some make no progress.
-async fn wait_for_convergence(
+pub(super) async fn wait_for_convergence(
     monitor: &Monitor,
     workload: &Workload,
     byzantine: &BTreeSet<ValidatorIndex>,

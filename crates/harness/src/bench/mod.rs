@@ -1,4 +1,4 @@
-//! `kiravale bench`: runs one workload on a local cluster and checks the recorded history.
+//! `kiravale bench`: runs one workload on a local or a remote cluster and checks the recorded history.
 
 #[cfg(feature = "fault-injection")]
 mod directories;
@@ -10,9 +10,15 @@ mod execution;
 mod flag_log;
 #[cfg(feature = "fault-injection")]
 mod monitor;
+#[cfg(feature = "fault-injection")]
+mod observations;
 mod options;
 #[cfg(feature = "fault-injection")]
 mod preload;
+#[cfg(feature = "fault-injection")]
+mod remote;
+mod remote_options;
+#[cfg(feature = "fault-injection")]
 mod run;
 
 use std::path::Path;
@@ -25,29 +31,28 @@ pub use self::{
     flag_log::FlagLog,
     monitor::{ClusterView, EpochEntry, Monitor},
 };
-pub use options::{BenchMode, BenchOptions, DataDirectory};
+pub use options::{BenchMode, BenchOptions, DataDirectory, LocalOptions, RunParameters};
+pub use remote_options::RemoteStep;
 
-use crate::workload::Workload;
-
-/// Runs a workload, prints its summary and writes its report. `executable` is the `kiravale` binary
-/// that runs the validators. This blocks and starts its own runtime, so call it outside of one.
+/// Runs a workload, prints its summary and writes its report, or runs one step of a remote run.
+/// `executable` is the `kiravale` binary that runs the validators. This blocks and starts its own
+/// runtime, so call it outside of one.
 ///
 /// It fails if the run is invalid, a promise is violated or a request is left uncertified.
+#[cfg(feature = "fault-injection")]
 pub fn run_bench(options: &BenchOptions, executable: &Path) -> Result<()> {
-    let mut workload = Workload::read_file(&options.workload)?;
-    workload.scale_load(options.load_scale)?;
-    workload.seed = options.seed.unwrap_or(workload.seed);
-    run::run_workload(&workload, options, executable)
+    match (&options.step, &options.workload) {
+        (Some(step), _) => remote::run_step(step),
+        (None, Some(workload_path)) => run::run_workload(workload_path, &options.local, executable),
+        (None, None) => anyhow::bail!("expected a workload file or a step"),
+    }
 }
 
+/// Fails, because a benchmark needs the `fault-injection` feature.
 #[cfg(not(feature = "fault-injection"))]
-mod run {
-    use super::{BenchOptions, Path, Result, Workload};
-
-    pub(super) fn run_workload(_: &Workload, _: &BenchOptions, _: &Path) -> Result<()> {
-        anyhow::bail!(
-            "this binary has no link emulation or fault injection; build one with \
-             `cargo build --release -p kiravale --features fault-injection`"
-        )
-    }
+pub fn run_bench(_: &BenchOptions, _: &Path) -> Result<()> {
+    anyhow::bail!(
+        "this binary has no link emulation or fault injection; build one with \
+         `cargo build --release -p kiravale --features fault-injection`"
+    )
 }

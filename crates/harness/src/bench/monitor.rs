@@ -1,18 +1,15 @@
 //! Polls every validator's status, over links without emulation, and its CPU time.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
-use kiravale_client::{Phase, ValidatorClient, ValidatorStatus};
+use kiravale_client::{Client, Phase, ValidatorClient, ValidatorStatus};
 use kiravale_types::{AbortCause, Epoch, Mode, ValidatorIndex};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval_at, timeout};
 
 use super::FlagLog;
-use crate::cluster::LocalCluster;
 use crate::report::read_cpu_time;
 
 /// Per validator. The polls are staggered, so a change of epoch is seen much sooner.
@@ -61,19 +58,23 @@ pub struct EpochEntry {
 }
 
 impl Monitor {
-    /// Starts polling the validators of `cluster`.
-    pub fn start(cluster: &Arc<LocalCluster>) -> Result<Self> {
-        let client = cluster.create_client(cluster.get_directory().get_monitor_key())?;
-        let validator_count = cluster.get_consortium().get_committee().get_size();
+    /// Starts polling every validator through `client`. `get_process_id` returns the process of a
+    /// validator, if that runs on this machine.
+    pub fn start(
+        client: &Client,
+        get_process_id: impl Fn(ValidatorIndex) -> Option<u32> + Clone + Send + 'static,
+    ) -> Self {
+        let committee = client.get_consortium().get_committee();
+        let validator_count = committee.get_size();
         let validators = vec![ValidatorView::default(); validator_count];
         let (sender, view) = watch::channel(ClusterView { validators, ..ClusterView::default() });
         let mut tasks = JoinSet::new();
-        for validator in cluster.get_directory().iter_validators() {
+        for validator in committee.iter_validators() {
             let offset = POLL_INTERVAL.mul_f64(f64::from(validator.0) / validator_count as f64);
             let client = client.select_validator(validator);
-            tasks.spawn(poll_validator(cluster.clone(), client, offset, sender.clone()));
+            tasks.spawn(poll_validator(get_process_id.clone(), client, offset, sender.clone()));
         }
-        Ok(Self { view, _tasks: tasks })
+        Self { view, _tasks: tasks }
     }
 
     /// Applies `read` to the current view.
@@ -160,7 +161,7 @@ impl ValidatorView {
 }
 
 async fn poll_validator(
-    cluster: Arc<LocalCluster>,
+    get_process_id: impl Fn(ValidatorIndex) -> Option<u32>,
     client: ValidatorClient,
     offset: Duration,
     view: watch::Sender<ClusterView>,
@@ -172,7 +173,7 @@ async fn poll_validator(
         ticks.tick().await;
         let queried_at = Instant::now();
         let status = timeout(STATUS_TIMEOUT, client.get_status()).await.ok().and_then(Result::ok);
-        let cpu_time = cluster.get_process_id(validator).and_then(read_cpu_time);
+        let cpu_time = get_process_id(validator).and_then(read_cpu_time);
         view.send_modify(|view| {
             status.iter().for_each(|status| view.record_status(status));
             let own_view = &mut view.validators[validator.as_usize()];

@@ -1,15 +1,33 @@
 //! The arguments of `kiravale bench`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
 use kiravale_types::ValidatorIndex;
+use serde::{Deserialize, Serialize};
 
-/// The arguments of one benchmark run.
+use super::RemoteStep;
+use crate::cluster::ModeKind;
+use crate::workload::Workload;
+
+/// A run on this machine, or one step of a run on many.
 #[derive(Debug, Clone, clap::Args)]
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
 pub struct BenchOptions {
     /// The workload file (docs/benchmarks.md)
-    pub workload: PathBuf,
+    #[arg(required = true)]
+    pub workload: Option<PathBuf>,
+    #[command(flatten)]
+    #[allow(missing_docs)]
+    pub local: LocalOptions,
+    #[command(subcommand)]
+    #[allow(missing_docs)]
+    pub step: Option<RemoteStep>,
+}
+
+/// The arguments of a run on this machine.
+#[derive(Debug, Clone, clap::Args)]
+pub struct LocalOptions {
     /// Where the validators store their data during the run [default: the system's temporary
     /// directory]. N=DIR, given in addition, applies to validator N
     #[arg(long = "data-directory", value_name = "[N=]DIR")]
@@ -24,6 +42,15 @@ pub struct BenchOptions {
     /// directory]
     #[arg(long, value_name = "DIR")]
     pub log_directory: Option<PathBuf>,
+    #[command(flatten)]
+    #[allow(missing_docs)]
+    pub parameters: RunParameters,
+}
+
+/// What varies between runs of one workload.
+#[derive(Debug, Clone, Copy, PartialEq, clap::Args, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RunParameters {
     /// `bft` pins BFT mode, as the plain-BFT baseline
     #[arg(long, value_enum, default_value_t)]
     pub mode: BenchMode,
@@ -40,7 +67,7 @@ pub struct BenchOptions {
 }
 
 /// The protocols that the cluster may use.
-#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum BenchMode {
     /// Switch between optimistic mode and BFT mode
@@ -57,6 +84,25 @@ pub struct DataDirectory {
     pub validator: Option<ValidatorIndex>,
     /// The directory in which the run creates, and finally deletes, a subdirectory.
     pub path: PathBuf,
+}
+
+impl From<BenchMode> for ModeKind {
+    fn from(mode: BenchMode) -> Self {
+        match mode {
+            BenchMode::Adaptive => Self::Optimistic,
+            BenchMode::Bft => Self::Bft,
+        }
+    }
+}
+
+impl RunParameters {
+    /// Reads the workload file at `path`, and applies the scale and the seed.
+    pub fn read_workload(&self, path: &Path) -> anyhow::Result<Workload> {
+        let mut workload = Workload::read_file(path)?;
+        workload.scale_load(self.load_scale)?;
+        workload.seed = self.seed.unwrap_or(workload.seed);
+        Ok(workload)
+    }
 }
 
 impl FromStr for DataDirectory {

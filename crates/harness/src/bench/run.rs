@@ -9,10 +9,10 @@ use kiravale_types::encoding::format_json;
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::directories::{RunDirectories, prepare_output_directory, save_logs};
-use super::evaluation::{HISTORY_NAME, evaluate_run};
+use super::evaluation::{HISTORY_NAME, evaluate_local_run};
 use super::execution::{assign_client_members, execute_workload};
 use super::preload::preload_ledgers;
-use super::{BenchMode, BenchOptions};
+use super::{BenchMode, LocalOptions};
 use crate::cluster::{ClusterDirectory, ClusterOptions, LocalCluster};
 use crate::faults::check_support;
 use crate::load::Schedule;
@@ -23,25 +23,22 @@ use crate::workload::Workload;
 const WORKER_THREAD_COUNT: usize = 2;
 
 pub(super) fn run_workload(
-    workload: &Workload,
-    options: &BenchOptions,
+    workload_path: &Path,
+    options: &LocalOptions,
     executable: &Path,
 ) -> Result<()> {
-    check_support(workload).with_context(|| format!("cannot honor {:?}", options.workload))?;
+    let workload = &options.parameters.read_workload(workload_path)?;
+    check_support(workload).with_context(|| format!("cannot honor {workload_path:?}"))?;
     let schedule = Schedule::generate(workload)?;
     prepare_outputs(options)?;
     let validator_count = workload.topology.get_validator_count();
     let directories = RunDirectories::create(&options.data_directories, validator_count)?;
     let hardware = Hardware::detect(directories.iter_paths())?;
     let cluster_options = ClusterOptions {
-        client_members: assign_client_members(workload),
-        auditor_count: workload.auditors.count,
-        pin_bft_mode: options.mode == BenchMode::Bft,
         data_directories: directories.get_separate_paths(),
-        ..ClusterOptions::new(validator_count)
+        ..build_cluster_options(workload, options.parameters.mode)
     };
-    let mut builder = tokio::runtime::Builder::new_multi_thread();
-    let runtime = builder.worker_threads(WORKER_THREAD_COUNT).enable_all().build()?;
+    let runtime = build_runtime()?;
     let _runtime_guard = runtime.enter();
     let interruption = listen_for_interruption()?;
     let directory = ClusterDirectory::create(directories.get_cluster_path(), &cluster_options)?;
@@ -52,10 +49,9 @@ pub(super) fn run_workload(
         let preload =
             move || preload_ledgers(preloaded_cluster.get_directory(), &preloaded_workload);
         let preloaded_count = tokio::task::spawn_blocking(preload).await??;
-        let observations =
-            execute_workload(&cluster, workload, schedule, options, preloaded_count).await?;
+        let run = execute_workload(&cluster, workload, schedule, options, preloaded_count).await?;
         let (workload, options) = (workload.clone(), options.clone());
-        let evaluate = move || evaluate_run(&workload, &options, hardware, observations);
+        let evaluate = move || evaluate_local_run(&workload, &options, hardware, run);
         tokio::task::spawn_blocking(evaluate).await?
     };
     let result = runtime.block_on(async {
@@ -81,8 +77,22 @@ pub(super) fn run_workload(
     result
 }
 
+pub(super) fn build_cluster_options(workload: &Workload, mode: BenchMode) -> ClusterOptions {
+    ClusterOptions {
+        client_members: assign_client_members(workload),
+        auditor_count: workload.auditors.count,
+        pin_bft_mode: mode == BenchMode::Bft,
+        ..ClusterOptions::new(workload.topology.get_validator_count())
+    }
+}
+
+pub(super) fn build_runtime() -> std::io::Result<tokio::runtime::Runtime> {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder.worker_threads(WORKER_THREAD_COUNT).enable_all().build()
+}
+
 /// Detects an unusable output path before the run instead of after it.
-fn prepare_outputs(options: &BenchOptions) -> Result<()> {
+fn prepare_outputs(options: &LocalOptions) -> Result<()> {
     if let Some(path) = &options.history {
         prepare_output_directory(path, Some(HISTORY_NAME))?;
     }
@@ -107,7 +117,7 @@ fn listen_for_interruption() -> Result<impl Future<Output = ()>> {
     })
 }
 
-fn publish_report(report: &Report, path: Option<&Path>) -> Result<()> {
+pub(super) fn publish_report(report: &Report, path: Option<&Path>) -> Result<()> {
     if let Some(path) = path {
         std::fs::write(path, format_json(report))
             .with_context(|| format!("cannot write {path:?}"))?;

@@ -9,10 +9,10 @@ use rayon::prelude::*;
 use super::fault_timeline::FaultTimeline;
 use super::iter_submissions;
 use super::verdict::{ViolationLog, report_violation};
-use crate::history::{FaultClass, History, LedgerLog};
+use crate::history::{BlockSource, FaultClass, History, LedgerLog};
 
 /// Checks that the honest ledgers are intact, are prefixes of the longest and reach every certified
-/// position. Returns the longest.
+/// position. Returns the longest whose blocks are available.
 pub fn check_ledgers<'a>(
     histories: &'a [History],
     committee: &Committee,
@@ -31,6 +31,9 @@ pub fn check_ledgers<'a>(
     }
     let longest = ledgers.iter().min_by_key(|ledger| Reverse(ledger.header_hashes.len()));
     let longest = *longest.context("no history holds an honest ledger")?;
+    let local_ledgers = ledgers.iter().filter(|ledger| ledger.source != BlockSource::Remote);
+    let reference = local_ledgers.min_by_key(|ledger| Reverse(ledger.header_hashes.len()));
+    let reference = *reference.context("no history holds the blocks of an honest ledger")?;
     let inclusions =
         iter_submissions(histories).filter_map(|submission| submission.outcome.get_inclusion());
     let highest_position = inclusions.map(|inclusion| inclusion.position).max();
@@ -58,7 +61,7 @@ pub fn check_ledgers<'a>(
             );
         }
     }
-    Ok(longest)
+    Ok(reference)
 }
 
 /// Checks that every recorded head has valid votes and is a block of `ledger`.

@@ -88,6 +88,9 @@ impl ClusterDirectory {
             &monitor_key,
         );
         let ports = assign_ports(&mut genesis)?;
+        for (member, addresses) in genesis.members.iter_mut().zip(&options.addresses) {
+            (member.validator.peer_address, member.validator.api_address) = addresses.clone();
+        }
         genesis.validate()?;
         let manifest = Manifest::new(options)?;
         let path = path.to_owned();
@@ -118,16 +121,14 @@ impl ClusterDirectory {
              directory per member"
         );
         let read_keys = |role: &str, count: usize| -> Result<Vec<_>> {
-            (0..count)
-                .map(|index| read_key(&get_key_path(path, &format!("{role}-{index}"))))
-                .collect()
+            (0..count).map(|index| Self::read_key(path, &format!("{role}-{index}"))).collect()
         };
         let mut genesis = stored_genesis.clone();
         let directory = Self {
             path: path.to_owned(),
             client_keys: read_keys("client", manifest.client_count)?,
             auditor_keys: read_keys("auditor", manifest.auditor_count)?,
-            monitor_key: read_key(&get_key_path(path, "monitor"))?,
+            monitor_key: Self::read_key(path, "monitor")?,
             manifest,
             ports: assign_ports(&mut genesis)?,
             genesis,
@@ -148,6 +149,11 @@ impl ClusterDirectory {
             }
         }
         Ok(directory)
+    }
+
+    /// Reads the key called `name`, such as `client-3`, without opening the cluster in `path`.
+    pub fn read_key(path: &Path, name: &str) -> Result<SecretKey> {
+        read_key(&get_key_path(path, name))
     }
 
     /// Returns the genesis.

@@ -22,6 +22,8 @@ pub struct ClusterOptions {
     pub pin_bft_mode: bool,
     /// The data directories that lie outside the cluster directory.
     pub data_directories: BTreeMap<ValidatorIndex, PathBuf>,
+    /// The peer and the API address of each validator. If it is empty, loopback ports are used.
+    pub addresses: Vec<(String, String)>,
 }
 
 impl ClusterOptions {
@@ -34,6 +36,7 @@ impl ClusterOptions {
             auditor_count: 1,
             pin_bft_mode: false,
             data_directories: BTreeMap::new(),
+            addresses: Vec::new(),
         }
     }
 

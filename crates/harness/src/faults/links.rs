@@ -91,6 +91,12 @@ impl ClientLinks {
     }
 }
 
+/// Returns a connector for real links, which only limits the download rate.
+pub fn create_limited_connector(validator_count: usize, read_mbit_s: f64) -> Arc<dyn Connector> {
+    let inbound = EmulatedLink::default().with_bandwidth(BandwidthLimit::new(Some(read_mbit_s)));
+    Arc::new(EmulatedConnector(vec![[EmulatedLink::default(), inbound]; validator_count]))
+}
+
 impl Connector for EmulatedConnector {
     fn connect<'a>(
         &'a self,

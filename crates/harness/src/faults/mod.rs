@@ -29,6 +29,7 @@ use tokio::time::timeout_at;
 use clients::FaultClients;
 pub use environment::Environment;
 use kinds::Backups;
+pub use links::create_limited_connector;
 pub use support::check_support;
 use targets::{Leadership, TargetContext};
 
@@ -203,7 +204,8 @@ impl Injector<'_> {
             self.labels.lock().entry(label.clone()).or_default().extend(&validators);
         }
         let (kind, at_s) = (fault.kind.get_name(), (time - self.setup.start).as_secs_f64());
-        let injection = Injection { fault_index, kind, at_s, validators, operation_count };
+        let injection =
+            Injection { fault_index, kind: kind.to_owned(), at_s, validators, operation_count };
         self.log.lock().injections.push(injection);
     }
 

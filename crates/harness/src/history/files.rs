@@ -10,6 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use kiravale_types::encoding::{format_json, parse_json};
 use kiravale_types::{Committee, Genesis};
+use rayon::prelude::*;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -59,7 +60,7 @@ pub fn read_histories(directory: &Path) -> anyhow::Result<Vec<History>> {
     let read_history = |path: &PathBuf| {
         read_history(path).with_context(|| format!("cannot read the history in {}", path.display()))
     };
-    paths.iter().map(read_history).collect()
+    paths.par_iter().map(read_history).collect()
 }
 
 impl History {

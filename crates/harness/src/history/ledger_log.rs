@@ -36,6 +36,8 @@ pub enum BlockSource {
     LedgerDirectory(PathBuf),
     /// A file with one [`LoggedBlock`] per line.
     BlockFile(PathBuf),
+    /// The blocks were verified on another machine, and only their hashes were copied.
+    Remote,
 }
 
 /// A block with its entries.
@@ -99,6 +101,7 @@ impl BlockSource {
                     Ok(LoggedBlock { header: block.block.header, requests: block.entries })
                 })))
             }
+            Self::Remote => anyhow::bail!("its blocks are on another machine"),
             Self::BlockFile(path) => Ok(Box::new(read_json_lines(path)?)),
         }
     }

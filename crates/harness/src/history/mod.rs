@@ -18,6 +18,7 @@ use kiravale_types::{CertifiedHead, Committee, Genesis, ValidatorIndex};
 use rayon::prelude::*;
 
 pub use files::read_histories;
+pub use json_lines::read_json_lines;
 pub use ledger_log::{BlockSource, LedgerLog, LoggedBlock};
 pub use recorder::{PendingSubmission, Recorder};
 pub use records::{

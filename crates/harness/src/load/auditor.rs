@@ -13,7 +13,7 @@ use kiravale_types::{CertifiedHead, Entry, Position, ValidatorIndex};
 use parking_lot::Mutex;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -40,7 +40,7 @@ pub struct AuditorGroup {
 }
 
 /// What one auditor has read.
-#[derive(Debug, Default, Clone, PartialEq, Serialize)]
+#[derive(Debug, Default, Clone, PartialEq, Serialize, Deserialize)]
 pub struct AuditorProgress {
     /// The number of entries that it verified. In `tail` mode this includes those before its start.
     pub entry_count: u64,
@@ -79,11 +79,12 @@ pub fn assign_auditor_validators(topology: &Topology, auditor_count: usize) -> V
 }
 
 impl AuditorGroup {
-    /// Starts one auditor per element of `participants`. In `tail` mode they read from `start`.
+    /// Starts one auditor per element of `participants`, which holds its index in the workload. In
+    /// `tail` mode they read from `start`.
     pub fn start(
         workload: &Workload,
         consortium: &Arc<Consortium>,
-        participants: &[Participant],
+        participants: &[(usize, Participant)],
         recorder: &Recorder,
         start: Position,
     ) -> Result<Self> {
@@ -91,8 +92,8 @@ impl AuditorGroup {
         let mode = workload.auditors.mode;
         let lookup_rate = workload.auditors.lookups_per_s.unwrap_or_default().0;
         let mut auditors = Vec::new();
-        for (index, participant) in participants.iter().enumerate() {
-            let _runtime_guard = workers.get_handle(index).enter();
+        for &(index, ref participant) in participants {
+            let _runtime_guard = workers.get_handle(auditors.len()).enter();
             let auditor = Auditor::new(index as u32, recorder.clone());
             let client = auditor.create_client(participant, consortium)?;
             let rng = workload.derive_rng("auditor", index);

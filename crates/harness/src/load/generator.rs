@@ -40,6 +40,8 @@ pub struct LoadSetup {
     pub recorder: Recorder,
     /// Whether request ids are UUIDv4, instead of UUIDv7 that increase per client.
     pub has_random_ids: bool,
+    /// Time 0, if several machines must agree on it. Otherwise it is as soon as possible.
+    pub start: Option<Instant>,
 }
 
 /// A running schedule.
@@ -83,14 +85,18 @@ impl LoadGenerator {
         let clients = connect_clients(workload, &setup, &workers).await?;
 
         let deadline = workload.request_deadline_s.map(|deadline| deadline.0);
-        if deadline.is_some() {
+        let predicts_start = deadline.is_some() && setup.start.is_none();
+        let lead = setup.start.map_or(Duration::ZERO, |start| start - Instant::now());
+        if predicts_start {
             // The expiry times depend on time 0, which must therefore be predictable.
             wait_until_ready().await?;
         }
+        let first_offset = schedule.arrivals.first().map_or(Duration::ZERO, |first| first.offset);
         let parameters = RequestParameters {
             ledger_id: *setup.consortium.get_committee().get_ledger_id(),
-            seed: workload.derive_rng("payloads", 0).random(),
-            planned_start: Timestamp::read_system_clock(),
+            // The shares of a remote run differ in their first arrival.
+            seed: workload.derive_rng("payloads", first_offset.as_nanos() as usize).random(),
+            planned_start: Timestamp::read_system_clock().saturating_add(lead),
             // The SDK stops retrying and queries the outcome when a request expires (R3).
             lifetime: deadline.unwrap_or(workload.duration_s.0 + LIFETIME_MARGIN),
             has_random_ids: setup.has_random_ids,
@@ -98,9 +104,10 @@ impl LoadGenerator {
         let keys: Vec<_> = setup.clients.iter().map(|client| client.key.clone()).collect();
         let arrivals = schedule.arrivals;
         let sign_requests = move || {
-            let signed = match deadline {
-                Some(_) => sign_for_future_start(&arrivals, &keys, parameters),
-                None => (SignedRequests::sign(&arrivals, &keys, parameters), Instant::now()),
+            let signed = if predicts_start {
+                sign_for_future_start(&arrivals, &keys, parameters)
+            } else {
+                (SignedRequests::sign(&arrivals, &keys, parameters), Instant::now())
             };
             (arrivals, signed)
         };
@@ -112,11 +119,11 @@ impl LoadGenerator {
         let (recorder, tasks) = (setup.recorder, TaskTracker::new());
         let state =
             Arc::new(LoadState { arrivals, requests, clients, completions, recorder, tasks });
-        if deadline.is_none() {
+        if !predicts_start {
             wait_until_ready().await?;
         }
-        sleep_until(earliest_start.into()).await;
-        let start = Instant::now();
+        sleep_until(setup.start.unwrap_or(earliest_start).into()).await;
+        let start = setup.start.unwrap_or_else(Instant::now);
         for worker_index in 0..workers.get_count() {
             let task = state.clone().run_schedule(worker_index, start);
             state.tasks.spawn_on(task, workers.get_handle(worker_index));

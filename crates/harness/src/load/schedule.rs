@@ -95,6 +95,22 @@ impl Schedule {
         }
         Ok(Self { arrivals })
     }
+
+    /// Keeps the arrivals of `clients`, which is sorted, and numbers the clients by their index in
+    /// it. A dependency becomes the last kept request of another member.
+    pub fn select_clients(&self, clients: &[usize], member_count: usize) -> Self {
+        let (mut arrivals, mut previous_member, mut last_foreign_index) = (Vec::new(), None, None);
+        for arrival in &self.arrivals {
+            let Ok(client) = clients.binary_search(&(arrival.client as usize)) else { continue };
+            let member = arrival.client as usize % member_count;
+            if previous_member.replace(member).is_some_and(|previous| previous != member) {
+                last_foreign_index = Some(arrivals.len() as u32 - 1);
+            }
+            let dependency = arrival.dependency.and(last_foreign_index);
+            arrivals.push(Arrival { client: client as u32, dependency, ..*arrival });
+        }
+        Self { arrivals }
+    }
 }
 
 /// Returns the members from the most active to the least active.
@@ -165,6 +181,24 @@ mod tests {
             let Some(dependency) = arrival.dependency else { continue };
             assert!((dependency as usize) < index);
             assert_ne!(arrivals[dependency as usize].client % 7, arrival.client % 7);
+        }
+    }
+
+    #[test]
+    fn selection_keeps_its_clients_and_dependencies_among_them() {
+        let (schedule, clients) =
+            (Schedule::generate(&Workload::build_example()).unwrap(), [1, 3, 8]);
+        let arrivals = schedule.select_clients(&clients, 7).arrivals;
+        let get_client = |arrival: &Arrival| clients[arrival.client as usize];
+        let expected = schedule.arrivals.iter().map(|it| (it.offset, it.client as usize));
+        let expected = expected.filter(|(_, client)| clients.contains(client));
+        assert!(arrivals.iter().map(|it| (it.offset, get_client(it))).eq(expected));
+        let pairs = arrivals.iter().filter_map(|it| Some((&arrivals[it.dependency? as usize], it)));
+        assert_near_mean(pairs.clone().count(), 0.05 * arrivals.len() as f64);
+        for (first, second) in pairs {
+            assert!(
+                first.offset <= second.offset && get_client(first) % 7 != get_client(second) % 7
+            );
         }
     }
 

@@ -11,7 +11,7 @@ use std::time::Duration;
 use kiravale_types::evidence::OffenseKind;
 use kiravale_types::status::Blocker;
 use kiravale_types::{Epoch, ValidatorIndex};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 pub use resources::{Hardware, ResourceSample, ResourceSampler, ResourceSeries, read_cpu_time};
 pub use statistics::{RequestSample, RequestStatistics};
@@ -73,6 +73,18 @@ pub struct IntervalReport {
     pub validator_cpu_cores: f64,
     pub generator_cpu_cores: f64,
     pub max_validator_rss_mb: f64,
+    /// Empty in the timeline.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub sites: Vec<SiteLatency>,
+}
+
+/// The latency of the requests of one site's clients.
+#[derive(Debug, Clone, PartialEq, Serialize)]
+#[allow(missing_docs)]
+pub struct SiteLatency {
+    pub site: String,
+    pub p50_ms: Option<f64>,
+    pub p99_ms: Option<f64>,
 }
 
 /// The cluster's entry into an epoch.
@@ -88,7 +100,7 @@ pub struct ModeSwitchReport {
 }
 
 /// A committed evidence entry.
-#[derive(Debug, Clone, PartialEq, Serialize)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub struct ConvictionReport {
     pub validator: ValidatorIndex,
@@ -114,7 +126,7 @@ pub struct CatchUp {
 pub struct Injection {
     /// The index of the `[[fault]]` table.
     pub fault_index: usize,
-    pub kind: &'static str,
+    pub kind: String,
     pub at_s: f64,
     pub validators: Vec<ValidatorIndex>,
     /// For a fault with a `clients:K` target, the number of operations that it started.
@@ -151,12 +163,19 @@ impl IntervalReport {
     pub fn summarize_phases(
         workload: &Workload,
         requests: &RequestStatistics,
-        resources: &ResourceSeries,
+        resources: &[ResourceSeries],
     ) -> Vec<Self> {
         let mut end = Duration::ZERO;
         let summarize_phase = |duration| {
             end += duration;
-            Self::summarize(end - duration, end, requests, resources)
+            let summarize_site = |(index, site): (usize, &String)| {
+                let latencies =
+                    requests.compute_latencies(end - duration..end, Some(index), [500, 990]);
+                let [p50_ms, p99_ms] = latencies.map(|it| it.map(convert_to_milliseconds));
+                SiteLatency { site: site.clone(), p50_ms, p99_ms }
+            };
+            let sites = workload.topology.sites.iter().enumerate().map(summarize_site).collect();
+            Self { sites, ..Self::summarize(end - duration, end, requests, resources) }
         };
         workload.load.iter().map(|phase| phase.duration_s.0).map(summarize_phase).collect()
     }
@@ -165,7 +184,7 @@ impl IntervalReport {
     pub fn summarize_seconds(
         end: Duration,
         requests: &RequestStatistics,
-        resources: &ResourceSeries,
+        resources: &[ResourceSeries],
     ) -> Vec<Self> {
         let starts = (0..).map(Duration::from_secs).take_while(|&start| start < end);
         let second = Duration::from_secs(1);
@@ -176,13 +195,14 @@ impl IntervalReport {
         start: Duration,
         end: Duration,
         requests: &RequestStatistics,
-        resources: &ResourceSeries,
+        resources: &[ResourceSeries],
     ) -> Self {
         let duration_s = (end - start).as_secs_f64();
         let [p50_ms, p99_ms, p999_ms] = requests
-            .compute_latencies(start..end, [500, 990, 999])
+            .compute_latencies(start..end, None, [500, 990, 999])
             .map(|latency| latency.map(convert_to_milliseconds));
-        let usage = resources.compute_usage(start..end);
+        let usages = resources.iter().map(|series| series.compute_usage(start..end));
+        let usage = usages.fold(ResourceSample::default(), ResourceSample::combine);
         Self {
             start_s: start.as_secs_f64(),
             duration_s,
@@ -194,6 +214,7 @@ impl IntervalReport {
             validator_cpu_cores: usage.validator_cpu_s / duration_s,
             generator_cpu_cores: usage.generator_cpu_s / duration_s,
             max_validator_rss_mb: usage.max_validator_rss_bytes as f64 / 1e6,
+            sites: Vec::new(),
         }
     }
 }

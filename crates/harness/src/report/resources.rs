@@ -10,7 +10,7 @@ use nix::time::ClockId;
 use nix::unistd::Pid;
 use procfs::process::Process;
 use procfs::{CpuInfo, Current, Meminfo};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 /// The machine that ran the validators and the load generator.
 #[derive(Debug, Clone, Default, PartialEq, Serialize)]
@@ -26,7 +26,7 @@ pub struct Hardware {
 }
 
 /// Resource use at one time or, as the difference of two samples, during an interval.
-#[derive(Debug, Clone, Copy, Default, PartialEq)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub struct ResourceSample {
     /// The time since time 0.
     pub time: Duration,
@@ -39,7 +39,7 @@ pub struct ResourceSample {
 }
 
 /// Samples in increasing order of time.
-#[derive(Debug, Clone, Default)]
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct ResourceSeries(pub Vec<ResourceSample>);
 
 /// Takes samples of a set of processes that changes as validators restart.
@@ -76,6 +76,20 @@ impl Hardware {
             kernel: std::fs::read_to_string("/proc/sys/kernel/osrelease")?.trim().to_owned(),
             file_systems,
         })
+    }
+}
+
+impl ResourceSample {
+    /// Returns the use of two machines during one interval.
+    pub fn combine(self, other: Self) -> Self {
+        Self {
+            time: other.time,
+            validator_cpu_s: self.validator_cpu_s + other.validator_cpu_s,
+            generator_cpu_s: self.generator_cpu_s + other.generator_cpu_s,
+            max_validator_rss_bytes: self
+                .max_validator_rss_bytes
+                .max(other.max_validator_rss_bytes),
+        }
     }
 }
 

@@ -11,6 +11,8 @@ use crate::history::{Outcome, Purpose, Submission, Time};
 /// The times of one distinct valid request, since time 0.
 #[derive(Debug, Clone, Copy, PartialEq)]
 pub struct RequestSample {
+    /// The index of its client's site.
+    pub site: usize,
     /// When the schedule called for it.
     pub scheduled_at: Duration,
     /// When the SDK received it.
@@ -34,8 +36,9 @@ pub struct RequestStatistics {
 
 impl RequestSample {
     /// Returns `None` for a duplicate and for the submissions of a fault's additional clients.
-    pub fn from_submission(submission: &Submission, start: Time) -> Option<Self> {
+    pub fn from_submission(submission: &Submission, site: usize, start: Time) -> Option<Self> {
         matches!(submission.purpose, Purpose::Original | Purpose::Dependent(_)).then(|| Self {
+            site,
             scheduled_at: submission.scheduled_at.duration_since(start),
             sent_at: submission.sent_at.duration_since(start),
             completed_at: submission.completed_at.duration_since(start),
@@ -77,17 +80,21 @@ impl RequestStatistics {
         samples.filter(|sample| (sample.sent_at..sample.completed_at).contains(&time)).count()
     }
 
-    /// Computes latency quantiles of the requests that were scheduled in `interval`. A request
-    /// without a certificate has an infinite latency, for which the result is `None`.
+    /// Computes latency quantiles of the requests that were scheduled in `interval`, at `site` or
+    /// at all sites. A request without a certificate has an infinite latency, for which the
+    /// result is `None`.
     pub fn compute_latencies<const N: usize>(
         &self,
         interval: Range<Duration>,
+        site: Option<usize>,
         per_milles: [usize; N],
     ) -> [Option<Duration>; N] {
-        let latencies = self.find_scheduled(interval).iter().map(|sample| {
-            let latency = sample.completed_at.saturating_sub(sample.scheduled_at);
-            if sample.is_certified { latency } else { Duration::MAX }
-        });
+        let samples = self.find_scheduled(interval).iter();
+        let latencies =
+            samples.filter(|it| site.is_none_or(|site| it.site == site)).map(|sample| {
+                let latency = sample.completed_at.saturating_sub(sample.scheduled_at);
+                if sample.is_certified { latency } else { Duration::MAX }
+            });
         select_quantiles(latencies.collect(), per_milles)
             .map(|latency| latency.filter(|&latency| latency < Duration::MAX))
     }

@@ -2,6 +2,7 @@ use super::*;
 
 fn build_sample(scheduled_ms: u64, lag_ms: u64, latency_ms: Option<u64>) -> RequestSample {
     RequestSample {
+        site: 0,
         scheduled_at: Duration::from_millis(scheduled_ms),
         sent_at: Duration::from_millis(scheduled_ms + lag_ms),
         completed_at: Duration::from_millis(scheduled_ms + latency_ms.unwrap_or(60_000)),
@@ -15,7 +16,11 @@ fn summarize_phases(
     resources: &ResourceSeries,
 ) -> Vec<IntervalReport> {
     let requests = RequestStatistics::new(samples);
-    IntervalReport::summarize_phases(&Workload::build_example(), &requests, resources)
+    IntervalReport::summarize_phases(
+        &Workload::build_example(),
+        &requests,
+        std::slice::from_ref(resources),
+    )
 }
 
 #[test]
@@ -25,6 +30,15 @@ fn goodput_follows_certificates_and_latency_follows_the_schedule() {
     assert_eq!((phases[0].offered_tx_s, phases[0].goodput_tx_s), (0.2, 0.1));
     assert_eq!((phases[0].p50_ms, phases[0].p99_ms), (Some(100.0), Some(300.0)));
     assert_eq!((phases[1].start_s, phases[1].goodput_tx_s, phases[1].p50_ms), (10.0, 0.2, None));
+}
+
+#[test]
+fn each_site_has_the_latency_of_its_own_requests() {
+    let far_sample = RequestSample { site: 2, ..build_sample(0, 0, Some(300)) };
+    let samples = vec![build_sample(0, 0, Some(100)), far_sample];
+    let phase = &summarize_phases(samples, &ResourceSeries::default())[0];
+    let medians: Vec<_> = phase.sites.iter().map(|site| site.p50_ms).collect();
+    assert_eq!(medians, [Some(100.0), None, Some(300.0)]);
 }
 
 #[test]

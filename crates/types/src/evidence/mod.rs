@@ -53,7 +53,17 @@ pub enum Offense {
 
 /// An [`Offense`] without its statements.
 #[derive(
-    Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize, Serialize,
+    Debug,
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    serde::Deserialize,
 )]
 #[serde(rename_all = "snake_case")]
 #[allow(missing_docs)]
