@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use kiravale_types::encoding::parse_json;
 use kiravale_types::evidence::Evidence;
 use kiravale_types::text_file::parse_text_file;
-use kiravale_types::{CommitCertificate, Committee};
+use kiravale_types::{CertificateError, CommitCertificate, Committee};
 use serde::de::IgnoredAny;
 use serde_json::json;
 
@@ -44,12 +44,17 @@ pub fn verify_file(arguments: &Arguments) -> Result<()> {
     let (path, committee) = (&arguments.file, consortium.get_committee());
     match parse_text_file(path, parse_document)? {
         Document::Certificate(certificate) => {
-            certificate.verify(&committee).with_context(|| {
-                format!(
-                    "certificate {path:?} is not valid for ledger {}",
-                    committee.get_ledger_id()
-                )
-            })?;
+            let ledger_id = committee.get_ledger_id();
+            let result = certificate.verify(&committee);
+            let is_undecided = matches!(result, Err(CertificateError::ValidatorSet(_)));
+            let result = result.with_context(|| {
+                format!("certificate {path:?} is not valid for ledger {ledger_id}")
+            });
+            if is_undecided {
+                result.context(Undecided)?
+            } else {
+                result?
+            }
             arguments.record.open_output()?.write_record(&certificate, &consortium)
         }
         Document::Evidence(evidence) => {

@@ -96,7 +96,9 @@ fn a_change_to_any_field_invalidates_the_certificate() {
     for (path, mutation) in mutations {
         workspace.write_file("certificate.json", mutation.to_string());
         let output = workspace.build_command(VERIFY).output().unwrap();
-        assert_eq!(output.status.code(), Some(1), "{path} was changed");
+        // A set that the verifier does not know could be a later one.
+        let expected_code = if path.ends_with("validator_set_hash") { 3 } else { 1 };
+        assert_eq!(output.status.code(), Some(expected_code), "{path} was changed");
         assert!(output.stdout.is_empty(), "{path} was changed");
         assert_contains(&String::from_utf8_lossy(&output.stderr), "certificate.json");
     }
