@@ -10,6 +10,7 @@ mod key_table;
 mod position_table;
 mod prefetch;
 mod store;
+mod trade_index;
 mod vote_log;
 
 pub use block::{LedgerBlock, SkipReason, SkippedRequest};
@@ -24,4 +25,5 @@ pub use store::{
 };
 #[cfg(feature = "fault-injection")]
 pub use store::{EditKind, HistoryEdit, edit_history};
+pub use trade_index::TradeIndex;
 pub use vote_log::{LogPruner, Recovery, VoteLog};

@@ -138,9 +138,8 @@ pub fn verify_subtrees(
     {
         return false;
     }
-    let mut frontier = Frontier { leaf_count: start, hashes: before.to_vec() };
-    let subtrees = split_range(start, end).chain(split_range(end, leaf_count));
-    for (subtree, &hash) in subtrees.zip(subtree_hashes.iter().chain(after)) {
+    let mut frontier = Frontier::from_subtrees(leaves, subtree_hashes, before);
+    for (subtree, &hash) in split_range(end, leaf_count).zip(after) {
         frontier.append_subtree(subtree.level, hash, |_, _| {});
     }
     frontier.compute_root() == *root
@@ -154,6 +153,20 @@ impl Frontier {
     ) -> Result<Self, E> {
         let hashes = split_range(0, leaf_count).map(get_hash).collect::<Result<_, E>>()?;
         Ok(Self { leaf_count, hashes })
+    }
+
+    /// Returns the frontier at the end of `leaves`. The arguments must pass [`verify_subtrees`].
+    pub(crate) fn from_subtrees(
+        leaves: std::ops::Range<u64>,
+        subtree_hashes: &[Digest],
+        proof: &[Digest],
+    ) -> Self {
+        let hashes = proof[..leaves.start.count_ones() as usize].to_vec();
+        let mut frontier = Self { leaf_count: leaves.start, hashes };
+        for (subtree, &hash) in split_range(leaves.start, leaves.end).zip(subtree_hashes) {
+            frontier.append_subtree(subtree.level, hash, |_, _| {});
+        }
+        frontier
     }
 
     /// Returns the number of leaves.

@@ -12,8 +12,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::MAX_RECEIPT_BYTES;
 use crate::{
-    CertificateError, CertifiedHead, CommitCertificate, Committee, Digest, Entry, Envelope, Height,
-    Position, PublicKey, RequestKey, SecretKey, Signable, Signature, Timestamp, merkle,
+    CertificateError, CertifiedHead, CommitCertificate, Committee, Digest, Entry, EntryKind,
+    Envelope, Height, Position, PublicKey, RequestKey, SecretKey, Signable, Signature, Timestamp,
+    merkle,
 };
 
 /// The first byte of the served leaf of an entry whose payload does not match its envelope.
@@ -96,6 +97,8 @@ pub enum SearchQuery {
     Request(RequestKey),
     /// The records with this `trade_id`.
     Trade(String),
+    /// The entries that change the registry: those of kind `governance` and `set_change`.
+    Governance,
 }
 
 /// A receipt with its server's signature. It names the signer by key, so that it needs no
@@ -216,6 +219,15 @@ impl ServedRange {
         let subtree_hashes = merkle::hash_subtrees(&hash_served_entries(entries), start.0);
         Self { start, end, subtree_hashes, proof }
     }
+
+    /// Returns the roots of the trees of the entries before `start` and before `end`. Consecutive
+    /// ranges belong to one history if these agree. The range must be verified.
+    pub fn compute_prefix_roots(&self) -> [Digest; 2] {
+        [self.start, self.end].map(|end| {
+            merkle::Frontier::from_subtrees(self.start.0..end.0, &self.subtree_hashes, &self.proof)
+                .compute_root()
+        })
+    }
 }
 
 impl ServedEntry {
@@ -234,14 +246,15 @@ impl ServedSearch {
 }
 
 impl SearchQuery {
-    /// Returns whether a search must find the entry with `envelope`. System entries are exempt.
+    /// Returns whether a search must find the entry with `envelope`.
     pub fn matches(&self, envelope: &Envelope) -> bool {
         let Envelope { client, request_id, kind, trade_id, .. } = envelope;
-        !kind.is_system()
-            && match self {
-                Self::Request(key) => key.client == *client && key.request_id == *request_id,
-                Self::Trade(expected) => expected == trade_id,
-            }
+        match self {
+            Self::Governance => matches!(kind, EntryKind::Governance | EntryKind::SetChange),
+            _ if kind.is_system() => false,
+            Self::Request(key) => key.client == *client && key.request_id == *request_id,
+            Self::Trade(expected) => expected == trade_id,
+        }
     }
 }
 

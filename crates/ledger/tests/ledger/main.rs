@@ -7,4 +7,5 @@ mod repair;
 mod store;
 mod support;
 mod tampering;
+mod trade_index;
 mod vote_log;

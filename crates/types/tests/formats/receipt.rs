@@ -9,7 +9,9 @@ use kiravale_types::receipt::{
 };
 use kiravale_types::{CertificateError, Digest, Entry, Position, Request, merkle};
 
-use crate::support::{CONSORTIUM, build_certificate, hash_subtree, sign_request};
+use crate::support::{
+    CONSORTIUM, build_certificate, compute_reference_root, hash_subtree, sign_request,
+};
 
 fn build_entries() -> Vec<Entry> {
     let sample = build_certificate().entry;
@@ -51,8 +53,12 @@ fn judge_content(content: ServedContent) -> Verdict {
 #[test]
 fn every_certified_range_and_entry_is_correct() {
     let entries = build_entries();
+    let leaves = Entry::compute_leaf_hashes(&entries);
     for (start, end) in (0..5).flat_map(|start| (start + 1..=5).map(move |end| (start, end))) {
         let content = serve_range(start as u64, &entries[start..end]);
+        let ServedContent::Range(range) = &content else { unreachable!() };
+        let expected = [start, end].map(|count| compute_reference_root(&leaves[..count]));
+        assert_eq!(range.compute_prefix_roots(), expected, "{start}..{end}");
         assert_eq!(judge_content(content), Verdict::Correct, "{start}..{end}");
     }
     let certificate = build_certificate();
@@ -128,6 +134,7 @@ fn only_a_certified_matching_entry_in_the_searched_range_proves_an_omission() {
 
     for honest in [
         ServedSearch { positions: vec![Position(3), Position(4)], ..search.clone() },
+        ServedSearch { query: SearchQuery::Governance, ..search.clone() },
         ServedSearch { start: Position(4), ..search.clone() },
         ServedSearch { start: Position(0), end: Position(3), ..search.clone() },
         ServedSearch { query: SearchQuery::Trade("LC-2".to_owned()), ..search.clone() },

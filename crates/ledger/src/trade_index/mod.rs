@@ -1,0 +1,212 @@
+//! The index from `trade_id` to positions. It is derived from certified entries, apart from the
+//! write path, and covers a prefix of the ledger.
+//!
+//! The newest entries are in memory. Older ones are in sorted runs, which are merged eight at a
+//! time. The index stores a 64-bit hash of each trade id, so callers check the entries that it finds.
+
+mod run;
+
+use std::cmp::Reverse;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::{fs, io};
+
+use itertools::Itertools;
+use kiravale_types::{Digest, Entry, EntryKind, Position, Request};
+use parking_lot::{Mutex, RwLock};
+
+use self::run::{Record, Run};
+
+/// The entries in memory are read again after a restart, so their bytes are bounded too.
+const MAX_RECENT_BYTES: u64 = 128 << 20;
+const MERGE_RUN_COUNT: usize = 8;
+/// Queries for new entries wait during a merge. One of this size writes 1 GiB.
+const MAX_RUN_ENTRY_COUNT: u64 = 64 << 20;
+
+/// The trade index in one directory. Every method may block on the disk.
+#[derive(Debug)]
+pub struct TradeIndex {
+    directory: PathBuf,
+    ledger_id: Digest,
+    max_recent_count: usize,
+    state: RwLock<State>,
+    /// Held while the index is changed.
+    write_lock: Mutex<()>,
+}
+
+#[derive(Debug, Default)]
+struct State {
+    /// They cover consecutive positions from 0.
+    runs: Vec<Arc<Run>>,
+    /// The hash of each entry after the runs.
+    recent_hashes: Vec<u64>,
+    recent_bytes: u64,
+}
+
+impl TradeIndex {
+    /// The key of the entries that change the registry. It is not UTF-8, so it is no trade id.
+    pub const GOVERNANCE_KEY: &[u8] = b"\xffgovernance";
+    /// A suitable `max_recent_count`: 1 MiB of memory.
+    pub const DEFAULT_RECENT_COUNT: usize = 1 << 17;
+
+    /// Opens or creates the index, and deletes the files that are not part of it. It writes a run
+    /// once `max_recent_count` entries are in memory.
+    pub fn open(directory: &Path, ledger_id: Digest, max_recent_count: usize) -> io::Result<Self> {
+        fs::create_dir_all(directory)?;
+        let mut files = Vec::new();
+        for entry in fs::read_dir(directory)? {
+            let path = entry?.path();
+            files.push((Run::parse_path(&path), path));
+        }
+        // An interrupted merge leaves its output beside its inputs.
+        files
+            .sort_by_key(|(positions, _)| positions.as_ref().map(|it| (it.start, Reverse(it.end))));
+        let mut state = State::default();
+        for (positions, path) in files {
+            match positions.filter(|positions| positions.start == state.get_recent_start()) {
+                Some(positions) => {
+                    state.runs.push(Arc::new(Run::open(path, positions, &ledger_id)?))
+                }
+                None => fs::remove_file(path)?,
+            }
+        }
+        let (directory, state) = (directory.to_owned(), RwLock::new(state));
+        Ok(Self { directory, ledger_id, max_recent_count, state, write_lock: Mutex::default() })
+    }
+
+    /// Returns the number of entries that the index covers. It does not block on the disk.
+    pub fn get_entry_count(&self) -> u64 {
+        self.state.read().get_entry_count()
+    }
+
+    /// Adds consecutive `entries`, unless they do not start at [`TradeIndex::get_entry_count`].
+    pub fn append_entries(&self, entries: &[Entry]) -> io::Result<()> {
+        let _guard = self.write_lock.lock();
+        if entries.first().is_none_or(|entry| entry.position.0 != self.get_entry_count()) {
+            return Ok(());
+        }
+        let hashes = hash_keys(entries.iter().map(|entry| get_key(&entry.request)));
+        let byte_count: usize = entries.iter().map(|entry| entry.request.as_bytes().len()).sum();
+        let mut state = self.state.write();
+        state.recent_hashes.extend(hashes);
+        state.recent_bytes += byte_count as u64;
+        if state.recent_hashes.len() < self.max_recent_count
+            && state.recent_bytes < MAX_RECENT_BYTES
+        {
+            return Ok(());
+        }
+        let positions = state.get_recent_start()..state.get_entry_count();
+        let mut records: Vec<Record> =
+            state.recent_hashes.iter().copied().zip(positions.clone()).collect();
+        drop(state);
+        records.sort_unstable();
+        let run =
+            Run::create(&self.directory, positions, &self.ledger_id, records.into_iter().map(Ok))?;
+        let mut state = self.state.write();
+        state.runs.push(Arc::new(run));
+        (state.recent_hashes, state.recent_bytes) = (Vec::new(), 0);
+        drop(state);
+        while self.merge_last_runs()? {}
+        Ok(())
+    }
+
+    /// Returns, in order, the first `max_count` of `positions` whose key has the hash of
+    /// `key`, a trade id or [`TradeIndex::GOVERNANCE_KEY`], or `None` if the index does not cover them all.
+    pub fn find_positions(
+        &self,
+        key: &[u8],
+        positions: Range<u64>,
+        max_count: usize,
+    ) -> io::Result<Option<Vec<Position>>> {
+        let hash = hash_keys(std::iter::once(key))[0];
+        let state = self.state.read();
+        if positions.end > state.get_entry_count() {
+            return Ok(None);
+        }
+        let recent = state.recent_hashes.iter().zip(state.get_recent_start()..);
+        let recent =
+            recent.filter(|&(&other, position)| other == hash && positions.contains(&position));
+        let recent: Vec<_> =
+            recent.map(|(_, position)| Position(position)).take(max_count).collect();
+        let runs = state.runs.clone();
+        drop(state);
+        let mut found = Vec::new();
+        for run in runs.iter().filter(|run| run.positions.end > positions.start) {
+            if found.len() == max_count || run.positions.start >= positions.end {
+                break;
+            }
+            for record in run.iter_from((hash, positions.start))?.take(max_count - found.len()) {
+                match record? {
+                    record if record >= (hash, positions.end) => break,
+                    (_, position) => found.push(Position(position)),
+                }
+            }
+        }
+        found.extend(recent);
+        found.truncate(max_count);
+        Ok(Some(found))
+    }
+
+    /// Empties the index, so that it is built again.
+    pub fn clear_entries(&self) -> io::Result<()> {
+        let _guard = self.write_lock.lock();
+        let runs = std::mem::take(&mut *self.state.write()).runs;
+        runs.iter().try_for_each(|run| remove_run(run))
+    }
+
+    /// Merges the last runs if they have similar sizes, and returns whether it did.
+    fn merge_last_runs(&self) -> io::Result<bool> {
+        let Some(inputs) = self.state.read().runs.last_chunk::<MERGE_RUN_COUNT>().cloned() else {
+            return Ok(false);
+        };
+        let (first, last) = (&inputs[0].positions, &inputs[MERGE_RUN_COUNT - 1].positions);
+        let entry_count = last.end - first.start;
+        if entry_count > MAX_RUN_ENTRY_COUNT || 4 * (first.end - first.start) > entry_count {
+            return Ok(false);
+        }
+        let sources: Vec<_> = inputs.iter().map(|run| run.iter_from((0, 0))).try_collect()?;
+        // An error sorts first, and ends the merge.
+        let records =
+            sources.into_iter().kmerge_by(|left, right| left.as_ref().ok() < right.as_ref().ok());
+        let run = Run::create(&self.directory, first.start..last.end, &self.ledger_id, records)?;
+        let mut state = self.state.write();
+        let kept_count = state.runs.len() - MERGE_RUN_COUNT;
+        state.runs.splice(kept_count.., [Arc::new(run)]);
+        drop(state);
+        inputs.iter().try_for_each(|run| remove_run(run))?;
+        Ok(true)
+    }
+}
+
+impl State {
+    fn get_recent_start(&self) -> u64 {
+        self.runs.last().map_or(0, |run| run.positions.end)
+    }
+
+    fn get_entry_count(&self) -> u64 {
+        self.get_recent_start().saturating_add(self.recent_hashes.len() as u64)
+    }
+}
+
+fn remove_run(run: &Run) -> io::Result<()> {
+    match fs::remove_file(&run.path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result,
+    }
+}
+
+fn get_key(request: &Request) -> &[u8] {
+    match request.get_kind() {
+        EntryKind::Governance | EntryKind::SetChange => TradeIndex::GOVERNANCE_KEY,
+        kind if kind.is_system() => b"\xffsystem",
+        _ => request.get_trade_id().as_bytes(),
+    }
+}
+
+/// The hash resists preimages, so nobody can fill another trade's results with collisions.
+fn hash_keys<'a>(keys: impl ExactSizeIterator<Item = &'a [u8]>) -> Vec<u64> {
+    let digests = Digest::hash_messages(keys.map(|key| [key]));
+    let truncate = |digest: Digest| u64::from_le_bytes(*digest.0.first_chunk().expect("32 bytes"));
+    digests.into_iter().map(truncate).collect()
+}

@@ -1,0 +1,99 @@
+//! The trade index against a linear search.
+
+use std::fs;
+use std::path::Path;
+
+use kiravale_ledger::TradeIndex;
+use kiravale_types::fixtures::TestConsortium;
+use kiravale_types::{Digest, Entry, Height, Position, RequestContent, Timestamp};
+
+const LEDGER_ID: Digest = Digest([1; 32]);
+const ENTRY_COUNT: u64 = 9000;
+
+/// Trade `k` has about one entry in 2^(k + 1).
+fn get_trade_number(position: u64) -> u32 {
+    (position * 7919 % 10_007).trailing_ones()
+}
+
+fn open_index(directory: &Path) -> TradeIndex {
+    TradeIndex::open(directory, LEDGER_ID, 64).unwrap()
+}
+
+fn fill_index(index: &TradeIndex) {
+    let consortium = TestConsortium::new(4, 1);
+    let sign_request = |number: u32| {
+        let content = TestConsortium::build_content(0, b"");
+        consortium.sign_request(0, &RequestContent { trade_id: format!("LC-{number}"), ..content })
+    };
+    let requests: Vec<_> = (0..16).map(sign_request).collect();
+    let build_entry = |position| Entry {
+        position: Position(position),
+        height: Height(1),
+        timestamp: Timestamp(0),
+        request: requests[get_trade_number(position) as usize].clone(),
+    };
+    while let start @ ..ENTRY_COUNT = index.get_entry_count() {
+        let end = ENTRY_COUNT.min(start + 1 + start % 50);
+        index.append_entries(&(start..end).map(build_entry).collect::<Vec<_>>()).unwrap();
+    }
+}
+
+fn assert_complete(index: &TradeIndex) {
+    for number in [0, 1, 5, 12, 15] {
+        for (start, end, max_count) in
+            [(0, ENTRY_COUNT, 9999), (1234, 8990, 300), (700, 701, 5), (5, 5, 5)]
+        {
+            let expected = (start..end).filter(|&position| get_trade_number(position) == number);
+            let expected = expected.map(Position).take(max_count).collect();
+            let found =
+                index.find_positions(format!("LC-{number}").as_bytes(), start..end, max_count);
+            assert_eq!(found.unwrap(), Some(expected), "trade {number} from {start} to {end}");
+        }
+    }
+}
+
+#[test]
+fn finds_every_position_across_merges_and_a_restart() {
+    let directory = tempfile::tempdir().unwrap();
+    let index = open_index(directory.path());
+    fill_index(&index);
+    assert_complete(&index);
+    assert_eq!(index.find_positions(b"LC-0", 0..ENTRY_COUNT + 1, 1).unwrap(), None);
+    assert!(directory.path().read_dir().unwrap().count() < 24, "the runs are not merged");
+
+    // The remains of an interrupted merge and of an interrupted write.
+    fs::write(directory.path().join("0-1.trades1"), "").unwrap();
+    fs::write(directory.path().join("0.tmp"), "").unwrap();
+    let index = open_index(directory.path());
+    assert!(index.get_entry_count() > ENTRY_COUNT - 64);
+    fill_index(&index);
+    assert_complete(&index);
+}
+
+#[test]
+fn damage_gives_an_error_or_a_shorter_index_and_never_a_wrong_result() {
+    let damages: [fn(&Path); 3] = [
+        |path| fs::remove_file(path).unwrap(),
+        |path| fs::write(path, &fs::read(path).unwrap()[..100]).unwrap(),
+        |path| fs::write(path, vec![0; fs::read(path).unwrap().len()]).unwrap(),
+    ];
+    for damage in damages {
+        let directory = tempfile::tempdir().unwrap();
+        fill_index(&open_index(directory.path()));
+        damage(&directory.path().read_dir().unwrap().next().unwrap().unwrap().path());
+        let index = open_index(directory.path());
+        if index.find_positions(b"LC-0", 0..index.get_entry_count(), usize::MAX).is_err() {
+            index.clear_entries().unwrap();
+        }
+        fill_index(&index);
+        assert_complete(&index);
+    }
+}
+
+#[test]
+fn the_files_of_another_ledger_are_invalid() {
+    let directory = tempfile::tempdir().unwrap();
+    fill_index(&open_index(directory.path()));
+    let index = TradeIndex::open(directory.path(), Digest::ZERO, 64).unwrap();
+    assert!(index.find_positions(b"LC-0", 0..100, 1).is_err());
+}
