@@ -14,8 +14,9 @@ use kiravale_harness::bench::{BenchOptions, run_bench};
 use tokio::runtime::Builder;
 
 use commands::{
-    completions, console, demo, describe, devnet, doctor, evidence, genesis, get, governance, init,
-    keygen, reconstruct_log, run, sign, status, submit, token, verify,
+    audit, completions, console, demo, describe, devnet, doctor, evidence, genesis, get,
+    governance, init, keygen, reconstruct_log, run, sign, status, submit, subscribe, timeline,
+    token, verify,
 };
 
 const MAX_WORKER_COUNT: usize = 8;
@@ -49,6 +50,13 @@ enum Command {
     Token(token::Arguments),
     /// Read and verify one entry, by position or by request id
     Get(get::Arguments),
+    /// Print every entry of one trade
+    Timeline(timeline::Arguments),
+    /// Print the entries that match a filter, as the ledger grows
+    Subscribe(subscribe::Arguments),
+    /// Follow, compare or verify ledgers
+    #[command(subcommand)]
+    Audit(audit::Arguments),
     /// Show the state that each validator reports
     Status(status::Arguments),
     /// Serve the web console on loopback until Ctrl-C
@@ -100,6 +108,9 @@ fn execute_command(command: Command) -> Result<()> {
         Command::Sign(arguments) => sign::print_signed_request(&arguments),
         Command::Token(arguments) => token::print_token(&arguments),
         Command::Get(arguments) => run_async(get::get_record(&arguments)),
+        Command::Timeline(arguments) => run_async(timeline::print_timeline(&arguments)),
+        Command::Subscribe(arguments) => run_async(subscribe::print_entries(&arguments)),
+        Command::Audit(arguments) => audit::run_audit(&arguments),
         Command::Status(arguments) => run_async(status::print_statuses(&arguments)),
         Command::Console(arguments) => run_async(console::run_console(&arguments)),
         Command::Doctor(arguments) => run_async(doctor::print_findings(&arguments)),

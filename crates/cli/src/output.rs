@@ -82,14 +82,31 @@ pub fn print_line(text: impl Display) -> Result<()> {
 
 /// Prints `value` as JSON in ASCII, so that no string in it can control a terminal.
 pub fn print_json(value: &impl Serialize) -> Result<()> {
+    print_line(escape_json(&serde_json::to_string_pretty(value)?))
+}
+
+/// Prints each of `values` as one line of JSON in ASCII, and returns whether the pipe is still open.
+pub fn print_json_lines(values: &[impl Serialize]) -> Result<bool> {
     let mut text = String::new();
-    for code_unit in serde_json::to_string_pretty(value)?.encode_utf16() {
+    for value in values {
+        text += &escape_json(&serde_json::to_string(value)?);
+        text.push('\n');
+    }
+    match io::stdout().write_all(text.as_bytes()) {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(false),
+        result => result.map(|()| true).context("cannot write to standard output"),
+    }
+}
+
+fn escape_json(json: &str) -> String {
+    let mut text = String::with_capacity(json.len());
+    for code_unit in json.encode_utf16() {
         match u8::try_from(code_unit) {
             Ok(byte @ ..0x7f) => text.push(byte.into()),
-            _ => write!(text, "\\u{code_unit:04x}")?,
+            _ => write!(text, "\\u{code_unit:04x}").expect("writing to a String cannot fail"),
         }
     }
-    print_line(text)
+    text
 }
 
 /// Prints `error` and its causes to standard error. They may quote a file or a validator.

@@ -95,7 +95,8 @@ impl Client {
         };
         let home = home.clone();
         let capacity = Semaphore::new(config.max_pending_requests.min(Semaphore::MAX_PERMITS));
-        let identity = Arc::new(Identity { consortium, signer, config });
+        let identity =
+            Arc::new(Identity { consortium, signer, config, submission_log: Default::default() });
         let reader = Arc::new(Reader::new(ConnectionPool::new(identity, home)));
         let (jobs, job_receiver) = mpsc::unbounded_channel();
         tokio::spawn(Submitter::new(reader.clone()).run(job_receiver));
@@ -135,7 +136,7 @@ impl Client {
     /// Submits a request that any client key has signed, with the retries of [`Client::submit`].
     /// It fails with [`Error::QueueFull`] instead of waiting.
     pub fn submit_signed(&self, request: Request) -> Submission {
-        let Identity { consortium, signer, config } = self.get_identity();
+        let Identity { consortium, signer, config, .. } = self.get_identity();
         let permit =
             consortium.check_author(request.get_client(), request.get_kind()).and_then(|()| {
                 consortium.check_author(signer.get_public_key(), request.get_kind())?;
@@ -184,7 +185,7 @@ impl Client {
     /// changes validators when one fails, lies or withholds, and never ends. Its items have the
     /// type of [`ValidatorClient::follow`]'s, but none is an error.
     pub fn follow(&self, start: Option<Position>) -> BoxStream<'static, Result<EntryRange, Error>> {
-        self.0.reader.clone().follow(start).map(Ok).boxed()
+        self.0.reader.clone().follow(start, Arc::default()).map(Ok).boxed()
     }
 
     /// Returns the status of one validator, at first the home validator.
@@ -212,7 +213,7 @@ impl Client {
         &self.0.reader.pool.identity
     }
 
-    pub(crate) fn get_reader(&self) -> &Reader {
+    pub(crate) fn get_reader(&self) -> &Arc<Reader> {
         &self.0.reader
     }
 
@@ -221,7 +222,7 @@ impl Client {
         record: Record,
         after: Option<RequestId>,
     ) -> Result<Request, Error> {
-        let Identity { consortium, signer, config } = self.get_identity();
+        let Identity { consortium, signer, config, .. } = self.get_identity();
         let Record { request_id, kind, trade_id, payload } = record;
         let expires_at = Timestamp::read_system_clock().saturating_add(config.request_lifetime);
         let content = RequestContent { request_id, expires_at, after, kind, trade_id, payload };

@@ -29,10 +29,26 @@ pub struct ClientConfig {
     pub max_pending_requests: usize,
     /// Opens the byte streams below TLS.
     pub connector: Arc<dyn Connector>,
+    /// A read replica to ask before any validator.
+    pub replica: Option<Replica>,
     /// Whether the evidence of a false response goes to several validators (T2).
     pub submits_evidence: bool,
     /// Sees what validators sign for reads.
     pub read_observer: Option<Arc<dyn ReadObserver>>,
+}
+
+/// A read replica. It is not trusted: its responses are verified like a validator's.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Replica {
+    /// Its `host:port`.
+    pub address: String,
+    /// The key that it runs with.
+    pub public_key: PublicKey,
+}
+
+impl Replica {
+    /// Stands for the replica in errors, in [`Connector`] and in [`crate::Client::select_validator`].
+    pub const INDEX: ValidatorIndex = ValidatorIndex(u16::MAX);
 }
 
 /// Callbacks for a reader that keeps records. They must not block.
@@ -40,8 +56,10 @@ pub trait ReadObserver: Send + Sync {
     /// Receives each receipt whose signature matches its response, be it true or false (T1).
     fn observe_receipt(&self, _receipt: &SignedReceipt) {}
 
-    /// Receives the evidence of each false response of `validator`, before it is submitted.
-    fn observe_evidence(&self, _validator: ValidatorIndex, _evidence: &Arc<Evidence>) {}
+    /// Receives the evidence of each false response of `validator`, before it is submitted. Without
+    /// `is_proven` the served head names an unknown validator set, which only a validator can judge.
+    fn observe_evidence(&self, _validator: ValidatorIndex, _evidence: &Evidence, _is_proven: bool) {
+    }
 }
 
 /// An Ed25519 key, which may be held by a hardware module or a remote service.
@@ -79,6 +97,7 @@ impl Default for ClientConfig {
             response_timeout: Duration::from_millis(1200),
             max_pending_requests: 65_536,
             connector: Arc::new(TcpConnector),
+            replica: None,
             submits_evidence: true,
             read_observer: None,
         }

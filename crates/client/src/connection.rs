@@ -14,16 +14,15 @@ use kiravale_network::tls;
 use kiravale_proto::{
     AUTHORIZATION_HEADER, AccessClaims, CONNECTION_WINDOW_BYTES, STREAM_WINDOW_BYTES,
 };
-use kiravale_types::{
-    Committee, PublicKey, Signable, Timestamp, ValidatorDescriptor, ValidatorIndex,
-};
+use kiravale_types::{Committee, PublicKey, Signable, Timestamp, ValidatorIndex};
 use tokio::io::BufReader;
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 use tonic::body::Body;
 
-use crate::{ClientConfig, Consortium, Error, Signer};
+use crate::false_reads::SubmissionLog;
+use crate::{ClientConfig, Consortium, Error, Replica, Signer};
 
 /// Without a buffer, rustls reads 4 KiB per system call.
 const READ_BUFFER_BYTES: usize = 32 << 10;
@@ -39,6 +38,7 @@ pub(crate) struct Identity {
     pub consortium: Arc<Consortium>,
     pub signer: Arc<dyn Signer>,
     pub config: ClientConfig,
+    pub submission_log: SubmissionLog,
 }
 
 /// The socket closes once this and every call on it are dropped.
@@ -91,15 +91,14 @@ impl Connection {
 
     /// Returns the key that signs the server's handshakes and receipts.
     pub fn get_server_key(&self) -> Result<PublicKey, Error> {
-        Ok(self.get_descriptor(&self.identity.consortium.get_committee())?.public_key)
+        Ok(self.get_server(&self.identity.consortium.get_committee())?.1)
     }
 
     async fn open_connection(&self, committee: &Committee) -> Result<SendRequest<Body>, Error> {
-        let descriptor = self.get_descriptor(committee)?;
-        let address = &descriptor.api_address;
+        let (address, public_key) = self.get_server(committee)?;
         let handshake = async {
             let stream = self.identity.config.connector.connect(self.validator, address).await?;
-            let config = tls::build_api_client_config(descriptor.public_key);
+            let config = tls::build_api_client_config(public_key);
             let stream = BufReader::with_capacity(READ_BUFFER_BYTES, stream);
             TlsConnector::from(config).connect(tls::get_server_name(), stream).await
         };
@@ -127,7 +126,7 @@ impl Connection {
     ) -> Result<Channel, Error> {
         let Identity { consortium, signer, .. } = &*self.identity;
         let claims = AccessClaims {
-            validator: self.get_descriptor(committee)?.public_key,
+            validator: self.get_server(committee)?.1,
             caller: signer.get_public_key(),
             expires_at: now.saturating_add(TOKEN_LIFETIME),
         };
@@ -143,12 +142,14 @@ impl Connection {
         })
     }
 
-    fn get_descriptor<'a>(
-        &self,
-        committee: &'a Committee,
-    ) -> Result<&'a ValidatorDescriptor, Error> {
+    /// Returns the server's address and key.
+    fn get_server<'a>(&'a self, committee: &'a Committee) -> Result<(&'a str, PublicKey), Error> {
+        if let (Replica::INDEX, Some(replica)) = (self.validator, &self.identity.config.replica) {
+            return Ok((&replica.address, replica.public_key));
+        }
         let member = committee.get_validators().get(self.validator.as_usize());
-        Ok(&member.ok_or_else(|| self.build_error("index is not in the validator set"))?.validator)
+        let member = member.ok_or_else(|| self.build_error("index is not in the validator set"))?;
+        Ok((&member.validator.api_address, member.validator.public_key))
     }
 
     fn build_error(&self, cause: impl std::fmt::Display) -> Error {

@@ -38,6 +38,8 @@ pub enum Error {
     /// f + 1 validators rejected the governance entry; this is the reason of the last.
     #[error("the governance entry was rejected: {0:?}")]
     GovernanceRejected(String),
+    #[error("invalid subscription filter: {0}")]
+    Filter(String),
     #[error("signer failed: {0}")]
     Signer(String),
     /// The outcome is unknown.

@@ -8,20 +8,24 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kiravale_proto::v1::lookup_response::Result as LookupResult;
-use kiravale_proto::{decode_digests, v1};
+use kiravale_proto::{
+    MAX_TIMELINE_BYTES, MAX_TIMELINE_ENTRY_COUNT, PayloadFilter, decode_digests, v1,
+};
 use kiravale_types::encoding::decode;
 use kiravale_types::receipt::{
     FalseRead, ReadReceipt, SearchQuery, ServedContent, ServedEntry, ServedRange, ServedSearch,
-    SignedReceipt,
+    SignedReceipt, hash_served_entries,
 };
 use kiravale_types::{
-    CertifiedHead, CommitCertificate, DecodeError, Digest, Entry, Header, Position, RequestKey,
+    CertifiedHead, CommitCertificate, DecodeError, Digest, Entry, Envelope, Header, Height,
+    Position, RequestKey, Signature, Timestamp,
 };
 
 use crate::connection::Connection;
 use crate::false_reads::report_false_read;
+use crate::timeline::{PageAnswer, PageQuery};
 use crate::verifier::decode_entry;
-use crate::{EntryRange, Error, RequestOutcome};
+use crate::{EntryRange, Error, RequestOutcome, Timeline};
 
 /// Verifies the responses of one call. A stream sends each head once, so it remembers the last.
 pub(crate) struct ReadVerifier {
@@ -114,41 +118,70 @@ impl ReadVerifier {
         }
     }
 
-    /// Verifies a range that starts at `start`. With `expects_entries`, it may be empty only if the
-    /// head does not cover `start`; without, it must be empty.
+    /// Verifies a range of at most `max_count` entries from `start`. It may be empty only if
+    /// `max_count` is 0 or the head does not cover `start`.
     pub async fn verify_range(
         &mut self,
         message: v1::EntryRange,
         start: Position,
-        expects_entries: bool,
+        max_count: u32,
+        filter: &PayloadFilter,
     ) -> Result<EntryRange, Error> {
         self.decode_head(&message.head)?;
-        let decode_content = || -> Result<_, DecodeError> {
-            let mut entries = Vec::with_capacity(message.entries.len());
-            for (index, entry) in (0..).zip(message.entries) {
-                let position = start.0.saturating_add(index);
-                entries.push(decode_entry(
-                    position,
-                    entry.height,
-                    entry.timestamp_ms,
-                    entry.request,
-                )?);
-            }
-            let content = match (entries.as_slice(), decode_digests(&message.range_proof)?) {
-                ([], _) => ServedContent::Head,
-                (entries, proof) => {
-                    ServedContent::Range(ServedRange::hash_entries(start, entries, proof))
-                }
-            };
-            Ok((entries, content))
-        };
-        let (entries, content) = decode_content().map_err(|cause| self.build_error(cause))?;
-        self.verify_receipt(content, &message.receipt_signature).await?;
-        if entries.is_empty() == (expects_entries && start.0 < self.get_entry_count()) {
-            let cause = format!("range from position {start} has {} entries", entries.len());
-            return Err(self.build_error(cause));
+        let (count, signature) = (message.entries.len(), message.receipt_signature.clone());
+        let (entries, proof) =
+            decode_range(message, start, filter).map_err(|it| self.build_error(it))?;
+        let content = proof.clone().map_or(ServedContent::Head, ServedContent::Range);
+        self.verify_receipt(content, &signature).await?;
+        let min_count = usize::from(max_count > 0 && start.0 < self.get_entry_count());
+        if !(min_count..=max_count as usize).contains(&count) {
+            return Err(
+                self.build_error(format!("range from position {start} has {count} entries"))
+            );
         }
-        Ok(EntryRange { entries, head: self.verified_head.clone() })
+        Ok(EntryRange { entries, head: self.verified_head.clone(), proof })
+    }
+
+    /// Verifies that each listed position is known or proven, and that the page is complete or full.
+    pub async fn verify_timeline(
+        mut self,
+        message: v1::Timeline,
+        PageQuery { query, start, end, known_positions }: PageQuery,
+    ) -> Result<PageAnswer, Error> {
+        self.decode_head(&message.head)?;
+        let decoded = message.entries.into_iter().map(decode_certificate);
+        let (entries, served): (Vec<_>, Vec<_>) =
+            decoded.collect::<Result<_, _>>().map_err(|cause| self.build_error(cause))?;
+        let positions: Vec<_> = message.positions.into_iter().map(Position).collect();
+        let page_end = Position(message.end_position);
+        let expected_end = end.unwrap_or(Position(self.get_entry_count())).max(start);
+        let byte_count: usize = entries.iter().map(|entry| entry.request.as_bytes().len()).sum();
+        let is_full = (entries.len() == MAX_TIMELINE_ENTRY_COUNT
+            || byte_count >= MAX_TIMELINE_BYTES)
+            && entries.last().is_some_and(|entry| entry.position.next() == page_end);
+        let unknown_positions = positions.iter().filter(|it| !known_positions.contains(it));
+        let is_well_formed = (page_end == expected_end || (is_full && page_end < expected_end))
+            && positions.is_sorted_by(|first, second| first < second)
+            && positions.iter().all(|position| (start..page_end).contains(position))
+            && unknown_positions.eq(entries.iter().map(|entry| &entry.position))
+            && entries.iter().all(|entry| query.matches(&entry.request.to_envelope()));
+        let paths: Vec<_> = served.iter().map(|entry| entry.merkle_path.clone()).collect();
+        let search = ServedSearch {
+            query,
+            start,
+            end: page_end,
+            positions: positions.clone(),
+            entries: served,
+        };
+        let receipt =
+            self.verify_receipt(ServedContent::Search(search), &message.receipt_signature).await?;
+        if !is_well_formed {
+            return Err(self.build_error("timeline is not an answer to the query"));
+        }
+        let build_certificate =
+            |(entry, path)| Some(CommitCertificate::new(entry, path, self.verified_head.clone()?));
+        let entries = entries.into_iter().zip(paths).filter_map(build_certificate).collect();
+        Ok(PageAnswer { timeline: Timeline { entries, end: page_end }, positions, receipt })
     }
 
     /// Verifies that the server signed `content` under the last head, and that both are certified.
@@ -210,6 +243,39 @@ impl ReadVerifier {
     fn build_error(&self, cause: impl Display) -> Error {
         Error::new_invalid_response(self.connection.validator, cause)
     }
+}
+
+/// Returns the entries that have their payloads, and the hashes of all.
+fn decode_range(
+    message: v1::EntryRange,
+    start: Position,
+    filter: &PayloadFilter,
+) -> Result<(Vec<Entry>, Option<ServedRange>), DecodeError> {
+    let count = message.entries.len();
+    let (mut entries, mut leaves) = (Vec::with_capacity(count), Vec::with_capacity(count));
+    for (index, entry) in (0..).zip(message.entries) {
+        let v1::Entry { height, timestamp_ms, request, is_payload_omitted } = entry;
+        let position = start.0.saturating_add(index);
+        if is_payload_omitted {
+            let (envelope, _): (Envelope, Signature) = decode(&request)?;
+            if filter.needs_payload(envelope.kind, &envelope.client) {
+                return Err(DecodeError(format!("position {position} matches and has no payload")));
+            }
+            leaves.push(Some(Entry::hash_envelope(
+                Height(height),
+                Timestamp(timestamp_ms),
+                &request,
+            )));
+        } else {
+            entries.push(decode_entry(position, height, timestamp_ms, request)?);
+            leaves.push(None);
+        }
+    }
+    let mut whole_leaves = hash_served_entries(&entries).into_iter();
+    let leaves: Vec<_> =
+        leaves.into_iter().filter_map(|leaf| leaf.or_else(|| whole_leaves.next())).collect();
+    let proof = decode_digests(&message.range_proof)?;
+    Ok((entries, (count > 0).then(|| ServedRange::hash_leaves(start, &leaves, proof))))
 }
 
 fn decode_certificate(message: v1::Certificate) -> Result<(Entry, ServedEntry), DecodeError> {

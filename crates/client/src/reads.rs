@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::{self, BoxStream, FuturesUnordered};
+use kiravale_proto::PayloadFilter;
 use kiravale_types::{
     CertifiedHead, CommitCertificate, Height, Position, RequestKey, Timestamp, ValidatorIndex,
 };
@@ -16,18 +17,22 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::false_reads::report_omission;
 use crate::validator_client::ConnectionPool;
-use crate::{EntryRange, Error, RequestOutcome, ValidatorClient};
+use crate::{EntryRange, Error, Replica, RequestOutcome, ValidatorClient};
 
 /// The time without progress after which a follower compares its head with another validator's.
 const FOLLOW_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// The delay before a follower opens a stream to the next validator.
 const FOLLOW_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// A follower that has left its replica returns to it after this time.
+const REPLICA_RETRY_DELAY: Duration = Duration::from_secs(10);
 /// A validator that is below the last linearizable read is asked again after this delay.
 const LAG_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_LAG_RETRY_COUNT: usize = 40;
 
 pub(crate) struct Reader {
     pub pool: ConnectionPool,
+    /// It is asked before any validator, but its claims of absence do not count.
+    replica: Option<ValidatorClient>,
     /// The validator that answered last, which is asked first.
     preferred: Mutex<ValidatorClient>,
     /// The f + 1 validators that reported the last absence, which are asked next. Their connections
@@ -47,6 +52,8 @@ pub(crate) struct Reader {
 struct Follower {
     reader: Arc<Reader>,
     source: ValidatorIndex,
+    opened_at: Instant,
+    filter: Arc<PayloadFilter>,
     ranges: BoxStream<'static, Result<EntryRange, Error>>,
     /// `None` if only heads are followed.
     next_position: Option<Position>,
@@ -57,6 +64,12 @@ struct Follower {
 impl Reader {
     pub fn new(pool: ConnectionPool) -> Self {
         Self {
+            replica: pool
+                .identity
+                .config
+                .replica
+                .as_ref()
+                .map(|_| pool.select_validator(Replica::INDEX)),
             preferred: Mutex::new(pool.get_home()),
             absence_reporters: Mutex::default(),
             quorum_clients: Mutex::default(),
@@ -105,7 +118,8 @@ impl Reader {
     ) -> Result<T, Error> {
         let identity = &self.pool.identity;
         let weak_quorum = identity.consortium.get_committee().get_weak_quorum();
-        let mut validators = self.order_validators().into_iter();
+        let replica = self.replica.as_ref().map(ValidatorClient::get_validator);
+        let mut validators = replica.into_iter().chain(self.order_validators());
         let mut calls = FuturesUnordered::new();
         let (mut reporters, mut start_count) = (Vec::new(), 1);
         let mut first_error = None;
@@ -116,6 +130,12 @@ impl Reader {
                 calls.push(async move { (call.await, client) });
             }
             start_count = match timeout(identity.config.response_timeout, calls.next()).await {
+                Ok(Some((Ok(answer), client))) if Some(client.get_validator()) == replica => {
+                    if is_proven(&answer) {
+                        return Ok(answer);
+                    }
+                    (weak_quorum - reporters.len()).saturating_sub(calls.len())
+                }
                 Ok(Some((Ok(answer), client))) if is_proven(&answer) => {
                     *self.preferred.lock() = client;
                     return Ok(answer);
@@ -265,12 +285,18 @@ impl Reader {
     }
 
     /// Streams ranges without a gap or a repetition, from whichever validator serves them.
-    pub fn follow(self: Arc<Self>, start: Option<Position>) -> BoxStream<'static, EntryRange> {
-        let client = self.preferred.lock().clone();
+    pub fn follow(
+        self: Arc<Self>,
+        start: Option<Position>,
+        filter: Arc<PayloadFilter>,
+    ) -> BoxStream<'static, EntryRange> {
+        let client = self.replica.clone().unwrap_or_else(|| self.preferred.lock().clone());
         let follower = Follower {
             reader: self,
             source: client.get_validator(),
-            ranges: client.follow(start),
+            opened_at: Instant::now(),
+            ranges: client.follow_filtered(start, filter.clone()),
+            filter,
             next_position: start,
             height: Height(0),
         };
@@ -303,6 +329,12 @@ impl Reader {
 
 impl Follower {
     async fn receive_range(&mut self) -> EntryRange {
+        if let Some(replica) = self.reader.replica.clone()
+            && self.source != Replica::INDEX
+            && self.opened_at.elapsed() >= REPLICA_RETRY_DELAY
+        {
+            self.open_source(&replica);
+        }
         loop {
             let (reader, source) = (self.reader.clone(), self.source);
             let (position, height) = (self.next_position, self.height);
@@ -318,20 +350,22 @@ impl Follower {
                 },
                 client = find_validator_ahead(&reader, source, position, height) => client,
             };
-            self.source = next_source.get_validator();
-            self.ranges = next_source.follow(self.next_position);
+            self.open_source(&next_source);
         }
+    }
+
+    fn open_source(&mut self, client: &ValidatorClient) {
+        (self.source, self.opened_at) = (client.get_validator(), Instant::now());
+        self.ranges = client.follow_filtered(self.next_position, self.filter.clone());
     }
 
     /// Returns the next range that holds an entry or a higher head.
     async fn receive_from_source(&mut self) -> Result<EntryRange, Error> {
         while let Some(range) = self.ranges.next().await.transpose()? {
             let height = get_height(&range.head);
-            if height > self.height || !range.entries.is_empty() {
+            if height > self.height || range.proof.is_some() {
                 self.height = self.height.max(height);
-                if let Some(position) = &mut self.next_position {
-                    position.0 += range.entries.len() as u64;
-                }
+                self.next_position = range.proof.as_ref().map(|it| it.end).or(self.next_position);
                 return Ok(range);
             }
         }

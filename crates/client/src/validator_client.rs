@@ -7,10 +7,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt, TryFutureExt};
-use kiravale_proto::VALIDATOR_SET_HEADER;
+use kiravale_proto::v1::get_timeline_request::Query;
 use kiravale_proto::v1::{self, ledger_client::LedgerClient};
+use kiravale_proto::{PayloadFilter, VALIDATOR_SET_HEADER};
 use kiravale_types::encoding::encode;
 use kiravale_types::evidence::{Evidence, Standing};
+use kiravale_types::receipt::SearchQuery;
 use kiravale_types::{
     CertifiedHead, CommitCertificate, Position, Request, RequestKey, Timestamp, ValidatorIndex,
 };
@@ -19,6 +21,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::connection::{Channel, Connection, Identity, get_origin};
 use crate::read_verifier::{DatedReceipt, LookupKey, ReadVerifier};
+use crate::timeline::{PageAnswer, PageQuery};
 use crate::verifier::{ResponseVerifier, SubmitReply};
 use crate::{EntryRange, Error, RequestOutcome, ValidatorStatus};
 
@@ -83,9 +86,7 @@ impl ValidatorClient {
         let recent_head = verifier.encode_recent_head();
         let message = v1::ReadRangeRequest { start_position: start.0, max_count, recent_head };
         let response = self.call(|mut stub| async move { stub.read_range(message).await }).await?;
-        let mut range = verifier.verify_range(response, start, max_count > 0).await?;
-        range.entries.truncate(max_count as usize);
-        Ok(range)
+        verifier.verify_range(response, start, max_count, &PayloadFilter::default()).await
     }
 
     /// Returns this validator's certified head, or `None` at height 0.
@@ -99,22 +100,34 @@ impl ValidatorClient {
         let mut verifier = self.build_read_verifier();
         let message = v1::GetLatestHeadRequest { recent_head: verifier.encode_recent_head() };
         let call = self.call(|mut stub| async move { stub.get_latest_head(message).await });
-        Ok(verifier.verify_range(call.await?, Position(0), false).await?.head)
+        Ok(verifier
+            .verify_range(call.await?, Position(0), 0, &PayloadFilter::default())
+            .await?
+            .head)
     }
 
     /// Streams every entry from `start`, or with `None` only heads. It ends after its first error.
     pub fn follow(&self, start: Option<Position>) -> BoxStream<'static, Result<EntryRange, Error>> {
-        let state = (self.clone(), start, None::<FollowCall>);
-        let ranges = stream::try_unfold(state, |(client, start, call)| async move {
+        self.follow_filtered(start, Arc::default())
+    }
+
+    /// Like [`Self::follow`], but a range holds only the entries whose payloads `filter` needs.
+    pub(crate) fn follow_filtered(
+        &self,
+        start: Option<Position>,
+        filter: Arc<PayloadFilter>,
+    ) -> BoxStream<'static, Result<EntryRange, Error>> {
+        let state = (self.clone(), start, filter, None::<FollowCall>);
+        let ranges = stream::try_unfold(state, |(client, start, filter, call)| async move {
             let mut call = match call.filter(|call| !call.has_stale_date(&client)) {
                 Some(call) => call,
-                None => client.start_follow_call(start).await?,
+                None => client.start_follow_call(start, &filter).await?,
             };
             let message = client.receive_message(&mut call.responses).await?;
-            let position = start.unwrap_or_default();
-            let range = call.verifier.verify_range(message, position, start.is_some()).await?;
-            let start = start.map(|start| Position(start.0 + range.entries.len() as u64));
-            Ok(Some((range, (client, start, Some(call)))))
+            let (position, max_count) = start.map_or((Position(0), 0), |start| (start, u32::MAX));
+            let range = call.verifier.verify_range(message, position, max_count, &filter).await?;
+            let start = range.proof.as_ref().map(|proof| proof.end).or(start);
+            Ok(Some((range, (client, start, filter, Some(call)))))
         });
         ranges.boxed()
     }
@@ -171,10 +184,32 @@ impl ValidatorClient {
         Ok(verifier.verify_lookup(response, LookupKey::Position(position)).await?.0)
     }
 
-    async fn start_follow_call(&self, start: Option<Position>) -> Result<FollowCall, Error> {
+    pub(crate) async fn query_timeline(&self, page: PageQuery) -> Result<PageAnswer, Error> {
+        let verifier = self.build_read_verifier();
+        let message = v1::GetTimelineRequest {
+            query: Some(match &page.query {
+                SearchQuery::Trade(trade_id) => Query::TradeId(trade_id.clone()),
+                _ => Query::Governance(true),
+            }),
+            start_position: page.start.0,
+            end_position: page.end.map(|end| end.0),
+            known_positions: page.known_positions.iter().map(|position| position.0).collect(),
+            recent_head: verifier.encode_recent_head(),
+        };
+        let response =
+            self.call(|mut stub| async move { stub.get_timeline(message).await }).await?;
+        verifier.verify_timeline(response, page).await
+    }
+
+    async fn start_follow_call(
+        &self,
+        start: Option<Position>,
+        filter: &PayloadFilter,
+    ) -> Result<FollowCall, Error> {
         let verifier = self.build_read_verifier();
         let (start_position, recent_head) = (start.map(|it| it.0), verifier.encode_recent_head());
-        let message = v1::FollowRequest { start_position, recent_head };
+        let message =
+            v1::FollowRequest { start_position, recent_head, filter: Some(filter.into()) };
         let responses = self.call(|mut stub| async move { stub.follow(message).await }).await?;
         Ok(FollowCall { verifier, responses, started_at: Instant::now() })
     }

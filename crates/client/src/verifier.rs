@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kiravale_proto::v1::submit_response::Outcome;
 use kiravale_proto::{decode_digests, decode_validator_index, v1};
+use kiravale_types::receipt::ServedRange;
 use kiravale_types::{
     CertifiedHead, CommitCertificate, DecodeError, Entry, Height, Position, Request, Timestamp,
     ValidatorIndex,
@@ -32,6 +33,8 @@ pub struct EntryRange {
     pub entries: Vec<Entry>,
     /// A head that covers them, or `None` at height 0.
     pub head: Option<Arc<CertifiedHead>>,
+    /// Their positions and their proof, unless there is no entry.
+    pub proof: Option<ServedRange>,
 }
 
 /// A stream sends each head once, so its verifier remembers the last one.

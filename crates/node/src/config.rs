@@ -23,6 +23,8 @@ pub struct NodeConfig {
     pub metrics_listen_address: Option<SocketAddr>,
     /// See [`kiravale_consensus::Parameters::pin_bft_mode`].
     pub pin_bft_mode: bool,
+    /// Whether this is a read replica: it has an auditor's key, follows the ledger, and serves reads.
+    pub is_replica: bool,
     /// The rate at which the stored ledger is continuously re-read, in MB/s. The default is 4.
     pub scrub_mb_s: Option<NonZeroU32>,
     /// The table `[reads]`.

@@ -82,6 +82,8 @@ impl DataDirectory {
     pub const LOCK_FILE: &str = "lock";
     /// The name of the directory that holds the ledger.
     pub const LEDGER_DIRECTORY: &str = "ledger";
+    /// The name of the directory that holds the trade index.
+    pub const TRADE_INDEX_DIRECTORY: &str = "trade-index";
     /// The name of the directory that holds the vote log.
     pub const VOTE_LOG_DIRECTORY: &str = "vote-log";
 

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use kiravale_client::Consortium;
 use kiravale_consensus::{Config, Parameters, RecoveredState};
 use kiravale_ledger::{Disk, Ledger, VoteLog};
@@ -19,10 +19,11 @@ use tokio::runtime::Runtime;
 use tokio::sync::watch;
 
 pub(crate) use self::resources::bind_listeners;
-use self::resources::{open_ledger, open_vote_log};
+use self::resources::{open_ledger, open_trade_index, open_vote_log};
 use crate::DataDirectory;
 use crate::api::{Api, ApiContext};
 use crate::catch_up::{CatchUpContext, CatchUpGoal, spawn_catch_up};
+use crate::challenges::challenge_peers;
 use crate::core_handle::CoreHandle;
 use crate::data_directory::find_own_index;
 use crate::driver::core_thread::{CoreThread, Dispatcher};
@@ -33,8 +34,7 @@ use crate::driver::peer_input::PeerInput;
 #[cfg(feature = "fault-injection")]
 use crate::faults::{CoreFaults, FaultSettings, apply_fault_changes};
 use crate::membership::{
-    SetWatcher, build_follower_status, create_client, request_blocks, run_follower_thread,
-    submit_matches,
+    Follower, SetWatcher, build_follower_status, create_client, request_blocks, submit_matches,
 };
 use crate::monitoring::{Attachment, Monitor};
 use crate::queue::WorkQueue;
@@ -81,6 +81,10 @@ impl Instance {
         let (committee, state) = (ledger.get_committee().clone(), ledger.get_chain_state());
         let key = directory.load_key(&committee)?;
         let set_index = find_own_index(&committee, &key)?;
+        ensure!(
+            !directory.config.is_replica || set_index.is_none(),
+            "is_replica is set, but the key is a validator's"
+        );
         let is_ledger_behind = state.registry.get_set_number() < committee.get_number();
         let vote_log = match set_index.filter(|_| !is_ledger_behind) {
             Some(_) => open_vote_log(disk, directory, &committee)?,
@@ -138,6 +142,7 @@ impl Instance {
             core: core.clone(),
             verification: verification_pool.clone(),
             read_limits: directory.config.reads,
+            trade_index: open_trade_index(directory, &committee)?,
         });
         #[cfg(feature = "fault-injection")]
         runtime.spawn(apply_fault_changes(
@@ -156,6 +161,8 @@ impl Instance {
         let (checks, lost_positions) = (Arc::new(WorkQueue::new()), ledger.get_lost_positions());
         let ledger_queue = instance.spawn_ledger_threads(ledger, api.clone(), checks.clone())?;
         let (catch_up_goal, goal) = watch::channel(CatchUpGoal::default());
+        let consortium = Consortium::from_committee(directory.genesis.clone(), committee.clone());
+        let client = create_client(consortium.clone(), &key)?;
         if let Some((log, core_thread)) = voter {
             let dispatcher = Dispatcher {
                 transport: transport.clone(),
@@ -166,14 +173,13 @@ impl Instance {
                 api: api.clone(),
             };
             instance.spawn_consensus_threads(log, core_thread, dispatcher)?;
+            tokio::spawn(challenge_peers(consortium, own_index, key.clone(), core.clone()));
         } else {
             tokio::spawn(request_blocks(catch_up_goal, committee.clone(), key.get_public_key()));
-            let committee = committee.clone();
-            instance.spawn_core_thread(move |core| run_follower_thread(core, &committee))?;
+            let follower = Follower::start(client.clone(), &core, directory.config.is_replica);
+            instance.spawn_core_thread(move |core| follower.run(core))?;
         }
 
-        let consortium = Consortium::from_committee(directory.genesis.clone(), committee.clone());
-        let client = create_client(consortium, &key)?;
         let bulk_router = spawn_catch_up(CatchUpContext {
             committee: committee.clone(),
             key: key.clone(),

@@ -4,6 +4,7 @@
 
 mod api;
 mod catch_up;
+mod challenges;
 mod config;
 mod core_handle;
 mod data_directory;

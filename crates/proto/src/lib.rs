@@ -1,10 +1,12 @@
 //! The gRPC messages and access tokens that validators and the SDK share.
 
 mod conversion;
+mod filter;
 mod status;
 mod token;
 
 pub use conversion::{decode_digests, decode_validator_index, encode_digests};
+pub use filter::{MAX_FILTER_CLIENT_COUNT, PayloadFilter};
 pub use token::{AUTHORIZATION_HEADER, AccessClaims, TokenError};
 
 /// The code generated from `proto/kiravale/v1`.
@@ -32,3 +34,7 @@ pub const MAX_STREAM_REQUEST_COUNT: usize = 4096;
 pub const STREAM_WINDOW_BYTES: u32 = 8 << 20;
 /// The HTTP/2 receive window of a connection. One stalled stream leaves room for the others.
 pub const CONNECTION_WINDOW_BYTES: u32 = 2 * STREAM_WINDOW_BYTES;
+/// The most entries of one page of a timeline, and the most positions that its caller may know.
+pub const MAX_TIMELINE_ENTRY_COUNT: usize = 128;
+/// A page of a timeline also ends with the entry at which its requests reach this size.
+pub const MAX_TIMELINE_BYTES: usize = 1 << 20;

@@ -37,7 +37,7 @@ macro_rules! map_enum {
     };
 }
 
-map_enum!(Phase, Starting, Rejoining, Voting);
+map_enum!(Phase, Starting, Rejoining, Voting, Replica);
 map_enum!(RefusalReason, NotReady, NoQuorum, WindowFull = Overloaded);
 map_enum!(Standing, New, AlreadyFlagged, NotCurrent);
 map_enum!(OffenseKind, ConflictingVotes, ConflictingBatches, InvalidBatch, FalseResponse);

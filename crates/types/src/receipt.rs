@@ -215,8 +215,13 @@ impl ReadReceipt {
 impl ServedRange {
     /// Describes `entries`, served from `start` with `proof`, by hashing all of their bytes.
     pub fn hash_entries(start: Position, entries: &[Entry], proof: Vec<Digest>) -> Self {
-        let end = Position(start.0.saturating_add(entries.len() as u64));
-        let subtree_hashes = merkle::hash_subtrees(&hash_served_entries(entries), start.0);
+        Self::hash_leaves(start, &hash_served_entries(entries), proof)
+    }
+
+    /// Like [`ServedRange::hash_entries`], from the served leaves.
+    pub fn hash_leaves(start: Position, leaves: &[Digest], proof: Vec<Digest>) -> Self {
+        let end = Position(start.0.saturating_add(leaves.len() as u64));
+        let subtree_hashes = merkle::hash_subtrees(leaves, start.0);
         Self { start, end, subtree_hashes, proof }
     }
 

@@ -73,6 +73,8 @@ pub enum Phase {
     Rejoining,
     /// It takes part in consensus.
     Voting,
+    /// It is a read replica that has caught up. It serves reads and takes no request.
+    Replica,
 }
 
 /// Why a validator admits no request now. Each is a reason to retry elsewhere or later.

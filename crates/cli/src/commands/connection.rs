@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use kiravale_client::{Client, ClientConfig, Consortium, ValidatorStatus};
+use kiravale_client::{Client, ClientConfig, Consortium, Replica, ValidatorStatus};
 use kiravale_types::{PublicKey, SecretKey, ValidatorIndex};
 
 use super::GenesisArgument;
@@ -27,6 +27,12 @@ pub struct ConnectionArguments {
     /// The index of the validator to call. `submit` sends to it first; `get` and `status` ask only it
     #[arg(long, value_name = "INDEX")]
     validator: Option<u16>,
+    /// A read replica to ask before any validator
+    #[arg(long, value_name = "HOST:PORT", requires = "replica_key", conflicts_with = "validator")]
+    replica: Option<String>,
+    /// The public key that the replica runs with
+    #[arg(long, value_name = "HEX", requires = "replica")]
+    replica_key: Option<PublicKey>,
     /// How long to wait for a response, in seconds
     #[arg(long, value_name = "SECONDS", default_value_t = 30)]
     #[arg(value_parser = clap::value_parser!(u64).range(1..=86_400))]
@@ -64,7 +70,9 @@ impl ConnectionArguments {
             );
         }
         let public_key = key.get_public_key();
-        let config = ClientConfig { home: validator, ..ClientConfig::default() };
+        let replica = self.replica.clone().zip(self.replica_key);
+        let replica = replica.map(|(address, public_key)| Replica { address, public_key });
+        let config = ClientConfig { home: validator, replica, ..ClientConfig::default() };
         let client = Client::new(consortium.clone(), key.clone(), config.clone())
             .with_context(|| format!("cannot use key file {:?}", self.credentials.key))?;
         let timeout = Duration::from_secs(self.timeout_s);

@@ -19,6 +19,9 @@ pub struct Arguments {
     /// The public key that signed the request with that id [default: that of --key]
     #[arg(long, conflicts_with = "position", value_name = "HEX")]
     client: Option<PublicKey>,
+    /// Find the entry if it was certified before this command began. It needs a quorum
+    #[arg(long, conflicts_with = "validator")]
+    linearizable: bool,
     #[command(flatten)]
     connection: ConnectionArguments,
     #[command(flatten)]
@@ -28,6 +31,9 @@ pub struct Arguments {
 pub async fn get_record(arguments: &Arguments) -> Result<()> {
     let connection = arguments.connection.open_connection()?;
     let output = arguments.record.open_output()?;
+    if arguments.linearizable {
+        connection.wait_for_response(connection.client.get_latest_head()).await??;
+    }
     let certificate = match (arguments.position, arguments.request_id) {
         (Some(position), _) => {
             connection.wait_for_response(get_by_position(&connection, Position(position))).await??

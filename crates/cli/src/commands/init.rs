@@ -1,10 +1,12 @@
 //! `kiravale init`.
 
+use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use kiravale_ledger::{Disk, store_committee};
 use kiravale_node::{DataDirectory, NodeConfig, init_data_directory};
+use kiravale_types::Role;
 use kiravale_types::text_file::parse_text_file;
 
 use super::GenesisArgument;
@@ -26,6 +28,9 @@ pub struct Arguments {
     /// Accept a key that is in no known validator set. The validator joins once a quorum adds it
     #[arg(long)]
     join: bool,
+    /// Create a read replica that serves at this address. --key is then an auditor's key
+    #[arg(long, value_name = "IP:PORT", conflicts_with = "join")]
+    replica: Option<SocketAddr>,
 }
 
 pub fn initialize_validator(arguments: &Arguments) -> Result<()> {
@@ -33,21 +38,31 @@ pub fn initialize_validator(arguments: &Arguments) -> Result<()> {
     let (genesis, committee) = (consortium.get_genesis(), consortium.get_committee());
     let key = super::read_key(&arguments.key)?;
     let public_key = key.get_public_key();
-    ensure!(
-        arguments.join || committee.find_validator(&public_key).is_some(),
-        "public key {public_key} is not the key of a validator; a new member needs --join"
-    );
-    let config = match &arguments.config {
+    let mut config = match &arguments.config {
         Some(path) => parse_text_file(path, NodeConfig::from_toml)?,
         None => NodeConfig::default(),
     };
+    if let Some(address) = arguments.replica {
+        (config.is_replica, config.api_listen_address) = (true, Some(address));
+    }
+    let role = committee.get_genesis_registry().get_role(&public_key);
+    let is_validator = committee.find_validator(&public_key).is_some();
+    ensure!(
+        !config.is_replica || (!is_validator && role.is_none_or(|role| role == Role::Auditor)),
+        "public key {public_key} is not an auditor's key, which a replica needs"
+    );
+    ensure!(
+        is_validator || arguments.join || config.is_replica,
+        "public key {public_key} is not the key of a validator; a new member needs --join"
+    );
     init_data_directory(&arguments.data_directory, genesis, &key, &config)?;
     if committee.get_number() > 0 {
         let ledger_path = arguments.data_directory.join(DataDirectory::LEDGER_DIRECTORY);
         store_committee(&Disk::default(), &ledger_path, committee)?;
     }
     print_line(format_args!(
-        "Initialized a validator of ledger {}\nStart it with: kiravale run --data-directory {}",
+        "Initialized a {} of ledger {}\nStart it with: kiravale run --data-directory {}",
+        if config.is_replica { "replica" } else { "validator" },
         genesis.compute_ledger_id(),
         quote_path(&arguments.data_directory)
     ))

@@ -1,5 +1,6 @@
 //! One module per subcommand, and the arguments that several of them share.
 
+pub mod audit;
 pub mod completions;
 mod connection;
 pub mod console;
@@ -18,6 +19,8 @@ pub mod run;
 pub mod sign;
 pub mod status;
 pub mod submit;
+pub mod subscribe;
+pub mod timeline;
 pub mod token;
 pub mod verify;
 

@@ -135,6 +135,7 @@ impl Target for ResponseTarget {
             height: entry.height.0,
             timestamp_ms: entry.timestamp.0,
             request: entry.request.as_bytes().clone(),
+            is_payload_omitted: false,
         });
         let (head, range_proof) = (certificate.head.clone(), encode_digests(&stored.proof));
         let served = ServedRange::hash_entries(POSITION, &stored.entries, stored.proof.clone());

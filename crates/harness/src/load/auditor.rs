@@ -251,7 +251,10 @@ impl ReadObserver for Auditor {
         self.recorder.record_receipt(self.index, receipt);
     }
 
-    fn observe_evidence(&self, validator: ValidatorIndex, _evidence: &Arc<Evidence>) {
+    fn observe_evidence(&self, validator: ValidatorIndex, _evidence: &Evidence, is_proven: bool) {
+        if !is_proven {
+            return;
+        }
         let response = DivergentResponse { validator, served_at: self.recorder.read_clock() };
         self.recorder.update_history(|history| history.divergent_responses.push(response));
         self.progress.send_modify(|progress| progress.false_response_count += 1);

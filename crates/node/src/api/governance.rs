@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::TryFutureExt;
 use kiravale_proto::v1::{self, governance_server::Governance};
 use kiravale_types::encoding::encode;
 use kiravale_types::governance::RegistryView;
@@ -109,13 +110,19 @@ impl Governance for GovernanceService {
         call: Request<v1::CatchUpFrame>,
     ) -> Result<Response<v1::CatchUpFrame>> {
         let caller = call.extensions().get::<Caller>();
-        let caller = caller.filter(|it| matches!(it.role, Role::Validator(_) | Role::Candidate));
-        let caller =
-            caller.ok_or_else(|| Status::permission_denied("the key is not a validator key"))?;
+        let may_follow =
+            |role| matches!(role, Role::Validator(_) | Role::Candidate | Role::Auditor);
+        let caller = *caller.filter(|it| may_follow(it.role)).ok_or_else(|| {
+            Status::permission_denied("the key is neither a validator's nor an auditor's")
+        })?;
         let server = self.0.catch_up_server.get();
         let server = server.ok_or_else(|| Status::unavailable("the validator is starting"))?;
-        let frame = server.answer_follower(caller.key, &call.get_ref().frame).await;
-        let frame = frame.map_err(|error| Status::invalid_argument(error.to_string()))?;
+        let answer = server.answer_follower(caller.key, &call.get_ref().frame);
+        let answer = answer.map_err(|error| Status::invalid_argument(error.to_string()));
+        let frame = match caller.role {
+            Role::Auditor => self.0.serve_replica(caller, answer).await?,
+            _ => answer.await?,
+        };
         Ok(Response::new(v1::CatchUpFrame { frame }))
     }
 }

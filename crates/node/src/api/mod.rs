@@ -25,7 +25,7 @@ mod window;
 use std::sync::{Arc, OnceLock};
 
 use kiravale_consensus::RefusalReason;
-use kiravale_ledger::{LedgerBlock, LedgerReader};
+use kiravale_ledger::{LedgerBlock, LedgerReader, TradeIndex};
 use kiravale_types::{CertifiedHead, ChainState, Committee, Request, SecretKey, ValidatorIndex};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
@@ -61,6 +61,8 @@ pub struct ApiContext {
     pub verification: VerificationPool,
     /// The read budget.
     pub read_limits: ReadLimits,
+    /// The index of timelines, which the API builds.
+    pub trade_index: Arc<TradeIndex>,
 }
 
 /// The API server of one validator. No `notify_` method blocks or depends on a client's speed.
@@ -88,7 +90,7 @@ impl Api {
             catch_up_server: OnceLock::new(),
             window: SharedWindow::new(context.own_index, context.committee.get_size()),
             pending: PendingTable::default(),
-            reads: ReadResources::new(context.read_limits),
+            reads: ReadResources::new(context.read_limits, context.trade_index.clone()),
             head_changes: watch::Sender::new(()),
             caught_up: Notify::new(),
             #[cfg(any(test, feature = "fault-injection"))]
@@ -111,7 +113,7 @@ impl Api {
     ) {
         let service = grpc::GrpcService(self.0.clone());
         let connections = listener::accept_connections(&self.0, service, listener, wrap_stream);
-        tokio::join!(connections, self.0.supervise_pending_requests());
+        tokio::join!(connections, self.0.supervise_pending_requests(), self.0.build_trade_index());
     }
 
     /// Applies the registry of `state`, the new head's, and closes the connections of revoked keys.

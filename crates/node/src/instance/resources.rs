@@ -7,7 +7,9 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use kiravale_client::Consortium;
 use kiravale_consensus::{LogError, Record};
-use kiravale_ledger::{Disk, Ledger, LedgerOptions, MissingSetChange, VoteLog, store_committee};
+use kiravale_ledger::{
+    Disk, Ledger, LedgerOptions, MissingSetChange, TradeIndex, VoteLog, store_committee,
+};
 use kiravale_network::socket::bind_listener;
 use kiravale_types::{Committee, SecretKey};
 use tokio::net::TcpListener;
@@ -41,6 +43,18 @@ pub(super) fn open_ledger(
         result => result,
     };
     result.with_context(|| format!("cannot open the ledger in {}", path.display()))
+}
+
+pub(super) fn open_trade_index(
+    directory: &DataDirectory,
+    committee: &Committee,
+) -> Result<Arc<TradeIndex>> {
+    let path = directory.path.join(DataDirectory::TRADE_INDEX_DIRECTORY);
+    let index =
+        TradeIndex::open(&path, *committee.get_ledger_id(), TradeIndex::DEFAULT_RECENT_COUNT);
+    index
+        .map(Arc::new)
+        .with_context(|| format!("cannot open the trade index in {}", path.display()))
 }
 
 /// Returns the log with its records, or `None` if it belongs to a later set than `committee`. That

@@ -2,7 +2,7 @@
 //!
 //! One instance serves one set. It votes if its key is in the newest known set and its ledger has
 //! reached that set. Otherwise it is a *follower*: it has no core, and downloads certified blocks
-//! through the API of the validators.
+//! through the API of the validators. A read replica is a follower with an auditor's key.
 //!
 //! | Event | Reaction |
 //! |---|---|
@@ -25,7 +25,7 @@ use kiravale_types::{Committee, SecretKey, ValidatorIndex};
 use rand::seq::{IndexedRandom, IteratorRandom};
 use tokio::time::{sleep, timeout};
 
-pub(crate) use self::follower::{build_follower_status, request_blocks, run_follower_thread};
+pub(crate) use self::follower::{Follower, build_follower_status, request_blocks};
 pub(crate) use self::ledger_match::submit_matches;
 use crate::api::Api;
 use crate::core_handle::CoreHandle;

@@ -55,7 +55,7 @@ pub(crate) fn check_readiness(status: &Status) -> Result<(), &'static str> {
         (Phase::Rejoining, _) => Err("rejoining after state loss"),
         (Phase::Voting, Some(RefusalReason::NotReady)) => Err("catching up or stopping"),
         (Phase::Voting, Some(RefusalReason::NoQuorum)) => Err("no quorum is reachable"),
-        (Phase::Voting, Some(RefusalReason::WindowFull) | None) => Ok(()),
+        (Phase::Voting, Some(RefusalReason::WindowFull) | None) | (Phase::Replica, _) => Ok(()),
     }
 }
 

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kiravale_consensus::Status;
-use kiravale_proto::encode_digests;
 use kiravale_proto::v1::{self, lookup_response, submit_response};
+use kiravale_proto::{PayloadFilter, encode_digests};
 use kiravale_types::encoding::encode;
-use kiravale_types::{CertifiedHead, CommitCertificate, RequestError};
+use kiravale_types::{CertifiedHead, CommitCertificate, Digest, Entry, RequestError};
 
 use crate::api::reads::ReadResponse;
 use crate::api::session::{Outcome, RefusalCause, Rejection};
@@ -17,6 +17,8 @@ use crate::api::session::{Outcome, RefusalCause, Rejection};
 pub(super) struct ResponseEncoder {
     /// Compared by address, because a receipt also covers the votes.
     last_head: Option<Arc<CertifiedHead>>,
+    /// The entries of a range whose payloads are sent.
+    pub filter: PayloadFilter,
 }
 
 impl ResponseEncoder {
@@ -58,28 +60,47 @@ impl ResponseEncoder {
     }
 
     pub fn encode_range(&mut self, response: &ReadResponse) -> v1::EntryRange {
-        let entries = response.entries.iter().map(|entry| v1::Entry {
-            height: entry.height.0,
-            timestamp_ms: entry.timestamp.0,
-            request: entry.request.as_bytes().clone(),
-        });
+        let entries =
+            response.entries.iter().map(|Entry { height, timestamp, request, .. }| {
+                let is_payload_omitted =
+                    !self.filter.needs_payload(request.get_kind(), &request.get_client());
+                let request = match is_payload_omitted {
+                    true => request.as_bytes().slice_ref(request.get_signed_envelope()),
+                    false => request.as_bytes().clone(),
+                };
+                v1::Entry {
+                    height: height.0,
+                    timestamp_ms: timestamp.0,
+                    request,
+                    is_payload_omitted,
+                }
+            });
+        let entries = entries.collect();
         v1::EntryRange {
             head: self.encode_head(response.get_head()),
-            entries: entries.collect(),
+            entries,
             range_proof: encode_digests(response.get_range_proof()),
             receipt_signature: encode_signature(response),
         }
     }
 
-    fn encode_certificate(&mut self, certificate: &CommitCertificate) -> v1::Certificate {
-        v1::Certificate {
-            position: certificate.entry.position.0,
-            height: certificate.entry.height.0,
-            timestamp_ms: certificate.entry.timestamp.0,
-            request: certificate.entry.request.as_bytes().clone(),
-            merkle_path: encode_digests(&certificate.merkle_path),
-            head: self.encode_head(Some(&certificate.head)),
+    pub fn encode_timeline(&mut self, response: &ReadResponse) -> v1::Timeline {
+        let search = response.get_search().expect("a timeline is a search");
+        let entries = response.entries.iter().zip(&search.entries);
+        v1::Timeline {
+            head: self.encode_head(response.get_head()),
+            end_position: search.end.0,
+            positions: search.positions.iter().map(|position| position.0).collect(),
+            entries: entries
+                .map(|(entry, served)| encode_entry(entry, &served.merkle_path))
+                .collect(),
+            receipt_signature: encode_signature(response),
         }
+    }
+
+    fn encode_certificate(&mut self, certificate: &CommitCertificate) -> v1::Certificate {
+        let head = self.encode_head(Some(&certificate.head));
+        v1::Certificate { head, ..encode_entry(&certificate.entry, &certificate.merkle_path) }
     }
 
     fn encode_head(&mut self, head: Option<&Arc<CertifiedHead>>) -> Bytes {
@@ -90,6 +111,17 @@ impl ResponseEncoder {
             }
             _ => Bytes::new(),
         }
+    }
+}
+
+fn encode_entry(entry: &Entry, merkle_path: &[Digest]) -> v1::Certificate {
+    v1::Certificate {
+        position: entry.position.0,
+        height: entry.height.0,
+        timestamp_ms: entry.timestamp.0,
+        request: entry.request.as_bytes().clone(),
+        merkle_path: encode_digests(merkle_path),
+        head: Bytes::new(),
     }
 }
 

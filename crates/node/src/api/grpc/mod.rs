@@ -8,7 +8,9 @@ use std::sync::Arc;
 
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
+use kiravale_proto::v1::get_timeline_request::Query;
 use kiravale_proto::v1::{self, ledger_server::Ledger};
+use kiravale_types::receipt::SearchQuery;
 use kiravale_types::{Digest, Position, PublicKey, RequestId, RequestKey, Timestamp};
 use tonic::{Code, Request, Response, Result, Status, Streaming};
 
@@ -18,7 +20,7 @@ pub(super) use self::retry::build_retry_status;
 pub(super) use self::standard_services::{build_standard_router, is_health_path};
 use super::Handlers;
 use super::authentication::Caller;
-use super::reads::{EvidenceRefusal, ReadCall, ReadError};
+use super::reads::{EvidenceRefusal, ReadCall, ReadError, TimelineQuery};
 use super::session::Session;
 
 pub(super) struct GrpcService(pub Arc<Handlers>);
@@ -100,6 +102,25 @@ impl Ledger for GrpcService {
         Ok(Response::new(ResponseEncoder::default().encode_range(&range)))
     }
 
+    async fn get_timeline(
+        &self,
+        call: Request<v1::GetTimelineRequest>,
+    ) -> Result<Response<v1::Timeline>> {
+        let read = decode_read_call(&call, &call.get_ref().recent_head)?;
+        let message = call.into_inner();
+        let query = TimelineQuery {
+            query: match message.query.ok_or_else(|| build_argument_status("`query` is missing"))? {
+                Query::TradeId(trade_id) => SearchQuery::Trade(trade_id),
+                Query::Governance(_) => SearchQuery::Governance,
+            },
+            start: Position(message.start_position),
+            end: message.end_position.map(Position),
+            known_positions: message.known_positions.into_iter().map(Position).collect(),
+        };
+        let timeline = self.0.get_timeline(read, query).await?;
+        Ok(Response::new(ResponseEncoder::default().encode_timeline(&timeline)))
+    }
+
     async fn get_latest_head(
         &self,
         call: Request<v1::GetLatestHeadRequest>,
@@ -117,6 +138,9 @@ impl Ledger for GrpcService {
         let ranges =
             self.0.clone().follow_ledger(read, call.get_ref().start_position.map(Position));
         let mut encoder = ResponseEncoder::default();
+        if let Some(filter) = &call.get_ref().filter {
+            encoder.filter = filter.try_into().map_err(build_argument_status)?;
+        }
         let responses = ranges.map_ok(move |range| encoder.encode_range(&range)).err_into();
         Ok(Response::new(responses.boxed()))
     }
@@ -191,10 +215,15 @@ impl From<EvidenceRefusal> for Status {
 impl From<ReadError> for Status {
     fn from(error: ReadError) -> Self {
         match error {
+            ReadError::QueryTooLarge => build_argument_status(error),
             ReadError::OverBudget => build_retry_status(Code::ResourceExhausted, error),
             _ => build_retry_status(Code::Unavailable, error),
         }
     }
+}
+
+fn build_argument_status(cause: impl ToString) -> Status {
+    Status::invalid_argument(cause.to_string())
 }
 
 fn get_caller<T>(call: &Request<T>) -> Result<Caller> {

@@ -95,12 +95,13 @@ impl ReadBudget {
 }
 
 impl Reservation {
-    /// Refunds what exceeds `used_bytes`.
-    pub fn refund_unused(&mut self, used_bytes: u64) {
-        let unused_bytes = self.byte_count.saturating_sub(used_bytes);
-        self.byte_count -= unused_bytes;
+    /// Replaces the reserved bytes with the actual cost.
+    pub fn settle_cost(&mut self, used_bytes: u64) {
+        let reserved_bytes = std::mem::replace(&mut self.byte_count, used_bytes);
         for limiter in &self.limiters {
-            *limiter.available_at.lock() -= limiter.get_duration(unused_bytes);
+            let mut available_at = limiter.available_at.lock();
+            *available_at += limiter.get_duration(used_bytes);
+            *available_at -= limiter.get_duration(reserved_bytes);
         }
     }
 }
@@ -109,7 +110,7 @@ struct PendingReservation(Reservation);
 
 impl Drop for PendingReservation {
     fn drop(&mut self) {
-        self.0.refund_unused(0);
+        self.0.settle_cost(0);
     }
 }
 
@@ -157,7 +158,7 @@ mod tests {
     ) -> u64 {
         let total = Mutex::new(0);
         let read_forever = async |_| loop {
-            budget.reserve_bytes(key, class, 2 * MEGABYTE).await.refund_unused(MEGABYTE);
+            budget.reserve_bytes(key, class, 2 * MEGABYTE).await.settle_cost(MEGABYTE);
             *total.lock() += 1;
         };
         let _ = timeout(Duration::from_secs(10), join_all((0..call_count).map(read_forever))).await;

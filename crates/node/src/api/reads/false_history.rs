@@ -44,7 +44,8 @@ impl FalseHistory {
     }
 
     /// Alters the last entry, if it is past the divergence. It cycles through a changed payload,
-    /// a changed payload with its digest recomputed, and the latter under a changed root.
+    /// a changed payload with its digest recomputed, and the latter under a changed root. A
+    /// timeline omits the entry instead.
     pub fn falsify(
         &self,
         caller: &PublicKey,
@@ -55,16 +56,19 @@ impl FalseHistory {
         let Some(variant) = self.0.lock().start_response(caller, last_position) else {
             return (entries, receipt);
         };
+        if let ServedContent::Search(search) = &mut receipt.content {
+            let omitted = search.entries.pop().map(|entry| entry.position);
+            search.positions.retain(|&position| Some(position) != omitted);
+            entries.pop();
+            return (entries, receipt);
+        }
         let entry = entries.last_mut().expect("it has a position");
         entry.request = alter_payload(&entry.request, variant % 3 > 0);
-        let rehash_entry = |served: &mut ServedEntry| {
-            let entry = entries.last().expect("it has a position");
-            *served = ServedEntry::hash_entry(entry, std::mem::take(&mut served.merkle_path));
-        };
         match &mut receipt.content {
-            ServedContent::Head => {}
-            ServedContent::Entry(served) => rehash_entry(served),
-            ServedContent::Search(search) => search.entries.last_mut().map_or((), rehash_entry),
+            ServedContent::Head | ServedContent::Search(_) => {}
+            ServedContent::Entry(served) => {
+                *served = ServedEntry::hash_entry(entry, served.merkle_path.clone());
+            }
             ServedContent::Range(range) => {
                 *range = ServedRange::hash_entries(range.start, &entries, range.proof.clone());
             }

@@ -7,14 +7,16 @@ mod evidence;
 pub(crate) mod false_history;
 mod linearizable;
 mod threads;
+mod timeline;
 
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::Stream;
 use kiravale_consensus::Phase;
-use kiravale_ledger::LedgerReader;
+use kiravale_ledger::{LedgerReader, TradeIndex};
 use kiravale_types::limits::MAX_REQUEST_BYTES;
 use kiravale_types::receipt::{
     ReadReceipt, SearchQuery, ServedContent, ServedEntry, ServedRange, ServedSearch, SignedReceipt,
@@ -27,6 +29,8 @@ use tokio::time::{Instant, sleep, timeout};
 use self::budget::{ReadBudget, ReadClass, Reservation};
 pub(super) use self::evidence::EvidenceRefusal;
 use self::threads::ReadThreads;
+pub(super) use self::timeline::TimelineQuery;
+use self::timeline::Timelines;
 use super::Handlers;
 use super::authentication::Caller;
 use crate::config::ReadLimits;
@@ -48,6 +52,7 @@ const FRESH_HEAD_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 pub(super) struct ReadResources {
     budget: ReadBudget,
     threads: ReadThreads,
+    timelines: Timelines,
     #[cfg(any(test, feature = "fault-injection"))]
     pub false_history: false_history::FalseHistory,
 }
@@ -76,6 +81,10 @@ pub(super) enum ReadError {
     NotLinearizable,
     #[error("the read budget is exhausted")]
     OverBudget,
+    #[error("trade_id or known_positions is longer than 128")]
+    QueryTooLarge,
+    #[error("the ledger and its trade index hold {indexed_count} entries, expected {entry_count}")]
+    NotIndexed { indexed_count: u64, entry_count: u64 },
 }
 
 /// A response before it is signed.
@@ -86,10 +95,11 @@ struct Reading {
 }
 
 impl ReadResources {
-    pub fn new(limits: ReadLimits) -> Self {
+    pub fn new(limits: ReadLimits, trade_index: Arc<TradeIndex>) -> Self {
         Self {
             budget: ReadBudget::new(limits),
             threads: ReadThreads::new(),
+            timelines: Timelines::new(trade_index),
             #[cfg(any(test, feature = "fault-injection"))]
             false_history: Default::default(),
         }
@@ -107,6 +117,12 @@ impl ReadResponse {
         let ServedContent::Entry(served) = &self.receipt.body.content else { return None };
         let (entry, head) = (self.entries.first()?.clone(), self.get_head()?.clone());
         Some(CommitCertificate::new(entry, served.merkle_path.clone(), head))
+    }
+
+    /// Returns the claim of a timeline or of an absence.
+    pub fn get_search(&self) -> Option<&ServedSearch> {
+        let ServedContent::Search(search) = &self.receipt.body.content else { return None };
+        Some(search)
     }
 
     /// Returns the proof of a range, which is empty if it has no entry.
@@ -136,7 +152,7 @@ impl Handlers {
         let mut head_changes = self.head_changes.subscribe();
         loop {
             let reading = self.find_request(key, class).await?;
-            reservation.refund_unused(reading.count_cost_bytes());
+            reservation.settle_cost(reading.count_cost_bytes());
             let head_time = reading.head.as_ref().map(|head| head.header.timestamp);
             let is_final =
                 !reading.entries.is_empty() || passed_expiry.is_none() || head_time > passed_expiry;
@@ -197,6 +213,19 @@ impl Handlers {
                 max_count > 0 && head.is_some_and(|it| position.0 < it.header.entry_count);
             Ok(Some((response, (head_changes, handlers, position, is_behind))))
         })
+    }
+
+    /// Runs `serve` within the budget of `caller`, a replica, and charges it for the result.
+    pub(super) async fn serve_replica<E: From<ReadError>>(
+        &self,
+        caller: Caller,
+        serve: impl Future<Output = Result<Bytes, E>>,
+    ) -> Result<Bytes, E> {
+        let call = ReadCall { caller, recent_head: Digest::ZERO };
+        let mut reservation = self.reserve_call(call, ReadClass::Bulk, 0).await?;
+        let response = serve.await?;
+        reservation.settle_cost(RESPONSE_COST_BYTES + response.len() as u64);
+        Ok(response)
     }
 
     /// With `is_cached`, the read needs no disk and runs on the calling thread.
@@ -288,7 +317,7 @@ impl Handlers {
                 self.reads.threads.run_read(class, move || read(&ledger, &head)).await?
             }
         };
-        reservation.refund_unused(reading.count_cost_bytes());
+        reservation.settle_cost(reading.count_cost_bytes());
         self.sign_reading(call, reading)
     }
 
@@ -309,7 +338,7 @@ impl Handlers {
     fn get_served_head(&self) -> Result<Option<Arc<CertifiedHead>>, ReadError> {
         match self.context.core.get_status().phase {
             Phase::Starting => Err(ReadError::Starting),
-            Phase::Rejoining | Phase::Voting => Ok(self.context.ledger.get_head()),
+            Phase::Rejoining | Phase::Voting | Phase::Replica => Ok(self.context.ledger.get_head()),
         }
     }
 }

@@ -1,5 +1,6 @@
 //! Real API servers over one shared ledger. A thread stands in for consensus.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
@@ -8,7 +9,7 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use kiravale_client::{Client, ClientConfig, Consortium, Record};
 use kiravale_consensus::{Event, PeerStatus, Phase, RefusalReason, Status};
-use kiravale_ledger::{Ledger, LedgerOptions, LedgerReader};
+use kiravale_ledger::{Ledger, LedgerOptions, LedgerReader, TradeIndex};
 use kiravale_network::socket::bind_listener;
 use kiravale_types::evidence::Evidence;
 use kiravale_types::fixtures::TestConsortium;
@@ -86,8 +87,9 @@ impl Cluster {
         let ledger =
             Ledger::open(directory.path(), genesis, committee, LedgerOptions::default()).unwrap();
         let indexes = fixture.committee.iter_validators();
-        let validators: Vec<_> =
-            indexes.map(|index| Arc::new(FakeValidator::new(&fixture, index, &ledger))).collect();
+        let validators: Vec<_> = indexes
+            .map(|index| Arc::new(FakeValidator::new(&fixture, index, &ledger, directory.path())))
+            .collect();
         let servers = validators.iter().zip(listeners).map(|(validator, listener)| {
             let handlers = validator.api.0.clone();
             let service = LyingService {
@@ -97,7 +99,11 @@ impl Cluster {
             tokio::spawn(async move {
                 let connections =
                     listener::accept_connections(&handlers, service, listener, |it| it);
-                tokio::join!(connections, handlers.supervise_pending_requests());
+                tokio::join!(
+                    connections,
+                    handlers.supervise_pending_requests(),
+                    handlers.build_trade_index()
+                );
             })
         });
         let (is_stalled, is_stopped) = <(Arc<AtomicBool>, Arc<AtomicBool>)>::default();
@@ -181,7 +187,13 @@ impl Drop for Cluster {
 }
 
 impl FakeValidator {
-    fn new(fixture: &TestConsortium, own_index: ValidatorIndex, ledger: &Ledger) -> Self {
+    fn new(
+        fixture: &TestConsortium,
+        own_index: ValidatorIndex,
+        ledger: &Ledger,
+        directory: &Path,
+    ) -> Self {
+        let index_path = directory.join(format!("trade-index-{own_index}"));
         let core = CoreHandle::new(build_status(fixture.committee.get_size()));
         let verification = VerificationPool::new(fixture.committee.clone(), core.clone());
         let worker = verification.clone();
@@ -195,6 +207,9 @@ impl FakeValidator {
             core,
             verification,
             read_limits: Default::default(),
+            trade_index: Arc::new(
+                TradeIndex::open(&index_path, *fixture.committee.get_ledger_id(), 64).unwrap(),
+            ),
         });
         let behavior = Mutex::new(LaneBehavior::Order);
         Self {
@@ -286,6 +301,7 @@ impl FakeConsensus {
         let head = Arc::new(self.fixture.certify_header(state.header));
         let blocks = ledger.commit(&head).unwrap();
         for validator in &self.validators {
+            validator.api.notify_state(state.clone());
             match *validator.behavior.lock() {
                 LaneBehavior::CatchUp => validator.api.notify_caught_up(),
                 _ => validator.api.notify_committed(&head, &blocks),

@@ -31,6 +31,8 @@ pub enum Tampering {
     Offset,
     /// Opens a `Follow` stream and sends nothing.
     Withholding,
+    /// Omits the payloads of records that match the filter.
+    Filter,
 }
 
 impl Tampering {
@@ -40,7 +42,7 @@ impl Tampering {
             Self::Proof => proof,
             Self::Payload => request,
             Self::Timestamp => return *timestamp_ms += 1,
-            Self::Offset | Self::Withholding => return,
+            Self::Offset | Self::Withholding | Self::Filter => return,
         };
         let mut bytes = field.to_vec();
         match bytes.last_mut() {
@@ -141,9 +143,19 @@ impl Ledger for LyingService {
         if tampering == Some(Tampering::Withholding) {
             return Ok(Response::new(futures::stream::pending().boxed()));
         }
+        if tampering == Some(Tampering::Filter) {
+            call.get_mut().filter.get_or_insert_default().clients = Some(Bytes::new());
+        }
         call.get_mut().start_position.iter_mut().for_each(|start| *start += self.get_offset());
         let responses = self.honest.follow(call).await?;
         Ok(responses.map(|stream| stream.map_ok(move |it| alter_range(tampering, it)).boxed()))
+    }
+
+    async fn get_timeline(
+        &self,
+        call: Request<v1::GetTimelineRequest>,
+    ) -> Result<Response<v1::Timeline>> {
+        self.honest.get_timeline(call).await
     }
 
     async fn get_latest_head(

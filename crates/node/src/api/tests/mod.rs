@@ -11,4 +11,5 @@ mod reads;
 mod receipts;
 mod submission;
 mod throughput;
+mod timeline;
 mod window;

@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use kiravale_client::{Client, ClientConfig, Error, ReadObserver};
 use kiravale_consensus::Phase;
+use kiravale_types::evidence::Evidence;
 use kiravale_types::receipt::{FalseRead, SignedReceipt, Verdict};
 use kiravale_types::{Digest, Epoch, Position, ValidatorIndex};
 use parking_lot::Mutex;
@@ -15,7 +16,8 @@ use super::cluster::{Cluster, build_config, wait_for};
 use crate::api::FalseHistorySettings;
 
 #[derive(Default)]
-struct Archive {
+pub struct Archive {
+    pub evidence: Mutex<Vec<Evidence>>,
     receipts: Mutex<Vec<SignedReceipt>>,
 }
 
@@ -23,10 +25,14 @@ impl ReadObserver for Archive {
     fn observe_receipt(&self, receipt: &SignedReceipt) {
         self.receipts.lock().push(receipt.clone());
     }
+
+    fn observe_evidence(&self, _: ValidatorIndex, evidence: &Evidence, _is_proven: bool) {
+        self.evidence.lock().push(evidence.clone());
+    }
 }
 
 /// Returns an auditor whose home is validator 0.
-fn create_auditor(cluster: &Cluster) -> (Client, Arc<Archive>) {
+pub fn create_auditor(cluster: &Cluster) -> (Client, Arc<Archive>) {
     let archive = Arc::<Archive>::default();
     let (home, read_observer) = (Some(ValidatorIndex(0)), Some(archive.clone() as _));
     let config = ClientConfig { home, read_observer, ..build_config() };

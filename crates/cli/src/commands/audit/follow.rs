@@ -1,0 +1,192 @@
+//! `kiravale audit follow`.
+
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures::StreamExt;
+use futures::future::join_all;
+use kiravale_client::{Client, EntryRange};
+use kiravale_types::encoding::{format_json, parse_json};
+use kiravale_types::text_file::parse_text_file;
+use kiravale_types::{Digest, Position, ValidatorIndex};
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tokio::time::{MissedTickBehavior, interval, timeout};
+
+use super::evidence_files::EvidenceArguments;
+use crate::commands::connection::ConnectionArguments;
+use crate::output::print_line;
+use crate::signals::StopSignals;
+
+const STATE_VERSION: u8 = 1;
+/// The time between two saves of the state, and between two lines of progress.
+const SAVE_INTERVAL: Duration = Duration::from_secs(1);
+/// Every validator is cross-checked once in this time.
+const CROSS_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+const CROSS_CHECK_ENTRY_COUNT: u32 = 16;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The file that records the verified prefix. If it exists, the audit resumes from it
+    #[arg(long, value_name = "FILE", default_value = "audit-state.json")]
+    state: PathBuf,
+    /// The first position to verify, if there is no state file yet
+    #[arg(long, value_name = "POSITION", default_value_t = 0)]
+    start_position: u64,
+    /// Exit after the entries that are committed now, and one cross-check of every validator
+    #[arg(long)]
+    once: bool,
+    #[command(flatten)]
+    evidence: EvidenceArguments,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct AuditState {
+    version: u8,
+    ledger_id: Digest,
+    next_position: Position,
+    /// The root of the tree of the entries before `next_position`, once an entry is verified.
+    tree_root: Option<Digest>,
+}
+
+pub async fn follow_ledger(arguments: &Arguments) -> Result<()> {
+    let connection = arguments.connection.open_connection()?;
+    let (client, evidence) = arguments.evidence.create_client(&connection)?;
+    let initial = AuditState::load(arguments, connection.get_consortium().get_ledger_id())?;
+    initial.save(&arguments.state)?;
+    let head = match arguments.once {
+        true => connection.wait_for_response(client.get_latest_head()).await??,
+        false => connection.wait_for_response(client.get_head()).await??,
+    };
+    let end = arguments.once.then(|| Position(head.map_or(0, |head| head.header.entry_count)));
+    let (state, mut signals) = (watch::Sender::new(initial), StopSignals::install()?);
+    let cross_check_all = async || {
+        let state = *state.borrow();
+        let validators = connection.get_consortium().get_committee().iter_validators();
+        let checks = validators.map(|validator| cross_check(&client, validator, state));
+        join_all(checks).await.into_iter().collect::<Result<()>>()
+    };
+    let verify_entries = async {
+        let mut ranges = client.follow(Some(initial.next_position));
+        while end.is_none_or(|end| state.borrow().next_position < end) {
+            let range = match end {
+                Some(_) => connection.limit_wait(ranges.next()).await?,
+                None => ranges.next().await,
+            };
+            let next = state.borrow().extend(&range.context("the stream ended")??)?;
+            state.send_replace(next);
+        }
+        cross_check_all().await
+    };
+    let mut saved = initial;
+    let result = tokio::select! {
+        result = verify_entries => result,
+        result = repeat_periodically(CROSS_CHECK_INTERVAL, cross_check_all) => result,
+        result = repeat_periodically(SAVE_INTERVAL, async || {
+            let current = *state.borrow();
+            if std::mem::replace(&mut saved, current) == current { Ok(()) } else { current.report(arguments) }
+        }) => result,
+        _ = signals.receive_signal() => Ok(()),
+    };
+    state.borrow().report(arguments)?;
+    result?;
+    let accused = evidence.list_accused();
+    ensure!(accused.is_empty(), "validators {accused:?} signed false responses");
+    Ok(())
+}
+
+impl AuditState {
+    fn load(arguments: &Arguments, ledger_id: &Digest) -> Result<Self> {
+        let (path, next_position) = (&arguments.state, Position(arguments.start_position));
+        if !path.exists() {
+            let (version, ledger_id) = (STATE_VERSION, *ledger_id);
+            return Ok(Self { version, ledger_id, next_position, tree_root: None });
+        }
+        let state: Self = parse_text_file(path, parse_json)?;
+        let Self { version, ledger_id: found_id, .. } = state;
+        ensure!(
+            version == STATE_VERSION,
+            "{path:?} has version {version}, expected {STATE_VERSION}"
+        );
+        ensure!(found_id == *ledger_id, "{path:?} is of ledger {found_id}, expected {ledger_id}");
+        Ok(state)
+    }
+
+    /// Appends `range`, whose proof must hold the tree that was verified so far.
+    fn extend(self, range: &EntryRange) -> Result<Self> {
+        let Some(proof) = &range.proof else { return Ok(self) };
+        let [start_root, end_root] = proof.compute_prefix_roots();
+        self.check_root(start_root)?;
+        Ok(Self { next_position: proof.end, tree_root: Some(end_root), ..self })
+    }
+
+    fn check_root(&self, root: Digest) -> Result<()> {
+        ensure!(
+            self.tree_root.is_none_or(|expected| expected == root),
+            "the first {} entries have the certified root {root}, which is not the root that this \
+             audit verified. Either the state file was edited, or more than f validators are \
+             faulty; `kiravale audit compare` locates a fork",
+            self.next_position
+        );
+        Ok(())
+    }
+
+    fn report(&self, arguments: &Arguments) -> Result<()> {
+        self.save(&arguments.state)?;
+        match self.tree_root {
+            Some(root) => {
+                print_line(format_args!("verified {} entries, root {root}", self.next_position))
+            }
+            None => print_line(format_args!("no entry from position {}", self.next_position)),
+        }
+    }
+
+    /// Replaces the file atomically.
+    fn save(&self, path: &Path) -> Result<()> {
+        let write_file = || -> std::io::Result<()> {
+            let mut file = tempfile::NamedTempFile::new_in(path.parent().unwrap_or(path))?;
+            file.write_all(format_json(self).as_bytes())?;
+            file.as_file().sync_all()?;
+            Ok(file.persist(path).map(drop)?)
+        };
+        write_file().with_context(|| format!("cannot write {path:?}"))
+    }
+}
+
+/// Reads the last verified entry and a random older range from `validator`. The SDK reports a false
+/// response, and a validator that lags or is down proves nothing.
+async fn cross_check(client: &Client, validator: ValidatorIndex, state: AuditState) -> Result<()> {
+    let Some(last) = state.tree_root.and(state.next_position.0.checked_sub(1)) else {
+        return Ok(());
+    };
+    let client = client.select_validator(validator);
+    let random_start = Position(rand::random_range(0..=last));
+    let reads = futures::future::join(
+        client.read_range(Position(last), 1),
+        client.read_range(random_start, CROSS_CHECK_ENTRY_COUNT),
+    );
+    match timeout(CROSS_CHECK_INTERVAL, reads).await {
+        Ok((Ok(EntryRange { proof: Some(proof), .. }), _)) => state
+            .check_root(proof.compute_prefix_roots()[1])
+            .with_context(|| format!("validator {validator} holds another history")),
+        _ => Ok(()),
+    }
+}
+
+/// Runs `action` once per `period`, until it fails.
+async fn repeat_periodically(
+    period: Duration,
+    mut action: impl AsyncFnMut() -> Result<()>,
+) -> Result<()> {
+    let mut ticks = interval(period);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    loop {
+        ticks.tick().await;
+        action().await?;
+    }
+}

@@ -1,0 +1,48 @@
+//! `kiravale subscribe`.
+
+use anyhow::Result;
+use futures::TryStreamExt;
+use kiravale_client::SubscriptionFilter;
+use kiravale_client::record_file::parse_kind;
+use kiravale_types::{EntryKind, Position};
+
+use super::connection::ConnectionArguments;
+use crate::output::print_json_lines;
+use crate::signals::StopSignals;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The first position. To resume, pass the last processed position plus 1
+    #[arg(long, value_name = "POSITION", default_value_t = 0)]
+    start_position: u64,
+    /// Only records of this kind: letter_of_credit, shipment_handoff or payment_release. Repeatable
+    #[arg(long, value_parser = parse_kind)]
+    kind: Vec<EntryKind>,
+    /// Only records that a client of this member signed. Repeatable
+    #[arg(long, value_name = "NAME")]
+    member: Vec<String>,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+pub async fn print_entries(arguments: &Arguments) -> Result<()> {
+    let connection = arguments.connection.open_connection()?;
+    // A subscription retries forever, so a refused key must show here.
+    connection.wait_for_response(connection.client.get_head()).await??;
+    let filter =
+        SubscriptionFilter { kinds: arguments.kind.clone(), members: arguments.member.clone() };
+    let mut updates = connection.client.subscribe(Position(arguments.start_position), filter);
+    let print_updates = async {
+        while let Some(update) = updates.try_next().await? {
+            if !print_json_lines(&update.entries)? {
+                break;
+            }
+        }
+        Ok(())
+    };
+    let mut signals = StopSignals::install()?;
+    tokio::select! {
+        result = print_updates => result,
+        _ = signals.receive_signal() => Ok(()),
+    }
+}

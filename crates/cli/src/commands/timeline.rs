@@ -1,0 +1,55 @@
+//! `kiravale timeline`.
+
+use anyhow::Result;
+use futures::TryStreamExt;
+use kiravale_types::{Entry, Position};
+
+use super::connection::ConnectionArguments;
+use crate::output::{escape_text, print_json_lines, print_line};
+use crate::record::{format_kind, format_timestamp};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The trade's id
+    trade_id: String,
+    /// Skip the entries before this position
+    #[arg(long, value_name = "POSITION", default_value_t = 0)]
+    start_position: u64,
+    /// Include everything that was certified before this command began. It needs a quorum
+    #[arg(long)]
+    linearizable: bool,
+    /// Print one commit certificate per line
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+pub async fn print_timeline(arguments: &Arguments) -> Result<()> {
+    let connection = arguments.connection.open_connection()?;
+    if arguments.linearizable {
+        connection.limit_wait(connection.client.get_latest_head()).await??;
+    }
+    let start = Position(arguments.start_position);
+    let mut pages = connection.client.read_timeline(&arguments.trade_id, start);
+    let (mut entry_count, mut end) = (0, start);
+    while let Some(page) = connection.limit_wait(pages.try_next()).await?? {
+        (entry_count, end) = (entry_count + page.entries.len(), page.end);
+        if !arguments.json {
+            page.entries.iter().try_for_each(|it| print_line(format_entry(&it.entry)))?;
+        } else if !print_json_lines(&page.entries)? {
+            break;
+        }
+    }
+    if arguments.json {
+        return Ok(());
+    }
+    let trade_id = escape_text(&arguments.trade_id);
+    print_line(format_args!("{entry_count} entries of trade {trade_id} before position {end}"))
+}
+
+fn format_entry(Entry { position, timestamp, request, .. }: &Entry) -> String {
+    let (time, kind) = (format_timestamp(*timestamp), format_kind(request.get_kind()));
+    let (request_id, length) = (request.get_key().request_id, request.get_payload().len());
+    format!("{:>10}  {time}  {kind:<16}  {request_id}  {length} bytes", position.0)
+}

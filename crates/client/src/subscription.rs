@@ -1,0 +1,169 @@
+//! A filtered stream of entries. The entries that do not match arrive as envelopes under the same
+//! proof, so one validator suffices and cannot leave out a match.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt};
+use kiravale_proto::{MAX_FILTER_CLIENT_COUNT, PayloadFilter};
+use kiravale_types::governance::{EntryLocation, Registry};
+use kiravale_types::receipt::SearchQuery;
+use kiravale_types::{Digest, Entry, EntryKind, Position, PublicKey, Role};
+
+use crate::reads::Reader;
+use crate::{Client, EntryRange, Error};
+
+/// Which entries a subscription delivers. An entry must match both lists; an empty one matches all.
+#[derive(Debug, Default, Clone, PartialEq, Eq)]
+pub struct SubscriptionFilter {
+    /// The kinds.
+    pub kinds: Vec<EntryKind>,
+    /// The names of members. An entry matches if one of their client keys signed it, whenever that
+    /// key was registered.
+    pub members: Vec<String>,
+}
+
+/// The next entries of a subscription.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct SubscriptionUpdate {
+    /// The verified entries that match, in order. There may be none.
+    pub entries: Vec<Entry>,
+    /// Where to resume once they are processed.
+    pub next_position: Position,
+}
+
+struct Subscription {
+    reader: Arc<Reader>,
+    members: Vec<String>,
+    ledger_id: Digest,
+    /// With `members`, the registry at `next_position`.
+    registry: Registry,
+    filter: PayloadFilter,
+    start: Position,
+    /// With `members` it begins below `start` if the ledger is shorter, so that no registration is missed.
+    next_position: Position,
+    /// `None` until the stream is opened with the current `filter`.
+    ranges: Option<BoxStream<'static, EntryRange>>,
+}
+
+impl Client {
+    /// Streams the entries from `start` that match `filter`, exactly once and in order, and changes
+    /// validators like [`Client::follow`]. It ends only after an error.
+    pub fn subscribe(
+        &self,
+        start: Position,
+        filter: SubscriptionFilter,
+    ) -> BoxStream<'static, Result<SubscriptionUpdate, Error>> {
+        let opening =
+            Subscription::open(self.get_reader().clone(), start, filter).map_ok(|subscription| {
+                stream::try_unfold(subscription, |mut subscription| async move {
+                    Ok(Some((subscription.receive_update().await?, subscription)))
+                })
+            });
+        opening.try_flatten_stream().boxed()
+    }
+}
+
+impl Subscription {
+    async fn open(
+        reader: Arc<Reader>,
+        start: Position,
+        filter: SubscriptionFilter,
+    ) -> Result<Self, Error> {
+        let committee = reader.pool.identity.consortium.get_committee().clone();
+        let mut subscription = Self {
+            reader: reader.clone(),
+            members: filter.members,
+            ledger_id: *committee.get_ledger_id(),
+            registry: Registry::clone(committee.get_genesis_registry()),
+            filter: PayloadFilter { kinds: filter.kinds, clients: None },
+            start,
+            next_position: start,
+            ranges: None,
+        };
+        if subscription.members.is_empty() {
+            return Ok(subscription);
+        }
+        // The registry at `start` gives the keys, and the current one shows a misspelled name.
+        let mut pages = reader.search_ledger(SearchQuery::Governance, Position(0), None);
+        let (mut current, mut end) = (subscription.registry.clone(), Position(0));
+        while let Some(page) = pages.try_next().await? {
+            for entry in page.entries.iter().map(|certificate| &certificate.entry) {
+                apply_entry(&mut current, entry, subscription.ledger_id);
+                if entry.position < start {
+                    apply_entry(&mut subscription.registry, entry, subscription.ledger_id);
+                }
+            }
+            end = page.end;
+        }
+        let is_known =
+            |name: &&String| current.get_members().iter().any(|it| it.validator.name == **name);
+        if let Some(name) = subscription.members.iter().find(|name| !is_known(name)) {
+            return Err(Error::Filter(format!("no member has the name {name:?}")));
+        }
+        subscription.next_position = start.min(end);
+        subscription.update_clients()?;
+        Ok(subscription)
+    }
+
+    async fn receive_update(&mut self) -> Result<SubscriptionUpdate, Error> {
+        let (reader, start) = (&self.reader, self.next_position);
+        let ranges = self.ranges.get_or_insert_with(|| {
+            reader.clone().follow(Some(start), Arc::new(self.filter.clone()))
+        });
+        let range = ranges.next().await.expect("a follower never ends");
+        self.next_position = range.proof.map_or(start, |proof| proof.end);
+        let mut entries = Vec::new();
+        for entry in range.entries {
+            let (position, kind) = (entry.position, entry.request.get_kind());
+            let changes_registry =
+                !self.members.is_empty() && apply_entry(&mut self.registry, &entry, self.ledger_id);
+            if position >= self.start && self.filter.matches(kind, &entry.request.get_client()) {
+                entries.push(entry);
+            }
+            // The rest of the range lacks the payloads of a new key.
+            if changes_registry && self.update_clients()? {
+                (self.next_position, self.ranges) = (position.next(), None);
+                break;
+            }
+        }
+        Ok(SubscriptionUpdate { entries, next_position: self.next_position.max(self.start) })
+    }
+
+    /// Sets the filter to the members' client keys, and returns whether that changed it.
+    fn update_clients(&mut self) -> Result<bool, Error> {
+        let members = self.registry.get_members().iter();
+        let members = members.filter(|member| self.members.contains(&member.validator.name));
+        let indexes: Vec<_> = members.filter_map(|member| member.index).collect();
+        let is_selected =
+            |role| matches!(role, Role::Client { member } if indexes.contains(&member));
+        let keys: BTreeSet<PublicKey> = self
+            .registry
+            .iter_roles()
+            .filter_map(|(key, role)| is_selected(role).then_some(key))
+            .collect();
+        if keys.len() > MAX_FILTER_CLIENT_COUNT {
+            let count = keys.len();
+            return Err(Error::Filter(format!(
+                "the members have {count} keys, expected at most {MAX_FILTER_CLIENT_COUNT}"
+            )));
+        }
+        Ok(self.filter.clients.replace(keys) != self.filter.clients)
+    }
+}
+
+/// Applies a certified entry, and returns whether it is one that can change the registry.
+fn apply_entry(registry: &mut Registry, entry: &Entry, ledger_id: Digest) -> bool {
+    let &Entry { position, height, timestamp, ref request } = entry;
+    match request.get_kind() {
+        EntryKind::Governance => registry
+            .apply_entry(request, &EntryLocation { ledger_id, position, height, timestamp })
+            .is_ok(),
+        EntryKind::SetChange => {
+            registry.start_next_set(position);
+            true
+        }
+        _ => false,
+    }
+}

@@ -1,0 +1,148 @@
+//! A trade's timeline. A proof shows that an entry is in the ledger, but not that none is missing,
+//! so each page is the union of what f + 1 validators list. An omission becomes evidence.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::future::join_all;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use kiravale_proto::MAX_TIMELINE_ENTRY_COUNT;
+use kiravale_types::limits::MAX_TRADE_ID_BYTES;
+use kiravale_types::receipt::SearchQuery;
+use kiravale_types::{CommitCertificate, Position, RequestError};
+use parking_lot::Mutex;
+
+use crate::false_reads::report_omission;
+use crate::read_verifier::DatedReceipt;
+use crate::reads::Reader;
+use crate::{Client, Error, ValidatorClient};
+
+/// The entries of one trade, or a page of them.
+#[derive(Debug, Default, Clone, PartialEq, Eq)]
+pub struct Timeline {
+    /// The entries in ledger order, each with its proof.
+    pub entries: Vec<CommitCertificate>,
+    /// The position before which no entry is missing. A later read can start here.
+    pub end: Position,
+}
+
+/// What one validator is asked for.
+pub(crate) struct PageQuery {
+    pub query: SearchQuery,
+    pub start: Position,
+    /// The default is the validator's entry count.
+    pub end: Option<Position>,
+    /// The validator lists these positions without their entries.
+    pub known_positions: Vec<Position>,
+}
+
+/// One validator's verified answer.
+pub(crate) struct PageAnswer {
+    /// The entries that were not known.
+    pub timeline: Timeline,
+    pub positions: Vec<Position>,
+    pub receipt: DatedReceipt,
+}
+
+/// The answers for one page so far.
+#[derive(Default)]
+struct Page {
+    entries: BTreeMap<Position, CommitCertificate>,
+    end: Option<Position>,
+    answers: Vec<(ValidatorClient, PageAnswer)>,
+}
+
+impl Client {
+    /// Returns every entry of `trade_id` in a prefix of the ledger that is at least as long as that
+    /// of one honest validator. Up to f validators cannot omit an entry.
+    pub async fn get_timeline(&self, trade_id: &str) -> Result<Timeline, Error> {
+        let append_page = async |mut timeline: Timeline, page: Timeline| {
+            timeline.entries.extend(page.entries);
+            Ok(Timeline { end: page.end, ..timeline })
+        };
+        self.read_timeline(trade_id, Position(0)).try_fold(Timeline::default(), append_page).await
+    }
+
+    /// Streams [`Client::get_timeline`] from `start` in pages, for a trade with many entries.
+    pub fn read_timeline(
+        &self,
+        trade_id: &str,
+        start: Position,
+    ) -> BoxStream<'static, Result<Timeline, Error>> {
+        if trade_id.len() > MAX_TRADE_ID_BYTES {
+            return stream::iter([Err(RequestError::TradeIdTooLong(trade_id.len()).into())])
+                .boxed();
+        }
+        self.get_reader().clone().search_ledger(
+            SearchQuery::Trade(trade_id.to_owned()),
+            start,
+            None,
+        )
+    }
+}
+
+impl Reader {
+    /// Streams the pages of `query` from `start` to `end`. The default `end` is that of the newest
+    /// head known after the first page, which f + 1 validators have answered.
+    pub(crate) fn search_ledger(
+        self: Arc<Self>,
+        query: SearchQuery,
+        start: Position,
+        end: Option<Position>,
+    ) -> BoxStream<'static, Result<Timeline, Error>> {
+        let pages = stream::try_unfold(Some((self, query, start, end)), |state| async move {
+            let Some((reader, query, start, end)) = state else { return Ok(None) };
+            let page = reader.read_page(&query, start, end).await?;
+            let newest_head = reader.pool.identity.consortium.get_newest_head();
+            let end = end.unwrap_or(Position(newest_head.map_or(0, |it| it.header.entry_count)));
+            let next_state = (page.end < end).then_some((reader, query, page.end, Some(end)));
+            Ok(Some((page, next_state)))
+        });
+        pages.boxed()
+    }
+
+    /// The first validator sends the entries, and the others only what it has left out.
+    async fn read_page(
+        &self,
+        query: &SearchQuery,
+        start: Position,
+        end: Option<Position>,
+    ) -> Result<Timeline, Error> {
+        let page = &Mutex::new(Page { end, ..Page::default() });
+        let read = |client: ValidatorClient| async move {
+            let page_query = page.lock().build_query(query, start);
+            let answer = client.query_timeline(page_query).await?;
+            page.lock().add_answer(client, answer);
+            Ok(())
+        };
+        self.read_until_proven(read, |()| false).await?;
+        let Page { entries, end, answers } = std::mem::take(&mut *page.lock());
+        let reports = answers.into_iter().filter_map(|(client, answer)| {
+            let mut searched = entries.range(..answer.timeline.end);
+            let (_, omitted) =
+                searched.find(|(position, _)| answer.positions.binary_search(position).is_err())?;
+            Some(async move { report_omission(&client.0, answer.receipt, omitted).await })
+        });
+        join_all(reports.collect::<Vec<_>>()).await;
+        let end = end.expect("an answer has set it");
+        Ok(Timeline {
+            entries: entries.into_values().filter(|it| it.entry.position < end).collect(),
+            end,
+        })
+    }
+}
+
+impl Page {
+    fn build_query(&self, query: &SearchQuery, start: Position) -> PageQuery {
+        let known_positions = self.entries.keys().copied().take(MAX_TIMELINE_ENTRY_COUNT).collect();
+        PageQuery { query: query.clone(), start, end: self.end, known_positions }
+    }
+
+    fn add_answer(&mut self, client: ValidatorClient, mut answer: PageAnswer) {
+        let entries = answer.timeline.entries.drain(..);
+        self.entries.extend(entries.map(|certificate| (certificate.entry.position, certificate)));
+        self.end = Some(self.end.map_or(answer.timeline.end, |end| end.min(answer.timeline.end)));
+        self.answers.push((client, answer));
+    }
+}

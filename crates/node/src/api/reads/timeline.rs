@@ -1,0 +1,235 @@
+//! Timelines, and the task that builds their index in the background.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kiravale_ledger::{LedgerReader, TradeIndex};
+use kiravale_proto::{MAX_TIMELINE_BYTES, MAX_TIMELINE_ENTRY_COUNT};
+use kiravale_types::limits::{MAX_REQUEST_BYTES, MAX_TRADE_ID_BYTES};
+use kiravale_types::receipt::{SearchQuery, ServedContent, ServedEntry, ServedSearch};
+use kiravale_types::{CertifiedHead, CommitCertificate, Position};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::budget::ReadClass;
+use super::{
+    FRESH_HEAD_TIMEOUT, Handlers, MAX_RANGE_BYTES, ReadCall, ReadError, ReadResponse, Reading,
+};
+
+/// At peak load the ledger's cache holds twice this time, so indexing reads no file.
+const INDEX_INTERVAL: Duration = Duration::from_millis(250);
+/// Above this many entries per second, indexing waits unless timelines are in use.
+const MAX_CALM_RATE: f64 = 1000.0;
+/// How long timelines count as in use after a query.
+const DEMAND_DURATION: Duration = Duration::from_secs(24 * 3600);
+/// The delay after a failure to read the ledger or to write the index.
+const FAILURE_DELAY: Duration = Duration::from_secs(5);
+
+/// One page of a timeline.
+pub(in crate::api) struct TimelineQuery {
+    /// A trade, or the governance entries.
+    pub query: SearchQuery,
+    pub start: Position,
+    /// The default is the head's entry count.
+    pub end: Option<Position>,
+    /// Positions whose entries the caller has already.
+    pub known_positions: Vec<Position>,
+}
+
+pub(super) struct Timelines {
+    index: Arc<TradeIndex>,
+    /// Signals each change of the index.
+    changes: watch::Sender<()>,
+    demand: Notify,
+    queried_at: Mutex<Option<Instant>>,
+}
+
+impl Timelines {
+    pub fn new(index: Arc<TradeIndex>) -> Self {
+        let (changes, demand, queried_at) = Default::default();
+        Self { index, changes, demand, queried_at }
+    }
+}
+
+impl Handlers {
+    /// Lists the matching positions from `start`, until `end` or until the page is full.
+    pub(in crate::api) async fn get_timeline(
+        &self,
+        call: ReadCall,
+        query: TimelineQuery,
+    ) -> Result<ReadResponse, ReadError> {
+        let has_long_id =
+            matches!(&query.query, SearchQuery::Trade(id) if id.len() > MAX_TRADE_ID_BYTES);
+        if has_long_id || query.known_positions.len() > MAX_TIMELINE_ENTRY_COUNT {
+            return Err(ReadError::QueryTooLarge);
+        }
+        let max_bytes = (MAX_TIMELINE_BYTES + MAX_REQUEST_BYTES) as u64;
+        let reservation = self.reserve_call(call, call.get_class(), max_bytes).await?;
+        let head = self.get_served_head()?;
+        let entry_count = head.as_ref().map_or(0, |head| head.header.entry_count);
+        let positions =
+            query.start.0..query.end.map_or(entry_count, |end| end.0).max(query.start.0);
+        let empty = ServedSearch {
+            start: query.start,
+            ..ServedSearch::new_empty(query.query, Position(positions.end))
+        };
+        if positions.is_empty() {
+            let content = ServedContent::Search(empty);
+            return self.sign_reading(call, Reading { content, ..Reading::from_head(head) });
+        }
+        self.wait_for_index(positions.end).await?;
+        let index = self.reads.timelines.index.clone();
+        let read = move |ledger: &LedgerReader, head: &Arc<CertifiedHead>| {
+            read_page(ledger, &index, head, empty, &query.known_positions)
+        };
+        self.serve_read(call, call.get_class(), reservation, read).await
+    }
+
+    /// Keeps the trade index up to date. It never returns.
+    pub(in crate::api) async fn build_trade_index(&self) {
+        let timelines = &self.reads.timelines;
+        let get_entry_count =
+            || self.context.ledger.get_head().map_or(0, |it| it.header.entry_count);
+        let (mut sample, mut is_calm, mut was_flagged) =
+            ((Instant::now(), get_entry_count()), false, false);
+        let mut head_changes = self.head_changes.subscribe();
+        loop {
+            let (entry_count, elapsed) = (get_entry_count(), sample.0.elapsed());
+            if elapsed >= Duration::from_secs(1) {
+                is_calm = (entry_count - sample.1) as f64 <= MAX_CALM_RATE * elapsed.as_secs_f64();
+                sample = (Instant::now(), entry_count);
+            }
+            // An edited index makes this validator omit entries, so a flag discards it.
+            let is_flagged = self.is_flagged();
+            let is_suspect = is_flagged && !std::mem::replace(&mut was_flagged, true);
+            was_flagged = is_flagged;
+            let is_behind = timelines.index.get_entry_count() < entry_count;
+            let is_used =
+                timelines.queried_at.lock().is_some_and(|it| it.elapsed() < DEMAND_DURATION);
+            if is_suspect || (is_behind && (is_calm || is_used)) {
+                let (ledger, index) = (self.context.ledger.clone(), timelines.index.clone());
+                let extend = move || {
+                    if is_suspect { index.clear_entries() } else { extend_index(&ledger, &index) }
+                };
+                if let Err(error) = self.reads.threads.run_read(ReadClass::Bulk, extend).await {
+                    tracing::warn!(%error, "cannot extend the trade index");
+                    sleep(FAILURE_DELAY).await;
+                }
+                timelines.changes.send_replace(());
+                if timelines.index.get_entry_count() < entry_count {
+                    continue;
+                }
+            }
+            let wait_for_entries = async {
+                sleep(INDEX_INTERVAL).await;
+                if timelines.index.get_entry_count() >= get_entry_count() {
+                    let _ = head_changes.changed().await;
+                }
+            };
+            tokio::select! {
+                () = timelines.demand.notified() => {}
+                () = wait_for_entries => {}
+            }
+        }
+    }
+
+    /// Waits until both the ledger and the index hold `entry_count` entries.
+    async fn wait_for_index(&self, entry_count: u64) -> Result<(), ReadError> {
+        let timelines = &self.reads.timelines;
+        *timelines.queried_at.lock() = Some(Instant::now());
+        let (mut index_changes, mut head_changes) =
+            (timelines.changes.subscribe(), self.head_changes.subscribe());
+        let get_count = || {
+            let head_count = self.context.ledger.get_head().map_or(0, |it| it.header.entry_count);
+            head_count.min(timelines.index.get_entry_count())
+        };
+        let wait = async {
+            while get_count() < entry_count {
+                timelines.demand.notify_one();
+                tokio::select! {
+                    _ = index_changes.changed() => {}
+                    _ = head_changes.changed() => {}
+                }
+            }
+        };
+        let build_error = |_| ReadError::NotIndexed { indexed_count: get_count(), entry_count };
+        timeout(FRESH_HEAD_TIMEOUT, wait).await.map_err(build_error)
+    }
+
+    fn is_flagged(&self) -> bool {
+        let status = self.context.core.get_status();
+        status.peers.get(self.context.own_index.as_usize()).is_some_and(|own| own.is_flagged)
+    }
+}
+
+fn extend_index(ledger: &LedgerReader, index: &TradeIndex) -> io::Result<()> {
+    let Some(head) = ledger.get_head() else { return Ok(()) };
+    let start = Position(index.get_entry_count());
+    let range = ledger.read_range(start, u64::MAX, 4 * MAX_RANGE_BYTES, &head.header)?;
+    index.append_entries(&range.entries).or_else(|error| discard_if_damaged(index, error))
+}
+
+/// Fills `search`, and lowers its end if the page is full.
+fn read_page(
+    ledger: &LedgerReader,
+    index: &TradeIndex,
+    head: &Arc<CertifiedHead>,
+    mut search: ServedSearch,
+    known_positions: &[Position],
+) -> io::Result<Reading> {
+    let (mut entries, mut byte_count) = (Vec::new(), 0);
+    let mut unsearched = search.start.0..search.end.0;
+    'search: while !unsearched.is_empty() {
+        for position in find_candidates(index, &search.query, &mut unsearched)? {
+            if !known_positions.contains(&position) {
+                let certificate = ledger.read_certificate(position, head)?;
+                let CommitCertificate { entry, merkle_path, .. } = certificate
+                    .ok_or_else(|| io::Error::other("the trade index is ahead of the head"))?;
+                if !search.query.matches(&entry.request.to_envelope()) {
+                    continue;
+                }
+                search.entries.push(ServedEntry {
+                    position,
+                    leaf: entry.compute_leaf_hash(),
+                    merkle_path,
+                });
+                byte_count += entry.request.as_bytes().len();
+                entries.push(entry);
+            }
+            search.positions.push(position);
+            if entries.len() == MAX_TIMELINE_ENTRY_COUNT || byte_count >= MAX_TIMELINE_BYTES {
+                search.end = position.next();
+                break 'search;
+            }
+        }
+    }
+    Ok(Reading { head: Some(head.clone()), entries, content: ServedContent::Search(search) })
+}
+
+/// Returns the next candidates in `unsearched`, and moves its start past them.
+fn find_candidates(
+    index: &TradeIndex,
+    query: &SearchQuery,
+    unsearched: &mut Range<u64>,
+) -> io::Result<Vec<Position>> {
+    let key = match query {
+        SearchQuery::Trade(trade_id) => trade_id.as_bytes(),
+        _ => TradeIndex::GOVERNANCE_KEY,
+    };
+    let found = index.find_positions(key, unsearched.clone(), MAX_TIMELINE_ENTRY_COUNT);
+    let found = found.or_else(|error| discard_if_damaged(index, error))?;
+    let found = found.ok_or_else(|| io::Error::other("the trade index was discarded"))?;
+    unsearched.start =
+        found.get(MAX_TIMELINE_ENTRY_COUNT - 1).map_or(unsearched.end, |last| last.0 + 1);
+    Ok(found)
+}
+
+fn discard_if_damaged<T>(index: &TradeIndex, error: io::Error) -> io::Result<T> {
+    if matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof) {
+        index.clear_entries()?;
+    }
+    Err(error)
+}
