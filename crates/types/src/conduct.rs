@@ -15,7 +15,7 @@ const ROTATION_CONVICTION_COUNT: u32 = 2;
 /// The convictions of one validator key.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ConductRecord {
-    /// The last conviction, until a seal or a reinstatement clears it.
+    /// The last conviction, until a seal clears it.
     pub flag: Option<Conviction>,
     /// How often the key has been flagged.
     pub conviction_count: u32,

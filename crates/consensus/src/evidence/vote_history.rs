@@ -14,8 +14,8 @@ use kiravale_types::{
 use crate::environment::Environment;
 use crate::{Message, Parameters};
 
-/// How many rounds below the current one are kept.
-const PAST_ROUND_COUNT: u64 = 64;
+/// How many rounds below the current one are kept. A nullification skips up to 128 views (B9).
+const PAST_ROUND_COUNT: u64 = 160;
 /// The messages of one peer cause at most one comparison of signatures per this time, on average.
 const COMPARISON_INTERVAL: Duration = Duration::from_millis(30);
 const MAX_COMPARISON_BURST: u32 = 32;
