@@ -73,16 +73,19 @@ async fn tls_1_2_is_refused() {
 }
 
 #[tokio::test]
-async fn listener_refuses_a_wrong_key_ledger_version_or_channel() {
+async fn listener_refuses_a_wrong_key_ledger_version_set_or_channel() {
     let cluster = Cluster::new(2);
     let mut second = cluster.start_node(SECOND);
     let (key, ledger_id) = (cluster.get_key(FIRST), cluster.build_config(FIRST).ledger_id);
+    let mut hello_of_next_set = encode_hello([1, 1], ledger_id, 0);
+    hello_of_next_set[HELLO_BYTES - size_of::<u64>()] = 1;
     let cases = [
         (&SecretKey::generate(), encode_hello([1, 1], ledger_id, 0)),
         (cluster.get_key(SECOND), encode_hello([1, 1], ledger_id, 0)),
         (key, encode_hello([1, 1], Digest::ZERO, 0)),
         (key, encode_hello([2, 9], ledger_id, 0)),
         (key, encode_hello([1, 1], ledger_id, 3)),
+        (key, hello_of_next_set),
     ];
     for (key, hello) in cases {
         let input = [hello, encode_chunks(&[b"refused"])].concat();

@@ -4,6 +4,7 @@ mod client;
 mod consensus;
 mod evidence;
 mod formats;
+mod governance;
 mod http;
 mod ledger;
 mod record_file;
@@ -22,6 +23,9 @@ pub fn create_target(name: &str) -> Option<Box<dyn Target>> {
         "genesis_file" => Box::new(formats::GenesisTarget),
         "certificate_file" => Box::new(formats::CertificateTarget),
         "evidence" => Box::new(evidence::EvidenceTarget),
+        "governance_entry" => Box::new(governance::GovernanceEntryTarget::new()),
+        "validator_sets_file" => Box::new(governance::HistoryFileTarget::new()),
+        "registry_view" => Box::new(governance::RegistryViewTarget::new()),
         "key_file" => Box::new(formats::KeyFileTarget::new()),
         "config_file" => Box::new(formats::ConfigTarget),
         "record_file" => Box::new(record_file::RecordFileTarget),

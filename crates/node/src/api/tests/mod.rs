@@ -2,6 +2,7 @@
 
 mod authentication;
 mod cluster;
+mod credentials;
 mod drain;
 mod evidence;
 mod failover;
