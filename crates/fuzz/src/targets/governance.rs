@@ -29,7 +29,12 @@ impl GovernanceEntryTarget {
         Self(create_consortium())
     }
 
-    fn apply_entry(&self, registry: &mut Registry, key: &SecretKey, entry: &GovernanceEntry) -> bool {
+    fn apply_entry(
+        &self,
+        registry: &mut Registry,
+        key: &SecretKey,
+        entry: &GovernanceEntry,
+    ) -> bool {
         let location = EntryLocation {
             ledger_id: *self.0.committee.get_ledger_id(),
             position: Position(1),
@@ -48,16 +53,23 @@ impl Target for GovernanceEntryTarget {
         use GovernanceAction as Action;
         let [new_key, other_key] = [1, 2].map(|seed| SecretKey::from_seed([seed; 32]));
         let get_name = || "member-1".to_owned();
-        let key = ProvenKey::prove_possession(&new_key, self.0.committee.get_ledger_id(), &get_name());
+        let key =
+            ProvenKey::prove_possession(&new_key, self.0.committee.get_ledger_id(), &get_name());
         let (keys, public_key) = (ValidatorKeys::derive(&new_key), other_key.get_public_key());
-        let addresses = Addresses { peer_address: "[::1]:1".into(), api_address: "a.example:2".into() };
+        let addresses =
+            Addresses { peer_address: "[::1]:1".into(), api_address: "a.example:2".into() };
         let client_key = self.0.client_keys[1].get_public_key();
         let actions = [
             Action::RegisterClient { member: get_name(), key },
             Action::RevokeClient { member: get_name(), public_key: client_key },
             Action::ReplaceGovernanceKey { member: get_name(), key },
             Action::ChangeAddresses { member: get_name(), addresses: addresses.clone() },
-            Action::AddValidator { member: "new".into(), governance_key: public_key, keys, addresses },
+            Action::AddValidator {
+                member: "new".into(),
+                governance_key: public_key,
+                keys,
+                addresses,
+            },
             Action::RemoveValidator { member: get_name() },
             Action::SuspendValidator { member: get_name() },
             Action::RotateValidatorKey { member: get_name(), keys },
@@ -71,9 +83,12 @@ impl Target for GovernanceEntryTarget {
         assert_eq!(entry.encode(), input);
         let mut registry = Registry::new(&self.0.genesis);
         let is_accepted = self.apply_entry(&mut registry, &self.0.governance_keys[0], &entry);
-        let ids: Vec<Digest> = registry.iter_proposals(Timestamp(1)).map(Proposal::get_id).collect();
+        let ids: Vec<Digest> =
+            registry.iter_proposals(Timestamp(1)).map(Proposal::get_id).collect();
         for key in &self.0.governance_keys {
-            ids.iter().for_each(|&id| _ = self.apply_entry(&mut registry, key, &GovernanceEntry::Approve(id)));
+            ids.iter().for_each(|&id| {
+                _ = self.apply_entry(&mut registry, key, &GovernanceEntry::Approve(id))
+            });
         }
         let validator_count = registry.compute_next_set().len();
         assert!(validator_count >= MIN_VALIDATOR_COUNT);
@@ -100,7 +115,11 @@ impl Target for HistoryFileTarget {
         let committee = history.ok().and_then(|it| it.build_committee(&self.0.genesis).ok());
         let Some(committee) = committee else { return false };
         let original = self.0.committee.get_set_by_number(committee.get_number());
-        assert_eq!(Some(committee.get_validators()), original.map(|set| set.get_validators()), "a forgery verifies");
+        assert_eq!(
+            Some(committee.get_validators()),
+            original.map(|set| set.get_validators()),
+            "a forgery verifies"
+        );
         true
     }
 }

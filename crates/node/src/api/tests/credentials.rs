@@ -22,7 +22,8 @@ const SERVICES: [(&str, &str); 2] = [
 /// Returns the paths of every RPC and HTTP route, from their specifications.
 fn list_paths() -> Vec<String> {
     let rpc_paths = SERVICES.iter().flat_map(|(service, proto)| {
-        let rpcs = proto.lines().filter_map(|line| line.trim().strip_prefix("rpc ")?.split_once('('));
+        let rpcs =
+            proto.lines().filter_map(|line| line.trim().strip_prefix("rpc ")?.split_once('('));
         rpcs.map(move |(method, _)| format!("/kiravale.v1.{service}/{method}"))
     });
     let routes = OPENAPI_DOCUMENT.lines().filter_map(|line| line.strip_prefix("  /v1/"));
@@ -50,7 +51,8 @@ fn create_member_client(cluster: &Cluster, member: usize) -> Client {
 }
 
 async fn propose_action(cluster: &Cluster, action: &GovernanceAction) -> Result<Position, Error> {
-    let (client, entry) = (create_member_client(cluster, 0), GovernanceEntry::Propose(action.clone()));
+    let (client, entry) =
+        (create_member_client(cluster, 0), GovernanceEntry::Propose(action.clone()));
     Ok(wait_for(client.submit_governance(&entry)).await?.entry.position)
 }
 
@@ -69,8 +71,10 @@ fn connect_auditor(cluster: &Cluster) -> ValidatorClient {
 #[tokio::test]
 async fn every_route_refuses_a_missing_expired_foreign_or_revoked_credential() {
     let cluster = Cluster::start().await;
-    let claims = AccessClaims { caller: cluster.auditor_key.get_public_key(), ..build_claims(&cluster) };
-    let sign = |claims| sign_token(claims, &cluster.auditor_key, cluster.consortium.get_ledger_id());
+    let claims =
+        AccessClaims { caller: cluster.auditor_key.get_public_key(), ..build_claims(&cluster) };
+    let sign =
+        |claims| sign_token(claims, &cluster.auditor_key, cluster.consortium.get_ledger_id());
     let other_validator = cluster.fixture.validator_keys[1].get_public_key();
     let expires_at = Timestamp(Timestamp::read_system_clock().0 - 1);
     let valid = sign(claims);
@@ -120,7 +124,9 @@ async fn registered_client_submits_until_it_is_revoked() {
     let outcome = wait_for(client.submit(build_record(0))).await;
     assert!(matches!(outcome, Err(Error::Unauthenticated { .. })), "{outcome:?}");
     let outcome = propose_action(&cluster, &registration).await;
-    assert!(matches!(outcome, Err(Error::GovernanceRejected(reason)) if reason.contains("revoked")));
+    assert!(
+        matches!(outcome, Err(Error::GovernanceRejected(reason)) if reason.contains("revoked"))
+    );
     assert_eq!(cluster.get_entry_count(), position.0 + 1);
 }
 
