@@ -14,9 +14,9 @@ use kiravale_harness::bench::{BenchOptions, run_bench};
 use tokio::runtime::Builder;
 
 use commands::{
-    audit, completions, console, demo, describe, devnet, doctor, evidence, genesis, get,
-    governance, init, keygen, reconstruct_log, run, sign, status, submit, subscribe, timeline,
-    token, verify,
+    audit, checkpoint, completions, console, demo, describe, devnet, doctor, evidence, export,
+    genesis, get, governance, init, keygen, reconstruct_log, run, sign, status, submit, subscribe,
+    timeline, token, verify,
 };
 
 const MAX_WORKER_COUNT: usize = 8;
@@ -57,6 +57,11 @@ enum Command {
     /// Follow, compare or verify ledgers
     #[command(subcommand)]
     Audit(audit::Arguments),
+    /// Export a range of verified entries as JSON Lines, CSV or an archive with proofs
+    Export(export::Arguments),
+    /// Get signed checkpoints of certified history, and proofs under them
+    #[command(subcommand)]
+    Checkpoint(checkpoint::Arguments),
     /// Show the state that each validator reports
     Status(status::Arguments),
     /// Serve the web console on loopback until Ctrl-C
@@ -111,6 +116,8 @@ fn execute_command(command: Command) -> Result<()> {
         Command::Timeline(arguments) => run_async(timeline::print_timeline(&arguments)),
         Command::Subscribe(arguments) => run_async(subscribe::print_entries(&arguments)),
         Command::Audit(arguments) => audit::run_audit(&arguments),
+        Command::Export(arguments) => run_parallel(export::export_range(&arguments)),
+        Command::Checkpoint(arguments) => run_async(checkpoint::run_command(&arguments)),
         Command::Status(arguments) => run_async(status::print_statuses(&arguments)),
         Command::Console(arguments) => run_async(console::run_console(&arguments)),
         Command::Doctor(arguments) => run_async(doctor::print_findings(&arguments)),

@@ -18,6 +18,7 @@
 //! }
 //! ```
 
+mod checkpoints;
 mod client;
 mod config;
 mod connection;

@@ -237,7 +237,7 @@ impl ValidatorClient {
         opening.try_flatten_stream().boxed()
     }
 
-    async fn call<T, F: Future<Output = tonic::Result<tonic::Response<T>>>>(
+    pub(crate) async fn call<T, F: Future<Output = tonic::Result<tonic::Response<T>>>>(
         &self,
         send_call: impl FnOnce(LedgerClient<Channel>) -> F,
     ) -> Result<T, Error> {

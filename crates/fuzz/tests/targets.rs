@@ -33,6 +33,8 @@ define_tests! {
     key_file: 3000,
     config_file: 10_000,
     record_file: 20_000,
+    archive: 3000,
+    checkpoint: 3000,
     consensus: 20,
     vote_log_files: 20_000,
     vote_log_records: 1000,

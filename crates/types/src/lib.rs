@@ -4,10 +4,12 @@
 //! fixed layouts that parse without a copy, and the other types use Borsh. Rule numbers such as R4
 //! refer to `docs/protocol.md`.
 
+pub mod archive;
 mod batch;
 mod block;
 mod certificate;
 mod chain_state;
+pub mod checkpoint;
 mod committee;
 mod conduct;
 mod digest;

@@ -94,6 +94,11 @@ impl Connection {
         }
     }
 
+    /// Returns a count that includes every entry that was certified before the call (T5).
+    pub async fn get_latest_entry_count(&self) -> Result<u64> {
+        Ok(self.client.get_latest_head().await?.map_or(0, |head| head.header.entry_count))
+    }
+
     /// Returns a further client of the same key, with its own connections.
     pub fn create_client(&self, config: ClientConfig) -> Result<Client> {
         Ok(Client::new(self.consortium.clone(), self.key.clone(), config)?)

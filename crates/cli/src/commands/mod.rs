@@ -1,6 +1,7 @@
 //! One module per subcommand, and the arguments that several of them share.
 
 pub mod audit;
+pub mod checkpoint;
 pub mod completions;
 mod connection;
 pub mod console;
@@ -9,6 +10,7 @@ pub mod describe;
 pub mod devnet;
 pub mod doctor;
 pub mod evidence;
+pub mod export;
 pub mod genesis;
 pub mod get;
 pub mod governance;

@@ -3,6 +3,7 @@
 mod client;
 mod consensus;
 mod evidence;
+mod exports;
 mod formats;
 mod governance;
 mod http;
@@ -29,6 +30,8 @@ pub fn create_target(name: &str) -> Option<Box<dyn Target>> {
         "key_file" => Box::new(formats::KeyFileTarget::new()),
         "config_file" => Box::new(formats::ConfigTarget),
         "record_file" => Box::new(record_file::RecordFileTarget),
+        "archive" => Box::new(exports::ArchiveTarget),
+        "checkpoint" => Box::new(exports::CheckpointTarget),
         "consensus" => Box::new(consensus::ConsensusTarget),
         "vote_log_files" => Box::new(vote_log::LogFileTarget::new()),
         "vote_log_records" => Box::new(vote_log::LogRecordTarget::new()),

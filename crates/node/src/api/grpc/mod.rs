@@ -156,6 +156,17 @@ impl Ledger for GrpcService {
         }))
     }
 
+    async fn sign_checkpoint(
+        &self,
+        call: Request<v1::SignCheckpointRequest>,
+    ) -> Result<Response<v1::SignCheckpointResponse>> {
+        let last_position = call.get_ref().size.checked_sub(1).map(Position);
+        let last_position = last_position.ok_or_else(|| Status::invalid_argument("size is 0"))?;
+        let signature =
+            self.0.sign_checkpoint(decode_read_call(&call, &[])?, last_position).await?;
+        Ok(Response::new(v1::SignCheckpointResponse { signature: signature.0.to_vec().into() }))
+    }
+
     async fn get_status(
         &self,
         _call: Request<v1::GetStatusRequest>,

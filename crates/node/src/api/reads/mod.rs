@@ -2,6 +2,7 @@
 //! a signed receipt (T1). A reader that is slow only delays itself.
 
 mod budget;
+mod checkpoint;
 mod evidence;
 #[cfg(any(test, feature = "fault-injection"))]
 pub(crate) mod false_history;
@@ -79,6 +80,8 @@ pub(super) enum ReadError {
     Storage,
     #[error("validator has lost state, or its last vote is not committed yet")]
     NotLinearizable,
+    #[error("the ledger of this validator does not hold that entry yet")]
+    Behind,
     #[error("the read budget is exhausted")]
     OverBudget,
     #[error("trade_id or known_positions is longer than 128")]

@@ -172,6 +172,13 @@ impl Ledger for LyingService {
         self.honest.submit_evidence(call).await
     }
 
+    async fn sign_checkpoint(
+        &self,
+        call: Request<v1::SignCheckpointRequest>,
+    ) -> Result<Response<v1::SignCheckpointResponse>> {
+        self.honest.sign_checkpoint(call).await
+    }
+
     async fn get_status(
         &self,
         call: Request<v1::GetStatusRequest>,

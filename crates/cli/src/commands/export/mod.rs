@@ -1,0 +1,124 @@
+//! `kiravale export`.
+
+mod download;
+mod text;
+
+use std::io::{self, IsTerminal, Write};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use kiravale_types::Position;
+use kiravale_types::archive::{self, ArchiveHeader};
+
+use self::download::Download;
+use super::connection::{Connection, ConnectionArguments};
+use super::get::get_by_position;
+use crate::output::{OutputFile, create_progress_bar};
+use crate::signals::StopSignals;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The position of the first entry
+    #[arg(long, value_name = "POSITION", default_value_t = 0)]
+    start: u64,
+    /// The position after the last entry [default: all that were certified before the call]
+    #[arg(long, value_name = "POSITION")]
+    end: Option<u64>,
+    /// The new file to write [default: standard output, unless that is a terminal]
+    #[arg(long, value_name = "FILE")]
+    output: Option<PathBuf>,
+    /// [default: the extension of --output, or jsonl]
+    #[arg(long, value_enum, ignore_case = true)]
+    format: Option<Format>,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Format {
+    /// One JSON object per entry
+    Jsonl,
+    /// For spreadsheets
+    Csv,
+    /// With proofs, for `kiravale audit verify`
+    Archive,
+}
+
+pub async fn export_range(arguments: &Arguments) -> Result<()> {
+    let connection = arguments.connection.open_connection()?;
+    let mut signals = StopSignals::install()?;
+    let export = async {
+        let Some(path) = &arguments.output else {
+            ensure!(!io::stdout().is_terminal(), "standard output is a terminal; pass --output");
+            return match write_entries(arguments, &connection, &mut io::stdout()).await {
+                Err(error) if is_broken_pipe(&error) => Ok(()),
+                result => result,
+            };
+        };
+        let mut file = OutputFile::create(path)?;
+        write_entries(arguments, &connection, &mut file).await?;
+        file.finish()
+    };
+    tokio::select! {
+        result = export => result,
+        name = signals.receive_signal() => bail!("interrupted by {name}"),
+    }
+}
+
+async fn write_entries(
+    arguments: &Arguments,
+    connection: &Connection,
+    output: &mut impl Write,
+) -> Result<()> {
+    let end = match arguments.end {
+        Some(end) => end,
+        None => connection.limit_wait(connection.get_latest_entry_count()).await??,
+    };
+    let positions = arguments.start..end;
+    ensure!(positions.start <= end, "--start is {}, expected at most {end}", positions.start);
+    if let Some(last_position) = positions.clone().next_back() {
+        // An `--end` beyond the ledger fails before the download instead of after it.
+        connection.limit_wait(get_by_position(connection, Position(last_position))).await??;
+    }
+    let path_format = arguments.output.as_deref().and_then(find_format);
+    let append_entry = match arguments.format.or(path_format).unwrap_or(Format::Jsonl) {
+        Format::Jsonl => text::append_json_line,
+        Format::Csv => {
+            output.write_all(text::CSV_HEADER.as_bytes())?;
+            text::append_csv_row
+        }
+        Format::Archive => {
+            let header =
+                connection.limit_wait(build_archive_header(connection, &positions)).await??;
+            output.write_all(&header.encode_file_start())?;
+            archive::append_entry
+        }
+    };
+    let progress_bar = create_progress_bar(end - positions.start);
+    let mut download = Download::new(connection, positions, append_entry);
+    while let Some(chunk) = connection.limit_wait(download.receive_chunk()).await?? {
+        output.write_all(&chunk.output)?;
+        progress_bar.inc(chunk.entry_count);
+    }
+    Ok(output.flush()?)
+}
+
+async fn build_archive_header(
+    connection: &Connection,
+    positions: &Range<u64>,
+) -> Result<ArchiveHeader> {
+    let last_position = positions.clone().next_back().context("an archive needs an entry")?;
+    let first = get_by_position(connection, Position(positions.start)).await?;
+    let last = get_by_position(connection, Position(last_position)).await?;
+    let set_changes = connection.get_consortium().get_committee().get_changes_after(0);
+    Ok(ArchiveHeader { set_changes, first, last })
+}
+
+fn find_format(path: &Path) -> Option<Format> {
+    clap::ValueEnum::from_str(path.extension()?.to_str()?, true).ok()
+}
+
+fn is_broken_pipe(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe)
+}

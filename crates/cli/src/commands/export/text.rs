@@ -1,0 +1,116 @@
+//! Entries as JSON Lines and CSV.
+
+use std::io::Write;
+
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use kiravale_types::{Entry, EntryKind, Height, Position, PublicKey, RequestId};
+
+use crate::record::{format_kind, format_timestamp};
+
+pub const CSV_HEADER: &str =
+    "position,height,timestamp,kind,trade_id,request_id,client,payload,payload_base64\r\n";
+/// A spreadsheet evaluates a cell that starts with one of these. The apostrophe is escaped as well,
+/// so that the escaping is reversible.
+const FORMULA_STARTS: [char; 9] = ['=', '+', '-', '@', '＝', '＋', '－', '＠', '\''];
+/// A spreadsheet that expects another separator starts a cell after these, even within quotes.
+const CELL_BOUNDARIES: [char; 4] = [';', '\t', '\r', '\n'];
+
+#[derive(serde::Serialize)]
+struct Row<'a> {
+    position: Position,
+    height: Height,
+    timestamp: String,
+    kind: EntryKind,
+    trade_id: &'a str,
+    request_id: RequestId,
+    client: PublicKey,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    payload: Option<&'a str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    payload_base64: Option<String>,
+}
+
+pub fn append_json_line(entry: &Entry, output: &mut Vec<u8>) {
+    serde_json::to_writer(&mut *output, &Row::new(entry)).expect("a row always serializes");
+    output.push(b'\n');
+}
+
+pub fn append_csv_row(entry: &Entry, output: &mut Vec<u8>) {
+    let row = Row::new(entry);
+    let Row { position, height, timestamp, request_id, client, .. } = &row;
+    let _ = write!(output, "{position},{height},{timestamp},{},", format_kind(row.kind));
+    append_text_cell(row.trade_id, output);
+    let _ = write!(output, ",{request_id},{client},");
+    append_text_cell(row.payload.unwrap_or_default(), output);
+    output.push(b',');
+    append_text_cell(&row.payload_base64.unwrap_or_default(), output);
+    output.extend_from_slice(b"\r\n");
+}
+
+impl<'a> Row<'a> {
+    fn new(entry: &'a Entry) -> Self {
+        let (request, key) = (&entry.request, entry.request.get_key());
+        let is_binary = |&byte: &u8| byte < b' ' && !matches!(byte, b'\t' | b'\r' | b'\n');
+        let payload = str::from_utf8(request.get_payload()).ok();
+        // Without an early exit the loop is vectorized.
+        let payload =
+            payload.filter(|text| !text.bytes().fold(false, |it, byte| it | is_binary(&byte)));
+        Self {
+            position: entry.position,
+            height: entry.height,
+            timestamp: format_timestamp(entry.timestamp),
+            kind: request.get_kind(),
+            trade_id: request.get_trade_id(),
+            request_id: key.request_id,
+            client: key.client,
+            payload,
+            payload_base64: payload
+                .is_none()
+                .then(|| BASE64_STANDARD.encode(request.get_payload())),
+        }
+    }
+}
+
+/// Quotes `text`, and puts an apostrophe wherever a spreadsheet could find the start of a formula.
+fn append_text_cell(text: &str, output: &mut Vec<u8>) {
+    if text.is_empty() {
+        return;
+    }
+    output.push(b'"');
+    for part in text.split_inclusive(CELL_BOUNDARIES) {
+        let is_ignored = |it: char| it == '"' || it.is_whitespace() || it.is_control();
+        if part.trim_start_matches(is_ignored).starts_with(FORMULA_STARTS) {
+            output.push(b'\'');
+        }
+        for piece in part.split_inclusive('"') {
+            output.extend_from_slice(piece.as_bytes());
+            if piece.ends_with('"') {
+                output.push(b'"');
+            }
+        }
+    }
+    output.push(b'"');
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_cell_starts_a_formula_under_any_separator() {
+        for (text, expected) in [
+            ("", ""),
+            ("LC-1, \"a\"", r#""LC-1, ""a""""#),
+            ("=1+1", "\"'=1+1\""),
+            (" \"@A1", "\"' \"\"@A1\""),
+            ("\t+1", "\"\t'+1\""),
+            ("a;-1\r\n＝2", "\"a;'-1\r\n'＝2\""),
+            ("'a", "\"''a\""),
+        ] {
+            let mut output = Vec::new();
+            append_text_cell(text, &mut output);
+            assert_eq!(String::from_utf8(output).unwrap(), expected);
+        }
+    }
+}

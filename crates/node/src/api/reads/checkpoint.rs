@@ -1,0 +1,29 @@
+//! Signs checkpoints of certified history.
+
+use kiravale_types::checkpoint::Prefix;
+use kiravale_types::{Position, Signature};
+use tokio::time::{Instant, timeout_at};
+
+use super::{FRESH_HEAD_TIMEOUT, ReadCall, ReadError};
+use crate::api::Handlers;
+
+impl Handlers {
+    /// Signs the checkpoint whose last entry is at `last_position`, once the head covers that. The
+    /// root comes from that entry's proof under the certified head, as every served entry does.
+    pub(in crate::api) async fn sign_checkpoint(
+        &self,
+        call: ReadCall,
+        last_position: Position,
+    ) -> Result<Signature, ReadError> {
+        let deadline = Instant::now() + FRESH_HEAD_TIMEOUT;
+        let mut head_changes = self.head_changes.subscribe();
+        while self.get_served_head()?.is_none_or(|it| it.header.entry_count <= last_position.0) {
+            let _ =
+                timeout_at(deadline, head_changes.changed()).await.or(Err(ReadError::Behind))?;
+        }
+        let response = self.get_entry(call, last_position).await?;
+        let certificate = response.build_certificate().ok_or(ReadError::Behind)?;
+        let text = Prefix::new(&certificate).build_checkpoint().format_text();
+        Ok(self.context.key.sign(text.as_bytes()))
+    }
+}

@@ -1,0 +1,104 @@
+//! An exported range of entries with the proofs that verify it offline (`docs/formats.md`).
+
+use std::io::{self, Read};
+use std::ops::Range;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::checkpoint::{Checkpoint, Prefix};
+use crate::encoding::{decode, encode};
+use crate::limits::MAX_REQUEST_BYTES;
+use crate::{CommitCertificate, Committee, Entry, Height, Position, Request, Timestamp};
+
+/// The magic bytes and the version.
+const FILE_PREFIX: &[u8; 8] = b"KVARCHV\x01";
+const MAX_HEADER_BYTES: usize = 16 << 20;
+
+/// The proofs of an archive. The entries from `first` to `last` follow it.
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub struct ArchiveHeader {
+    /// Every validator-set change that the exporter knew.
+    pub set_changes: Vec<CommitCertificate>,
+    /// The certificate of the first entry.
+    pub first: CommitCertificate,
+    /// The certificate of the last entry.
+    pub last: CommitCertificate,
+}
+
+/// What a valid archive proves.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct VerifiedArchive {
+    /// The positions of its entries.
+    pub positions: Range<u64>,
+    /// The root of the ledger up to its last entry.
+    pub checkpoint: Checkpoint,
+}
+
+impl ArchiveHeader {
+    /// Returns the start of the file.
+    pub fn encode_file_start(&self) -> Vec<u8> {
+        [FILE_PREFIX, &encode(&encode(self))[..]].concat()
+    }
+}
+
+/// Appends `entry` in the form that it has in an archive.
+pub fn append_entry(entry: &Entry, output: &mut Vec<u8>) {
+    let fields = (entry.height, entry.timestamp, &entry.request.as_bytes()[..]);
+    fields.serialize(output).expect("a vector accepts every write");
+}
+
+/// Verifies an archive in constant memory. `committee` may lack the archive's set changes.
+pub fn verify_archive(
+    mut input: impl Read,
+    committee: &Arc<Committee>,
+) -> io::Result<VerifiedArchive> {
+    if !<[u8; 8]>::deserialize_reader(&mut input).is_ok_and(|prefix| prefix == *FILE_PREFIX) {
+        return Err(build_error("the file is not an archive of version 1"));
+    }
+    let header = read_byte_list(&mut input, MAX_HEADER_BYTES)?;
+    let ArchiveHeader { set_changes, first, last } = decode(&header).map_err(build_error)?;
+    let mut committee = committee.clone();
+    for change in set_changes.iter().skip(committee.get_number() as usize) {
+        committee = committee.apply_change(change).map_err(build_error)?;
+    }
+    for certificate in [&first, &last] {
+        certificate.verify(&committee).map_err(build_error)?;
+    }
+    let positions = first.entry.position.0..last.entry.position.0 + 1;
+    let mut tree = Prefix::new(&first).build_earlier_frontier();
+    for position in positions.clone() {
+        let entry = read_entry(&mut input, Position(position))
+            .map_err(|error| build_error(format!("position {position}: {error}")))?;
+        tree.append_leaf(entry.compute_leaf_hash(), |_, _| {});
+    }
+    let checkpoint = Prefix::new(&last).build_checkpoint();
+    if positions.is_empty() || tree.compute_root() != checkpoint.root {
+        return Err(build_error("the entries are not those of the certified ledger"));
+    }
+    if input.read(&mut [0])? != 0 {
+        return Err(build_error("bytes follow the last entry"));
+    }
+    Ok(VerifiedArchive { positions, checkpoint })
+}
+
+fn read_entry(input: &mut impl Read, position: Position) -> io::Result<Entry> {
+    let (height, timestamp) = <(Height, Timestamp)>::deserialize_reader(input)?;
+    let bytes = read_byte_list(input, MAX_REQUEST_BYTES)?;
+    let request = Request::parse(bytes.into()).map_err(build_error)?;
+    request.verify_payload().map_err(build_error)?;
+    Ok(Entry { position, height, timestamp, request })
+}
+
+fn read_byte_list(input: &mut impl Read, max_bytes: usize) -> io::Result<Vec<u8>> {
+    let length = u32::deserialize_reader(input)? as usize;
+    if length > max_bytes {
+        return Err(build_error(format!("a length is {length}, expected at most {max_bytes}")));
+    }
+    let mut bytes = vec![0; length];
+    input.read_exact(&mut bytes).map(|()| bytes)
+}
+
+fn build_error(cause: impl ToString) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, cause.to_string())
+}
