@@ -142,9 +142,15 @@ impl Peers {
         reports.sort_unstable();
         let report_us = reports.iter().nth_back(self.fault_limit).copied().unwrap_or(0);
         self.reported_round_trip = Duration::from_micros(report_us.into()).min(MAX_ROUND_TRIP);
-        if let Some(&round_trip) = round_trips.get(self.fault_limit)
+        let mut base_round_trips: Vec<_> = self
+            .alive
+            .iter()
+            .filter_map(|peer| self.peers[peer.as_usize()].base_round_trip)
+            .collect();
+        base_round_trips.sort_unstable();
+        if let Some(&round_trip) = base_round_trips.get(self.fault_limit - 1)
             && round_trip.abs_diff(self.verifier_round_trip)
-                > self.verifier_round_trip / 4 + self.pacing_interval
+                > self.verifier_round_trip / 4 + self.parameters.min_pacing_interval
         {
             self.verifier_round_trip = round_trip;
         }
