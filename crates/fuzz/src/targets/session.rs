@@ -29,7 +29,8 @@ impl Target for SessionTarget {
         peer.handle_record(&confirmation).unwrap();
         let mut steps = vec![Step::Record(confirmation), Step::Send(9), Step::Send(9), Step::Tick];
         for chunk_bytes in [1300, 10] {
-            let datagrams = peer.send_chunk(vec![vec![7; chunk_bytes].into()]).unwrap();
+            let packets = peer.send_chunk(vec![vec![7; chunk_bytes].into()]).unwrap();
+            let datagrams = packets.encode(Default::default());
             // The first shard is lost, so the session decodes.
             for datagram in datagrams.bytes.chunks(datagrams.datagram_bytes).skip(1) {
                 let plaintext = &datagram[PREFIX_BYTES..datagram.len() - TAG_BYTES];

@@ -108,7 +108,7 @@ impl EmulatedLink {
         self.next_seed.fetch_add(1, Ordering::Relaxed)
     }
 
-    fn is_perfect(&self) -> bool {
+    pub(crate) fn is_perfect(&self) -> bool {
         self.get_conditions() == LinkConditions::default() && !self.bandwidth.is_limited()
     }
 }

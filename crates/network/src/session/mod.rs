@@ -18,6 +18,7 @@
 mod parity;
 mod receiver;
 mod sender;
+mod shard_cache;
 #[cfg(test)]
 mod tests;
 mod wire;
@@ -32,8 +33,8 @@ pub use receiver::ReceivedChunk;
 use receiver::Receiver;
 use sender::Sender;
 pub use wire::{
-    Datagrams, Feedback, MAX_CHUNK_BYTES, MAX_RECORD_BYTES, PREFIX_BYTES, PacketHeader, Record,
-    ShardHeader, TAG_BYTES,
+    Datagrams, Feedback, MAX_CHUNK_BYTES, MAX_RECORD_BYTES, PREFIX_BYTES, PacketHeader, Packets,
+    Record, ShardHeader, TAG_BYTES,
 };
 
 /// The interval between calls to [`Session::handle_tick`].
@@ -76,8 +77,8 @@ impl Session {
     }
 
     /// Appends the concatenation of `parts`, which has 1 to [`MAX_CHUNK_BYTES`] bytes, to the
-    /// stream. Returns its datagrams, or `None` if [`Session::poll_record`] will yield it.
-    pub fn send_chunk(&mut self, parts: Vec<Bytes>) -> Option<Datagrams> {
+    /// stream. Returns its packets, or `None` if [`Session::poll_record`] will yield it.
+    pub fn send_chunk(&mut self, parts: Vec<Bytes>) -> Option<Packets> {
         self.ticks_since_output = 0;
         self.sender.send_chunk(parts, || self.receiver.take_feedback())
     }
@@ -92,7 +93,7 @@ impl Session {
     }
 
     /// Returns a probe, if one is due.
-    pub fn poll_probe(&mut self) -> Option<Datagrams> {
+    pub fn poll_probe(&mut self) -> Option<Packets> {
         self.sender.take_probe()
     }
 

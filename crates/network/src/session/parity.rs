@@ -1,5 +1,6 @@
 //! Reed-Solomon shards of a chunk.
 
+use bytes::Bytes;
 use reed_solomon_simd::{ReedSolomonDecoder, ReedSolomonEncoder};
 
 use super::wire::MAX_SHARD_BYTES;
@@ -44,17 +45,25 @@ impl Layout {
         (1..MAX_PARITY_COUNT).find(is_sufficient).unwrap_or(MAX_PARITY_COUNT)
     }
 
-    /// Passes each parity shard of the padded `data` to `emit`. Those of a single shard are copies.
-    pub fn compute_parity(&self, data: &[u8], parity_count: usize, emit: impl FnMut(&[u8])) {
+    /// Returns the data shards of the concatenation of `parts`, then its parity shards. Those of a
+    /// single data shard are copies.
+    pub fn compute_shards(&self, parts: &[Bytes], parity_count: usize) -> Bytes {
+        let mut shards = Vec::with_capacity((self.data_count + parity_count) * self.shard_bytes);
+        parts.iter().for_each(|part| shards.extend_from_slice(part));
+        shards.resize(self.get_padded_bytes(), 0);
         if self.data_count == 1 {
-            return std::iter::repeat_n(data, parity_count).for_each(emit);
+            (0..parity_count).for_each(|_| shards.extend_from_within(..self.shard_bytes));
+            return shards.into();
         }
         let mut encoder = ReedSolomonEncoder::new(self.data_count, parity_count, self.shard_bytes)
             .expect(VALID_LAYOUT);
-        for shard in data.chunks(self.shard_bytes) {
+        for shard in shards.chunks(self.shard_bytes) {
             encoder.add_original_shard(shard).expect(VALID_LAYOUT);
         }
-        encoder.encode().expect(VALID_LAYOUT).recovery_iter().for_each(emit);
+        for shard in encoder.encode().expect(VALID_LAYOUT).recovery_iter() {
+            shards.extend_from_slice(shard);
+        }
+        shards.into()
     }
 
     /// Fills in the shards of `data` whose bits in `index_mask` are clear. `parity` holds as many

@@ -7,9 +7,10 @@ use std::ops::Range;
 use bytes::Bytes;
 
 use super::parity::Layout;
+use super::shard_cache::get_shards;
 use super::wire::MAX_SHARD_BYTES;
 use super::{
-    CHUNK_OVERHEAD_BYTES, Datagrams, Feedback, MAX_CHUNK_BYTES, PacketHeader, Record, ShardHeader,
+    CHUNK_OVERHEAD_BYTES, Feedback, MAX_CHUNK_BYTES, PacketHeader, Packets, Record, ShardHeader,
     build_violation,
 };
 
@@ -87,7 +88,7 @@ impl Sender {
         &mut self,
         parts: Vec<Bytes>,
         take_feedback: impl FnOnce() -> Feedback,
-    ) -> Option<Datagrams> {
+    ) -> Option<Packets> {
         let (sequence, is_on_tcp) = (self.get_next_sequence(), !self.is_using_datagrams());
         let chunk_bytes = parts.iter().map(Bytes::len).sum();
         let chunk = SentChunk { parts, chunk_bytes, sent_tick: self.tick, is_on_tcp };
@@ -95,7 +96,7 @@ impl Sender {
             self.tcp_queue.insert(sequence);
             None
         } else {
-            Some(chunk.build_datagrams(sequence, take_feedback(), self.loss_probability))
+            Some(chunk.build_packets(sequence, take_feedback(), self.loss_probability))
         };
         self.unacknowledged_bytes += chunk_bytes + CHUNK_OVERHEAD_BYTES;
         self.chunks.push_back(chunk);
@@ -109,16 +110,16 @@ impl Sender {
     }
 
     /// There is no probe while TCP has a backlog, because datagrams would only queue behind it.
-    pub fn take_probe(&mut self) -> Option<Datagrams> {
+    pub fn take_probe(&mut self) -> Option<Packets> {
         let has_backlog = self.has_overdue_chunk();
         let Path::Tcp { next_probe_tick } = &mut self.path else { return None };
         if self.tick < *next_probe_tick || has_backlog {
             return None;
         }
         *next_probe_tick = self.tick + PROBE_INTERVAL_TICK_COUNT;
-        let mut datagrams = Datagrams::with_capacity(1, MAX_SHARD_BYTES);
-        datagrams.push_packet(&PacketHeader::Probe { attempt: self.probe_attempt }, &[]);
-        Some(datagrams)
+        let header = PacketHeader::Probe { attempt: self.probe_attempt };
+        let bodies = Bytes::from_static(&[0; MAX_SHARD_BYTES]);
+        Some(Packets { header, bodies, body_bytes: MAX_SHARD_BYTES })
     }
 
     pub fn handle_probe_confirmation(&mut self, attempt: u64) {
@@ -204,28 +205,15 @@ impl Sender {
 }
 
 impl SentChunk {
-    fn build_datagrams(
-        &self,
-        sequence: u64,
-        feedback: Feedback,
-        loss_probability: f64,
-    ) -> Datagrams {
+    fn build_packets(&self, sequence: u64, feedback: Feedback, loss_probability: f64) -> Packets {
         let layout = Layout::new(self.chunk_bytes);
         let parity_count = layout.choose_parity_count(loss_probability);
-        let mut data = Vec::with_capacity(layout.get_padded_bytes());
-        self.parts.iter().for_each(|part| data.extend_from_slice(part));
-        data.resize(layout.get_padded_bytes(), 0);
-        let mut datagrams =
-            Datagrams::with_capacity(layout.data_count + parity_count, layout.shard_bytes);
         let (chunk_bytes, index) = (self.chunk_bytes as u16, 0);
-        let mut shard =
-            ShardHeader { sequence, chunk_bytes, parity_count: parity_count as u8, index };
-        let mut push_shard = |body: &[u8]| {
-            datagrams.push_packet(&PacketHeader::Shard { feedback, shard }, body);
-            shard.index += 1;
-        };
-        data.chunks(layout.shard_bytes).for_each(&mut push_shard);
-        layout.compute_parity(&data, parity_count, push_shard);
-        datagrams
+        let shard = ShardHeader { sequence, chunk_bytes, parity_count: parity_count as u8, index };
+        Packets {
+            header: PacketHeader::Shard { feedback, shard },
+            bodies: get_shards(&self.parts, layout, parity_count),
+            body_bytes: layout.shard_bytes,
+        }
     }
 }

@@ -44,11 +44,12 @@ impl Pair {
         self.random.fill_bytes(&mut bytes);
         self.sent.extend(&bytes);
         assert!(self.sender.has_capacity());
-        let datagrams = self.sender.send_chunk(vec![bytes.into()]);
-        self.split_datagrams(datagrams)
+        let packets = self.sender.send_chunk(vec![bytes.into()]);
+        self.split_datagrams(packets)
     }
 
-    fn split_datagrams(&mut self, datagrams: Option<Datagrams>) -> Vec<(u64, Vec<u8>)> {
+    fn split_datagrams(&mut self, packets: Option<Packets>) -> Vec<(u64, Vec<u8>)> {
+        let datagrams = packets.map(|packets| packets.encode(Datagrams::default()));
         let datagrams = datagrams.iter().flat_map(|it| it.bytes.chunks(it.datagram_bytes));
         let plaintexts = datagrams.map(|bytes| bytes[PREFIX_BYTES..bytes.len() - TAG_BYTES].into());
         let packets: Vec<_> = (self.next_packet_number..).zip(plaintexts).collect();

@@ -61,8 +61,18 @@ pub struct ShardHeader {
     pub index: u8,
 }
 
-/// Consecutive datagrams of one length. Each has room for the prefix and the tag.
+/// Consecutive packets of one length. They are encoded only when they leave, into a buffer that is
+/// still in the processor's cache.
 #[derive(Debug, Clone)]
+pub struct Packets {
+    /// The header of the first packet. Later ones differ in [`ShardHeader::index`].
+    pub(super) header: PacketHeader,
+    pub(super) bodies: Bytes,
+    pub(super) body_bytes: usize,
+}
+
+/// Consecutive datagrams of one length. Each has room for the prefix and the tag.
+#[derive(Debug, Default, Clone)]
 pub struct Datagrams {
     /// Their concatenation.
     pub bytes: Vec<u8>,
@@ -70,18 +80,33 @@ pub struct Datagrams {
     pub datagram_bytes: usize,
 }
 
-impl Datagrams {
-    pub(super) fn with_capacity(datagram_count: usize, shard_bytes: usize) -> Self {
-        let datagram_bytes = PREFIX_BYTES + SHARD_HEADER_BYTES + shard_bytes + TAG_BYTES;
-        Self { bytes: Vec::with_capacity(datagram_count * datagram_bytes), datagram_bytes }
+impl Packets {
+    /// Returns the number of packets.
+    pub fn get_count(&self) -> usize {
+        self.bodies.len() / self.body_bytes
     }
 
-    pub(super) fn push_packet(&mut self, header: &PacketHeader, body: &[u8]) {
-        let end = self.bytes.len() + self.datagram_bytes;
-        self.bytes.extend_from_slice(&[0; PREFIX_BYTES]);
-        header.serialize(&mut self.bytes).expect("a write to a vector cannot fail");
-        self.bytes.extend_from_slice(body);
-        self.bytes.resize(end, 0);
+    /// Returns the length of each packet's datagram.
+    pub fn get_datagram_bytes(&self) -> usize {
+        PREFIX_BYTES + SHARD_HEADER_BYTES + self.body_bytes + TAG_BYTES
+    }
+
+    /// Encodes the packets, and reuses the allocation of `buffer`.
+    pub fn encode(&self, buffer: Datagrams) -> Datagrams {
+        let (mut bytes, datagram_bytes) = (buffer.bytes, self.get_datagram_bytes());
+        let mut header = self.header;
+        bytes.clear();
+        for body in self.bodies.chunks(self.body_bytes) {
+            let end = bytes.len() + datagram_bytes;
+            bytes.extend_from_slice(&[0; PREFIX_BYTES]);
+            header.serialize(&mut bytes).expect("a write to a vector cannot fail");
+            bytes.extend_from_slice(body);
+            bytes.resize(end, 0);
+            if let PacketHeader::Shard { shard, .. } = &mut header {
+                shard.index += 1;
+            }
+        }
+        Datagrams { bytes, datagram_bytes }
     }
 }
 

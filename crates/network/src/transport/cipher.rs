@@ -53,6 +53,12 @@ pub(super) fn export_keys(stream: &PeerStream) -> io::Result<(Sealer, Opener)> {
 }
 
 impl Sealer {
+    /// Leaves a gap in the packet numbers, which the receiver counts as loss.
+    #[cfg(feature = "fault-injection")]
+    pub fn skip_packets(&mut self, packet_count: usize) {
+        self.next_packet_number += packet_count as u64;
+    }
+
     /// Writes the prefix and the tag of each datagram, and encrypts what lies between them.
     pub fn seal_datagrams(&mut self, datagrams: &mut Datagrams) {
         for datagram in datagrams.bytes.chunks_mut(datagrams.datagram_bytes) {

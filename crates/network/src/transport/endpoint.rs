@@ -12,10 +12,10 @@ use tokio::io::Interest;
 use tokio::net::UdpSocket;
 use tokio::time::sleep;
 
-use super::cipher::SessionId;
+use super::cipher::{Sealer, SessionId};
 use super::session_link::SharedSession;
 use super::{Channel, Transport};
-use crate::session::{Datagrams, TICK_INTERVAL};
+use crate::session::{Datagrams, Packets, TICK_INTERVAL};
 use crate::socket::UDP_BUFFER_BYTES;
 
 /// The most that the kernel merges into one read.
@@ -27,8 +27,17 @@ const READ_BUFFER_COUNT: usize = 16;
 pub(super) struct Endpoint {
     socket: OnceLock<(UdpSocket, UdpSocketState)>,
     sessions: Mutex<HashMap<SessionId, Arc<SharedSession>>>,
+    /// The buffer of the last transmission, for the next.
+    send_buffer: Mutex<Datagrams>,
     #[cfg(feature = "fault-injection")]
-    delay_queue: crate::emulation::DatagramQueue,
+    delay_queue: crate::emulation::DatagramQueue<Transmission>,
+}
+
+/// Packets that are not yet encrypted.
+pub(super) struct Transmission {
+    pub destination: SocketAddr,
+    pub sealer: Arc<Mutex<Sealer>>,
+    pub packets: Packets,
 }
 
 /// Dropping it removes the session from its endpoint.
@@ -46,8 +55,15 @@ impl Endpoint {
         matching.filter(|it| it.is_using_datagrams()).map(|session| session.peer).collect()
     }
 
+    fn seal_packets(&self, transmission: &Transmission) -> Datagrams {
+        let mut datagrams =
+            transmission.packets.encode(std::mem::take(&mut self.send_buffer.lock()));
+        transmission.sealer.lock().seal_datagrams(&mut datagrams);
+        datagrams
+    }
+
     /// Sends `datagrams`, and waits while the socket's buffer is full. A failure counts as loss.
-    async fn transmit_datagrams(&self, destination: SocketAddr, datagrams: &Datagrams) {
+    async fn transmit_datagrams(&self, destination: SocketAddr, datagrams: Datagrams) {
         let Some((socket, state)) = self.socket.get() else { return };
         let datagram_bytes = datagrams.datagram_bytes;
         for contents in datagrams.bytes.chunks(datagram_bytes * state.max_gso_segments()) {
@@ -59,6 +75,7 @@ impl Endpoint {
                 tracing::trace!(%destination, %error, "cannot send datagrams");
             }
         }
+        *self.send_buffer.lock() = datagrams;
     }
 
     fn route_datagrams(&self, source: SocketAddr, bytes: &mut [u8], datagram_bytes: usize) {
@@ -78,32 +95,38 @@ impl Drop for Registration<'_> {
 }
 
 impl Transport {
-    /// Sends sealed `datagrams` to `peer` at `destination`.
-    pub(super) async fn send_datagrams(
+    /// Sends `transmission` to `peer`.
+    pub(super) async fn send_packets(
         &self,
         #[cfg_attr(not(feature = "fault-injection"), expect(unused_variables))]
         peer: ValidatorIndex,
-        destination: SocketAddr,
-        datagrams: Datagrams,
+        transmission: Transmission,
     ) {
         let endpoint = &self.0.endpoint;
         #[cfg(feature = "fault-injection")]
-        let Some(datagrams) = endpoint.delay_queue.delay_datagrams(
-            self.get_emulator().get_peer_link(peer),
-            destination,
-            datagrams,
-        ) else {
+        if let link = self.get_emulator().get_peer_link(peer)
+            && !link.is_perfect()
+        {
+            let (destination, packets) = (transmission.destination, &transmission.packets);
+            match endpoint.delay_queue.draw_passage(link, destination, packets) {
+                Some(passage) => endpoint.delay_queue.push_item(passage, transmission),
+                None => transmission.sealer.lock().skip_packets(packets.get_count()),
+            }
             return;
-        };
-        endpoint.transmit_datagrams(destination, &datagrams).await;
+        }
+        let datagrams = endpoint.seal_packets(&transmission);
+        endpoint.transmit_datagrams(transmission.destination, datagrams).await;
     }
 
-    /// Sends the datagrams that the emulator has delayed.
+    /// Sends the packets that the emulator has delayed.
     #[cfg(feature = "fault-injection")]
     pub(super) async fn run_delay_queue(self) {
+        let endpoint = &self.0.endpoint;
         loop {
-            let (destination, datagrams) = self.0.endpoint.delay_queue.wait_for_arrival().await;
-            self.0.endpoint.transmit_datagrams(destination, &datagrams).await;
+            let (passage, transmission) = endpoint.delay_queue.wait_for_arrival().await;
+            let mut datagrams = endpoint.seal_packets(&transmission);
+            passage.remove_lost_datagrams(&mut datagrams);
+            endpoint.transmit_datagrams(transmission.destination, datagrams).await;
         }
     }
 

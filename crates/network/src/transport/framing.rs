@@ -33,6 +33,22 @@ impl FrameDecoder {
         Self { max_frame_bytes, header: Vec::with_capacity(HEADER_BYTES), body: None }
     }
 
+    /// Like [`FrameDecoder::decode_frames`], with no copy if `chunk` is exactly one frame.
+    pub(super) fn decode_chunk(
+        &mut self,
+        chunk: Vec<u8>,
+        frames: &mut Vec<Bytes>,
+    ) -> io::Result<()> {
+        let is_one_frame = chunk.split_first_chunk().is_some_and(|(length, body)| {
+            u32::from_le_bytes(*length) as usize == body.len() && body.len() <= self.max_frame_bytes
+        });
+        if !is_one_frame || self.body.is_some() || !self.header.is_empty() {
+            return self.decode_frames(&chunk, frames);
+        }
+        frames.push(Bytes::from(chunk).split_off(HEADER_BYTES));
+        Ok(())
+    }
+
     /// Consumes `input`, and appends the frames that it completes to `frames`.
     pub(super) fn decode_frames(
         &mut self,

@@ -68,7 +68,7 @@ pub struct TransportConfig {
 /// The receiver of a transport's frames. Its methods run on the task of the connection. All
 /// control and lane connections share one thread, so long computations belong elsewhere.
 pub trait FrameHandler: Send + Sync + 'static {
-    /// Handles the frames of one read, in order. Each frame owns an allocation of its exact size.
+    /// Handles the frames of one read, in order. Each frame owns an allocation of about its size.
     ///
     /// This connection, and no other, is not read until the future completes, so waiting applies
     /// backpressure to `peer`. The future is dropped if the connection ends.

@@ -17,11 +17,12 @@ use tracing::Span;
 
 use super::cipher::{Opener, Sealer, export_keys};
 use super::connection::Link;
+use super::endpoint::Transmission;
 use super::framing::{FrameDecoder, FrameReader, READ_BUDGET_BYTES, create_writer, write_frame};
 use super::handshake::{PeerStream, get_peer_address};
 use super::send_queue::{OpenQueue, WriterStep};
 use super::{Channel, FrameHandler};
-use crate::session::{Datagrams, MAX_CHUNK_BYTES, MAX_RECORD_BYTES, Session};
+use crate::session::{MAX_CHUNK_BYTES, MAX_RECORD_BYTES, Packets, Session};
 
 /// What the task of a link shares with the endpoint.
 pub(super) struct SharedSession {
@@ -38,7 +39,7 @@ struct State {
     /// The dialer starts with the address that it dialed. The acceptor learns the port from the
     /// dialer's datagrams, which also works through network address translation.
     destination: Option<SocketAddr>,
-    probe: Option<Datagrams>,
+    probe: Option<Packets>,
     error: Option<io::Error>,
     waker: Option<Waker>,
     span: Span,
@@ -83,7 +84,7 @@ impl<H: FrameHandler> Link<H> {
         let peer_ip = peer_address.ip().to_canonical();
         let shared = Arc::new(SharedSession { peer, channel, peer_ip, state: Mutex::new(state) });
         let _registration = self.transport.0.endpoint.register_session(id, shared.clone());
-        let sealer = Mutex::new(sealer);
+        let sealer = Arc::new(Mutex::new(sealer));
         // Each branch creates work only for later ones, and a poll visits all of them in order. So
         // they need not wake one another.
         tokio::select! {
@@ -103,12 +104,12 @@ impl<H: FrameHandler> Link<H> {
             let chunk = shared.wait_for(|state| state.session.poll_chunk()).await?;
             let needs_decoding = chunk.needs_decoding();
             let (bytes, mut frames) = (chunk.into_bytes()?, Vec::new());
-            let result = decoder.decode_frames(&bytes, &mut frames);
+            read_bytes += bytes.len();
+            let result = decoder.decode_chunk(bytes, &mut frames);
             if !frames.is_empty() {
                 self.handler.handle_frames(self.peer, self.channel, frames).await;
             }
             result?;
-            read_bytes += bytes.len();
             if needs_decoding || read_bytes >= READ_BUDGET_BYTES {
                 read_bytes = 0;
                 tokio::task::yield_now().await;
@@ -119,7 +120,7 @@ impl<H: FrameHandler> Link<H> {
     async fn send_frames(
         &self,
         shared: &SharedSession,
-        sealer: &Mutex<Sealer>,
+        sealer: &Arc<Mutex<Sealer>>,
         queue: &OpenQueue<'_>,
     ) -> io::Result<Infallible> {
         let (mut frames, mut parts) = (Vec::new(), VecDeque::new());
@@ -135,8 +136,8 @@ impl<H: FrameHandler> Link<H> {
                     let has_capacity = state.session.has_capacity();
                     has_capacity.then(|| state.session.send_chunk(take_chunk(&mut parts)))
                 };
-                if let Some(datagrams) = shared.wait_for(send_chunk).await? {
-                    self.send_sealed(shared, sealer, datagrams).await;
+                if let Some(packets) = shared.wait_for(send_chunk).await? {
+                    self.send_packets(shared, sealer, packets).await;
                 }
             }
         }
@@ -145,23 +146,23 @@ impl<H: FrameHandler> Link<H> {
     async fn send_probes(
         &self,
         shared: &SharedSession,
-        sealer: &Mutex<Sealer>,
+        sealer: &Arc<Mutex<Sealer>>,
     ) -> io::Result<Infallible> {
         loop {
             let probe = shared.wait_for(|state| state.probe.take()).await?;
-            self.send_sealed(shared, sealer, probe).await;
+            self.send_packets(shared, sealer, probe).await;
         }
     }
 
-    async fn send_sealed(
+    async fn send_packets(
         &self,
         shared: &SharedSession,
-        sealer: &Mutex<Sealer>,
-        mut datagrams: Datagrams,
+        sealer: &Arc<Mutex<Sealer>>,
+        packets: Packets,
     ) {
         let Some(destination) = shared.state.lock().destination else { return };
-        sealer.lock().seal_datagrams(&mut datagrams);
-        self.transport.send_datagrams(self.peer, destination, datagrams).await;
+        let transmission = Transmission { destination, sealer: sealer.clone(), packets };
+        self.transport.send_packets(self.peer, transmission).await;
     }
 }
 
