@@ -113,7 +113,7 @@ impl Voter {
 
     /// Broadcasts the next vote that has become durable, and returns it for local delivery.
     pub fn release_synced(&mut self, env: &mut Environment) -> Option<Message> {
-        // A socket write costs far more than its bytes. Under congestion, commit and finalize votes
+        // A socket write costs far more than its bytes. Under heavy congestion, commit and finalize votes
         // wait up to one pacing interval for an accept or notarize vote to share a packet with.
         let mut synced =
             self.unsynced.iter().take_while(|(ticket, _)| env.is_synced(*ticket)).peekable();
@@ -125,7 +125,7 @@ impl Voter {
         let is_deferrable =
             synced.peek().is_some() && synced.all(|(_, message)| is_commit_vote(message));
         if is_deferrable
-            && env.peers.is_congested()
+            && env.peers.get_queueing_margin() > env.config.parameters.min_pacing_interval
             && self.released_at != env.get_time()
             && !env.is_due(self.released_at + env.peers.get_pacing_interval() * 5 / 4)
         {

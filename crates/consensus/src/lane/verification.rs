@@ -9,9 +9,6 @@ use super::slots::Validity;
 use crate::Action;
 use crate::environment::Environment;
 
-/// Verifiers beyond f + 1, so that a stalled link rarely forces local verification.
-const SPARE_VERIFIER_COUNT: usize = 1;
-
 impl Lanes {
     /// Starts or schedules the verification of a batch that has just arrived.
     pub(super) fn handle_unverified_batch(&mut self, env: &mut Environment, id: &BatchId) {
@@ -20,7 +17,7 @@ impl Lanes {
         }
         if self.is_leader(env) {
             self.verify_locally(env, id, true);
-        } else if is_designated_verifier(env) {
+        } else if is_designated_verifier(env, self.leader) {
             self.verify_locally(env, id, false);
         } else if self.lanes[id.owner.as_usize()].is_needed(id) {
             self.verification_deadlines.insert((self.compute_needed_deadline(env), *id));
@@ -51,7 +48,7 @@ impl Lanes {
         let slack = self.leader.map_or(Duration::ZERO, |leader| {
             (peers.get_quorum_round_trip() / 2).saturating_sub(peers.get_round_trip(leader)) / 2
         });
-        env.get_time() + slack + 2 * peers.get_queueing_margin()
+        env.get_time() + slack + 4 * peers.get_queueing_margin()
     }
 
     fn verify_locally(&mut self, env: &mut Environment, id: &BatchId, is_urgent: bool) {
@@ -63,10 +60,12 @@ impl Lanes {
 
 /// The verifiers are the healthy validators of the densest region, whose statements reach the others
 /// at about the same time. Validators need not agree on them, because any f + 1 statements count.
-fn is_designated_verifier(env: &Environment) -> bool {
+/// The leader is the spare.
+fn is_designated_verifier(env: &Environment, leader: Option<ValidatorIndex>) -> bool {
     let get_key =
         |validator: ValidatorIndex| (env.peers.get_verifier_round_trip_us(validator), validator);
     let own_key = get_key(env.config.own_index);
-    let rank = env.peers.get_healthy().iter().filter(|&peer| get_key(peer) < own_key).count();
-    rank < env.get_committee().get_weak_quorum() + SPARE_VERIFIER_COUNT
+    let candidates = env.peers.get_healthy().difference(leader.into_iter().collect());
+    let rank = candidates.iter().filter(|&peer| get_key(peer) < own_key).count();
+    rank < env.get_committee().get_weak_quorum()
 }
