@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kiravale_types::evidence::{OffenseKind, Standing};
-use kiravale_types::status::{Blocker, BlockerReason, PeerStatus, Phase, RefusalReason, Status};
+use kiravale_types::status::{
+    Blocker, BlockerReason, CatchUpProgress, PeerStatus, Phase, RefusalReason, Status,
+};
 use kiravale_types::{
     Conviction, DecodeError, Epoch, Height, Mode, Position, PositionRange, Timestamp, View,
 };
@@ -82,6 +84,7 @@ impl From<&Status> for v1::ValidatorStatus {
             peers: status.peers.iter().map(encode_peer).collect(),
             convictions: status.convictions.iter().map(encode_conviction).collect(),
             blockers: blockers.collect(),
+            catch_up: status.catch_up.map(encode_catch_up),
             ..Self::default()
         }
     }
@@ -113,8 +116,42 @@ impl TryFrom<&v1::ValidatorStatus> for Status {
             peers: message.peers.iter().map(decode_peer).collect(),
             convictions: Arc::new(convictions.collect::<Result<_, _>>()?),
             blockers: blockers.collect::<Result<_, DecodeError>>()?,
-            catch_up: None,
+            catch_up: message.catch_up.map(decode_catch_up),
         })
+    }
+}
+
+fn encode_catch_up(progress: CatchUpProgress) -> v1::CatchUpProgress {
+    let CatchUpProgress {
+        first_entry_count,
+        target_entry_count,
+        downloaded_bytes,
+        bytes_per_s,
+        remaining_s,
+    } = progress;
+    v1::CatchUpProgress {
+        first_entry_count,
+        target_entry_count,
+        downloaded_bytes,
+        bytes_per_s,
+        remaining_s,
+    }
+}
+
+fn decode_catch_up(message: v1::CatchUpProgress) -> CatchUpProgress {
+    let v1::CatchUpProgress {
+        first_entry_count,
+        target_entry_count,
+        downloaded_bytes,
+        bytes_per_s,
+        remaining_s,
+    } = message;
+    CatchUpProgress {
+        first_entry_count,
+        target_entry_count,
+        downloaded_bytes,
+        bytes_per_s,
+        remaining_s,
     }
 }
 
