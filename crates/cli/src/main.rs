@@ -14,9 +14,9 @@ use kiravale_harness::bench::{BenchOptions, run_bench};
 use tokio::runtime::Builder;
 
 use commands::{
-    audit, checkpoint, completions, console, demo, describe, devnet, doctor, evidence, export,
-    genesis, get, governance, init, keygen, reconstruct_log, run, sign, status, submit, subscribe,
-    timeline, token, verify,
+    audit, backup, checkpoint, completions, console, demo, describe, devnet, doctor, evidence,
+    export, genesis, get, governance, init, keygen, reconstruct_log, run, sign, status, submit,
+    subscribe, timeline, token, verify,
 };
 
 const MAX_WORKER_COUNT: usize = 8;
@@ -40,6 +40,10 @@ enum Command {
     Init(init::Arguments),
     /// Run a validator until SIGTERM or SIGINT
     Run(run::Arguments),
+    /// Create or extend a verified backup of a validator's ledger, while it runs
+    Backup(backup::BackupArguments),
+    /// Restore a backup. The validator then rejoins before it votes
+    Restore(backup::RestoreArguments),
     /// Replace a lost vote log, after more than f validators have lost theirs
     ReconstructLog(reconstruct_log::Arguments),
     /// Sign and submit a record or a file of records, and wait for the commit certificates
@@ -108,6 +112,8 @@ fn execute_command(command: Command) -> Result<()> {
         Command::Genesis(arguments) => genesis::build_genesis_file(&arguments),
         Command::Init(arguments) => init::initialize_validator(&arguments),
         Command::Run(arguments) => run::run_validator(&arguments),
+        Command::Backup(arguments) => backup::back_up_ledger(&arguments),
+        Command::Restore(arguments) => backup::restore_ledger(&arguments),
         Command::ReconstructLog(arguments) => reconstruct_log::reconstruct_log(&arguments),
         Command::Submit(arguments) => run_parallel(submit::submit_record(&arguments)),
         Command::Sign(arguments) => sign::print_signed_request(&arguments),

@@ -66,9 +66,19 @@ impl Write for OutputFile {
 
 /// Returns a bar on standard error that is drawn only on a terminal, and erased when dropped.
 pub fn create_progress_bar(record_count: u64) -> ProgressBar {
-    let template = "{wide_bar} {human_pos}/{human_len} records, {per_sec:0}, {eta} left";
+    create_bar("{wide_bar} {human_pos}/{human_len} records, {per_sec:0}, {eta} left", record_count)
+}
+
+/// Like [`create_progress_bar`], for bytes.
+pub fn create_byte_progress_bar(byte_count: u64) -> ProgressBar {
+    let template =
+        "{wide_bar} {decimal_bytes}/{decimal_total_bytes}, {decimal_bytes_per_sec}, {eta} left";
+    create_bar(template, byte_count)
+}
+
+fn create_bar(template: &'static str, length: u64) -> ProgressBar {
     let style = ProgressStyle::with_template(template).expect("the template is constant");
-    ProgressBar::new(record_count).with_style(style)
+    ProgressBar::new(length).with_style(style)
 }
 
 /// Prints a line to standard output. A closed pipe is no error, so the exit status still reports

@@ -49,6 +49,17 @@ pub fn init_data_directory(
     key: &SecretKey,
     config: &NodeConfig,
 ) -> Result<()> {
+    create_data_directory(path, genesis, key, config, true)
+}
+
+/// Without a vote log the validator must rejoin before it votes (D4).
+pub(crate) fn create_data_directory(
+    path: &Path,
+    genesis: &Genesis,
+    key: &SecretKey,
+    config: &NodeConfig,
+    has_vote_log: bool,
+) -> Result<()> {
     genesis.validate()?;
     find_own_index(&Committee::new(genesis), key)?;
     let create_files = || -> Result<()> {
@@ -57,10 +68,12 @@ pub fn init_data_directory(
         key_file::write_key_file(&path.join(DataDirectory::KEY_FILE), key)?;
         write_new_file(&path.join(DataDirectory::GENESIS_FILE), &genesis.to_json())?;
         write_new_file(&path.join(DataDirectory::CONFIG_FILE), &config.to_toml())?;
-        VoteLog::create(Disk::default(), &path.join(DataDirectory::VOTE_LOG_DIRECTORY))?;
+        if has_vote_log {
+            VoteLog::create(Disk::default(), &path.join(DataDirectory::VOTE_LOG_DIRECTORY))?;
+        }
         // The version file is last, so a directory that has it is complete.
         File::open(path)?.sync_all()?;
-        write_new_file(&path.join(DataDirectory::VERSION_FILE), &format!("{LAYOUT_VERSION}\n"))?;
+        write_layout_version(&path.join(DataDirectory::VERSION_FILE))?;
         File::open(path)?.sync_all()?;
         Ok(File::open(path.join(".."))?.sync_all()?)
     };
@@ -141,7 +154,11 @@ impl DataDirectory {
     }
 }
 
-fn check_layout_version(text: &str) -> Result<()> {
+pub(crate) fn write_layout_version(path: &Path) -> io::Result<()> {
+    write_new_file(path, &format!("{LAYOUT_VERSION}\n"))
+}
+
+pub(crate) fn check_layout_version(text: &str) -> Result<()> {
     let version = text.trim_start_matches('\u{feff}').trim();
     ensure!(
         version == LAYOUT_VERSION,
@@ -175,7 +192,7 @@ pub(crate) fn find_own_index(
     Ok(Some(index))
 }
 
-fn lock_directory(path: &Path) -> Result<File> {
+pub(crate) fn lock_directory(path: &Path) -> Result<File> {
     let lock_path = path.join(DataDirectory::LOCK_FILE);
     let file = File::options().create(true).append(true).open(&lock_path);
     let file = file.with_context(|| format!("cannot open {}", lock_path.display()))?;

@@ -3,6 +3,7 @@
 //! [`init_data_directory`] creates a validator's files, and [`run_node`] runs it as a process.
 
 mod api;
+mod backup;
 mod catch_up;
 mod challenges;
 mod config;
@@ -23,6 +24,7 @@ mod verification;
 
 #[cfg(feature = "fault-injection")]
 pub use api::FalseHistorySettings;
+pub use backup::{RestoreReport, create_backup, restore_backup};
 pub use config::{NodeConfig, ReadLimits};
 pub use core_handle::CoreHandle;
 pub use data_directory::{DataDirectory, init_data_directory};

@@ -1,6 +1,7 @@
 //! One module per subcommand, and the arguments that several of them share.
 
 pub mod audit;
+pub mod backup;
 pub mod checkpoint;
 pub mod completions;
 mod connection;

@@ -51,7 +51,7 @@ impl Disk {
     }
 
     /// Atomically and durably replaces the content of `path`.
-    pub(crate) fn replace_file(&self, path: &Path, content: &[u8]) -> io::Result<()> {
+    pub fn replace_file(&self, path: &Path, content: &[u8]) -> io::Result<()> {
         let temporary_path = path.with_extension("tmp");
         let file = self.open_random_access(&temporary_path)?;
         file.set_length(0)?;

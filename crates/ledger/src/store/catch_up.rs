@@ -60,9 +60,12 @@ pub struct VerifiedHeader {
 pub struct VerifiedRange {
     pub(super) start: ScanStart,
     pub(super) end: ScanStart,
-    /// Each certificate with the blocks since the previous one. There is at least one.
-    pub(super) commits: Vec<(Vec<LedgerBlock>, Arc<CertifiedHead>)>,
+    /// There is at least one.
+    pub(super) commits: Vec<Commit>,
 }
+
+/// A certificate with the blocks since the previous one.
+pub(super) type Commit = (Vec<LedgerBlock>, Arc<CertifiedHead>);
 
 /// Why a verified range was not imported.
 #[derive(Debug, thiserror::Error)]

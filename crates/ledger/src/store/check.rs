@@ -1,8 +1,7 @@
 //! Re-reading the stored ledger: before a Match or Ready (S1), and continuously (T3).
 //!
-//! The unit of verification is the blocks from one boundary to a stored certificate. Its blocks,
-//! its certificates and its records in the tables must all agree. A unit that fails is replaced
-//! by the same range of the peers, and the check goes on from there.
+//! A unit (`unit.rs`) that fails is replaced by the same range of the peers, and the check goes on
+//! from there.
 
 use std::io;
 use std::ops::Range;
@@ -10,17 +9,17 @@ use std::sync::Arc;
 
 use kiravale_types::{Digest, Header, Height, Position};
 
-use super::certificates::StoredHead;
 use super::fingerprints::SegmentRecord;
-use super::index::{IndexAudit, TableRecords};
+use super::index::{IndexAudit, KeySum};
 use super::layout::ignore_damage;
-use super::scan::{BlockScan, HeadCursor, ScanStart};
+use super::reader::LedgerReader;
+use super::scan::ScanStart;
 use super::shared::Shared;
 use super::workers::Workers;
-use crate::{Corruption, LedgerReader, RangeHeader, ScanError, VerifiedRange};
+use crate::{Corruption, RangeHeader, ScanError, VerifiedRange};
 
-/// The length of a unit for each thread.
-const UNIT_BYTES: u64 = 4 << 20;
+/// The segments that a worker takes between two calls of the handler.
+const SEGMENTS_PER_THREAD: usize = 4;
 /// The full segments whose metadata one call of [`LedgerChecker::check_changes`] examines.
 const WATCHED_SEGMENT_COUNT: u64 = 256;
 
@@ -28,7 +27,6 @@ const WATCHED_SEGMENT_COUNT: u64 = 256;
 pub struct LedgerChecker<Handler> {
     shared: Arc<Shared>,
     handler: Handler,
-    workers: Workers,
     /// The offsets of the last repair. Damage that continues there doubles the next one.
     last_repair: Range<u64>,
     repair_count: u64,
@@ -79,7 +77,6 @@ impl LedgerReader {
         LedgerChecker {
             shared: self.0.clone(),
             handler,
-            workers: Workers::default(),
             last_repair: 0..0,
             repair_count: 0,
             read_bytes: 0,
@@ -122,11 +119,12 @@ impl<Handler: CheckHandler> LedgerChecker<Handler> {
         }
         let is_whole = indexes.len() as u64 == shared.count_segments();
         let is_full = is_full || (is_whole && shared.integrity.is_full_check_due());
-        self.workers = Workers::spawn(indexes.len() as u64 * shared.segments.get_segment_bytes())?;
+        let workers = Workers::spawn(indexes.len() as u64 / SEGMENTS_PER_THREAD as u64)?;
         let (repair_count, read_bytes) = (self.repair_count, self.read_bytes);
-        let result = if is_full { self.check_all(0) } else { self.check_segments(indexes, None) };
-        self.workers = Workers::default();
-        result?;
+        match is_full {
+            true => self.check_all(0, &workers)?,
+            false => self.check_segments(&indexes, None, &workers)?,
+        }
         let (height, head) = (header.height, header.compute_hash());
         let report = CheckReport { height, head, read_bytes: self.read_bytes - read_bytes };
         Ok((self.repair_count == repair_count).then_some(report))
@@ -135,7 +133,9 @@ impl<Handler: CheckHandler> LedgerChecker<Handler> {
     /// T3: verifies every segment and the request index. It starts at a random segment, so that
     /// restarts do not leave the same segments unread.
     pub fn scrub_ledger(&mut self) -> Result<(), ScanError> {
-        self.check_all(rand::random_range(0..self.shared.count_segments().max(1)))
+        let segment_count = self.shared.count_segments();
+        let first_index = rand::random_range(0..segment_count.max(1));
+        self.check_all(first_index, &Workers::default())
     }
 
     /// T3: verifies the range of the last failed read, and the segments that another program has
@@ -150,21 +150,22 @@ impl<Handler: CheckHandler> LedgerChecker<Handler> {
         self.next_watched_index = if end_index == last_index { 0 } else { end_index };
         for index in (first_index..end_index).chain([last_index]) {
             if let Some(offset) = shared.integrity.take_suspect_offset() {
-                self.check_offsets(offset..offset.saturating_add(1), None, &mut None)?;
+                self.check_offsets(offset..offset.saturating_add(1), &mut None)?;
             }
             if shared.segment_writer.has_foreign_change(index)? {
-                self.check_segments([index], None)?;
+                self.check_segment(index, &mut None)?;
             }
         }
         Ok(())
     }
 
-    fn check_all(&mut self, first_index: u64) -> Result<(), ScanError> {
+    fn check_all(&mut self, first_index: u64, workers: &Workers) -> Result<(), ScanError> {
         let shared = self.shared.clone();
         let (generation, repair_count) = (shared.integrity.get_generation(), self.repair_count);
         let mut audit = shared.start_index_audit();
-        let indexes = (first_index..shared.count_segments()).chain(0..first_index);
-        self.check_segments(indexes, Some(&mut audit))?;
+        let indexes: Vec<_> =
+            (first_index..shared.count_segments()).chain(0..first_index).collect();
+        self.check_segments(&indexes, Some(&mut audit), workers)?;
         // The audit has also seen the blocks that were then replaced.
         if self.repair_count != repair_count {
             return Ok(());
@@ -177,167 +178,82 @@ impl<Handler: CheckHandler> LedgerChecker<Handler> {
         Ok(shared.complete_full_check(generation)?)
     }
 
+    /// Each worker takes whole segments, and leaves the damaged ones to the calling thread.
     fn check_segments(
         &mut self,
-        indexes: impl IntoIterator<Item = u64>,
+        indexes: &[u64],
         mut audit: Option<&mut IndexAudit>,
+        workers: &Workers,
     ) -> Result<(), ScanError> {
-        let shared = self.shared.clone();
-        let segment_bytes = shared.segments.get_segment_bytes();
-        // A unit may end in a later segment, before that segment's fingerprint is taken. So the
-        // next segment starts at the last boundary that precedes it.
-        let mut previous: Option<(u64, ScanStart)> = None;
-        for index in indexes {
-            let fingerprint = shared.segment_writer.begin_check(index)?;
-            let offsets = index * segment_bytes..(index + 1) * segment_bytes;
-            let is_final = fingerprint.is_settled() && offsets.end <= shared.get_byte_count();
-            let start = previous.take().filter(|(end, _)| *end == offsets.start).map(|it| it.1);
-            let mut result = self.check_offsets(offsets.clone(), start, &mut audit);
-            if result.is_ok() && fingerprint.length > segment_bytes {
-                let reason = "the segment file is too long";
-                let damage = shared.describe_damage(offsets.end - 1, reason);
-                result = self.repair_damage(damage).map(|_| None);
+        let reader = LedgerReader(self.shared.clone());
+        for indexes in indexes.chunks(SEGMENTS_PER_THREAD * workers.get_thread_count()) {
+            let empty_sum = audit.as_ref().map(|audit| audit.create_sum());
+            let check_segment = |index| {
+                let (mut checker, mut sum) = (reader.create_checker(FailOnDamage), empty_sum);
+                let is_intact = workers.get_thread_count() > 1
+                    && checker.check_segment(index, &mut sum).is_ok();
+                (index, is_intact.then_some((checker.read_bytes, sum)))
+            };
+            for (index, result) in workers.map_items(indexes.to_vec(), check_segment) {
+                let (read_bytes, mut sum) = result.unwrap_or((0, empty_sum));
+                if result.is_none() {
+                    self.check_segment(index, &mut sum)?;
+                }
+                audit.iter_mut().zip(sum).for_each(|(audit, sum)| audit.add_sum(sum));
+                self.read_bytes += read_bytes;
+                self.handler.handle_progress(read_bytes)?;
             }
-            let record = SegmentRecord { fingerprint, is_verified: is_final };
-            let record = result.is_ok().then_some(record);
-            shared.segment_writer.end_check(index, record)?;
-            previous = result?.map(|start| (offsets.end, start));
         }
         Ok(())
     }
 
-    /// Verifies the blocks that overlap `offsets` and are not beyond the head. `start`, if given,
-    /// is a certified boundary before them. It returns the last such boundary for `offsets.end`.
+    fn check_segment(&mut self, index: u64, sum: &mut Option<KeySum>) -> Result<(), ScanError> {
+        let shared = self.shared.clone();
+        let segment_bytes = shared.segments.get_segment_bytes();
+        let offsets = index * segment_bytes..(index + 1) * segment_bytes;
+        let fingerprint = shared.segment_writer.begin_check(index)?;
+        let is_final = fingerprint.is_settled() && offsets.end <= shared.get_byte_count();
+        let mut result = self.check_offsets(offsets.clone(), sum);
+        if result.is_ok() && fingerprint.length > segment_bytes {
+            let damage = shared.describe_damage(offsets.end - 1, "the segment file is too long");
+            result = self.repair_damage(damage).map(drop);
+        }
+        let record = result.is_ok().then_some(SegmentRecord { fingerprint, is_verified: is_final });
+        shared.segment_writer.end_check(index, record)?;
+        result
+    }
+
+    /// Verifies the blocks that overlap `offsets` and are not beyond the head, and adds those that
+    /// start there to `sum`.
     fn check_offsets(
         &mut self,
         offsets: Range<u64>,
-        mut start: Option<ScanStart>,
-        audit: &mut Option<&mut IndexAudit>,
-    ) -> Result<Option<ScanStart>, ScanError> {
+        sum: &mut Option<KeySum>,
+    ) -> Result<(), ScanError> {
         let shared = self.shared.clone();
-        let Some(head) = shared.state.read().head.clone() else { return Ok(None) };
+        let head = shared.state.read().head.clone();
+        let Some(head) = head.filter(|head| offsets.start < head.end_offset) else { return Ok(()) };
         let offsets = offsets.start..offsets.end.min(head.end_offset);
-        let mut resume_start = None;
-        while let offset = start.as_ref().map_or(offsets.start, |start| start.offset)
-            && offset < offsets.end
-        {
-            shared.check_usable()?;
-            if start.is_none() {
-                start = ignore_damage(shared.locate_block(offset, &head))?;
+        let mut start = match ignore_damage(shared.locate_block(offsets.start, &head))? {
+            Some(start) => start,
+            None => {
+                let reason = "the tables do not locate the block";
+                self.repair_damage(shared.describe_damage(offsets.start, reason))?
             }
-            let Some(unit_start) = start.take() else {
-                let damage = shared.describe_damage(offset, "the tables do not locate the block");
-                start = Some(self.repair_damage(damage)?);
-                continue;
-            };
-            let unit_bytes = UNIT_BYTES * self.workers.get_thread_count().pow(2) as u64;
-            let first_offset = offset.max(offsets.start);
-            let unit = first_offset..offsets.end.min(first_offset + unit_bytes);
-            let unit = Unit { start: unit_start, offsets: unit, head: &head };
-            match self.verify_unit(unit, offsets.end, &mut resume_start, audit)? {
+        };
+        while start.offset < offsets.end {
+            shared.check_usable()?;
+            let offset = start.offset;
+            start = match shared.verify_unit(start, &offsets, &head, sum)? {
                 Ok(end) => {
                     self.read_bytes += end.offset - offset;
                     self.handler.handle_progress(end.offset - offset)?;
-                    start = Some(end);
+                    end
                 }
-                Err(damage) => start = Some(self.repair_damage(damage)?),
-            }
+                Err(damage) => self.repair_damage(damage)?,
+            };
         }
-        Ok(resume_start)
-    }
-
-    /// Returns the end of the unit, or its first damage.
-    fn verify_unit(
-        &self,
-        Unit { start, offsets, head }: Unit<'_>,
-        resume_offset: u64,
-        resume_start: &mut Option<ScanStart>,
-        audit: &mut Option<&mut IndexAudit>,
-    ) -> io::Result<Result<ScanStart, Damage>> {
-        let Shared { segments, committee, tables, .. } = &*self.shared;
-        let (heads, is_last_valid) = self.list_heads(start.offset, offsets.end, head)?;
-        let valid_heads = &heads[..heads.len() - usize::from(!is_last_valid)];
-        let end_offset = valid_heads.last().map_or(start.offset, |(_, stored)| stored.end_offset);
-        let table_height = self.shared.state.read().get_table_header().height;
-        let mut records = TableRecords::new(&start, 0);
-        let mut cursor = HeadCursor::new(start.clone(), valid_heads.iter().map(|it| it.1.clone()));
-        let workers = self.workers.clone();
-        let mut scan = BlockScan::new(segments.clone(), committee, start, end_offset, workers);
-        let mut boundary = cursor.certified.clone();
-        let result = scan.try_for_each(|block| {
-            let (block, block_offset) = (block?, cursor.get_offset());
-            let is_certified = cursor.check_block(&block)?;
-            if block.get_header().height <= table_height {
-                records.append_block(&block);
-            }
-            // Each block counts once: in the segment in which it starts.
-            if let Some(audit) = audit.as_mut().filter(|_| block_offset < resume_offset)
-                && block_offset >= offsets.start
-            {
-                audit.add_block(&block);
-            }
-            if cursor.get_offset() <= resume_offset {
-                *resume_start = Some(ScanStart::new_after(&block, cursor.get_offset()));
-            }
-            if is_certified {
-                let next_records = TableRecords::new(&cursor.certified, block.entries.len());
-                if !tables.contains_records(&std::mem::replace(&mut records, next_records))? {
-                    let reason = "the tables do not match the blocks";
-                    return Err(Corruption::new_after(&boundary.parent, 0, reason).into());
-                }
-                boundary = cursor.certified.clone();
-            }
-            Ok(())
-        });
-        let corruption = match result.and_then(|()| Ok(cursor.finish()?)) {
-            Ok(()) if is_last_valid && boundary.offset > offsets.start => return Ok(Ok(boundary)),
-            Ok(()) => Corruption::new_after(&boundary.parent, 0, "a stored certificate is invalid"),
-            Err(ScanError::Corrupt(corruption)) => corruption,
-            Err(ScanError::Io(error)) => return Err(error),
-        };
-        *resume_start = None;
-        let is_pending = |(_, stored): &&(_, StoredHead)| stored.end_offset > boundary.offset;
-        let (certificate_index, pending) = heads.iter().find(is_pending).unwrap_or(&heads[0]);
-        let end_position = Position(pending.head.header.entry_count);
-        Ok(Err(Damage {
-            offsets: boundary.offset..cursor.get_offset().max(boundary.offset + 1),
-            positions: clamp_positions(corruption.position..end_position, &head.head.header),
-            corruption,
-            certificate_index: *certificate_index,
-        }))
-    }
-
-    /// Returns the certificates after `start_offset`, each with its record index, up to the first
-    /// that reaches `end_offset` or is invalid, and whether that one is valid.
-    fn list_heads(
-        &self,
-        start_offset: u64,
-        end_offset: u64,
-        head: &StoredHead,
-    ) -> io::Result<(Vec<IndexedHead>, bool)> {
-        let mut heads = Vec::new();
-        for stored in self.shared.certificates.sparse_file.iter_from(start_offset + 1)? {
-            let (index, stored) = stored?;
-            if stored.end_offset >= head.end_offset {
-                break;
-            }
-            let is_last = stored.end_offset >= end_offset;
-            heads.push((Some(index), stored));
-            if is_last {
-                break;
-            }
-        }
-        let committee = &self.shared.committee;
-        let is_valid = |(_, stored): &IndexedHead| stored.is_valid(committee);
-        let results = self.workers.map_items(heads.iter().collect(), is_valid);
-        if let Some(index) = results.iter().position(|is_valid| !is_valid) {
-            heads.truncate(index + 1);
-            return Ok((heads, false));
-        }
-        if heads.last().is_none_or(|(_, stored)| stored.end_offset < end_offset) {
-            heads.push((None, head.clone()));
-        }
-        Ok((heads, true))
+        Ok(())
     }
 
     /// Returns the end of the replaced range, from which the check goes on.
@@ -356,32 +272,6 @@ impl<Handler: CheckHandler> LedgerChecker<Handler> {
     }
 }
 
-/// A certificate with its index in the sparse file, or with `None` the head.
-type IndexedHead = (Option<u64>, StoredHead);
-
-struct Unit<'a> {
-    start: ScanStart,
-    /// The bytes that the unit must cover.
-    offsets: Range<u64>,
-    head: &'a StoredHead,
-}
-
-impl Shared {
-    /// Describes damage at `offset` whose blocks are unknown, with an estimated position.
-    fn describe_damage(&self, offset: u64, reason: &str) -> Damage {
-        let head = self.state.read().head.clone().expect("a ledger with a block has a head");
-        let (header, fraction) = (head.head.header, offset as f64 / head.end_offset as f64);
-        let position = Position((header.entry_count as f64 * fraction) as u64);
-        let height = Height((header.height.0 as f64 * fraction) as u64 + 1);
-        Damage {
-            offsets: offset..offset + 1,
-            positions: clamp_positions(position..position, &header),
-            corruption: Corruption { height, position, reason: reason.to_owned() },
-            certificate_index: None,
-        }
-    }
-}
-
 impl CheckHandler for FailOnDamage {
     fn handle_progress(&mut self, _: u64) -> io::Result<()> {
         Ok(())
@@ -390,10 +280,4 @@ impl CheckHandler for FailOnDamage {
     fn fetch_range(&mut self, damage: &Damage) -> Result<VerifiedRange, ScanError> {
         Err(damage.corruption.clone().into())
     }
-}
-
-/// Returns the nearest range that has at least one of the entries that `head` covers.
-fn clamp_positions(positions: Range<Position>, head: &Header) -> Range<Position> {
-    let start = positions.start.0.min(head.entry_count.saturating_sub(1));
-    Position(start)..Position(positions.end.0.max(start + 1).min(head.entry_count))
 }

@@ -9,6 +9,7 @@ use std::thread::JoinHandle;
 use kiravale_types::{BlockDraft, CertifiedHead, ChainState, Committee, Genesis, Position};
 
 use super::block_codec::{count_block_bytes, encode_prefix};
+use super::catch_up::Commit;
 use super::certificates::StoredHead;
 use super::index::Memtable;
 use super::reader::LedgerReader;
@@ -102,9 +103,16 @@ impl Ledger {
     /// Appends the blocks of `range` that are above the head, maybe none, and returns them (D5).
     /// It does not fsync.
     pub fn import(&mut self, range: VerifiedRange) -> Result<Vec<Arc<LedgerBlock>>, ImportError> {
+        self.import_commits(range.commits)
+    }
+
+    pub(super) fn import_commits(
+        &mut self,
+        commits: Vec<Commit>,
+    ) -> Result<Vec<Arc<LedgerBlock>>, ImportError> {
         self.shared.check_usable()?;
         let mut imported = Vec::new();
-        for (blocks, head) in range.commits {
+        for (blocks, head) in commits {
             let height = self.builder.get_chain_state().header.height;
             let first_index = imported.len();
             for block in blocks.into_iter().filter(|block| block.get_header().height > height) {

@@ -9,6 +9,7 @@ mod catch_up;
 mod certificates;
 mod check;
 mod checkpoint;
+mod copy;
 #[cfg(feature = "fault-injection")]
 mod editor;
 mod fingerprints;
@@ -26,6 +27,7 @@ mod segment_writer;
 mod segments;
 mod set_history;
 mod shared;
+mod unit;
 mod workers;
 
 pub use block_codec::Corruption;

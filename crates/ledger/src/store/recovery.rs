@@ -206,7 +206,7 @@ fn replay_blocks(
     let heads = heads.filter(|stored| stored.is_valid(&shared.committee));
     let is_ahead = start.parent != target.head.header;
     let mut cursor = HeadCursor::new(start.clone(), heads.chain(is_ahead.then_some(target)));
-    let workers = Workers::spawn(end_offset.saturating_sub(start.offset))?;
+    let workers = Workers::spawn_for_scan(end_offset.saturating_sub(start.offset))?;
     let max_memtable_bytes = REPLAY_CHECKPOINT_INTERVALS * shared.options.checkpoint_interval_bytes;
     for block in
         BlockScan::new(shared.segments.clone(), &shared.committee, start, end_offset, workers)

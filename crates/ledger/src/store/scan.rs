@@ -2,11 +2,12 @@
 
 use std::io;
 use std::iter::Peekable;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use kiravale_types::limits::{MAX_LANE_QUOTA_BYTES, MAX_REQUEST_BYTES};
 use kiravale_types::merkle::Frontier;
-use kiravale_types::{Committee, Header};
+use kiravale_types::{CertifiedHead, Committee, Header};
 
 use super::block_codec::{
     ChainVerifier, Corruption, HashedBlock, LENGTH_BYTES, count_block_bytes, peek_block_bytes,
@@ -17,7 +18,7 @@ use super::workers::Workers;
 use crate::LedgerBlock;
 
 /// The bytes that are read at a time for each thread.
-const BATCH_BYTES: u64 = 2 << 20;
+const BATCH_BYTES: u64 = 1 << 20;
 
 /// Why stored blocks could not be verified.
 #[derive(Debug, thiserror::Error)]
@@ -60,6 +61,8 @@ pub struct HeadCursor<Heads: Iterator<Item = StoredHead>> {
     offset: u64,
     /// The end of the last block that matched its certificate, or the start.
     pub certified: ScanStart,
+    /// That certificate.
+    pub head: Option<Arc<CertifiedHead>>,
 }
 
 struct BatchReader {
@@ -152,7 +155,7 @@ impl Iterator for BlockScan {
 
 impl<Heads: Iterator<Item = StoredHead>> HeadCursor<Heads> {
     pub fn new(start: ScanStart, heads: Heads) -> Self {
-        Self { heads: heads.peekable(), offset: start.offset, certified: start }
+        Self { heads: heads.peekable(), offset: start.offset, certified: start, head: None }
     }
 
     pub fn get_offset(&self) -> u64 {
@@ -172,6 +175,7 @@ impl<Heads: Iterator<Item = StoredHead>> HeadCursor<Heads> {
             return Err(self.report_mismatch(&stored));
         }
         self.certified = ScanStart::new_after(block, offset);
+        self.head = Some(stored.head);
         Ok(true)
     }
 

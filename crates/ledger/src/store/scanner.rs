@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use kiravale_types::{CertifiedHead, Committee, Height};
 
+use super::catch_up::Commit;
 use super::certificates::{SparseFile, StoredHead, find_last_head};
 use super::layout::{self, SEGMENT_DIRECTORY};
 use super::scan::{BlockScan, HeadCursor, ScanStart};
@@ -38,6 +39,15 @@ pub struct LedgerScanner {
 impl LedgerScanner {
     /// Opens `directory`, the `ledger` directory inside a data directory. Its validator may run.
     pub fn open(directory: &Path, committee: Arc<Committee>) -> io::Result<Self> {
+        let start = ScanStart::new_genesis(&committee);
+        Self::open_at(directory, committee, start)
+    }
+
+    pub(super) fn open_at(
+        directory: &Path,
+        committee: Arc<Committee>,
+        start: ScanStart,
+    ) -> io::Result<Self> {
         if !directory.join(SEGMENT_DIRECTORY).is_dir() {
             let message = format!("{} holds no ledger", directory.display());
             return Err(io::Error::new(io::ErrorKind::NotFound, message));
@@ -49,10 +59,13 @@ impl LedgerScanner {
         let durable_bytes = layout::read_durable_length(directory)?;
         let last = find_last_head(directory, &committee, Height(u64::MAX))?;
         let end_offset = last.get_end_offset();
-        let (start, workers) = (ScanStart::new_genesis(&committee), Workers::spawn(end_offset)?);
-        let heads = iter_valid_heads(directory, committee.clone(), workers.clone())?;
+        let workers = Workers::spawn_for_scan(end_offset.saturating_sub(start.offset))?;
+        let heads =
+            iter_valid_heads(directory, start.offset + 1, committee.clone(), workers.clone())?;
         let heads = heads.take_while(move |stored| stored.end_offset < end_offset);
-        let heads: Box<dyn Iterator<Item = _> + Send> = Box::new(heads.chain(last.head.clone()));
+        let heads: Box<dyn Iterator<Item = _> + Send> = Box::new(
+            heads.chain(last.head.clone().filter(|it| it.head.header.height > start.parent.height)),
+        );
         let scan = BlockScan::new(segments.clone(), &committee, start.clone(), end_offset, workers);
         Ok(Self {
             segments,
@@ -78,6 +91,19 @@ impl LedgerScanner {
     /// Returns the number of bytes that have been verified.
     pub fn get_verified_bytes(&self) -> u64 {
         self.cursor.certified.offset
+    }
+
+    /// Returns the next certificate with the blocks since the previous one.
+    pub(super) fn read_commit(&mut self) -> Result<Option<Commit>, ScanError> {
+        let mut blocks = Vec::new();
+        while let Some(block) = self.next().transpose()? {
+            let height = block.get_header().height;
+            blocks.push(block);
+            if let Some(head) = self.cursor.head.take_if(|head| head.header.height == height) {
+                return Ok(Some((blocks, head)));
+            }
+        }
+        Ok(None)
     }
 
     /// Returns the blocks up to the next certificate, or none at the end.
@@ -124,11 +150,12 @@ impl Iterator for LedgerScanner {
 /// certificate would also reveal, so one that cannot be read is left out.
 fn iter_valid_heads(
     directory: &Path,
+    offset: u64,
     committee: Arc<Committee>,
     workers: Workers,
 ) -> io::Result<impl Iterator<Item = StoredHead> + use<>> {
     let file = layout::ignore_damage(SparseFile::open_read_only(directory, &committee))?;
-    let heads = file.map(|file| file.iter_from(0)).transpose()?;
+    let heads = file.map(|file| file.iter_from(offset)).transpose()?;
     let mut heads = heads.into_iter().flatten().filter_map(Result::ok);
     let batches = std::iter::from_fn(move || {
         let batch: Vec<_> = heads.by_ref().take(HEAD_BATCH_LENGTH).collect();

@@ -5,7 +5,7 @@ use std::io;
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
-/// More threads would wait for the sequential part of a scan.
+/// They hash about as fast as an NVMe disk reads.
 const MAX_THREAD_COUNT: usize = 8;
 
 /// A thread pool whose threads inherit their creator's priority. The default has no threads and
@@ -15,9 +15,13 @@ pub struct Workers(Option<std::sync::Arc<ThreadPool>>);
 
 impl Workers {
     /// Returns as many threads as a scan of `byte_count` bytes can use: one per 64 MiB.
-    pub fn spawn(byte_count: u64) -> io::Result<Self> {
+    pub fn spawn_for_scan(byte_count: u64) -> io::Result<Self> {
+        Self::spawn(byte_count >> 26)
+    }
+
+    pub fn spawn(max_count: u64) -> io::Result<Self> {
         let cpu_count = std::thread::available_parallelism().map_or(1, usize::from);
-        let thread_count = cpu_count.min(MAX_THREAD_COUNT).min((byte_count >> 26) as usize);
+        let thread_count = cpu_count.min(MAX_THREAD_COUNT).min(max_count as usize);
         if thread_count <= 1 {
             return Ok(Self::default());
         }

@@ -1,6 +1,6 @@
 //! Serves range headers and chunks to peers, whatever the core's phase (D3).
 //!
-//! Each peer's requests are served one at a time, and only a few reads run at once. Reads have
+//! Only a few reads run at once, and peers take turns. Reads have
 //! normal priority: on a saturated machine a lower one would starve the recovering validators.
 
 use std::collections::HashMap;
@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use futures::StreamExt;
 use kiravale_ledger::LedgerReader;
 use kiravale_network::{Channel, Transport};
 use kiravale_types::encoding::{decode, encode};
@@ -83,12 +84,14 @@ impl Responder {
         peer: ValidatorIndex,
         mut requests: mpsc::Receiver<(Request, Instant)>,
     ) {
-        while let Some((request, received_at)) = requests.recv().await {
+        let requests = futures::stream::poll_fn(|context| requests.poll_recv(context));
+        let serve_request = async |(request, received_at): (Request, Instant)| {
             let encode_frame = move |response: Response| response.encode_frame(request.request_id);
             if let Some(frame) = self.answer_request(request, received_at, encode_frame).await {
                 let _ = self.transport.send_bulk(peer, frame).await;
             }
-        }
+        };
+        requests.for_each_concurrent(MAX_CONCURRENT_READ_COUNT, |it| serve_request(it)).await;
     }
 
     /// Answers an encoded request that the validator with `key` sent through the API.

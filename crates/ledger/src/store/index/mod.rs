@@ -8,7 +8,7 @@ mod records;
 mod run;
 mod tables;
 
-pub use audit::IndexAudit;
+pub use audit::{IndexAudit, KeySum};
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use clients::{ClientRecord, ClientTable};
 use kiravale_types::{Height, RequestId, Timestamp};

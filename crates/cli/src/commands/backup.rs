@@ -1,0 +1,78 @@
+//! `kiravale backup` and `kiravale restore`.
+
+use std::num::NonZeroU32;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use kiravale_node::{RestoreReport, create_backup, restore_backup};
+
+use crate::output::{create_byte_progress_bar, print_line, quote_path};
+
+#[derive(clap::Args)]
+pub struct BackupArguments {
+    /// The validator's data directory. The validator may run
+    #[arg(long, value_name = "DIR")]
+    data_directory: PathBuf,
+    /// An absent or empty directory, or an earlier backup, which is then extended
+    #[arg(long, value_name = "DIR")]
+    output: PathBuf,
+    /// The most to read per second, so that the validator's disk stays responsive
+    #[arg(long, value_name = "MB", default_value = "200")]
+    max_mb_s: NonZeroU32,
+}
+
+#[derive(clap::Args)]
+pub struct RestoreArguments {
+    /// The output of `kiravale backup`
+    #[arg(long, value_name = "DIR")]
+    backup: PathBuf,
+    /// The data directory of a stopped validator, or an absent or empty directory
+    #[arg(long, value_name = "DIR")]
+    data_directory: PathBuf,
+    /// The validator's private key file, unless the data directory exists
+    #[arg(long, value_name = "FILE")]
+    key: Option<PathBuf>,
+}
+
+pub fn back_up_ledger(arguments: &BackupArguments) -> Result<()> {
+    let handle_progress = create_progress_handler(1e6 * f64::from(arguments.max_mb_s.get()));
+    let header = create_backup(&arguments.data_directory, &arguments.output, handle_progress)?;
+    print_line(format_args!(
+        "The backup holds {} verified entries, up to height {}. It does not hold the validator's key.",
+        header.entry_count, header.height
+    ))
+}
+
+pub fn restore_ledger(arguments: &RestoreArguments) -> Result<()> {
+    let key = arguments.key.as_deref().map(super::read_key).transpose()?;
+    let (backup, path) = (&arguments.backup, &arguments.data_directory);
+    let RestoreReport { header, replaced_path } =
+        restore_backup(backup, path, key.as_ref(), create_progress_handler(f64::INFINITY))?;
+    if let Some(path) = replaced_path {
+        print_line(format_args!(
+            "The earlier state is in {}. Never move its vote log back.",
+            quote_path(&path)
+        ))?;
+    }
+    print_line(format_args!(
+        "Restored {} verified entries. The validator catches up and rejoins before it votes.\n\
+         Start it with: kiravale run --data-directory {}",
+        header.entry_count,
+        quote_path(path)
+    ))
+}
+
+/// Returns a function of the remaining offsets that draws a progress bar and limits the rate.
+fn create_progress_handler(max_bytes_per_s: f64) -> impl FnMut(Range<u64>) {
+    let mut first = None;
+    move |Range { start, end }| {
+        let (bar, first_offset, started_at) = first
+            .get_or_insert_with(|| (create_byte_progress_bar(end - start), start, Instant::now()));
+        let byte_count = start - *first_offset;
+        bar.set_position(byte_count);
+        let min_duration = Duration::from_secs_f64(byte_count as f64 / max_bytes_per_s);
+        std::thread::sleep(min_duration.saturating_sub(started_at.elapsed()));
+    }
+}

@@ -1,0 +1,145 @@
+//! Online backups, and restores that cannot cause a double vote (D3).
+//!
+//! A backup is a ledger of its own, with the genesis and the configuration. It holds neither the
+//! key nor the vote log: an old vote log looks valid, and would let its validator vote twice.
+
+use std::fs::{self, DirBuilder, File};
+use std::ops::Range;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use kiravale_ledger::{Disk, Ledger, LedgerOptions, load_committee, store_committee};
+use kiravale_types::text_file::parse_text_file;
+use kiravale_types::{Committee, Genesis, Header, SecretKey, Timestamp};
+
+use crate::data_directory::{
+    check_layout_version, create_data_directory, lock_directory, write_layout_version,
+};
+use crate::{DataDirectory, NodeConfig};
+
+/// It differs from a data directory's, so that no validator runs on a backup.
+const VERSION_FILE: &str = "backup-version";
+
+/// The result of a restore.
+#[derive(Debug)]
+pub struct RestoreReport {
+    /// The last restored block.
+    pub header: Header,
+    /// Where the earlier ledger and vote log now are, if there were any.
+    pub replaced_path: Option<PathBuf>,
+}
+
+/// Creates or extends the backup at `backup_path`, and returns its last header. The validator of
+/// `data_path` may run. `handle_progress` gets the offsets of the block stream that remain.
+pub fn create_backup(
+    data_path: &Path,
+    backup_path: &Path,
+    handle_progress: impl FnMut(Range<u64>),
+) -> Result<Header> {
+    let genesis = read_genesis(data_path, DataDirectory::VERSION_FILE, "data directory")?;
+    let version_path = backup_path.join(VERSION_FILE);
+    if !version_path.try_exists()? {
+        let builder = DirBuilder::new().recursive(true).mode(0o700).create(backup_path);
+        builder.with_context(|| format!("cannot create {backup_path:?}"))?;
+        ensure!(is_empty(backup_path)?, "{backup_path:?} is neither empty nor a backup");
+        write_layout_version(&version_path)?;
+    }
+    parse_text_file(&version_path, check_layout_version)?;
+    let _lock = lock_directory(backup_path)?;
+    // Opening the ledger refuses the backup of another one, before any file is replaced.
+    let ledger = open_ledger(backup_path, &genesis)?;
+    for name in [DataDirectory::GENESIS_FILE, DataDirectory::CONFIG_FILE] {
+        let copy_file = || {
+            Disk::default().replace_file(&backup_path.join(name), &fs::read(data_path.join(name))?)
+        };
+        copy_file().with_context(|| format!("cannot copy {name} to {backup_path:?}"))?;
+    }
+    drop(ledger);
+    copy_ledger(data_path, backup_path, &genesis, handle_progress)
+}
+
+/// Restores a backup to the stopped validator of `data_path` or, with `key`, to a new data
+/// directory. The validator then has no vote log, so it must rejoin before it votes (D4).
+pub fn restore_backup(
+    backup_path: &Path,
+    data_path: &Path,
+    key: Option<&SecretKey>,
+    handle_progress: impl FnMut(Range<u64>),
+) -> Result<RestoreReport> {
+    let genesis = read_genesis(backup_path, VERSION_FILE, "backup")?;
+    match (data_path.join(DataDirectory::VERSION_FILE).try_exists()?, key) {
+        (false, None) => bail!("{data_path:?} is not a data directory, so --key is required"),
+        (false, Some(key)) => {
+            let config_path = backup_path.join(DataDirectory::CONFIG_FILE);
+            let config = parse_text_file(&config_path, NodeConfig::from_toml)?;
+            create_data_directory(data_path, &genesis, key, &config, false)?;
+        }
+        (true, _) => {}
+    }
+    let directory = DataDirectory::open(data_path)?;
+    let (found, expected) = (genesis.compute_ledger_id(), directory.genesis.compute_ledger_id());
+    ensure!(found == expected, "{backup_path:?} holds ledger {found}, expected {expected}");
+    let own_key = directory.load_key(&directory.load_committee())?.get_public_key();
+    ensure!(
+        key.is_none_or(|key| key.get_public_key() == own_key),
+        "{data_path:?} has another key than --key"
+    );
+    let replaced_path = move_state_aside(data_path)
+        .with_context(|| format!("cannot move the ledger and the vote log in {data_path:?}"))?;
+    let header = copy_ledger(backup_path, data_path, &genesis, handle_progress)?;
+    Ok(RestoreReport { header, replaced_path })
+}
+
+fn read_genesis(path: &Path, version_file: &str, description: &str) -> Result<Genesis> {
+    let version_path = path.join(version_file);
+    ensure!(
+        version_path.try_exists()?,
+        "{path:?} is not a {description}: it has no {version_file}"
+    );
+    parse_text_file(&version_path, check_layout_version)?;
+    Ok(parse_text_file(&path.join(DataDirectory::GENESIS_FILE), Genesis::from_json)?)
+}
+
+/// The vote log goes first, so no crash leaves it beside an older ledger.
+fn move_state_aside(data_path: &Path) -> Result<Option<PathBuf>> {
+    let aside_path = data_path.join(format!("replaced-{}", Timestamp::read_system_clock()));
+    for name in [DataDirectory::VOTE_LOG_DIRECTORY, DataDirectory::LEDGER_DIRECTORY] {
+        if data_path.join(name).try_exists()? {
+            fs::create_dir_all(&aside_path)?;
+            fs::rename(data_path.join(name), aside_path.join(name))?;
+            [&aside_path, data_path].iter().try_for_each(|path| File::open(path)?.sync_all())?;
+        }
+    }
+    Ok(aside_path.try_exists()?.then_some(aside_path))
+}
+
+fn copy_ledger(
+    source: &Path,
+    destination: &Path,
+    genesis: &Genesis,
+    handle_progress: impl FnMut(Range<u64>),
+) -> Result<Header> {
+    let [source_ledger, destination_ledger] =
+        [source, destination].map(|path| path.join(DataDirectory::LEDGER_DIRECTORY));
+    let committee = load_committee(&source_ledger, Arc::new(Committee::new(genesis)));
+    store_committee(&Disk::default(), &destination_ledger, committee)?;
+    let mut ledger = open_ledger(destination, genesis)?;
+    let result = ledger.copy_blocks(&source_ledger, handle_progress);
+    let header = ledger.get_chain_state().header;
+    result.with_context(|| {
+        format!("cannot copy {source_ledger:?} beyond its first {} entries", header.entry_count)
+    })?;
+    Ok(header)
+}
+
+fn open_ledger(parent: &Path, genesis: &Genesis) -> Result<Ledger> {
+    let path = parent.join(DataDirectory::LEDGER_DIRECTORY);
+    Ledger::open(&path, genesis, Arc::new(Committee::new(genesis)), LedgerOptions::default())
+        .with_context(|| format!("cannot open the ledger in {path:?}"))
+}
+
+fn is_empty(path: &Path) -> Result<bool> {
+    Ok(path.read_dir()?.next().is_none())
+}
