@@ -91,7 +91,7 @@ impl Responder {
                 let _ = self.transport.send_bulk(peer, frame).await;
             }
         };
-        requests.for_each_concurrent(MAX_CONCURRENT_READ_COUNT, |it| serve_request(it)).await;
+        requests.for_each_concurrent(MAX_CONCURRENT_READ_COUNT, serve_request).await;
     }
 
     /// Answers an encoded request that the validator with `key` sent through the API.
