@@ -27,6 +27,8 @@ const MAX_BUFFERED_BYTES: u64 = 512 << 20;
 /// A longer range is compared with the offers of other sources before it is downloaded.
 const MAX_UNCONFIRMED_BYTES: u64 = 2 * RANGE_BYTES;
 
+const MIN_LOGGED_BYTES: u64 = 8 << 20;
+
 pub(super) struct Client {
     context: CatchUpContext,
     requester: Arc<Requester>,
@@ -64,7 +66,7 @@ impl Client {
             self.context.core.publish_catch_up(None);
             let Boundary { offset, height } = self.get_ledger_end();
             let (byte_count, duration) = (offset - start.offset, started_at.elapsed());
-            if byte_count >= RANGE_BYTES {
+            if byte_count >= MIN_LOGGED_BYTES {
                 tracing::info!(%height, byte_count, ?duration, "catch-up session ended");
             }
         }

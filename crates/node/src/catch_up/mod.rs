@@ -38,8 +38,9 @@ use crate::driver::ledger_thread::LedgerQueue;
 #[cfg(feature = "fault-injection")]
 use crate::faults::FaultSettings;
 
-/// The nominal length of a range. A server extends it to block and certificate boundaries.
-const RANGE_BYTES: u64 = 16 << 20;
+/// The nominal length of a range. A server extends it to block and certificate boundaries. Headers
+/// are fetched in sequence, so a range must take longer than a round trip on a saturated link.
+const RANGE_BYTES: u64 = 32 << 20;
 /// The nominal length of a chunk: the unit of transfer, of retries and of the timeout.
 const CHUNK_BYTES: u64 = 512 << 10;
 /// A client knows only the mean length of a range's entries, so a chunk may be longer.

@@ -5,9 +5,9 @@ use std::time::{Duration, Instant};
 
 use kiravale_types::{ValidatorIndex, ValidatorSet};
 
-/// The most chunk requests in flight, over all sources.
-pub(super) const MAX_WINDOW: usize = 64;
-const INITIAL_WINDOW: usize = 16;
+/// The most chunk requests in flight, over all sources: half a second at 1 Gbit/s.
+pub(super) const MAX_WINDOW: usize = 128;
+const INITIAL_WINDOW: usize = 32;
 const MIN_WINDOW: usize = 4;
 const MIN_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_TIMEOUT: Duration = Duration::from_secs(256);

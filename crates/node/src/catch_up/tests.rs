@@ -1,4 +1,4 @@
-//! One client and three servers on loopback, with blocks much larger than a range.
+//! One client and three servers on loopback, with blocks larger than a range.
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -20,8 +20,8 @@ use crate::driver::ledger_thread::LedgerCommand;
 /// It only turns a hang into a failure.
 const TEST_TIMEOUT: Duration = Duration::from_secs(120);
 const PAYLOAD_BYTES: usize = 100_000;
-/// The entries of each block. The large blocks are twice [`RANGE_BYTES`].
-const ENTRY_COUNTS: [u64; 5] = [1, 340, 2, 340, 1];
+/// The entries of each block. The large blocks exceed [`RANGE_BYTES`].
+const ENTRY_COUNTS: [u64; 5] = [1, 400, 2, 400, 1];
 const SOURCES: [ValidatorIndex; 3] = [ValidatorIndex(0), ValidatorIndex(1), ValidatorIndex(2)];
 
 /// Rewrites a response of the nearest source, or drops it.
@@ -96,7 +96,7 @@ async fn run_transfer(filter: ResponseFilter, is_lying: bool) -> Transfer {
     });
     ENTRY_COUNTS.into_iter().for_each(|count| commit_block(&fixture, &mut source, count));
     let (ledger_bytes, target_height) = source.get_reader().get_stream_end();
-    assert!(ledger_bytes > 4 * RANGE_BYTES);
+    assert!(ledger_bytes > 2 * RANGE_BYTES);
 
     let (mut listeners, mut validators) = (Vec::new(), Vec::new());
     for key in &fixture.validator_keys {
