@@ -116,6 +116,16 @@ paths:
       summary: Stream the head as it advances, and optionally all entries from a position
       parameters:
         - { name: start_position, in: query, schema: { $ref: "#/components/schemas/U64" } }
+        - name: kinds
+          in: query
+          explode: false
+          description: Records of other kinds come without `payload_base64`. Their envelopes prove that no match is missing.
+          schema: { type: array, items: { $ref: "#/components/schemas/Kind" } }
+        - name: clients
+          in: query
+          explode: false
+          description: Likewise for the records of other client keys.
+          schema: { type: array, items: { $ref: "#/components/schemas/Hex32" } }
         - $ref: "#/components/parameters/RecentHead"
       responses:
         "200":
@@ -126,6 +136,43 @@ paths:
                 oneOf:
                   - $ref: "#/components/schemas/Range"
                   - $ref: "#/components/schemas/Error"
+        default: { $ref: "#/components/responses/Error" }
+  /v1/timeline:
+    get:
+      operationId: GetTimeline
+      summary: List the entries of one trade, a page at a time
+      description: |
+        A proof cannot show that no entry is missing, so take the union of f + 1 validators' lists.
+        While `end_position` is below the head's `entry_count`, continue from it.
+      parameters:
+        - $ref: "#/components/parameters/RecentHead"
+        - { name: trade_id, in: query, schema: { type: string, maxLength: 128 } }
+        - name: governance
+          in: query
+          description: In place of `trade_id`, list the entries of the kinds `governance` and `set_change`.
+          schema: { type: boolean }
+        - { name: start_position, in: query, schema: { $ref: "#/components/schemas/U64" } }
+        - { name: end_position, in: query, schema: { $ref: "#/components/schemas/U64" } }
+      responses:
+        "200":
+          description: At most 128 entries. An element with `version` 1 and `head` added is a commit certificate.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [head, end_position, entries, receipt_signature]
+                properties:
+                  head: { $ref: "#/components/schemas/OptionalHead" }
+                  end_position: { $ref: "#/components/schemas/U64" }
+                  entries:
+                    type: array
+                    items:
+                      type: object
+                      required: [entry, merkle_path]
+                      properties:
+                        entry: { $ref: "#/components/schemas/Entry" }
+                        merkle_path: { $ref: "#/components/schemas/Proof" }
+                  receipt_signature: { $ref: "#/components/schemas/Signature" }
         default: { $ref: "#/components/responses/Error" }
   /v1/latest-head:
     get:
@@ -291,9 +338,13 @@ components:
     Kind:
       enum: [letter_of_credit, shipment_handoff, payment_release, handover, seal, rejoin, evidence, governance, set_change]
     Request:
+      $ref: "#/components/schemas/ServedRequest"
+      required: [payload_base64]
+    ServedRequest:
       type: object
+      description: Only a filter of `/v1/follow` omits the payload.
       additionalProperties: false
-      required: [envelope, signature, payload_base64]
+      required: [envelope, signature]
       properties:
         envelope:
           type: object
@@ -318,7 +369,7 @@ components:
         position: { $ref: "#/components/schemas/U64" }
         height: { $ref: "#/components/schemas/U64" }
         timestamp: { $ref: "#/components/schemas/U64" }
-        request: { $ref: "#/components/schemas/Request" }
+        request: { $ref: "#/components/schemas/ServedRequest" }
     Head:
       type: object
       required: [header, votes]
@@ -415,7 +466,7 @@ components:
       required: [validator, phase, epoch, mode, height, entry_count, peers]
       properties:
         validator: { $ref: "#/components/schemas/ValidatorIndex" }
-        phase: { enum: [starting, rejoining, voting] }
+        phase: { enum: [starting, rejoining, voting, replica] }
         epoch: { $ref: "#/components/schemas/U64" }
         mode:
           oneOf:

@@ -69,6 +69,7 @@ def test_record_is_found_shown_as_text_and_downloaded(devnet: Devnet, page: Page
     envelope = entry["request"]["envelope"]
     expect(page.locator("#entries")).to_contain_text(MARKUP)
     for field, text in [
+        ("trade", MARKUP),
         ("position", str(entry["position"])),
         ("request", envelope["request_id"].upper()),
         ("request", f" {envelope['request_id']} {envelope['client']}"),
@@ -85,10 +86,23 @@ def test_record_is_found_shown_as_text_and_downloaded(devnet: Devnet, page: Page
     assert download_file(page, "payload").read_text() == f"{MARKUP}\u202e"
 
 
+def test_long_timeline_is_paged(devnet: Devnet, page: Page) -> None:
+    rows = "".join(f"payment_release,LC-long,part {index}\n" for index in range(130))
+    (devnet.working_directory / "long.csv").write_text("kind,trade_id,payload\n" + rows)
+    devnet.run_command("kiravale", "submit", "--file=long.csv")
+    search_entries(page, "trade", "LC-long")
+    payloads = page.locator("#entries td:nth-child(6)")
+    expect(payloads).to_have_text([f"part {index}" for index in range(128)])
+    page.get_by_role("button", name="Next page").click()
+    expect(payloads).to_have_text(["part 128", "part 129"])
+    expect(page.get_by_role("button", name="Next page")).to_be_hidden()
+
+
 def test_search_explains_invalid_and_absent_values(page: Page) -> None:
     for field, text, expected_note in [
         ("position", "abc", "Expected a position"),
         ("position", "1,000,000", "No entry found"),
+        ("trade", "LC-absent", "No entry found"),
         ("request", "LC-1", "Expected a UUID"),
     ]:
         search_entries(page, field, text)

@@ -33,7 +33,9 @@ impl Target for HttpTarget {
             format!("v1/requests/{}/{}?expires_at_ms=1", key.client, key.request_id),
             "v1/entries/1".to_owned(),
             "v1/entries?start_position=1&max_count=2".to_owned(),
-            "v1/follow?start_position=1".to_owned(),
+            format!("v1/follow?start_position=1&kinds=seal,rejoin&clients={}", key.client),
+            "v1/timeline?trade_id=LC-1&start_position=1&end_position=2".to_owned(),
+            "v1/registry?clients_of=member".to_owned(),
             "v1/status".to_owned(),
         ];
         seeds.map(String::into_bytes).into()

@@ -47,6 +47,7 @@ impl Scrape {
             ("starting", Phase::Starting),
             ("rejoining", Phase::Rejoining),
             ("voting", Phase::Voting),
+            ("replica", Phase::Replica),
         ];
         let phases = phases.map(|(name, phase)| ([name], f64::from(phase == status.phase)));
         self.add_gauges("phase", "1 for the current phase.", ["phase"], phases)?;

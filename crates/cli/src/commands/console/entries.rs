@@ -9,7 +9,7 @@ use axum::routing::get;
 use axum::{Json, Router};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use kiravale_client::RequestOutcome;
+use kiravale_client::{RequestOutcome, Timeline};
 use kiravale_types::encoding::format_json;
 use kiravale_types::{
     CommitCertificate, Digest, Entry, EntryKind, Position, PublicKey, RequestId, RequestKey,
@@ -30,11 +30,16 @@ type ConsoleState = State<Arc<Console>>;
 #[derive(Deserialize)]
 struct SearchParameters {
     text: String,
+    /// Where a page of a timeline starts.
+    #[serde(default)]
+    start: Position,
 }
 
 #[derive(Serialize)]
 struct EntryPage {
     entries: Vec<EntryRow>,
+    /// The start of the next page, if there may be one.
+    next_start: Option<Position>,
 }
 
 #[derive(Serialize)]
@@ -57,6 +62,7 @@ struct EntryRow {
 pub(super) fn build_router() -> Router<Arc<Console>> {
     Router::new()
         .route("/api/entries-before/{end}", get(list_entries_before))
+        .route("/api/search/trade", get(search_trade))
         .route("/api/search/position", get(search_position))
         .route("/api/search/request", get(search_request))
         .route("/api/entries/{position}/certificate", get(download_certificate))
@@ -82,6 +88,28 @@ async fn list_entries_before(
         entries.extend(range.entries);
     }
     Ok(console.build_page(entries.iter().rev()))
+}
+
+/// Returns the first page that has entries, or the last one.
+async fn search_trade(
+    State(console): ConsoleState,
+    Query(parameters): Query<SearchParameters>,
+) -> Result<Json<EntryPage>, ConsoleError> {
+    let client = &console.connection.client;
+    let mut pages = client.read_timeline(&parameters.text, parameters.start);
+    let mut timeline = Timeline::default();
+    while timeline.entries.is_empty()
+        && let Some(page) = console.wait_for_read(pages.try_next()).await?
+    {
+        timeline = page;
+    }
+    let mut page = console.build_page(timeline.entries.iter().map(|found| &found.entry));
+    // Only a full page ends directly after its last entry while the ledger continues.
+    page.next_start = timeline.entries.last().and_then(|last| {
+        let is_full = timeline.end == last.entry.position.next();
+        (is_full && timeline.end.0 < last.head.header.entry_count).then_some(timeline.end)
+    });
+    Ok(page)
 }
 
 async fn search_position(
@@ -177,7 +205,10 @@ impl Console {
     }
 
     fn build_page<'a>(&self, entries: impl Iterator<Item = &'a Entry>) -> Json<EntryPage> {
-        Json(EntryPage { entries: entries.map(|entry| self.build_row(entry)).collect() })
+        Json(EntryPage {
+            entries: entries.map(|entry| self.build_row(entry)).collect(),
+            next_start: None,
+        })
     }
 
     fn build_row(&self, entry: &Entry) -> EntryRow {

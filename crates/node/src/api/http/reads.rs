@@ -11,14 +11,20 @@ use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use kiravale_client::ValidatorStatus;
-use kiravale_types::{CertifiedHead, Digest, Entry, Position, RequestKey, Signature, Timestamp};
-use serde::{Deserialize, Serialize};
+use kiravale_proto::PayloadFilter;
+use kiravale_types::receipt::SearchQuery;
+use kiravale_types::{
+    CertifiedHead, Digest, Entry, EntryKind, Envelope, Height, Position, PublicKey, RequestKey,
+    Signature, Timestamp,
+};
+use serde::de::{DeserializeOwned, IntoDeserializer};
+use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::json;
 
 use super::{HandlersState, HttpError};
-use crate::api::reads::{ReadCall, ReadResponse};
+use crate::api::reads::{ReadCall, ReadResponse, TimelineQuery};
 
 const RECENT_HEAD_HEADER: &str = "kiravale-recent-head";
 /// The body of a look-up is a certificate file, which has no field for the signature.
@@ -41,14 +47,62 @@ pub(super) struct RangeParameters {
 #[serde(deny_unknown_fields)]
 pub(super) struct FollowParameters {
     start_position: Option<Position>,
+    #[serde(default, deserialize_with = "split_list")]
+    kinds: Option<Vec<EntryKind>>,
+    #[serde(default, deserialize_with = "split_list")]
+    clients: Option<Vec<PublicKey>>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct TimelineParameters {
+    trade_id: Option<String>,
+    #[serde(default)]
+    governance: bool,
+    #[serde(default)]
+    start_position: Position,
+    end_position: Option<Position>,
 }
 
 #[derive(Serialize)]
 pub(super) struct RangeJson {
     head: Option<Arc<CertifiedHead>>,
-    entries: Vec<Entry>,
+    entries: Vec<EntryJson>,
     range_proof: Vec<Digest>,
     receipt_signature: Signature,
+}
+
+#[derive(Serialize)]
+#[serde(untagged)]
+#[allow(clippy::large_enum_variant, reason = "the values are serialized at once")]
+enum EntryJson {
+    Whole(Entry),
+    WithoutPayload {
+        position: Position,
+        height: Height,
+        timestamp: Timestamp,
+        request: SignedEnvelope,
+    },
+}
+
+#[derive(Serialize)]
+struct SignedEnvelope {
+    envelope: Envelope,
+    signature: Signature,
+}
+
+#[derive(Serialize)]
+struct TimelineJson {
+    head: Option<Arc<CertifiedHead>>,
+    end_position: Position,
+    entries: Vec<ProvenEntry>,
+    receipt_signature: Signature,
+}
+
+#[derive(Serialize)]
+struct ProvenEntry {
+    entry: Entry,
+    merkle_path: Vec<Digest>,
 }
 
 pub(super) struct Lookup(ReadResponse);
@@ -77,8 +131,38 @@ pub(super) async fn read_range(
 ) -> Result<Response, HttpError> {
     let RangeParameters { start_position, max_count } = parameters?.0;
     let range = handlers.read_range(call, start_position, max_count.into()).await?;
-    let body = encode_line(RangeJson::from(range)).await;
-    Ok(([(CONTENT_TYPE, "application/json")], body).into_response())
+    Ok(build_large_response(RangeJson::new(range, &PayloadFilter::default())).await)
+}
+
+pub(super) async fn get_timeline(
+    State(handlers): HandlersState,
+    call: ReadCall,
+    parameters: Result<Query<TimelineParameters>, QueryRejection>,
+) -> Result<Response, HttpError> {
+    let TimelineParameters { trade_id, governance, start_position: start, end_position: end } =
+        parameters?.0;
+    let query = match (trade_id, governance) {
+        (Some(trade_id), false) => SearchQuery::Trade(trade_id),
+        (None, true) => SearchQuery::Governance,
+        _ => {
+            let message = "expected either `trade_id` or `governance=true`";
+            return Err(HttpError::new(StatusCode::BAD_REQUEST, message));
+        }
+    };
+    let query = TimelineQuery { query, start, end, known_positions: Vec::new() };
+    let response = handlers.get_timeline(call, query).await?;
+    let search = response.get_search().expect("a timeline is a search");
+    let entries = response.entries.iter().zip(&search.entries).map(|(entry, served)| ProvenEntry {
+        entry: entry.clone(),
+        merkle_path: served.merkle_path.clone(),
+    });
+    let timeline = TimelineJson {
+        head: response.get_head().cloned(),
+        end_position: search.end,
+        entries: entries.collect(),
+        receipt_signature: response.receipt.signature,
+    };
+    Ok(build_large_response(timeline).await)
 }
 
 /// A failure before the first range has its status code. A later one is the last line.
@@ -87,11 +171,17 @@ pub(super) async fn follow_ledger(
     call: ReadCall,
     parameters: Result<Query<FollowParameters>, QueryRejection>,
 ) -> Result<Response, HttpError> {
-    let mut ranges = handlers.follow_ledger(call, parameters?.start_position).boxed();
+    let FollowParameters { start_position, kinds, clients } = parameters?.0;
+    let filter = PayloadFilter {
+        kinds: kinds.unwrap_or_default(),
+        clients: clients.map(FromIterator::from_iter),
+    };
+    let ranges = handlers.follow_ledger(call, start_position);
+    let mut ranges = ranges.map_ok(move |range| RangeJson::new(range, &filter)).boxed();
     let first_range = ranges.next().await.transpose()?;
     let lines = stream::iter(first_range.map(Ok)).chain(ranges).then(async |range| {
         Ok::<_, Infallible>(match range {
-            Ok(range) => encode_line(RangeJson::from(range)).await,
+            Ok(range) => encode_line(range).await,
             Err(error) => encode_line(json!({ "error": error.to_string() })).await,
         })
     });
@@ -102,7 +192,7 @@ pub(super) async fn get_latest_head(
     State(handlers): HandlersState,
     call: ReadCall,
 ) -> Result<Json<RangeJson>, HttpError> {
-    Ok(Json(handlers.get_latest_head(call).await?.into()))
+    Ok(Json(RangeJson::new(handlers.get_latest_head(call).await?, &PayloadFilter::default())))
 }
 
 pub(super) async fn get_status(
@@ -111,6 +201,19 @@ pub(super) async fn get_status(
     ValidatorStatus::decode_message(handlers.context.own_index, &handlers.build_status_message())
         .map(Json)
         .map_err(|error| HttpError::new(StatusCode::INTERNAL_SERVER_ERROR, error))
+}
+
+/// Parses a comma-separated parameter.
+fn split_list<'de, D: Deserializer<'de>, T: DeserializeOwned>(
+    deserializer: D,
+) -> Result<Option<Vec<T>>, D::Error> {
+    let text = String::deserialize(deserializer)?;
+    let items = text.split(',').map(|item| T::deserialize(item.trim().into_deserializer()));
+    items.collect::<Result<_, _>>().map(Some)
+}
+
+async fn build_large_response(value: impl Serialize + Send + 'static) -> Response {
+    ([(CONTENT_TYPE, "application/json")], encode_line(value).await).into_response()
 }
 
 /// A range takes milliseconds to encode, for which the API thread would delay submissions.
@@ -140,13 +243,24 @@ impl<S: Sync> FromRequestParts<S> for ReadCall {
     }
 }
 
-impl From<ReadResponse> for RangeJson {
-    fn from(response: ReadResponse) -> Self {
+impl RangeJson {
+    fn new(response: ReadResponse, filter: &PayloadFilter) -> Self {
+        let apply_filter = |entry: Entry| {
+            if filter.needs_payload(entry.request.get_kind(), &entry.request.get_client()) {
+                return EntryJson::Whole(entry);
+            }
+            let Entry { position, height, timestamp, request } = entry;
+            let request = SignedEnvelope {
+                envelope: request.to_envelope(),
+                signature: request.get_signature(),
+            };
+            EntryJson::WithoutPayload { position, height, timestamp, request }
+        };
         Self {
             head: response.get_head().cloned(),
             range_proof: response.get_range_proof().to_vec(),
             receipt_signature: response.receipt.signature,
-            entries: response.entries,
+            entries: response.entries.into_iter().map(apply_filter).collect(),
         }
     }
 }

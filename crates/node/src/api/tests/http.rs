@@ -141,6 +141,31 @@ async fn batch_keeps_its_order_and_is_streamed_to_a_follower() {
 }
 
 #[tokio::test]
+async fn follower_gets_only_the_payloads_that_match_its_filter() {
+    let cluster = Cluster::start().await;
+    let client = HttpClient::new(&cluster);
+    let request = json!(cluster.sign_request(1, b"x"));
+    client.post_json("/v1/requests", request.clone()).await;
+    let other_client = cluster.fixture.client_keys[1].get_public_key();
+    for (filter, is_match) in [
+        ("kinds=payment_release,letter_of_credit".to_owned(), true),
+        ("kinds=payment_release".to_owned(), false),
+        (format!("clients={}", cluster.fixture.client_keys[0].get_public_key()), true),
+        (format!("kinds=letter_of_credit&clients={other_client}"), false),
+    ] {
+        let path = format!("/v1/follow?start_position=0&{filter}");
+        let mut lines = client.send_request(Method::GET, &path, String::new()).await;
+        let mut line = Vec::new();
+        while !line.ends_with(b"\n") {
+            line.extend(wait_for(lines.frame()).await.unwrap().unwrap().into_data().unwrap());
+        }
+        let served = &serde_json::from_slice::<Value>(&line).unwrap()["entries"][0]["request"];
+        assert_eq!(served["envelope"], request["envelope"]);
+        assert_eq!(served.get("payload_base64").is_some(), is_match, "{filter}");
+    }
+}
+
+#[tokio::test]
 async fn refusals_carry_retry_hints() {
     let cluster = Cluster::start().await;
     let client = HttpClient::new(&cluster);
