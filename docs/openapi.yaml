@@ -174,6 +174,23 @@ paths:
                         merkle_path: { $ref: "#/components/schemas/Proof" }
                   receipt_signature: { $ref: "#/components/schemas/Signature" }
         default: { $ref: "#/components/responses/Error" }
+  /v1/checkpoints/{size}/signature:
+    get:
+      operationId: SignCheckpoint
+      summary: Get the validator's signature of the C2SP checkpoint of the first `size` entries
+      parameters:
+        - { name: size, in: path, required: true, schema: { type: integer, minimum: 1 } }
+      responses:
+        "200":
+          description: The Ed25519 signature of the checkpoint's text.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [signature]
+                properties:
+                  signature: { $ref: "#/components/schemas/Signature" }
+        default: { $ref: "#/components/responses/Error" }
   /v1/latest-head:
     get:
       operationId: GetLatestHead

@@ -43,7 +43,7 @@ def test_documented_life_cycle_loses_no_record(consortium: Consortium) -> None:
 
     without_changes = ("kiravale", "verify", "--validator-sets=absent.json")
     consortium.run_command(*without_changes, "first.json")
-    consortium.run_command(*without_changes, "second.json", expected_code=1)
+    consortium.run_command(*without_changes, "second.json", expected_code=3)
     revoked_submission = "--key bank-2/shipping.key --kind payment_release --trade-id T --payload x"
     output = consortium.run_script(f"! kiravale submit {revoked_submission} 2>&1")
     assert "is revoked" in output

@@ -98,6 +98,8 @@ def test_responses_match_the_openapi_document(devnet: Devnet) -> None:
         ("GetTimeline", "/v1/timeline?trade_id=LC-9", None, "entries"),
         ("GetTimeline", "/v1/timeline?governance=true", None, "entries"),
         ("GetTimeline", "/v1/timeline", None, "error"),
+        ("SignCheckpoint", "/v1/checkpoints/1/signature", None, "signature"),
+        ("SignCheckpoint", "/v1/checkpoints/0/signature", None, "error"),
         ("GetLatestHead", "/v1/latest-head", None, "head"),
         ("GetRegistry", "/v1/registry?clients_of=member-0", None, "clients"),
         ("GetSetChanges", "/v1/validator-sets", None, "changes"),

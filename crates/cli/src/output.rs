@@ -46,7 +46,7 @@ impl OutputFile {
         let write = || -> io::Result<()> {
             temporary_file.as_file().sync_all()?;
             temporary_file.persist_noclobber(&path)?;
-            Ok(())
+            sync_parent_directory(&path)
         };
         write().with_context(|| format!("cannot write {path:?}"))
     }
@@ -79,6 +79,11 @@ pub fn create_byte_progress_bar(byte_count: u64) -> ProgressBar {
 fn create_bar(template: &'static str, length: u64) -> ProgressBar {
     let style = ProgressStyle::with_template(template).expect("the template is constant");
     ProgressBar::new(length).with_style(style)
+}
+
+/// Makes the name of the new file at `path` durable, which an fsync of the file does not.
+pub fn sync_parent_directory(path: &Path) -> io::Result<()> {
+    std::fs::File::open(path.with_file_name("."))?.sync_all()
 }
 
 /// Prints a line to standard output. A closed pipe is no error, so the exit status still reports

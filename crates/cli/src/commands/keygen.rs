@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use kiravale_types::key_file::write_key_file;
 use kiravale_types::{PublicKey, SecretKey, VrfPublicKey};
 
-use crate::output::{print_json, print_line};
+use crate::output::{print_json, print_line, sync_parent_directory};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -33,7 +33,9 @@ pub fn generate_key(arguments: &Arguments) -> Result<()> {
         super::read_key(path)?
     } else {
         let key = SecretKey::generate();
-        write_key_file(path, &key).with_context(|| format!("cannot create key file {path:?}"))?;
+        write_key_file(path, &key)
+            .and_then(|()| sync_parent_directory(path))
+            .with_context(|| format!("cannot create key file {path:?}"))?;
         key
     };
     let keys = PublicKeys { public_key: key.get_public_key(), vrf_key: key.get_vrf_public_key() };

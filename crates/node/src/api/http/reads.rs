@@ -1,6 +1,7 @@
 //! The routes that read the ledger and the status.
 
 use std::convert::Infallible;
+use std::num::NonZeroU64;
 use std::sync::Arc;
 
 use axum::Json;
@@ -21,7 +22,7 @@ use kiravale_types::{
 };
 use serde::de::{DeserializeOwned, IntoDeserializer};
 use serde::{Deserialize, Deserializer, Serialize};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::{HandlersState, HttpError};
 use crate::api::reads::{ReadCall, ReadResponse, TimelineQuery};
@@ -193,6 +194,15 @@ pub(super) async fn get_latest_head(
     call: ReadCall,
 ) -> Result<Json<RangeJson>, HttpError> {
     Ok(Json(RangeJson::new(handlers.get_latest_head(call).await?, &PayloadFilter::default())))
+}
+
+pub(super) async fn sign_checkpoint(
+    State(handlers): HandlersState,
+    call: ReadCall,
+    size: Result<Path<NonZeroU64>, PathRejection>,
+) -> Result<Json<Value>, HttpError> {
+    let signature = handlers.sign_checkpoint(call, Position(size?.get() - 1)).await?;
+    Ok(Json(json!({ "signature": signature })))
 }
 
 pub(super) async fn get_status(
