@@ -1,5 +1,6 @@
 //! A validator's identity and the protocol's timing parameters.
 
+use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -31,6 +32,8 @@ pub struct Parameters {
     /// latency, so it is off by default; turn it on to measure plain BFT or to hold BFT mode during
     /// an investigation.
     pub pin_bft_mode: bool,
+    /// L5: the speed of this validator's uplink, which limits the rate of its lane.
+    pub uplink_mbit_s: Option<NonZeroU32>,
     /// The shortest time between two batches, announcements or optimistic proposals of a validator.
     pub min_pacing_interval: Duration,
     /// The time between heartbeats.
@@ -61,6 +64,7 @@ impl Default for Parameters {
     fn default() -> Self {
         Self {
             pin_bft_mode: false,
+            uplink_mbit_s: None,
             min_pacing_interval: Duration::from_millis(20),
             heartbeat_interval: Duration::from_millis(200),
             silence_timeout: Duration::from_millis(750),

@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 
 /// Under 1% of a core, and one pass over 2 TB in six days.
 const DEFAULT_SCRUB_MB_S: u32 = 4;
+/// Too low a value only sends clients to other validators. Too high a one lets the link queue.
+const DEFAULT_UPLINK_MBIT_S: NonZeroU32 = NonZeroU32::new(1000).unwrap();
 
 /// One validator's local settings. Every key is optional, and an unknown key is an error.
 #[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,6 +27,8 @@ pub struct NodeConfig {
     pub pin_bft_mode: bool,
     /// Whether this is a read replica: it has an auditor's key, follows the ledger, and serves reads.
     pub is_replica: bool,
+    /// The speed of the link to the other validators, in Mbit/s. The default is 1,000.
+    pub uplink_mbit_s: Option<NonZeroU32>,
     /// The rate at which the stored ledger is continuously re-read, in MB/s. The default is 4.
     pub scrub_mb_s: Option<NonZeroU32>,
     /// The table `[reads]`.
@@ -53,6 +57,10 @@ impl Default for ReadLimits {
 }
 
 impl NodeConfig {
+    pub(crate) fn get_uplink_mbit_s(&self) -> NonZeroU32 {
+        self.uplink_mbit_s.unwrap_or(DEFAULT_UPLINK_MBIT_S)
+    }
+
     pub(crate) fn get_scrub_bytes_per_s(&self) -> f64 {
         1e6 * f64::from(self.scrub_mb_s.map_or(DEFAULT_SCRUB_MB_S, NonZeroU32::get))
     }

@@ -364,6 +364,7 @@ fn build_core_config(
         start_nonce: rand::random(),
         parameters: Parameters {
             pin_bft_mode: directory.config.pin_bft_mode,
+            uplink_mbit_s: Some(directory.config.get_uplink_mbit_s()),
             ..Parameters::default()
         },
     }

@@ -113,6 +113,7 @@ impl TryFrom<&v1::ValidatorStatus> for Status {
             refusal: message.refusal.map(|_| message.refusal().try_into()).transpose()?,
             free_window_bytes: message.free_window_bytes as usize,
             read_barrier: Default::default(),
+            uplink_backlog: Duration::ZERO,
             peers: message.peers.iter().map(decode_peer).collect(),
             convictions: Arc::new(convictions.collect::<Result<_, _>>()?),
             blockers: blockers.collect::<Result<_, DecodeError>>()?,

@@ -37,6 +37,9 @@ pub struct Status {
     pub refusal: Option<RefusalReason>,
     /// The bytes that its lane's window still admits (L5).
     pub free_window_bytes: usize,
+    /// How long an admitted request waits for the uplink (L5). It is not reported to clients.
+    #[serde(skip)]
+    pub uplink_backlog: Duration,
     /// One element per validator, itself included.
     pub peers: Vec<PeerStatus>,
     /// Every committed evidence entry, in ledger order (T2).

@@ -11,7 +11,7 @@
 //! | `expires_at` passes | f + 1 validators are asked for the outcome (R3). |
 //! | The validator set changes | All requests are resent, first to the home validator. |
 //! | A quorum refuses the access token | All pending requests fail, with an unknown outcome. |
-//! | The home validator is no longer avoided | If it reports itself ready, new requests go there. |
+//! | The home validator is no longer avoided | If it is ready and not busy, new requests go there. |
 
 mod membership;
 mod probes;
@@ -332,8 +332,11 @@ impl Submitter {
         let (home, limit) = (home.clone(), self.get_response_timeout(now));
         self.home_checks.push(Box::pin(async move {
             let status = timeout(2 * limit, home.get_status()).await.ok().and_then(Result::ok);
-            let is_ready =
-                status.is_some_and(|it| it.phase == Phase::Voting && it.refusal.is_none());
+            let is_ready = status.is_some_and(|status| {
+                let own_report = status.peers.get(home.get_validator().as_usize());
+                let is_busy = own_report.is_some_and(|report| report.is_busy);
+                status.phase == Phase::Voting && status.refusal.is_none() && !is_busy
+            });
             Event::HomeChecked { is_ready }
         }));
     }

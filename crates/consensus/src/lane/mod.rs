@@ -9,6 +9,7 @@ mod announcer;
 mod ordering;
 mod own_lane;
 mod slots;
+mod uplink;
 mod verification;
 mod window;
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 use kiravale_types::{Batch, BatchHeader, BatchId, ChainState, Digest, Incarnation, Request};
 
 use super::Lanes;
+use super::uplink::Uplink;
 use super::window::Window;
 use crate::environment::Environment;
 use crate::{Action, Recipient, RefusalReason};
@@ -25,6 +26,7 @@ pub(crate) struct OwnLane {
     queue: VecDeque<Request>,
     uncommitted: VecDeque<SentBatch>,
     window: Window,
+    uplink: Uplink,
     last_batch_at: Option<Duration>,
     is_empty_batch_requested: bool,
     empty_batch_at: Duration,
@@ -56,12 +58,20 @@ impl OwnLane {
     }
 
     pub fn get_free_bytes(&self, env: &Environment) -> usize {
-        self.window.get_free_bytes(&env.config)
+        self.window
+            .get_free_bytes(&env.config)
+            .min(Uplink::get_free_bytes(env, self.window.queued_bytes))
+    }
+
+    pub fn get_uplink_backlog(&self, env: &Environment) -> Duration {
+        Uplink::get_backlog(env, self.window.queued_bytes)
     }
 
     /// Returns whether refused clients of other validators should avoid this one.
     pub fn is_busy(&self, env: &Environment) -> bool {
-        self.get_refusal(env).is_some() || self.window.is_busy(&env.config)
+        self.get_refusal(env).is_some()
+            || self.window.is_busy(&env.config)
+            || self.uplink.is_busy(env)
     }
 
     /// Admits a prefix of `requests`, and refuses the rest.
@@ -125,7 +135,10 @@ impl OwnLane {
             let batch = self.sign_batch(env, header);
             env.push_action(Action::SendBatch(Recipient::All, batch.clone()));
             lanes.insert_own_batch(env, batch);
-            if self.queue.is_empty() || !self.window.can_send() {
+            if self.queue.is_empty()
+                || !self.window.can_send()
+                || !env.is_due(self.uplink.get_send_time())
+            {
                 break;
             }
         }
@@ -135,14 +148,17 @@ impl OwnLane {
     fn get_batch_time(&self, env: &Environment) -> Duration {
         let is_large = self.queue.len() >= EARLY_BATCH_REQUEST_COUNT && !env.peers.is_congested();
         let interval = env.peers.get_pacing_interval() / if is_large { 3 } else { 1 };
-        self.last_batch_at.map_or(Duration::ZERO, |time| time + interval)
+        self.last_batch_at
+            .map_or(Duration::ZERO, |time| time + interval)
+            .max(self.uplink.get_send_time())
     }
 
     fn sign_batch(&mut self, env: &Environment, header: BatchHeader) -> Batch {
         let mut requests = Vec::new();
-        let mut request_bytes = 0;
+        let (mut request_bytes, limit_bytes) = (0, Uplink::get_batch_limit_bytes(env));
         while let Some(request) = self.queue.pop_front_if(|request| {
-            request_bytes + request.as_bytes().len() <= Batch::MAX_CONTENT_BYTES
+            request_bytes <= limit_bytes
+                && request_bytes + request.as_bytes().len() <= Batch::MAX_CONTENT_BYTES
         }) {
             request_bytes += request.as_bytes().len();
             requests.push(request);
@@ -153,6 +169,7 @@ impl OwnLane {
         self.last_batch = Some(id);
         self.window.queued_bytes -= request_bytes;
         self.window.sent_bytes += request_bytes;
+        self.uplink.record_batch(env, request_bytes);
         self.uncommitted.push_back(SentBatch { id, request_bytes, sent_at: env.get_time() });
         batch
     }

@@ -173,6 +173,7 @@ impl Validator {
             read_barrier: self.context.voter.get_read_barrier(committed.header.height),
             refusal: self.own_lane.get_refusal(env),
             free_window_bytes: self.own_lane.get_free_bytes(env),
+            uplink_backlog: self.own_lane.get_uplink_backlog(env),
             peers: peers.collect(),
             convictions: committed.convictions.clone(),
             blockers: if instance.mode == Mode::Bft {

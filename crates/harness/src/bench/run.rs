@@ -1,5 +1,6 @@
 //! The life of a run: directories, cluster, execution, evaluation, output and clean-up.
 
+use std::num::NonZeroU32;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -78,10 +79,12 @@ pub(super) fn run_workload(
 }
 
 pub(super) fn build_cluster_options(workload: &Workload, mode: BenchMode) -> ClusterOptions {
+    let link_mbit_s = workload.topology.validator_mbit_s.map_or(u32::MAX, |rate| rate.0 as u32);
     ClusterOptions {
         client_members: assign_client_members(workload),
         auditor_count: workload.auditors.count,
         pin_bft_mode: mode == BenchMode::Bft,
+        uplink_mbit_s: NonZeroU32::new(link_mbit_s).unwrap_or(NonZeroU32::MIN),
         ..ClusterOptions::new(workload.topology.get_validator_count())
     }
 }

@@ -236,7 +236,11 @@ impl ClusterDirectory {
             }
         }
         write_key("monitor", &self.monitor_key)?;
-        let config = NodeConfig { pin_bft_mode: options.pin_bft_mode, ..NodeConfig::default() };
+        let config = NodeConfig {
+            pin_bft_mode: options.pin_bft_mode,
+            uplink_mbit_s: Some(options.uplink_mbit_s),
+            ..NodeConfig::default()
+        };
         for (validator, key) in self.iter_validators().zip(validator_keys) {
             init_data_directory(&self.get_data_directory(validator), &self.genesis, key, &config)?;
         }

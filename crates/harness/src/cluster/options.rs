@@ -1,6 +1,7 @@
 //! The parameters of a new cluster.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU32;
 use std::path::PathBuf;
 
 use anyhow::{Result, bail, ensure};
@@ -20,6 +21,8 @@ pub struct ClusterOptions {
     pub auditor_count: usize,
     /// Whether the validators stay in BFT mode.
     pub pin_bft_mode: bool,
+    /// The link speed in their configuration. The default suits loopback, which has no limit.
+    pub uplink_mbit_s: NonZeroU32,
     /// The data directories that lie outside the cluster directory.
     pub data_directories: BTreeMap<ValidatorIndex, PathBuf>,
     /// The peer and the API address of each validator. If it is empty, loopback ports are used.
@@ -35,6 +38,7 @@ impl ClusterOptions {
             client_members: (0..=u16::MAX).take(validator_count).map(ValidatorIndex).collect(),
             auditor_count: 1,
             pin_bft_mode: false,
+            uplink_mbit_s: NonZeroU32::MAX,
             data_directories: BTreeMap::new(),
             addresses: Vec::new(),
         }

@@ -11,7 +11,7 @@ use kiravale_types::{EntryKind, Request, RequestError, RequestKey, Role, Timesta
 use tokio::time::{sleep, timeout};
 
 use super::Handlers;
-use super::session::{Decision, RefusalCause, Rejection, Ticket};
+use super::session::{Decision, RefusalCause, Rejection, Ticket, has_spare_lanes};
 use super::window::Reservation;
 
 /// An admitted request is answered after this long at the latest. It is twice the time within
@@ -95,6 +95,12 @@ impl Handlers {
         let status = self.context.core.get_status();
         match (status.phase, status.refusal.map(RefusalCause::from)) {
             (Phase::Starting, _) => Err(Decision::Refused(RefusalCause::NotReady)),
+            (_, None)
+                if self.window.should_refuse_early(member, status.uplink_backlog)
+                    && has_spare_lanes(&status) =>
+            {
+                Err(Decision::Refused(RefusalCause::Overloaded))
+            }
             // A member must count as active even while the window is full, to be given a share.
             (_, refusal @ (None | Some(RefusalCause::Overloaded))) => {
                 let free_bytes = if refusal.is_some() { 0 } else { status.free_window_bytes };

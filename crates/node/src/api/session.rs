@@ -175,8 +175,7 @@ impl Session {
             .filter(|(_, peer)| !peer.is_busy || cause != RefusalCause::Overloaded)
             .map(|(index, peer)| (peer.round_trip.unwrap_or(Duration::MAX), index))
             .collect();
-        // If most lanes are busy the whole ledger is, and a change of validator only adds load.
-        if cause == RefusalCause::Overloaded && 2 * (1 + peers.len()) < count_live_peers(&status) {
+        if cause == RefusalCause::Overloaded && !has_spare_lanes(&status) {
             peers.clear();
         }
         peers.sort_unstable();
@@ -187,8 +186,11 @@ impl Session {
     }
 }
 
-fn count_live_peers(status: &Status) -> usize {
-    status.peers.iter().filter(|peer| peer.is_alive).count()
+/// If most lanes are busy the whole ledger is, and a change of validator only adds load.
+pub(super) fn has_spare_lanes(status: &Status) -> bool {
+    let live_peers = status.peers.iter().filter(|peer| peer.is_alive);
+    let spare_peers = live_peers.clone().filter(|it| !it.is_busy && it.lag <= MAX_ALTERNATIVE_LAG);
+    2 * (1 + spare_peers.count()) >= live_peers.count()
 }
 
 impl Ticket {

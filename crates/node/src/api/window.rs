@@ -3,6 +3,9 @@
 //! While a quarter of the window is free, anyone may use it. Beyond that, a member is admitted only
 //! within its share: half for this validator's own member, and equal parts of the rest for the
 //! other members that submitted recently.
+//!
+//! While requests wait for the uplink, a small part of the largest member's are refused early. Each
+//! refusal moves one client to another validator, so the excess leaves before the queue is long.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -12,6 +15,8 @@ use parking_lot::Mutex;
 
 /// A member keeps its share for this long after its last request, admitted or not.
 const ACTIVITY_TIMEOUT: Duration = Duration::from_secs(3);
+/// The refused fraction is the uplink's backlog divided by this.
+const EARLY_REFUSAL_SCALE: Duration = Duration::from_secs(2);
 
 pub(super) struct SharedWindow(Arc<Mutex<Usage>>);
 
@@ -29,6 +34,8 @@ struct Usage {
     reserved_bytes: usize,
     /// The part of `reserved_bytes` that the core's status does not count yet.
     unverified_bytes: usize,
+    /// The sum of the backlogs that requests have met since the last early refusal.
+    refusal_credit: Duration,
 }
 
 #[derive(Default, Clone)]
@@ -40,8 +47,30 @@ struct MemberUsage {
 impl SharedWindow {
     pub fn new(own_member: ValidatorIndex, member_count: usize) -> Self {
         let members = vec![MemberUsage::default(); member_count];
-        let usage = Usage { own_member, members, reserved_bytes: 0, unverified_bytes: 0 };
+        let usage = Usage {
+            own_member,
+            members,
+            reserved_bytes: 0,
+            unverified_bytes: 0,
+            refusal_credit: Duration::ZERO,
+        };
         Self(Arc::new(Mutex::new(usage)))
+    }
+
+    /// Returns whether to refuse a request of `member` early, at this `backlog` of the uplink.
+    pub fn should_refuse_early(&self, member: ValidatorIndex, backlog: Duration) -> bool {
+        if backlog.is_zero() {
+            return false;
+        }
+        let mut usage = self.0.lock();
+        usage.refusal_credit += backlog;
+        let member_bytes = usage.members[member.as_usize()].reserved_bytes;
+        let is_due = usage.refusal_credit >= EARLY_REFUSAL_SCALE
+            && usage.members.iter().all(|other| other.reserved_bytes <= member_bytes);
+        if is_due {
+            usage.refusal_credit = Duration::ZERO;
+        }
+        is_due
     }
 
     /// Reserves `byte_count` bytes for `member`, if they fit `free_lane_bytes` and its share.

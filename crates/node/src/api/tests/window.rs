@@ -1,7 +1,7 @@
 //! The division of the lane's window under overload (L5).
 
 use std::collections::VecDeque;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use kiravale_types::ValidatorIndex;
 
@@ -39,6 +39,18 @@ fn own_member_alone_gets_the_whole_window() {
 fn flooding_member_gets_only_its_share() {
     let offers = [[1; 50].as_slice(), &[2, 3, 0]].concat();
     assert_eq!(simulate_overload(&offers), [60, 20, 20, 20]);
+}
+
+#[test]
+fn early_refusals_follow_the_backlog_and_spare_smaller_members() {
+    let (window, now) = (SharedWindow::new(ValidatorIndex(0), 4), Instant::now());
+    let _reservation = window.reserve_bytes(ValidatorIndex(1), 100, 1000, now).unwrap();
+    let count_refusals = |member, backlog_ms| {
+        let (member, backlog) = (ValidatorIndex(member), Duration::from_millis(backlog_ms));
+        (0..1000).filter(|_| window.should_refuse_early(member, backlog)).count()
+    };
+    assert_eq!([0, 20, 200].map(|backlog_ms| count_refusals(1, backlog_ms)), [0, 10, 100]);
+    assert_eq!(count_refusals(0, 200), 0);
 }
 
 #[test]
