@@ -1,4 +1,4 @@
-//! The records and datagrams of a session, in Borsh (`docs/formats.md`).
+//! The records and datagrams of a session, in Borsh (`docs/links.md`).
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use kiravale_consensus::{Announcement, Message};
-use kiravale_simulator::Payload;
+use kiravale_simulator::{Payload, Settings};
 use kiravale_types::encoding::encode;
 use kiravale_types::{EntryKind, Epoch, Mode, Seal, ValidatorIndex, VoteKind, VrfProof};
 
-use crate::script::{is_protocol_packet_from, run_bft, run_optimistic};
+use crate::script::{Script, is_protocol_packet_from, run_bft, run_optimistic, run_with_settings};
 
 /// L2: the batch that is not ordered must not count as pending work.
 #[test]
@@ -30,6 +30,33 @@ fn second_batch_with_one_sequence_number_is_not_pending() {
         script.run_for(Duration::from_secs(5))?;
         assert_eq!((script.read_status(a).view, script.count_branch("view_nullified")), (view, 0));
         script.require_progress(&[a, b, c])
+    });
+}
+
+/// L5: 60% of 1 Mbit/s carries 25,000 bytes a second to each of three peers.
+#[test]
+fn lane_sends_at_the_rate_of_its_uplink() {
+    let limit_uplink = |settings: &mut Settings| {
+        settings.parameters.uplink_mbit_s = 1.try_into().ok();
+        settings.payload_bytes = 1000;
+    };
+    run_with_settings(4, limit_uplink, |script| {
+        script.wait_for_optimistic_mode()?;
+        let [a, b, ..] = script.assign_roles();
+        let requests: Vec<_> = (0..60).map(|_| script.submit_new_request(a)).collect();
+        let expected_count = 25_000 / requests[0].as_bytes().len();
+        let count_committed = |script: &Script| {
+            requests.iter().filter_map(|it| script.find_position(b, &it.get_key())).count()
+        };
+        script.run_for_ms(1000)?;
+        assert!(count_committed(script).abs_diff(expected_count) <= 2);
+        assert!(script.read_status(a).uplink_backlog > Duration::from_secs(1));
+        assert!(script.read_status(b).peers[a].is_busy);
+        script.wait_until("all commit", |script| count_committed(script) == requests.len())?;
+        script.run_for_ms(500)?;
+        assert!(!script.read_status(b).peers[a].is_busy);
+        assert_eq!(script.read_status(a).epoch, Epoch(1));
+        Ok(())
     });
 }
 
