@@ -37,7 +37,7 @@ pub(crate) async fn report_false_read(
 ) -> Option<Error> {
     let (identity, validator) = (&connection.identity, connection.validator);
     let committee = identity.consortium.get_committee();
-    let fault = match read.judge_receipt(committee.get_ledger_id(), |it| committee.find_set(it)) {
+    let fault = match read.judge_receipt(&committee) {
         Verdict::Correct | Verdict::Unsigned => return None,
         Verdict::Faulty(fault) => Some(fault),
         // The validators know whether the head's validator set exists.

@@ -82,6 +82,19 @@ impl Client {
     }
 }
 
+impl ValidatorClient {
+    /// Returns the first page of `trade_id` from `start`. That it is complete is only this
+    /// validator's claim.
+    pub async fn get_timeline_page(
+        &self,
+        trade_id: &str,
+        start: Position,
+    ) -> Result<Timeline, Error> {
+        let query = Page::default().build_query(&SearchQuery::Trade(trade_id.to_owned()), start);
+        Ok(self.query_timeline(query).await?.timeline)
+    }
+}
+
 impl Reader {
     /// Streams the pages of `query` from `start` to `end`. The default `end` is that of the newest
     /// head known after the first page, which f + 1 validators have answered.

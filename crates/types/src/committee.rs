@@ -138,11 +138,6 @@ impl Committee {
         self.iter_sets().find(|set| set.number == number)
     }
 
-    /// Returns the newest known set with this hash.
-    pub fn find_set(&self, hash: &Digest) -> Option<&Self> {
-        self.iter_sets().find(|set| set.hash == *hash)
-    }
-
     /// Returns, in order, the certificates of the changes that lead from set `number` to this set.
     pub fn get_changes_after(&self, number: u64) -> Vec<CommitCertificate> {
         let sets = self.iter_sets().take_while(|set| set.number > number);

@@ -147,7 +147,7 @@ pub enum Verdict {
     Faulty(ReadFault),
     /// The signature is invalid, so the receipt proves nothing.
     Unsigned,
-    /// A head names this validator set, which the verifier does not know.
+    /// A head names this validator set, which may be later than those that the verifier knows.
     Undecided(Digest),
 }
 
@@ -312,35 +312,27 @@ impl From<SignedReceipt> for FalseRead {
 }
 
 impl FalseRead {
-    /// Judges the receipt offline. `find_committee` returns the validator set with a given hash.
-    /// The caller decides whether the signer is a validator, and whether the evidence is new.
-    pub fn judge_receipt<'a>(
-        &self,
-        ledger_id: &Digest,
-        find_committee: impl Fn(&Digest) -> Option<&'a Committee>,
-    ) -> Verdict {
+    /// Judges the receipt offline, with `committee` as the newest known validator set. The caller
+    /// decides whether the signer is a validator, and whether the evidence is new.
+    pub fn judge_receipt(&self, committee: &Committee) -> Verdict {
         let receipt = &self.receipt.body;
-        if !self.receipt.verify_signature(ledger_id) {
+        if !self.receipt.verify_signature(committee.get_ledger_id()) {
             return Verdict::Unsigned;
         }
         if let Err(fault) = receipt.verify_content() {
             return Verdict::Faulty(fault);
         }
-        let verify_head = |head: &CertifiedHead| {
-            let hash = head.header.validator_set_hash;
-            find_committee(&hash).map(|committee| head.verify(committee)).ok_or(hash)
-        };
-        match receipt.head.as_deref().map(verify_head) {
-            Some(Err(hash)) => return Verdict::Undecided(hash),
-            Some(Ok(Err(error))) => return Verdict::Faulty(ReadFault::Head(error)),
-            Some(Ok(Ok(()))) | None => {}
+        match receipt.head.as_ref().map(|head| head.verify(committee)) {
+            Some(Err(CertificateError::ValidatorSet(hash))) => return Verdict::Undecided(hash),
+            Some(Err(error)) => return Verdict::Faulty(ReadFault::Head(error)),
+            Some(Ok(())) | None => {}
         }
         match (&receipt.content, &self.omitted) {
             (ServedContent::Search(search), Some(omitted)) if omitted.is_omitted_from(search) => {
-                match verify_head(&omitted.head) {
-                    Ok(Ok(())) => Verdict::Faulty(ReadFault::Omission(omitted.position)),
-                    Ok(Err(_)) => Verdict::Correct,
-                    Err(hash) => Verdict::Undecided(hash),
+                match omitted.head.verify(committee) {
+                    Ok(()) => Verdict::Faulty(ReadFault::Omission(omitted.position)),
+                    Err(CertificateError::ValidatorSet(hash)) => Verdict::Undecided(hash),
+                    Err(_) => Verdict::Correct,
                 }
             }
             _ => Verdict::Correct,

@@ -1,5 +1,6 @@
 //! Tests of the `kiravale` binary. Those that start validators hold `lock_cluster_tests`.
 
+mod auditing;
 mod backup;
 mod bulk;
 mod crash_recovery;

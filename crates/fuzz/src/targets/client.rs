@@ -22,7 +22,7 @@ use kiravale_types::encoding::encode;
 use kiravale_types::receipt::{
     ReadReceipt, SearchQuery, ServedContent, ServedEntry, ServedRange, ServedSearch,
 };
-use kiravale_types::{Entry, Position, ValidatorIndex};
+use kiravale_types::{CommitCertificate, Entry, Position, ValidatorIndex};
 use parking_lot::Mutex;
 use tokio::runtime::Runtime;
 use tokio_rustls::TlsAcceptor;
@@ -31,7 +31,7 @@ use crate::Target;
 use crate::samples::{self, CONSORTIUM, SIGNER};
 
 /// The methods of `kiravale.v1.Ledger`.
-pub const METHODS: [&str; 8] = [
+pub const METHODS: [&str; 9] = [
     "Submit",
     "SubmitStream",
     "GetOutcome",
@@ -40,6 +40,7 @@ pub const METHODS: [&str; 8] = [
     "Follow",
     "GetStatus",
     "GetLatestHead",
+    "GetTimeline",
 ];
 /// The entry that every call asks for.
 const POSITION: Position = Position(2);
@@ -100,6 +101,10 @@ impl ResponseTarget {
                 ranges[0].clone()?;
                 ranges.into_iter().flatten().flat_map(|range| range.entries).collect()
             }
+            "GetTimeline" => {
+                let page = validator.get_timeline_page(request.get_trade_id(), POSITION).await?;
+                page.entries.into_iter().map(|certificate| certificate.entry).collect()
+            }
             "GetLatestHead" => validator.get_latest_head().await.map(|_| Vec::new())?,
             _ => validator.get_status().await.map(|_| Vec::new())?,
         })
@@ -122,13 +127,33 @@ impl Target for ResponseTarget {
         let found = ServedEntry::hash_entry(&stored.entry, stored.merkle_path.clone());
         let query = SearchQuery::Request(stored.entry.request.get_key());
         let absent = ServedSearch::new_empty(query, Position(head.header.entry_count));
-        let certificate = v1::Certificate {
-            position: POSITION.0,
+        let encode_certificate = |stored: &CommitCertificate| v1::Certificate {
+            position: stored.entry.position.0,
             height: stored.entry.height.0,
             timestamp_ms: stored.entry.timestamp.0,
             request: stored.entry.request.as_bytes().clone(),
             merkle_path: encode_digests(&stored.merkle_path),
-            head: encode(&head).into(),
+            head: encode(&stored.head).into(),
+        };
+        let certificate = encode_certificate(&stored);
+        let positions: Vec<_> = (POSITION.0..head.header.entry_count).map(Position).collect();
+        let read_certificate =
+            |&position| reader.read_certificate(position, &head).unwrap().unwrap();
+        let trade: Vec<_> = positions.iter().map(read_certificate).collect();
+        let hash_entry =
+            |it: &CommitCertificate| ServedEntry::hash_entry(&it.entry, it.merkle_path.clone());
+        let timeline = v1::Timeline {
+            head: certificate.head.clone(),
+            end_position: absent.end.0,
+            positions: positions.iter().map(|position| position.0).collect(),
+            entries: trade.iter().map(encode_certificate).collect(),
+            receipt_signature: sign_receipt(ServedContent::Search(ServedSearch {
+                query: SearchQuery::Trade(stored.entry.request.get_trade_id().to_owned()),
+                start: POSITION,
+                end: absent.end,
+                entries: trade.iter().map(hash_entry).collect(),
+                positions,
+            })),
         };
         let stored = reader.read_range(POSITION, 2, u64::MAX, &head.header).unwrap();
         let entries = stored.entries.iter().map(|entry| v1::Entry {
@@ -189,6 +214,7 @@ impl Target for ResponseTarget {
             (5, encode_grpc_frame(&range)),
             (6, encode_grpc_frame(&status)),
             (7, encode_grpc_frame(&latest_head)),
+            (8, encode_grpc_frame(&timeline)),
         ];
         responses.map(|(method, body)| [vec![method], body].concat()).into()
     }

@@ -165,13 +165,26 @@ impl Target for ApiTarget {
                 max_count: 2,
                 ..Default::default()
             }),
-            encode_grpc_frame(&v1::FollowRequest { start_position: Some(1), ..Default::default() }),
+            encode_grpc_frame(&v1::FollowRequest {
+                start_position: Some(1),
+                filter: Some(v1::PayloadFilter {
+                    kinds: vec![1, 3].into(),
+                    clients: Some(vec![1; 64].into()),
+                }),
+                ..Default::default()
+            }),
             encode_grpc_frame(&v1::GetStatusRequest {}),
             encode_grpc_frame(&v1::GetLatestHeadRequest::default()),
+            encode_grpc_frame(&v1::GetTimelineRequest {
+                query: Some(v1::get_timeline_request::Query::TradeId("LC-1".to_owned())),
+                known_positions: vec![1],
+                ..Default::default()
+            }),
         ];
         let token = self.cluster.sign_token();
-        let last_method = METHODS.len() as u8 - 1;
-        let with_token = [&[last_method, token.len() as u8], token.as_bytes(), &bodies[6]].concat();
+        let status_method = 6;
+        let with_token =
+            [&[status_method, token.len() as u8], token.as_bytes(), &bodies[6]].concat();
         let calls = (0..).zip(bodies).map(|(method, body)| [vec![method, 0], body].concat());
         calls.chain([with_token]).collect()
     }

@@ -158,7 +158,7 @@ impl Chunk {
         let accusation = FalseRead::from((*self.receipt).clone());
         let is_described = matches!(&self.receipt.body.content, ServedContent::Range(range)
             if *range == ServedRange::hash_entries(self.start, &entries, range.proof.clone()));
-        match accusation.judge_receipt(committee.get_ledger_id(), |hash| committee.find_set(hash)) {
+        match accusation.judge_receipt(committee) {
             Verdict::Correct if is_described => ChunkVerdict::Certified,
             Verdict::Faulty(_) => ChunkVerdict::Wrong(Some(Box::new(Evidence::from_false_read(
                 committee,

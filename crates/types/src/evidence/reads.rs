@@ -75,7 +75,7 @@ impl FalseResponse {
             })?;
         }
         let served_set = receipt.body.head.as_ref().map(|head| head.header.validator_set_hash);
-        match self.read.judge_receipt(&evidence.ledger_id, |hash| committee.find_set(hash)) {
+        match self.read.judge_receipt(committee) {
             Verdict::Faulty(_) => Ok(()),
             // The unknown set may instead be that of the omitted entry, which the accuser chose.
             Verdict::Undecided(hash) if is_history_complete && served_set == Some(hash) => Ok(()),

@@ -42,8 +42,7 @@ fn judge(accusation: &FalseRead) -> Verdict {
     let committee = &*CONSORTIUM.committee;
     assert_eq!(decode(&encode(accusation)).as_ref(), Ok(accusation));
     assert_eq!(&parse_json::<FalseRead>(&format_json(accusation)).unwrap(), accusation);
-    let find_committee = |hash: &Digest| (*hash == committee.get_hash()).then_some(committee);
-    accusation.judge_receipt(committee.get_ledger_id(), find_committee)
+    accusation.judge_receipt(committee)
 }
 
 fn judge_content(content: ServedContent) -> Verdict {

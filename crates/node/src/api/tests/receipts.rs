@@ -41,10 +41,7 @@ pub fn create_auditor(cluster: &Cluster) -> (Client, Arc<Archive>) {
 
 fn judge_receipts(cluster: &Cluster, archive: &Archive) -> Vec<Verdict> {
     let committee = &cluster.fixture.committee;
-    let judge = |receipt| {
-        FalseRead::from(receipt)
-            .judge_receipt(committee.get_ledger_id(), |it| committee.find_set(it))
-    };
+    let judge = |receipt| FalseRead::from(receipt).judge_receipt(committee);
     std::mem::take(&mut *archive.receipts.lock()).into_iter().map(judge).collect()
 }
 
