@@ -20,13 +20,15 @@ fn parse_lines(text: &str) -> Vec<Value> {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn an_auditor_reads_from_validators_and_from_a_replica() -> Result<()> {
-    let cluster = LoadedCluster::start(ModeKind::Bft).await?;
+    let mut cluster = LoadedCluster::start(ModeKind::Bft).await?;
     let workspace = &cluster.workspace;
-    let submit_record = |kind: &str, client_index: usize| {
+    let mut submit_record = |kind: &str, client_index: usize| {
         let key = format!("--key cluster/keys/client-{client_index}.key");
         let record = format!("--kind {kind} --trade-id T-9 --payload event");
         let command = format!("submit --genesis cluster/genesis.json {key} {record}");
-        workspace.run_json_command(&command)["entry"].clone()
+        let certificate = workspace.run_json_command(&command);
+        cluster.certificates.push(serde_json::from_value(certificate.clone()).unwrap());
+        certificate["entry"].clone()
     };
     let entries = [submit_record("letter_of_credit", 0), submit_record("shipment_handoff", 2)];
     let read_timeline = |options: &str| {

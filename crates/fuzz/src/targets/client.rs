@@ -176,6 +176,7 @@ impl Target for ResponseTarget {
             ..Default::default()
         };
         let status = v1::ValidatorStatus {
+            phase: v1::Phase::Voting.into(),
             sequencer: Some(1),
             seed: vec![0; 32].into(),
             last_abort: Some(v1::Abort { cause: 1, validator: 1 }),
