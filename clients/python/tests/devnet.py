@@ -1,10 +1,12 @@
 """Runs `kiravale devnet`. The binary is `KIRAVALE_EXECUTABLE`, or else the debug build."""
 
 import contextlib
+import json
 import os
 import signal
 import subprocess
-from collections.abc import Iterator
+import time
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Self
 
@@ -16,6 +18,13 @@ EXECUTABLE = Path(
 ).resolve()
 #: Only bounds a test that would otherwise hang.
 TIMEOUT_S = 120
+
+
+def wait_until(is_reached: Callable[[], bool]) -> None:
+    deadline = time.monotonic() + TIMEOUT_S
+    while not is_reached():
+        assert time.monotonic() < deadline, f"the condition is not reached in {TIMEOUT_S} s"
+        time.sleep(0.05)
 
 
 class Devnet:
@@ -58,6 +67,10 @@ class Devnet:
         environment = self.build_environment()
         return subprocess.check_output(command, env=environment, text=True, timeout=TIMEOUT_S)
 
+    def run_governance(self, member_index: int, *arguments: object) -> str:
+        key_path = self.get_key_path(f"governance-{member_index}")
+        return self.run_command("governance", "--key", key_path, *arguments)
+
     def send_signal(self, validator_index: int, signal_number: int) -> None:
         data_directory = bytes(self.directory / f"validator-{validator_index}")
         children = Path(f"/proc/{self._process.pid}/task").glob("*/children")
@@ -68,6 +81,12 @@ class Devnet:
             if data_directory in Path(f"/proc/{child}/cmdline").read_bytes().split(b"\0")
         ]
         os.kill(process_id, signal_number)
+
+    def inject_faults(self, validator_index: int, faults: dict[str, object]) -> None:
+        """It needs a binary with the `fault-injection` feature."""
+        path = self.directory / f"validator-{validator_index}" / "faults.json"
+        path.write_text(json.dumps(faults))
+        self.send_signal(validator_index, signal.SIGUSR1)
 
     @contextlib.contextmanager
     def pause_validators(self, *indexes: int) -> Iterator[None]:

@@ -357,15 +357,7 @@ def generate_batch_evidence() -> Vectors:
 def generate_read_evidence() -> Vectors:
     certificate = certify_request()
     entry, head, request = certificate.entry, certificate.head, certificate.entry.request
-    omitted = OmittedEntry(
-        4,
-        entry.height,
-        entry.timestamp,
-        request.envelope,
-        request.signature,
-        certificate.merkle_path,
-        head,
-    )
+    omitted = OmittedEntry.from_certificate(certificate)
 
     def build_evidence(
         content: Content,
@@ -404,6 +396,18 @@ def generate_read_evidence() -> Vectors:
             replace(search, query=query), head, omitted
         ),
         "valid/evidence-read-search-entry": build_evidence(replace(search, entries=(false_entry,))),
+        "valid/evidence-read-second-search-entry": build_evidence(
+            replace(search, entries=(correct_entry, replace(correct_entry, position=5)))
+        ),
+        "valid/evidence-read-search-with-uncommitted-head": build_evidence(
+            replace(search, entries=(correct_entry,)), uncommitted
+        ),
+        "valid/evidence-read-empty-range-without-head": build_evidence(
+            RangeContent(0, 0, (), ()), None
+        ),
+        "invalid/evidence-read-governance-query": build_evidence(
+            replace(search, query=None), head, omitted
+        ),
         "valid/evidence-read-entry-of-unknown-set": build_evidence(false_entry, unknown),
         "invalid/evidence-read-correct-entry": build_evidence(correct_entry),
         "invalid/evidence-read-correct-range": build_evidence(correct_range),

@@ -1,6 +1,8 @@
 """Client and offline verifier for the Kiravale ledger. docs/python.md is its manual."""
 
 from kiravale._responses import EntryRange
+from kiravale._subscription import SubscriptionUpdate
+from kiravale._timeline import Timeline
 from kiravale.certificate import CommitCertificate
 from kiravale.client import AsyncClient, ClientConfig
 from kiravale.committee import CertifiedHead
@@ -19,6 +21,7 @@ from kiravale.errors import (
     UnknownValidatorSetError,
     VerificationError,
 )
+from kiravale.evidence import Evidence
 from kiravale.request import Entry, EntryKind, Record
 from kiravale.signer import Signer
 from kiravale.sync_client import Client
@@ -35,6 +38,7 @@ __all__ = [
     "Entry",
     "EntryKind",
     "EntryRange",
+    "Evidence",
     "ExpiredError",
     "FormatError",
     "KiravaleError",
@@ -42,6 +46,8 @@ __all__ = [
     "Record",
     "Signer",
     "SignerError",
+    "SubscriptionUpdate",
+    "Timeline",
     "UnauthorizedError",
     "UnavailableError",
     "UnknownValidatorSetError",

@@ -2,24 +2,31 @@
 
 import argparse
 import contextlib
+import json
 import os
 import sys
 
-from kiravale._record_text import escape_text, format_record
+from kiravale._record_text import describe_evidence, escape_text, format_record
 from kiravale.certificate import CommitCertificate
 from kiravale.consortium import Consortium
-from kiravale.encoding import format_json, read_json_file
-from kiravale.errors import KiravaleError, VerificationError
+from kiravale.encoding import format_json, load_json, parse_json, parse_text_file
+from kiravale.errors import FormatError, KiravaleError, UnknownValidatorSetError, VerificationError
+from kiravale.evidence import Evidence
+
+_UNDECIDED_STATUS = 3
 
 
-def main() -> int:
-    arguments = _build_parser().parse_args()
+def main(command_line: list[str] | None = None) -> int:
+    arguments = _build_parser().parse_args(command_line)
     try:
-        output = _verify_certificate(arguments)
+        output = _verify_file(arguments)
     except (KiravaleError, OSError) as error:
         print(f"error: {escape_text(str(error)):.1000}".replace("\\\\", "\\"), file=sys.stderr)
-        return 1
-    with contextlib.suppress(BrokenPipeError), open(sys.stdout.fileno(), "wb") as stdout:
+        return _UNDECIDED_STATUS if isinstance(error, UnknownValidatorSetError) else 1
+    with (
+        contextlib.suppress(BrokenPipeError),
+        open(sys.stdout.fileno(), "wb", closefd=False) as stdout,
+    ):
         stdout.write(output.encode() + b"\n")
     return 0
 
@@ -27,9 +34,9 @@ def main() -> int:
 def _build_parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(prog="python -m kiravale")
     command = parser.add_subparsers(required=True, metavar="COMMAND").add_parser(
-        "verify", help="verify a commit certificate offline", allow_abbrev=False
+        "verify", help="verify a commit certificate or evidence offline", allow_abbrev=False
     )
-    command.add_argument("certificate", help="the commit certificate's JSON file")
+    command.add_argument("file", help="the JSON file of a commit certificate or of evidence")
     genesis = os.environ.get("KIRAVALE_GENESIS")
     command.add_argument(
         "--genesis", default=genesis, required=not genesis, metavar="FILE", help="the genesis file"
@@ -48,14 +55,46 @@ def _build_parser() -> argparse.ArgumentParser:
     return parser
 
 
-def _verify_certificate(arguments: argparse.Namespace) -> str:
+def _verify_file(arguments: argparse.Namespace) -> str:
     consortium = Consortium.read_files(arguments.genesis, arguments.validator_sets)
-    certificate = read_json_file(CommitCertificate, arguments.certificate)
+    document = parse_text_file(arguments.file, _parse_document)
+    if isinstance(document, Evidence):
+        return _verify_evidence(arguments, document, consortium)
+    return _verify_certificate(arguments, document, consortium)
+
+
+def _parse_document(text: str) -> CommitCertificate | Evidence:
+    keys = load_json(text)
+    if isinstance(keys, dict) and "offense" in keys:
+        return parse_json(Evidence, text)
+    return parse_json(CommitCertificate, text)
+
+
+def _verify_evidence(
+    arguments: argparse.Namespace, evidence: Evidence, consortium: Consortium
+) -> str:
+    if arguments.certificate_output or arguments.payload_output:
+        raise FormatError(f'"{arguments.file}" is evidence, which has no certificate or payload')
+    try:
+        member = evidence.verify(consortium)
+    except VerificationError as error:
+        raise type(error)(f'evidence "{arguments.file}" is not valid: {error}') from None
+    if not arguments.json:
+        return f"valid evidence: {describe_evidence(evidence, member)}"
+    offense = evidence.get_offense_name()
+    return json.dumps(
+        {"accused": evidence.accused.hex(), "member": member, "offense": offense}, indent=2
+    )
+
+
+def _verify_certificate(
+    arguments: argparse.Namespace, certificate: CommitCertificate, consortium: Consortium
+) -> str:
     try:
         consortium.verify_certificate(certificate)
     except VerificationError as error:
-        raise VerificationError(
-            f'certificate "{arguments.certificate}" is not valid for ledger '
+        raise type(error)(
+            f'certificate "{arguments.file}" is not valid for ledger '
             f"{consortium.ledger_id.hex()}: {error}"
         ) from None
     for path, content in [

@@ -1,4 +1,4 @@
-"""Streams entries without a gap or a repetition, from whichever validator serves them."""
+"""Streams ranges without a gap or a repetition, from whichever validator serves them."""
 
 import asyncio
 import contextlib
@@ -8,7 +8,7 @@ from collections.abc import AsyncGenerator
 
 from kiravale._grpc import Call
 from kiravale._reader import Reader
-from kiravale._responses import ResponseVerifier, covers_position
+from kiravale._responses import EntryFilter, ResponseVerifier, covers_position
 from kiravale.committee import Validator
 from kiravale.errors import UnauthorizedError, UnavailableError
 from kiravale.request import Entry
@@ -21,7 +21,10 @@ _RETRY_DELAY_S = 0.1
 _STREAM_LIFETIME_S = 20
 
 
-async def follow_entries(reader: Reader, position: int) -> AsyncGenerator[Entry]:
+async def follow_ranges(
+    reader: Reader, position: int, entry_filter: EntryFilter
+) -> AsyncGenerator[tuple[tuple[Entry, ...], int]]:
+    """Yields the entries that came with their payloads, and the position after their range."""
     key_refusers: set[Validator] = set()
     failure_count = 0
     while True:
@@ -29,17 +32,19 @@ async def follow_entries(reader: Reader, position: int) -> AsyncGenerator[Entry]
         client = reader.session.select_validator(validators[failure_count % len(validators)])
         verifier, reopen_at = ResponseVerifier(client), time.monotonic() + _STREAM_LIFETIME_S
         message = ledger_pb2.FollowRequest(
-            start_position=position, recent_head=verifier.recent_hash
+            start_position=position,
+            recent_head=verifier.recent_hash,
+            filter=entry_filter.encode_message(),
         )
         try:
             with client.report_failures():
-                async with client.open_call("Follow") as call:
-                    call.send_messages([message.SerializeToString()], is_last=True)
+                async with client.open_call("Ledger/Follow", message) as call:
                     while time.monotonic() < reopen_at and verifier.is_dated_in_current_epoch():
-                        for entry in await _receive_entries(reader, call, verifier, position):
-                            yield entry
-                            position += 1
+                        response = await _receive_entries(reader, call, position)
+                        result = await verifier.verify_range(response, position, entry_filter)
+                        position += len(response.entries)
                         key_refusers.clear()
+                        yield result.entries, position
             continue
         except UnauthorizedError:
             key_refusers.add(client.validator)
@@ -50,22 +55,20 @@ async def follow_entries(reader: Reader, position: int) -> AsyncGenerator[Entry]
         failure_count += 1
 
 
-async def _receive_entries(
-    reader: Reader, call: Call, verifier: ResponseVerifier, position: int
-) -> tuple[Entry, ...]:
+async def _receive_entries(reader: Reader, call: Call, position: int) -> ledger_pb2.EntryRange:
     """Only another validator's head distinguishes a source that withholds from an idle ledger."""
-    is_withheld = False
+    is_withheld, head = False, b""
     while True:
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(_CHECK_INTERVAL_S):
                 while True:
                     response = ledger_pb2.EntryRange.FromString(await call.receive_message())
-                    if entries := (await verifier.verify_range(response, position)).entries:
-                        return entries
+                    head = response.head = response.head or head
+                    if response.entries:
+                        return response
         if is_withheld:
             raise UnavailableError(f"it withholds the entry at position {position}")
         other = reader.session.select_validator(random.choice(reader.session.consortium.validators))
         with contextlib.suppress(TimeoutError, UnavailableError):
             async with asyncio.timeout(_CHECK_INTERVAL_S):
-                head = (await other.read_range(0, 0)).head
-            is_withheld = covers_position(head, position)
+                is_withheld = covers_position((await other.read_range(0, 0)).head, position)

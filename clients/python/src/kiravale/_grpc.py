@@ -43,6 +43,7 @@ class Call:
         self.is_input_complete = False
         self.received_bytes = bytearray()
         self.unacknowledged_count = 0
+        self.headers: dict[bytes, bytes] = {}
         self.error: UnavailableError | None = None
         self.has_news = asyncio.Event()
 
@@ -57,6 +58,13 @@ class Call:
             self.unsent_bytes += len(message).to_bytes(5, "big") + message
         self.is_input_complete = is_last
         self._connection.send_data()
+
+    async def receive_headers(self) -> dict[bytes, bytes]:
+        """Returns none if the call has failed before them."""
+        while not self.headers and not self.error:
+            self.has_news.clear()
+            await self.has_news.wait()
+        return self.headers
 
     async def receive_message(self) -> bytes:
         """Raises `UnavailableError` at the end of the stream, too."""
@@ -114,7 +122,7 @@ class Connection(asyncio.Protocol):
             ":method": "POST",
             ":scheme": "https",
             ":authority": "kiravale",
-            ":path": f"/kiravale.v1.Ledger/{method}",
+            ":path": f"/kiravale.v1.{method}",
             "content-type": "application/grpc",
             "te": "trailers",
             "authorization": f"Bearer {token}",
@@ -206,7 +214,8 @@ class Connection(asyncio.Protocol):
                 call.unacknowledged_count += event.flow_controlled_length
                 call.has_news.set()
             case h2.events.ResponseReceived() | h2.events.TrailersReceived():
-                headers = dict(event.headers)
+                headers = call.headers = call.headers | dict(event.headers)
+                call.has_news.set()
                 if status := headers.get(b"grpc-status"):
                     message = unquote(headers.get(b"grpc-message", b""))
                     is_refused = status in _REFUSED_KEY_STATUSES

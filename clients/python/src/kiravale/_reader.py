@@ -6,7 +6,7 @@ from collections.abc import Callable, Coroutine, Iterable
 from typing import Any, TypeVar
 
 from kiravale._validator import Session, ValidatorClient
-from kiravale.committee import Validator
+from kiravale.committee import Committee, Validator
 from kiravale.errors import UnauthorizedError, UnavailableError
 
 T = TypeVar("T")
@@ -23,15 +23,33 @@ class Reader:
 
     async def read_any(self, read: Read[T]) -> T:
         """Returns the first verified answer."""
-        return (await self.collect_answers(read, 1))[0]
+        return await self.read_until_proven(read, lambda _: True)
 
     async def read_until_proven(self, read: Read[T], is_proven: Callable[[T], bool]) -> T:
         """Returns the first answer that `is_proven`, or else the last of f + 1 answers."""
-        weak_quorum = self.session.consortium.weak_quorum
-        return (await self.collect_answers(read, weak_quorum, is_proven))[-1]
+        return (await self.collect_answers(read, lambda it: it.weak_quorum, is_proven))[-1]
 
     async def collect_answers(
-        self, read: Read[T], answer_count: int, is_proven: Callable[[T], bool] | None = None
+        self,
+        read: Read[T],
+        get_answer_count: Callable[[Committee], int],
+        is_proven: Callable[[T], bool] | None = None,
+    ) -> list[T]:
+        """Starts again if it learns of a new validator set, because only that one counts."""
+        committees = self.session.consortium.committees
+        while True:
+            committee = committees[-1]
+            try:
+                answers = await self._call_validators(read, get_answer_count(committee), is_proven)
+            except UnavailableError:
+                if committee is committees[-1]:
+                    raise
+            else:
+                if committee is committees[-1]:
+                    return answers
+
+    async def _call_validators(
+        self, read: Read[T], answer_count: int, is_proven: Callable[[T], bool] | None
     ) -> list[T]:
         """Returns `answer_count` validators' answers, or fewer if the last one `is_proven`.
 

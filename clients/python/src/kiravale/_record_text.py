@@ -1,13 +1,26 @@
-"""A verified certificate as text, exactly as `kiravale verify` prints it."""
+"""Verified certificates and evidence as text, exactly as `kiravale verify` prints them."""
 
 import unicodedata
 from datetime import UTC, datetime, timedelta
 
 from kiravale.certificate import CommitCertificate
 from kiravale.consortium import Consortium
+from kiravale.evidence import (
+    ConflictingBatches,
+    ConflictingVotes,
+    Evidence,
+    FalseResponse,
+    InvalidBatch,
+)
 
 _MAX_PAYLOAD_PREVIEW_BYTES = 2048
 _LAST_FORMATTED_TIMESTAMP = 253_402_207_200_000
+_OFFENSE_TEXTS = {
+    ConflictingVotes: "signed two conflicting votes or proposals",
+    ConflictingBatches: "signed two batches with one sequence number",
+    InvalidBatch: "signed a batch with an invalid request",
+    FalseResponse: "served a false history",
+}
 _ESCAPE_SEQUENCES = {"\\": "\\\\", "\0": "\\0", "\t": "\\t", "\r": "\\r", "\n": "\\n"}
 
 
@@ -31,6 +44,15 @@ def format_record(certificate: CommitCertificate, consortium: Consortium) -> str
         "payload": f"{envelope.payload_length} bytes, SHA-256 {envelope.payload_digest.hex()}",
     }
     return "\n".join([format_fields(fields), *_format_payload_preview(entry.request.payload)])
+
+
+def describe_evidence(evidence: Evidence, member: str) -> str:
+    offense, key = evidence.offense, evidence.accused.hex()
+    text = (
+        f"the validator of {escape_text(member)}, with key {key}, {_OFFENSE_TEXTS[type(offense)]}"
+    )
+    positions = offense.read.get_disputed_range() if isinstance(offense, FalseResponse) else None
+    return f"{text} at positions {positions[0]} to {positions[-1]}" if positions else text
 
 
 def format_fields(fields: dict[str, object]) -> str:

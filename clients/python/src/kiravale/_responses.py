@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING
 
 from kiravale.certificate import CommitCertificate
 from kiravale.committee import CertifiedHead
-from kiravale.encoding import decode_binary
+from kiravale.encoding import ByteReader, decode_binary
 from kiravale.errors import UnknownValidatorSetError, VerificationError
 from kiravale.evidence import Evidence, FalseResponse
 from kiravale.merkle import compute_subtree_hashes, split_digests
@@ -20,7 +20,7 @@ from kiravale.receipt import (
     SignedReceipt,
     compute_served_leaf,
 )
-from kiravale.request import Entry, Request
+from kiravale.request import Entry, EntryKind, Envelope, Request, hash_leaf
 from kiravale.v1 import ledger_pb2
 
 if TYPE_CHECKING:
@@ -33,6 +33,25 @@ class EntryRange:
 
     entries: tuple[Entry, ...]
     head: CertifiedHead | None
+
+
+@dataclass(frozen=True)
+class EntryFilter:
+    """No kinds match every kind, and `clients` of `None` every signer."""
+
+    kinds: frozenset[EntryKind] = frozenset()
+    clients: frozenset[bytes] | None = None
+
+    def is_match(self, envelope: Envelope) -> bool:
+        is_kind_match = not self.kinds or envelope.kind in self.kinds
+        return is_kind_match and (self.clients is None or envelope.client in self.clients)
+
+    def encode_message(self) -> ledger_pb2.PayloadFilter:
+        clients = None if self.clients is None else b"".join(self.clients)
+        return ledger_pb2.PayloadFilter(kinds=bytes(self.kinds), clients=clients)
+
+
+_NO_FILTER = EntryFilter()
 
 
 class ResponseVerifier:
@@ -55,8 +74,8 @@ class ResponseVerifier:
         return self.head is None or self.head.header.epoch <= recent_epoch
 
     async def update_head(self, data: bytes) -> None:
-        if data:
-            self.head = await self._session.verify_head(self._decode_head(data), self._client)
+        if data and (head := self.decode_head(data)):
+            self.head = await self._session.verify_head(head, self._client)
 
     async def verify_submission(
         self, message: ledger_pb2.Certificate, submitted: Request
@@ -80,10 +99,9 @@ class ResponseVerifier:
         self, response: ledger_pb2.LookupResponse, query: RequestQuery | None
     ) -> CommitCertificate | None:
         is_found, message = response.HasField("found"), response.found
-        head = self._decode_optional_head(message.head if is_found else response.absent_at_head)
+        head = self.decode_head(message.head if is_found else response.absent_at_head)
         if not is_found:
-            entry_count = head.header.entry_count if head else 0
-            content = SearchContent(query, 0, entry_count, (), ()) if query else None
+            content = SearchContent(query, 0, get_entry_count(head), (), ()) if query else None
             await self.verify_receipt(content, response.receipt_signature)
             return None
         entry, path = decode_entry(message.position, message), split_digests(message.merkle_path)
@@ -92,20 +110,31 @@ class ResponseVerifier:
         assert self.head, "no entry is proven without a head"
         return CommitCertificate(1, entry, path, self.head)
 
-    async def verify_range(self, response: ledger_pb2.EntryRange, start: int | None) -> EntryRange:
+    async def verify_range(
+        self,
+        response: ledger_pb2.EntryRange,
+        start: int | None,
+        entry_filter: EntryFilter = _NO_FILTER,
+    ) -> EntryRange:
         """`start` is `None` if only a head was requested."""
-        head = self._decode_optional_head(response.head)
+        head = self.decode_head(response.head)
         if start is None or not response.entries:
             if start is not None and covers_position(head, start):
                 raise VerificationError(f"the range lacks the entry at position {start}")
             await self.verify_receipt(None, response.receipt_signature)
             return EntryRange((), self.head)
-        entries = tuple(decode_entry(*item) for item in enumerate(response.entries, start))
-        hashes = compute_subtree_hashes(list(map(compute_served_leaf, entries)), start)
+        entries, leaves = [], []
+        for position, message in enumerate(response.entries, start):
+            if message.is_payload_omitted:
+                leaves.append(_hash_filtered_entry(message, entry_filter))
+            else:
+                entries.append(decode_entry(position, message))
+                leaves.append(compute_served_leaf(entries[-1]))
+        hashes = compute_subtree_hashes(leaves, start)
         proof = split_digests(response.range_proof)
-        content = RangeContent(start, start + len(entries), hashes, proof)
+        content = RangeContent(start, start + len(leaves), hashes, proof)
         await self.verify_receipt(content, response.receipt_signature)
-        return EntryRange(entries, self.head)
+        return EntryRange(tuple(entries), self.head)
 
     async def verify_receipt(self, content: Content, signature: bytes) -> SignedReceipt:
         """Verifies `content` under the served head. A signed false response becomes evidence."""
@@ -131,17 +160,25 @@ class ResponseVerifier:
         )
         self._session.handle_evidence(Evidence(1, ledger_id, read.receipt.signer, offense))
 
-    def _decode_head(self, data: bytes) -> CertifiedHead:
-        self._served_head = decode_binary(CertifiedHead, data)
+    def decode_head(self, data: bytes) -> CertifiedHead | None:
+        """Sets the served head, unless `data` is empty. It verifies nothing."""
+        if data:
+            self._served_head = decode_binary(CertifiedHead, data)
         return self._served_head
-
-    def _decode_optional_head(self, data: bytes) -> CertifiedHead | None:
-        return self._decode_head(data) if data else self._served_head
 
 
 def decode_entry(position: int, message: ledger_pb2.Entry | ledger_pb2.Certificate) -> Entry:
     request = Request.decode_bytes(message.request)
     return Entry(position, message.height, message.timestamp_ms, request)
+
+
+def _hash_filtered_entry(message: ledger_pb2.Entry, entry_filter: EntryFilter) -> bytes:
+    reader = ByteReader(message.request)
+    envelope, signature = Envelope.read_binary(reader), reader.read_bytes(64)
+    reader.check_end()
+    if envelope.kind >= EntryKind.HANDOVER or entry_filter.is_match(envelope):
+        raise VerificationError("the range lacks a payload that was requested")
+    return hash_leaf(message.height, message.timestamp_ms, envelope, signature)
 
 
 def check_request_key(certificate: CommitCertificate, expected: RequestQuery) -> None:
@@ -151,7 +188,11 @@ def check_request_key(certificate: CommitCertificate, expected: RequestQuery) ->
 
 
 def covers_position(head: CertifiedHead | None, position: int) -> bool:
-    return head is not None and position < head.header.entry_count
+    return position < get_entry_count(head)
+
+
+def get_entry_count(head: CertifiedHead | None) -> int:
+    return head.header.entry_count if head else 0
 
 
 def get_height(head: CertifiedHead | None) -> int:

@@ -39,7 +39,7 @@ _OVERLOAD_WINDOW = 32
 _MAX_EXPIRY_QUERY_COUNT = 32
 _EXPIRY_RETRY_DELAY_S = 1.0
 
-_logger = logging.getLogger("kiravale")
+logger = logging.getLogger("kiravale")
 
 
 @dataclass(slots=True)
@@ -149,7 +149,7 @@ class Submitter:
                 self._requeue_request(stream.sending_times.popitem()[0])
 
     def _abandon_stream(self, stream: _Stream, reason: object) -> None:
-        _logger.info("changing validators: %s", reason)
+        logger.info("changing validators: %s", reason)
         self._leave_stream(stream, FAULT_AVOIDANCE_S)
         self._close_stream(stream)
 
@@ -158,8 +158,9 @@ class Submitter:
         verifier = ResponseVerifier(client)
         try:
             with client.report_failures():
-                async with client.open_call("SubmitStream") as stream.call:
+                async with client.open_call("Ledger/SubmitStream") as stream.call:
                     stream.flush_messages()
+                    await client.check_set_number(stream.call)
                     while stream is self._current or stream.sending_times:
                         data = await stream.call.receive_message()
                         response = ledger_pb2.SubmitResponse.FromString(data)

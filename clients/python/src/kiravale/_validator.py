@@ -20,12 +20,19 @@ from kiravale.certificate import CommitCertificate
 from kiravale.committee import CertifiedHead, Header, Validator
 from kiravale.consortium import Consortium
 from kiravale.crypto import build_statement
-from kiravale.errors import ClosedError, FormatError, UnavailableError, VerificationError
+from kiravale.encoding import decode_binary, encode_binary
+from kiravale.errors import (
+    ClosedError,
+    FormatError,
+    UnavailableError,
+    UnknownValidatorSetError,
+    VerificationError,
+)
 from kiravale.evidence import Evidence
 from kiravale.receipt import RequestQuery
 from kiravale.request import Request, read_clock_ms
 from kiravale.signer import Signer
-from kiravale.v1 import ledger_pb2, status_pb2
+from kiravale.v1 import governance_pb2, ledger_pb2, status_pb2
 
 T = TypeVar("T")
 M = TypeVar("M", bound=Message)
@@ -61,7 +68,11 @@ class Session:
     async def verify_head(self, head: CertifiedHead, source: "ValidatorClient") -> CertifiedHead:
         """For a known header it returns the votes that were verified, and ignores the new ones."""
         if head.header not in self._heads:
-            self.consortium.verify_head(head)
+            try:
+                self.consortium.verify_head(head)
+            except UnknownValidatorSetError:
+                await source.fetch_set_changes()
+                self.consortium.verify_head(head)
             if len(self._heads) == _MAX_CACHED_HEAD_COUNT:
                 del self._heads[next(iter(self._heads))]
             self._heads[head.header] = head
@@ -94,7 +105,7 @@ class ValidatorClient:
         """Returns the certificate of the request's id, which may hold other content."""
         message = ledger_pb2.SubmitRequest(request=request.encode_bytes())
         with self.report_failures():
-            response = await self.call_method("Submit", message, ledger_pb2.SubmitResponse)
+            response = await self.call_method("Ledger/Submit", message, ledger_pb2.SubmitResponse)
             if not (certificate := get_certificate_message(response)):
                 raise UnavailableError("the request was refused or rejected")
             return await ResponseVerifier(self).verify_submission(certificate, request)
@@ -106,7 +117,7 @@ class ValidatorClient:
         message = ledger_pb2.GetOutcomeRequest(
             client=query.client, request_id=query.request_id.bytes, expires_at_ms=expires_at
         )
-        certificate, head = await self._look_up_entry("GetOutcome", message, query)
+        certificate, head = await self._look_up_entry("Ledger/GetOutcome", message, query)
         with self.report_failures():
             if certificate:
                 check_request_key(certificate, query)
@@ -116,7 +127,7 @@ class ValidatorClient:
 
     async def get_entry(self, position: int) -> CommitCertificate | None:
         message = ledger_pb2.GetEntryRequest(position=position)
-        certificate, head = await self._look_up_entry("GetEntry", message, None)
+        certificate, head = await self._look_up_entry("Ledger/GetEntry", message, None)
         with self.report_failures():
             if (
                 certificate.entry.position != position
@@ -131,7 +142,7 @@ class ValidatorClient:
 
         async def read_once(verifier: ResponseVerifier) -> EntryRange:
             message.recent_head = verifier.recent_hash
-            response = await self.call_method("ReadRange", message, ledger_pb2.EntryRange)
+            response = await self.call_method("Ledger/ReadRange", message, ledger_pb2.EntryRange)
             result = await verifier.verify_range(response, start if max_count else None)
             return EntryRange(result.entries[:max_count], result.head)
 
@@ -141,7 +152,9 @@ class ValidatorClient:
         verifier = ResponseVerifier(self)
         message = ledger_pb2.GetLatestHeadRequest(recent_head=verifier.recent_hash)
         with self.report_failures():
-            response = await self.call_method("GetLatestHead", message, ledger_pb2.EntryRange)
+            response = await self.call_method(
+                "Ledger/GetLatestHead", message, ledger_pb2.EntryRange
+            )
             return (await verifier.verify_range(response, None)).head
 
     async def read_recent_state(self, read_once: Callable[[ResponseVerifier], Awaitable[T]]) -> T:
@@ -170,18 +183,51 @@ class ValidatorClient:
 
         return await self.read_recent_state(read_once)
 
+    async def submit_evidence(self, evidence: Evidence) -> "ledger_pb2.Standing":
+        message = ledger_pb2.SubmitEvidenceRequest(evidence=encode_binary(evidence))
+        with self.report_failures():
+            if evidence.accused == self.validator.public_key:
+                raise UnavailableError("it is the accused")
+            response_type = ledger_pb2.SubmitEvidenceResponse
+            response = await self.call_method("Ledger/SubmitEvidence", message, response_type)
+            return response.standing
+
     async def get_status(self) -> status_pb2.ValidatorStatus:
         with self.report_failures():
             message = status_pb2.GetStatusRequest()
-            return await self.call_method("GetStatus", message, status_pb2.ValidatorStatus)
+            return await self.call_method("Ledger/GetStatus", message, status_pb2.ValidatorStatus)
 
     async def call_method(self, method: str, message: Message, response_type: type[M]) -> M:
-        async with asyncio.timeout(CALL_TIMEOUT_S), self.open_call(method) as call:
-            call.send_messages([message.SerializeToString()], is_last=True)
+        """Also learns the validator's newer sets, even from a failed call."""
+        async with asyncio.timeout(CALL_TIMEOUT_S), self.open_call(method, message) as call:
+            await self.check_set_number(call)
             return response_type.FromString(await call.receive_message())
 
+    async def check_set_number(self, call: Call) -> None:
+        """A retired set's heads reveal no change, but the response's metadata does."""
+        number = (await call.receive_headers()).get(b"kiravale-validator-set", b"0")[:20]
+        if number.isdigit() and int(number) >= len(self.session.consortium.committees):
+            await self.fetch_set_changes()
+
+    async def fetch_set_changes(self) -> None:
+        consortium = self.session.consortium
+        while True:
+            message = governance_pb2.GetSetChangesRequest(
+                known_number=len(consortium.committees) - 1
+            )
+            async with (
+                asyncio.timeout(CALL_TIMEOUT_S),
+                self.open_call("Governance/GetSetChanges", message) as call,
+            ):
+                response = governance_pb2.SetChanges.FromString(await call.receive_message())
+            if not response.changes:
+                return
+            changes = [decode_binary(CommitCertificate, change) for change in response.changes]
+            consortium.add_changes(message.known_number, changes)
+
     @contextlib.asynccontextmanager
-    async def open_call(self, method: str) -> AsyncIterator[Call]:
+    async def open_call(self, method: str, message: Message | None = None) -> AsyncIterator[Call]:
+        """Without a `message`, the caller streams its own."""
         async with self._lock:
             if read_clock_ms() >= self._renew_token_at:
                 await self._renew_token()
@@ -191,6 +237,8 @@ class ValidatorClient:
                 self._connection = await Connection.open(address, key)
             connection = self._connection
         with await connection.start_call(method, self._token) as call:
+            if message is not None:
+                call.send_messages([message.SerializeToString()], is_last=True)
             yield call
 
     @contextlib.contextmanager

@@ -3,29 +3,43 @@
 import asyncio
 import contextlib
 import random
-from collections.abc import AsyncGenerator, Iterable
+from collections.abc import AsyncGenerator, Callable, Collection, Iterable
 from dataclasses import dataclass
 from hashlib import sha256
 from typing import Self
 from uuid import UUID
 
-from kiravale._follower import follow_entries
 from kiravale._reader import Reader, cancel_tasks
 from kiravale._responses import EntryRange, get_height
 from kiravale._router import Router
-from kiravale._submitter import Submitter
+from kiravale._submitter import Submitter, logger
+from kiravale._subscription import SubscriptionUpdate, subscribe_entries
+from kiravale._timeline import Timeline, search_ledger
 from kiravale._validator import Session
 from kiravale.certificate import CommitCertificate
 from kiravale.committee import CertifiedHead
 from kiravale.consortium import Consortium
-from kiravale.errors import FormatError
+from kiravale.encoding import encode_utf8
+from kiravale.errors import FormatError, KiravaleError
+from kiravale.evidence import Evidence
 from kiravale.receipt import RequestQuery
-from kiravale.request import Entry, EntryKind, Envelope, Record, Request, read_clock_ms
+from kiravale.request import (
+    MAX_TRADE_ID_BYTES,
+    Entry,
+    EntryKind,
+    Envelope,
+    Record,
+    Request,
+    read_clock_ms,
+)
 from kiravale.signer import Signer
+from kiravale.v1.ledger_pb2 import STANDING_NEW
 from kiravale.v1.status_pb2 import ValidatorStatus
 
 #: `submit_many` lets the event loop send and receive after this many signatures.
 _SIGNING_BATCH_SIZE = 64
+#: How long `close` waits for the submission of evidence.
+_EVIDENCE_TIMEOUT_S = 5
 
 
 @dataclass(frozen=True)
@@ -40,6 +54,8 @@ class ClientConfig:
     response_timeout_s: float = 1.2
     #: The most submissions without an outcome.
     max_pending_requests: int = 4096
+    #: Receives the evidence of each signed false response. The client also submits it.
+    on_evidence: Callable[[Evidence], object] | None = None
 
 
 class AsyncClient:
@@ -58,6 +74,8 @@ class AsyncClient:
         home = config.home_member or consortium.find_member(signer.public_key)
         home = home or random.choice(members)
         self._session = Session(consortium, signer)
+        self._session.handle_evidence = self._handle_evidence
+        self._evidence_tasks: dict[bytes, asyncio.Task[None]] = {}
         self._reader = Reader(self._session, home, config.response_timeout_s)
         router = Router(consortium, home)
         self._submitter = Submitter(self._reader, router, config.response_timeout_s)
@@ -72,7 +90,9 @@ class AsyncClient:
 
     async def close(self) -> None:
         """Fails the pending submissions with `ClosedError`, and closes the connections."""
-        tasks = self._submitter.close()
+        if self._evidence_tasks:
+            await asyncio.wait(self._evidence_tasks.values(), timeout=_EVIDENCE_TIMEOUT_S)
+        tasks = asyncio.gather(self._submitter.close(), cancel_tasks(self._evidence_tasks.values()))
         self._session.close()
         await tasks
 
@@ -143,27 +163,66 @@ class AsyncClient:
 
         No later read of this client reflects less, so such a read is linearizable.
         """
-        committees = self._session.consortium.committees
-        while True:
-            committee = committees[-1]
-            heads = await self._reader.collect_answers(
-                lambda validator: validator.get_latest_head(), committee.quorum
-            )
-            if committee is committees[-1]:
-                break
-        # A retired set knows nothing above its seal, so the seal is a lower bound too.
-        seal_heads = [change.head for change in self._session.consortium.get_history().changes]
-        head = max([*heads, *seal_heads], key=get_height)
+        heads = await self._reader.collect_answers(
+            lambda validator: validator.get_latest_head(), lambda committee: committee.quorum
+        )
+        head = max(heads, key=get_height)
         self._session.minimum_height = max(self._session.minimum_height, get_height(head))
         return head
 
-    def follow(self, start: int) -> AsyncGenerator[Entry]:
-        """Yields every entry from position `start`, once and in order, without end."""
-        return follow_entries(self._reader, start)
+    async def get_timeline(self, trade_id: str, start: int = 0) -> Timeline:
+        """Returns every entry of a trade from position `start`. No f validators can omit one."""
+        if (length := len(encode_utf8(trade_id))) > MAX_TRADE_ID_BYTES:
+            raise FormatError(f"trade_id has {length} bytes, expected at most {MAX_TRADE_ID_BYTES}")
+        pages = [page async for page in search_ledger(self._reader, trade_id, start)]
+        return Timeline(tuple(it for page in pages for it in page.entries), pages[-1].end)
+
+    def subscribe(
+        self, start: int, kinds: Collection[EntryKind] = (), members: Collection[str] = ()
+    ) -> AsyncGenerator[SubscriptionUpdate]:
+        """Yields the entries from position `start`, once and in order, without end.
+
+        With `kinds`, an entry must have one of them. With `members`, a client key of one of those
+        members must have signed it.
+        """
+        return subscribe_entries(self._reader, start, kinds, members)
+
+    async def follow(self, start: int) -> AsyncGenerator[Entry]:
+        """Yields every entry of `subscribe(start)`."""
+        async with contextlib.aclosing(self.subscribe(start)) as updates:
+            async for update in updates:
+                for entry in update.entries:
+                    yield entry
 
     async def get_status(self) -> ValidatorStatus:
         """Returns one validator's report of itself, the only result without a proof."""
         return await self._reader.read_any(lambda validator: validator.get_status())
+
+    async def submit_evidence(self, evidence: Evidence) -> bool:
+        """Submits to f + 1 validators other than the accused. Returns whether any finds it new."""
+        evidence.verify(self._session.consortium)
+        standings = await self._reader.collect_answers(
+            lambda validator: validator.submit_evidence(evidence), lambda it: it.weak_quorum
+        )
+        return STANDING_NEW in standings
+
+    def _handle_evidence(self, evidence: Evidence) -> None:
+        """Submits it in the background, unless a submission against that key is under way."""
+
+        async def submit_in_background() -> None:
+            try:
+                await self.submit_evidence(evidence)
+            except KiravaleError as error:
+                logger.warning(
+                    "cannot submit evidence against %s: %s", evidence.accused.hex(), error
+                )
+            finally:
+                del self._evidence_tasks[evidence.accused]
+
+        if evidence.accused not in self._evidence_tasks:
+            self._evidence_tasks[evidence.accused] = asyncio.create_task(submit_in_background())
+        if self._config.on_evidence:
+            asyncio.get_running_loop().call_soon(self._config.on_evidence, evidence)
 
     async def _sign_record(self, record: Record) -> Request:
         consortium, signer = self._session.consortium, self._session.signer

@@ -94,10 +94,11 @@ class Consortium:
         return Header(0, self.ledger_id, 0, 0, bytes(32), 0, empty_root, set_hash)
 
     def find_member(self, key: bytes) -> str | None:
-        """Returns the member that has this validator or client key in the genesis file."""
-        members = self.genesis.members
-        names = (it.name for it in members if key in (it.validator.public_key, *it.clients))
-        return next(names, None)
+        """Returns the member that has `key` in the genesis file."""
+        for member in self.genesis.members:
+            if key in (member.validator.public_key, member.governance_key, *member.clients):
+                return member.name
+        return None
 
     def verify_head(self, head: CertifiedHead) -> None:
         header = head.header

@@ -410,8 +410,12 @@ def read_text_file(path: FilePath, max_bytes: int = MAX_FILE_BYTES) -> str:
 
 def read_json_file(value_type: type[T], path: FilePath) -> T:
     """Parses the file at `path` like `parse_json`."""
+    return parse_text_file(path, lambda text: parse_json(value_type, text))
+
+
+def parse_text_file(path: FilePath, parse_text: Callable[[str], T]) -> T:
     try:
-        return parse_json(value_type, read_text_file(path))
+        return parse_text(read_text_file(path))
     except FormatError as error:
         raise FormatError(f'cannot parse "{path}": {error}') from None
 

@@ -2,9 +2,10 @@
 
 from dataclasses import dataclass
 from hashlib import sha256
-from typing import Annotated
+from typing import Annotated, Self
 from uuid import UUID
 
+from kiravale.certificate import CommitCertificate
 from kiravale.committee import CertifiedHead
 from kiravale.consortium import Consortium
 from kiravale.crypto import verify_statement
@@ -14,6 +15,7 @@ from kiravale.merkle import compute_inclusion_root, compute_range_root
 from kiravale.request import Entry, EntryKind, Envelope, NestedEnvelope, hash_leaf
 
 RECEIPT_TAG = "kiravale/read-receipt/v1"
+_MAX_RECEIPT_BYTES = 196_608
 
 
 @dataclass(frozen=True)
@@ -49,7 +51,9 @@ class RequestQuery:
 class SearchContent:
     """The claim that `positions` lists every match from `start` to `end` (excluded)."""
 
-    query: Annotated[RequestQuery | str, VariantCodec(request=RequestQuery, trade=str)]
+    query: Annotated[
+        RequestQuery | str | None, VariantCodec(request=RequestQuery, trade=str, governance=None)
+    ]
     start: U64
     end: U64
     positions: tuple[U64, ...]
@@ -59,6 +63,8 @@ class SearchContent:
         return all(entry.is_proven(entry_count, tree_root) for entry in self.entries)
 
     def is_match(self, envelope: Envelope) -> bool:
+        if self.query is None:
+            return envelope.kind in (EntryKind.GOVERNANCE, EntryKind.SET_CHANGE)
         keys = (RequestQuery(envelope.client, envelope.request_id), envelope.trade_id)
         return envelope.kind < EntryKind.HANDOVER and self.query in keys
 
@@ -76,9 +82,12 @@ class Receipt:
     content: Content
 
     def is_content_proven(self) -> bool:
+        return self.content is None or self.content.is_proven(*self.get_tree())
+
+    def get_tree(self) -> tuple[int, bytes]:
+        """Returns the entry count and the root that the content must be proven under."""
         header = self.head.header if self.head else None
-        tree = (header.entry_count, header.tree_root) if header else (0, bytes(32))
-        return self.content is None or self.content.is_proven(*tree)
+        return (header.entry_count, header.tree_root) if header else (0, bytes(32))
 
 
 @dataclass(frozen=True)
@@ -89,6 +98,8 @@ class SignedReceipt:
 
     def verify_signature(self, ledger_id: bytes) -> None:
         body = encode_binary(self.body)
+        if len(body) > _MAX_RECEIPT_BYTES:
+            raise VerificationError(f"the receipt exceeds {_MAX_RECEIPT_BYTES} bytes")
         verify_statement(RECEIPT_TAG, ledger_id, body, self.signer, self.signature)
 
 
@@ -101,6 +112,18 @@ class OmittedEntry:
     signature: Signature
     merkle_path: tuple[Digest, ...]
     head: CertifiedHead
+
+    @classmethod
+    def from_certificate(cls, certificate: CommitCertificate) -> Self:
+        entry, request = certificate.entry, certificate.entry.request
+        location = (entry.position, entry.height, entry.timestamp)
+        return cls(
+            *location,
+            request.envelope,
+            request.signature,
+            certificate.merkle_path,
+            certificate.head,
+        )
 
     def contradicts(self, search: SearchContent) -> bool:
         """Does not verify the votes of `head`."""
@@ -118,6 +141,20 @@ class OmittedEntry:
 class FalseRead:
     receipt: SignedReceipt
     omitted: OmittedEntry | None
+
+    def get_disputed_range(self) -> range:
+        """Returns the positions that were served falsely, if this is faulty."""
+        receipt = self.receipt.body
+        match receipt.content:
+            case RangeContent(start, end):
+                return range(start, end)
+            case EntryContent(position):
+                return range(position, position + 1)
+            case SearchContent(entries=entries):
+                unproven = (it for it in entries if not it.is_proven(*receipt.get_tree()))
+                if disputed := next(unproven, self.omitted):
+                    return range(disputed.position, disputed.position + 1)
+        return range(0)
 
     def is_faulty(self, consortium: Consortium) -> bool:
         """Returns whether this proves the receipt's signer faulty.

@@ -2,18 +2,21 @@
 
 import asyncio
 import threading
-from collections.abc import AsyncGenerator, Awaitable, Callable, Generator, Iterable
+from collections.abc import Awaitable, Callable, Collection, Generator, Iterable
 from typing import Self, TypeVar
 from uuid import UUID
 
 from kiravale._reader import cancel_tasks
 from kiravale._responses import EntryRange
+from kiravale._subscription import SubscriptionUpdate
+from kiravale._timeline import Timeline
 from kiravale.certificate import CommitCertificate
 from kiravale.client import AsyncClient, ClientConfig
 from kiravale.committee import CertifiedHead
 from kiravale.consortium import Consortium
 from kiravale.errors import ClosedError
-from kiravale.request import Entry, Record
+from kiravale.evidence import Evidence
+from kiravale.request import Entry, EntryKind, Record
 from kiravale.signer import Signer
 from kiravale.v1.status_pb2 import ValidatorStatus
 
@@ -83,17 +86,31 @@ class Client:
     def get_latest_head(self, timeout_s: float | None = 30) -> CertifiedHead | None:
         return self._run_call(self._client.get_latest_head, timeout_s)
 
+    def get_timeline(self, trade_id: str, start: int = 0, timeout_s: float | None = 30) -> Timeline:
+        return self._run_call(lambda: self._client.get_timeline(trade_id, start), timeout_s)
+
+    def subscribe(
+        self,
+        start: int,
+        kinds: Collection[EntryKind] = (),
+        members: Collection[str] = (),
+        timeout_s: float | None = None,
+    ) -> Generator[SubscriptionUpdate]:
+        """`timeout_s` limits the wait for each update."""
+        # The event loop closes `updates` once that is no longer referenced.
+        updates = self._client.subscribe(start, kinds, members)
+        while True:
+            yield self._run_call(updates.__anext__, timeout_s)
+
     def follow(self, start: int, timeout_s: float | None = None) -> Generator[Entry]:
-        """`timeout_s` limits the wait for each entry."""
-        return self._iterate_stream(self._client.follow(start), timeout_s)
+        for update in self.subscribe(start, timeout_s=timeout_s):
+            yield from update.entries
 
     def get_status(self, timeout_s: float | None = 30) -> ValidatorStatus:
         return self._run_call(self._client.get_status, timeout_s)
 
-    def _iterate_stream(self, stream: AsyncGenerator[T], timeout_s: float | None) -> Generator[T]:
-        # The event loop closes `stream` once that is no longer referenced.
-        while True:
-            yield self._run_call(stream.__anext__, timeout_s)
+    def submit_evidence(self, evidence: Evidence, timeout_s: float | None = 30) -> bool:
+        return self._run_call(lambda: self._client.submit_evidence(evidence), timeout_s)
 
     def _run_call(self, call: Callable[[], Awaitable[T]], timeout_s: float | None) -> T:
         async def await_call() -> T:

@@ -1,5 +1,7 @@
 //! `kiravale audit verify`.
 
+use std::fs::File;
+use std::io::BufReader;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Instant;
@@ -7,6 +9,7 @@ use std::time::Instant;
 use anyhow::{Context, Result, bail};
 use kiravale_ledger::{Corruption, LedgerScanner, ScanError};
 use kiravale_node::DataDirectory;
+use kiravale_types::archive::{VerifiedArchive, verify_archive};
 use kiravale_types::{Committee, Header};
 
 use crate::commands::GenesisArgument;
@@ -14,7 +17,7 @@ use crate::output::{create_byte_progress_bar, print_line};
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// A data directory or a backup. Nothing in it is changed or trusted
+    /// A data directory, a backup, or an archive from `kiravale export`. Nothing in it is changed or trusted
     path: PathBuf,
     #[command(flatten)]
     genesis: GenesisArgument,
@@ -22,6 +25,9 @@ pub struct Arguments {
 
 pub fn verify_history(arguments: &Arguments) -> Result<()> {
     let committee = arguments.genesis.open_consortium()?.get_committee();
+    if arguments.path.is_file() {
+        return verify_archive_file(&arguments.path, &committee);
+    }
     let started_at = Instant::now();
     let (header, byte_count) = verify_directory(&arguments.path, committee)?;
     print_line(format_args!(
@@ -32,6 +38,21 @@ pub fn verify_history(arguments: &Arguments) -> Result<()> {
         header.compute_hash(),
         header.tree_root,
         byte_count as f64 / 1e6 / started_at.elapsed().as_secs_f64()
+    ))
+}
+
+fn verify_archive_file(path: &Path, committee: &Arc<Committee>) -> Result<()> {
+    let file = File::open(path).with_context(|| format!("cannot read {path:?}"))?;
+    let input = create_byte_progress_bar(file.metadata()?.len()).wrap_read(file);
+    let VerifiedArchive { positions, checkpoint } =
+        verify_archive(BufReader::with_capacity(1 << 20, input), committee)
+            .with_context(|| format!("archive {path:?} is not valid"))?;
+    print_line(format_args!(
+        "All {} entries are certified history.\nPositions {} to {}, tree root {}",
+        positions.end - positions.start,
+        positions.start,
+        positions.end - 1,
+        checkpoint.root
     ))
 }
 

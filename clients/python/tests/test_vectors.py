@@ -1,0 +1,92 @@
+"""Both verifiers give the published result for every test vector, with the same output."""
+
+import json
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from devnet import EXECUTABLE, REPOSITORY
+from kiravale import Consortium, Evidence, format_json, parse_json
+from kiravale.__main__ import main
+from kiravale.encoding import decode_binary, encode_binary
+
+VECTORS = REPOSITORY / "test-vectors"
+CERTIFICATE = VECTORS / "valid/commit-votes.json"
+EXIT_STATUSES = {"valid": 0, "invalid": 1, "invalid-validator-sets": 1, "undecided": 3}
+
+
+def compare_verifiers(
+    capfd: pytest.CaptureFixture[str], expected_status: int, *arguments: object
+) -> None:
+    command = ["verify", *map(str, arguments), "--genesis", str(VECTORS / "genesis.json")]
+    rust_status = subprocess.call([EXECUTABLE, *command])
+    rust_output = capfd.readouterr()
+    python_status = main(command)
+    python_output = capfd.readouterr()
+    assert (rust_status, python_status) == (expected_status,) * 2, (rust_output, python_output)
+    assert python_output.out == rust_output.out
+    assert bool(python_output.out) != python_output.err.startswith("error: ")
+
+
+@pytest.mark.parametrize("name", sorted(str(it.relative_to(VECTORS)) for it in VECTORS.glob("*/*")))
+def test_vector(capfd: pytest.CaptureFixture[str], name: str) -> None:
+    path = VECTORS / name
+    is_history = path.parent.name == "invalid-validator-sets"
+    arguments = [CERTIFICATE, "--validator-sets", path] if is_history else [path]
+    for options in [[], ["--json"]]:
+        compare_verifiers(capfd, EXIT_STATUSES[path.parent.name], *arguments, *options)
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "expected_status"),
+    [
+        ('{"version"', '\ufeff{\r\n"version"', 0),
+        ('"after":null,', "", 0),
+        ('"version":1', '"version":1,"version":1', 1),
+        ('"version":1', '"version":true', 1),
+        ('"position":4', '"position":-4', 1),
+        ('"position":4', f'"position":{2**64 + 4}', 1),
+        ('"kind":"commit"', '"kind":"Commit"', 1),
+        ('"aXNzdWVk"', '"aXNz dWVk"', 1),
+        ('"LC-1"', '"\\ud800"', 1),
+        ('"LC-1"', "[" * 100_000, 1),
+    ],
+    ids=lambda value: f"{value!a:.30}",
+)
+def test_edited_text(
+    capfd: pytest.CaptureFixture[str], tmp_path: Path, old: str, new: str, expected_status: int
+) -> None:
+    assert old in CERTIFICATE.read_text()
+    (tmp_path / "edited.json").write_text(CERTIFICATE.read_text().replace(old, new, 1))
+    compare_verifiers(capfd, expected_status, tmp_path / "edited.json")
+
+
+def test_output_files_and_usage_errors(capfd: pytest.CaptureFixture[str], tmp_path: Path) -> None:
+    compare_verifiers(capfd, 1, tmp_path / "missing.json")
+    compare_verifiers(capfd, 1, CERTIFICATE, "--payload-output", tmp_path)
+    outputs = []
+    for name, command in {
+        "rust": [str(EXECUTABLE)],
+        "python": [sys.executable, "-m", "kiravale"],
+    }.items():
+        command += ["verify", str(CERTIFICATE), "--genesis", str(VECTORS / "genesis.json")]
+        assert subprocess.call([*command, "--unknown"]) == 2
+        paths = [tmp_path / f"{name}.payload", tmp_path / f"{name}.json"]
+        subprocess.check_call(
+            [*command, "--payload-output", paths[0], "--certificate-output", paths[1]]
+        )
+        outputs.append([path.read_bytes() for path in paths])
+    assert outputs[0] == outputs[1]
+
+
+def test_the_evidence_that_rust_produces_verifies() -> None:
+    fixtures = REPOSITORY / "crates/types/tests/formats/fixtures"
+    consortium = Consortium.read_files(fixtures / "genesis.json")
+    documents = json.loads((fixtures / "evidence.json").read_text())
+    assert len(documents) >= 4
+    for document in documents:
+        evidence = parse_json(Evidence, json.dumps(document))
+        evidence.verify(consortium)
+        assert json.loads(format_json(decode_binary(Evidence, encode_binary(evidence)))) == document
