@@ -35,11 +35,11 @@ pub(super) async fn check_configuration(subject: &Subject) -> Result<(Severity, 
     }
     let summary = format!("the files are valid; the ledger id is {}", genesis.compute_ledger_id());
     let public_address = config.metrics_listen_address.filter(|it| !it.ip().is_loopback());
-    let warning = if own_index.is_none() {
+    let warning = if own_index.is_none() && !config.is_replica {
         "its key is not in the validator set, so it only follows the ledger".to_owned()
     } else if cfg!(feature = "fault-injection") {
         "this binary has the fault-injection feature, which is only for tests".to_owned()
-    } else if !path.join(DataDirectory::VOTE_LOG_DIRECTORY).try_exists()? {
+    } else if !config.is_replica && !path.join(DataDirectory::VOTE_LOG_DIRECTORY).try_exists()? {
         "the vote log is missing, so the validator will rejoin before it votes".to_owned()
     } else if config.pin_bft_mode {
         "pin_bft_mode holds the whole ledger in BFT mode".to_owned()

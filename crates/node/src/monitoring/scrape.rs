@@ -31,8 +31,12 @@ pub(super) fn encode_metrics(data_directory: &Path, api: Option<&Api>) -> Result
         scrape.add_gauge("disk_size_bytes", help, space.size_bytes as f64)?;
     }
     if let Some(api) = api {
-        scrape.add_own_metrics(api)?;
-        scrape.add_peer_metrics(api)?;
+        scrape.add_ledger_metrics(api)?;
+        // A replica observes no mode and no peers, and their defaults would raise alerts.
+        if api.get_context().core.get_status().phase != Phase::Replica {
+            scrape.add_consensus_metrics(api)?;
+            scrape.add_peer_metrics(api)?;
+        }
     }
     let process = Registry::new();
     process.register(Box::new(ProcessCollector::for_self()))?;
@@ -40,7 +44,7 @@ pub(super) fn encode_metrics(data_directory: &Path, api: Option<&Api>) -> Result
 }
 
 impl Scrape {
-    fn add_own_metrics(&self, api: &Api) -> Result<()> {
+    fn add_ledger_metrics(&self, api: &Api) -> Result<()> {
         let context = api.get_context();
         let status = context.core.get_status();
         let phases = [
@@ -51,16 +55,21 @@ impl Scrape {
         ];
         let phases = phases.map(|(name, phase)| ([name], f64::from(phase == status.phase)));
         self.add_gauges("phase", "1 for the current phase.", ["phase"], phases)?;
-        let is_optimistic = status.mode != Mode::Bft;
-        self.add_gauge("optimistic_mode", "1 in optimistic mode, 0 in BFT mode.", is_optimistic)?;
-        self.add_gauge("epoch", "Each mode switch adds 1.", status.epoch.0 as f64)?;
-        self.add_gauge("view", "The BFT view, or 0 in optimistic mode.", status.view.0 as f64)?;
         self.add_gauge("height", "The committed height.", status.height.0 as f64)?;
         let entry_count = IntCounter::new("entries_total", "The entries in the ledger.")?;
         entry_count.inc_by(status.entry_count);
         self.0.register(Box::new(entry_count))?;
         let ledger_bytes = context.ledger.get_byte_count() as f64;
-        self.add_gauge("ledger_bytes", "The size of the stored ledger.", ledger_bytes)?;
+        self.add_gauge("ledger_bytes", "The size of the stored ledger.", ledger_bytes)
+    }
+
+    fn add_consensus_metrics(&self, api: &Api) -> Result<()> {
+        let context = api.get_context();
+        let status = context.core.get_status();
+        let is_optimistic = status.mode != Mode::Bft;
+        self.add_gauge("optimistic_mode", "1 in optimistic mode, 0 in BFT mode.", is_optimistic)?;
+        self.add_gauge("epoch", "Each mode switch adds 1.", status.epoch.0 as f64)?;
+        self.add_gauge("view", "The BFT view, or 0 in optimistic mode.", status.view.0 as f64)?;
         let help = "The bytes that its lane still admits.";
         self.add_gauge("lane_free_window_bytes", help, status.free_window_bytes as f64)?;
         let conviction_count = status.convictions.len() as f64;
