@@ -154,7 +154,6 @@ impl Optimistic {
         for height in heights {
             if let Some(certificate) = self.accept_votes.certify(&mut context.env, height, quorum) {
                 context.env.log(Message::Certificate(certificate.clone()));
-                context.env.send(crate::Recipient::All, Message::Certificate(certificate.clone()));
                 self.prepare = Some(certificate);
                 self.vote_commit(context);
             }
@@ -183,7 +182,6 @@ impl Optimistic {
         {
             context.env.log(Message::Certificate(certificate.clone()));
             self.prepare = Some(certificate);
-            self.vote_commit(context);
         }
     }
 
@@ -200,7 +198,6 @@ impl Optimistic {
             let certified_height = highest.map_or(0, |certificate| certificate.body.round);
             if let Some(certificate) = tally.certify_highest(env, certified_height, threshold) {
                 env.count_branch(branch);
-                env.send(crate::Recipient::All, Message::Certificate(certificate.clone()));
                 chain.insert_certificate(env, certificate);
             }
         }
@@ -243,7 +240,6 @@ impl Instance for Optimistic {
     }
 
     fn poll(&mut self, context: &mut Context) -> Option<Abort> {
-        context.env.aggregator = Some(self.sequencer);
         self.prune(context);
         self.certify_commits(context);
         if let Some(certificate) =
