@@ -34,7 +34,7 @@ running at idle priority. That noise alone moves the p50 by up to 50 ms.
 |---|---|---|
 | f + 3 from the owner's index, others wait 20 ms | about 14 | Almost every block has a lane whose verifiers span the globe. |
 | f + 3 nearest to the sequencer, others wait 20 ms | 13.8 | New York's batches go through London to reach Tokyo, 66 ms after the proposal. |
-| **f + 2 of the densest region; the others verify at once what a proposal needs** | 21 | Chosen. It costs 1.3 to 2.3 more cores, and gains about 45 ms of p99. The others wait only while links are congested, so a saturated machine returns to 13. |
+| **The leader and f + 1 of the densest region; the others verify at once what a proposal needs** | 21 | Chosen. It costs 1.3 to 2.3 more cores, and gains about 45 ms of p99. The others wait only while links are congested, so a saturated machine returns to 13. |
 
 Not built: votes that do not wait for validity. If a prepare certificate had to contain f + 1 of a fixed
 set of verifiers, the others could accept unverified blocks and cut their abort histories at the first
@@ -45,3 +45,37 @@ verifiers would delay every block, and on a validator's own machine verifying ev
 
 Transparent huge pages with a 10 s purge delay, to cut TLB misses: the same CPU, twice the memory, and a
 p99 of 3.3 s in the first 5 s of the burst.
+
+## After the datagram transport
+
+The same shortened workload, now with its 0.1% loss and with other work paused. The host's speed varies
+by 10% from minute to minute, and the machine is 90 to 97% busy, so one binary gave 326 / 423 ms and
+465 / 672 ms within ten minutes. The API threads' CPU, which no change below affects, shows the host's
+speed in each run.
+
+| Variant | API, cores | Transport | Verification | p50 / p99, ms |
+|---|---|---|---|---|
+| Baseline commit | 3.0 | 7.5 | 4.7 | 502 / 597 |
+| Pacing 20 ms | 3.3 | 8.0 | 6.3 | 326 / 423 |
+| Pacing 30 ms, longer rounds, 10 ms wait for statements | 3.6 | 6.6 | 5.7 | 345 / 452 |
+| Pacing 20 ms, longer rounds, 12 ms wait | 3.9 | 7.4 | 6.2 | 408 / 516 |
+| Pacing 40 ms, longer rounds | 3.9 | 7.2 | 7.0 | 420 / 570 |
+| Pacing 20 ms | 3.7 | 8.1 | 7.0 | 436 / 653 |
+| The same with parity shared across a broadcast, and encryption into a reused buffer | 3.8 | 7.7 | 7.0 | 376 / 480 |
+
+- **Wrong guess, again:** that fewer packets would free the processors. Doubling the pacing interval
+  saves about a tenth of the transport's time. Its cost is per byte and per datagram, and the profile is
+  flat: after SHA-256 (0.7 cores) no function has 0.4. So congestion now first lengthens the wait for
+  statements, which removes verifications, and delays commit votes, which cost 14 ms, only above 45 ms.
+- **Wrong guess:** that one hot thread caused the tail. The busiest uses 0.43 cores. The busiest
+  validator's threads simply wait longest in the run queue.
+- Pinning validators to groups of four processors gave nothing (583 against 526 to 539 ms). `SCHED_BATCH`
+  gave 466 ms in one run, which is within the noise.
+- Verifier ranks first used the median round trip. Under load that scattered the verifiers over five
+  sites and doubled the wait for statements. They now use the minimum.
+
+One run's stages, in ms, at a p50 of 366: a batch waits about 13 at its ingress, is 6.6 late at the
+sequencer, is verified in 5.3 and waits 16 for a proposal. That is 5.2 late at a voter, which waits 4 to 18
+for validity, builds in 2.8 and syncs in 1.5. The commit vote leaves 15.6 after its quorum was due, and the
+commit follows 7 after the votes were. Each of these steps takes under 3 ms on an idle machine, except the
+two pacing waits: at 10 tx/s the p50 is 259 ms.
