@@ -87,7 +87,10 @@ fn commit_block(fixture: &TestConsortium, ledger: &mut Ledger, entry_count: u64)
 }
 
 /// Copies the ledger of the sources to validator 3.
-async fn run_transfer(filter: ResponseFilter, is_lying: bool) -> Transfer {
+async fn run_transfer(
+    filter: ResponseFilter,
+    #[cfg_attr(not(feature = "fault-injection"), expect(unused_variables))] is_lying: bool,
+) -> Transfer {
     let fixture = TestConsortium::new(4, 1);
     let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let [mut source, mut destination] = directories.each_ref().map(|directory| {
