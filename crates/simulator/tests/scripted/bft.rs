@@ -50,7 +50,8 @@ fn own_vote_in_a_late_view_counts_after_a_restart() {
     };
     run_with_settings(4, edit_settings, |script| {
         let nodes @ [a, b, c, down] = script.assign_roles();
-        (0..12).try_for_each(|_| script.require_progress(&nodes))?;
+        // More views than a peer may be ahead.
+        (0..60).try_for_each(|_| script.require_progress(&nodes))?;
         script.kill_node(down);
         script.drop_packets(|packet| packet.get_vote().is_some());
         script.submit_new_request(a);
