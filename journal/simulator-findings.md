@@ -67,10 +67,46 @@ have voted for one head, and premature timeouts extend the wait for the votes be
 wrote for this passes without those two changes, so they have no regression test. Of the six in the table,
 only the certificate fetch has a script. We measured them together, by campaigns.
 
+## The tail, second round
+
+Three of 400,000 seeds still took 5.08 to 5.19 s, and pipelined terms (`bft-terms.md`) made the tail longer at
+first. A campaign now prints the distribution of the time until commits resume, and its slowest seeds. We
+expected lotteries that a faulty validator had won. Most slow seeds were instead one needed validator that
+recovered its data slowly, or honest voters that disagreed.
+
+| Cause | Fix |
+|---|---|
+| Blocks were fetched from a peer whose answers were ignored as faulty, one block per two round trips. | Ignored peers are asked last. |
+| Parent links revealed missing blocks one per round trip, and pipelining leaves dozens unfinalized. | The answer includes up to 15 ancestors, and their batches are fetched at once. |
+| Batches of an owner that had restarted were fetched one per round trip, although a holder had announced all of them. | Those that a proposer or voter announced are fetched together. |
+| A fetch waited for a stale round trip of 1 s, plus backoff. | It waits at most the quorum round trip, and backs off only under congestion. |
+| A validator next to a faulty one measured a short quorum round trip, and voted before the honest proposals arrived. | Heartbeats report that round trip, and timeouts use the (f + 1)-th longest. A voter also waits for q proposals. |
+| A term ended by both a notarization and a nullification, so some followed a leader while the others collected. | A nullification, or the validator's own nullify vote, opens the next term, even after it has begun. |
+| A faulty proposer won with data that nobody held, and voters waited three collection times. | A tip that fewer than f + 1 announced is passed over when the collection ends. |
+| Early voters timed out while others still waited for data, which cost the finalization. | All time out one round trip after the data timeout, or later. A voter with no valid proposal nullifies at once. |
+
+Seeds 0 to 9,999 at n = 4, with every run's links forced to 150 ms at most:
+
+| Version, cumulative | p99 | p99.9 | Slowest |
+|---|---|---|---|
+| Pipelined terms | 2.37 s | 3.16 s | 3.97 s |
+| Block ancestors, fetch timeouts, q proposals | 2.30 s | 3.31 s | 4.77 s |
+| Common round trip, unannounced tips, and a step timeout *after* the data timeout | 2.39 s | 3.50 s | 4.77 s |
+| Terms that end twice | 2.41 s | 3.28 s | 4.11 s |
+| Announced batches | 2.36 s | 3.28 s | 3.97 s |
+| The longer of the two timeouts instead of their sum | 2.24 s | 3.20 s | 3.99 s |
+
+Each fix removed the executions that prompted it, and every change reshuffles the seeds. The p99.9 of 10,000 runs
+is their tenth slowest, and these differences are mostly within its noise. Only the sum of the timeouts was a clear
+mistake. `docs/testing.md` has the full campaign.
+
 ## Rejected
 
 We let a voter pass over the previous view's winner if it had voted for it and f + 1 had not. That fixed its
 seed, but three of the five failures in the next 480,000 seeds were splits that this rule had caused.
+
+Preferring one third of the validators in each open view, in turn, would make three lost views in a row
+impossible for f up to 2. It changes nothing at n = 31, so it would mostly have helped the simulator. Not built.
 
 One lower cap for all timeouts would bring back the halt with a slow disk in the quorum. Resetting the
 growth when a peer reconnects would let one faulty peer prevent all growth.
