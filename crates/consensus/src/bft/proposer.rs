@@ -1,6 +1,7 @@
 //! B1, B6, B8, B9, H1: this validator's proposals.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use kiravale_types::limits::MAX_BATCH_BYTES;
 use kiravale_types::{
@@ -13,6 +14,9 @@ use crate::readiness::{NotReady, Readiness, require};
 use crate::switch_policy::build_set_change;
 use crate::voter::Attachment;
 use crate::{BftProposal, BuildId};
+
+/// The most that congestion adds to the pacing interval between two blocks.
+const MAX_CONGESTION_DELAY: Duration = Duration::from_millis(100);
 
 /// A block that this validator will propose.
 #[derive(Clone, Copy)]
@@ -74,7 +78,9 @@ impl Bft {
         let timestamp = env.choose_timestamp(parent.header.timestamp);
         let id = chain.tree.start_own_build(env, lanes, &parent, (self.epoch, timestamp), inputs);
         self.build = id.map(|id| OwnBuild { id, parent_view, view });
-        self.propose_at = env.get_time() + env.peers.get_pacing_interval();
+        // Each block costs two rounds of votes, which saturated processors cannot afford as often.
+        let congestion_delay = (3 * env.peers.get_queueing_margin()).min(MAX_CONGESTION_DELAY);
+        self.propose_at = env.get_time() + env.peers.get_pacing_interval() + congestion_delay;
         Ok(())
     }
 
