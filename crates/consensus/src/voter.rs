@@ -137,6 +137,12 @@ impl Voter {
         Some(message)
     }
 
+    /// Returns whether a vote of `kind` waits for its fsync.
+    pub fn is_syncing(&self, kind: VoteKind) -> bool {
+        let mut votes = self.unsynced.iter().filter_map(|(_, message)| message.get_vote());
+        votes.any(|vote| vote.body.kind == kind)
+    }
+
     /// Returns the last vote of `kind` if it is of `epoch`.
     pub fn get_last_vote(&self, kind: VoteKind, epoch: Epoch) -> Option<Vote> {
         let adopted =

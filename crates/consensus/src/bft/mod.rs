@@ -164,7 +164,8 @@ impl Bft {
         let is_leader = proposal.vrf_proof.is_none()
             && proposer == self.schedule.get_leader(chain.get_committed(), view);
         let lowest_view = if is_leader { self.get_oldest_kept_view() } else { self.current.view };
-        if view < lowest_view || self.is_too_far_ahead(view) {
+        // Its own proposal is replayed before the view is known, as its votes are.
+        if view < lowest_view || (from != env.config.own_index && self.is_too_far_ahead(view)) {
             return;
         }
         self.proposals.insert(env, from, proposal);
@@ -208,7 +209,7 @@ impl Bft {
         }
         if notarized_head.is_none() {
             context.env.count_branch("view_nullified");
-            self.timeouts.record_nullification();
+            self.timeouts.record_nullification(self.current.is_open);
         }
         let is_overdue = notarized_head.is_some_and(|head| self.is_work_overdue(context, head));
         if is_overdue && is_new_term {

@@ -25,6 +25,8 @@ const PREMATURE_TIMEOUT_MEMORY: Duration = Duration::from_secs(20);
 pub(super) struct Timeouts {
     /// The views entered by nullification since the last finalization.
     nullified_view_count: u32,
+    /// Whether the last nullification ended an open view. A late finalization does not reset it.
+    has_open_view_failed: bool,
     /// Each premature timeout moves this time [`PREMATURE_TIMEOUT_MEMORY`] further. A commit does not
     /// reset it, because the slow validator that a quorum needs is still slow.
     doubled_until: Duration,
@@ -35,13 +37,13 @@ impl Timeouts {
         self.nullified_view_count = 0;
     }
 
-    pub fn record_nullification(&mut self) {
+    pub fn record_nullification(&mut self, was_open: bool) {
+        self.has_open_view_failed = was_open;
         self.nullified_view_count += 1;
     }
 
-    /// A view that follows a nullification is open (B6).
     pub fn has_open_view_failed(&self) -> bool {
-        self.nullified_view_count > 1
+        self.has_open_view_failed
     }
 
     /// Records that this validator gave up a view that was then notarized, and so could not

@@ -198,8 +198,7 @@ impl Bft {
         // D4: the quorum may need this validator, which can vote notarize only in the next term.
         let is_excluded =
             !has_voted && !context.voter.can_cast(VoteKind::Notarize, self.epoch, view.0);
-        let last_proposal = context.voter.get_last_vote(VoteKind::Propose, self.epoch);
-        let has_proposed = last_proposal.is_some_and(|vote| vote.round == view.0);
+        let is_syncing = context.voter.is_syncing(VoteKind::Propose);
         let env = &mut context.env;
         // Without the validators that have given up, no quorum is left to finalize in this term.
         let reachable = if env.peers.has_quorum() {
@@ -243,7 +242,6 @@ impl Bft {
         let mut deadline = started_at + self.timeouts.get_step_timeout(env, has_voted);
         if self.current.is_open {
             // The timeout does not count the fsync of this validator's proposal.
-            let is_syncing = has_proposed && !has_voted && !is_excluded;
             let collection_started_at =
                 self.current.collection_started_at.or((!is_syncing).then_some(started_at))?;
             // Other voters may wait for the data of the lowest proposal, and their votes must arrive.

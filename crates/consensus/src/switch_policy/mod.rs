@@ -46,6 +46,8 @@ pub(crate) struct SwitchPolicy {
     unconfirmed: Vec<Option<Signed<LedgerMatch>>>,
     /// Per validator, its latest statement about a committed block.
     confirmed: Vec<Option<Signed<LedgerMatch>>>,
+    /// The result of a check. It is signed at the next poll, unless damage is found first.
+    unsigned_match: Option<LedgerMatch>,
     own_match: Option<LedgerMatch>,
     seal_permitted_since: Option<Duration>,
 }
@@ -59,6 +61,7 @@ impl SwitchPolicy {
             accused: ValidatorSet::default(),
             unconfirmed: vec![None; committee.get_size()],
             confirmed: vec![None; committee.get_size()],
+            unsigned_match: None,
             own_match: None,
             seal_permitted_since: None,
         }
@@ -139,7 +142,7 @@ impl SwitchPolicy {
             is_ready: false,
             round_trips_ms: Vec::new(),
         };
-        self.send_match(env, chain.get_committed(), statement);
+        self.unsigned_match = Some(statement);
     }
 
     pub fn poll(
@@ -152,6 +155,9 @@ impl SwitchPolicy {
         let committed = chain.get_committed();
         self.accused = accused;
         self.own_ledger.poll_report(env);
+        if let Some(statement) = self.unsigned_match.take() {
+            self.send_match(env, committed, statement);
+        }
         self.suspicions.record_flags(committed, env.config.own_index);
         if committed.mode != Mode::Bft || !voter.is_enabled() {
             self.seal_permitted_since = None;
@@ -238,7 +244,7 @@ impl SwitchPolicy {
     }
 
     fn withdraw_own_matches(&mut self, env: &Environment) {
-        self.own_match = None;
+        (self.unsigned_match, self.own_match) = (None, None);
         self.withdraw_matches(env.config.own_index);
     }
 

@@ -63,6 +63,31 @@ fn own_vote_in_a_late_view_counts_after_a_restart() {
     });
 }
 
+/// D1, B6: with exactly a quorum up, each needs its own logged proposal to collect a quorum of them.
+#[test]
+fn own_proposal_in_a_late_open_view_counts_after_a_restart() {
+    let edit_settings = |settings: &mut Settings| {
+        (settings.parameters.pin_bft_mode, settings.rotation_record_count) = (true, 1)
+    };
+    run_with_settings(4, edit_settings, |script| {
+        let [a, b, c, down] = script.assign_roles();
+        script.kill_node(down);
+        script.submit_new_request(a);
+        let late_view = 4 * TermLength::DEFAULT.get_last_view(View(1)).0 + 1;
+        script.drop_packets(move |packet| {
+            has_kind(packet, Notarize)
+                || (has_kind(packet, Propose) && packet.get_vote().unwrap().round == late_view)
+        });
+        script.wait_until("all propose in the late view", |script| {
+            let get_round = |node| script.find_last_vote(node, Propose).map(|vote| vote.round);
+            [a, b, c].map(get_round) == [Some(late_view); 3]
+        })?;
+        script.restart_after_power_loss(&[a, b, c], Duration::ZERO)?;
+        script.deliver_all();
+        script.require_progress(&[a, b, c])
+    });
+}
+
 /// B6, and T2: notarize and nullify in one view are legal.
 #[test]
 fn validators_that_enter_a_view_differently_agree_afterwards() {
