@@ -39,6 +39,7 @@ define_tests! {
     vote_log_files: 20_000,
     vote_log_records: 1000,
     ledger_files: 100,
+    trade_index_file: 2000,
     range_import: 2000,
     governance_entry: 3000,
     validator_sets_file: 2000,

@@ -5,10 +5,14 @@ use std::num::NonZeroU32;
 
 use serde::{Deserialize, Serialize};
 
+use crate::api::ReadLimits;
+
 /// Under 1% of a core, and one pass over 2 TB in six days.
 const DEFAULT_SCRUB_MB_S: u32 = 4;
 /// Too low a value only sends clients to other validators. Too high a one lets the link queue.
 const DEFAULT_UPLINK_MBIT_S: NonZeroU32 = NonZeroU32::new(1000).unwrap();
+/// Twice what a follower needs at 40,000 records per second.
+const DEFAULT_READ_KEY_MBIT_S: u32 = 500;
 
 /// One validator's local settings. Every key is optional, and an unknown key is an error.
 #[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,32 +35,22 @@ pub struct NodeConfig {
     pub uplink_mbit_s: Option<NonZeroU32>,
     /// The rate at which the stored ledger is continuously re-read, in MB/s. The default is 4.
     pub scrub_mb_s: Option<NonZeroU32>,
-    /// The table `[reads]`.
-    pub reads: ReadLimits,
-}
-
-/// The rates at which a validator serves reads. Leave consensus enough of the uplink.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct ReadLimits {
-    /// For one key. The default is twice what a follower needs at 40,000 records per second.
-    pub key_mbit_s: NonZeroU32,
-    /// For all auditors and member systems together.
-    pub total_mbit_s: NonZeroU32,
-}
-
-impl Default for ReadLimits {
-    fn default() -> Self {
-        const {
-            Self {
-                key_mbit_s: NonZeroU32::new(500).unwrap(),
-                total_mbit_s: NonZeroU32::new(1000).unwrap(),
-            }
-        }
-    }
+    /// The rate at which one key may read, in Mbit/s. The default is 500.
+    pub read_key_mbit_s: Option<NonZeroU32>,
+    /// The rate at which all auditors and member systems together may read, in Mbit/s. The default
+    /// is half of `uplink_mbit_s`, which leaves the other half to consensus.
+    pub read_total_mbit_s: Option<NonZeroU32>,
 }
 
 impl NodeConfig {
+    pub(crate) fn get_read_limits(&self) -> ReadLimits {
+        let half_uplink_mbit_s = self.get_uplink_mbit_s().get().div_ceil(2);
+        ReadLimits {
+            key_mbit_s: self.read_key_mbit_s.map_or(DEFAULT_READ_KEY_MBIT_S, NonZeroU32::get),
+            total_mbit_s: self.read_total_mbit_s.map_or(half_uplink_mbit_s, NonZeroU32::get),
+        }
+    }
+
     pub(crate) fn get_uplink_mbit_s(&self) -> NonZeroU32 {
         self.uplink_mbit_s.unwrap_or(DEFAULT_UPLINK_MBIT_S)
     }

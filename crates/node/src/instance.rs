@@ -141,7 +141,7 @@ impl Instance {
             ledger: reader.clone(),
             core: core.clone(),
             verification: verification_pool.clone(),
-            read_limits: directory.config.reads,
+            read_limits: directory.config.get_read_limits(),
             trade_index: open_trade_index(directory, &committee)?,
         });
         #[cfg(feature = "fault-injection")]

@@ -25,7 +25,7 @@ mod verification;
 #[cfg(feature = "fault-injection")]
 pub use api::FalseHistorySettings;
 pub use backup::{RestoreReport, create_backup, restore_backup};
-pub use config::{NodeConfig, ReadLimits};
+pub use config::NodeConfig;
 pub use core_handle::CoreHandle;
 pub use data_directory::{DataDirectory, init_data_directory};
 pub use doctor::{Finding, Severity, diagnose_validator};

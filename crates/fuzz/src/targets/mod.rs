@@ -10,6 +10,7 @@ mod http;
 mod ledger;
 mod record_file;
 mod session;
+mod trade_index;
 mod validator;
 mod vote_log;
 
@@ -36,6 +37,7 @@ pub fn create_target(name: &str) -> Option<Box<dyn Target>> {
         "vote_log_files" => Box::new(vote_log::LogFileTarget::new()),
         "vote_log_records" => Box::new(vote_log::LogRecordTarget::new()),
         "ledger_files" => Box::new(ledger::LedgerFileTarget::new()),
+        "trade_index_file" => Box::new(trade_index::TradeIndexTarget::new()),
         "range_import" => Box::new(ledger::RangeTarget),
         "peer_session" => Box::new(session::SessionTarget),
         "peer_stream" => Box::new(validator::PeerStreamTarget::new()),

@@ -34,12 +34,12 @@ use tokio::sync::{Notify, watch};
 use self::governance::Authority;
 pub(crate) use self::listener::accept_stream;
 use self::pending::PendingTable;
+pub use self::reads::ReadLimits;
 use self::reads::ReadResources;
 #[cfg(any(test, feature = "fault-injection"))]
 pub use self::reads::false_history::FalseHistorySettings;
 use self::window::SharedWindow;
 use crate::catch_up::Responder;
-use crate::config::ReadLimits;
 use crate::core_handle::CoreHandle;
 use crate::verification::VerificationPool;
 

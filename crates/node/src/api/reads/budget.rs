@@ -11,10 +11,17 @@ use kiravale_types::PublicKey;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
-use crate::config::ReadLimits;
-
 /// The unused time that a budget saves for a later burst.
 const BURST_DURATION: Duration = Duration::from_millis(250);
+
+/// The rates of the budget, both positive.
+#[derive(Debug, Clone, Copy)]
+pub struct ReadLimits {
+    /// For one key.
+    pub key_mbit_s: u32,
+    /// For all bulk reads together.
+    pub total_mbit_s: u32,
+}
 
 pub(super) struct ReadBudget {
     limits: ReadLimits,
@@ -53,7 +60,7 @@ struct RateLimiter {
 
 impl ReadBudget {
     pub fn new(limits: ReadLimits) -> Self {
-        Self { limits, total: RateLimiter::new(limits.total_mbit_s.get()), keys: Mutex::default() }
+        Self { limits, total: RateLimiter::new(limits.total_mbit_s), keys: Mutex::default() }
     }
 
     /// Waits until `key` may read `byte_count` bytes. A cancelled wait reserves nothing.
@@ -86,7 +93,7 @@ impl ReadBudget {
 
     fn get_key_budget(&self, key: PublicKey) -> Arc<KeyBudget> {
         let create_budget = || KeyBudget {
-            limiter: RateLimiter::new(self.limits.key_mbit_s.get()),
+            limiter: RateLimiter::new(self.limits.key_mbit_s),
             bulk_queue: Default::default(),
             essential_queue: Default::default(),
         };
@@ -145,8 +152,7 @@ mod tests {
 
     /// 10 MB/s for a key, and 15 MB/s in total.
     fn create_budget() -> ReadBudget {
-        let (key_mbit_s, total_mbit_s) = (80.try_into().unwrap(), 120.try_into().unwrap());
-        ReadBudget::new(ReadLimits { key_mbit_s, total_mbit_s })
+        ReadBudget::new(ReadLimits { key_mbit_s: 80, total_mbit_s: 120 })
     }
 
     /// Returns the megabytes that `call_count` concurrent loops read in 10 s.

@@ -27,6 +27,7 @@ use kiravale_types::{
 };
 use tokio::time::{Instant, sleep, timeout};
 
+pub use self::budget::ReadLimits;
 use self::budget::{ReadBudget, ReadClass, Reservation};
 pub(super) use self::evidence::EvidenceRefusal;
 use self::threads::ReadThreads;
@@ -34,7 +35,6 @@ pub(super) use self::timeline::TimelineQuery;
 use self::timeline::Timelines;
 use super::Handlers;
 use super::authentication::Caller;
-use crate::config::ReadLimits;
 
 /// The request bytes of one range, which holds at least one entry.
 const MAX_RANGE_BYTES: u64 = 1 << 20;

@@ -206,7 +206,7 @@ impl FakeValidator {
             ledger: ledger.get_reader(),
             core,
             verification,
-            read_limits: Default::default(),
+            read_limits: crate::NodeConfig::default().get_read_limits(),
             trade_index: Arc::new(
                 TradeIndex::open(&index_path, *fixture.committee.get_ledger_id(), 64).unwrap(),
             ),
