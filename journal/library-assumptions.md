@@ -30,3 +30,10 @@ manual pages 6.03. It was done by reading; only the first correction has a test 
 After a failed fsync the ledger evicts the file's pages with `POSIX_FADV_DONTNEED`, so that recovery reads the disk.
 posix_fadvise(2) promises only an attempt. If a page stays cached, recovery can take unwritten bytes for durable. After a
 real disk error, reboot before trusting the validator; `docs/runbooks.md` says so.
+
+## Packaging
+
+| Assumption | Check | Result |
+|---|---|---|
+| `cargo install --git` builds what a checkout builds | `cargo install -v`, and the binary's symbols | It has `lto=thin`, but it ignores `.cargo/config.toml`: no IFMA symbol of curve25519-dalek, against 19. A manifest cannot set that flag on stable Rust, so the manual gives `RUSTFLAGS`, and the package is built in the checkout |
+| The unit's sandbox permits what a validator does | `strace -f` of a start, a commit, a scrape, a rejoin and a stop, as the package's user | All 73 system calls are in the filter. No mapping is writable and executable, and no file is written outside the data directory. The unit has not run under systemd itself |
