@@ -106,7 +106,6 @@ fn validator_whose_files_are_edited_while_it_runs_signs_no_match_from_memory() {
 fn damage_withdraws_an_earlier_match() {
     run_with_ready_peers(|script, [a, b, _, _]| {
         script.report_damage(a, (0..0).into());
-        script.run_for_ms(100)?;
         drop_matches(script, |_| true);
         require_bft_mode(script, b, BlockerReason::Damaged, a)?;
         assert_eq!(script.read_status(b).epoch, Epoch(0));
