@@ -112,6 +112,25 @@ fn survives_a_crash_of_the_sequencer() {
 }
 
 #[test]
+fn flags_a_validator_that_serves_a_false_history() {
+    let directory = tempfile::tempdir().unwrap();
+    let faults = r#"
+        [[fault]]
+        at_s = 1
+        kind = "byzantine"
+        target = ["validator:1"]
+        duration_s = 4
+        behavior = "split_view"
+    "#;
+    let output = run_bench(directory.path(), faults, &[]);
+    let report = read_correct_report(directory.path(), &output);
+    assert_eq!(report["flags"][0]["validator"], 1);
+    assert!(report["flags"][0]["delay_s"].is_number());
+    assert_eq!(report["convictions"][0]["offense"], "false_response");
+    assert_eq!(report["mode_switches"][0]["to"], "bft");
+}
+
+#[test]
 fn an_unfired_trigger_makes_a_pinned_run_invalid() {
     let directory = tempfile::tempdir().unwrap();
     let faults = r#"

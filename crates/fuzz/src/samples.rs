@@ -35,9 +35,9 @@ pub fn sign_request(number: u64) -> Request {
 }
 
 pub fn sign_batch(sequence: u64, requests: &[Request]) -> Batch {
-    let (parent, recent_head) = (Digest::ZERO, Digest::ZERO);
+    let (parent, clearance_head) = (Digest::ZERO, Digest::ZERO);
     let incarnation = Incarnation::default();
-    let header = BatchHeader { owner: SIGNER, incarnation, sequence, parent, recent_head };
+    let header = BatchHeader { owner: SIGNER, incarnation, sequence, parent, clearance_head };
     let key = &CONSORTIUM.validator_keys[SIGNER.as_usize()];
     Batch::sign(header, requests, CONSORTIUM.committee.get_ledger_id(), key)
 }

@@ -109,7 +109,7 @@ fn build_draft(consortium: &TestConsortium, parent: &ChainState, is_random: bool
         incarnation: Incarnation::default(),
         sequence: parent.header.height.0,
         parent: Digest::ZERO,
-        recent_head: parent.head,
+        clearance_head: parent.head,
     };
     let batch = Batch::sign(header, &requests, &ledger_id, &consortium.validator_keys[0]);
     let inputs = BlockInputs { tips: vec![*batch.get_id()], ..BlockInputs::default() };

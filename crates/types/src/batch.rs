@@ -65,7 +65,7 @@ pub struct BatchHeader {
     /// The digest of the previous batch of the incarnation, or zero for the first.
     pub parent: Digest,
     /// The hash of the header that cleared the owner's last flag, or zero. It dates the batch (T2).
-    pub recent_head: Digest,
+    pub clearance_head: Digest,
 }
 
 /// Names a batch. The derived order is that of lanes, then that of batches in a lane.

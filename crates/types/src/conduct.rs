@@ -71,7 +71,7 @@ impl ConductRecord {
 
     /// Returns whether the batch with `header` was signed after the last clearance.
     pub fn is_batch_current(&self, header: &BatchHeader) -> bool {
-        self.clearance.is_none_or(|clearance| header.recent_head == clearance.head)
+        self.clearance.is_none_or(|clearance| header.clearance_head == clearance.head)
     }
 
     /// Returns the hash that dates the validator's batches (L1): that of the last clearance, or zero.

@@ -161,7 +161,7 @@ BATCH_SUMMARY = Structure(
         incarnation=Structure(rejoin_position=Option(U64), start_counter=U64),
         sequence=U64,
         parent=DIGEST,
-        recent_head=DIGEST,
+        clearance_head=DIGEST,
     ),
     runs=List(Structure(requests=DIGEST, detached_payload=Option(DIGEST))),
 )

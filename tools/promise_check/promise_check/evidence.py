@@ -58,7 +58,7 @@ def is_evidence_current(evidence: Json, header: Header, clearance: Header | None
         head = offense["recent_head"]
         return head is not None and head["header"]["height"] >= clearance.height
     batches = [offense["batch"]] if kind == "invalid_batch" else offense
-    dates = [batch["body"]["header"]["recent_head"] for batch in batches]
+    dates = [batch["body"]["header"]["clearance_head"] for batch in batches]
     return clearance.compute_hash().hex() in dates
 
 

@@ -42,7 +42,7 @@ class BatchHeader:
     incarnation: Incarnation
     sequence: U64
     parent: Digest
-    recent_head: Digest
+    clearance_head: Digest
 
 
 @dataclass(frozen=True)

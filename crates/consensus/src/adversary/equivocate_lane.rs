@@ -27,7 +27,7 @@ impl EquivocateLane {
         let parent = batch.get_parent_id().map_or(Digest::ZERO, |parent| {
             self.find_variant(&parent).map_or(parent.digest, |variant| variant.get_id().digest)
         });
-        let header = BatchHeader { owner, incarnation, sequence, parent, recent_head: digest };
+        let header = BatchHeader { owner, incarnation, sequence, parent, clearance_head: digest };
         let ledger_id = context.config.committee.get_ledger_id();
         let variant = Batch::sign(header, batch.get_requests(), ledger_id, &context.config.key);
         push_bounded(&mut self.variants, (id, variant.clone()), MAX_VARIANT_COUNT);

@@ -130,7 +130,7 @@ impl OwnLane {
                 incarnation,
                 sequence: self.last_batch.map_or(0, |id| id.sequence + 1),
                 parent: self.last_batch.map_or(Digest::ZERO, |id| id.digest),
-                recent_head: clearance_head,
+                clearance_head,
             };
             let batch = self.sign_batch(env, header);
             env.push_action(Action::SendBatch(Recipient::All, batch.clone()));

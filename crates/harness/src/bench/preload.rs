@@ -134,7 +134,7 @@ impl Preloader<'_> {
             incarnation: Incarnation::default(),
             sequence: 0,
             parent: Digest::ZERO,
-            recent_head: Digest::ZERO,
+            clearance_head: Digest::ZERO,
         };
         let batch =
             Batch::sign(header, &requests, self.committee.get_ledger_id(), &self.validator_keys[0]);

@@ -45,7 +45,7 @@ fn record_run(
             incarnation: Incarnation::default(),
             sequence: block_index as u64,
             parent: Digest::ZERO,
-            recent_head: Digest::ZERO,
+            clearance_head: Digest::ZERO,
         };
         let batch = Batch::sign(header, &requests, committee.get_ledger_id(), &validator_keys[0]);
         let draft = BlockDraft {

@@ -62,7 +62,7 @@ pub fn build_draft(parent: &ChainState, requests: &[Request]) -> BlockDraft {
         incarnation: Incarnation::default(),
         sequence: parent.header.height.0,
         parent: Digest::ZERO,
-        recent_head: Digest::ZERO,
+        clearance_head: Digest::ZERO,
     };
     let ledger_id = CONSORTIUM.committee.get_ledger_id();
     let batch = Batch::sign(header, requests, ledger_id, &CONSORTIUM.validator_keys[0]);

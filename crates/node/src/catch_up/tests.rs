@@ -67,7 +67,7 @@ fn commit_block(fixture: &TestConsortium, ledger: &mut Ledger, entry_count: u64)
             incarnation: Incarnation::default(),
             sequence: position,
             parent: Digest::ZERO,
-            recent_head: Digest::ZERO,
+            clearance_head: Digest::ZERO,
         };
         let (ledger_id, key) = (fixture.committee.get_ledger_id(), &fixture.validator_keys[0]);
         Batch::sign(header, &[fixture.sign_request(0, &content)], ledger_id, key)

@@ -61,7 +61,7 @@ fn an_invalid_batch_does_not_affect_the_others_in_its_round() {
             incarnation: Default::default(),
             sequence,
             parent: Digest::ZERO,
-            recent_head: Digest::ZERO,
+            clearance_head: Digest::ZERO,
         };
         let ledger_id = consortium.committee.get_ledger_id();
         Batch::sign(header, &[request], ledger_id, &consortium.validator_keys[0])

@@ -453,7 +453,7 @@ fn sign_batch_of_incarnation(
         incarnation,
         sequence: parent.map_or(0, |parent| parent.get_id().sequence + 1),
         parent: parent.map_or(Digest::ZERO, |parent| parent.get_id().digest),
-        recent_head: Digest::ZERO,
+        clearance_head: Digest::ZERO,
     };
     let TestConsortium { committee, validator_keys, .. } = &**script.get_consortium();
     Batch::sign(header, requests, committee.get_ledger_id(), &validator_keys[owner])

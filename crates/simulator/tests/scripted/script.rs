@@ -309,7 +309,7 @@ impl Script {
             incarnation: Incarnation::default(),
             sequence,
             parent: Digest::ZERO,
-            recent_head: Digest::ZERO,
+            clearance_head: Digest::ZERO,
         };
         let TestConsortium { committee, validator_keys, .. } = &**self.get_consortium();
         Payload::Batch(Batch::sign(

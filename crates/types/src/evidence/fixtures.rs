@@ -31,11 +31,11 @@ impl TestConsortium {
     pub fn sign_first_batch(
         &self,
         owner: ValidatorIndex,
-        recent_head: Digest,
+        clearance_head: Digest,
         requests: &[Request],
     ) -> Batch {
         let (incarnation, sequence, parent) = (Incarnation::default(), 0, Digest::ZERO);
-        let header = BatchHeader { owner, incarnation, sequence, parent, recent_head };
+        let header = BatchHeader { owner, incarnation, sequence, parent, clearance_head };
         let key = &self.validator_keys[owner.as_usize()];
         Batch::sign(header, requests, self.committee.get_ledger_id(), key)
     }
@@ -44,21 +44,21 @@ impl TestConsortium {
     pub fn sign_conflicting_batches(
         &self,
         accused: ValidatorIndex,
-        recent_head: Digest,
+        clearance_head: Digest,
     ) -> Evidence {
         let batches = [1, 2].map(|number| {
             let request = self.sign_request(0, &Self::build_content(number, b""));
-            self.sign_first_batch(accused, recent_head, &[request]).to_statement()
+            self.sign_first_batch(accused, clearance_head, &[request]).to_statement()
         });
         self.build_evidence(accused, Offense::ConflictingBatches(batches))
     }
 
     /// Signs a batch whose request is for another ledger.
-    pub fn sign_invalid_batch(&self, accused: ValidatorIndex, recent_head: Digest) -> Evidence {
+    pub fn sign_invalid_batch(&self, accused: ValidatorIndex, clearance_head: Digest) -> Evidence {
         let request =
             Request::sign(Digest::ZERO, &self.client_keys[0], &Self::build_content(1, b""));
         let request = request.expect("the content is within the limits");
-        let batch = self.sign_first_batch(accused, recent_head, &[request]);
+        let batch = self.sign_first_batch(accused, clearance_head, &[request]);
         let invalid = InvalidBatch::find(&batch, self.committee.get_ledger_id());
         self.build_evidence(
             accused,

@@ -52,7 +52,7 @@ pub fn sign_batch() -> Batch {
         incarnation: Incarnation { rejoin_position: Some(Position(2)), start_counter: 3 },
         sequence: 4,
         parent: Digest([5; 32]),
-        recent_head: Digest([6; 32]),
+        clearance_head: Digest([6; 32]),
     };
     let requests: Vec<_> = (0..5).map(sign_request).collect();
     Batch::sign(

@@ -284,7 +284,7 @@ impl FakeConsensus {
             incarnation: Incarnation::default(),
             sequence: 0,
             parent: Digest::ZERO,
-            recent_head: Digest::ZERO,
+            clearance_head: Digest::ZERO,
         };
         let largest = requests.iter().map(|request| request.as_bytes().len()).max().unwrap_or(1);
         let (ledger_id, key) =
