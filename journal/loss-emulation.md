@@ -39,6 +39,25 @@ one recovery per 10 s take another round trip. That term is **fitted**. BBR's Pr
 same period and may be the real cause; if so, real lossless links have such stalls too, and emulated
 ones do not. The timeout rules for a quiet link follow Linux's defaults and are not calibrated.
 
+## Second calibration
+
+Three more runs on real machines (`packet-loss.md`) included a lossless path.
+
+| Loss | Source | p50 | p90 | p99 |
+|---|---|---|---|---|
+| none | real | 1-3 | 2-6 | 280-371 |
+| none | model | 0 | 0 | 0 |
+| 0.1% | real | 1-2 | 79-104 | 392-498 |
+| 1% | real | 100-112 | 201-204 | 412-505 |
+
+The lossy rows agree with the model within 45%. The lossless row does not: real BBR stalls every 10 s
+without any loss, and also pays 400 ms of slow start at a burst. **The emulator flattered TCP.** We did not add
+either effect, because control and lane traffic has since moved to datagrams. The TCP model still serves
+catch-up, clients and fallbacks, and is too optimistic for them on long paths.
+
+Datagrams need no model. Each is delayed, or dropped independently, and the real session code recovers. A
+bandwidth limit is a drop-tail queue of 100 ms for outgoing datagrams, and the socket's buffer for incoming ones.
+
 ## Cost
 
 31 validators, 279,000 writes a second, 50 ms delay: 23, 29 and 22 us of CPU per write, against 22,

@@ -10,7 +10,7 @@ restart or a silent failure well inside the 5 s liveness bound, with bounded mem
 
 | Choice | Reason |
 |---|---|
-| TCP with BBR, one connection per pair and channel | A loss or a backlog on one channel does not delay another. CUBIC cannot carry a lane at 1% loss (`loss-emulation.md`). QUIC was not measured. |
+| TCP with BBR, one connection per pair and channel | A loss or a backlog on one channel does not delay another. CUBIC cannot carry a lane at 1% loss (`loss-emulation.md`). Control and lane frames later moved to datagrams (`packet-loss.md`). |
 | Each connection is used both ways; the lower index dials | Acknowledgements travel with data, and two dials never race. The cost: after the higher index restarts, it waits for the dialer's backoff (at most 200 ms). |
 | Keepalive frame each idle second; failure after 3 to 4 s of silence | Unlike `TCP_USER_TIMEOUT`, it also detects a paused process and works under emulation. |
 | A full queue keeps its frames and drops new ones until it is empty | One overload is one gap and one resend. Discarding the queue instead would livelock on a resend larger than the limit. |
