@@ -1,6 +1,6 @@
 //! The genesis file: the members, their keys and the ledger's fixed parameters.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 
 use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
@@ -10,7 +10,7 @@ use crate::limits::{
     MAX_BATCH_BYTES, MAX_LANE_QUOTA_BYTES, MAX_NAME_BYTES, MAX_REGISTERED_KEY_COUNT,
     MAX_VALIDATOR_COUNT, MIN_VALIDATOR_COUNT,
 };
-use crate::{Digest, PublicKey, Registry, Role, VrfPublicKey};
+use crate::{Digest, PublicKey, VrfPublicKey};
 
 /// The founding configuration of a ledger. Its hash is the ledger id.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
@@ -149,11 +149,6 @@ impl Genesis {
     /// Computes the ledger id: the hash of everything except the addresses.
     pub fn compute_ledger_id(&self) -> Digest {
         Digest::hash_value("kiravale/genesis/v1", self)
-    }
-
-    /// Builds a map from each key of the genesis file to its initial role.
-    pub fn build_role_map(&self) -> HashMap<PublicKey, Role> {
-        Registry::new(self).iter_roles().collect()
     }
 
     fn iter_keys(&self) -> impl Iterator<Item = PublicKey> {

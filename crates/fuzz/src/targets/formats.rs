@@ -75,7 +75,8 @@ impl Target for GenesisTarget {
     fn process_input(&mut self, input: &[u8]) -> bool {
         let Ok(genesis) = Genesis::from_json(&String::from_utf8_lossy(input)) else { return false };
         assert_eq!(Genesis::from_json(&genesis.to_json()).unwrap(), genesis);
-        assert!(genesis.build_role_map().len() >= Committee::new(&genesis).get_size());
+        let committee = Committee::new(&genesis);
+        assert!(committee.get_genesis_registry().iter_roles().count() >= committee.get_size());
         true
     }
 }

@@ -13,10 +13,7 @@ mod outcomes;
 mod reference;
 mod verdict;
 
-use std::sync::Arc;
-
 use anyhow::{Context, ensure};
-use kiravale_types::Committee;
 
 use crate::history::{History, Submission};
 use fault_timeline::FaultTimeline;
@@ -27,8 +24,9 @@ pub use verdict::{FlagDelay, Promise, Verdict, Violation};
 /// Checks the histories of one run. It blocks and uses every core. An error means that the check
 /// could not be made.
 pub fn check_histories(histories: &[History]) -> anyhow::Result<Verdict> {
-    let genesis = &histories.first().context("expected at least one history")?.genesis;
-    let committee = Arc::new(Committee::new(genesis));
+    let newest = histories.iter().max_by_key(|history| history.set_history.changes.len());
+    let newest = newest.context("expected at least one history")?;
+    let committee = newest.set_history.build_committee(&newest.genesis)?;
     for history in histories {
         let (ledger_id, expected) =
             (history.genesis.compute_ledger_id(), committee.get_ledger_id());

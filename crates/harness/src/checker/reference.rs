@@ -53,7 +53,13 @@ impl ReferenceLedger {
             indexes: HashMap::new(),
             checksums: Vec::new(),
         };
-        let roles = histories[0].genesis.build_role_map();
+        let mut roles: HashMap<_, _> = committee.get_genesis_registry().iter_roles().collect();
+        for set in committee.iter_sets() {
+            let validators = set.iter_validators().zip(set.get_validators());
+            roles.extend(
+                validators.map(|(index, it)| (it.validator.public_key, Role::Validator(index))),
+            );
+        }
         let context = || format!("cannot read the ledger of validator {}", ledger.validator);
         let (mut buffer, mut buffered_bytes) = (Vec::new(), 0);
         let mut blocks = ledger.open_blocks(committee).with_context(context)?.peekable();

@@ -207,6 +207,11 @@ impl ClusterDirectory {
         [addresses[2], addresses[3]]
     }
 
+    /// Reads the governance key of the member of `validator`.
+    pub fn read_governance_key(&self, validator: ValidatorIndex) -> Result<SecretKey> {
+        Self::read_key(&self.path, &format!("governance-{validator}"))
+    }
+
     /// Returns the log file of `validator`. Restarts append to it.
     pub fn get_log_path(&self, validator: ValidatorIndex) -> PathBuf {
         self.path.join(format!("logs/validator-{validator}.log"))

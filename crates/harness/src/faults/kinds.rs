@@ -78,6 +78,12 @@ impl Injector<'_> {
                 };
                 return self.hold_changing_effect(build_effect, end).await;
             }
+            FaultKind::RotateKey {} => {
+                for &validator in &targets {
+                    self.rotate_key(validator).await?;
+                }
+                return Ok(());
+            }
             FaultKind::EditHistory { .. } => return self.hold_edit(active).await,
             FaultKind::Byzantine(keys) => return self.hold_behavior(active, keys).await,
             FaultKind::Partition { one_way } => {

@@ -10,6 +10,7 @@ mod environment;
 mod kinds;
 mod links;
 mod recovery;
+mod rotation;
 mod storage;
 mod support;
 mod targets;

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use kiravale_types::encoding::{format_json, parse_json};
-use kiravale_types::{Committee, Genesis};
+use kiravale_types::{Committee, Genesis, ValidatorSetHistory};
 use rayon::prelude::*;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -73,6 +73,8 @@ impl History {
         // The manifest is emptied first and written last, so a partial history is never read.
         fs::write(directory.join(MANIFEST_FILE), "").with_context(context)?;
         fs::write(directory.join(GENESIS_FILE), self.genesis.to_json()).with_context(context)?;
+        fs::write(directory.join(ValidatorSetHistory::FILE_NAME), format_json(&self.set_history))
+            .with_context(context)?;
         write_json_lines(&directory.join(SUBMISSIONS_FILE), self.submissions.iter().map(Ok))?;
         write_json_lines(&directory.join(HEADS_FILE), self.heads.iter().map(Ok))?;
         write_json_lines(&directory.join(READS_FILE), self.reads.iter().map(Ok))?;
@@ -96,7 +98,7 @@ impl History {
 
 /// A ledger that is a prefix of another shares the other's block file.
 fn write_ledgers(history: &History, directory: &Path) -> anyhow::Result<()> {
-    let committee = Arc::new(Committee::new(&history.genesis));
+    let committee = history.set_history.build_committee(&history.genesis)?;
     let mut ledgers = history.ledgers.clone();
     ledgers.sort_by_key(|ledger| Reverse(ledger.header_hashes.len()));
     for index in 0..ledgers.len() {
@@ -123,6 +125,7 @@ fn read_history(directory: &Path) -> anyhow::Result<History> {
     ensure!(version == VERSION, "unsupported history version {version}, expected {VERSION}");
     let manifest: Manifest = parse_json(&manifest_text).context(MANIFEST_FILE)?;
     let genesis = Genesis::from_json(&read_file(GENESIS_FILE)?)?;
+    let set_history: ValidatorSetHistory = parse_json(&read_file(ValidatorSetHistory::FILE_NAME)?)?;
     Ok(History {
         started_at: manifest.started_at,
         ended_at: manifest.ended_at,
@@ -137,7 +140,8 @@ fn read_history(directory: &Path) -> anyhow::Result<History> {
         mode_switches: manifest.mode_switches,
         divergent_responses: manifest.divergent_responses,
         flags: manifest.flags,
-        ledgers: read_ledgers(directory, &Arc::new(Committee::new(&genesis)))?,
+        ledgers: read_ledgers(directory, &set_history.build_committee(&genesis)?)?,
+        set_history,
         genesis,
     })
 }

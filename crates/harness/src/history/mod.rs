@@ -14,7 +14,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kiravale_types::{CertifiedHead, Committee, Genesis, ValidatorIndex};
+use kiravale_ledger::load_committee;
+use kiravale_types::{CertifiedHead, Committee, Genesis, ValidatorIndex, ValidatorSetHistory};
 use rayon::prelude::*;
 
 pub use files::read_histories;
@@ -32,6 +33,8 @@ pub use records::{
 pub struct History {
     /// The ledger's genesis file.
     pub genesis: Genesis,
+    /// The validator-set changes in the final ledgers. The checks assume that no index changed.
+    pub set_history: ValidatorSetHistory,
     /// Time 0 of the run. Violations state times relative to it.
     pub started_at: Time,
     /// When recording ended.
@@ -66,6 +69,7 @@ impl History {
     /// Returns a history without records.
     pub fn new(genesis: Genesis, started_at: Time) -> Self {
         Self {
+            set_history: ValidatorSetHistory::from_committee(&Committee::new(&genesis)),
             genesis,
             started_at,
             ended_at: started_at,
@@ -87,7 +91,10 @@ impl History {
     /// Reads and verifies the given `ledger/` directories of stopped validators, in parallel. The
     /// directories must stay until the history is checked and written.
     pub fn scan_ledgers(&mut self, directories: &[(ValidatorIndex, PathBuf)]) {
-        let committee = Arc::new(Committee::new(&self.genesis));
+        let first_set = Arc::new(Committee::new(&self.genesis));
+        let committee =
+            directories.iter().fold(first_set, |known, (_, path)| load_committee(path, known));
+        self.set_history = ValidatorSetHistory::from_committee(&committee);
         self.ledgers.par_extend(directories.par_iter().map(|(validator, directory)| {
             let source = BlockSource::LedgerDirectory(directory.clone());
             LedgerLog::scan_source(*validator, source, &committee)

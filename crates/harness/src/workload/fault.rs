@@ -92,6 +92,7 @@ pub enum FaultKind {
     ClockSkew {
         offset_s: Vec<f64>,
     },
+    RotateKey {},
     EmptyDisk {},
     OldDisk {
         backup_age_bytes: u64,
