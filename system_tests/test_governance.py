@@ -2,13 +2,17 @@
 
 import json
 import shutil
+import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 
 from system_tests.consortium import Consortium, Load, read_examples
-from system_tests.support import wait_until
+from system_tests.support import REPOSITORY, wait_until
+
+# clients/python/check installs the SDK's wheel there.
+SDK_PYTHON = str(REPOSITORY / "target/python-venv/bin/python")
 
 
 @pytest.fixture
@@ -21,15 +25,45 @@ def consortium(tmp_path: Path) -> Iterator[Consortium]:
         consortium.stop_all_validators()
 
 
+def submit_with_python(consortium: Consortium) -> None:
+    """Runs the SDK's examples with a genesis file that has no validator-set changes beside it."""
+    directory = Path(tempfile.mkdtemp(dir=consortium.working_directory))
+    shutil.copy(consortium.working_directory / "bank-1/genesis.json", directory)
+    examples = read_examples("python.md", "Submitting and reading", "python")
+    (directory / "example.py").write_text("\n".join(examples))
+    consortium.run_script(
+        f"cd {directory} && export KIRAVALE_GENESIS=genesis.json KIRAVALE_KEY=../bank-1/payments.key"
+        f" && {SDK_PYTHON} example.py && kiravale verify certificate.json"
+    )
+
+
+def back_up_wipe_and_restore(consortium: Consortium, bank: int) -> None:
+    data_directory = f"bank-{bank}/data"
+    (example,) = read_examples("storage.md", "Backup and restore")
+    example = example.replace("/var/lib/kiravale", data_directory)
+    example = example.replace("/mnt/backup/kiravale", "backup")
+    backup, restore = example.replace("[--key validator.key]", "--key saved.key").splitlines()
+    consortium.run_example(f"{backup} && cp -p {data_directory}/validator.key saved.key")
+    consortium.stop_validator(bank)
+    shutil.rmtree(consortium.working_directory / data_directory)
+    consortium.run_example(restore)
+    consortium.start_validator(bank)
+
+
 def test_documented_life_cycle_loses_no_record(consortium: Consortium) -> None:
     process_ids = [consortium.find_validator_process(bank) for bank in (1, 2, 3, 4)]
     with Load(consortium, bank=3) as load:
         consortium.run_section("With curl", page="http.md")
+        submit_with_python(consortium)
         consortium.run_section("Client keys")
         consortium.run_section("Adding a member")
         consortium.run_section("Rotating a validator key")
         consortium.run_section("Verifying across changes")
         assert [consortium.find_validator_process(bank) for bank in (1, 2, 3, 4)] == process_ids
+        submit_with_python(consortium)
+        # Its key is the rotated one, which the genesis file lacks.
+        back_up_wipe_and_restore(consortium, bank=2)
+        consortium.wait_for_mode("", [1, 2, 3, 4, 5])
 
         suspension, reinstatement = read_examples(
             "governance.md", "Runbook: suspending a validator"
@@ -40,6 +74,9 @@ def test_documented_life_cycle_loses_no_record(consortium: Consortium) -> None:
         consortium.start_validator(4)
         consortium.run_example(reinstatement)
     consortium.check_ledgers([1, 2, 3, 4, 5], load.positions)
+
+    for bank in range(1, 6):
+        consortium.run_command("kiravale", "audit", "verify", f"bank-{bank}/data")
 
     without_changes = ("kiravale", "verify", "--validator-sets=absent.json")
     consortium.run_command(*without_changes, "first.json")
