@@ -32,8 +32,8 @@ def submit_with_python(consortium: Consortium) -> None:
     examples = read_examples("python.md", "Submitting and reading", "python")
     (directory / "example.py").write_text("\n".join(examples))
     consortium.run_script(
-        f"cd {directory} && export KIRAVALE_GENESIS=genesis.json KIRAVALE_KEY=../bank-1/payments.key"
-        f" && {SDK_PYTHON} example.py && kiravale verify certificate.json"
+        f"cd {directory}; export KIRAVALE_GENESIS=genesis.json KIRAVALE_KEY=../bank-1/payments.key"
+        f"; {SDK_PYTHON} example.py && kiravale verify certificate.json"
     )
 
 

@@ -51,7 +51,7 @@ pub fn open_ledger(directory: &Path) -> std::io::Result<Ledger> {
         cache_bytes: 0,
         ..LedgerOptions::default()
     };
-    Ledger::open(directory, &CONSORTIUM.genesis, CONSORTIUM.committee.clone(), options)
+    Ledger::open(directory, CONSORTIUM.committee.clone(), options)
 }
 
 /// Commits blocks in which the entry at position `p` is `sign_request(p)`.

@@ -31,8 +31,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let consortium = TestConsortium::new(31, CLIENT_COUNT);
     let directory = tempfile::TempDir::with_prefix_in("ledger-benchmark-", parent_directory)?;
     let (path, committee) = (directory.path(), &consortium.committee);
-    let open_ledger =
-        || Ledger::open(path, &consortium.genesis, committee.clone(), LedgerOptions::default());
+    let open_ledger = || Ledger::open(path, committee.clone(), LedgerOptions::default());
 
     let mut ledger = open_ledger()?;
     let (mut build_time, mut commit_time) = (Duration::ZERO, Duration::ZERO);

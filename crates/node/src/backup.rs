@@ -136,7 +136,7 @@ fn copy_ledger(
 
 fn open_ledger(parent: &Path, genesis: &Genesis) -> Result<Ledger> {
     let path = parent.join(DataDirectory::LEDGER_DIRECTORY);
-    Ledger::open(&path, genesis, Arc::new(Committee::new(genesis)), LedgerOptions::default())
+    Ledger::open(&path, Arc::new(Committee::new(genesis)), LedgerOptions::default())
         .with_context(|| format!("cannot open the ledger in {path:?}"))
 }
 

@@ -76,8 +76,7 @@ pub(super) fn preload_ledgers(directory: &ClusterDirectory, workload: &Workload)
     let ledger_paths: Vec<_> =
         paths.iter().map(|path| path.join(DataDirectory::LEDGER_DIRECTORY)).collect();
     let options = LedgerOptions::default();
-    let ledger =
-        Ledger::open(&ledger_paths[0], directory.get_genesis(), committee.clone(), options)?;
+    let ledger = Ledger::open(&ledger_paths[0], committee.clone(), options)?;
     let header = preloader.build_ledger(ledger, workload).context("cannot preload the ledger")?;
     distribute_ledger(&ledger_paths).context("cannot copy the preloaded ledger")?;
     paths.iter().try_for_each(|path| raise_vote_marks(path, &header))?;

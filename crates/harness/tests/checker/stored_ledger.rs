@@ -29,8 +29,7 @@ fn record_run(
     directory: &Path,
 ) -> (History, Duration) {
     let TestConsortium { genesis, committee, client_keys, validator_keys, .. } = consortium;
-    let mut ledger =
-        Ledger::open(directory, genesis, committee.clone(), LedgerOptions::default()).unwrap();
+    let mut ledger = Ledger::open(directory, committee.clone(), LedgerOptions::default()).unwrap();
     let recorder = Recorder::new(genesis.clone(), false);
     let mut recording_time = Duration::ZERO;
     for block_index in 0..block_count {

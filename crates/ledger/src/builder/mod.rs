@@ -14,7 +14,7 @@ use governance::{GovernanceFilter, RoleCache};
 use kiravale_types::governance::EntryLocation;
 use kiravale_types::merkle::Frontier;
 use kiravale_types::{
-    Block, BlockDraft, ChainState, Committee, Digest, Genesis, Header, Height, Position, RequestKey,
+    Block, BlockDraft, ChainState, Committee, Digest, Header, Height, Position, RequestKey,
 };
 use pending::PendingIndex;
 use selection::Selection;
@@ -67,7 +67,7 @@ struct BuiltBlock {
 
 impl BlockBuilder {
     /// Returns a builder whose committed head is the genesis header.
-    pub fn new(_genesis: &Genesis, committee: Arc<Committee>) -> Self {
+    pub fn new(committee: Arc<Committee>) -> Self {
         Self {
             roles: RoleCache::new(committee.get_genesis_registry()),
             head: Arc::new(ChainState::new_genesis(&committee)),

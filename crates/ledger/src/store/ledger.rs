@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 
-use kiravale_types::{BlockDraft, CertifiedHead, ChainState, Committee, Genesis, Position};
+use kiravale_types::{BlockDraft, CertifiedHead, ChainState, Committee, Position};
 
 use super::block_codec::{count_block_bytes, encode_prefix};
 use super::catch_up::Commit;
@@ -41,16 +41,15 @@ impl Ledger {
     /// makes that durable, and rebuilds derived files that are missing or damaged.
     pub fn open(
         directory: &Path,
-        genesis: &Genesis,
         committee: Arc<Committee>,
         options: LedgerOptions,
     ) -> io::Result<Self> {
         let committee = load_complete_committee(directory, committee)?;
-        let ledger = recover_ledger(directory, genesis, committee, options.clone())?;
+        let ledger = recover_ledger(directory, committee, options.clone())?;
         // A crash between a seal and its record in the history file.
         let Some(next_set) = ledger.store_set_change()? else { return Ok(ledger) };
         drop(ledger);
-        recover_ledger(directory, genesis, next_set, options)
+        recover_ledger(directory, next_set, options)
     }
 
     /// Returns the certificate of the last block, or `None` at height 0.

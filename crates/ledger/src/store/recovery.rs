@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use kiravale_types::encoding::decode;
 use kiravale_types::merkle::Frontier;
-use kiravale_types::{Committee, Genesis, Height, Position, Timestamp};
+use kiravale_types::{Committee, Height, Position, Timestamp};
 use parking_lot::{Mutex, RwLock};
 
 use super::certificates::{Certificates, StoredHead, find_last_head};
@@ -32,14 +32,12 @@ const REPLAY_CHECKPOINT_INTERVALS: u64 = 2 * MAX_MEMTABLE_INTERVALS + 1;
 
 struct Recovery<'a> {
     directory: &'a Path,
-    genesis: &'a Genesis,
     committee: Arc<Committee>,
     options: LedgerOptions,
 }
 
 pub fn recover_ledger(
     directory: &Path,
-    genesis: &Genesis,
     committee: Arc<Committee>,
     mut options: LedgerOptions,
 ) -> io::Result<Ledger> {
@@ -51,7 +49,7 @@ pub fn recover_ledger(
     for name in [SEGMENT_DIRECTORY, INDEX_DIRECTORY] {
         options.disk.create_directory(&directory.join(name))?;
     }
-    let recovery = Recovery { directory, genesis, committee, options };
+    let recovery = Recovery { directory, committee, options };
     let durable_bytes = layout::read_durable_length(directory)?;
     let (mut height_limit, mut damaged_position, mut edit) = (Height(u64::MAX), None, None);
     loop {
@@ -161,7 +159,7 @@ impl Recovery<'_> {
             runs,
             cache: Default::default(),
         };
-        let mut builder = BlockBuilder::new(self.genesis, committee.clone());
+        let mut builder = BlockBuilder::new(committee.clone());
         builder.set_head(checkpoint.chain_state.clone(), start.frontier.clone());
         let shared = Shared {
             directory: directory.to_path_buf(),

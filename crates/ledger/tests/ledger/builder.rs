@@ -7,9 +7,9 @@ use kiravale_ledger::{BlockBuilder, LedgerBlock, MemoryIndex, RequestIndex, Skip
 use kiravale_types::encoding::encode;
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::{
-    AbortCertificate, Auditor, BlockDraft, ChainState, Digest, EntryKind, Epoch, FaultReport,
-    Handover, Mode, Position, Request, RequestContent, RequestId, RequestKey, Seal, SecretKey,
-    Timestamp, ValidatorIndex, VrfProof,
+    AbortCertificate, Auditor, BlockDraft, ChainState, Committee, Digest, EntryKind, Epoch,
+    FaultReport, Handover, Mode, Position, Request, RequestContent, RequestId, RequestKey, Seal,
+    SecretKey, Timestamp, ValidatorIndex, VrfProof,
 };
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -27,7 +27,7 @@ impl Chain {
         let mut genesis = CONSORTIUM.genesis.clone();
         let public_key = get_auditor_key().get_public_key();
         genesis.auditors.push(Auditor { name: "auditor".to_owned(), public_key });
-        let builder = BlockBuilder::new(&genesis, CONSORTIUM.committee.clone());
+        let builder = BlockBuilder::new(Arc::new(Committee::new(&genesis)));
         Self { builder, index: MemoryIndex::default() }
     }
 

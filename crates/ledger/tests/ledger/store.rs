@@ -148,7 +148,7 @@ fn commit_of_an_unbuilt_head_changes_nothing() {
 fn directory_of_another_ledger_is_refused_and_left_intact() {
     let (directory, blocks) = TestLedger::new(3).close_ledger();
     let other = TestConsortium::new(5, 1);
-    let error = Ledger::open(directory.path(), &other.genesis, other.committee, build_options());
+    let error = Ledger::open(directory.path(), other.committee, build_options());
     assert!(error.unwrap_err().to_string().contains("holds ledger"));
     assert_contents(&open_ledger(directory.path(), build_options()), &blocks);
 }

@@ -43,7 +43,7 @@ pub fn create_directory() -> TempDir {
 }
 
 pub fn open_ledger(directory: &Path, options: LedgerOptions) -> Ledger {
-    Ledger::open(directory, &CONSORTIUM.genesis, CONSORTIUM.committee.clone(), options).unwrap()
+    Ledger::open(directory, CONSORTIUM.committee.clone(), options).unwrap()
 }
 
 pub fn sign_record(client_index: usize, number: u128) -> Request {

@@ -7,15 +7,20 @@ use futures::TryFutureExt;
 use kiravale_proto::v1::{self, governance_server::Governance};
 use kiravale_types::encoding::encode;
 use kiravale_types::governance::RegistryView;
-use kiravale_types::{ChainState, Committee, PublicKey, Role, Timestamp};
+use kiravale_types::{ChainState, CommitCertificate, Committee, PublicKey, Role, Timestamp};
 use tokio::sync::watch;
 use tonic::{Request, Response, Result, Status};
 
 use super::Handlers;
 use super::authentication::Caller;
+use super::grpc::get_caller;
+use super::reads::ReadError;
 
 /// A change of 256 validators has 200 KB, and gRPC clients accept 4 MiB by default.
 const MAX_CHANGE_COUNT: usize = 16;
+/// What a call costs of the read budget. Listing clients visits every registered key.
+const REGISTRY_COST_BYTES: u64 = 1 << 20;
+const CHANGE_COST_BYTES: u64 = 64 << 10;
 /// A governance key can revoke itself, and must still receive that entry's certificate.
 const GOVERNANCE_GRACE_PERIOD: Duration = Duration::from_secs(1);
 
@@ -77,12 +82,30 @@ impl Authority {
 }
 
 impl Handlers {
-    pub(super) fn get_registry(&self, clients_of: Option<&str>) -> RegistryView {
-        RegistryView::new(&self.authority.get_state(), Timestamp::read_system_clock(), clients_of)
+    pub(super) async fn get_registry(
+        &self,
+        caller: Caller,
+        clients_of: Option<&str>,
+    ) -> Result<RegistryView, ReadError> {
+        self.charge_call(caller, REGISTRY_COST_BYTES).await?;
+        Ok(RegistryView::new(
+            &self.authority.get_state(),
+            Timestamp::read_system_clock(),
+            clients_of,
+        ))
     }
 
-    pub(super) fn get_newest_set(&self) -> Arc<Committee> {
-        self.authority.newest_set.borrow().clone()
+    /// Returns the certificates of the changes after set `number`.
+    pub(super) async fn get_set_changes(
+        &self,
+        caller: Caller,
+        number: u64,
+    ) -> Result<Vec<CommitCertificate>, ReadError> {
+        let newest_set = self.authority.newest_set.borrow().clone();
+        let change_count =
+            newest_set.get_number().saturating_sub(number).min(MAX_CHANGE_COUNT as u64);
+        self.charge_call(caller, change_count * CHANGE_COST_BYTES).await?;
+        Ok(newest_set.get_changes_after(number))
     }
 }
 
@@ -92,7 +115,8 @@ impl Governance for GovernanceService {
         &self,
         call: Request<v1::GetSetChangesRequest>,
     ) -> Result<Response<v1::SetChanges>> {
-        let changes = self.0.get_newest_set().get_changes_after(call.get_ref().known_number);
+        let changes =
+            self.0.get_set_changes(get_caller(&call)?, call.get_ref().known_number).await?;
         let changes = changes.iter().take(MAX_CHANGE_COUNT).map(|change| encode(change).into());
         Ok(Response::new(v1::SetChanges { changes: changes.collect() }))
     }
@@ -101,7 +125,8 @@ impl Governance for GovernanceService {
         &self,
         call: Request<v1::GetRegistryRequest>,
     ) -> Result<Response<v1::RegistryResponse>> {
-        let view = self.0.get_registry(call.get_ref().clients_of.as_deref());
+        let view =
+            self.0.get_registry(get_caller(&call)?, call.get_ref().clients_of.as_deref()).await?;
         Ok(Response::new(v1::RegistryResponse { view: encode(&view).into() }))
     }
 

@@ -95,7 +95,7 @@ async fn run_transfer(
     let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let [mut source, mut destination] = directories.each_ref().map(|directory| {
         let (committee, options) = (fixture.committee.clone(), LedgerOptions::default());
-        Ledger::open(directory.path(), &fixture.genesis, committee, options).unwrap()
+        Ledger::open(directory.path(), committee, options).unwrap()
     });
     ENTRY_COUNTS.into_iter().for_each(|count| commit_block(&fixture, &mut source, count));
     let (ledger_bytes, target_height) = source.get_reader().get_stream_end();

@@ -29,7 +29,7 @@ pub(super) fn open_ledger(
     let committee = directory.load_committee();
     let open = |committee: Arc<Committee>| {
         let options = LedgerOptions { disk: disk.clone(), ..LedgerOptions::default() };
-        Ledger::open(&path, &directory.genesis, committee, options)
+        Ledger::open(&path, committee, options)
     };
     let result = match open(committee.clone()) {
         Err(error) if has_cause::<MissingSetChange>(&error) => {

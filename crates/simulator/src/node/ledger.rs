@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use kiravale_consensus::{BuildId, Event};
 use kiravale_ledger::{BlockBuilder, LedgerBlock, MemoryIndex, RequestIndex};
-use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::{BlockDraft, CertifiedHead, ChainState, Position, RequestKey};
 
 use super::disk::{Disk, StoredBlock};
@@ -26,8 +25,8 @@ pub(super) enum LedgerOperation {
 }
 
 impl Ledger {
-    pub(super) fn open(consortium: &TestConsortium, set: &MemberSet, disk: &Disk) -> Self {
-        let mut builder = BlockBuilder::new(&consortium.genesis, set.committee.clone());
+    pub(super) fn open(set: &MemberSet, disk: &Disk) -> Self {
+        let mut builder = BlockBuilder::new(set.committee.clone());
         let mut index = MemoryIndex::default();
         for stored in &disk.blocks {
             builder.import_block(stored.block.clone()).expect("the stored blocks form a chain");

@@ -59,7 +59,7 @@ impl Process {
         world: &mut World,
     ) -> Result<Option<Self>, Violation> {
         let set = world.invariants.sets[node.disk.set_number as usize].clone();
-        let ledger = Ledger::open(&world.consortium, &set, &node.disk);
+        let ledger = Ledger::open(&set, &node.disk);
         let is_ledger_current =
             ledger.get_chain_state().registry.get_set_number() == set.get_number();
         let keys = world.validator_keys[node.index.as_usize()].iter().filter(|_| is_ledger_current);

@@ -237,7 +237,7 @@ fn build_argument_status(cause: impl ToString) -> Status {
     Status::invalid_argument(cause.to_string())
 }
 
-fn get_caller<T>(call: &Request<T>) -> Result<Caller> {
+pub(super) fn get_caller<T>(call: &Request<T>) -> Result<Caller> {
     let caller = call.extensions().get().copied();
     caller.ok_or_else(|| Status::unauthenticated("call has no verified token"))
 }

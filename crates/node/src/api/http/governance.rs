@@ -1,12 +1,13 @@
 //! The routes of validator sets and the registry.
 
-use axum::Json;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
+use axum::{Extension, Json};
 use kiravale_types::governance::{RegistryView, ValidatorSetHistory};
 use serde::Deserialize;
 
 use super::{HandlersState, HttpError};
+use crate::api::authentication::Caller;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -17,13 +18,16 @@ pub(super) struct RegistryParameters {
 /// The body is a `validator-sets.json` file.
 pub(super) async fn get_validator_sets(
     State(handlers): HandlersState,
-) -> Json<ValidatorSetHistory> {
-    Json(ValidatorSetHistory::from_committee(&handlers.get_newest_set()))
+    Extension(caller): Extension<Caller>,
+) -> Result<Json<ValidatorSetHistory>, HttpError> {
+    let changes = handlers.get_set_changes(caller, 0).await?;
+    Ok(Json(ValidatorSetHistory { version: ValidatorSetHistory::VERSION, changes }))
 }
 
 pub(super) async fn get_registry(
     State(handlers): HandlersState,
+    Extension(caller): Extension<Caller>,
     parameters: Result<Query<RegistryParameters>, QueryRejection>,
 ) -> Result<Json<RegistryView>, HttpError> {
-    Ok(Json(handlers.get_registry(parameters?.clients_of.as_deref())))
+    Ok(Json(handlers.get_registry(caller, parameters?.clients_of.as_deref()).await?))
 }

@@ -294,6 +294,16 @@ impl Handlers {
         Ok(self.reads.threads.run_read(class, read).await?)
     }
 
+    /// Charges `byte_count` to the read budget of `caller`, for a call that reads no entry.
+    pub(super) async fn charge_call(
+        &self,
+        caller: Caller,
+        byte_count: u64,
+    ) -> Result<(), ReadError> {
+        let call = ReadCall { caller, recent_head: Digest::ZERO };
+        self.reserve_call(call, ReadClass::Essential, byte_count).await.map(drop)
+    }
+
     async fn reserve_call(
         &self,
         call: ReadCall,

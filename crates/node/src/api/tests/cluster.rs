@@ -83,9 +83,8 @@ impl Cluster {
             listeners.push(listener);
         }
         let directory = tempfile::tempdir().unwrap();
-        let (genesis, committee) = (&fixture.genesis, fixture.committee.clone());
-        let ledger =
-            Ledger::open(directory.path(), genesis, committee, LedgerOptions::default()).unwrap();
+        let committee = fixture.committee.clone();
+        let ledger = Ledger::open(directory.path(), committee, LedgerOptions::default()).unwrap();
         let indexes = fixture.committee.iter_validators();
         let validators: Vec<_> = indexes
             .map(|index| Arc::new(FakeValidator::new(&fixture, index, &ledger, directory.path())))
