@@ -33,7 +33,8 @@ def submit_with_python(consortium: Consortium) -> None:
     (directory / "example.py").write_text("\n".join(examples))
     consortium.run_script(
         f"cd {directory}; export KIRAVALE_GENESIS=genesis.json KIRAVALE_KEY=../bank-1/payments.key"
-        f"; {SDK_PYTHON} example.py && kiravale verify certificate.json"
+        f"; {SDK_PYTHON} example.py"
+        " && kiravale verify certificate.json --validator-sets ../bank-1/validator-sets.json"
     )
 
 
