@@ -294,8 +294,8 @@ impl ValidatorClient {
 }
 
 impl FollowCall {
-    /// Evidence counts only if it is dated after the last clearance of a flag (T2), which is a seal
-    /// or, rarely, a reinstatement. So a call is renewed in each epoch, and periodically.
+    /// Evidence counts only if it is dated after the last clearance of a flag (T2), which is a seal.
+    /// So a call is renewed in each epoch, and periodically.
     fn has_stale_date(&self, client: &ValidatorClient) -> bool {
         let Some(newest) = client.0.identity.consortium.get_newest_head() else { return false };
         let is_old = self.started_at.elapsed() > MAX_FOLLOW_CALL_DURATION;

@@ -6,6 +6,7 @@ use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::key_file::read_key_file;
 use kiravale_types::{Committee, Epoch, Genesis, SecretKey, ValidatorIndex};
 use rustix::process::Signal;
+use serde_json::Value;
 
 use crate::devnet::{CLIENT, start_devnet};
 use crate::support::{Workspace, assert_contains, lock_cluster_tests, wait_until};
@@ -43,7 +44,7 @@ fn evidence_is_valid_invalid_or_undecided_offline() {
 }
 
 #[test]
-fn submitted_evidence_flags_and_a_second_conviction_is_the_reason_in_status() {
+fn second_conviction_keeps_bft_mode_until_the_key_is_rotated() {
     let _lock = lock_cluster_tests();
     let workspace = Workspace::new();
     let mut devnet = start_devnet(&workspace, "--validators 4");
@@ -55,10 +56,12 @@ fn submitted_evidence_flags_and_a_second_conviction_is_the_reason_in_status() {
         validator_keys: vec![read_key_file(&key_path).unwrap(); 4],
         ..TestConsortium::new(4, 0)
     };
-    let get_statuses = || workspace.run_json_command(&format!("status {CLIENT}"));
+    // No validator answers while the set changes, so `status` may fail.
     let wait_for_epoch = |epoch: u64| {
         wait_until(&format!("all are in epoch {epoch}"), || {
-            get_statuses().as_array().unwrap().iter().all(|it| it["status"]["epoch"] == epoch)
+            let output = workspace.build_command(&format!("status {CLIENT} --json")).output();
+            let reports: Vec<Value> = serde_json::from_slice(&output.unwrap().stdout).unwrap();
+            reports.iter().all(|report| report["status"]["epoch"] == epoch)
         })
     };
     let submit = |evidence: &Evidence| {
@@ -87,6 +90,28 @@ fn submitted_evidence_flags_and_a_second_conviction_is_the_reason_in_status() {
     let status = format!("status {CLIENT}");
     wait_until("status gives the reason", || workspace.run_command(&status).contains(reason));
     assert_contains(&workspace.run_command(&status), "flagged: validator 2 signed two conflicting");
+    assert_eq!(workspace.run_command(&list).lines().count(), 2);
+
+    let keys = workspace.run_json_command("keygen kiravale-devnet/validator-2/next-validator.key");
+    let [public_key, vrf_key] = ["public_key", "vrf_key"].map(|name| keys[name].as_str().unwrap());
+    let govern = |member: usize, arguments: String| {
+        let key = format!("kiravale-devnet/keys/governance-{member}.key");
+        let genesis = "kiravale-devnet/genesis.json";
+        workspace
+            .run_json_command(&format!("governance --genesis {genesis} --key {key} {arguments}"))
+    };
+    let name = &consortium.genesis.members[ACCUSED.as_usize()].name;
+    let action =
+        format!("rotate-validator-key {name} --public-key {public_key} --vrf-key {vrf_key}");
+    let proposal = govern(2, format!("propose {action}"));
+    for member in [0, 1] {
+        govern(member, format!("approve {}", proposal["proposal"].as_str().unwrap()));
+    }
+    wait_for_epoch(7);
+    let retired = consortium.sign_conflicting_votes(ACCUSED, Epoch(7));
+    assert_contains(&workspace.run_command(&submit(&retired)), "not new");
+    let verify = "verify downloaded.json --genesis kiravale-devnet/genesis.json";
+    assert_contains(&workspace.run_command(verify), name);
     assert_eq!(workspace.run_command(&list).lines().count(), 2);
     assert!(devnet.stop_with_signal(Signal::INT).success());
 }

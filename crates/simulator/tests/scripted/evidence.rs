@@ -14,7 +14,7 @@ use kiravale_types::limits::MAX_PAYLOAD_BYTES;
 use kiravale_types::status::{Blocker, BlockerReason};
 use kiravale_types::{
     AbortCause, ComplaintCause, Digest, EntryKind, Epoch, Mode, Request, RequestContent, RequestId,
-    Signature, Signed, SignedByMany, ValidatorIndex, Vote, VoteKind,
+    Signature, Signed, SignedByMany, Timestamp, ValidatorIndex, Vote, VoteKind,
 };
 
 use crate::script::{Outcome, Script, run_bft, run_optimistic, run_with_settings};
@@ -240,6 +240,37 @@ fn flagged_validator_leads_no_view() {
             script.require_progress(&nodes)?;
             assert_ne!(script.read_status(a).leader, Some(to_index(z)));
         }
+        Ok(())
+    });
+}
+
+/// R3: a skip is not final, so a client must not reissue its payment under a new id. An expiry
+/// before a certified head is final. `z` replays both requests.
+#[test]
+fn replay_commits_a_skipped_request_and_never_an_expired_one() {
+    run_optimistic(|script| {
+        let nodes @ [a, _, z, _] = script.assign_roles();
+        let predecessor = script.create_request();
+        let expires_at = script.read_wall_clock(a).saturating_add(Duration::from_secs(1));
+        let [payment, expiring] = [Timestamp(u64::MAX), expires_at].map(|expires_at| {
+            let key = script.create_request().get_key();
+            let (consortium, after) = (script.get_consortium(), predecessor.get_key().request_id);
+            let mut keys = consortium.client_keys.iter();
+            let client = keys.position(|it| it.get_public_key() == key.client).unwrap();
+            let content = TestConsortium::build_content(u128::from_be_bytes(key.request_id.0), b"");
+            consortium
+                .sign_request(client, &RequestContent { expires_at, after: Some(after), ..content })
+        });
+        let replay_both = |script: &mut Script| {
+            script.submit_request(z, &payment);
+            script.submit_request(z, &expiring);
+            script.run_for(Duration::from_secs(2))?;
+            script.require_progress(&nodes)?;
+            Ok([&payment, &expiring].map(|it| script.find_position(a, &it.get_key()).is_some()))
+        };
+        assert_eq!(replay_both(script)?, [false, false]);
+        script.submit_request(z, &predecessor);
+        assert_eq!(replay_both(script)?, [true, false]);
         Ok(())
     });
 }
