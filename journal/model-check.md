@@ -70,6 +70,13 @@ Both conditions of the new O2 rule are therefore necessary. A wrong guess: a thr
 to fork. The shortest counterexample is instead an init history that no honest validator stores, so the model checks
 for an honest accepter as part of init order.
 
+## Terms
+
+With pipelined terms (B9), a validator's last notarize vote and its nullify vote carry into the next view. At depth
+2 with three views and terms of two, four epochs have 5.1 million states with two branches (8 s), and 14.0 million with
+three (25 s, now the default). Four views with terms of three pass at depth 1. Two more planted bugs fail it: a
+finalize vote later in a nullified term, and a pipelined vote on another validator's vote.
+
 ## Not covered
 
 Liveness, state loss and Rejoin (D4), validator-set changes, and n above 4.

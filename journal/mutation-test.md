@@ -97,8 +97,21 @@ No new test found a bug in the unmodified code.
 
 ## Still open
 
-- Round 2 suggests that more validity checks have no test. Not mutated: the VRF check of B6, the quota and
+- Round 2 suggests that more validity checks have no test. Not mutated until the third round: the VRF check of B6, the quota and
   incarnation checks of L1 and L5, S3's Match after a Rejoin, the comparison of a built header, A1 and D6.
   A behavior that corrupts one field of each message and signs it again would reach such checks in random runs.
 - `init_threshold_one_too_small` and `vote_resent_before_fsync` depend on the 300 fixed seeds, whose runs
   change with the core. CI runs no mutant, so it would not notice if they began to survive.
+
+## Third round
+
+25 more mutants cover terms and pipelining, ledger time, fetching, and the checks listed above as not mutated.
+Each came with a new script, so this round does not measure the earlier tests. Three of the 30 that we ran survived:
+
+| Mutant | Why | Change |
+|---|---|---|
+| `own_late_vote_is_dropped`, an old one | The vote window grew from 8 to 48 views, beyond the script's 12 | 60 views |
+| `seal_ignores_a_later_partition` | Validators that hear one another withdraw their Ready anyway | The script loses those messages |
+| `block_answer_omits_ancestors` | Catch-up delivered the blocks | The script withholds heads |
+
+The first shows that a constant can silently disarm a script, and CI runs no mutant.

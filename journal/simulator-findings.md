@@ -100,6 +100,16 @@ Each fix removed the executions that prompted it, and every change reshuffles th
 is their tenth slowest, and these differences are mostly within its noise. Only the sum of the timeouts was a clear
 mistake. `docs/testing.md` has the full campaign.
 
+The first full campaign after these changes had five failures in 100,000 seeds:
+
+- **A permanent halt that we had just introduced.** The new proposal window dropped a validator's own proposal
+  during replay, as it once had its votes, and the new timeout waited for that proposal's fsync. A quorum that
+  restarted in a late open view then neither voted nor timed out. 60,000 shorter runs had not shown it.
+- A late finalization reset the memory that an open view had failed, so voters split twice in the same way.
+- Three runs signed a Match and learned of damage in the same poll. The Match is now signed after the poll's events.
+
+The next had none, and its slowest run took 4.52 s, against 5.16 s before this round. p99.9 did not move.
+
 ## Rejected
 
 We let a voter pass over the previous view's winner if it had voted for it and f + 1 had not. That fixed its

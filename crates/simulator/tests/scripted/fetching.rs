@@ -24,6 +24,8 @@ fn missing_chain_of_blocks_is_fetched_in_one_round_trip() {
             let is_hidden = packet.destination == a || has_kind(packet, Finalize);
             (packet.get_vote().is_some() && is_hidden && !(is_last && has_kind(packet, Finalize)))
                 || is_fetch_from(packet, a)
+                // A head would start catch-up.
+                || matches!(packet.get_message(), Some(Message::Head(_)))
         });
         for view in 1..=CHAIN_LENGTH {
             script.submit_new_request(leader);

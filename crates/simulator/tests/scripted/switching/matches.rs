@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use kiravale_consensus::Message;
+use kiravale_simulator::Packet;
 use kiravale_types::{EntryKind, Epoch, Height, LedgerMatch, Seal, VoteKind};
 
 use super::{require_rejection, run_before_first_seal};
@@ -28,12 +29,17 @@ fn matches_from_before_a_partition_permit_no_seal() {
     run_before_first_seal(|script, [a, b, c, z]| {
         script.drop_packets(|packet| has_kind(packet, VoteKind::Propose));
         script.wait_for_votes(&[z], VoteKind::Propose, Epoch(0))?;
+        // The others' withdrawals of their Ready are lost, as in a partition without a quorum.
+        let is_match = |packet: &Packet| matches!(packet.get_message(), Some(Message::Match(_)));
+        script.drop_packets(move |packet| has_kind(packet, VoteKind::Propose) || is_match(packet));
         script.partition_nodes(&[a, b, z], &[c]);
         script.run_for(Duration::from_secs(3))?;
         // The last proposals are resent, and may be seals.
         let first_view = script.read_status(a).view;
         script.drop_packets(move |packet| {
-            has_kind(packet, VoteKind::Propose) && packet.get_vote().unwrap().round <= first_view.0
+            is_match(packet)
+                || has_kind(packet, VoteKind::Propose)
+                    && packet.get_vote().unwrap().round <= first_view.0
         });
         script.require_progress(&[a, b, z])?;
         script.run_for(Duration::from_secs(5))?;
