@@ -79,6 +79,8 @@ struct CurrentView {
     pending_since: Option<Duration>,
     /// The last step that this validator made in the view. The timeout counts from it.
     progressed_at: Duration,
+    /// B6: the leader of the term that has just failed. The collection passes it over.
+    failed_leader: Option<ValidatorIndex>,
     /// B6: when the collection of proposals began.
     collection_started_at: Option<Duration>,
     /// B6: the collection ended without a proposal that this validator can vote for.
@@ -202,7 +204,8 @@ impl Bft {
         let is_new_term = ended_view == self.terms.get_last_view(ended_view);
         let has_term_failed = is_new_term
             && (self.certificates.get_nullification(ended_view).is_some()
-                || context.voter.has_given_up(self.epoch, ended_view));
+                || (context.voter.has_given_up(self.epoch, ended_view)
+                    && !context.voter.has_given_up(self.epoch, ended_view.next())));
         if ended_view < self.current.view {
             self.current.is_open |= has_term_failed;
             return;
@@ -215,8 +218,11 @@ impl Bft {
         if is_overdue && is_new_term {
             context.env.count_branch("view_opened_by_overdue_work");
         }
+        let failed_leader =
+            self.current.leader.filter(|_| has_term_failed && !self.current.is_open);
         self.current = CurrentView {
             view: ended_view.next(),
+            failed_leader,
             entered_at: now,
             is_open: has_term_failed || (is_new_term && is_overdue),
             // After an open view, the leader has had no view yet.

@@ -88,7 +88,7 @@ impl Bft {
         let awaited = if self.timeouts.has_open_view_failed() {
             env.get_committee().iter_validators().collect()
         } else {
-            env.peers.get_healthy()
+            env.peers.get_healthy().difference(self.current.failed_leader.into_iter().collect())
         };
         let is_complete = proposers.len() >= env.get_committee().get_quorum()
             && awaited.difference(proposers).is_empty();
@@ -123,7 +123,9 @@ impl Bft {
         let input = self.get_vrf_input(self.current.view);
         // Voters may also disagree on who is faulty, so only the first open view passes those over.
         let is_excluded = |&proposer: &_| {
-            !self.timeouts.has_open_view_failed() && context.env.peers.is_ignored(proposer)
+            !self.timeouts.has_open_view_failed()
+                && (context.env.peers.is_ignored(proposer)
+                    || self.current.failed_leader == Some(proposer))
         };
         let mut excluded: ValidatorSet = proposers.iter().filter(is_excluded).collect();
         while let Some(proposal) = self.proposals.find_lowest(&mut context.env, &input, excluded) {
