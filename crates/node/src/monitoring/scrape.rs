@@ -68,7 +68,7 @@ impl Scrape {
         let status = context.core.get_status();
         let is_optimistic = status.mode != Mode::Bft;
         self.add_gauge("optimistic_mode", "1 in optimistic mode, 0 in BFT mode.", is_optimistic)?;
-        self.add_gauge("epoch", "Each mode switch adds 1.", status.epoch.0 as f64)?;
+        self.add_gauge("epoch", "Each mode switch starts an epoch.", status.epoch.0 as f64)?;
         self.add_gauge("view", "The BFT view, or 0 in optimistic mode.", status.view.0 as f64)?;
         let help = "The bytes that its lane still admits.";
         self.add_gauge("lane_free_window_bytes", help, status.free_window_bytes as f64)?;

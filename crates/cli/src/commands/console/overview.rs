@@ -13,7 +13,7 @@ use futures::future::join_all;
 use kiravale_client::ValidatorStatus;
 use kiravale_proto::COMMIT_LATENCY_BOUNDS_MS;
 use kiravale_types::status::{PeerStatus, Phase};
-use kiravale_types::{Digest, Position, ValidatorIndex};
+use kiravale_types::{Digest, Height, Position, ValidatorIndex};
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::time::{Instant, timeout};
@@ -56,7 +56,9 @@ struct ValidatorRow {
     phase: Option<Phase>,
     commit_latency_counts: Vec<u64>,
     is_alive: bool,
+    /// As of its last heartbeat, like `height`.
     lag_ms: Option<u128>,
+    height: Option<Height>,
     is_flagged: bool,
     /// The last evidence entry against it.
     evidence_position: Option<Position>,
@@ -93,6 +95,7 @@ pub(super) async fn get_overview(State(console): State<Arc<Console>>) -> Json<Ov
                 .map_or_else(Vec::new, |status| status.commit_latency_counts.clone()),
             is_alive: has_majority(|peer| peer.is_alive),
             is_flagged: has_majority(|peer| peer.is_flagged),
+            height: select_median(observations.clone(), |peer| peer.height).map(|peer| peer.height),
             lag_ms: select_median(observations, |peer| peer.lag).map(|peer| peer.lag.as_millis()),
             evidence_position: conviction.map(|conviction| conviction.position),
         }

@@ -80,7 +80,7 @@ function createRow(entry) {
     createElement("td", "muted", entry.time.replace("T", " ").replace("Z", "")),
     createElement("td", "", createElement("span", entry.kind === "evidence" ? "badge bad" : "badge", entry.kind.replaceAll("_", " "))),
     createElement("td", "", entry.trade_id),
-    createElement("td", "", entry.member ?? ""),
+    createElement("td", "", entry.member ?? (/^0+$/.test(entry.client) ? "" : `key ${entry.client.slice(0, 8)}`)),
     createElement("td", "code muted", preview ?? `(${formatNumber(entry.payload_length)} bytes)`),
   );
 }

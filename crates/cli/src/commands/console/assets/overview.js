@@ -73,9 +73,11 @@ function updateTile(list, index, row, status) {
   tile.className = tone;
   tile.title = row.error ?? row.member;
   const lag = row.lag_ms >= 10_000 ? `${formatNumber(row.lag_ms / 1000)} s` : `${formatNumber(row.lag_ms)} ms`;
+  // The lag of a silent validator is out of date.
+  const progress = row.is_alive ? `lag ${lag}` : `height ${formatNumber(row.height)}`;
   tile.firstChild.replaceChildren(
     createElement("div", "name", createElement("span", "muted", `${index} `), row.member),
-    createElement("div", "state", createElement("span", "muted", `lag ${lag}`), label && createElement("span", "badge", label)),
+    createElement("div", "state", createElement("span", "muted", progress), label && createElement("span", "badge", label)),
   );
   if (tile.dataset.evidence !== String(row.evidence_position)) {
     tile.dataset.evidence = row.evidence_position;
