@@ -35,9 +35,13 @@ count = 1
 mode = "tail"
 "#;
 
-/// Runs `WORKLOAD` with `faults` in `directory`, and asserts that no validator data remains.
 fn run_bench(directory: &Path, faults: &str, arguments: &[&str]) -> Output {
-    fs::write(directory.join("workload.toml"), format!("{WORKLOAD}\n{faults}")).unwrap();
+    run_workload(directory, &format!("{WORKLOAD}\n{faults}"), arguments)
+}
+
+/// Runs `workload` in `directory`, and asserts that no validator data remains.
+fn run_workload(directory: &Path, workload: &str, arguments: &[&str]) -> Output {
+    fs::write(directory.join("workload.toml"), workload).unwrap();
     let data_directory = directory.join("data");
     fs::create_dir(&data_directory).unwrap();
     fs::write(data_directory.join("unrelated"), "").unwrap();
@@ -128,6 +132,37 @@ fn flags_a_validator_that_serves_a_false_history() {
     assert!(report["flags"][0]["delay_s"].is_number());
     assert_eq!(report["convictions"][0]["offense"], "false_response");
     assert_eq!(report["mode_switches"][0]["to"], "bft");
+}
+
+#[test]
+fn a_preloaded_ledger_survives_an_edit_and_an_old_disk() {
+    let directory = tempfile::tempdir().unwrap();
+    let faults = r#"
+        [[fault]]
+        at_s = 0.5
+        kind = "edit_history"
+        target = ["validator:0"]
+        duration_s = 1
+        edit = "swap_records"
+        index_fraction = 0.1
+        while_stopped = true
+        first_read_after_s = 0.5
+
+        [[fault]]
+        at_s = 4
+        kind = "old_disk"
+        target = ["validator:1"]
+        duration_s = 1
+        backup_age_bytes = 300_000
+    "#;
+    let workload = format!("preload_bytes = 3_000_000\n{WORKLOAD}\n{faults}");
+    let output = run_workload(directory.path(), &workload, &["--mode", "bft"]);
+    let report = read_correct_report(directory.path(), &output);
+    assert_eq!(report["faults"].as_array().unwrap().len(), 2);
+    let offered_count = report["offered_count"].as_u64().unwrap();
+    assert!(report["auditors"][0]["entry_count"].as_u64().unwrap() > offered_count + 500);
+    let log = fs::read_to_string(directory.path().join("logs/validator-0.log")).unwrap();
+    assert!(log.contains("the stored ledger is damaged"), "{log}");
 }
 
 #[test]

@@ -6,6 +6,8 @@ mod bulk;
 mod crash_recovery;
 mod demo;
 mod devnet;
+#[cfg(feature = "fault-injection")]
+mod edited_history;
 mod evidence;
 #[cfg(feature = "fault-injection")]
 mod injected_faults;

@@ -13,6 +13,10 @@ use kiravale_types::Timestamp;
 use super::layout::{DISCARDED_DIRECTORY, SEGMENT_DIRECTORY, ignore_damage, new_damage_error};
 use crate::{AppendFile, Disk, DiskFile, FileSystem};
 
+/// Discarded bytes are kept only if the disk has room for them this many times, so that keeping a
+/// long damaged range cannot fill it.
+const MIN_FREE_FACTOR: u64 = 16;
+
 /// Reads segments. It opens them by name for each read, so it sees a replaced file (S1).
 #[derive(Debug, Clone)]
 pub struct Segments {
@@ -124,7 +128,7 @@ impl Segments {
 
     /// Keeps the bytes of segment `index` from `start` for forensics, if the disk has room.
     pub fn keep_suffix(&self, index: u64, start: u64) {
-        self.write_discarded_file(index, start, |destination| {
+        self.write_discarded_file(index, start..self.segment_bytes.max(start), |destination| {
             if start == 0 {
                 return fs::hard_link(self.get_path(index), destination);
             }
@@ -140,7 +144,7 @@ impl Segments {
 
     fn keep_bytes(&self, index: u64, start: u64, bytes: &[u8]) {
         if !bytes.is_empty() {
-            self.write_discarded_file(index, start, |destination| {
+            self.write_discarded_file(index, start..start + bytes.len() as u64, |destination| {
                 let mut file = File::create_new(destination)?;
                 file.write_all(bytes).and_then(|()| file.sync_all())
             });
@@ -150,13 +154,20 @@ impl Segments {
     fn write_discarded_file(
         &self,
         index: u64,
-        start: u64,
+        Range { start, end }: Range<u64>,
         write: impl FnOnce(&Path) -> io::Result<()>,
     ) {
         let directory = self.directory.with_file_name(DISCARDED_DIRECTORY);
         let now = Timestamp::read_system_clock();
         let path = directory.join(format!("{now}-{index:08}.segment-from-{start}"));
-        match fs::create_dir_all(directory).and_then(|()| write(&path)) {
+        let write_file = || {
+            let space = rustix::fs::statvfs(&self.directory)?;
+            if space.f_bavail.saturating_mul(space.f_frsize) / MIN_FREE_FACTOR < end - start {
+                return Err(io::ErrorKind::StorageFull.into());
+            }
+            fs::create_dir_all(directory).and_then(|()| write(&path))
+        };
+        match write_file() {
             Ok(()) => tracing::warn!(?path, "kept stored bytes that are not certified history"),
             Err(error) => tracing::warn!(%error, ?path, "cannot keep the discarded bytes"),
         }

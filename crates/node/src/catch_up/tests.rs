@@ -13,6 +13,7 @@ use kiravale_types::{
 };
 use tokio::net::TcpListener;
 
+use super::chunk::{ChunkContent, ChunkVerdict};
 use super::*;
 use crate::core_handle::QueuedEvent;
 use crate::driver::ledger_thread::LedgerCommand;
@@ -58,10 +59,15 @@ impl FrameHandler for CountingHandler {
     fn handle_connected(&self, _: ValidatorIndex, _: Channel) {}
 }
 
-fn commit_block(fixture: &TestConsortium, ledger: &mut Ledger, entry_count: u64) {
+fn commit_block(
+    fixture: &TestConsortium,
+    ledger: &mut Ledger,
+    entry_count: u64,
+    payload_bytes: usize,
+) {
     let parent = ledger.get_chain_state();
     let sign_batch = |position: u64| {
-        let content = TestConsortium::build_content(position.into(), &[7; PAYLOAD_BYTES]);
+        let content = TestConsortium::build_content(position.into(), &vec![7; payload_bytes]);
         let header = BatchHeader {
             owner: ValidatorIndex(0),
             incarnation: Incarnation::default(),
@@ -97,7 +103,9 @@ async fn run_transfer(
         let (committee, options) = (fixture.committee.clone(), LedgerOptions::default());
         Ledger::open(directory.path(), committee, options).unwrap()
     });
-    ENTRY_COUNTS.into_iter().for_each(|count| commit_block(&fixture, &mut source, count));
+    ENTRY_COUNTS
+        .into_iter()
+        .for_each(|count| commit_block(&fixture, &mut source, count, PAYLOAD_BYTES));
     let (ledger_bytes, target_height) = source.get_reader().get_stream_end();
     assert!(ledger_bytes > 2 * RANGE_BYTES);
 
@@ -239,4 +247,26 @@ async fn a_false_chunk_with_a_receipt_is_evidence_against_its_source() {
     let transfer = run_transfer(Some, true).await;
     assert_eq!(transfer.excluded_sources, [SOURCES[0]]);
     assert_eq!(transfer.convicted_sources, [SOURCES[0]].into());
+}
+
+#[test]
+fn no_changed_byte_of_a_chunk_is_certified_or_convicts_its_source() {
+    let (fixture, directory) = (TestConsortium::new(4, 1), tempfile::tempdir().unwrap());
+    let (committee, options) = (&fixture.committee, LedgerOptions::default());
+    let mut ledger =
+        Ledger::open(directory.path(), &fixture.genesis, committee.clone(), options).unwrap();
+    commit_block(&fixture, &mut ledger, 3, 10);
+    let content = ChunkContent::read(&ledger.get_reader(), Position(1), 2, Digest::ZERO).unwrap();
+    let bytes = encode(&content.sign(committee.get_ledger_id(), &fixture.validator_keys[0]));
+    let judge_bytes = |bytes: &[u8]| {
+        let chunk = decode::<EncodedChunk>(bytes).ok()?;
+        Some(chunk.decode(SOURCES[0], Position(1)..Position(3), None)?.judge_source(committee))
+    };
+    assert!(matches!(judge_bytes(&bytes), Some(ChunkVerdict::Certified)));
+    for (offset, mask) in (0..bytes.len()).flat_map(|offset| [(offset, 1), (offset, 0x80)]) {
+        let mut changed = bytes.clone();
+        changed[offset] ^= mask;
+        let verdict = judge_bytes(&changed);
+        assert!(matches!(verdict, None | Some(ChunkVerdict::Wrong(None))), "offset {offset}");
+    }
 }

@@ -1,0 +1,31 @@
+//! A running validator whose stored history is edited (T3).
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use kiravale_harness::cluster::ModeKind;
+use kiravale_ledger::{EditKind, HistoryEdit, edit_history};
+use kiravale_node::DataDirectory;
+use kiravale_types::{AbortCause, Committee};
+
+use crate::loaded_cluster::{AFFECTED, LoadedCluster, VALIDATORS};
+use crate::support::TIMEOUT;
+
+#[tokio::test]
+async fn an_edit_that_nobody_reads_is_reported_and_repaired_before_the_switch_back() -> Result<()> {
+    let mut cluster = LoadedCluster::start(ModeKind::Optimistic).await?;
+    let committee = Arc::new(Committee::new(cluster.processes.get_directory().get_genesis()));
+    let ledger_path = cluster.get_path(AFFECTED, DataDirectory::LEDGER_DIRECTORY);
+    let kind = EditKind::DeleteRecords;
+    let edit = HistoryEdit { kind, record_count: 2, index_fraction: 0.5, recomputes_hashes: true };
+    edit_history(&ledger_path, &committee, &edit)?;
+
+    cluster.wait_for_log_line(AFFECTED, "the stored ledger is intact", 0).await;
+    cluster.processes.wait_for_mode(ModeKind::Optimistic, TIMEOUT).await?;
+    let status = cluster.processes.get_status(VALIDATORS[0]).await?;
+    assert_eq!(status.last_abort, Some(AbortCause::FaultReport(AFFECTED)));
+    assert!(status.convictions.is_empty());
+    assert!(ledger_path.join("discarded").read_dir()?.count() > 0);
+    cluster.require_progress().await?;
+    cluster.stop_and_check().await.map(drop)
+}
