@@ -69,3 +69,28 @@ Each took one session, and the validator was voting within 3 ms of its end. With
 corrupts every response and one limited to 1 Mbit/s, 20 MB took 1.8 s, of which 1 s was the timeout.
 
 Not measured: wide-area links, a real disk (there is one ledger fsync per range), tens of gigabytes.
+
+## Receipts, and tens of gigabytes
+
+T1 asks for a receipt on every catch-up response. A receipt for raw bytes at an offset proves nothing offline:
+no certificate covers an offset, and the true block can be far larger than an evidence entry. A server could not
+check such a chunk against the root either (T3) without reading its whole range.
+
+So a range header now holds the blocks without their entries, and is verified before any download. Chunks are
+entry ranges with an ordinary receipt. The client hashes each entry once, against the block headers, and judges
+receipts only after a failure. That names the liar at once, and replaces the second download from one source.
+The cost is that servers hash what they send. False headers still yield no evidence.
+
+Ranges grew to 32 MiB and the window to 128 chunks, because headers are fetched in sequence and wait behind
+chunks on a saturated link. Imports that follow one another share an fsync.
+
+Single runs on a shared machine, with other work running unless stated:
+
+| Change | Setting | Before | After |
+|---|---|---|---|
+| Two reads at a time per peer | 4 validators, loopback, 40,000 tx/s, 6.5 GB | 368 MB/s | 439 MB/s |
+| Ranges of 32 MiB, not 16, and twice the window | 31 validators, `world`, 1 Gbit/s, 1.7 GB before and 10.4 GB after | 84 MB/s | 95 MB/s |
+| Whole segments per thread in the re-read | As the first | 760 MB/s | 2,250 MB/s |
+
+Part of the second gain is the longer run. On loopback the importing thread needs 1.25 s per GB, over half of it
+for tmpfs, so about 800 MB/s is the limit of this design.

@@ -35,7 +35,7 @@ deletes, no range scans, and no log, because the segments are the log.
 
 - A table of each client's highest id answers "absent" for increasing ids with one hash look-up. It also
   numbers the clients, which shortens a record from 56 to 28 bytes.
-- Keys since the last checkpoint are in a hash map. A checkpoint writes them as one run, and four runs of a
+- Keys since the last checkpoint are in a hash map. A checkpoint writes them as one run, and several runs of a
   size tier merge on their own thread, so a merge of a billion keys does not hold up the small ones.
 - A run is sorted by a secretly keyed SipHash. The page and the Bloom filter block of a key follow from its
   hash, so a run needs no index in memory, and a client cannot aim at one bucket.
@@ -52,3 +52,13 @@ A key takes 34 bytes on disk, 100 GB at 3 billion keys.
 - Nothing above 4 million keys was measured. At 3 billion, a random id reads about six on-disk filter
   blocks, which is fast only while the 6 GB of filters are in the page cache. Look-ups are serial; probing a
   block's keys together is the next step if that matters.
+
+## Merges at peak load
+
+In a profile of 31 validators at 40,000 tx/s, merges took 11% of the machine in bursts, because all validators
+merge at the same ledger position, and p99 went from 650 to 2,000 ms. The fan-in is now 8, so a key is rewritten
+5 times on the way to 3 billion, not 7 or 8. A merge runs at 60,000 keys/s unless its tier has 14 runs.
+
+Storing the hash in the record was rejected on paper: 8 more bytes of fresh tmpfs pages cost as much as
+computing it. A lower thread priority was too, because a merge takes the lock that checkpoints need. The gain of
+these changes was not measured apart from others made at the same time.

@@ -61,9 +61,9 @@ average above 120 from other work.
 
 ## Limits
 
-- A derived file that is found damaged costs a rebuild of all of them, at the speed of the scan.
+- A damaged request index costs a rebuild of all derived files, at the speed of the scan.
 - A rebuild ends the ledger before the first damaged block and keeps the rest in `discarded/`; catch-up
-  fetches it again. Repair of single ranges does not exist yet.
+  fetches it again. `tamper-repair.md` covers the repair of single ranges.
 - One test assumed that opening notices a shortened segment below the checkpoint. It cannot, without work
   that grows with the ledger; S1 and verified reads find it. The test now cuts the whole stream below the
   checkpoint, and leaves gaps only above it.
