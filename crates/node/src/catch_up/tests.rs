@@ -253,8 +253,7 @@ async fn a_false_chunk_with_a_receipt_is_evidence_against_its_source() {
 fn no_changed_byte_of_a_chunk_is_certified_or_convicts_its_source() {
     let (fixture, directory) = (TestConsortium::new(4, 1), tempfile::tempdir().unwrap());
     let (committee, options) = (&fixture.committee, LedgerOptions::default());
-    let mut ledger =
-        Ledger::open(directory.path(), &fixture.genesis, committee.clone(), options).unwrap();
+    let mut ledger = Ledger::open(directory.path(), committee.clone(), options).unwrap();
     commit_block(&fixture, &mut ledger, 3, 10);
     let content = ChunkContent::read(&ledger.get_reader(), Position(1), 2, Digest::ZERO).unwrap();
     let bytes = encode(&content.sign(committee.get_ledger_id(), &fixture.validator_keys[0]));
