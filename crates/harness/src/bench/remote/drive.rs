@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use kiravale_client::{Client, ClientConfig, Connector, Consortium, TcpConnector};
+use kiravale_client::{Client, ClientConfig, Connector, Consortium, Phase, TcpConnector};
 use kiravale_types::{Position, ValidatorIndex};
-use tokio::time::{sleep_until, timeout, timeout_at};
+use tokio::time::{sleep, sleep_until, timeout, timeout_at};
 
 use super::{
     SHARE_FILE, SHARE_PREFIX, Share, check_remote_support, convert_start_time, read_genesis,
@@ -27,6 +27,8 @@ use crate::load::{
     AuditorGroup, LoadGenerator, LoadSetup, Participant, Schedule, assign_auditor_validators,
 };
 use crate::workload::Workload;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// The clients and auditors of this machine, each with its index in the workload.
 struct Participants {
@@ -66,6 +68,10 @@ pub(super) async fn drive_share(options: &DriveOptions) -> Result<()> {
         None
     };
     let head_client = clients[0].create_client(&consortium)?;
+    for home in BTreeSet::from_iter(clients.iter().map(|client| client.home)) {
+        let result = timeout_at(start.into(), wait_until_voting(&head_client, home)).await;
+        result.with_context(|| format!("at --start-time validator {home} does not vote"))?;
+    }
     let preloaded_count = count_entries(&head_client).await?;
     recorder.update_history(|history| {
         history.started_at = Time(u64::from(recording.start_time) * 1_000_000);
@@ -180,6 +186,13 @@ async fn wait_for_mode(
             "at --start-time {ready_count} of {validator_count} validators vote in {mode:?} mode"
         )
     })
+}
+
+async fn wait_until_voting(client: &Client, validator: ValidatorIndex) {
+    let client = client.select_validator(validator);
+    while !client.get_status().await.is_ok_and(|status| status.phase == Phase::Voting) {
+        sleep(POLL_INTERVAL).await;
+    }
 }
 
 async fn count_entries(client: &Client) -> Result<u64> {
