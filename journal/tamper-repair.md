@@ -52,3 +52,9 @@ certificate has invalid votes, or if no byte is missing and no sector is zero.
 The first re-read hashed the blocks of one stream on 8 threads and did the rest on one: 760 MB/s, because that
 one thread missed the cache on every entry. Now each thread takes whole segments. An offline scan has no
 tables to start from, so it keeps the first design, without the comparison of tables and keys.
+
+## Open
+
+Look-ups on 10 million cold records had a p99 of 16 ms, and 5.5 ms on 1 million. The validators used 1.6 cores more
+throughout. The likely cause is the trade index, which preloading does not build and which then shares the read
+threads and the disk; a build also ran on the machine. Neither was confirmed.
