@@ -119,7 +119,8 @@ impl Handlers {
                     sleep(FAILURE_DELAY).await;
                 }
                 timelines.changes.send_replace(());
-                if timelines.index.get_entry_count() < entry_count {
+                // Without queries, one step per interval keeps a backlog from taking a whole core.
+                if is_used && timelines.index.get_entry_count() < entry_count {
                     continue;
                 }
             }

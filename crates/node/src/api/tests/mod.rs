@@ -1,6 +1,7 @@
 //! The server and the SDK together, over TLS on loopback, with a fake consensus core.
 
 mod authentication;
+mod challenges;
 mod cluster;
 mod credentials;
 mod drain;
