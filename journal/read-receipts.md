@@ -52,9 +52,9 @@ such a peak. It is sorted runs of (64-bit hash, position) and not the request in
 that one is tied to the ledger's checkpoints and holds one position per key.
 
 The first version worked off a backlog at full speed whenever the ledger was calm. In a benchmark with 31
-validators on one machine and 2 million preloaded records, the validators then used 25 cores at 10 tx/s,
-and 15 to 21 cores right after the load ended. A stall of consensus also looks calm, so that work would
-start during a recovery. Without a query, the task now indexes 4 MiB per 250 ms.
+validators on one machine, they then used about 20 cores for three seconds after the load ended. A stall of
+consensus also looks calm, so that work would start during a recovery. Without a query, the task now indexes
+1 MiB per 250 ms.
 
 ## Auditors at peak load
 
@@ -62,4 +62,4 @@ Fifty auditors that scan at 50 Mbit/s each cost about 1.7 cores in the load gene
 saturated machine with the validators. p99 was 960 and 975 ms without them and 1,099 ms with them. A second
 run with them was invalid: validators and generator together got 15 to 22 of 32 cores, the generator missed
 its schedule by 1.5 s, and the system switched modes. The cause of that run is not established. All four runs
-had the unpaced index task.
+had the unpaced index task, and 25 to 30 cores of background work on the preloaded ledger at their start.

@@ -169,7 +169,7 @@ impl Handlers {
 fn extend_index(ledger: &LedgerReader, index: &TradeIndex) -> io::Result<()> {
     let Some(head) = ledger.get_head() else { return Ok(()) };
     let start = Position(index.get_entry_count());
-    let range = ledger.read_range(start, u64::MAX, 4 * MAX_RANGE_BYTES, &head.header)?;
+    let range = ledger.read_range(start, u64::MAX, MAX_RANGE_BYTES, &head.header)?;
     index.append_entries(&range.entries).or_else(|error| discard_if_damaged(index, error))
 }
 
