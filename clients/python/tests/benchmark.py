@@ -14,8 +14,8 @@ from pathlib import Path
 from devnet import Devnet
 from kiravale import EntryKind, Record
 
-#: The name, the number of records, and the median payload size. Sizes are log-normal around it.
-INPUTS = [("one", 1, 500), ("small", 1_000, 500), ("large", 400_000, 400), ("wide", 10_000, 16_000)]
+#: The number of records and the median payload size. Sizes are log-normal around it.
+INPUTS = {"one": (1, 500), "small": (1_000, 500), "large": (400_000, 400), "wide": (10_000, 16_000)}
 MAX_PYTHON_RECORD_COUNT = 50_000
 
 
@@ -82,13 +82,14 @@ def time_input(devnet: Devnet, name: str, record_count: int, median_bytes: int) 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--validators", type=int, default=31)
-    validator_count = parser.parse_args().validators
+    parser.add_argument("--inputs", nargs="+", choices=INPUTS, default=list(INPUTS))
+    arguments = parser.parse_args()
     with (
         tempfile.TemporaryDirectory() as directory,
-        Devnet(Path(directory), validator_count) as devnet,
+        Devnet(Path(directory), arguments.validators) as devnet,
     ):
-        for name, record_count, median_bytes in INPUTS:
-            time_input(devnet, name, record_count, median_bytes)
+        for name in arguments.inputs:
+            time_input(devnet, name, *INPUTS[name])
 
 
 if __name__ == "__main__":

@@ -12,7 +12,8 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use kiravale_client::record_file::{RecordReader, Row, RowError};
 use kiravale_client::{Client, ClientConfig, Error};
-use kiravale_types::{CommitCertificate, Position, RequestId, Timestamp};
+use kiravale_types::{CommitCertificate, Position, RequestId, Timestamp, ValidatorIndex};
+use rand::seq::SliceRandom;
 use serde::Serialize;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
@@ -20,8 +21,9 @@ use crate::commands::connection::Connection;
 use crate::output::{OutputFile, create_progress_bar, print_json, print_line};
 use crate::signals::StopSignals;
 
-/// Each client has one stream of at most 4,096 unanswered requests, and signs on one core.
-const CLIENT_COUNT: usize = 4;
+/// Each client submits to another validator, whose lane and uplink limit its rate.
+const MAX_CLIENT_COUNT: usize = 16;
+const MIN_ROWS_PER_CLIENT: u64 = 500;
 const MAX_REPORTED_ERROR_COUNT: usize = 20;
 /// An upper bound of a request's size without its payload.
 const REQUEST_OVERHEAD_BYTES: usize = 340;
@@ -140,14 +142,15 @@ async fn submit_rows(
     let first_expiry = Timestamp::read_system_clock().saturating_add(config.request_lifetime);
     let (outcome_sender, mut outcomes) = mpsc::unbounded_channel();
     let mut row_senders = Vec::new();
-    for _ in 0..CLIENT_COUNT {
+    for home in choose_homes(connection, row_count) {
         let (row_sender, rows) = mpsc::unbounded_channel();
-        let client = connection.create_client(config.clone())?;
+        let client = connection.create_client(ClientConfig { home, ..config.clone() })?;
         tokio::spawn(run_client(client, rows, outcome_sender.clone()));
         row_senders.push(row_sender);
     }
     drop(outcome_sender);
-    let window_bytes = connection.get_consortium().get_genesis().lane_quota_bytes as usize;
+    let window_bytes = row_senders.len().min(2)
+        * connection.get_consortium().get_genesis().lane_quota_bytes as usize;
     let distribution = tokio::spawn(distribute_rows(read_rows(file)?, row_senders, window_bytes));
 
     let (mut signals, progress_bar) = (StopSignals::install()?, create_progress_bar(row_count));
@@ -178,8 +181,19 @@ async fn submit_rows(
     Ok(())
 }
 
+/// Returns each client's home validator. A small file uses only the default one.
+fn choose_homes(connection: &Connection, row_count: u64) -> Vec<Option<ValidatorIndex>> {
+    let client_count = ((row_count / MIN_ROWS_PER_CLIENT) as usize).clamp(1, MAX_CLIENT_COUNT);
+    if client_count == 1 || connection.validator.is_some() {
+        return vec![connection.validator; client_count];
+    }
+    let mut homes: Vec<_> = connection.get_consortium().get_committee().iter_validators().collect();
+    homes.shuffle(&mut rand::rng());
+    homes.into_iter().cycle().take(client_count).map(Some).collect()
+}
+
 /// Sends all rows of one trade to one ordered client, so that they are recorded in file order. At
-/// most `window_bytes` are in flight, which an otherwise idle validator admits without a refusal.
+/// most `window_bytes` are in flight.
 async fn distribute_rows(
     rows: impl Iterator<Item = Result<Row, RowError>>,
     senders: Vec<mpsc::UnboundedSender<(Row, OwnedSemaphorePermit)>>,
