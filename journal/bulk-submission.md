@@ -18,3 +18,8 @@ clients by `trade_id`: one stream holds 4,096 requests, and a trade's events mus
 The `csv` crate was the first choice. It accepts a quote that is never closed and returns the rest of the file as one cell,
 which would be recorded as a payload, so the parser is our own and strict. Of 69 re-saved variants of two sample files, none
 was misread; those that changed a payload's bytes were recorded with those bytes.
+
+**Rate.** With four clients that all used the member's own validator, 31 validators on one machine certified 23,000 to 25,000
+rows/s, below the goal of 40,000. The command used 1.3 to 1.5 cores, and files of 22 KB rows ran at 22 to 25 MB/s, as did the Python
+SDK at 18 MB/s. That points at the one lane, whose owner sends every byte to 30 peers. A large file now uses up to 16 validators.
+That version has not been timed.
