@@ -47,9 +47,13 @@ macro_rules! define_mutation_tests {
     ($($name:ident: $mutation:ident => ($property:ident, $epoch:literal),)*) => {$(
         #[test]
         fn $name() {
-            // Only this bug needs a second term.
-            let view_count = 2 + u8::from(Mutation::$mutation == Mutation::FinalizeLaterInTerm);
-            let bounds = Bounds { epoch_count: 4, depth: 2, branch_count: 2, view_count, term_length: 2 };
+            // Longer terms multiply the states, so only the bugs that need them get them.
+            let (view_count, term_length) = match Mutation::$mutation {
+                Mutation::FinalizeLaterInTerm => (3, 2),
+                Mutation::PipelinedOnOtherVote => (2, 2),
+                _ => (2, 1),
+            };
+            let bounds = Bounds { epoch_count: 4, depth: 2, branch_count: 2, view_count, term_length };
             let execution = check_model(bounds, Some(Mutation::$mutation)).unwrap_err();
             let expected = (Property::$property, $epoch);
             assert_eq!((execution.property, execution.epoch), expected, "{execution}");

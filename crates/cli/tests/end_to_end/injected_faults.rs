@@ -38,7 +38,8 @@ async fn a_throttled_validator_catches_up_each_time_despite_false_heights() -> R
     throttled.network.bandwidth_mbit_s = Some(1.0);
     for _ in 0..2 {
         cluster.set_faults(&[AFFECTED], &throttled)?;
-        cluster.submit_records(160, LARGE_PAYLOAD_BYTES).await?;
+        // Twice the 40 MiB that a lane's link buffers, so that the live path cannot deliver it.
+        cluster.submit_records(320, LARGE_PAYLOAD_BYTES).await?;
         let session_count = cluster.count_log_lines(AFFECTED, CATCH_UP_LINE);
         cluster.set_faults(&[AFFECTED], &FaultSettings::default())?;
         cluster.wait_for_log_line(AFFECTED, CATCH_UP_LINE, session_count).await;
