@@ -114,4 +114,7 @@ Each came with a new script, so this round does not measure the earlier tests. T
 | `seal_ignores_a_later_partition` | Validators that hear one another withdraw their Ready anyway | The script loses those messages |
 | `block_answer_omits_ancestors` | Catch-up delivered the blocks | The script withholds heads |
 
+A 26th, `own_late_proposal_is_dropped`, survived because the view's timeout also ends the halt. Its script now requires
+that the view succeeds.
+
 The first shows that a constant can silently disarm a script, and CI runs no mutant.

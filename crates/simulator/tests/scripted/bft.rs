@@ -84,7 +84,9 @@ fn own_proposal_in_a_late_open_view_counts_after_a_restart() {
         })?;
         script.restart_after_power_loss(&[a, b, c], Duration::ZERO)?;
         script.deliver_all();
-        script.require_progress(&[a, b, c])
+        script.require_progress(&[a, b, c])?;
+        assert!(script.find_last_vote(a, Nullify).unwrap().round != late_view);
+        Ok(())
     });
 }
 
