@@ -79,3 +79,13 @@ sequencer, is verified in 5.3 and waits 16 for a proposal. That is 5.2 late at a
 for validity, builds in 2.8 and syncs in 1.5. The commit vote leaves 15.6 after its quorum was due, and the
 commit follows 7 after the votes were. Each of these steps takes under 3 ms on an idle machine, except the
 two pacing waits: at 10 tx/s the p50 is 259 ms.
+
+## Open
+
+- A stronger response to queueing is worse. On 27 processors, a pacing interval that adds 8 or 20 times the
+  queueing delay above 3 ms gave 415 / 570 and 464 / 650, against 375 / 493.
+- The load curve does not fit the conclusion above that the cost is per byte. The validators use 13.9 cores at
+  1,000 tx/s, 21.6 at 10,000 and 25.1 at 40,000, so much of it does not depend on the load. Wake-ups of
+  idle virtual processors are the suspect. Profile at 10,000 tx/s next, where saturation hides nothing.
+- The full `peak.toml` gave 389 / 521 at commit b5ad420, and the baseline's code 622 / 1,225 on the same machine two
+  hours earlier, on its first run there. They were not alternated.

@@ -35,3 +35,11 @@ One run each of a shortened `saturation.toml` (2 s at 40,000, 4 s at 100,000, 4 
 | 10,000, with the backlog | 127,000 | 0 | 452 MB |
 
 Goodput is higher while the backlog drains, because the generator then spends less on new requests.
+
+## With the datagram transport
+
+The same workload, now `overload.toml`, at commit b5ad420: 67,000, 76,000 and 97,000 tx/s, and one switch
+(`BatchDelayed`) while the backlog drained. So the goal is not reached. The first run used TCP, whose
+transport threads took 6.3 cores at 100,000 tx/s; datagrams of 1,280 bytes are the suspected cost on
+loopback, but receipts, scrubbing and the host's speed also changed between the runs. A1 also still counts a
+validator's own slow block building against the sequencer.

@@ -127,3 +127,18 @@ growth when a peer reconnects would let one faulty peer prevent all growth.
   with exactly q validators up, so does one honest validator's late vote. `docs/testing.md` has the rate.
 - While more than f validators are faulty, views can fail for ever, and B2 keeps a certificate for each:
   four per second, or about 20 MB per hour at n = 31.
+
+## Review of the test changes for terms
+
+Model-made, by a reader who did not write them and ran nothing. It found no forking execution, and three gaps:
+
+- The init-order invariant exempts a pipelined vote without checking that both views are in one term.
+- Four scripts run with one view per term, and `terms.rs` does not replace them at 128:
+  `validators_that_enter_a_view_differently_agree_afterwards`,
+  `proposal_that_omits_a_notarized_block_gets_no_vote`,
+  `premature_timeouts_do_not_extend_the_wait_for_a_stalling_leader` and
+  `block_that_extends_a_seal_in_its_epoch_gets_no_vote`.
+- Suspected: D6's mark, unlike D4's, does not extend to the end of the term.
+
+A second reader found the doubled load of `a_throttled_validator_catches_up_each_time_despite_false_heights`
+as strict as before. Its old 38 MiB fit a link's buffers, so the validator often needed no catch-up.
