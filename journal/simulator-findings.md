@@ -132,7 +132,7 @@ growth when a peer reconnects would let one faulty peer prevent all growth.
 
 Model-made, by a reader who did not write them and ran nothing. It found no forking execution, and three gaps:
 
-- The init-order invariant exempts a pipelined vote without checking that both views are in one term.
+- The init-order invariant exempts a pipelined vote without checking that both views are in one term. That is fixed.
 - Four scripts run with one view per term, and `terms.rs` does not replace them at 128:
   `validators_that_enter_a_view_differently_agree_afterwards`,
   `proposal_that_omits_a_notarized_block_gets_no_vote`,

@@ -43,7 +43,10 @@ impl World {
         Self {
             scheduler: Scheduler::new(settings.seed),
             network: Network::default(),
-            invariants: Invariants::new(consortium.committee.clone()),
+            invariants: Invariants::new(
+                consortium.committee.clone(),
+                settings.parameters.term_length,
+            ),
             trace: Trace::new(settings.trace_line_count),
             branch_counts: BranchCounts::new(),
             refusing_nodes: Vec::new(),

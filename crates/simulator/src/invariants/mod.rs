@@ -9,12 +9,12 @@ mod signatures;
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use kiravale_consensus::Message;
+use kiravale_consensus::{Message, TermLength};
 use kiravale_ledger::LedgerBlock;
 use kiravale_types::merkle::Frontier;
 use kiravale_types::{
     BatchId, CertifiedHead, ChainState, CommitCertificate, Committee, Entry, Epoch, Header, Height,
-    Position, Signed, ValidatorIndex, ValidatorSet, Vote, VoteKind,
+    Position, Signed, ValidatorIndex, ValidatorSet, View, Vote, VoteKind,
 };
 
 pub(crate) use self::chain::BlockTree;
@@ -78,10 +78,11 @@ pub(crate) struct Invariants {
     pub(crate) sets: Vec<MemberSet>,
     signatures: SignatureLog,
     signers: HashMap<Vote, ValidatorSet>,
+    term_length: TermLength,
 }
 
 impl Invariants {
-    pub(crate) fn new(committee: Arc<Committee>) -> Self {
+    pub(crate) fn new(committee: Arc<Committee>, term_length: TermLength) -> Self {
         Self {
             tree: BlockTree::new(Header::new_genesis(&committee)),
             entries: EntryLog::default(),
@@ -89,6 +90,7 @@ impl Invariants {
             sets: vec![MemberSet::new(committee)],
             signatures: SignatureLog::default(),
             signers: HashMap::new(),
+            term_length,
         }
     }
 
@@ -214,8 +216,13 @@ impl Invariants {
         Ok(())
     }
 
-    /// Returns whether the signer voted for the same head, or its parent, in the previous view.
+    /// Returns whether the signer voted for the same head, or its parent, in the previous view of
+    /// the term.
     fn is_pipelined(&self, vote: &Signed<Vote>) -> Result<bool, Violation> {
+        let view = View(vote.body.round);
+        if self.term_length.get_first_view(view) == view {
+            return Ok(false);
+        }
         let heads = [vote.body.digest, self.tree.get_block(&vote.body.digest)?.header.parent];
         Ok(heads.into_iter().any(|digest| {
             let previous = Vote { round: vote.body.round - 1, digest, ..vote.body };
