@@ -114,6 +114,7 @@ impl TryFrom<&v1::ValidatorStatus> for Status {
             free_window_bytes: message.free_window_bytes as usize,
             read_barrier: Default::default(),
             uplink_backlog: Duration::ZERO,
+            queueing_margin: Duration::ZERO,
             peers: message.peers.iter().map(decode_peer).collect(),
             convictions: Arc::new(convictions.collect::<Result<_, _>>()?),
             blockers: blockers.collect::<Result<_, DecodeError>>()?,

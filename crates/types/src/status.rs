@@ -40,6 +40,10 @@ pub struct Status {
     /// How long an admitted request waits for the uplink (L5). It is not reported to clients.
     #[serde(skip)]
     pub uplink_backlog: Duration,
+    /// How much queueing on most links has lengthened the pacing interval. Background work yields
+    /// to it. It is not reported to clients.
+    #[serde(skip)]
+    pub queueing_margin: Duration,
     /// One element per validator, itself included.
     pub peers: Vec<PeerStatus>,
     /// Every committed evidence entry, in ledger order (T2).

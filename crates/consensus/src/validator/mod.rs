@@ -174,6 +174,7 @@ impl Validator {
             refusal: self.own_lane.get_refusal(env),
             free_window_bytes: self.own_lane.get_free_bytes(env),
             uplink_backlog: self.own_lane.get_uplink_backlog(env),
+            queueing_margin: env.peers.get_queueing_margin(),
             peers: peers.collect(),
             convictions: committed.convictions.clone(),
             blockers: if instance.mode == Mode::Bft {

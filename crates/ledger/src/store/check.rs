@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use kiravale_types::{Digest, Header, Height, Position};
+use parking_lot::Mutex;
 
 use super::fingerprints::SegmentRecord;
 use super::index::{IndexAudit, KeySum};
@@ -18,7 +19,7 @@ use super::shared::Shared;
 use super::workers::Workers;
 use crate::{Corruption, RangeHeader, ScanError, VerifiedRange};
 
-/// The segments that a worker takes between two calls of the handler.
+/// The segments that a worker takes before the calling thread repairs the damaged ones.
 const SEGMENTS_PER_THREAD: usize = 4;
 /// The full segments whose metadata one call of [`LedgerChecker::check_changes`] examines.
 const WATCHED_SEGMENT_COUNT: u64 = 256;
@@ -35,8 +36,8 @@ pub struct LedgerChecker<Handler> {
 }
 
 /// Paces a [`LedgerChecker`] and supplies its repairs. An error of either call ends the check.
-pub trait CheckHandler {
-    /// Called after each few megabytes.
+pub trait CheckHandler: Send {
+    /// Called after each few megabytes, on the thread that read them. While it waits, all do.
     fn handle_progress(&mut self, byte_count: u64) -> io::Result<()>;
 
     /// Returns the peers' range for `damage.offsets`. No certificate covers an offset, so f + 1
@@ -68,8 +69,8 @@ pub struct CheckReport {
     pub read_bytes: u64,
 }
 
-/// Neither waits nor repairs.
-struct FailOnDamage;
+/// Passes the progress to its function, and repairs nothing.
+struct FailOnDamage<Function>(Function);
 
 impl LedgerReader {
     /// Returns a checker of this ledger.
@@ -86,7 +87,8 @@ impl LedgerReader {
 
     /// Runs [`LedgerChecker::check_ledger`], and fails at the first damage.
     pub fn check_ledger(&self, is_full: bool) -> Result<CheckReport, ScanError> {
-        Ok(self.create_checker(FailOnDamage).check_ledger(is_full)?.expect("nothing is repaired"))
+        let report = self.create_checker(FailOnDamage(|_| Ok(()))).check_ledger(is_full)?;
+        Ok(report.expect("nothing is repaired"))
     }
 
     /// Returns whether a read has failed, a range has been repaired or the request index has
@@ -188,8 +190,10 @@ impl<Handler: CheckHandler> LedgerChecker<Handler> {
         let reader = LedgerReader(self.shared.clone());
         for indexes in indexes.chunks(SEGMENTS_PER_THREAD * workers.get_thread_count()) {
             let empty_sum = audit.as_ref().map(|audit| audit.create_sum());
+            let handler = Mutex::new(&mut self.handler);
             let check_segment = |index| {
-                let (mut checker, mut sum) = (reader.create_checker(FailOnDamage), empty_sum);
+                let handler = FailOnDamage(|byte_count| handler.lock().handle_progress(byte_count));
+                let (mut checker, mut sum) = (reader.create_checker(handler), empty_sum);
                 let is_intact = workers.get_thread_count() > 1
                     && checker.check_segment(index, &mut sum).is_ok();
                 (index, is_intact.then_some((checker.read_bytes, sum)))
@@ -201,7 +205,6 @@ impl<Handler: CheckHandler> LedgerChecker<Handler> {
                 }
                 audit.iter_mut().zip(sum).for_each(|(audit, sum)| audit.add_sum(sum));
                 self.read_bytes += read_bytes;
-                self.handler.handle_progress(read_bytes)?;
             }
         }
         Ok(())
@@ -272,9 +275,9 @@ impl<Handler: CheckHandler> LedgerChecker<Handler> {
     }
 }
 
-impl CheckHandler for FailOnDamage {
-    fn handle_progress(&mut self, _: u64) -> io::Result<()> {
-        Ok(())
+impl<Function: Fn(u64) -> io::Result<()> + Send> CheckHandler for FailOnDamage<Function> {
+    fn handle_progress(&mut self, byte_count: u64) -> io::Result<()> {
+        self.0(byte_count)
     }
 
     fn fetch_range(&mut self, damage: &Damage) -> Result<VerifiedRange, ScanError> {

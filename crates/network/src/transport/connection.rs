@@ -7,6 +7,8 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use kiravale_types::ValidatorIndex;
 use tokio::io::{AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::sync::mpsc;
@@ -50,6 +52,12 @@ pub(super) async fn run_keepalive_timer(transport: Transport) {
     }
 }
 
+/// Polls `future` only after its own waker has fired. A link's task wakes for every chunk, and would
+/// otherwise take cache misses in the state of each idle branch.
+pub(super) async fn isolate_wakeups<F: Future>(future: F) -> F::Output {
+    FuturesUnordered::from_iter([future]).next().await.expect("the set holds one future")
+}
+
 impl<H: FrameHandler> Link<H> {
     pub(super) async fn run_dialer(self, identity: Identity) {
         let Self { peer, channel, .. } = self;
@@ -66,7 +74,7 @@ impl<H: FrameHandler> Link<H> {
                     has_logged_refusal = false;
                     tokio::select! {
                         () = self.serve_connection(stream) => {}
-                        _ = addresses.changed() => {}
+                        _ = isolate_wakeups(addresses.changed()) => {}
                     }
                     if start_time.elapsed() > KEEPALIVE_INTERVAL {
                         delay = MIN_RECONNECT_DELAY;
@@ -88,11 +96,11 @@ impl<H: FrameHandler> Link<H> {
         let mut next_stream = streams.recv().await;
         while let Some(stream) = next_stream {
             let next_accept_time = Instant::now() + MIN_ACCEPT_INTERVAL;
-            let mut replacement = pin!(async {
+            let mut replacement = pin!(isolate_wakeups(async {
                 let stream = streams.recv().await;
                 sleep_until(next_accept_time).await;
                 stream
-            });
+            }));
             next_stream = tokio::select! {
                 biased;
                 stream = &mut replacement => stream,

@@ -149,7 +149,7 @@ impl Transport {
         let mut read_bytes = 0;
         loop {
             let receive = || state.recv(socket.into(), &mut buffers, &mut reads);
-            // An error is the report of an earlier datagram's failure, which counts as loss.
+            // A failed read counts as loss.
             let read_count = socket.async_io(Interest::READABLE, receive).await.unwrap_or(0);
             for (buffer, read) in buffers.iter_mut().zip(&reads[..read_count]) {
                 #[cfg(feature = "fault-injection")]
@@ -188,7 +188,9 @@ async fn bind_socket(address: SocketAddr) -> io::Result<(UdpSocket, UdpSocketSta
     let state = UdpSocketState::new((&socket).into())?;
     state.set_send_buffer_size((&socket).into(), UDP_BUFFER_BYTES)?;
     state.set_recv_buffer_size((&socket).into(), UDP_BUFFER_BYTES)?;
-    let buffer_bytes = state.recv_buffer_size((&socket).into())?;
+    // Linux reports twice the size that was set (socket(7)).
+    let divisor = if cfg!(target_os = "linux") { 2 } else { 1 };
+    let buffer_bytes = state.recv_buffer_size((&socket).into())? / divisor;
     if buffer_bytes < UDP_BUFFER_BYTES {
         tracing::warn!(
             buffer_bytes,

@@ -16,7 +16,7 @@ use tokio_rustls::TlsStream;
 use tracing::Span;
 
 use super::cipher::{Opener, Sealer, export_keys};
-use super::connection::Link;
+use super::connection::{Link, isolate_wakeups};
 use super::endpoint::Transmission;
 use super::framing::{FrameDecoder, FrameReader, READ_BUDGET_BYTES, create_writer, write_frame};
 use super::handshake::{PeerStream, get_peer_address};
@@ -89,7 +89,7 @@ impl<H: FrameHandler> Link<H> {
         // they need not wake one another.
         tokio::select! {
             biased;
-            result = read_records(reader, &shared) => result,
+            result = isolate_wakeups(read_records(reader, &shared)) => result,
             result = self.deliver_frames(&shared) => result,
             result = self.send_frames(&shared, &sealer, queue) => result,
             result = self.send_probes(&shared, &sealer) => result,
@@ -176,6 +176,9 @@ impl SharedSession {
             if let Some((packet_number, plaintext)) = state.opener.open_datagram(datagram)
                 && state.session.handle_packet(packet_number, plaintext)?
                 && source.ip().to_canonical() == self.peer_ip
+                // Sending to port 0 fails with EINVAL, at which `quinn_udp` turns off segmentation
+                // offload for all peers.
+                && source.port() != 0
             {
                 state.destination = Some(source);
             }

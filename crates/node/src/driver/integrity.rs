@@ -22,6 +22,11 @@ use crate::queue::WorkQueue;
 const WATCH_INTERVAL: Duration = Duration::from_millis(500);
 /// The rate at which changed files are read, and the whole ledger while it is under suspicion.
 const URGENT_BYTES_PER_S: f64 = 256e6;
+/// A check slows in proportion to the queueing margin, down to this rate. It exceeds the ledger's
+/// growth at peak load, so optimistic mode still returns (`journal/check-pacing.md`).
+const CONGESTED_BYTES_PER_S: f64 = 48e6;
+/// The queueing margin at which a check reaches [`CONGESTED_BYTES_PER_S`].
+const CONGESTED_MARGIN: Duration = Duration::from_millis(10);
 /// The time between two passes, so that a small ledger is not read in a loop.
 const PASS_INTERVAL: Duration = Duration::from_secs(30);
 const REPAIR_RETRY_INTERVAL: Duration = Duration::from_millis(500);
@@ -142,6 +147,11 @@ impl IntegrityContext {
         if self.checks.is_closed() { Ok(()) } else { Err(io::Error::other(error)) }
     }
 
+    fn compute_pause(&self, byte_count: u64, max_bytes_per_s: f64) -> Duration {
+        let rate = compute_check_rate(self.core.get_status().queueing_margin);
+        Duration::from_secs_f64(byte_count as f64 / rate.min(max_bytes_per_s))
+    }
+
     fn sleep_until(&self, time: Instant) -> io::Result<()> {
         let signal = self.state.stop_signal.take_all(Some(time));
         signal.map(drop).ok_or_else(|| io::Error::other("the validator is stopping"))
@@ -161,7 +171,7 @@ impl Drop for DamageReport<'_> {
 
 impl CheckHandler for Repairer<'_> {
     fn handle_progress(&mut self, byte_count: u64) -> io::Result<()> {
-        let duration = Duration::from_secs_f64(byte_count as f64 / self.bytes_per_s);
+        let duration = self.context.compute_pause(byte_count, self.bytes_per_s);
         self.context.sleep_until(Instant::now() + duration)
     }
 
@@ -223,10 +233,27 @@ impl CheckHandler for Scrubber<'_> {
         }
         let bytes_per_s =
             if self.is_urgent { URGENT_BYTES_PER_S } else { context.scrub_bytes_per_s };
-        self.watch_until(Instant::now() + Duration::from_secs_f64(byte_count as f64 / bytes_per_s))
+        self.watch_until(Instant::now() + context.compute_pause(byte_count, bytes_per_s))
     }
 
     fn fetch_range(&mut self, damage: &Damage) -> Result<VerifiedRange, ScanError> {
         self.repairer.fetch_range(damage)
+    }
+}
+
+/// Returns the bytes per second that a check may read at `queueing_margin`.
+fn compute_check_rate(queueing_margin: Duration) -> f64 {
+    CONGESTED_BYTES_PER_S / queueing_margin.div_duration_f64(CONGESTED_MARGIN).min(1.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn check_slows_with_congestion_but_never_stops() {
+        assert_eq!(compute_check_rate(Duration::ZERO), f64::INFINITY);
+        assert_eq!(compute_check_rate(CONGESTED_MARGIN / 4), 4.0 * CONGESTED_BYTES_PER_S);
+        assert_eq!(compute_check_rate(100 * CONGESTED_MARGIN), CONGESTED_BYTES_PER_S);
     }
 }

@@ -1,6 +1,7 @@
 //! Turns peers' frames into events, on the task of each connection.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use kiravale_consensus::{Event, Message};
@@ -18,6 +19,8 @@ const PERMITS_PER_CONNECTION: usize = 64;
 /// A frame takes one permit, plus one per this many bytes.
 const MESSAGE_BYTES_PER_PERMIT: usize = 1 << 10;
 const BATCH_BYTES_PER_PERMIT: usize = 32 << 10;
+/// A malformed frame takes no permit, so its connection is not read for this long.
+const MALFORMED_FRAME_PAUSE: Duration = Duration::from_millis(1);
 
 /// The receiver of every frame.
 pub struct PeerInput {
@@ -67,6 +70,7 @@ impl FrameHandler for PeerInput {
             if let Err(error) = self.handle_frame(peer, channel, frame).await {
                 // A higher level would let a faulty peer fill the log.
                 tracing::debug!(%peer, ?channel, %error, "dropped a malformed frame");
+                tokio::time::sleep(MALFORMED_FRAME_PAUSE).await;
             }
         }
     }
