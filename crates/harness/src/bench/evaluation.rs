@@ -14,6 +14,7 @@ use crate::faults::FaultLog;
 use crate::history::{History, Submission};
 use crate::report::{
     Hardware, IntervalReport, ModeSwitchReport, Report, RequestSample, RequestStatistics,
+    TrendWindow,
 };
 use crate::workload::{Topology, Workload};
 
@@ -53,6 +54,8 @@ pub(super) fn build_report(
     let end = resources.iter().filter_map(|series| Some(series.0.last()?.time)).max();
     let end = end.unwrap_or_default();
     let has_deadline = workload.request_deadline_s.is_some();
+    let timeline = IntervalReport::summarize_seconds(end, &requests, &resources);
+    let run_length = timeline.len().min(workload.duration_s.0.as_secs() as usize);
     Ok(Report {
         version: Report::VERSION,
         workload: workload.name.clone(),
@@ -75,7 +78,8 @@ pub(super) fn build_report(
         faults: faults.injections,
         schedule_lag,
         auditors,
-        timeline: IntervalReport::summarize_seconds(end, &requests, &resources),
+        trend: TrendWindow::summarize_timeline(&timeline[..run_length]),
+        timeline,
     })
 }
 

@@ -100,7 +100,7 @@ impl RunParameters {
     pub fn read_workload(&self, path: &Path) -> anyhow::Result<Workload> {
         let mut workload = Workload::read_file(path)?;
         workload.scale_load(self.load_scale)?;
-        workload.seed = self.seed.unwrap_or(workload.seed);
+        workload.apply_seed(self.seed.unwrap_or(workload.seed))?;
         Ok(workload)
     }
 }

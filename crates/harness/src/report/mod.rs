@@ -5,6 +5,7 @@ mod statistics;
 mod summary;
 #[cfg(test)]
 mod tests;
+mod trend;
 
 use std::time::Duration;
 
@@ -15,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 pub use resources::{Hardware, ResourceSample, ResourceSampler, ResourceSeries, read_cpu_time};
 pub use statistics::{RequestSample, RequestStatistics};
+pub use trend::TrendWindow;
 
 use crate::bench::BenchMode;
 use crate::checker::Verdict;
@@ -55,6 +57,7 @@ pub struct Report {
     pub faults: Vec<Injection>,
     pub schedule_lag: ScheduleLag,
     pub auditors: Vec<AuditorProgress>,
+    pub trend: Vec<TrendWindow>,
     pub timeline: Vec<IntervalReport>,
 }
 
@@ -73,6 +76,7 @@ pub struct IntervalReport {
     pub validator_cpu_cores: f64,
     pub generator_cpu_cores: f64,
     pub max_validator_rss_mb: f64,
+    pub max_validator_file_descriptor_count: usize,
     /// Empty in the timeline.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub sites: Vec<SiteLatency>,
@@ -214,6 +218,7 @@ impl IntervalReport {
             validator_cpu_cores: usage.validator_cpu_s / duration_s,
             generator_cpu_cores: usage.generator_cpu_s / duration_s,
             max_validator_rss_mb: usage.max_validator_rss_bytes as f64 / 1e6,
+            max_validator_file_descriptor_count: usage.max_validator_file_descriptor_count,
             sites: Vec::new(),
         }
     }

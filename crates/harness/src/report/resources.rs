@@ -1,4 +1,4 @@
-//! The machine, and the CPU time and memory that the processes use on it.
+//! The machine, and the CPU time, memory and file descriptors that the processes use on it.
 
 use std::collections::HashMap;
 use std::ops::Range;
@@ -36,6 +36,8 @@ pub struct ResourceSample {
     pub generator_cpu_s: f64,
     /// The largest resident set of a validator.
     pub max_validator_rss_bytes: u64,
+    /// The most open file descriptors of a validator.
+    pub max_validator_file_descriptor_count: usize,
 }
 
 /// Samples in increasing order of time.
@@ -89,6 +91,9 @@ impl ResourceSample {
             max_validator_rss_bytes: self
                 .max_validator_rss_bytes
                 .max(other.max_validator_rss_bytes),
+            max_validator_file_descriptor_count: self
+                .max_validator_file_descriptor_count
+                .max(other.max_validator_file_descriptor_count),
         }
     }
 }
@@ -96,33 +101,37 @@ impl ResourceSample {
 impl ResourceSampler {
     /// Reads the counters of this process and of the validators' processes.
     pub fn take_sample(&mut self, time: Duration, process_ids: &[u32]) -> ResourceSample {
-        let mut max_validator_rss_bytes = 0;
+        let (mut max_validator_rss_bytes, mut max_validator_file_descriptor_count) = (0, 0);
         for &process_id in process_ids {
             self.cpu_times.extend(read_cpu_time(process_id).map(|time| (process_id, time)));
-            let memory = Process::new(process_id as i32).and_then(|process| process.statm());
-            let rss_bytes = memory.map_or(0, |memory| memory.resident * procfs::page_size());
+            let Ok(process) = Process::new(process_id as i32) else { continue };
+            let rss_bytes =
+                process.statm().map_or(0, |memory| memory.resident * procfs::page_size());
             max_validator_rss_bytes = max_validator_rss_bytes.max(rss_bytes);
+            max_validator_file_descriptor_count =
+                max_validator_file_descriptor_count.max(process.fd_count().unwrap_or_default());
         }
         ResourceSample {
             time,
             validator_cpu_s: self.cpu_times.values().sum::<Duration>().as_secs_f64(),
             generator_cpu_s: read_cpu_time(std::process::id()).unwrap_or_default().as_secs_f64(),
             max_validator_rss_bytes,
+            max_validator_file_descriptor_count,
         }
     }
 }
 
 impl ResourceSeries {
-    /// Returns the CPU time used during `interval` and the largest resident set in it.
+    /// Returns the CPU time used during `interval` and the maximums in it.
     pub fn compute_usage(&self, interval: Range<Duration>) -> ResourceSample {
         let (first, last) = (self.interpolate(interval.start), self.interpolate(interval.end));
         let inner = &self.0[self.count_before(interval.start)..self.count_before(interval.end)];
-        let sizes = inner.iter().chain([&last]).map(|sample| sample.max_validator_rss_bytes);
+        let maximums = inner.iter().copied().fold(last, ResourceSample::combine);
         ResourceSample {
             time: interval.end - interval.start,
             validator_cpu_s: last.validator_cpu_s - first.validator_cpu_s,
             generator_cpu_s: last.generator_cpu_s - first.generator_cpu_s,
-            max_validator_rss_bytes: sizes.max().unwrap_or_default(),
+            ..maximums
         }
     }
 
@@ -130,7 +139,7 @@ impl ResourceSeries {
         self.0.partition_point(|sample| sample.time < time)
     }
 
-    /// The resident set size is that of the preceding sample.
+    /// The maximums are those of the preceding sample.
     fn interpolate(&self, time: Duration) -> ResourceSample {
         let (earlier, later) = self.0.split_at(self.count_before(time));
         let (Some(before), Some(after)) = (earlier.last(), later.first()) else {

@@ -4,6 +4,7 @@ use std::fmt::{self, Display, Formatter};
 
 use super::{
     CatchUp, ConvictionReport, Injection, IntervalReport, ModeSwitchReport, Report, ScheduleLag,
+    TrendWindow,
 };
 
 /// The number of faults, switches or catch-ups that are listed. The report holds all.
@@ -26,6 +27,7 @@ impl Display for Report {
         for (index, phase) in self.phases.iter().enumerate() {
             writeln!(formatter, "phase {index}: {phase}")?;
         }
+        write_list(formatter, &self.trend)?;
         write!(
             formatter,
             "{} {:?}: certified {} of {}, mode switches {}, max commit gap {:.2} s, violations {}",
@@ -42,8 +44,7 @@ impl Display for Report {
 
 impl Display for IntervalReport {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
-        let [p50, p99, p999] = [self.p50_ms, self.p99_ms, self.p999_ms]
-            .map(|latency| latency.map_or("-".to_owned(), |latency| format!("{latency:.1}")));
+        let [p50, p99, p999] = [self.p50_ms, self.p99_ms, self.p999_ms].map(format_latency);
         write!(
             formatter,
             "offered {:.0} tx/s, goodput {:.0} tx/s, p50 {p50} ms, p99 {p99} ms, p999 {p999} ms, \
@@ -53,6 +54,21 @@ impl Display for IntervalReport {
             self.validator_cpu_cores,
             self.generator_cpu_cores,
             self.max_validator_rss_mb,
+        )
+    }
+}
+
+impl Display for TrendWindow {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        write!(
+            formatter,
+            "medians from {:.0} s: p50 {} ms, validators {:.2} cores, max RSS {:.0} MB, \
+             max file descriptors {}",
+            self.start_s,
+            format_latency(self.p50_ms),
+            self.validator_cpu_cores,
+            self.max_validator_rss_mb,
+            self.max_validator_file_descriptor_count,
         )
     }
 }
@@ -93,6 +109,10 @@ impl Display for CatchUp {
             "catch-up at {at_s:.2} s: validator {validator}, {megabytes:.1} MB in {duration_s:.2} s"
         )
     }
+}
+
+fn format_latency(latency_ms: Option<f64>) -> String {
+    latency_ms.map_or("-".to_owned(), |latency_ms| format!("{latency_ms:.1}"))
 }
 
 fn write_list(formatter: &mut Formatter<'_>, items: &[impl Display]) -> fmt::Result {

@@ -80,6 +80,7 @@ fn interpolates_cpu_time_at_phase_boundaries() {
         validator_cpu_s,
         generator_cpu_s: time_s as f64,
         max_validator_rss_bytes: rss_mb * 1_000_000,
+        max_validator_file_descriptor_count: 0,
     };
     let samples = [(0, 100.0, 10), (8, 116.0, 30), (12, 156.0, 20), (30, 192.0, 25)];
     let phases = summarize_phases(Vec::new(), &ResourceSeries(samples.map(build_resources).into()));
@@ -88,8 +89,32 @@ fn interpolates_cpu_time_at_phase_boundaries() {
 }
 
 #[test]
+fn the_trend_shows_a_leak_and_ignores_a_burst() {
+    let build_resources = |time_s: u64| ResourceSample {
+        time: Duration::from_secs(time_s),
+        max_validator_rss_bytes: if time_s % 20 < 5 { 900_000_000 } else { 100_000_000 },
+        max_validator_file_descriptor_count: time_s as usize,
+        ..ResourceSample::default()
+    };
+    let resources = [ResourceSeries((0..=240).map(build_resources).collect())];
+    let samples = (0..240).map(|time_s| build_sample(time_s * 1000, 0, Some(100 + time_s / 20)));
+    let requests = RequestStatistics::new(samples.collect());
+    let seconds =
+        IntervalReport::summarize_seconds(Duration::from_secs(240), &requests, &resources);
+
+    let trend = TrendWindow::summarize_timeline(&seconds);
+    assert_eq!(trend.len(), 12);
+    for (index, window) in (0..).map(f64::from).zip(trend) {
+        assert_eq!((window.start_s, window.p50_ms), (20.0 * index, Some(100.0 + index)));
+        assert_eq!(window.max_validator_rss_mb, 100.0);
+        assert_eq!(window.max_validator_file_descriptor_count, 20.0 * index + 10.0);
+    }
+    assert_eq!(TrendWindow::summarize_timeline(&seconds[..119]), []);
+}
+
+#[test]
 fn samples_a_live_process() {
     let sample = ResourceSampler::default().take_sample(Duration::ZERO, &[std::process::id()]);
     assert!(sample.validator_cpu_s > 0.0 && sample.generator_cpu_s >= sample.validator_cpu_s);
-    assert!(sample.max_validator_rss_bytes > 0);
+    assert!(sample.max_validator_rss_bytes > 0 && sample.max_validator_file_descriptor_count >= 3);
 }

@@ -1,6 +1,7 @@
 //! The workload file: topology, clients, load, auditors and faults (`docs/benchmarks.md`).
 
 mod fault;
+mod random_faults;
 mod selector;
 #[cfg(test)]
 mod tests;
@@ -22,6 +23,7 @@ pub use fault::{
     BehaviorName, ByzantineFault, ClientFault, Fault, FaultKind, HistoryEdit, InvalidVariant,
     Trigger,
 };
+use random_faults::RandomFaults;
 pub use selector::Selector;
 pub use topology::Topology;
 pub use values::{NonNegative, Percent, Seconds, SecondsRange};
@@ -38,7 +40,7 @@ pub struct Workload {
     /// Free text.
     #[serde(default)]
     pub description: String,
-    /// Determines the arrivals, the payloads and the random fault targets.
+    /// Determines the arrivals, the payloads, the random faults and their targets.
     #[serde(default)]
     pub seed: u64,
     /// The time from 0 until all faults end and the drain starts.
@@ -59,9 +61,13 @@ pub struct Workload {
     /// The readers.
     #[serde(default)]
     pub auditors: Auditors,
-    /// The `[[fault]]` tables.
+    /// The `[[fault]]` tables, and then the faults drawn from `random_faults`.
     #[serde(skip)]
     pub faults: Vec<Fault>,
+    /// The number of `[[fault]]` tables.
+    #[serde(skip)]
+    listed_fault_count: usize,
+    random_faults: Option<RandomFaults>,
 }
 
 /// A period with a constant mean arrival rate.
@@ -169,8 +175,20 @@ impl Workload {
         for (index, table) in fault_tables.into_iter().flatten().enumerate() {
             workload.faults.push(table.try_into().with_context(|| format!("fault[{index}]"))?);
         }
-        workload.validate()?;
+        workload.listed_fault_count = workload.faults.len();
+        workload.apply_seed(workload.seed)?;
         Ok(workload)
+    }
+
+    /// Replaces the seed and the random faults, and validates the result.
+    pub fn apply_seed(&mut self, seed: u64) -> Result<()> {
+        self.seed = seed;
+        self.faults.truncate(self.listed_fault_count);
+        if let Some(random_faults) = &self.random_faults {
+            let mut rng = self.derive_rng("random faults", 0);
+            self.faults.extend(random_faults.draw_faults(&mut rng).context("random_faults")?);
+        }
+        self.validate()
     }
 
     /// Multiplies the rate of every load phase by `factor`.

@@ -1,3 +1,4 @@
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -36,6 +37,17 @@ target = ["leader"]
 duration_s = 5
 "#;
 
+const RANDOM_FAULTS: &str = r#"
+[random_faults]
+at_s = 1
+interval_s = 5
+count = 4
+choices = [
+  { kind = "crash", target = ["random:1"], duration_s = 1 },
+  { kind = "pause", target = ["random:1"], duration_s = 1 },
+]
+[clients]"#;
+
 impl Workload {
     pub(crate) fn build_example() -> Self {
         Self::parse(EXAMPLE, Path::new("")).unwrap()
@@ -53,7 +65,7 @@ fn parse_edited(original: &str, replacement: &str) -> Result<Workload> {
 
 #[test]
 fn parses_every_bundled_workload() {
-    let directories = [get_workload_directory(), get_workload_directory().join("promises")];
+    let directories = ["", "promises", "tampering"].map(|name| get_workload_directory().join(name));
     let entries = directories.iter().flat_map(|directory| std::fs::read_dir(directory).unwrap());
     let paths: Vec<_> = (entries.map(|entry| entry.unwrap().path()))
         .filter(|path| path.extension().is_some_and(|extension| extension == "toml"))
@@ -61,7 +73,7 @@ fn parses_every_bundled_workload() {
     assert!(paths.len() >= 13);
     for path in paths {
         let workload = Workload::read_file(&path).unwrap();
-        assert_eq!(Some(workload.name.as_ref()), path.file_stem());
+        assert!(workload.name.ends_with(path.file_stem().unwrap().to_str().unwrap()), "{path:?}");
     }
 }
 
@@ -80,6 +92,32 @@ fn parses_the_keys_of_the_schema_example() {
     let FaultKind::Byzantine(byzantine) = &workload.faults[13].kind else { panic!("wrong kind") };
     assert_eq!(byzantine.honest_split, Some([15, 15]));
     assert!(byzantine.check_unused_keys().is_err());
+}
+
+#[test]
+fn the_seed_orders_the_random_faults_and_keeps_their_mix() {
+    let mut workload = parse_edited("[clients]", RANDOM_FAULTS).unwrap();
+    let (original, mut orders) = (workload.clone(), BTreeSet::new());
+    for seed in 0..20 {
+        workload.apply_seed(seed).unwrap();
+        let times_s: Vec<_> = workload.faults.iter().map(|it| it.at_s.0.as_secs()).collect();
+        assert_eq!(times_s, [8, 1, 6, 11, 16]);
+        let kinds: Vec<_> = workload.faults[1..].iter().map(|it| it.kind.get_name()).collect();
+        assert!(kinds[0] != kinds[1] && kinds[2] != kinds[3], "{kinds:?}");
+        orders.insert(kinds);
+    }
+    assert_eq!(orders.len(), 4);
+    workload.apply_seed(original.seed).unwrap();
+    assert_eq!(workload, original);
+
+    for (original, replacement, expected) in [
+        ("count = 4", "count = 7", "at_s is 31s"),
+        ("\"pause\"", "\"pause\", at_s = 1", "random_faults: choices[1]: a choice takes no at_s"),
+    ] {
+        let result = parse_edited("[clients]", &RANDOM_FAULTS.replace(original, replacement));
+        let message = format!("{:#}", result.unwrap_err());
+        assert!(message.contains(expected), "{replacement:?} gave {message:?}");
+    }
 }
 
 #[test]
