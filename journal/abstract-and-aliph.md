@@ -2,9 +2,9 @@
 
 ## Problem
 
-The brief asks for a cheap protocol in calm hours, a full BFT protocol when a validator misbehaves,
+The ledger needs a cheap protocol in calm hours, a full BFT protocol when a validator misbehaves,
 and a handover that loses, duplicates and reorders nothing with tens of thousands of requests in
-flight. It names the Abstract/Aliph line of work ("The Next 700 BFT Protocols", Guerraoui et al.) as the
+flight. The Abstract/Aliph line of work ("The Next 700 BFT Protocols", Guerraoui et al.) is the
 starting point. A search for the paper's text found only surveys that cite it, so the account of it
 below comes from the project's design notes and from memory, not from a fresh reading.
 

@@ -31,7 +31,7 @@ Further decisions:
 
 ## Measurements
 
-The set-up is that of `docs/api.md`: 2,000 clients, 40,000 tx/s for 8 s, 31 API servers, fake consensus. These are single
+2,000 clients submit 40,000 pre-signed requests per second for 8 s to 31 API servers, with one thread for consensus. These are single
 runs, not alternated, on a machine whose load average from other work was 60 to 150 on 32 cores. The SDK took 39 and
 59 us per request in two runs without faults; the budget is 100. A validator that drops everything cost its clients at
 most 4.6, 2.8 and 1.7 s in three runs, at load averages near 150, 70 and 70; the median latency of all clients in those
@@ -53,3 +53,17 @@ its request already recorded and wins, the client resends everything, and each d
 
 Still open: the block after the stall (84 MB) evicts itself from the ledger's 16 MiB cache, so each of its certificates
 costs about 50 us in file reads. The run has to be repeated on an idle machine and on a real cluster.
+
+The final version, one run per row at a load average near 70. CPU time is per request, includes the kernel, and for the
+servers excludes signature verification.
+
+```
+cargo test --release -p kiravale-node --lib api::tests::throughput -- --ignored --nocapture --test-threads 1
+```
+
+| Fault after 2 s | SDK CPU | Server CPU | Resent to a lane, of 320,000 | Highest latency |
+|---|---|---|---|---|
+| None | 59 us (2.4 cores) | 45 us | 0 | 0.6 s |
+| One validator crashes | 80 us | 63 us | 0 | 0.5 s |
+| One validator drops every request | 77 us | 62 us | 2,413 | 1.7 s |
+| Nothing commits for 3 s | 79 us | 97 us | 4,141 | 8.7 s |

@@ -11,7 +11,7 @@ use crate::data_directory::find_own_index;
 use crate::driver::log_thread::recover_log;
 
 /// Replaces the lost vote log in `data_directory` with one derived from the vote log directories
-/// `donor_paths`. `docs/operations.md` states when that is safe. It truncates a donor's torn tail.
+/// `donor_paths`. `docs/runbooks.md` states when that is safe. It truncates a donor's torn tail.
 pub fn reconstruct_vote_log(data_directory: &Path, donor_paths: &[PathBuf]) -> Result<()> {
     let directory = DataDirectory::open(data_directory)?;
     let committee = directory.load_committee();

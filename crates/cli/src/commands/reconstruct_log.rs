@@ -16,7 +16,7 @@ pub struct Arguments {
     #[arg(long, value_name = "DIR", num_args = 1.., required = true)]
     donor_logs: Vec<PathBuf>,
     /// Confirm that every validator was stopped before the copies were made, and still is. Otherwise
-    /// the ledger can fork (docs/operations.md)
+    /// the ledger can fork (docs/runbooks.md)
     #[arg(long, required = true)]
     all_validators_stopped: bool,
 }

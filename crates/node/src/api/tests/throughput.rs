@@ -1,4 +1,4 @@
-//! The measurements behind the figures in `docs/api.md`.
+//! The CPU time per request of the SDK and the API server, without consensus, through failovers.
 
 use std::fs;
 use std::sync::atomic::Ordering;
