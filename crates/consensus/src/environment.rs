@@ -26,12 +26,15 @@ pub struct Diagnostics {
 
 pub(crate) struct Environment {
     pub config: Config,
+    /// Its monotonic time excludes `suspended_duration`.
     pub now: Now,
     pub peers: Peers,
     pub fetcher: Fetcher,
     pub diagnostics: Diagnostics,
     actions: Vec<Action>,
     deadline: Duration,
+    /// The total time for which the core should have run and did not.
+    suspended_duration: Duration,
     is_poll_requested: bool,
     /// The ticket of the next [`Action::Sync`].
     next_ticket: SyncTicket,
@@ -49,6 +52,7 @@ impl Environment {
             diagnostics: Diagnostics::default(),
             actions: Vec::new(),
             deadline: now.monotonic,
+            suspended_duration: Duration::ZERO,
             is_poll_requested: false,
             next_ticket: SyncTicket(0),
             is_sync_requested: false,
@@ -58,6 +62,21 @@ impl Environment {
 
     pub fn get_committee(&self) -> &Committee {
         &self.config.committee
+    }
+
+    /// Advances the clocks. The monotonic one stops while a poll is more than a heartbeat interval
+    /// overdue, so that no timeout blames a peer for this validator's pause or starvation.
+    pub fn advance_time(&mut self, now: Now) {
+        let limit = self.deadline.saturating_add(self.config.parameters.heartbeat_interval);
+        let monotonic = now.monotonic.saturating_sub(self.suspended_duration);
+        let excess = monotonic.saturating_sub(limit);
+        self.suspended_duration += excess;
+        self.now = Now { monotonic: monotonic - excess, ..now };
+    }
+
+    /// Returns by how much [`Environment::get_time`] is behind the driver's monotonic clock.
+    pub fn get_suspended_duration(&self) -> Duration {
+        self.suspended_duration
     }
 
     pub fn get_time(&self) -> Duration {
@@ -120,8 +139,9 @@ impl Environment {
         std::mem::take(&mut self.is_poll_requested)
     }
 
+    /// Returns the time of the next poll on the driver's clock.
     pub fn get_deadline(&self) -> Duration {
-        self.deadline
+        self.deadline.saturating_add(self.suspended_duration)
     }
 
     pub fn begin_poll(&mut self) {

@@ -1,6 +1,7 @@
 //! The interface between the validator and the protocol of its current epoch.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use kiravale_types::{AbortCertificate, Epoch, Mode, ValidatorIndex, View, VoteCertificate};
 
@@ -61,4 +62,8 @@ pub(crate) struct Abort {
     pub certificate: Arc<AbortCertificate>,
     /// This validator's highest prepare certificate of the epoch.
     pub prepare: Option<Arc<VoteCertificate>>,
+    /// H4: the sequencer, if the abort is not about it or its work.
+    pub handover_leader: Option<ValidatorIndex>,
+    /// H4: when the epoch's progress timeout ends. The sequencer gains no time by the abort.
+    pub progress_deadline: Duration,
 }

@@ -108,17 +108,10 @@ impl Peers {
 
     /// Recomputes who is alive. It runs at the start of each poll.
     pub fn refresh_liveness(&mut self, now: Duration) {
-        // Polls are at most a heartbeat apart. After a longer gap this validator was paused, and
-        // the silence that it measures is its own.
-        let was_paused = now - self.refreshed_at > 2 * self.parameters.heartbeat_interval;
         self.refreshed_at = now;
-        let previously_alive = self.alive;
         self.alive = ValidatorSet::from_iter([self.own_index]);
         self.healthy = self.alive;
-        for (index, peer) in (0..).map(ValidatorIndex).zip(&mut self.peers) {
-            if was_paused && previously_alive.contains(index) {
-                peer.heard_at = Some(now);
-            }
+        for (index, peer) in (0..).map(ValidatorIndex).zip(&self.peers) {
             if peer.heard_at.is_none_or(|time| now - time >= self.parameters.silence_timeout) {
                 continue;
             }

@@ -26,8 +26,7 @@ pub(crate) struct Voter {
     last_votes: BTreeMap<VoteKind, (Vote, Message)>,
     /// The highest view that is known to be finalized.
     finalized_slot: (Epoch, u64),
-    /// The view in which the last Rejoin took effect. A lost log may have held any vote up to it,
-    /// and pipelined ones up to the end of its term.
+    /// The view in which the last Rejoin took effect. A lost log may have held any vote up to it.
     rejoin_slot: Option<(Epoch, View)>,
     /// The fields of [`StateRecord::Reconstructed`] (D6).
     reconstruction: Option<((Epoch, u64), Option<Vote>)>,
@@ -176,13 +175,18 @@ impl Voter {
     /// Returns whether this validator cannot have cast a vote of `kind` in `slot` unless its log
     /// has lost records (D4).
     pub fn is_above_mark(&self, kind: VoteKind, slot: (Epoch, u64)) -> bool {
-        let get_rejoin_mark = |view| match kind {
-            VoteKind::Propose | VoteKind::Notarize => self.terms.get_last_view(view),
-            _ => view,
+        // A lost log may have held pipelined votes up to the end of the term.
+        let is_above_loss = |epoch, view| match kind {
+            VoteKind::Propose | VoteKind::Notarize => {
+                (epoch, self.terms.get_last_view(view).0) < slot
+            }
+            _ => (epoch, view.0) < slot,
         };
         self.last_votes.get(&kind).is_none_or(|(vote, _)| vote.get_slot() < slot)
-            && self.rejoin_slot.is_none_or(|(epoch, view)| (epoch, get_rejoin_mark(view).0) < slot)
-            && self.reconstruction.is_none_or(|(mark, _)| mark < slot || kind == VoteKind::Abort)
+            && self.rejoin_slot.is_none_or(|(epoch, view)| is_above_loss(epoch, view))
+            && self.reconstruction.is_none_or(|((epoch, round), _)| {
+                kind == VoteKind::Abort || is_above_loss(epoch, View(round))
+            })
     }
 
     /// Raises the marks to a logged message, if it carries a vote.

@@ -75,6 +75,8 @@ struct CurrentView {
     is_work_overdue: bool,
     /// The scheduled leader, once the parent's state is built.
     leader: Option<ValidatorIndex>,
+    /// H4: when to give up the view, if the sequencer of the aborted epoch leads it.
+    handover_deadline: Option<Duration>,
     /// B3: since when work has been pending in this view.
     pending_since: Option<Duration>,
     /// The last step that this validator made in the view. The timeout counts from it.
@@ -100,17 +102,21 @@ impl Bft {
         let epoch = if abort.is_some() { committed.epoch.next() } else { committed.epoch };
         let entered_at = context.env.get_time();
         let terms = context.env.config.parameters.term_length;
+        let mut current = CurrentView { view: View(1), entered_at, ..CurrentView::default() };
+        if let Some(abort) = &abort {
+            // H4: the sequencer leads unless it is about to fail.
+            let peers = &context.env.peers;
+            current.leader = abort.handover_leader;
+            current.is_open = !current.leader.is_some_and(|it| peers.get_healthy().contains(it))
+                || abort.progress_deadline < entered_at + peers.get_progress_timeout() / 2;
+            current.handover_deadline = (!current.is_open).then_some(abort.progress_deadline);
+        }
         Self {
             epoch,
             seed: committed.seed,
             terms,
             schedule: LeaderSchedule::new(context.env.get_committee(), epoch, terms),
-            current: CurrentView {
-                view: View(1),
-                entered_at,
-                is_open: abort.is_some(),
-                ..CurrentView::default()
-            },
+            current,
             handover: abort.map(|abort| HandoverState::new(abort, committed)),
             certificates: ViewCertificates::new(epoch, terms),
             proposals: Proposals::default(),
@@ -225,8 +231,11 @@ impl Bft {
             failed_leader,
             entered_at: now,
             is_open: has_term_failed || (is_new_term && is_overdue),
-            // After an open view, the leader has had no view yet.
-            is_work_overdue: is_overdue && !is_new_term && !self.current.is_open,
+            // After an open view or a handover, the leader has had no view yet.
+            is_work_overdue: is_overdue
+                && !is_new_term
+                && !self.current.is_open
+                && self.current.handover_deadline.is_none(),
             ..CurrentView::default()
         };
         self.propose_at = self.propose_at.max(now + self.timeouts.get_proposal_delay(&context.env));

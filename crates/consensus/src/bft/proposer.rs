@@ -119,6 +119,9 @@ impl Bft {
             let handover = handover_state.build_handover(quorum).ok_or(NotReady::Pending)?;
             let parent =
                 handover_state.resolve_init_state(context, &handover, ValidatorSet::default())?;
+            if !self.current.is_open {
+                context.env.count_branch("handover_by_sequencer");
+            }
             inputs.system_entry =
                 Some(context.env.sign_epoch_entry(EntryKind::Handover, self.epoch, &handover));
             parent

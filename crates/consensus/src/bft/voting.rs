@@ -240,6 +240,9 @@ impl Bft {
         if self.current.has_no_candidate && !has_voted {
             return Some("nullify_no_candidate");
         }
+        if let Some(deadline) = self.current.handover_deadline.filter(|_| !self.current.is_open) {
+            return env.is_due(deadline).then_some("nullify_handover_late");
+        }
         let started_at = pending_since.max(self.current.progressed_at);
         let mut deadline = started_at + self.timeouts.get_step_timeout(env, has_voted);
         if self.current.is_open {

@@ -101,6 +101,15 @@ impl Lanes {
         self.iter_pending_tips(cut).map(|(_, tip)| tip.since).min()
     }
 
+    /// A1: returns whether this validator is verifying an unordered batch up to one of `tips`.
+    pub fn is_verifying(&self, tips: &[BatchId]) -> bool {
+        tips.iter().any(|tip| {
+            let slots = self.lanes[tip.owner.as_usize()].slots.range(..=tip).rev();
+            let mut unordered = slots.take_while(|(_, slot)| !slot.is_ordered);
+            unordered.any(|(_, slot)| slot.validity == Validity::Verifying)
+        })
+    }
+
     /// B5: returns whether a block with `tips` on `cut` omits a batch that was available at `time`
     /// and that all of `holders` have. Faulty validators can make one voter alone count a quorum of
     /// holders. A lane with a fork is exempt, because the proposer may have chosen the other branch.

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kiravale_types::{
-    AbortCertificate, Complaint, ComplaintCause, Digest, Epoch, Signature, Signed, ValidatorIndex,
+    AbortCertificate, Complaint, ComplaintCause, Epoch, Signature, Signed, ValidatorIndex,
 };
 
+use super::progress::Progress;
 use crate::environment::Environment;
 use crate::instance::Context;
 use crate::{Message, Recipient, tally};
@@ -65,20 +66,19 @@ impl Complaints {
         })
     }
 
-    /// Complains about each condition of A1 that holds. `tip` is the last accepted block.
+    /// Complains about each condition of A1 that holds.
     pub fn poll(
         &mut self,
         context: &mut Context,
         epoch: Epoch,
         sequencer: ValidatorIndex,
-        tip: Digest,
-        pending_since: Option<Duration>,
+        progress: &Progress,
     ) {
         // Without a quorum no mode makes progress, and the fault may be this validator's own link.
         if !context.voter.is_enabled() || !context.env.peers.has_quorum() {
             return;
         }
-        for cause in find_causes(context, sequencer, tip, pending_since) {
+        for cause in find_causes(context, sequencer, progress) {
             let env = &mut context.env;
             if env.is_interval_due(self.repeat_at.entry(cause).or_default(), REPEAT_INTERVAL) {
                 let complaint = env.sign(Complaint { epoch, cause });
@@ -94,26 +94,17 @@ impl Complaints {
 fn find_causes(
     Context { env, lanes, chain, evidence, .. }: &mut Context,
     sequencer: ValidatorIndex,
-    tip: Digest,
-    pending_since: Option<Duration>,
+    progress: &Progress,
 ) -> Vec<ComplaintCause> {
     let mut causes = Vec::new();
     let silent_at = env.peers.get_heard_at(sequencer) + env.config.parameters.silence_timeout;
     if env.is_due(silent_at) || env.peers.is_ignored(sequencer) {
         causes.push(ComplaintCause::SequencerSilent);
     }
-    let timeout = env.peers.get_progress_timeout();
-    if pending_since.is_some_and(|since| env.is_due(since.max(chain.get_committed_at()) + timeout))
-    {
+    if progress.get_commit_deadline(env, chain).is_some_and(|deadline| env.is_due(deadline)) {
         causes.push(ComplaintCause::NoProgress);
     }
-    // A batch in an accepted block waits for the voters, not for the sequencer.
-    let accepted = chain.tree.get_state(&tip).unwrap_or(chain.get_committed());
-    // `pending_since` excludes the wait for the seal, which is not the sequencer's doing.
-    let batch_since = lanes.get_oldest_pending_time(&accepted.cut).zip(pending_since);
-    if batch_since
-        .is_some_and(|(since, pending_since)| env.is_due(since.max(pending_since) + timeout))
-    {
+    if progress.is_batch_delayed(env, lanes, chain) {
         causes.push(ComplaintCause::BatchDelayed);
     }
     // S6: the epoch ignores the validators that were suspended at its seal, and ends if those change.

@@ -7,6 +7,7 @@
 //! - An abort certificate: end the epoch (A2).
 
 mod complaints;
+mod progress;
 mod sequencer;
 
 use std::collections::BTreeMap;
@@ -14,11 +15,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kiravale_types::{
-    AbortCertificate, Digest, Epoch, Height, Mode, Signed, ValidatorIndex, View, Vote,
-    VoteCertificate, VoteKind,
+    AbortCause, AbortCertificate, ComplaintCause, Digest, Epoch, Height, Mode, Signed,
+    ValidatorIndex, View, Vote, VoteCertificate, VoteKind,
 };
 
 use self::complaints::Complaints;
+use self::progress::Progress;
 use self::sequencer::Sequencer;
 use crate::instance::{Abort, Context, Instance, InstanceSummary};
 use crate::tally::Tally;
@@ -28,14 +30,13 @@ use crate::{FetchItem, Message, OptimisticProposal, Parameters};
 pub(crate) struct Optimistic {
     epoch: Epoch,
     sequencer: ValidatorIndex,
-    /// The first verified proposal for each uncommitted height.
-    proposals: BTreeMap<Height, OptimisticProposal>,
+    /// The first verified proposal for each uncommitted height, and its arrival time.
+    proposals: BTreeMap<Height, (OptimisticProposal, Duration)>,
     accept_votes: Tally,
     commit_votes: Tally,
     /// The highest prepare certificate. It is logged before the commit vote that it justifies.
     prepare: Option<Arc<VoteCertificate>>,
-    /// Since when a batch or a proposal has been waiting, without a break.
-    pending_since: Option<Duration>,
+    progress: Progress,
     own_sequencer: Sequencer,
     complaints: Complaints,
     abort: Option<Arc<AbortCertificate>>,
@@ -50,7 +51,7 @@ impl Optimistic {
             accept_votes: Tally::default(),
             commit_votes: Tally::default(),
             prepare: None,
-            pending_since: None,
+            progress: Progress::default(),
             own_sequencer: Sequencer::default(),
             complaints: Complaints::default(),
             abort: None,
@@ -66,7 +67,7 @@ impl Optimistic {
         let Context { env, lanes, chain, .. } = context;
         let OptimisticProposal { block, vote } = &proposal;
         let height = block.header.height;
-        let known_vote = self.proposals.get(&height).map(|known| known.vote.body);
+        let known_vote = self.get_proposal(height).map(|known| known.vote.body);
         if !chain.tree.is_within_depth(height) || known_vote == Some(vote.body) {
             return;
         }
@@ -91,7 +92,7 @@ impl Optimistic {
             lanes.prefetch_tips(env, &block.inputs.tips, [self.sequencer].into_iter().collect());
         }
         self.accept_votes.insert(vote);
-        self.proposals.insert(height, proposal);
+        self.proposals.insert(height, (proposal, env.get_time()));
     }
 
     fn handle_vote(&mut self, context: &mut Context, vote: &Signed<Vote>) {
@@ -101,7 +102,7 @@ impl Optimistic {
         }
         match vote.body.kind {
             VoteKind::Accept => {
-                let known_vote = self.proposals.get(&height).map(|known| known.vote.body);
+                let known_vote = self.get_proposal(height).map(|known| known.vote.body);
                 if self.accept_votes.insert(vote) && known_vote != Some(vote.body) {
                     context
                         .env
@@ -125,11 +126,16 @@ impl Optimistic {
         }
     }
 
-    /// O2. It returns `None` when the next block cannot be accepted yet.
-    fn accept_next_block(&self, context: &mut Context) -> Option<()> {
+    fn get_proposal(&self, height: Height) -> Option<&OptimisticProposal> {
+        self.proposals.get(&height).map(|(proposal, _)| proposal)
+    }
+
+    /// O2. It returns the proposal's arrival time, or `None` if the next block cannot be accepted yet.
+    fn accept_next_block(&self, context: &mut Context) -> Option<Duration> {
         let (tip_height, tip) = self.get_tip(context);
         let Context { env, lanes, chain, voter, .. } = context;
-        let OptimisticProposal { block, vote } = self.proposals.get(&tip_height.next())?;
+        let (OptimisticProposal { block, vote }, received_at) =
+            self.proposals.get(&tip_height.next())?;
         // The committed head's certificate is logged, so the abort history fits the window.
         let is_in_window = vote.body.round - chain.get_height().0 <= Parameters::ACCEPT_WINDOW;
         let can_vote = voter.can_cast(VoteKind::Accept, self.epoch, vote.body.round);
@@ -141,7 +147,7 @@ impl Optimistic {
         chain.tree.resolve_block(env, lanes, vote.body.digest, holders, false).ok()?;
         let parent_timestamp = chain.tree.get_state(&tip)?.header.timestamp;
         let is_current = env.is_timestamp_current(block.header.timestamp, parent_timestamp);
-        (is_current && voter.cast(env, vote.body, Attachment::None)).then_some(())
+        (is_current && voter.cast(env, vote.body, Attachment::None)).then_some(*received_at)
     }
 
     /// O2: votes commit for each new prepare certificate. It skips none, because validators that
@@ -203,6 +209,26 @@ impl Optimistic {
         }
     }
 
+    fn build_abort(&mut self, context: &Context, certificate: Arc<AbortCertificate>) -> Abort {
+        let is_sequencer_trusted = match certificate.get_cause() {
+            AbortCause::Complaints(ComplaintCause::ValidatorStalled(validator)) => {
+                validator != self.sequencer
+            }
+            cause => cause == AbortCause::Complaints(ComplaintCause::Governance),
+        };
+        let Context { env, chain, .. } = context;
+        let idle_deadline = env.get_time() + env.peers.get_progress_timeout();
+        Abort {
+            certificate,
+            prepare: self.prepare.take(),
+            handover_leader: is_sequencer_trusted.then_some(self.sequencer),
+            progress_deadline: self
+                .progress
+                .get_commit_deadline(env, chain)
+                .unwrap_or(idle_deadline),
+        }
+    }
+
     fn prune(&mut self, context: &mut Context) {
         let height = context.chain.get_height();
         self.accept_votes.prune(height.0);
@@ -245,30 +271,29 @@ impl Instance for Optimistic {
         if let Some(certificate) =
             self.abort.take().or_else(|| self.complaints.combine(&mut context.env, self.epoch))
         {
-            return Some(Abort { certificate, prepare: self.prepare.take() });
+            return Some(self.build_abort(context, certificate));
         }
         if self.sequencer == context.env.config.own_index {
             let tip = self.get_tip(context);
             self.own_sequencer.poll(context, self.epoch, tip);
         } else {
-            while self.accept_next_block(context).is_some() {}
+            while let Some(received_at) = self.accept_next_block(context) {
+                self.progress.record_accepted_proposal(received_at);
+            }
         }
         self.prepare_blocks(context);
 
-        let committed_cut = &context.chain.get_committed().cut;
-        let is_pending = !self.proposals.is_empty()
-            || context.lanes.get_oldest_pending_time(committed_cut).is_some();
-        self.pending_since =
-            is_pending.then(|| self.pending_since.unwrap_or(context.env.get_time()));
-        let (_, tip) = self.get_tip(context);
-        self.complaints.poll(context, self.epoch, self.sequencer, tip, self.pending_since);
+        let tip = self.get_tip(context);
+        let next_proposal = self.proposals.get(&tip.0.next()).map(|(proposal, _)| proposal);
+        self.progress.update_state(context, tip, next_proposal, !self.proposals.is_empty());
+        self.complaints.poll(context, self.epoch, self.sequencer, &self.progress);
         None
     }
 
     fn get_fetched(&self, item: &FetchItem) -> Vec<Message> {
         let FetchItem::Proposal(vote) = item else { return Vec::new() };
         let proposal =
-            self.proposals.get(&Height(vote.round)).filter(|known| known.vote.body == *vote);
+            self.get_proposal(Height(vote.round)).filter(|known| known.vote.body == *vote);
         proposal.cloned().map(Message::OptimisticProposal).into_iter().collect()
     }
 
@@ -277,14 +302,17 @@ impl Instance for Optimistic {
     }
 
     fn is_work_pending(&self) -> bool {
-        self.pending_since.is_some()
+        self.progress.is_work_pending()
     }
 
     fn get_retained_messages(&self, context: &Context) -> Vec<Message> {
         let is_sequencer = self.sequencer == context.env.config.own_index;
-        let own_proposals = self.proposals.values().filter(|_| is_sequencer).cloned();
+        let own_proposals = self.proposals.values().filter(|_| is_sequencer);
         let prepare = self.prepare.clone().map(Message::Certificate);
-        own_proposals.map(Message::OptimisticProposal).chain(prepare).collect()
+        own_proposals
+            .map(|(own, _)| Message::OptimisticProposal(own.clone()))
+            .chain(prepare)
+            .collect()
     }
 }
 

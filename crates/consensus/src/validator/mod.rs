@@ -46,10 +46,10 @@ impl Validator {
     /// Records `event`. Its effects follow in [`Validator::poll_actions`].
     pub fn handle_event(&mut self, event: Event, now: Now) {
         let Context { env, lanes, chain, voter, switch_policy, evidence } = &mut self.context;
-        env.now = now;
+        env.advance_time(now);
         match event {
             Event::Message(from, message) => {
-                env.peers.set_heard(from, now.monotonic);
+                env.peers.set_heard(from, env.get_time());
                 self.handle_peer_message(from, message);
             }
             Event::Batch(from, batch) => {
@@ -91,9 +91,9 @@ impl Validator {
     /// Runs the rules and timers, and returns the actions to perform.
     pub fn poll_actions(&mut self, now: Now) -> Vec<Action> {
         let env = &mut self.context.env;
-        env.now = now;
+        env.advance_time(now);
         env.begin_poll();
-        env.peers.refresh_liveness(now.monotonic);
+        env.peers.refresh_liveness(env.get_time());
         let mut is_broadcasting = false;
         while let Some(message) = self.context.voter.release_synced(&mut self.context.env) {
             is_broadcasting = true;

@@ -83,7 +83,9 @@ impl Validator {
         let Context { env, chain, .. } = &mut self.context;
         let now = env.get_time();
         let lag = chain.compute_lag(heartbeat.height, now);
-        env.peers.record_heartbeat(from, heartbeat, lag, now);
+        let suspended_us = env.get_suspended_duration().as_micros() as u64;
+        let echo_us = heartbeat.echo_us.and_then(|echo_us| echo_us.checked_sub(suspended_us));
+        env.peers.record_heartbeat(from, Heartbeat { echo_us, ..heartbeat }, lag, now);
 
         let timeout = RESEND_TIMEOUT + env.peers.get_quorum_round_trip();
         let ((epoch, view), entered_at) = self.retransmission.position;
@@ -132,7 +134,8 @@ impl Validator {
             verifier_round_trip_us: env.peers.get_verifier_round_trip_us(env.config.own_index),
             quorum_round_trip_us: env.peers.get_quorum_round_trip().as_micros() as u32,
             wall_clock: env.now.wall,
-            sent_at_us: env.get_time().as_micros() as u64,
+            // Peers add the time for which they held it, which a pause here does not shorten.
+            sent_at_us: (env.get_time() + env.get_suspended_duration()).as_micros() as u64,
             echo_us: env.peers.get_echo_us(peer, env.get_time()),
         };
         env.send(Recipient::One(peer), Message::Heartbeat(heartbeat));

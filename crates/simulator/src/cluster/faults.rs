@@ -1,5 +1,7 @@
 //! The faults of nodes, disks, clocks and links.
 
+use std::time::Duration;
+
 use kiravale_consensus::{Action, Behavior, Record, StateRecord, reconstruct_log};
 use kiravale_ledger::DiskFaults;
 use kiravale_types::ValidatorSet;
@@ -48,6 +50,12 @@ impl Cluster {
     pub fn set_paused(&mut self, node: NodeId, is_paused: bool) {
         self.record_fault(|| format!("n{node} is_paused={is_paused}"));
         self.nodes[node].set_paused(is_paused, &mut self.world);
+    }
+
+    /// Adds `build_delay` to each block build of `node`, as overload does, until it restarts.
+    pub fn set_build_delay(&mut self, node: NodeId, build_delay: Duration) {
+        self.record_fault(|| format!("n{node} build_delay={build_delay:?}"));
+        self.nodes[node].set_build_delay(build_delay);
     }
 
     /// Sets the error of the wall clock of `node`.

@@ -2,6 +2,7 @@
 
 mod faults;
 mod membership;
+mod reads;
 mod scripting;
 mod tampering;
 
@@ -36,6 +37,8 @@ pub struct Cluster {
     pub(crate) world: World,
     pub(crate) nodes: Vec<Node>,
     clients: Clients,
+    /// The certifiable height at the last check of a linearizable read.
+    read_height: Height,
 }
 
 impl Cluster {
@@ -44,7 +47,12 @@ impl Cluster {
         let consortium = get_consortium(settings.validator_count);
         let mut world = World::new(settings, consortium);
         world.scheduler.schedule_at(Duration::ZERO, Task::PollClients);
-        let mut cluster = Self { clients: Clients::new(&mut world), world, nodes: Vec::new() };
+        let mut cluster = Self {
+            clients: Clients::new(&mut world),
+            world,
+            nodes: Vec::new(),
+            read_height: Height(0),
+        };
         for index in cluster.world.consortium.committee.iter_validators() {
             cluster.add_node(index, Disk::new_initialized());
         }
@@ -57,6 +65,7 @@ impl Cluster {
         let deadline = self.get_now() + duration;
         while let Some(task) = self.world.scheduler.pop_task(deadline) {
             self.run_task(task)?;
+            self.check_linearizable_read()?;
         }
         Ok(())
     }

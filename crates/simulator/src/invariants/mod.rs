@@ -43,6 +43,8 @@ pub enum Violation {
     ForgedEntry(Position),
     #[error("the entry at position {0} precedes the request that its `after` names")]
     ClientOrder(Position),
+    #[error("a quorum would answer a linearizable read without the block at height {0}")]
+    StaleRead(Height),
     #[error("honest validator {signer} signed both {first} and {second}")]
     Equivocation { signer: ValidatorIndex, first: String, second: String },
     #[error("vote {vote} left before {item} was durable")]
@@ -150,9 +152,15 @@ impl Invariants {
         honest.map_or(Ok(()), |validator| Err(Violation::FalseConviction(validator)))
     }
 
-    /// D6 assumes that nobody keeps the abort votes of `signer`, or its votes above `slot`.
+    /// D6 assumes that nobody keeps the abort votes of `signer`, or its votes above `slot`. Its
+    /// proposals and notarize votes in the rest of that term must not be contradicted either.
     pub(crate) fn remove_votes(&mut self, signer: ValidatorIndex, slot: (Epoch, u64)) {
-        self.signatures.remove_votes(signer, slot);
+        let term_end = (slot.0, self.term_length.get_last_view(View(slot.1)).0);
+        self.signatures.retain_votes(signer, |kind, vote_slot| match kind {
+            VoteKind::Abort => false,
+            VoteKind::Propose | VoteKind::Notarize => vote_slot <= term_end,
+            _ => vote_slot <= slot,
+        });
         let later_votes = self.signers.iter_mut().filter(|(vote, _)| vote.get_slot() > slot);
         later_votes.for_each(|(_, signers)| signers.remove(signer));
     }

@@ -30,9 +30,14 @@ impl SignatureLog {
         Err(Violation::Equivocation { signer, first, second: describe_vote(&vote.body) })
     }
 
-    pub(super) fn remove_votes(&mut self, signer: ValidatorIndex, slot: (Epoch, u64)) {
+    /// Forgets the votes of `signer` whose kind and slot `is_kept` rejects.
+    pub(super) fn retain_votes(
+        &mut self,
+        signer: ValidatorIndex,
+        is_kept: impl Fn(VoteKind, (Epoch, u64)) -> bool,
+    ) {
         self.votes.retain(|&(author, kind, epoch, round), _| {
-            author != signer || (kind != VoteKind::Abort && (epoch, round) <= slot)
+            author != signer || is_kept(kind, (epoch, round))
         });
     }
 

@@ -135,6 +135,12 @@ impl Node {
         }
     }
 
+    pub(crate) fn set_build_delay(&mut self, build_delay: Duration) {
+        if let Some(process) = &mut self.process {
+            process.build_delay = build_delay;
+        }
+    }
+
     pub(crate) fn set_behavior(&mut self, behavior: Option<Behavior>, world: &mut World) {
         if let Some(process) = &mut self.process {
             process.adversary.set_behavior(behavior.clone());

@@ -29,6 +29,8 @@ pub(super) struct Process {
     /// The origin of its monotonic clock.
     pub(super) started_at: Duration,
     pub(super) is_paused: bool,
+    /// Added to the latency of each block build.
+    pub(super) build_delay: Duration,
     pub(super) is_downloading: bool,
     /// After a failed write the process runs on, but nothing becomes durable again (D1).
     pub(super) has_storage_failed: bool,
@@ -96,6 +98,7 @@ impl Process {
             ledger,
             started_at: world.scheduler.get_now(),
             is_paused: false,
+            build_delay: Duration::ZERO,
             is_downloading: false,
             has_storage_failed: false,
             commit_height: Height(0),
@@ -218,10 +221,20 @@ impl Process {
     }
 
     pub(super) fn push_ledger_operation(&mut self, operation: LedgerOperation, world: &mut World) {
-        if self.ledger_operations.is_empty() {
-            self.schedule_job(world.settings.max_compute_latency, Job::RunLedgerOperation, world);
-        }
         self.ledger_operations.push_back(operation);
+        if self.ledger_operations.len() == 1 {
+            self.schedule_ledger_operation(world);
+        }
+    }
+
+    fn schedule_ledger_operation(&self, world: &mut World) {
+        let Some(operation) = self.ledger_operations.front() else { return };
+        let mut latency = world.scheduler.draw_duration(world.settings.max_compute_latency);
+        if matches!(operation, LedgerOperation::Build(..)) {
+            latency += self.build_delay;
+        }
+        let task = Task::Run(self.node, self.start_count, Job::RunLedgerOperation);
+        world.scheduler.schedule_at(world.scheduler.get_now() + latency, task);
     }
 
     pub(super) fn run_ledger_operation(
@@ -230,9 +243,7 @@ impl Process {
         world: &mut World,
     ) -> Result<(), Violation> {
         let Some(operation) = self.ledger_operations.pop_front() else { return Ok(()) };
-        if !self.ledger_operations.is_empty() {
-            self.schedule_job(world.settings.max_compute_latency, Job::RunLedgerOperation, world);
-        }
+        self.schedule_ledger_operation(world);
         if disk.is_failing() && matches!(operation, LedgerOperation::Import(_)) {
             self.has_storage_failed = true;
             return Ok(());

@@ -10,7 +10,8 @@ use kiravale_types::VoteKind::{Accept, Finalize, Notarize, Nullify, Propose};
 use kiravale_types::{BlockInputs, Digest, Epoch, View, Vote};
 
 use crate::script::{
-    Outcome, Script, has_kind, is_protocol_packet_from, run_bft, run_optimistic, run_with_settings,
+    Outcome, Script, TERM_LENGTHS, has_kind, is_first_proposal, is_protocol_packet_from, run_bft,
+    run_optimistic, run_with_settings,
 };
 
 /// B2: `c` never votes notarize in view 1 and `a` cannot vote nullify, so only the certificate in
@@ -90,10 +91,11 @@ fn own_proposal_in_a_late_open_view_counts_after_a_restart() {
     });
 }
 
-/// B6, and T2: notarize and nullify in one view are legal.
+/// B6, and T2: notarize and nullify in one view are legal. `a` enters view 2, and the others the next
+/// term.
 #[test]
 fn validators_that_enter_a_view_differently_agree_afterwards() {
-    run_with_a_leader_per_view(|script| {
+    run_with_each_term_length(|script, terms| {
         let [a, b, c, z] = script.assign_roles();
         let ends_view_1 = |packet: &Packet| {
             packet
@@ -108,8 +110,9 @@ fn validators_that_enter_a_view_differently_agree_afterwards() {
         script.release_packets(|packet| {
             has_kind(packet, if packet.destination == a { Notarize } else { Nullify })
         });
-        script.wait_until("all enter view 2", |script| {
-            [a, b, c].iter().all(|&node| script.read_status(node).view == View(2))
+        let next_term = terms.get_last_view(View(1)).next();
+        script.wait_until("all leave view 1", |script| {
+            [a, b, c].map(|node| script.read_status(node).view) == [View(2), next_term, next_term]
         })?;
         script.run_for_ms(100)?;
         script.deliver_all();
@@ -122,16 +125,17 @@ fn validators_that_enter_a_view_differently_agree_afterwards() {
 #[test]
 fn proposal_that_omits_a_notarized_block_gets_no_vote() {
     for parent_view in [View(0), View(1)] {
-        run_with_a_leader_per_view(|script| {
-            let order = get_leader_order(&script.get_consortium().committee, Epoch(0));
-            let [a, b, z, c] = [0, 1, 2, 3].map(|index| order[index].as_usize());
+        run_with_each_term_length(|script, terms| {
+            let ([a, b, c], z) = script.assign_second_view_roles(terms);
             script.drop_packets(move |packet| {
-                has_kind(packet, Finalize) || is_protocol_packet_from(packet, z)
+                has_kind(packet, Finalize)
+                    || (is_protocol_packet_from(packet, z) && !is_first_proposal(packet))
             });
+            let first_leader = script.read_status(a).leader;
             script.submit_new_request(a);
             script.wait_for_votes(&[a, b, c], Finalize, Epoch(0))?;
-            assert_eq!(script.read_status(a).leader, Some(order[2]));
-            let failed_leader = (parent_view == View(0)).then_some(order[1]);
+            assert_eq!(script.read_status(a).leader.map(|leader| leader.as_usize()), Some(z));
+            let failed_leader = first_leader.filter(|_| parent_view == View(0));
             let inputs = BlockInputs { failed_leader, ..BlockInputs::default() };
             let timestamp = script.read_wall_clock(z);
             script.inject_first_block(z, (parent_view, View(2)), timestamp, inputs);
@@ -195,20 +199,26 @@ fn quorum_that_needs_a_slow_disk_keeps_committing() {
 /// B7: faulty leaders can provoke premature timeouts, and must gain no time by it.
 #[test]
 fn premature_timeouts_do_not_extend_the_wait_for_a_stalling_leader() {
-    run_with_a_leader_per_view(|script| {
+    run_with_each_term_length(|script, terms| {
         let nodes = script.list_nodes();
         let added_delay = Duration::from_millis(100);
         script.set_link_faults(&nodes, &nodes, LinkFaults { added_delay, ..LinkFaults::default() });
         script.hold_packets(|packet| has_kind(packet, Notarize) || has_kind(packet, Nullify));
         script.submit_new_request(0);
-        for view in 1..=4 {
+        for term in 1..=4 {
             let is_given_up = |script: &Script| {
                 nodes.iter().all(|&node| {
-                    script.find_last_vote(node, Nullify).is_some_and(|vote| vote.round == view)
+                    let vote = script.find_last_vote(node, Nullify);
+                    vote.is_some_and(|vote| terms.get_term(View(vote.round)) == term)
                 })
             };
-            script.wait_until("all give the view up", is_given_up)?;
+            script.wait_until("all give the term up", is_given_up)?;
             script.release_packets(|packet| has_kind(packet, Notarize));
+            if terms == TermLength::DEFAULT {
+                // The notarization ends only the first view of the term.
+                script.run_for_ms(150)?;
+                script.release_packets(|packet| has_kind(packet, Nullify));
+            }
         }
         script.deliver_all();
         script.require_progress(&nodes)?;
@@ -345,11 +355,11 @@ fn split_vote_divides_the_votes_of_an_optimistic_block() {
     });
 }
 
-/// Every view is the last of its term, so the next has another leader.
-fn run_with_a_leader_per_view(script: impl Fn(&mut Script) -> Outcome) {
-    let edit_settings = |settings: &mut Settings| {
-        settings.parameters.pin_bft_mode = true;
-        settings.parameters.term_length = TermLength::new(1);
-    };
-    run_with_settings(4, edit_settings, script);
+fn run_with_each_term_length(script: impl Fn(&mut Script, TermLength) -> Outcome) {
+    for terms in TERM_LENGTHS {
+        let edit_settings = |settings: &mut Settings| {
+            (settings.parameters.pin_bft_mode, settings.parameters.term_length) = (true, terms);
+        };
+        run_with_settings(4, edit_settings, |cluster| script(cluster, terms));
+    }
 }

@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use kiravale_consensus::{
     AbortHistory, Announcement, BftProposal, Message, OptimisticProposal, TermLength,
-    get_leader_order,
 };
 use kiravale_simulator::{NodeId, Payload, Settings};
 use kiravale_types::encoding::encode;
@@ -17,8 +16,8 @@ use kiravale_types::{
 };
 
 use crate::script::{
-    Outcome, Script, build_vote, has_kind, is_accusation, is_protocol_packet_from, run_bft,
-    run_optimistic, run_with_settings,
+    Outcome, Script, TERM_LENGTHS, build_vote, has_kind, is_accusation, is_first_proposal,
+    is_protocol_packet_from, run_bft, run_optimistic, run_with_settings,
 };
 
 /// O1.
@@ -244,15 +243,14 @@ fn proposal_with_a_vrf_proof_for_another_view_gets_no_vote() {
 /// B8: the seal of view 1 is notarized but not finalized, and `z` leads view 2.
 #[test]
 fn block_that_extends_a_seal_in_its_epoch_gets_no_vote() {
-    run_with_settings(
-        4,
-        |settings| settings.parameters.term_length = TermLength::new(1),
-        |script| {
-            let order = get_leader_order(&script.get_consortium().committee, Epoch(0));
-            let [a, b, z, c] = [0, 1, 2, 3].map(|index| order[index].as_usize());
+    for terms in TERM_LENGTHS {
+        let edit_settings = |settings: &mut Settings| settings.parameters.term_length = terms;
+        run_with_settings(4, edit_settings, |script| {
+            let ([a, b, c], z) = script.assign_second_view_roles(terms);
             script.drop_packets(move |packet| {
-                has_kind(packet, VoteKind::Finalize)
-                    || (packet.source == z && has_kind(packet, VoteKind::Propose))
+                let is_later_proposal =
+                    has_kind(packet, VoteKind::Propose) && !is_first_proposal(packet);
+                has_kind(packet, VoteKind::Finalize) || (packet.source == z && is_later_proposal)
             });
             script.wait_for_votes(&[a, b, c, z], VoteKind::Finalize, Epoch(0))?;
             let seal_hash = script.find_last_vote(a, VoteKind::Finalize).unwrap().digest;
@@ -266,8 +264,8 @@ fn block_that_extends_a_seal_in_its_epoch_gets_no_vote() {
             }
             assert_eq!(script.count_branch("proposal_rejected"), 3);
             Ok(())
-        },
-    );
+        });
+    }
 }
 
 /// B1: `z` relays a proposal that it signed itself in the name of the leader.

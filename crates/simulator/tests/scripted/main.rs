@@ -14,6 +14,7 @@ mod lanes;
 mod reconstruction;
 mod recovery;
 mod script;
+mod stability;
 mod startup;
 mod switching;
 mod terms;

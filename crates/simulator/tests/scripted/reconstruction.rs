@@ -8,7 +8,7 @@ use kiravale_simulator::{Disk, NodeId};
 use kiravale_types::VoteKind::{Abort, Accept, Commit, Finalize, Notarize, Propose};
 use kiravale_types::{ValidatorIndex, VoteKind};
 
-use crate::script::{Outcome, Script, has_kind, run_with_settings};
+use crate::script::{Outcome, Script, has_kind, run_optimistic, run_with_settings};
 
 /// Hides the votes of `hidden_kinds` from the donors for `duration_ms`, stops every validator, and
 /// reconstructs the logs of the others. Those include the leader if `first_donor` is 0.
@@ -102,6 +102,19 @@ fn finalized_block_survives_a_reconstruction() {
     for hidden_kinds in [&[Finalize][..], &[Notarize, Finalize]] {
         sweep_losses(hidden_kinds, |script| {
             abort_epoch(script).and_then(|()| script.run_for_ms(200))
+        });
+    }
+}
+
+/// The lost leader has proposed, and voted for, blocks beyond the donors' last certificate.
+#[test]
+fn reconstructed_validator_repeats_no_pipelined_vote() {
+    for first_donor in [0, 1] {
+        run_optimistic(|script| {
+            abort_epoch(script)?;
+            script.set_request_rate(100.0);
+            script.run_for_ms(200)?;
+            lose_logs(script, &[Propose, Notarize, Finalize], (100, first_donor))
         });
     }
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use kiravale_consensus::{
     AbortHistory, BftProposal, Message, OptimisticProposal, Phase, SignedHistory, Status,
+    TermLength, get_leader_order,
 };
 use kiravale_simulator::{
     COMMIT_RESUME_TIMEOUT, Cluster, NodeId, Packet, Payload, Settings, Verdict, Violation,
@@ -21,6 +22,8 @@ use kiravale_types::{
 
 pub type Outcome = Result<(), Violation>;
 
+/// With one view per term, each view has another leader.
+pub const TERM_LENGTHS: [TermLength; 2] = [TermLength::new(1), TermLength::DEFAULT];
 /// Every script runs with each of these seeds, which vary its latencies.
 const SEEDS: std::ops::Range<u64> = 0..4;
 /// The timeout of a step whose duration is not under test.
@@ -77,6 +80,10 @@ pub fn is_protocol_packet_from(packet: &Packet, node: NodeId) -> bool {
     packet.source == node && !matches!(packet.get_message(), Some(Message::Heartbeat(_)))
 }
 
+pub fn is_first_proposal(packet: &Packet) -> bool {
+    packet.get_vote().is_some_and(|vote| (vote.kind, vote.round) == (VoteKind::Propose, 1))
+}
+
 /// Returns whether `packet` carries evidence or a complaint.
 pub fn is_accusation(packet: &Packet) -> bool {
     matches!(packet.get_message(), Some(Message::Evidence(_) | Message::Complaint(_)))
@@ -92,6 +99,13 @@ impl Script {
     pub fn assign_roles(&self) -> [NodeId; 4] {
         let leader = self.read_status(0).leader.expect("the leader is known").as_usize();
         [1, 2, 3, 0].map(|offset| (leader + offset) % 4)
+    }
+
+    /// Returns the three validators that do not lead view 2 of epoch 0, and then its leader.
+    pub fn assign_second_view_roles(&self, terms: TermLength) -> ([NodeId; 3], NodeId) {
+        let order = get_leader_order(&self.get_consortium().committee, Epoch(0));
+        let leader = order[terms.get_term(View(2)) as usize].as_usize();
+        ([1, 2, 3].map(|offset| (leader + offset) % 4), leader)
     }
 
     pub fn list_nodes(&self) -> Vec<NodeId> {

@@ -1,0 +1,102 @@
+//! A1: how long work has waited for other validators.
+//!
+//! The time in which this validator verifies or builds the next block does not count. An overloaded
+//! cluster spends its time that way, and a slow or censoring sequencer leaves the voters idle, or
+//! sends them blocks that pass a batch over.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+use kiravale_types::{Digest, Height};
+
+use crate::OptimisticProposal;
+use crate::chain::Chain;
+use crate::environment::Environment;
+use crate::instance::Context;
+use crate::lane::Lanes;
+
+/// The most blocks whose local work is remembered. Two blocks after its timeout, a batch is delayed
+/// whatever they cost.
+const MAX_INTERVAL_COUNT: usize = 512;
+
+#[derive(Default)]
+pub(super) struct Progress {
+    /// The last accepted block, or the committed head.
+    tip: Digest,
+    /// Since when a batch or a proposal has been waiting, without a break.
+    pending_since: Option<Duration>,
+    /// The intervals of local work on the next block, oldest first.
+    busy_intervals: VecDeque<Range<Duration>>,
+    /// While the last interval lasts, the height of the tip that its block extends.
+    busy_height: Option<Height>,
+    /// The end of the local work on the block above the committed head.
+    commit_ready_at: Duration,
+    /// When the last two accepted proposals arrived. The sequencer selected the tips of the second
+    /// after it sent the first.
+    arrival_times: [Duration; 2],
+}
+
+impl Progress {
+    pub fn is_work_pending(&self) -> bool {
+        self.pending_since.is_some()
+    }
+
+    pub fn record_accepted_proposal(&mut self, received_at: Duration) {
+        self.arrival_times = [self.arrival_times[1], received_at];
+    }
+
+    /// Runs after the rules of each poll. `next_proposal` is the proposal above `tip`.
+    pub fn update_state(
+        &mut self,
+        Context { env, lanes, chain, .. }: &Context,
+        (tip_height, tip): (Height, Digest),
+        next_proposal: Option<&OptimisticProposal>,
+        has_proposals: bool,
+    ) {
+        let now = env.get_time();
+        let is_pending =
+            has_proposals || lanes.get_oldest_pending_time(&chain.get_committed().cut).is_some();
+        self.pending_since = is_pending.then(|| self.pending_since.unwrap_or(now));
+        self.tip = tip;
+        if let Some((height, interval)) = self.busy_height.zip(self.busy_intervals.back_mut()) {
+            interval.end = now;
+            if height <= chain.get_height() {
+                self.commit_ready_at = now;
+            }
+        }
+        let is_busy = chain.tree.has_running_build()
+            || next_proposal.is_some_and(|next| lanes.is_verifying(&next.block.inputs.tips));
+        if is_busy && self.busy_height.is_none() {
+            if self.busy_intervals.len() == MAX_INTERVAL_COUNT {
+                self.busy_intervals.pop_front();
+            }
+            self.busy_intervals.push_back(now..now);
+        }
+        self.busy_height = is_busy.then_some(tip_height);
+    }
+
+    /// Returns when the next commit is overdue, or `None` if no work is pending. Only the work on
+    /// one block postpones it, so a sequencer gains no time with blocks that do not commit.
+    pub fn get_commit_deadline(&self, env: &Environment, chain: &Chain) -> Option<Duration> {
+        let since = self.pending_since?.max(chain.get_committed_at()).max(self.commit_ready_at);
+        Some(since + env.peers.get_progress_timeout())
+    }
+
+    /// Returns whether an available batch is in no accepted block after the progress timeout.
+    pub fn is_batch_delayed(&self, env: &mut Environment, lanes: &Lanes, chain: &Chain) -> bool {
+        // A batch in an accepted block waits for the voters, not for the sequencer.
+        let accepted = chain.tree.get_state(&self.tip).unwrap_or(chain.get_committed());
+        let Some(available_at) = lanes.get_oldest_pending_time(&accepted.cut) else { return false };
+        // `pending_since` excludes the wait for the seal, which is not the sequencer's doing.
+        let since = available_at.max(self.pending_since.unwrap_or(env.get_time()));
+        let deadline = since + env.peers.get_progress_timeout();
+        let is_passed_over = deadline <= self.arrival_times[0];
+        is_passed_over || env.is_due(deadline) && env.is_due(deadline + self.sum_busy_time(since))
+    }
+
+    fn sum_busy_time(&self, since: Duration) -> Duration {
+        let intervals = self.busy_intervals.iter().rev().take_while(|busy| since < busy.end);
+        intervals.map(|busy| busy.end - busy.start.max(since)).sum()
+    }
+}

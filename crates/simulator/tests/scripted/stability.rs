@@ -1,0 +1,136 @@
+//! A1, H4: overload causes no switch, and the switch for a stalled voter is short.
+
+use std::time::Duration;
+
+use kiravale_consensus::Behavior;
+use kiravale_simulator::{LinkFaults, NodeId};
+use kiravale_types::VoteKind::{Accept, Nullify, Propose};
+use kiravale_types::{Epoch, ValidatorIndex};
+
+use crate::script::{Outcome, Script, has_kind, run_optimistic, run_with_settings};
+
+/// A batch then waits for three builds, which is twice the progress timeout.
+const BUILD_DELAY: Duration = Duration::from_millis(700);
+const LINK_DELAY: Duration = Duration::from_millis(50);
+
+#[test]
+fn slow_builds_on_all_validators_cause_no_abort() {
+    run_optimistic(|script| {
+        start_overload(script, &script.list_nodes());
+        script.run_for(Duration::from_secs(15))?;
+        script.drain_clients()?;
+        assert_eq!(script.count_branch("aborted"), 0);
+        Ok(())
+    });
+}
+
+#[test]
+fn simultaneous_pause_of_all_validators_causes_no_abort() {
+    run_optimistic(|script| {
+        add_link_delay(script)?;
+        script.set_request_rate(50.0);
+        for is_paused in [true, false] {
+            script.run_for(Duration::from_secs(3))?;
+            script.iter_nodes().for_each(|node| script.set_paused(node, is_paused));
+        }
+        script.run_for(Duration::from_secs(1))?;
+        script.drain_clients()?;
+        assert_eq!(script.count_branch("aborted"), 0);
+        Ok(())
+    });
+}
+
+/// Its blocks commit less than a progress timeout apart.
+#[test]
+fn sequencer_that_alone_builds_slowly_is_replaced() {
+    run_optimistic(|script| {
+        let [a, _, _, sequencer] = script.assign_roles();
+        start_overload(script, &[sequencer]);
+        script.run_for(Duration::from_secs(2))?;
+        assert!(script.read_status(a).epoch > Epoch(1));
+        Ok(())
+    });
+}
+
+/// The voters are never idle.
+#[test]
+fn sequencer_that_censors_under_overload_is_replaced() {
+    run_optimistic(|script| {
+        let [a, b, c, sequencer] = script.assign_roles();
+        start_overload(script, &[a, b, c]);
+        script.set_build_delay(sequencer, BUILD_DELAY / 2);
+        let censored_validators = vec![ValidatorIndex(a as u16)];
+        script.set_behavior(sequencer, Some(Behavior::Censor { censored_validators }));
+        script.submit_new_request(a);
+        for _ in 0..45 {
+            script.submit_new_request(b);
+            script.run_for_ms(100)?;
+        }
+        assert!(script.read_status(a).epoch > Epoch(1));
+        Ok(())
+    });
+}
+
+/// The worst request is three message delays old at the abort, and the handover takes four.
+#[test]
+fn sequencer_hands_over_after_the_stall_of_a_voter() {
+    run_with_settings(
+        7,
+        |settings| settings.max_link_delay = Duration::ZERO,
+        |script| {
+            script.wait_for_optimistic_mode()?;
+            add_link_delay(script)?;
+            let sequencer = script.get_sequencer(0).unwrap();
+            let (paused, ingress) = ((sequencer + 1) % 7, (sequencer + 2) % 7);
+            script.set_paused(paused, true);
+            let (mut pending, mut max_latency) = (Vec::new(), Duration::ZERO);
+            for _ in 0..300 {
+                pending.push((script.submit_new_request(ingress).get_key(), script.get_now()));
+                script.run_for_ms(10)?;
+                pending.retain(|(key, _)| script.find_position(ingress, key).is_none());
+                max_latency = max_latency.max(script.get_now() - pending[0].1);
+            }
+            assert_eq!(script.read_state(ingress).epoch, Epoch(2));
+            assert_eq!(script.count_branch("handover_by_sequencer"), 1);
+            // The margin is for pacing, polls and syncs.
+            assert!(max_latency < 7 * LINK_DELAY + Duration::from_millis(80), "{max_latency:?}");
+            Ok(())
+        },
+    );
+}
+
+/// It stops ordering shortly before the abort, and then withholds its handover.
+#[test]
+fn sequencer_gains_no_time_by_leading_the_handover() {
+    run_optimistic(|script| {
+        let [a, b, stalled, sequencer] = script.assign_roles();
+        add_link_delay(script)?;
+        script.set_paused(stalled, true);
+        script.run_for_ms(1500)?;
+        script.drop_packets(move |packet| {
+            packet.source == sequencer && (has_kind(packet, Accept) || has_kind(packet, Propose))
+        });
+        script.submit_new_request(a);
+        let submitted_at = script.get_now();
+        script.wait_for_votes(&[a, b], Nullify, Epoch(2))?;
+        assert!(script.count_branch("nullify_handover_late") > 0);
+        assert!(script.find_last_vote(a, Propose).is_none_or(|vote| vote.epoch < Epoch(2)));
+        let timeout = script.get_now() - submitted_at;
+        assert!(timeout < Duration::from_millis(1400), "{timeout:?}");
+        script.deliver_all();
+        script.require_progress(&[a, b, sequencer])
+    });
+}
+
+fn start_overload(script: &mut Script, slow_nodes: &[NodeId]) {
+    slow_nodes.iter().for_each(|&node| script.set_build_delay(node, BUILD_DELAY));
+    script.set_request_rate(20.0);
+}
+
+/// It waits until the delay no longer counts as queueing, which would extend the timeouts.
+fn add_link_delay(script: &mut Script) -> Outcome {
+    let nodes = script.list_nodes();
+    let faults = LinkFaults { added_delay: LINK_DELAY, ..LinkFaults::default() };
+    script.set_link_faults(&nodes, &nodes, faults);
+    script.run_for(Duration::from_secs(45))
+}
