@@ -3,6 +3,7 @@
 //! Usage: `http_overhead GENESIS CLIENT_KEY`, against a running cluster. A call's time runs from
 //! the typed request to the typed response, so it includes encoding and parsing, but no signature.
 
+use std::ops::Range;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -26,6 +27,9 @@ use prost::Message;
 const SAMPLE_COUNT: usize = 100;
 const PAYLOAD_SIZES: [usize; 2] = [512, 256 << 10];
 const LIFETIME: Duration = Duration::from_secs(1800);
+/// The pause before each new submission. Without it, a submission would wait for the next block the longer,
+/// the faster the previous calls were, which hides or inflates a difference.
+const PAUSE_MS: Range<u64> = 20..40;
 const GRPC_PREFIX_BYTES: usize = 5;
 
 struct Connection {
@@ -58,6 +62,9 @@ async fn main() -> Result<()> {
             let request = Request::sign(ledger_id, &key, &content)?;
             let mut position = 0;
             for (call_index, durations) in durations.iter_mut().enumerate() {
+                if call_index == 0 {
+                    tokio::time::sleep(Duration::from_millis(rand::random_range(PAUSE_MS))).await;
+                }
                 let started_at = Instant::now();
                 match call_index {
                     0 | 1 => position = connection.submit_request(&request, is_http).await?,

@@ -18,9 +18,10 @@
 //! | | payload length | payload |
 
 use std::io;
+use std::sync::LazyLock;
 
-use base64::Engine;
-use base64::prelude::BASE64_STANDARD;
+use base64::engine::general_purpose::PAD;
+use base64::{Engine, engine};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -40,6 +41,13 @@ const PAYLOAD_LENGTH_OFFSET: usize = 90;
 const PAYLOAD_DIGEST_OFFSET: usize = 94;
 const AFTER_OFFSET: usize = 126;
 const SIGNATURE_BYTES: usize = 64;
+
+/// Standard Base64, with the vector instructions that the processor has.
+#[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
+static PAYLOAD_BASE64: LazyLock<engine::Simd> = LazyLock::new(|| engine::Simd::standard(PAD));
+#[cfg(not(any(target_arch = "x86_64", target_arch = "aarch64")))]
+static PAYLOAD_BASE64: LazyLock<engine::GeneralPurpose> =
+    LazyLock::new(|| engine::GeneralPurpose::new(&base64::alphabet::STANDARD, PAD));
 
 /// A well-formed encoded request. Cloning shares the bytes. Parsing verifies neither the signature
 /// nor the payload digest; [`Request::verify`] does.
@@ -464,7 +472,7 @@ impl From<Request> for RequestJson {
         Self {
             envelope: request.to_envelope(),
             signature: request.get_signature(),
-            payload_base64: BASE64_STANDARD.encode(request.get_payload()),
+            payload_base64: PAYLOAD_BASE64.encode(request.get_payload()),
         }
     }
 }
@@ -473,7 +481,7 @@ impl TryFrom<RequestJson> for Request {
     type Error = RequestError;
 
     fn try_from(json: RequestJson) -> Result<Self, Self::Error> {
-        let payload = BASE64_STANDARD.decode(json.payload_base64);
+        let payload = PAYLOAD_BASE64.decode(json.payload_base64);
         let payload = payload.map_err(|_| RequestError::Field("payload_base64"))?;
         Self::assemble(&json.envelope, &json.signature, &payload)
     }
