@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::stream::BoxStream;
-use futures::{FutureExt, StreamExt};
 use kiravale_types::evidence::{Evidence, Standing};
 use kiravale_types::{
     CertifiedHead, CommitCertificate, EntryKind, Envelope, Position, Request, RequestContent,
@@ -182,10 +182,10 @@ impl Client {
     }
 
     /// Streams every entry from `start` exactly once and in order, or with `None` only heads. It
-    /// changes validators when one fails, lies or withholds, and never ends. Its items have the
-    /// type of [`ValidatorClient::follow`]'s, but none is an error.
+    /// changes validators when one fails, lies or withholds. It ends only with
+    /// [`Error::Unauthenticated`], once a quorum refuses the key.
     pub fn follow(&self, start: Option<Position>) -> BoxStream<'static, Result<EntryRange, Error>> {
-        self.0.reader.clone().follow(start, Arc::default()).map(Ok).boxed()
+        self.0.reader.clone().follow(start, Arc::default())
     }
 
     /// Returns the status of one validator, at first the home validator.

@@ -11,9 +11,7 @@ use hyper::header::HeaderValue;
 use hyper::{Request, Response, Uri};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use kiravale_network::tls;
-use kiravale_proto::{
-    AUTHORIZATION_HEADER, AccessClaims, CONNECTION_WINDOW_BYTES, STREAM_WINDOW_BYTES,
-};
+use kiravale_proto::{AUTHORIZATION_HEADER, AccessClaims, STREAM_WINDOW_BYTES};
 use kiravale_types::{Committee, PublicKey, Signable, Timestamp, ValidatorIndex};
 use tokio::io::BufReader;
 use tokio::sync::Mutex;
@@ -26,6 +24,9 @@ use crate::{ClientConfig, Consortium, Error, Replica, Signer};
 
 /// Without a buffer, rustls reads 4 KiB per system call.
 const READ_BUFFER_BYTES: usize = 32 << 10;
+/// The unread bytes of every stream count against it, so it leaves room for the other calls while
+/// the caller reads none of 15 followers.
+const CONNECTION_WINDOW_BYTES: u32 = 16 * STREAM_WINDOW_BYTES;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A connection that is silent for this long is sent a ping, and closed if that stays unanswered
 /// for as long again.

@@ -26,6 +26,7 @@ mod consortium;
 mod error;
 mod evidence;
 mod false_reads;
+mod follower;
 mod governance;
 mod read_verifier;
 mod reads;
@@ -34,6 +35,7 @@ mod status;
 mod submission;
 mod subscription;
 mod timeline;
+mod token_refusals;
 mod validator_client;
 mod verifier;
 

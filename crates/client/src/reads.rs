@@ -6,25 +6,17 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::join_all;
-use futures::stream::{self, BoxStream, FuturesUnordered};
-use kiravale_proto::PayloadFilter;
+use futures::stream::FuturesUnordered;
 use kiravale_types::{
     CertifiedHead, CommitCertificate, Height, Position, RequestKey, Timestamp, ValidatorIndex,
 };
 use parking_lot::Mutex;
-use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::false_reads::report_omission;
 use crate::validator_client::ConnectionPool;
 use crate::{EntryRange, Error, Replica, RequestOutcome, ValidatorClient};
 
-/// The time without progress after which a follower compares its head with another validator's.
-const FOLLOW_CHECK_INTERVAL: Duration = Duration::from_secs(2);
-/// The delay before a follower opens a stream to the next validator.
-const FOLLOW_RETRY_DELAY: Duration = Duration::from_millis(100);
-/// A follower that has left its replica returns to it after this time.
-const REPLICA_RETRY_DELAY: Duration = Duration::from_secs(10);
 /// A validator that is below the last linearizable read is asked again after this delay.
 const LAG_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_LAG_RETRY_COUNT: usize = 40;
@@ -32,9 +24,9 @@ const MAX_LAG_RETRY_COUNT: usize = 40;
 pub(crate) struct Reader {
     pub pool: ConnectionPool,
     /// It is asked before any validator, but its claims of absence do not count.
-    replica: Option<ValidatorClient>,
+    pub replica: Option<ValidatorClient>,
     /// The validator that answered last, which is asked first.
-    preferred: Mutex<ValidatorClient>,
+    pub preferred: Mutex<ValidatorClient>,
     /// The f + 1 validators that reported the last absence, which are asked next. Their connections
     /// stay open, because f handshakes per expired request would saturate a client after an outage.
     absence_reporters: Mutex<Vec<ValidatorClient>>,
@@ -47,18 +39,6 @@ pub(crate) struct Reader {
     ledger_time: tokio::sync::Mutex<Timestamp>,
     /// The height of the last linearizable read. No later read returns a lower head.
     min_height: Mutex<Height>,
-}
-
-struct Follower {
-    reader: Arc<Reader>,
-    source: ValidatorIndex,
-    opened_at: Instant,
-    filter: Arc<PayloadFilter>,
-    ranges: BoxStream<'static, Result<EntryRange, Error>>,
-    /// `None` if only heads are followed.
-    next_position: Option<Position>,
-    /// The highest head yielded so far.
-    height: Height,
 }
 
 impl Reader {
@@ -284,28 +264,6 @@ impl Reader {
         }
     }
 
-    /// Streams ranges without a gap or a repetition, from whichever validator serves them.
-    pub fn follow(
-        self: Arc<Self>,
-        start: Option<Position>,
-        filter: Arc<PayloadFilter>,
-    ) -> BoxStream<'static, EntryRange> {
-        let client = self.replica.clone().unwrap_or_else(|| self.preferred.lock().clone());
-        let follower = Follower {
-            reader: self,
-            source: client.get_validator(),
-            opened_at: Instant::now(),
-            ranges: client.follow_filtered(start, filter.clone()),
-            filter,
-            next_position: start,
-            height: Height(0),
-        };
-        let ranges = stream::unfold(follower, |mut follower| async move {
-            Some((follower.receive_range().await, follower))
-        });
-        ranges.boxed()
-    }
-
     /// Returns the preferred validator, the last reporters of an absence, and then the others.
     fn order_validators(&self) -> Vec<ValidatorIndex> {
         let first = self.preferred.lock().get_validator();
@@ -317,59 +275,6 @@ impl Reader {
             (validator != first, !is_reporter, self.fallback_order.hash_one(validator))
         });
         validators
-    }
-
-    fn shuffle_other_validators(&self, excluded: ValidatorIndex) -> Vec<ValidatorIndex> {
-        let validators = self.pool.identity.consortium.get_committee().iter_validators();
-        let mut validators: Vec<_> = validators.filter(|&other| other != excluded).collect();
-        validators.shuffle(&mut rand::rng());
-        validators
-    }
-}
-
-impl Follower {
-    async fn receive_range(&mut self) -> EntryRange {
-        if let Some(replica) = self.reader.replica.clone()
-            && self.source != Replica::INDEX
-            && self.opened_at.elapsed() >= REPLICA_RETRY_DELAY
-        {
-            self.open_source(&replica);
-        }
-        loop {
-            let (reader, source) = (self.reader.clone(), self.source);
-            let (position, height) = (self.next_position, self.height);
-            let next_source = tokio::select! {
-                biased;
-                range = self.receive_from_source() => match range {
-                    Ok(range) => return range,
-                    Err(error) => {
-                        tracing::debug!(%error, "follower changes its validator");
-                        sleep(FOLLOW_RETRY_DELAY).await;
-                        reader.pool.select_validator(reader.shuffle_other_validators(source)[0])
-                    }
-                },
-                client = find_validator_ahead(&reader, source, position, height) => client,
-            };
-            self.open_source(&next_source);
-        }
-    }
-
-    fn open_source(&mut self, client: &ValidatorClient) {
-        (self.source, self.opened_at) = (client.get_validator(), Instant::now());
-        self.ranges = client.follow_filtered(self.next_position, self.filter.clone());
-    }
-
-    /// Returns the next range that holds an entry or a higher head.
-    async fn receive_from_source(&mut self) -> Result<EntryRange, Error> {
-        while let Some(range) = self.ranges.next().await.transpose()? {
-            let height = get_height(&range.head);
-            if height > self.height || range.proof.is_some() {
-                self.height = self.height.max(height);
-                self.next_position = range.proof.as_ref().map(|it| it.end).or(self.next_position);
-                return Ok(range);
-            }
-        }
-        Err(Error::new_unavailable(self.source, "stream ended"))
     }
 }
 
@@ -385,24 +290,5 @@ fn get_absence_head(outcome: &RequestOutcome) -> Option<&Option<Arc<CertifiedHea
     match outcome {
         RequestOutcome::Committed(_) => None,
         RequestOutcome::Absent(head) => Some(head),
-    }
-}
-
-/// Only another validator's head distinguishes a source that withholds from an idle ledger.
-async fn find_validator_ahead(
-    reader: &Reader,
-    source: ValidatorIndex,
-    next_position: Option<Position>,
-    height: Height,
-) -> ValidatorClient {
-    loop {
-        sleep(FOLLOW_CHECK_INTERVAL).await;
-        let client = reader.pool.select_validator(reader.shuffle_other_validators(source)[0]);
-        if let Ok(Ok(Some(head))) = timeout(FOLLOW_CHECK_INTERVAL, client.get_head()).await
-            && (head.header.height > height
-                || next_position.is_some_and(|position| position.0 < head.header.entry_count))
-        {
-            return client;
-        }
     }
 }

@@ -44,7 +44,7 @@ struct Subscription {
     /// With `members` it begins below `start` if the ledger is shorter, so that no registration is missed.
     next_position: Position,
     /// `None` until the stream is opened with the current `filter`.
-    ranges: Option<BoxStream<'static, EntryRange>>,
+    ranges: Option<BoxStream<'static, Result<EntryRange, Error>>>,
 }
 
 impl Client {
@@ -112,7 +112,7 @@ impl Subscription {
         let ranges = self.ranges.get_or_insert_with(|| {
             reader.clone().follow(Some(start), Arc::new(self.filter.clone()))
         });
-        let range = ranges.next().await.expect("a follower never ends");
+        let range = ranges.next().await.expect("a follower ends only after an error")?;
         self.next_position = range.proof.map_or(start, |proof| proof.end);
         let mut entries = Vec::new();
         for entry in range.entries {

@@ -27,7 +27,7 @@ pub struct Arguments {
 
 pub async fn print_entries(arguments: &Arguments) -> Result<()> {
     let connection = arguments.connection.open_connection()?;
-    // A subscription retries forever, so a refused key must show here.
+    // A subscription waits for validators without a timeout, so an unreachable ledger must show here.
     connection.wait_for_response(connection.client.get_head()).await??;
     let filter =
         SubscriptionFilter { kinds: arguments.kind.clone(), members: arguments.member.clone() };

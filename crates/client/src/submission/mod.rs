@@ -32,13 +32,13 @@ use kiravale_types::{CommitCertificate, Request, Timestamp, ValidatorIndex};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use self::membership::TokenRefusals;
 use self::probes::{Probe, Probes};
 pub(crate) use self::queue::{Chain, Job};
 use self::queue::{PendingQueue, Transmission};
 use self::router::{Router, add_jitter};
 use self::window::Window;
 use crate::reads::Reader;
+use crate::token_refusals::TokenRefusals;
 use crate::verifier::{SubmitReply, check_content};
 use crate::{Error, Phase, RefusalReason, RejectionReason, RequestOutcome, ValidatorClient};
 
@@ -97,7 +97,7 @@ impl Submitter {
             router: Router::new(home.get_validator(), committee.get_size(), Instant::now()),
             set_number: committee.get_number(),
             home,
-            token_refusals: None,
+            token_refusals: TokenRefusals::default(),
             reader,
             queue: PendingQueue::default(),
             streams: Vec::new(),
@@ -171,7 +171,7 @@ impl Submitter {
         let now = Instant::now();
         match event {
             Event::Reply(validator, Ok((tag, reply))) => {
-                self.token_refusals = None;
+                self.token_refusals.clear();
                 self.handle_reply(validator, tag, reply, now);
             }
             Event::Reply(validator, Err(error)) => self.abandon_validator(validator, &error, now),
@@ -310,9 +310,7 @@ impl Submitter {
 
     fn abandon_validator(&mut self, validator: ValidatorIndex, error: &Error, now: Instant) {
         tracing::debug!(%error, "client changes its validator");
-        if let Error::Unauthenticated { .. } = error {
-            self.record_token_refusal(validator, error, now);
-        }
+        self.record_token_refusal(error, now);
         self.streams.retain(|stream| stream.validator != validator);
         self.queue.requeue_validator(validator);
         self.router.record_fault(validator, now);

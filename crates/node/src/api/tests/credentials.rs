@@ -1,8 +1,9 @@
 //! Every route against every kind of bad credential, and the effects of revocation.
 
-use futures::StreamExt;
+use futures::future::{join, try_join};
+use futures::{StreamExt, TryStreamExt};
 use hyper::StatusCode;
-use kiravale_client::{Client, Error, ValidatorClient};
+use kiravale_client::{Client, Error, SubscriptionFilter, ValidatorClient};
 use kiravale_proto::{AUTHORIZATION_HEADER, AccessClaims};
 use kiravale_types::governance::{GovernanceAction, GovernanceEntry, Proposal, ProvenKey};
 use kiravale_types::{Position, SecretKey, Timestamp, ValidatorIndex};
@@ -107,6 +108,22 @@ async fn suspension_ends_an_open_stream_and_reinstatement_restores_access() {
     assert!(matches!(auditor.get_head().await, Err(Error::Unauthenticated { .. })));
     pass_action(&cluster, GovernanceAction::ReinstateAuditor { auditor: "auditor".into() }).await;
     auditor.get_head().await.unwrap();
+}
+
+#[tokio::test]
+async fn removal_ends_a_follower_and_a_subscription_with_an_error() {
+    let cluster = Cluster::start().await;
+    cluster.submit_records(&cluster.create_client(0), 1).await;
+    let auditor = cluster.create_configured_client(&cluster.auditor_key, build_config());
+    let mut ranges = auditor.follow(Some(Position(0))).map_ok(drop);
+    let mut updates = auditor.subscribe(Position(0), SubscriptionFilter::default()).map_ok(drop);
+    wait_for(try_join(ranges.try_next(), updates.try_next())).await.unwrap();
+
+    pass_action(&cluster, GovernanceAction::RemoveAuditor { auditor: "auditor".into() }).await;
+    let results = wait_for(join(ranges.try_collect::<()>(), updates.try_collect::<()>())).await;
+    for result in [results.0, results.1] {
+        assert!(matches!(result, Err(Error::Unauthenticated { .. })), "{result:?}");
+    }
 }
 
 #[tokio::test]

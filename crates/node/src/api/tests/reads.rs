@@ -61,21 +61,26 @@ async fn follower_gets_every_entry_once_across_a_crash() {
 }
 
 #[tokio::test]
-async fn stalled_follower_delays_no_submission_and_loses_no_entry() {
+async fn stalled_followers_delay_no_submission_and_lose_no_entry() {
     let cluster = Cluster::start().await;
     let client = cluster.create_client_without_timeout(0);
-    let mut ranges = client.select_validator(ValidatorIndex(0)).follow(Some(Position(0)));
-    assert!(ranges.next().await.unwrap().unwrap().entries.is_empty());
+    let validator = client.select_validator(ValidatorIndex(0));
+    let mut followers = [(); 3].map(|()| validator.follow(Some(Position(0))));
+    for ranges in &mut followers {
+        assert!(ranges.next().await.unwrap().unwrap().entries.is_empty());
+    }
     // 12 MiB exceed the stream's HTTP/2 window.
     for _ in 0..48 {
         let record = Record::new(EntryKind::PaymentRelease, "P-1", vec![0; MAX_PAYLOAD_BYTES]);
         wait_for(client.submit(record)).await.unwrap();
     }
-    let mut entry_count = 0;
-    while entry_count < 48 {
-        let entries = wait_for(ranges.next()).await.unwrap().unwrap().entries;
-        assert!(entries.len() <= 4, "a range exceeds 1 MiB");
-        entry_count += entries.len();
+    for ranges in &mut followers {
+        let mut entry_count = 0;
+        while entry_count < 48 {
+            let entries = wait_for(ranges.next()).await.unwrap().unwrap().entries;
+            assert!(entries.len() <= 4, "a range exceeds 1 MiB");
+            entry_count += entries.len();
+        }
     }
 }
 
