@@ -5,13 +5,14 @@ import csv
 import json
 import os
 import random
+import re
 import tempfile
 import time
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
-from devnet import Devnet
+from devnet import Devnet, wait_until
 from kiravale import EntryKind, Record
 
 #: The number of records and the median payload size. Sizes are log-normal around it.
@@ -69,7 +70,9 @@ def time_input(devnet: Devnet, name: str, record_count: int, median_bytes: int) 
         report_time(f"{name}: submit again", record_count, command, path)
         for suffix in ["jsonl", "csv", "archive"]:
             path = devnet.directory / f"{name}.{suffix}"
-            command = partial(devnet.run_command, "export", "--start", start, "--output", path)
+            command = partial(
+                devnet.run_command, "export", "--start-position", start, "--output", path
+            )
             report_time(f"{name}: export {suffix}", 2 * record_count, command, path)
             if suffix == "archive":
                 command = partial(devnet.run_command, "audit", "verify", path)
@@ -79,17 +82,33 @@ def time_input(devnet: Devnet, name: str, record_count: int, median_bytes: int) 
         report_time(f"{name}: Python", len(records), partial(client.submit_many, records))
 
 
+def configure_uplinks(directory: Path, validator_count: int, uplink_mbit_s: int) -> None:
+    with Devnet(directory, validator_count) as devnet:
+        paths = list(devnet.directory.glob("validator-*/config.toml"))
+    for path in paths:
+        path.write_text(re.sub(r"(?<=uplink_mbit_s = )\d+", str(uplink_mbit_s), path.read_text()))
+
+
+def wait_for_optimistic_mode(devnet: Devnet) -> None:
+    """A ledger starts in BFT mode."""
+    with devnet.open_client() as client:
+        client.submit_many(generate_records(*INPUTS["one"]))
+        wait_until(lambda: client.get_status().HasField("sequencer"))
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--validators", type=int, default=31)
     parser.add_argument("--inputs", nargs="+", choices=INPUTS, default=list(INPUTS))
+    parser.add_argument("--uplink-mbit-s", type=int, help="paces the lanes (default: no pacing)")
     arguments = parser.parse_args()
-    with (
-        tempfile.TemporaryDirectory() as directory,
-        Devnet(Path(directory), arguments.validators) as devnet,
-    ):
-        for name in arguments.inputs:
-            time_input(devnet, name, *INPUTS[name])
+    with tempfile.TemporaryDirectory() as directory:
+        if arguments.uplink_mbit_s:
+            configure_uplinks(Path(directory), arguments.validators, arguments.uplink_mbit_s)
+        with Devnet(Path(directory), arguments.validators) as devnet:
+            wait_for_optimistic_mode(devnet)
+            for name in arguments.inputs:
+                time_input(devnet, name, *INPUTS[name])
 
 
 if __name__ == "__main__":

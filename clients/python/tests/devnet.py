@@ -29,6 +29,7 @@ def wait_until(is_reached: Callable[[], bool]) -> None:
 
 class Devnet:
     def __init__(self, working_directory: Path, validator_count: int = 4) -> None:
+        """If `working_directory` already holds a devnet, that one is restarted."""
         self.directory = working_directory / "devnet"
         self.genesis_path = self.directory / "genesis.json"
         options = ["--validators", str(validator_count), "--data-directory", str(self.directory)]

@@ -32,7 +32,7 @@ def entries(devnet: Devnet) -> list[Entry]:
 
 
 def export_entries(devnet: Devnet, entries: list[Entry], path: Path) -> Path:
-    bounds = ["--start", entries[0].position, "--end", entries[-1].position + 1]
+    bounds = ["--start-position", entries[0].position, "--end-position", entries[-1].position + 1]
     devnet.run_command("export", *bounds, "--output", path)
     return path
 
@@ -87,7 +87,7 @@ def test_an_archive_verifies_offline_until_it_is_edited(
 
 
 def test_a_range_beyond_the_ledger_leaves_no_file(devnet: Devnet, tmp_path: Path) -> None:
-    for option in ["--start", "--end"]:
+    for option in ["--start-position", "--end-position"]:
         with pytest.raises(subprocess.CalledProcessError, match="exit status 1"):
             devnet.run_command("export", option, 10**12, "--output", tmp_path / "entries.jsonl")
     assert not list(tmp_path.iterdir())

@@ -9,19 +9,29 @@ use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
 use tempfile::NamedTempFile;
 
-/// A file that appears at its path only once it is complete, and never replaces another.
+/// A file that appears at its path only once it is complete.
 ///
 /// Creating it detects an unusable path before a command does anything irreversible.
 pub struct OutputFile {
     path: PathBuf,
     temporary_file: NamedTempFile,
+    may_replace: bool,
 }
 
 impl OutputFile {
     /// Fails if `path` exists or its directory is not writable.
     pub fn create(path: &Path) -> Result<Self> {
+        Self::open(path, false)
+    }
+
+    /// Like [`Self::create`], but it atomically replaces any file at `path`.
+    pub fn create_replacement(path: &Path) -> Result<Self> {
+        Self::open(path, true)
+    }
+
+    fn open(path: &Path, may_replace: bool) -> Result<Self> {
         let create_temporary_file = || {
-            if path.symlink_metadata().is_ok() {
+            if !may_replace && path.symlink_metadata().is_ok() {
                 return Err(io::Error::new(io::ErrorKind::AlreadyExists, "the file exists"));
             }
             // The default mode, less the umask, in place of the 0600 of a temporary file.
@@ -31,7 +41,7 @@ impl OutputFile {
         };
         let temporary_file =
             create_temporary_file().with_context(|| format!("cannot create {path:?}"))?;
-        Ok(Self { path: path.to_owned(), temporary_file })
+        Ok(Self { path: path.to_owned(), temporary_file, may_replace })
     }
 
     /// Writes and syncs `content`, and moves the file to its path.
@@ -42,10 +52,14 @@ impl OutputFile {
 
     /// Syncs what was written, and moves the file to its path.
     pub fn finish(self) -> Result<()> {
-        let Self { path, temporary_file } = self;
+        let Self { path, temporary_file, may_replace } = self;
         let write = || -> io::Result<()> {
             temporary_file.as_file().sync_all()?;
-            temporary_file.persist_noclobber(&path)?;
+            if may_replace {
+                temporary_file.persist(&path)?;
+            } else {
+                temporary_file.persist_noclobber(&path)?;
+            }
             sync_parent_directory(&path)
         };
         write().with_context(|| format!("cannot write {path:?}"))

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use kiravale_ledger::{Disk, VoteLog, load_committee};
 use kiravale_types::text_file::parse_text_file;
-use kiravale_types::{Committee, Genesis, SecretKey, ValidatorIndex, key_file};
+use kiravale_types::{Committee, Genesis, Role, SecretKey, ValidatorIndex, key_file};
 
 use crate::NodeConfig;
 
@@ -61,7 +61,15 @@ pub(crate) fn create_data_directory(
     has_vote_log: bool,
 ) -> Result<()> {
     genesis.validate()?;
-    find_own_index(&Committee::new(genesis), key)?;
+    let (committee, public_key) = (Committee::new(genesis), key.get_public_key());
+    find_own_index(&committee, key)?;
+    match (committee.get_genesis_registry().get_role(&public_key), config.is_replica) {
+        (None, _) | (Some(Role::Validator(_)), false) | (Some(Role::Auditor), true) => {}
+        (_, true) => {
+            bail!("public key {public_key} is not an auditor's key, which a replica needs")
+        }
+        (_, false) => bail!("public key {public_key} is registered, and not as a validator's key"),
+    }
     let create_files = || -> Result<()> {
         DirBuilder::new().recursive(true).mode(0o700).create(path)?;
         ensure!(path.read_dir()?.next().is_none(), "it is not empty");

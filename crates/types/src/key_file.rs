@@ -1,4 +1,4 @@
-//! Private key files: PKCS#8 PEM, as OpenSSL writes them, with mode 0600.
+//! Key files, as OpenSSL writes them: PKCS#8 PEM with mode 0600, and public keys in PEM.
 
 use std::fs::{File, OpenOptions};
 use std::io::{self, Read, Write};
@@ -6,9 +6,9 @@ use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 
 use ed25519_zebra::SigningKey;
-use ed25519_zebra::ed25519::pkcs8::DecodePrivateKey;
+use ed25519_zebra::ed25519::pkcs8::{DecodePrivateKey, DecodePublicKey, PublicKeyBytes};
 
-use crate::SecretKey;
+use crate::{PublicKey, SecretKey};
 
 const MAX_KEY_FILE_BYTES: u64 = 4096;
 
@@ -28,20 +28,34 @@ pub fn read_key_file(path: &Path) -> io::Result<SecretKey> {
         let message = format!("key file has mode {mode:04o}, expected 0600; run `chmod 600` on it");
         return Err(io::Error::new(io::ErrorKind::PermissionDenied, message));
     }
-    let pem = io::read_to_string(file.take(MAX_KEY_FILE_BYTES))?;
-    // `openssl genpkey -text` appends a description of the key.
-    let pem = pem.split_inclusive("-----END PRIVATE KEY-----").next().unwrap_or_default();
-    let lines = pem.trim_start_matches('\u{feff}').trim().lines().map(str::trim);
-    SigningKey::from_pkcs8_pem(&lines.collect::<Vec<_>>().join("\n")).map(SecretKey).map_err(
-        |error| {
-            let message =
-                format!("expected an unencrypted Ed25519 key in PKCS#8 PEM format: {error}");
-            io::Error::new(io::ErrorKind::InvalidData, message)
-        },
-    )
+    SigningKey::from_pkcs8_pem(&read_pem(file, "PRIVATE KEY")?).map(SecretKey).map_err(|error| {
+        let message = format!("expected an unencrypted Ed25519 key in PKCS#8 PEM format: {error}");
+        io::Error::new(io::ErrorKind::InvalidData, message)
+    })
+}
+
+/// Reads the output of `openssl pkey -pubout`, or the public half of a private key file.
+pub fn read_public_key_file(path: &Path) -> io::Result<PublicKey> {
+    let pem = read_pem(File::open(path)?, "PUBLIC KEY")?;
+    if !pem.contains("-----BEGIN PUBLIC KEY-----") {
+        return Ok(read_key_file(path)?.get_public_key());
+    }
+    PublicKeyBytes::from_public_key_pem(&pem).map(|key| PublicKey(key.0)).map_err(|error| {
+        let message = format!("expected an Ed25519 public key in PEM format: {error}");
+        io::Error::new(io::ErrorKind::InvalidData, message)
+    })
 }
 
 /// Returns the PKCS#8 DER encoding of `key`, for the TLS library.
 pub fn encode_pkcs8_der(key: &SecretKey) -> Vec<u8> {
     key.0.to_pkcs8_der_v1().expect("a 32-byte seed always encodes").as_bytes().to_vec()
+}
+
+/// Returns the text up to the end of the block with `label`, without surrounding white space.
+fn read_pem(file: File, label: &str) -> io::Result<String> {
+    let text = io::read_to_string(file.take(MAX_KEY_FILE_BYTES))?;
+    // `openssl genpkey -text` appends a description of the key.
+    let pem = text.split_inclusive(&format!("-----END {label}-----")).next().unwrap_or_default();
+    let lines = pem.trim_start_matches('\u{feff}').trim().lines().map(str::trim);
+    Ok(lines.collect::<Vec<_>>().join("\n"))
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use kiravale_client::{Client, ClientConfig, Consortium, Replica, ValidatorStatus};
 use kiravale_types::{PublicKey, SecretKey, ValidatorIndex};
+use rand::seq::SliceRandom;
 
 use super::GenesisArgument;
 use crate::signals::StopSignals;
@@ -24,7 +25,7 @@ pub struct CredentialArguments {
 pub struct ConnectionArguments {
     #[command(flatten)]
     credentials: CredentialArguments,
-    /// The index of the validator to call. `submit` sends to it first; `get` and `status` ask only it
+    /// The index of the validator to call first. `get`, `status` and `audit compare` ask only it
     #[arg(long, value_name = "INDEX")]
     validator: Option<u16>,
     /// A read replica to ask before any validator
@@ -83,6 +84,16 @@ impl ConnectionArguments {
 impl Connection {
     pub fn get_consortium(&self) -> &Consortium {
         &self.consortium
+    }
+
+    /// Returns that of `--validator`, or else all validators in a random order.
+    pub fn shuffle_validators(&self) -> Vec<ValidatorIndex> {
+        let mut validators: Vec<_> = match self.validator {
+            Some(validator) => vec![validator],
+            None => self.consortium.get_committee().iter_validators().collect(),
+        };
+        validators.shuffle(&mut rand::rng());
+        validators
     }
 
     /// Returns the status of `validator`, or why it gave none within the timeout.

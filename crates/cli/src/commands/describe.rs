@@ -1,18 +1,21 @@
 //! `kiravale describe`.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::Result;
-use kiravale_types::{Auditor, PublicKey};
+use kiravale_types::Auditor;
 
-use super::read_key;
+use super::{read_key, read_public_key};
 use crate::descriptor::{Descriptor, MemberDescriptor};
 use crate::output::print_line;
 
-/// A KEY is a private key file, or a public key of 64 hexadecimal digits
+const KEY_HELP: &str =
+    "A KEY is a private or public key file in PEM format, or 64 hexadecimal digits.";
+
 #[derive(clap::Subcommand)]
 pub enum Arguments {
     /// Print a member's descriptor
+    #[command(after_help = KEY_HELP)]
     Member {
         /// The member's name
         name: String,
@@ -33,6 +36,7 @@ pub enum Arguments {
         client_key: Vec<String>,
     },
     /// Print an auditor's descriptor
+    #[command(after_help = KEY_HELP)]
     Auditor {
         /// The auditor's name
         name: String,
@@ -73,9 +77,4 @@ pub fn print_descriptor(arguments: Arguments) -> Result<()> {
     }
     descriptor.check_addresses()?;
     print_line(toml::to_string(&descriptor)?.trim_end())
-}
-
-/// `argument` is a public key in hexadecimal, or else the path of a private key file.
-pub(super) fn read_public_key(argument: &str) -> Result<PublicKey> {
-    argument.parse().or_else(|_| Ok(read_key(Path::new(argument))?.get_public_key()))
 }

@@ -6,7 +6,6 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use kiravale_ledger::{Disk, store_committee};
 use kiravale_node::{DataDirectory, NodeConfig, init_data_directory};
-use kiravale_types::Role;
 use kiravale_types::text_file::parse_text_file;
 
 use super::GenesisArgument;
@@ -45,10 +44,9 @@ pub fn initialize_validator(arguments: &Arguments) -> Result<()> {
     if let Some(address) = arguments.replica {
         (config.is_replica, config.api_listen_address) = (true, Some(address));
     }
-    let role = committee.get_genesis_registry().get_role(&public_key);
     let is_validator = committee.find_validator(&public_key).is_some();
     ensure!(
-        !config.is_replica || (!is_validator && role.is_none_or(|role| role == Role::Auditor)),
+        !config.is_replica || !is_validator,
         "public key {public_key} is not an auditor's key, which a replica needs"
     );
     ensure!(

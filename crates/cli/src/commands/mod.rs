@@ -28,13 +28,13 @@ pub mod token;
 pub mod verify;
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use kiravale_client::Consortium;
-use kiravale_types::key_file::read_key_file;
+use kiravale_types::key_file::{read_key_file, read_public_key_file};
 use kiravale_types::text_file::parse_text_file;
-use kiravale_types::{Genesis, SecretKey, ValidatorSetHistory};
-use std::sync::Arc;
+use kiravale_types::{Genesis, PublicKey, SecretKey, ValidatorSetHistory};
 
 /// The `--genesis` and `--validator-sets` arguments.
 #[derive(clap::Args)]
@@ -63,4 +63,10 @@ impl GenesisArgument {
 
 fn read_key(path: &Path) -> Result<SecretKey> {
     read_key_file(path).with_context(|| format!("cannot read key file {path:?}"))
+}
+
+/// `argument` is a public key in hexadecimal, or else the path of a public or private key file.
+fn read_public_key(argument: &str) -> Result<PublicKey> {
+    let key = argument.parse().or_else(|_| read_public_key_file(Path::new(argument)));
+    key.with_context(|| format!("{argument:?} is neither 64 hexadecimal digits nor a key file"))
 }

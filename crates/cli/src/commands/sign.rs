@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
-use kiravale_client::record_file::parse_kind;
+use kiravale_client::record_file::{parse_kind, parse_trade_id};
 use kiravale_types::{EntryKind, Request, RequestContent, RequestId, Timestamp};
 
 use super::connection::CredentialArguments;
@@ -17,8 +17,8 @@ pub struct Arguments {
     /// The kind of record: letter_of_credit, shipment_handoff or payment_release
     #[arg(long, value_parser = parse_kind)]
     kind: EntryKind,
-    /// The trade that the record belongs to, at most 128 bytes
-    #[arg(long, value_name = "TEXT")]
+    /// The trade that the record belongs to, 1 to 128 bytes without its surrounding white space
+    #[arg(long, value_name = "TEXT", value_parser = parse_trade_id)]
     trade_id: String,
     /// The payload as text
     #[arg(long, value_name = "TEXT", group = "payload_source")]

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
 use futures::future::join_all;
-use kiravale_client::ValidatorStatus;
+use kiravale_client::{Replica, ValidatorStatus};
 use kiravale_types::{Committee, Conviction, Mode, ValidatorIndex};
 
 use super::connection::{Connection, ConnectionArguments};
@@ -28,6 +28,7 @@ const COLUMN_NAMES: [&str; 10] = [
 #[derive(clap::Args)]
 // One stalled validator delays the whole table.
 #[command(mut_arg("timeout_s", |argument| argument.default_value("5")))]
+#[command(mut_arg("replica", |argument| argument.help("A read replica to ask instead")))]
 pub struct Arguments {
     #[command(flatten)]
     connection: ConnectionArguments,
@@ -62,7 +63,10 @@ impl Report {
 
 pub async fn print_statuses(arguments: &Arguments) -> Result<()> {
     let connection = arguments.connection.open_connection()?;
-    let reports = query_validators(&connection).await;
+    let reports = match connection.config.replica {
+        Some(_) => vec![query_validator(&connection, Replica::INDEX, "replica".to_owned()).await],
+        None => query_validators(&connection).await,
+    };
     if arguments.json {
         print_json(&reports)?;
     } else {
@@ -170,7 +174,11 @@ fn describe_catch_up(report: &Report) -> Option<String> {
 }
 
 fn format_cells(report: &Report) -> Vec<String> {
-    let mut cells = vec![report.validator.to_string(), escape_text(&report.member)];
+    let index = match report.validator {
+        Replica::INDEX => "-".to_owned(),
+        validator => validator.to_string(),
+    };
+    let mut cells = vec![index, escape_text(&report.member)];
     match &report.response {
         Response::Error(message) => cells.push(escape_text(message)),
         Response::Status(status) => cells.extend([

@@ -98,6 +98,12 @@ async fn an_auditor_reads_from_validators_and_from_a_replica() -> Result<()> {
     // With every validator stopped, only the replica can answer.
     let workspace = cluster.stop_and_check().await?;
     assert_eq!(serde_json::from_str::<Value>(&workspace.run_command(&get))?["entry"], late_entry);
+    let position = late_entry["position"].as_u64().unwrap();
+    let bounds = format!("--start-position {position} --end-position {}", position + 1);
+    let row = workspace.run_command(&format!("export {AUDITOR} {replica} {bounds}"));
+    assert_eq!(serde_json::from_str::<Value>(&row)?["position"], position);
+    let reports = workspace.run_json_command(&format!("status {AUDITOR} {replica}"));
+    assert_eq!(reports[0]["status"]["phase"], "replica");
     Ok(())
 }
 

@@ -78,6 +78,8 @@ fn init_refuses_a_foreign_key_an_unknown_setting_and_a_used_directory() {
     let init = "init --data-directory data --genesis genesis.json";
     let error = workspace.run_failing_command(&format!("{init} --key client.key"));
     assert_contains(&error, "is not the key of a validator");
+    let error = workspace.run_failing_command(&format!("{init} --key client.key --join"));
+    assert_contains(&error, "not as a validator's key");
 
     let init = format!("{init} --key validator-0.key");
     workspace.write_file("settings.toml", "fsync = false\n");
@@ -93,10 +95,14 @@ fn client_commands_explain_failures_without_a_running_validator() {
     let (workspace, _ports) = create_consortium();
     let submit = "submit --genesis genesis.json --kind payment_release --timeout-s 1";
     workspace.write_file("large.bin", vec![0; (256 << 10) + 1]);
-    let long_trade_id = format!("--key client.key --payload x --trade-id {}", "x".repeat(129));
+    for length in [0, 129] {
+        let command =
+            format!("{submit} --key client.key --payload x --trade-id={}", "x".repeat(length));
+        let error = workspace.run_command_with_code(&command, 2);
+        assert_contains(&error, &format!("trade_id has {length} bytes"));
+    }
     for (arguments, expected) in [
         ("--key client.key --trade-id T --payload-file large.bin", "limit of 262144 bytes"),
-        (&long_trade_id, "trade_id has 129 bytes"),
         ("--key auditor.key --trade-id T --payload x", "is not a client key"),
         ("--key client.key --trade-id T --payload x --validator 4", "expected 0 to 3"),
         ("--key client.key --trade-id T --payload x --certificate-output large.bin", "exists"),
@@ -106,4 +112,8 @@ fn client_commands_explain_failures_without_a_running_validator() {
     }
     let error = workspace.run_failing_command("status --genesis genesis.json --key auditor.key");
     assert_contains(&error, "no validator answered");
+    let export = "export --genesis genesis.json --key auditor.key --output ledger.xlsx";
+    assert_contains(&workspace.run_failing_command(export), "or pass --format");
+    let error = workspace.run_command_with_code("governance list --genesis genesis.json", 2);
+    assert_contains(&error, "required argument was not provided: key");
 }

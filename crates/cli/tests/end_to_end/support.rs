@@ -88,9 +88,15 @@ impl Workspace {
     /// Returns the standard error of a command that must exit with code 1.
     #[track_caller]
     pub fn run_failing_command(&self, arguments: &str) -> String {
+        self.run_command_with_code(arguments, 1)
+    }
+
+    /// Returns the standard error of a command that must exit with `expected_code`.
+    #[track_caller]
+    pub fn run_command_with_code(&self, arguments: &str, expected_code: i32) -> String {
         let output = self.build_command(arguments).output().unwrap();
         let stderr = String::from_utf8(output.stderr).unwrap();
-        assert_eq!(output.status.code(), Some(1), "`{arguments}` printed:\n{stderr}");
+        assert_eq!(output.status.code(), Some(expected_code), "`{arguments}` printed:\n{stderr}");
         stderr
     }
 

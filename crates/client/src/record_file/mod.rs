@@ -136,11 +136,7 @@ impl<R: BufRead> RecordReader<R> {
 
     fn build_record(&mut self, fields: Fields, line_number: u64) -> Result<Record, String> {
         let kind = parse_kind(&fields.kind)?;
-        let trade_id = fields.trade_id.trim().to_owned();
-        if !(1..=MAX_TRADE_ID_BYTES).contains(&trade_id.len()) {
-            let length = trade_id.len();
-            return Err(format!("trade_id has {length} bytes, expected 1 to {MAX_TRADE_ID_BYTES}"));
-        }
+        let trade_id = parse_trade_id(&fields.trade_id)?;
         let payload = decode_payload(fields.payload, fields.payload_base64)?;
         let request_id = match fields.request_id.as_deref().map(str::trim) {
             None | Some("") => self.derive_request_id(kind, &trade_id, &payload),
@@ -195,6 +191,17 @@ pub fn parse_kind(name: &str) -> Result<EntryKind, String> {
         "payment_release" => Ok(EntryKind::PaymentRelease),
         _ => Err(format!(
             "kind is {name:?}, expected letter_of_credit, shipment_handoff or payment_release"
+        )),
+    }
+}
+
+/// Returns a typed `trade_id` without its surrounding white space. It must not be empty.
+pub fn parse_trade_id(text: &str) -> Result<String, String> {
+    match text.trim() {
+        trade_id if (1..=MAX_TRADE_ID_BYTES).contains(&trade_id.len()) => Ok(trade_id.to_owned()),
+        trade_id => Err(format!(
+            "trade_id has {} bytes, expected 1 to {MAX_TRADE_ID_BYTES}",
+            trade_id.len()
         )),
     }
 }

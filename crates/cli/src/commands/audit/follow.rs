@@ -1,6 +1,5 @@
 //! `kiravale audit follow`.
 
-use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -17,7 +16,7 @@ use tokio::time::{MissedTickBehavior, interval, timeout};
 
 use super::evidence_files::EvidenceArguments;
 use crate::commands::connection::ConnectionArguments;
-use crate::output::print_line;
+use crate::output::{OutputFile, print_line};
 use crate::signals::StopSignals;
 
 const STATE_VERSION: u8 = 1;
@@ -83,17 +82,20 @@ pub async fn follow_ledger(arguments: &Arguments) -> Result<()> {
         }
         cross_check_all().await
     };
-    let mut saved = initial;
+    let mut reported = initial;
     let result = tokio::select! {
         result = verify_entries => result,
         result = repeat_periodically(CROSS_CHECK_INTERVAL, cross_check_all) => result,
         result = repeat_periodically(SAVE_INTERVAL, async || {
             let current = *state.borrow();
-            if std::mem::replace(&mut saved, current) == current { Ok(()) } else { current.report(arguments) }
+            if std::mem::replace(&mut reported, current) == current { Ok(()) } else { current.report(arguments) }
         }) => result,
         _ = signals.receive_signal() => Ok(()),
     };
-    state.borrow().report(arguments)?;
+    let last = *state.borrow();
+    if last != reported || last == initial {
+        last.report(arguments)?;
+    }
     result?;
     let accused = evidence.list_accused();
     ensure!(accused.is_empty(), "validators {accused:?} signed false responses");
@@ -146,15 +148,8 @@ impl AuditState {
         }
     }
 
-    /// Replaces the file atomically.
     fn save(&self, path: &Path) -> Result<()> {
-        let write_file = || -> std::io::Result<()> {
-            let mut file = tempfile::NamedTempFile::new_in(path.parent().unwrap_or(path))?;
-            file.write_all(format_json(self).as_bytes())?;
-            file.as_file().sync_all()?;
-            Ok(file.persist(path).map(drop)?)
-        };
-        write_file().with_context(|| format!("cannot write {path:?}"))
+        OutputFile::create_replacement(path)?.write_content(format_json(self))
     }
 }
 

@@ -1,13 +1,12 @@
-//! Reads a range from several validators in parallel, because each limits one key's read rate.
+//! Reads a range from a replica, or from several validators, because each limits one key's rate.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use kiravale_client::{Client, ValidatorClient};
+use kiravale_client::{Client, Replica, ValidatorClient};
 use kiravale_types::{Entry, Position};
-use rand::seq::SliceRandom;
 use tokio::task::JoinHandle;
 
 use crate::commands::connection::Connection;
@@ -51,11 +50,10 @@ struct Read {
 impl Download {
     pub fn new(connection: &Connection, positions: Range<u64>, append_entry: AppendEntry) -> Self {
         let client = connection.client.clone();
-        let mut validators: Vec<_> = match connection.validator {
-            Some(validator) => vec![validator],
-            None => connection.get_consortium().get_committee().iter_validators().collect(),
+        let mut validators = match connection.config.replica {
+            Some(_) => vec![Replica::INDEX],
+            None => connection.shuffle_validators(),
         };
-        validators.shuffle(&mut rand::rng());
         validators.truncate(MAX_SOURCE_COUNT);
         let sources = validators.into_iter().map(|it| client.select_validator(it)).collect();
         let reads = VecDeque::new();

@@ -21,14 +21,14 @@ use crate::signals::StopSignals;
 pub struct Arguments {
     /// The position of the first entry
     #[arg(long, value_name = "POSITION", default_value_t = 0)]
-    start: u64,
+    start_position: u64,
     /// The position after the last entry [default: all that were certified before the call]
     #[arg(long, value_name = "POSITION")]
-    end: Option<u64>,
+    end_position: Option<u64>,
     /// The new file to write [default: standard output, unless that is a terminal]
     #[arg(long, value_name = "FILE")]
     output: Option<PathBuf>,
-    /// [default: the extension of --output, or jsonl]
+    /// [default: the extension of --output, or jsonl if there is none]
     #[arg(long, value_enum, ignore_case = true)]
     format: Option<Format>,
     #[command(flatten)]
@@ -38,6 +38,7 @@ pub struct Arguments {
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum Format {
     /// One JSON object per entry
+    #[value(alias = "ndjson")]
     Jsonl,
     /// For spreadsheets
     Csv,
@@ -71,18 +72,22 @@ async fn write_entries(
     connection: &Connection,
     output: &mut impl Write,
 ) -> Result<()> {
-    let end = match arguments.end {
+    let format = choose_format(arguments)?;
+    let end = match arguments.end_position {
         Some(end) => end,
         None => connection.limit_wait(connection.get_latest_entry_count()).await??,
     };
-    let positions = arguments.start..end;
-    ensure!(positions.start <= end, "--start is {}, expected at most {end}", positions.start);
+    let positions = arguments.start_position..end;
+    ensure!(
+        positions.start <= end,
+        "--start-position is {}, expected at most {end}",
+        positions.start
+    );
     if let Some(last_position) = positions.clone().next_back() {
-        // An `--end` beyond the ledger fails before the download instead of after it.
+        // An end beyond the ledger fails before the download instead of after it.
         connection.limit_wait(get_by_position(connection, Position(last_position))).await??;
     }
-    let path_format = arguments.output.as_deref().and_then(find_format);
-    let append_entry = match arguments.format.or(path_format).unwrap_or(Format::Jsonl) {
+    let append_entry = match format {
         Format::Jsonl => text::append_json_line,
         Format::Csv => {
             output.write_all(text::CSV_HEADER.as_bytes())?;
@@ -115,8 +120,19 @@ async fn build_archive_header(
     Ok(ArchiveHeader { set_changes, first, last })
 }
 
-fn find_format(path: &Path) -> Option<Format> {
-    clap::ValueEnum::from_str(path.extension()?.to_str()?, true).ok()
+fn choose_format(arguments: &Arguments) -> Result<Format> {
+    match (arguments.format, arguments.output.as_deref().and_then(Path::extension)) {
+        (Some(format), _) => Ok(format),
+        (None, None) => Ok(Format::Jsonl),
+        (None, Some(extension)) => {
+            clap::ValueEnum::from_str(&extension.to_string_lossy(), true).ok().with_context(|| {
+                format!(
+                    "--output has the extension {extension:?}, expected jsonl, csv or archive; \
+                     or pass --format"
+                )
+            })
+        }
+    }
 }
 
 fn is_broken_pipe(error: &anyhow::Error) -> bool {

@@ -7,8 +7,7 @@ use kiravale_types::governance::{GovernanceAction, ProvenKey, ValidatorKeys};
 use kiravale_types::text_file::parse_text_file;
 use kiravale_types::{Addresses, Digest, PublicKey, Signature, VrfPublicKey};
 
-use crate::commands::describe::read_public_key;
-use crate::commands::read_key;
+use crate::commands::{read_key, read_public_key};
 use crate::descriptor::{Descriptor, MemberDescriptor};
 
 /// What a member does alone. With `--member` of another member, it is a proposal.
@@ -18,7 +17,7 @@ pub enum MemberAction {
     RegisterClient(NewKey),
     /// Revoke the key of a member system for good
     RevokeClient {
-        /// The public key in hexadecimal, or the private key file
+        /// The public key in hexadecimal, or a public or private key file
         client_key: String,
         #[command(flatten)]
         owner: Owner,
@@ -84,7 +83,7 @@ pub struct Owner {
 
 #[derive(clap::Args)]
 pub struct NewKey {
-    /// The new private key file or, with --proof, the public key in hexadecimal
+    /// The new private key file or, with --proof, the public key in hexadecimal or as a file
     new_key: String,
     /// What `kiravale prove-key` printed for the new key
     #[arg(long, value_name = "HEX")]

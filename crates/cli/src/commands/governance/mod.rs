@@ -24,11 +24,13 @@ const ENTRY_LIFETIME: Duration = Duration::from_secs(60);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
+// Options may follow the subcommand. clap cannot require those, so parsing reports a missing one.
+#[command(mut_args(|argument| argument.required(false).global(true)))]
 pub struct Arguments {
     #[command(flatten)]
     connection: ConnectionArguments,
     /// Print JSON
-    #[arg(long, global = true)]
+    #[arg(long)]
     json: bool,
     #[command(subcommand)]
     command: Command,
@@ -46,9 +48,15 @@ enum Command {
     #[command(subcommand)]
     Propose(QuorumAction),
     /// Approve an open proposal
-    Approve { id: Digest },
+    Approve {
+        /// The id that `propose` and `list` print
+        id: Digest,
+    },
     /// Retract an approval, or as the proposer, close the proposal
-    Withdraw { id: Digest },
+    Withdraw {
+        /// The id that `propose` and `list` print
+        id: Digest,
+    },
     #[command(flatten)]
     Member(MemberAction),
 }

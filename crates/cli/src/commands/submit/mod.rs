@@ -7,7 +7,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
-use kiravale_client::record_file::parse_kind;
+use kiravale_client::record_file::{parse_kind, parse_trade_id};
 use kiravale_client::{Error, Record};
 use kiravale_types::limits::MAX_PAYLOAD_BYTES;
 use kiravale_types::text_file::read_to_limit;
@@ -17,12 +17,15 @@ use super::connection::ConnectionArguments;
 use crate::record::RecordArguments;
 
 #[derive(clap::Args)]
+#[command(mut_arg("json", |argument| argument.help(
+    "Print JSON: the commit certificate or, with --file, the counts of rows"
+)))]
 pub struct Arguments {
     /// The kind of record: letter_of_credit, shipment_handoff or payment_release
     #[arg(long, value_parser = parse_kind, required_unless_present = "file")]
     kind: Option<EntryKind>,
-    /// The trade that the record belongs to, at most 128 bytes
-    #[arg(long, value_name = "TEXT", required_unless_present = "file")]
+    /// The trade that the record belongs to, 1 to 128 bytes without its surrounding white space
+    #[arg(long, value_name = "TEXT", value_parser = parse_trade_id, required_unless_present = "file")]
     trade_id: Option<String>,
     #[command(flatten)]
     payload: PayloadArguments,

@@ -1,32 +1,34 @@
 //! `kiravale submit --file`: checks every row, and then submits all of them.
 
+mod input;
+mod scheduler;
+
 use std::fs::File;
-use std::hash::{BuildHasher, RandomState};
-use std::io::{self, BufReader, BufWriter, Seek, Write};
+use std::io::{self, BufWriter, Write};
 use std::path::Path;
-use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use encoding_rs_io::DecodeReaderBytesBuilder;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use kiravale_client::record_file::{RecordReader, Row, RowError};
+use kiravale_client::record_file::{Row, RowError};
 use kiravale_client::{Client, ClientConfig, Error};
 use kiravale_types::{CommitCertificate, Position, RequestId, Timestamp, ValidatorIndex};
-use rand::seq::SliceRandom;
 use serde::Serialize;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::mpsc;
 
+use self::input::{FileSize, RowErrors, check_rows, open_seekable_file, read_rows};
+use self::scheduler::{Assignment, Scheduler};
 use crate::commands::connection::Connection;
 use crate::output::{OutputFile, create_progress_bar, print_json, print_line};
 use crate::signals::StopSignals;
 
 /// Each client submits to another validator, whose lane and uplink limit its rate.
-const MAX_CLIENT_COUNT: usize = 16;
+const MAX_CLIENT_COUNT: usize = 32;
+/// A validator accepts 32 connections per key, and other commands may use that key too.
+const MAX_CLIENTS_PER_VALIDATOR: usize = 4;
 const MIN_ROWS_PER_CLIENT: u64 = 500;
-const MAX_REPORTED_ERROR_COUNT: usize = 20;
-/// An upper bound of a request's size without its payload.
-const REQUEST_OVERHEAD_BYTES: usize = 340;
+const MIN_PAYLOAD_BYTES_PER_CLIENT: u64 = 512 << 10;
+const FILE_CHANGE_MESSAGE: &str = "the file changed while it was submitted";
 
 #[derive(Default, Serialize)]
 struct Summary {
@@ -45,15 +47,8 @@ struct RowResult {
     is_new: bool,
 }
 
-/// The first errors of a file, and the number of all.
-#[derive(Default)]
-struct RowErrors {
-    messages: Vec<String>,
-    count: u64,
-}
-
-/// The line of a row and the outcome of its submission.
-type Outcome = (u64, Result<CommitCertificate, Error>);
+/// The line of a row, its assignment and the outcome of its submission.
+type Outcome = (u64, Assignment, Result<CommitCertificate, Error>);
 
 pub async fn submit_file(
     path: &Path,
@@ -63,10 +58,11 @@ pub async fn submit_file(
 ) -> Result<()> {
     let mut results = results_path.map(OutputFile::create).transpose()?.map(BufWriter::new);
     let file = open_seekable_file(path).with_context(|| format!("cannot read {path:?}"))?;
-    let row_count = check_rows(&file).with_context(|| format!("{path:?} was not submitted"))?;
+    let size = check_rows(&file).with_context(|| format!("{path:?} was not submitted"))?;
+    let row_count = size.row_count;
     let mut summary = Summary { row_count, ..Summary::default() };
     let mut errors = RowErrors::default();
-    let result = submit_rows(&file, connection, row_count, |outcome| {
+    let result = submit_rows(&file, connection, size, |outcome| {
         match outcome {
             Ok(result) => {
                 *if result.is_new {
@@ -103,38 +99,11 @@ pub async fn submit_file(
     ))
 }
 
-/// Copies a pipe to a temporary file, because the rows are read twice.
-fn open_seekable_file(path: &Path) -> io::Result<File> {
-    let mut file = File::open(if path == Path::new("-") { Path::new("/dev/stdin") } else { path })?;
-    if file.metadata()?.is_file() {
-        return Ok(file);
-    }
-    let mut copy = tempfile::tempfile()?;
-    io::copy(&mut file, &mut copy)?;
-    Ok(copy)
-}
-
-fn read_rows(file: &File) -> Result<impl Iterator<Item = Result<Row, RowError>> + use<>> {
-    let mut file = file.try_clone()?;
-    file.rewind()?;
-    let text = DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(file);
-    Ok(RecordReader::new(BufReader::with_capacity(1 << 16, text)))
-}
-
-/// Returns the number of rows, if all are valid.
-fn check_rows(file: &File) -> Result<u64> {
-    let (mut row_count, mut errors) = (0, RowErrors::default());
-    for row in read_rows(file)? {
-        row.map_or_else(|error| errors.push_error(&error), |_| row_count += 1);
-    }
-    errors.into_result().map(|()| row_count)
-}
-
 /// Passes each row's result, or its conflict, to `handle_outcome`. Any other failure ends the run.
 async fn submit_rows(
     file: &File,
     connection: &Connection,
-    row_count: u64,
+    size: FileSize,
     mut handle_outcome: impl FnMut(Result<RowResult, RowError>) -> Result<()>,
 ) -> Result<()> {
     let config = ClientConfig { is_ordered: true, ..connection.config.clone() };
@@ -142,25 +111,37 @@ async fn submit_rows(
     let first_expiry = Timestamp::read_system_clock().saturating_add(config.request_lifetime);
     let (outcome_sender, mut outcomes) = mpsc::unbounded_channel();
     let mut row_senders = Vec::new();
-    for home in choose_homes(connection, row_count) {
+    for home in choose_homes(connection, size) {
         let (row_sender, rows) = mpsc::unbounded_channel();
         let client = connection.create_client(ClientConfig { home, ..config.clone() })?;
         tokio::spawn(run_client(client, rows, outcome_sender.clone()));
         row_senders.push(row_sender);
     }
-    drop(outcome_sender);
     let window_bytes = row_senders.len().min(2)
         * connection.get_consortium().get_genesis().lane_quota_bytes as usize;
-    let distribution = tokio::spawn(distribute_rows(read_rows(file)?, row_senders, window_bytes));
+    let mut scheduler = Scheduler::new(row_senders.len(), window_bytes);
+    let mut rows = read_rows(file)?.fuse();
 
-    let (mut signals, progress_bar) = (StopSignals::install()?, create_progress_bar(row_count));
+    let mut signals = StopSignals::install()?;
+    let progress_bar = create_progress_bar(size.row_count);
     let mut outcome_count = 0;
     loop {
+        while scheduler.has_capacity()
+            && let Some(row) = rows.next()
+        {
+            let row = row.context(FILE_CHANGE_MESSAGE)?;
+            let assignment = scheduler.assign_row(&row.record);
+            // A client that has ended has sent its failure, which ends this loop.
+            let _ = row_senders[assignment.client_index].send((row, assignment));
+        }
+        if scheduler.is_idle() {
+            break;
+        }
         let outcome = tokio::select! {
             outcome = connection.limit_wait(outcomes.recv()) => outcome?,
             name = signals.receive_signal() => bail!("interrupted by {name}"),
         };
-        let Some((line_number, outcome)) = outcome else { break };
+        let (line_number, assignment, outcome) = outcome.expect("`outcome_sender` is not dropped");
         handle_outcome(match outcome {
             Ok(CommitCertificate { entry, .. }) => Ok(RowResult {
                 line: line_number,
@@ -173,81 +154,53 @@ async fn submit_rows(
             }
             Err(error) => bail!("line {line_number}: {error}"),
         })?;
+        scheduler.complete_row(assignment);
         outcome_count += 1;
         progress_bar.inc(1);
     }
-    distribution.await?.context("the file changed while it was submitted")?;
-    ensure!(outcome_count == row_count, "the file changed while it was submitted");
+    ensure!(outcome_count == size.row_count, FILE_CHANGE_MESSAGE);
     Ok(())
 }
 
 /// Returns each client's home validator. A small file uses only the default one.
-fn choose_homes(connection: &Connection, row_count: u64) -> Vec<Option<ValidatorIndex>> {
-    let client_count = ((row_count / MIN_ROWS_PER_CLIENT) as usize).clamp(1, MAX_CLIENT_COUNT);
-    if client_count == 1 || connection.validator.is_some() {
-        return vec![connection.validator; client_count];
+fn choose_homes(connection: &Connection, size: FileSize) -> Vec<Option<ValidatorIndex>> {
+    let client_count = (size.row_count / MIN_ROWS_PER_CLIENT)
+        .max(size.payload_bytes / MIN_PAYLOAD_BYTES_PER_CLIENT);
+    if client_count <= 1 {
+        return vec![connection.validator];
     }
-    let mut homes: Vec<_> = connection.get_consortium().get_committee().iter_validators().collect();
-    homes.shuffle(&mut rand::rng());
+    let homes = connection.shuffle_validators();
+    let client_count =
+        (client_count as usize).min(MAX_CLIENT_COUNT).min(MAX_CLIENTS_PER_VALIDATOR * homes.len());
     homes.into_iter().cycle().take(client_count).map(Some).collect()
 }
 
-/// Sends all rows of one trade to one ordered client, so that they are recorded in file order. At
-/// most `window_bytes` are in flight.
-async fn distribute_rows(
-    rows: impl Iterator<Item = Result<Row, RowError>>,
-    senders: Vec<mpsc::UnboundedSender<(Row, OwnedSemaphorePermit)>>,
-    window_bytes: usize,
-) -> Result<()> {
-    let (window, hasher) = (Arc::new(Semaphore::new(window_bytes)), RandomState::new());
-    for row in rows {
-        let row = row?;
-        let byte_count = row.record.payload.len() + REQUEST_OVERHEAD_BYTES;
-        let permit = window.clone().acquire_many_owned(byte_count as u32).await?;
-        let index = hasher.hash_one(&row.record.trade_id) as usize % senders.len();
-        senders[index].send((row, permit))?;
-    }
-    Ok(())
-}
-
+/// It ends at the first failure other than a conflict, so that no later row of that trade commits.
 async fn run_client(
     client: Client,
-    mut rows: mpsc::UnboundedReceiver<(Row, OwnedSemaphorePermit)>,
+    mut rows: mpsc::UnboundedReceiver<(Row, Assignment)>,
     outcomes: mpsc::UnboundedSender<Outcome>,
 ) {
     let mut submissions = FuturesUnordered::new();
     loop {
-        let outcome = tokio::select! {
+        let outcome: Outcome = tokio::select! {
             biased;
             Some(outcome) = submissions.next() => outcome,
-            Some((row, permit)) = rows.recv() => match client.start_submission(row.record).await {
-                Ok(submission) => {
-                    submissions.push(submission.map(move |outcome| {
-                        drop(permit);
-                        (row.line_number, outcome)
-                    }));
-                    continue;
+            Some((row, assignment)) = rows.recv() => {
+                let Row { line_number, record } = row;
+                match client.start_submission(record).await {
+                    Ok(submission) => {
+                        submissions.push(submission.map(move |it| (line_number, assignment, it)));
+                        continue;
+                    }
+                    Err(error) => (line_number, assignment, Err(error)),
                 }
-                Err(error) => (row.line_number, Err(error)),
-            },
+            }
             else => return,
         };
-        if outcomes.send(outcome).is_err() {
+        let is_recorded = matches!(outcome.2, Ok(_) | Err(Error::Conflict(_)));
+        if outcomes.send(outcome).is_err() || !is_recorded {
             return;
         }
-    }
-}
-
-impl RowErrors {
-    fn push_error(&mut self, error: &RowError) {
-        self.count += 1;
-        if self.messages.len() < MAX_REPORTED_ERROR_COUNT {
-            self.messages.push(error.to_string());
-        }
-    }
-
-    fn into_result(self) -> Result<()> {
-        ensure!(self.count == 0, "bad rows: {}\n{}", self.count, self.messages.join("\n"));
-        Ok(())
     }
 }

@@ -1,0 +1,102 @@
+//! Assigns rows to ordered clients, so that each trade keeps its order and the load stays even.
+
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+
+use kiravale_client::Record;
+
+/// An upper bound of a request's size without its payload.
+const REQUEST_OVERHEAD_BYTES: usize = 340;
+
+/// A trade stays with one client while it has a row in flight. Once all of its rows are recorded,
+/// the next one follows them through any client, and goes to that with the fewest bytes in flight.
+pub struct Scheduler {
+    window_bytes: usize,
+    /// The bytes in flight, by client index.
+    client_bytes: Vec<usize>,
+    /// Only those with a row in flight.
+    trades: HashMap<String, TradeState>,
+}
+
+/// A row in flight.
+pub struct Assignment {
+    pub client_index: usize,
+    trade_id: String,
+    byte_count: usize,
+}
+
+struct TradeState {
+    client_index: usize,
+    row_count: usize,
+}
+
+impl Scheduler {
+    pub fn new(client_count: usize, window_bytes: usize) -> Self {
+        Self { window_bytes, client_bytes: vec![0; client_count], trades: HashMap::new() }
+    }
+
+    /// Returns whether less than `window_bytes` are in flight.
+    pub fn has_capacity(&self) -> bool {
+        self.client_bytes.iter().sum::<usize>() < self.window_bytes
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.trades.is_empty()
+    }
+
+    pub fn assign_row(&mut self, record: &Record) -> Assignment {
+        let trade = self.trades.entry(record.trade_id.clone()).or_insert_with(|| {
+            let indexes = 0..self.client_bytes.len();
+            let client_index = indexes.min_by_key(|&index| self.client_bytes[index]);
+            TradeState { client_index: client_index.expect("there is a client"), row_count: 0 }
+        });
+        trade.row_count += 1;
+        let byte_count = record.payload.len() + REQUEST_OVERHEAD_BYTES;
+        self.client_bytes[trade.client_index] += byte_count;
+        Assignment {
+            client_index: trade.client_index,
+            trade_id: record.trade_id.clone(),
+            byte_count,
+        }
+    }
+
+    /// Call it only once the row's request id is in the ledger.
+    pub fn complete_row(&mut self, assignment: Assignment) {
+        self.client_bytes[assignment.client_index] -= assignment.byte_count;
+        if let Entry::Occupied(mut trade) = self.trades.entry(assignment.trade_id) {
+            trade.get_mut().row_count -= 1;
+            if trade.get().row_count == 0 {
+                trade.remove();
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kiravale_types::EntryKind;
+
+    use super::*;
+
+    fn assign_trade(scheduler: &mut Scheduler, trade_id: &str) -> Assignment {
+        scheduler.assign_row(&Record::new(EntryKind::PaymentRelease, trade_id, ""))
+    }
+
+    #[test]
+    fn a_trade_changes_its_client_only_when_it_has_no_row_in_flight() {
+        let mut scheduler = Scheduler::new(2, 4 * REQUEST_OVERHEAD_BYTES);
+        let rows = ["A", "A", "B", "C"].map(|trade_id| assign_trade(&mut scheduler, trade_id));
+        assert_eq!(rows.each_ref().map(|row| row.client_index), [0, 0, 1, 1]);
+        assert!(!scheduler.has_capacity());
+
+        let [first_a, second_a, b, c] = rows;
+        [first_a, b, c].into_iter().for_each(|row| scheduler.complete_row(row));
+        let third_a = assign_trade(&mut scheduler, "A");
+        assert_eq!(third_a.client_index, 0);
+
+        [second_a, third_a].into_iter().for_each(|row| scheduler.complete_row(row));
+        assert!(scheduler.is_idle() && scheduler.has_capacity());
+        let rows = ["B", "A"].map(|trade_id| assign_trade(&mut scheduler, trade_id));
+        assert_eq!(rows.map(|row| row.client_index), [0, 1]);
+    }
+}
