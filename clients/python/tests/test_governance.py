@@ -1,10 +1,12 @@
 """A client follows the changes of the validator set and of the registered keys."""
 
-import json
+import asyncio
 import re
 from pathlib import Path
 
 import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
 from devnet import TIMEOUT_S, Devnet
 from kiravale import (
@@ -66,14 +68,22 @@ def test_a_client_continues_after_the_removal_of_its_home_validator(tmp_path: Pa
         )
 
 
-def test_a_key_submits_from_its_registration_until_its_revocation(
+def test_an_outside_key_submits_from_its_registration_until_its_revocation(
     devnet: Devnet, tmp_path: Path
 ) -> None:
-    key_path = tmp_path / "new.key"
-    public_key = json.loads(devnet.run_command("keygen", "--json", key_path))["public_key"]
-    devnet.run_governance(0, "register-client", key_path)
-    with Client(devnet.read_consortium(), Signer.read_key_file(key_path)) as client:
+    key, public_key_path = Ed25519PrivateKey.generate(), tmp_path / "public.pem"
+    public_key_path.write_bytes(
+        key.public_key().public_bytes(Encoding.PEM, PublicFormat.SubjectPublicKeyInfo)
+    )
+    consortium = devnet.read_consortium()
+    signer, member = (
+        Signer(key.public_key().public_bytes_raw(), key.sign),
+        consortium.validators[0].member,
+    )
+    proof = asyncio.run(signer.prove_possession(consortium.ledger_id, member))
+    devnet.run_governance(0, "register-client", public_key_path, "--proof", proof.hex())
+    with Client(consortium, signer) as client:
         client.submit(build_record(), TIMEOUT_S)
-        devnet.run_governance(0, "revoke-client", public_key)
+        devnet.run_governance(0, "revoke-client", signer.public_key.hex())
         with pytest.raises(UnauthorizedError):
             client.submit(build_record(), TIMEOUT_S)

@@ -4,7 +4,7 @@ from kiravale._responses import EntryRange
 from kiravale._subscription import SubscriptionUpdate
 from kiravale._timeline import Timeline
 from kiravale.certificate import CommitCertificate
-from kiravale.client import AsyncClient, ClientConfig
+from kiravale.client import AsyncClient, ClientConfig, Replica
 from kiravale.committee import CertifiedHead
 from kiravale.consortium import Consortium
 from kiravale.encoding import format_json, parse_json, read_json_file
@@ -44,6 +44,7 @@ __all__ = [
     "KiravaleError",
     "PredecessorFailedError",
     "Record",
+    "Replica",
     "Signer",
     "SignerError",
     "SubscriptionUpdate",

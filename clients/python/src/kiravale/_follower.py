@@ -1,4 +1,4 @@
-"""Streams ranges without a gap or a repetition, from whichever validator serves them."""
+"""Streams ranges without a gap or a repetition, from the replica or any validator."""
 
 import asyncio
 import contextlib
@@ -17,7 +17,8 @@ from kiravale.v1 import ledger_pb2
 #: The time without an entry after which another validator's head is compared.
 _CHECK_INTERVAL_S = 2
 _RETRY_DELAY_S = 0.1
-#: A stream is reopened after this time, so that its receipts name a recent head.
+#: A stream is reopened after this time, so that its receipts name a recent head. A follower that
+#: has left its replica returns to it then.
 _STREAM_LIFETIME_S = 20
 
 
@@ -26,10 +27,10 @@ async def follow_ranges(
 ) -> AsyncGenerator[tuple[tuple[Entry, ...], int]]:
     """Yields the entries that came with their payloads, and the position after their range."""
     key_refusers: set[Validator] = set()
-    failure_count = 0
+    replica, failure_count = reader.session.replica, 0
     while True:
-        validators = reader.order_validators()
-        client = reader.session.select_validator(validators[failure_count % len(validators)])
+        sources = ([replica] if replica else []) + reader.order_validators()
+        client = reader.session.select_validator(sources[failure_count % len(sources)])
         verifier, reopen_at = ResponseVerifier(client), time.monotonic() + _STREAM_LIFETIME_S
         message = ledger_pb2.FollowRequest(
             start_position=position,
@@ -45,9 +46,12 @@ async def follow_ranges(
                         position += len(response.entries)
                         key_refusers.clear()
                         yield result.entries, position
+            if replica:
+                failure_count = 0
             continue
         except UnauthorizedError:
-            key_refusers.add(client.validator)
+            if not client.is_replica:
+                key_refusers.add(client.validator)
             if len(key_refusers) >= reader.session.consortium.weak_quorum:
                 raise
         except UnavailableError:

@@ -1,6 +1,7 @@
 """Reads that fail over between validators."""
 
 import asyncio
+import contextlib
 import random
 from collections.abc import Callable, Coroutine, Iterable
 from typing import Any, TypeVar
@@ -26,7 +27,12 @@ class Reader:
         return await self.read_until_proven(read, lambda _: True)
 
     async def read_until_proven(self, read: Read[T], is_proven: Callable[[T], bool]) -> T:
-        """Returns the first answer that `is_proven`, or else the last of f + 1 answers."""
+        """Returns the first answer that `is_proven`, or else the last of f + 1 validators'."""
+        if replica := self.session.replica:
+            with contextlib.suppress(TimeoutError, UnavailableError):
+                async with asyncio.timeout(self._response_timeout_s):
+                    if is_proven(answer := await read(self.session.select_validator(replica))):
+                        return answer
         return (await self.collect_answers(read, lambda it: it.weak_quorum, is_proven))[-1]
 
     async def collect_answers(

@@ -154,6 +154,8 @@ class ResponseVerifier:
         return receipt
 
     def report_false_read(self, read: FalseRead) -> None:
+        if self._client.is_replica:
+            return  # Only a validator's key can be convicted.
         offense, ledger_id = (
             FalseResponse(read, self._recent_head),
             self._session.consortium.ledger_id,

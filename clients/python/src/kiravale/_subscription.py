@@ -12,8 +12,8 @@ from kiravale._follower import follow_ranges
 from kiravale._reader import Reader
 from kiravale._responses import EntryFilter
 from kiravale._timeline import search_ledger
-from kiravale.crypto import build_statement, is_valid_signature
-from kiravale.encoding import PublicKey, Signature, decode_binary, encode_binary
+from kiravale.crypto import build_key_consent, is_valid_signature
+from kiravale.encoding import PublicKey, Signature, decode_binary
 from kiravale.request import Entry, EntryKind
 
 #: The version, and the variant indexes of `propose` and of `register client`.
@@ -48,9 +48,7 @@ async def subscribe_entries(
             return False
         registration = decode_binary(_Registration, payload[len(_REGISTRATION_PREFIX) :])
         member, key = registration.member, registration.public_key
-        consent = build_statement(
-            "kiravale/key-possession/v1", consortium.ledger_id, encode_binary(member)
-        )
+        consent = build_key_consent(consortium.ledger_id, member)
         is_new = (
             member in members
             and key not in keys

@@ -51,6 +51,8 @@ class Session:
     def __init__(self, consortium: Consortium, signer: Signer) -> None:
         self.consortium = consortium
         self.signer = signer
+        #: It is called like a validator, but has no member and counts toward no quorum.
+        self.replica: Validator | None = None
         #: The highest verified head, which dates receipts.
         self.recent_head: CertifiedHead | None = None
         #: No read reflects less than this height.
@@ -96,6 +98,7 @@ class ValidatorClient:
     def __init__(self, session: Session, validator: Validator) -> None:
         self.session = session
         self.validator = validator
+        self.is_replica = validator == session.replica
         self._lock = asyncio.Lock()
         self._connection: Connection | None = None
         self._token = ""
@@ -243,7 +246,7 @@ class ValidatorClient:
 
     @contextlib.contextmanager
     def report_failures(self) -> Iterator[None]:
-        name = f"the validator of {self.validator.member!r}"
+        name = "the replica" if self.is_replica else f"the validator of {self.validator.member!r}"
         try:
             yield
         except UnavailableError as error:

@@ -17,7 +17,7 @@ from kiravale._subscription import SubscriptionUpdate, subscribe_entries
 from kiravale._timeline import Timeline, search_ledger
 from kiravale._validator import Session
 from kiravale.certificate import CommitCertificate
-from kiravale.committee import CertifiedHead
+from kiravale.committee import CertifiedHead, Validator, ValidatorKeys
 from kiravale.consortium import Consortium
 from kiravale.encoding import encode_utf8
 from kiravale.errors import FormatError, KiravaleError
@@ -43,6 +43,20 @@ _EVIDENCE_TIMEOUT_S = 5
 
 
 @dataclass(frozen=True)
+class Replica:
+    """A read replica. It is not trusted: its responses are verified like a validator's."""
+
+    #: Its `host:port`.
+    address: str
+    #: The 32 bytes of the key that it runs with.
+    public_key: bytes
+
+    def __post_init__(self) -> None:
+        if not isinstance(self.public_key, bytes) or len(self.public_key) != 32:
+            raise FormatError(f"public_key is {self.public_key!r}, expected 32 bytes")
+
+
+@dataclass(frozen=True)
 class ClientConfig:
     #: The member whose validator is used while it works. The default is the key's, or a random one.
     home_member: str | None = None
@@ -54,6 +68,8 @@ class ClientConfig:
     response_timeout_s: float = 1.2
     #: The most submissions without an outcome.
     max_pending_requests: int = 4096
+    #: A read replica to ask before any validator.
+    replica: Replica | None = None
     #: Receives the evidence of each signed false response. The client also submits it.
     on_evidence: Callable[[Evidence], object] | None = None
 
@@ -74,6 +90,9 @@ class AsyncClient:
         home = config.home_member or consortium.find_member(signer.public_key)
         home = home or random.choice(members)
         self._session = Session(consortium, signer)
+        if replica := config.replica:
+            keys = ValidatorKeys(replica.public_key, vrf_key=b"")
+            self._session.replica = Validator(member="", keys=keys, api_address=replica.address)
         self._session.handle_evidence = self._handle_evidence
         self._evidence_tasks: dict[bytes, asyncio.Task[None]] = {}
         self._reader = Reader(self._session, home, config.response_timeout_s)

@@ -5,6 +5,7 @@ from hashlib import sha256, sha512
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
+from kiravale.encoding import encode_binary
 from kiravale.errors import VerificationError
 
 #: Extended coordinates (X, Y, Z, T) with x = X / Z, y = Y / Z and x y = T / Z.
@@ -20,6 +21,11 @@ BASE_POINT_ENCODING = b"\x58" + b"\x66" * 31
 
 def compute_hash(tag: str, data: bytes) -> bytes:
     return sha256(tag.encode() + b"\0" + data).digest()
+
+
+def build_key_consent(ledger_id: bytes, member: str) -> bytes:
+    """Returns what a key signs to consent to its registration by `member`."""
+    return build_statement("kiravale/key-possession/v1", ledger_id, encode_binary(member))
 
 
 def build_statement(tag: str, ledger_id: bytes, body: bytes) -> bytes:
