@@ -7,6 +7,7 @@ use std::process::{Child, Command, Output, Stdio};
 use std::time::SystemTime;
 
 use kiravale_harness::cluster::PortReservation;
+use kiravale_harness::history::read_histories;
 use serde_json::{Value, json};
 
 /// The time for the validators to reach optimistic mode, on a busy machine.
@@ -64,7 +65,9 @@ fn merges_and_checks_the_results_of_several_machines() {
     let start_time = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + START_DELAY_S;
     let recording = format!("--start-time {start_time} --results-directory results");
     let sampler = spawn(&format!("bench sample {} {recording}", validators[0].id()));
-    let drive = format!("bench drive workload.toml --cluster-directory cluster {recording}");
+    let drive = format!(
+        "bench drive workload.toml --cluster-directory cluster --keep-raw-bytes {recording}"
+    );
     let shares = ["0,1", "2,3 --share-count 2", "2,3 --share-count 2 --share-index 1"];
     let drivers = shares.map(|share| spawn(&format!("{drive} --members {share}")));
     drivers.into_iter().for_each(wait_for_success);
@@ -74,7 +77,7 @@ fn merges_and_checks_the_results_of_several_machines() {
         format!("--validator {index} {} --results-directory results", data_arguments[index])
     };
     let check = format!(
-        "bench check workload.toml {} --faults faults.toml --report report.json",
+        "bench check workload.toml {} --faults faults.toml --report report.json --history history",
         build_arguments(0)
     );
     let run_check = || spawn(&check).wait_with_output().unwrap();
@@ -93,11 +96,25 @@ fn merges_and_checks_the_results_of_several_machines() {
     assert!(phase["validator_cpu_cores"].as_f64() > Some(0.0));
     assert!(phase["sites"][1]["site"] == "west" && phase["sites"][1]["p50_ms"].is_number());
 
+    let histories = read_histories(&directory.join("history")).unwrap();
+    assert_eq!((histories.len(), histories[0].ledgers.len(), histories[0].faults.len()), (3, 4, 1));
+    assert!(histories[2].submissions.iter().all(|submission| submission.raw.is_some()));
+
+    let edit = format!("bench edit modify_payload {}", data_arguments[1]);
+    assert_failure(
+        &spawn(&format!("{edit} --index-fraction 2")).wait_with_output().unwrap(),
+        "expected 0 to 1",
+    );
+    wait_for_success(spawn(&edit));
+    wait_for_success(spawn(&format!("bench scan {}", build_arguments(1))));
+    assert_failure(&run_check(), "LedgerIntegrity");
+
     let ledger_path = directory.join("results/ledger-2.json");
     let mut ledger: Value = serde_json::from_slice(&fs::read(&ledger_path).unwrap()).unwrap();
     ledger["header_hashes"].as_array_mut().unwrap().swap(0, 1);
     fs::write(ledger_path, ledger.to_string()).unwrap();
-    assert_failure(&run_check(), "LedgerPrefix");
+    let check = check.replace("--history history", "");
+    assert_failure(&spawn(&check).wait_with_output().unwrap(), "LedgerPrefix");
     fs::remove_dir_all(directory.join("results/share-2")).unwrap();
     assert_failure(&run_check(), "ran 9 clients, expected each of 12 once");
     assert_failure(

@@ -4,6 +4,7 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 use super::{BenchMode, RunParameters};
+use crate::workload::HistoryEdit;
 
 /// One step of a run on many machines.
 #[derive(Debug, Clone, clap::Subcommand)]
@@ -14,6 +15,8 @@ pub enum RemoteStep {
     Drive(DriveOptions),
     /// Record the CPU time and memory of a validator's process
     Sample(SampleOptions),
+    /// Corrupt a test validator's stored ledger, as the `edit_history` fault does
+    Edit(EditOptions),
     /// Verify a stopped validator's ledger and record its hashes
     Scan(ScanOptions),
     /// Check the collected results and write the report
@@ -57,6 +60,9 @@ pub struct DriveOptions {
     /// A bound on the error of this machine's clock
     #[arg(long, value_name = "MS", default_value_t = 100)]
     pub clock_error_ms: u32,
+    /// Also record the signatures, proofs and receipts that an outside checker needs
+    #[arg(long)]
+    pub keep_raw_bytes: bool,
     #[command(flatten)]
     pub recording: RecordingOptions,
     #[command(flatten)]
@@ -79,6 +85,25 @@ pub struct RecordingOptions {
     /// The directory for this machine's results
     #[arg(long, value_name = "DIR")]
     pub results_directory: PathBuf,
+}
+
+#[derive(Debug, Clone, clap::Args)]
+pub struct EditOptions {
+    /// What happens to the records
+    #[arg(value_enum)]
+    pub kind: HistoryEdit,
+    /// The validator's data directory. The validator may run
+    #[arg(long, value_name = "DIR")]
+    pub data_directory: PathBuf,
+    /// The number of consecutive records
+    #[arg(long, value_name = "COUNT", default_value_t = 1)]
+    pub record_count: u64,
+    /// The position of the first record, as a fraction of the entry count
+    #[arg(long, value_name = "FRACTION", default_value_t = 0.5)]
+    pub index_fraction: f64,
+    /// Rewrite the hashes, indexes and stored certificates to match
+    #[arg(long)]
+    pub recompute_hashes: bool,
 }
 
 #[derive(Debug, Clone, clap::Args)]
@@ -107,4 +132,7 @@ pub struct CheckOptions {
     /// Write the JSON report to this file
     #[arg(long, value_name = "FILE")]
     pub report: Option<PathBuf>,
+    /// Write the merged history, with the faults and the ledger, to this directory
+    #[arg(long, value_name = "DIR")]
+    pub history: Option<PathBuf>,
 }

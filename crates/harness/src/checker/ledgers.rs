@@ -71,7 +71,10 @@ pub fn check_heads(
     ledger: &LedgerLog,
     log: &mut ViolationLog,
 ) {
-    let heads: Vec<_> = histories.iter().flat_map(|history| &history.heads).collect();
+    let mut heads: Vec<_> = histories.iter().flat_map(|history| &history.heads).collect();
+    // Most heads are in every history.
+    heads.sort_by_key(|head| head.header.height);
+    heads.dedup();
     let results: Vec<_> = heads.par_iter().map(|head| head.verify(committee)).collect();
     for (head, result) in heads.into_iter().zip(results) {
         let Header { height, .. } = head.header;

@@ -37,9 +37,12 @@ pub fn check_histories(histories: &[History]) -> anyhow::Result<Verdict> {
     let longest_ledger = ledgers::check_ledgers(histories, &committee, &timeline, &mut log)?;
     let reference = ReferenceLedger::load(longest_ledger, histories, &committee, &mut log)?;
     ledgers::check_heads(histories, &committee, longest_ledger, &mut log);
-    outcomes::check_submissions(histories, &reference, &mut log);
+    let heads = histories.iter().flat_map(|history| &history.heads);
+    let head_entry_counts =
+        heads.map(|head| (head.votes.body.digest, head.header.entry_count)).collect();
+    outcomes::check_submissions(histories, &head_entry_counts, &reference, &mut log);
     outcomes::check_reads(histories, &reference, &mut log);
-    order::check_order(histories, &reference, &mut log);
+    order::check_order(histories, &head_entry_counts, &reference, &mut log);
     liveness::check_answers(histories, &timeline, &mut log);
     let max_commit_gap = liveness::check_commit_gaps(histories, &timeline, &mut log);
     let flags = flags::check_flags(histories, &committee, &timeline, &mut log);

@@ -17,17 +17,25 @@ struct KnownLength(Vec<(Time, u64)>);
 /// An entry violates linearizability if some process knew that its position was taken before
 /// *every* submission of it began. A certificate reveals the whole length of its head, so this
 /// includes "certified before another was first sent implies the lower position".
-pub fn check_order(histories: &[History], reference: &ReferenceLedger, log: &mut ViolationLog) {
-    let known_lengths: Vec<_> = histories.iter().map(KnownLength::new).collect();
+pub fn check_order(
+    histories: &[History],
+    head_entry_counts: &HashMap<Digest, u64>,
+    reference: &ReferenceLedger,
+    log: &mut ViolationLog,
+) {
+    let known_lengths: Vec<_> =
+        histories.iter().map(|history| KnownLength::new(history, head_entry_counts)).collect();
+    // Between processes, an observation counts from its latest possible time, and a submission
+    // from its earliest.
+    let latest_steps = known_lengths.iter().zip(histories).flat_map(|(known_length, history)| {
+        let steps = known_length.0.iter();
+        steps.map(|&(time, length)| (time.saturating_add(history.clock_error), length))
+    });
+    let global_length = KnownLength::from_steps(latest_steps);
     let get_known_length = |history_index: usize, time: Time| {
-        let lengths = known_lengths.iter().enumerate().map(|(observer_index, known_length)| {
-            let clock_error =
-                histories[history_index].clock_error + histories[observer_index].clock_error;
-            let margin =
-                if observer_index == history_index { Default::default() } else { clock_error };
-            known_length.get_length_before(time.saturating_sub(margin))
-        });
-        lengths.max().unwrap_or(0)
+        let earliest_time = time.saturating_sub(histories[history_index].clock_error);
+        let own_length = known_lengths[history_index].get_length_before(time);
+        own_length.max(global_length.get_length_before(earliest_time))
     };
     let entries = reference.get_entries();
     let mut lowest_positions: Vec<Option<u64>> = vec![None; entries.len()];
@@ -93,7 +101,7 @@ fn check_prerequisite(
 }
 
 impl KnownLength {
-    fn new(history: &History) -> Self {
+    fn new(history: &History, head_entry_counts: &HashMap<Digest, u64>) -> Self {
         let mut first_observations: HashMap<Digest, Time> = HashMap::new();
         let certificates = history.submissions.iter().filter_map(|submission| {
             Some((submission.outcome.get_inclusion()?.head, submission.completed_at))
@@ -103,15 +111,19 @@ impl KnownLength {
             let first_time = first_observations.entry(head).or_insert(time);
             *first_time = time.min(*first_time);
         }
-        let head_steps = history.heads.iter().filter_map(|head| {
-            Some((*first_observations.get(&head.votes.body.digest)?, head.header.entry_count))
-        });
+        let head_steps = first_observations
+            .into_iter()
+            .filter_map(|(head, time)| Some((time, *head_entry_counts.get(&head)?)));
         let read_steps = history
             .reads
             .iter()
             .map(|read| (read.completed_at, read.start.0.saturating_add(read.entry_count)));
         let latest_steps = history.latest_heads.iter().map(|it| (it.completed_at, it.entry_count));
-        let mut steps: Vec<_> = head_steps.chain(read_steps).chain(latest_steps).collect();
+        Self::from_steps(head_steps.chain(read_steps).chain(latest_steps))
+    }
+
+    fn from_steps(steps: impl Iterator<Item = (Time, u64)>) -> Self {
+        let mut steps: Vec<_> = steps.collect();
         steps.sort_unstable();
         steps.dedup_by(|step, previous_step| step.1 <= previous_step.1);
         Self(steps)

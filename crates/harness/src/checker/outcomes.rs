@@ -23,12 +23,10 @@ enum Origin {
 /// Checks each outcome against the ledger, and that a valid submission explains each record.
 pub fn check_submissions(
     histories: &[History],
+    head_entry_counts: &HashMap<Digest, u64>,
     reference: &ReferenceLedger,
     log: &mut ViolationLog,
 ) {
-    let heads = histories.iter().flat_map(|history| &history.heads);
-    let head_entry_counts: HashMap<Digest, u64> =
-        heads.map(|head| (head.votes.body.digest, head.header.entry_count)).collect();
     let mut origins = vec![Origin::Unsent; reference.get_entries().len()];
     for submission in iter_submissions(histories) {
         let index = submission.request.and_then(|request| reference.find_content_index(&request));

@@ -100,7 +100,9 @@ impl History {
 fn write_ledgers(history: &History, directory: &Path) -> anyhow::Result<()> {
     let committee = history.set_history.build_committee(&history.genesis)?;
     let mut ledgers = history.ledgers.clone();
-    ledgers.sort_by_key(|ledger| Reverse(ledger.header_hashes.len()));
+    ledgers.sort_by_key(|ledger| {
+        (Reverse(ledger.header_hashes.len()), ledger.source == BlockSource::Remote)
+    });
     for index in 0..ledgers.len() {
         let ledger = &ledgers[index];
         let extension = ledgers[..index]

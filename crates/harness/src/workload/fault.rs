@@ -168,8 +168,9 @@ pub enum BehaviorName {
 }
 
 /// The values of `edit`.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "snake_case")]
+#[value(rename_all = "snake_case")]
 #[allow(missing_docs)]
 pub enum HistoryEdit {
     ModifyPayload,

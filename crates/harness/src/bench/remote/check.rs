@@ -73,6 +73,11 @@ pub(super) fn check_results(options: &CheckOptions) -> Result<()> {
         histories[0].faults.push(fault.build_interval(start));
         faults.injections.push(fault.into_injection(fault_index));
     }
+    if let Some(history_directory) = &options.history {
+        for (index, history) in histories.iter().enumerate() {
+            history.write_to_directory(history_directory, &format!("{SHARE_PREFIX}{index}"))?;
+        }
+    }
     for share in shares {
         faults.errors.extend(share.errors);
         observations.merge(share.observations);

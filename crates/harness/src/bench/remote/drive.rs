@@ -55,7 +55,7 @@ pub(super) async fn drive_share(options: &DriveOptions) -> Result<()> {
     let offered_count = schedule.arrivals.len() as u64;
 
     raise_open_file_limit();
-    let recorder = Recorder::new(genesis.clone(), false);
+    let recorder = Recorder::new(genesis.clone(), options.keep_raw_bytes);
     let (consortium, start) = (Consortium::new(genesis), convert_start_time(recording.start_time));
     ensure!(Instant::now() < start, "--start-time {} has passed", recording.start_time);
     let monitor = if client_indexes[0] == 0 {

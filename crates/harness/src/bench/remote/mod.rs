@@ -11,11 +11,12 @@ mod drive;
 
 use std::fs::{self, File};
 use std::io::Write;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
+use kiravale_ledger::{HistoryEdit, edit_history};
 use kiravale_node::DataDirectory;
 use kiravale_types::encoding::format_json;
 use kiravale_types::text_file::parse_text_file;
@@ -25,7 +26,7 @@ use serde::{Deserialize, Serialize};
 use super::directories::prepare_output_directory;
 use super::execution::SAMPLE_INTERVAL;
 use super::observations::Observations;
-use super::remote_options::{PrepareOptions, SampleOptions, ScanOptions};
+use super::remote_options::{EditOptions, PrepareOptions, SampleOptions, ScanOptions};
 use super::run::{build_cluster_options, build_runtime};
 use super::{RemoteStep, RunParameters};
 use crate::cluster::{ClusterDirectory, ClusterOptions};
@@ -53,6 +54,7 @@ pub(super) fn run_step(step: &RemoteStep) -> Result<()> {
         RemoteStep::Prepare(options) => prepare_cluster(options),
         RemoteStep::Drive(options) => build_runtime()?.block_on(drive::drive_share(options)),
         RemoteStep::Sample(options) => sample_process(options),
+        RemoteStep::Edit(options) => edit_ledger(options),
         RemoteStep::Scan(options) => record_ledger(options),
         RemoteStep::Check(options) => check::check_results(options),
     }
@@ -98,6 +100,22 @@ fn sample_process(options: &SampleOptions) -> Result<()> {
     }
 }
 
+fn edit_ledger(options: &EditOptions) -> Result<()> {
+    let &EditOptions { kind, record_count, index_fraction, recompute_hashes, .. } = options;
+    ensure!(
+        (0.0..=1.0).contains(&index_fraction),
+        "--index-fraction is {index_fraction}, expected 0 to 1"
+    );
+    let kind = kind.into();
+    let edit =
+        HistoryEdit { kind, record_count, index_fraction, recomputes_hashes: recompute_hashes };
+    let (path, committee) = locate_ledger(&options.data_directory)?;
+    let positions =
+        edit_history(&path, &committee, &edit).with_context(|| format!("cannot edit {path:?}"))?;
+    println!("edited positions {} to {}, end excluded", positions.start, positions.end);
+    Ok(())
+}
+
 fn record_ledger(options: &ScanOptions) -> Result<()> {
     prepare_output_directory(&options.results_directory, None)?;
     let ledger = LedgerLog { source: BlockSource::Remote, ..scan_ledger(options)? };
@@ -106,14 +124,18 @@ fn record_ledger(options: &ScanOptions) -> Result<()> {
 }
 
 fn scan_ledger(options: &ScanOptions) -> Result<LedgerLog> {
-    let committee = Arc::new(Committee::new(&read_genesis(&options.data_directory)?));
+    let (path, committee) = locate_ledger(&options.data_directory)?;
     let (validator, validator_count) = (ValidatorIndex(options.validator), committee.get_size());
     ensure!(
         validator.as_usize() < validator_count,
         "--validator is {validator}, expected below {validator_count}"
     );
-    let path = options.data_directory.join(DataDirectory::LEDGER_DIRECTORY);
     Ok(LedgerLog::scan_source(validator, BlockSource::LedgerDirectory(path), &committee))
+}
+
+fn locate_ledger(data_directory: &Path) -> Result<(PathBuf, Arc<Committee>)> {
+    let committee = Committee::new(&read_genesis(data_directory)?);
+    Ok((data_directory.join(DataDirectory::LEDGER_DIRECTORY), Arc::new(committee)))
 }
 
 fn check_remote_support(workload: &Workload) -> Result<()> {
