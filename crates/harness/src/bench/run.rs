@@ -43,7 +43,7 @@ pub(super) fn run_workload(
     let _runtime_guard = runtime.enter();
     let interruption = listen_for_interruption()?;
     let directory = ClusterDirectory::create(directories.get_cluster_path(), &cluster_options)?;
-    let cluster = Arc::new(LocalCluster::new(directory, executable)?);
+    let cluster = Arc::new(LocalCluster::new(directory, executable)?.lower_priority());
 
     let execute_and_evaluate = async {
         let (preloaded_cluster, preloaded_workload) = (cluster.clone(), workload.clone());

@@ -48,6 +48,8 @@ pub struct LocalCluster {
     processes: Vec<Mutex<Option<Process>>>,
     directory: ClusterDirectory,
     executable: PathBuf,
+    /// Added to the validators' nice value.
+    nice_increment: u8,
     consortium: Arc<Consortium>,
     /// One connection per validator for status queries.
     monitors: OnceCell<Vec<ValidatorClient>>,
@@ -89,7 +91,14 @@ impl LocalCluster {
             monitors: OnceCell::new(),
             directory,
             executable: executable.to_owned(),
+            nice_increment: 0,
         })
+    }
+
+    /// Runs the validators below this process's priority. On a saturated machine, latencies would
+    /// otherwise include the wait of its clients for a processor.
+    pub fn lower_priority(self) -> Self {
+        Self { nice_increment: 5, ..self }
     }
 
     /// Returns the genesis, the keys and the paths.
@@ -117,7 +126,8 @@ impl LocalCluster {
     /// Runs `kiravale run` on any data directory. The caller owns and monitors the process, which
     /// ends with the cluster at the latest.
     pub fn spawn_process(&self, data_directory: &Path, log_path: &Path) -> Result<Process> {
-        let mut command = Command::new(&self.executable);
+        let mut command = Command::new("nice");
+        command.args(["-n", &self.nice_increment.to_string()]).arg(&self.executable);
         command.args(["run", "--exit-on-stdin-close", "--data-directory"]).arg(data_directory);
         self.process_group.spawn_process(&mut command, log_path)
     }
