@@ -21,6 +21,7 @@ use kiravale_types::{Batch, BatchId, ChainState, Cut, Digest, Mode, ValidatorInd
 use self::announcer::{Announcer, send_announcements};
 pub(crate) use self::own_lane::OwnLane;
 use self::slots::{Lane, Slot};
+use self::verification::is_designated_verifier;
 use crate::environment::Environment;
 use crate::instance::InstanceSummary;
 use crate::recent_cache::RecentCache;
@@ -37,17 +38,18 @@ pub(crate) struct Lanes {
     committed_cut: Cut,
     recent: RecentCache<BatchId, Batch>,
     announcer: Announcer,
-    /// Batches that were announced to the sequencer alone, and when to tell everyone unless a block
-    /// holds them. The accept votes for a block show who holds its batches.
-    unannounced: VecDeque<(Duration, BatchId)>,
+    /// The stored batches, each with the time by which it should be valid and in a block.
+    arrivals: VecDeque<(Duration, BatchId)>,
     reannounce_at: Duration,
     /// When to verify a batch locally if its validity is still unknown.
     verification_deadlines: BTreeSet<(Duration, BatchId)>,
-    /// `None` in BFT mode.
-    sequencer: Option<ValidatorIndex>,
+    /// In optimistic mode a batch is announced to the sequencer alone, because the accept votes for
+    /// a block show who holds its batches.
+    is_optimistic: bool,
     /// The sequencer or leader verifies and fetches every batch at once, because all others wait
     /// for it.
     leader: Option<ValidatorIndex>,
+    is_designated_verifier: bool,
     /// While this validator is far behind, most batches commit before it needs them.
     is_catching_up: bool,
 }
@@ -64,11 +66,12 @@ impl Lanes {
             committed_cut,
             recent: RecentCache::new(RECENT_BATCH_BYTES),
             announcer: Announcer::default(),
-            unannounced: VecDeque::new(),
+            arrivals: VecDeque::new(),
             reannounce_at: Duration::ZERO,
             verification_deadlines: BTreeSet::new(),
-            sequencer: None,
+            is_optimistic: false,
             leader: None,
+            is_designated_verifier: false,
             is_catching_up: false,
         }
     }
@@ -80,14 +83,11 @@ impl Lanes {
         is_catching_up: bool,
     ) {
         self.leader = instance.leader;
-        match instance.mode {
-            Mode::Optimistic { sequencer } => self.sequencer = Some(sequencer),
-            Mode::Bft if self.sequencer.take().is_some() => {
-                self.unannounced.clear();
-                self.announce_held(env, Recipient::All, Duration::ZERO);
-            }
-            Mode::Bft => {}
+        self.is_designated_verifier = is_designated_verifier(env, instance.leader);
+        if self.is_optimistic && instance.mode == Mode::Bft {
+            self.announce_held(env, Recipient::All, Duration::ZERO);
         }
+        self.is_optimistic = instance.mode != Mode::Bft;
         self.is_catching_up = is_catching_up;
     }
 
@@ -149,8 +149,12 @@ impl Lanes {
     }
 
     pub fn handle_verified(&mut self, env: &mut Environment, id: &BatchId, is_valid: bool) {
+        // The statement of any other validator would arrive after the f + 1 that its peers need.
+        let is_statement_useful =
+            self.is_designated_verifier || self.is_leader(env) || id.owner == env.config.own_index;
         let lane = self.lanes.get_mut(id.owner.as_usize());
-        if lane.is_some_and(|lane| lane.set_verified(env, id, is_valid)) && is_valid {
+        let is_held = lane.is_some_and(|lane| lane.set_verified(env, id, is_valid));
+        if is_held && is_valid && is_statement_useful {
             self.announcer.add_broadcast(*id, true);
         }
     }
@@ -207,19 +211,30 @@ impl Lanes {
     /// Starts the verifications that are due, and sends the new announcements.
     /// `is_broadcasting` tells whether this poll sends a vote.
     pub fn flush(&mut self, env: &mut Environment, is_broadcasting: bool) {
+        self.expedite_overdue_batches(env);
         self.start_due_verifications(env);
-        while let Some(&(deadline, id)) = self.unannounced.front() {
-            let is_unordered =
-                self.get_slot(&id).is_some_and(|slot| slot.batch.is_some() && !slot.is_ordered);
-            if is_unordered && !env.is_due(deadline) {
+        let sequencer = self.leader.filter(|_| self.is_optimistic);
+        self.announcer.flush(env, sequencer, is_broadcasting);
+    }
+
+    /// Verifies each batch whose statements are late, and announces to everyone each that no block
+    /// holds in time.
+    fn expedite_overdue_batches(&mut self, env: &mut Environment) {
+        while let Some(&(deadline, id)) = self.arrivals.front() {
+            let slot = self.get_slot(&id).filter(|slot| slot.batch.is_some());
+            let is_unverified = slot.is_some_and(|slot| !slot.is_valid());
+            let is_unannounced = self.is_optimistic && slot.is_some_and(|slot| !slot.is_ordered);
+            if (is_unverified || is_unannounced) && !env.is_due(deadline) {
                 break;
             }
-            self.unannounced.pop_front();
-            if is_unordered {
+            self.arrivals.pop_front();
+            if is_unverified {
+                self.verification_deadlines.insert((deadline, id));
+            }
+            if is_unannounced {
                 self.announcer.add_broadcast(id, false);
             }
         }
-        self.announcer.flush(env, self.sequencer, is_broadcasting);
     }
 
     /// Announces every batch that this validator has held for at least `min_age`.
@@ -236,7 +251,7 @@ impl Lanes {
         let slot_count: usize = self.lanes.iter().map(|lane| lane.slots.len()).sum();
         slot_count
             + self.announcer.count_items()
-            + self.unannounced.len()
+            + self.arrivals.len()
             + self.verification_deadlines.len()
     }
 
@@ -252,10 +267,9 @@ impl Lanes {
             && self.lanes.get_mut(id.owner.as_usize()).is_some_and(|lane| lane.store(env, batch));
         if is_new {
             let delay = env.peers.get_quorum_round_trip() + 4 * env.peers.get_pacing_interval();
-            self.verification_deadlines.insert((env.get_time() + delay, id));
-            if self.sequencer.is_some() {
+            self.arrivals.push_back((env.get_time() + delay, id));
+            if self.is_optimistic {
                 self.announcer.add_receipt(id);
-                self.unannounced.push_back((env.get_time() + delay, id));
             } else {
                 self.announcer.add_broadcast(id, false);
             }

@@ -71,8 +71,9 @@ impl Lanes {
             }
             return Ok(batches);
         }
+        let verify_at = self.compute_needed_deadline(env);
         for tip in pending_tips {
-            self.expedite_batches(env, tip, holders);
+            self.expedite_batches(env, tip, holders, verify_at);
         }
         Err(NotReady::Pending)
     }
@@ -85,6 +86,7 @@ impl Lanes {
         tips: &[BatchId],
         holders: ValidatorSet,
     ) {
+        let verify_at = self.compute_needed_deadline(env);
         for tip in tips {
             let lane = &mut self.lanes[tip.owner.as_usize()];
             lane.needed_tip = Some(*tip);
@@ -92,7 +94,7 @@ impl Lanes {
             {
                 fetch_needed_batch(env, *tip, holders);
             }
-            self.expedite_batches(env, tip, holders);
+            self.expedite_batches(env, tip, holders, verify_at);
         }
     }
 
@@ -182,8 +184,13 @@ impl Lanes {
 
     /// Shortens the wait for every unordered batch up to `tip`, all at once: parent digests alone
     /// would reveal the missing ones one round trip at a time.
-    fn expedite_batches(&mut self, env: &mut Environment, tip: &BatchId, holders: ValidatorSet) {
-        let verify_at = self.compute_needed_deadline(env);
+    fn expedite_batches(
+        &mut self,
+        env: &mut Environment,
+        tip: &BatchId,
+        holders: ValidatorSet,
+        verify_at: Duration,
+    ) {
         let lane = &mut self.lanes[tip.owner.as_usize()];
         let has_room = lane.has_room();
         for (id, slot) in

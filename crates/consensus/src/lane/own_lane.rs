@@ -116,9 +116,7 @@ impl OwnLane {
         let is_empty_batch_due = self.is_empty_batch_requested
             && self.uncommitted.is_empty()
             && env.is_interval_due(&mut self.empty_batch_at, EMPTY_BATCH_INTERVAL);
-        let is_batch_due = !self.queue.is_empty()
-            && self.window.can_send()
-            && env.is_due(self.get_batch_time(env));
+        let is_batch_due = self.has_sendable_requests() && env.is_due(self.get_batch_time(env));
         if !is_batch_due && !is_empty_batch_due {
             return;
         }
@@ -135,13 +133,14 @@ impl OwnLane {
             let batch = self.sign_batch(env, header);
             env.push_action(Action::SendBatch(Recipient::All, batch.clone()));
             lanes.insert_own_batch(env, batch);
-            if self.queue.is_empty()
-                || !self.window.can_send()
-                || !env.is_due(self.uplink.get_send_time())
-            {
+            if !self.has_sendable_requests() || !env.is_due(self.uplink.get_send_time()) {
                 break;
             }
         }
+    }
+
+    fn has_sendable_requests(&self) -> bool {
+        !self.queue.is_empty() && self.window.can_send()
     }
 
     /// A batch costs one write per peer whatever its size, so a busy lane can afford shorter waits.

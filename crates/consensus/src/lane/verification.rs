@@ -17,7 +17,7 @@ impl Lanes {
         }
         if self.is_leader(env) {
             self.verify_locally(env, id, true);
-        } else if is_designated_verifier(env, self.leader) {
+        } else if self.is_designated_verifier {
             self.verify_locally(env, id, false);
         } else if self.lanes[id.owner.as_usize()].is_needed(id) {
             self.verification_deadlines.insert((self.compute_needed_deadline(env), *id));
@@ -61,7 +61,7 @@ impl Lanes {
 /// The verifiers are the healthy validators of the densest region, whose statements reach the others
 /// at about the same time. Validators need not agree on them, because any f + 1 statements count.
 /// The leader is the spare.
-fn is_designated_verifier(env: &Environment, leader: Option<ValidatorIndex>) -> bool {
+pub(super) fn is_designated_verifier(env: &Environment, leader: Option<ValidatorIndex>) -> bool {
     let get_key =
         |validator: ValidatorIndex| (env.peers.get_verifier_round_trip_us(validator), validator);
     let own_key = get_key(env.config.own_index);

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use kiravale_consensus::{RefusalReason, Status};
 use kiravale_proto::MAX_STREAM_REQUEST_COUNT;
 use kiravale_types::governance::GovernanceError;
+use kiravale_types::status::PeerStatus;
 use kiravale_types::{
     CertifiedHead, CommitCertificate, Position, Request, RequestError, Role, ValidatorIndex,
 };
@@ -171,8 +172,7 @@ impl Session {
         let peers = context.committee.iter_validators().zip(&status.peers);
         let mut peers: Vec<_> = peers
             .filter(|&(index, _)| index != context.own_index)
-            .filter(|(_, peer)| peer.is_alive && peer.lag <= MAX_ALTERNATIVE_LAG)
-            .filter(|(_, peer)| !peer.is_busy || cause != RefusalCause::Overloaded)
+            .filter(|(_, peer)| is_alternative(peer, cause))
             .map(|(index, peer)| (peer.round_trip.unwrap_or(Duration::MAX), index))
             .collect();
         if cause == RefusalCause::Overloaded && !has_spare_lanes(&status) {
@@ -186,10 +186,16 @@ impl Session {
     }
 }
 
+/// Returns whether `peer` can take requests that this validator refuses for `cause`.
+fn is_alternative(peer: &PeerStatus, cause: RefusalCause) -> bool {
+    let has_capacity = !peer.is_busy || cause != RefusalCause::Overloaded;
+    peer.is_alive && peer.lag <= MAX_ALTERNATIVE_LAG && has_capacity
+}
+
 /// If most lanes are busy the whole ledger is, and a change of validator only adds load.
 pub(super) fn has_spare_lanes(status: &Status) -> bool {
     let live_peers = status.peers.iter().filter(|peer| peer.is_alive);
-    let spare_peers = live_peers.clone().filter(|it| !it.is_busy && it.lag <= MAX_ALTERNATIVE_LAG);
+    let spare_peers = live_peers.clone().filter(|it| is_alternative(it, RefusalCause::Overloaded));
     2 * (1 + spare_peers.count()) >= live_peers.count()
 }
 

@@ -24,6 +24,9 @@ const ROUND_SIGNATURE_COUNT: usize = 384;
 /// The shortest time between the starts of two rounds of the primary worker. A job that finds the
 /// pool idle starts at once.
 const ROUND_INTERVAL: Duration = Duration::from_millis(6);
+/// While links are congested, twice the queueing margin lengthens the interval by up to this much, and a
+/// round grows in proportion. A signature costs a third less in a round of 1,000 than in one of 250.
+const MAX_ROUND_EXTENSION: Duration = Duration::from_millis(12);
 /// The limit of unverified admission work, as [`estimate_cost`] counts it: about 4,000 requests.
 /// It bounds how long admission can delay a peer's batch.
 const MAX_ADMISSION_BACKLOG: usize = 4096;
@@ -115,14 +118,17 @@ impl VerificationPool {
     pub fn run_primary_worker(&self) {
         while let Some(jobs) = self.0.jobs.take_all(None) {
             let started_at = Instant::now();
-            let mut rounds = split_into_rounds(jobs).into_iter();
+            let margin = self.0.core.get_status().queueing_margin;
+            let interval = ROUND_INTERVAL + (2 * margin).min(MAX_ROUND_EXTENSION);
+            let max_cost = ROUND_SIGNATURE_COUNT as f64 * interval.div_duration_f64(ROUND_INTERVAL);
+            let mut rounds = split_into_rounds(jobs, max_cost as usize).into_iter();
             let mut own_round = rounds.next();
             self.0.overflow_rounds.extend(rounds, true);
             while let Some(jobs) = own_round {
                 self.0.run_round(jobs);
                 own_round = self.0.overflow_rounds.take_first(Some(started_at));
             }
-            self.0.jobs.pause_until(started_at + ROUND_INTERVAL);
+            self.0.jobs.pause_until(started_at + interval);
         }
     }
 
@@ -203,7 +209,7 @@ fn estimate_cost(requests: &[Request]) -> usize {
     costs.sum::<usize>().max(1)
 }
 
-fn split_into_rounds(jobs: Vec<Job>) -> Vec<Vec<Job>> {
+fn split_into_rounds(jobs: Vec<Job>, max_cost: usize) -> Vec<Vec<Job>> {
     let mut rounds: Vec<Vec<Job>> = Vec::new();
     let mut round_cost = 0;
     for job in jobs {
@@ -212,7 +218,7 @@ fn split_into_rounds(jobs: Vec<Job>) -> Vec<Vec<Job>> {
             Job::Admission { requests, .. } => estimate_cost(requests),
         };
         match rounds.last_mut() {
-            Some(round) if round_cost < ROUND_SIGNATURE_COUNT => round.push(job),
+            Some(round) if round_cost < max_cost => round.push(job),
             _ => {
                 rounds.push(vec![job]);
                 round_cost = 0;
