@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::error::Error;
 use std::time::{Duration, Instant};
 
-use kiravale_ledger::{Ledger, LedgerOptions, LedgerScanner};
+use kiravale_ledger::{BlockBuilder, Ledger, LedgerOptions, LedgerScanner, MemoryIndex};
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::{
     Batch, BatchHeader, BlockDraft, BlockInputs, ChainState, Digest, Envelope, Epoch, Incarnation,
@@ -35,6 +35,10 @@ fn main() -> Result<(), Box<dyn Error>> {
 
     let mut ledger = open_ledger()?;
     let (mut build_time, mut commit_time) = (Duration::ZERO, Duration::ZERO);
+    // It builds the same blocks on an empty index, which shows the cost of the look-ups.
+    let (mut unindexed, mut unindexed_time) =
+        (BlockBuilder::new(committee.clone()), Duration::ZERO);
+    let empty_index = MemoryIndex::default();
     let background_start = read_background_time();
     let mut eviction_buffer = vec![0; EVICTION_BYTES];
     let mut parent = ledger.get_chain_state();
@@ -44,6 +48,8 @@ fn main() -> Result<(), Box<dyn Error>> {
         if index < block_count {
             let draft = build_draft(&consortium, &parent, id_order == "random");
             evict_caches(&mut eviction_buffer);
+            measure_cpu_time(&mut unindexed_time, || unindexed.build(&draft, &empty_index))?;
+            evict_caches(&mut eviction_buffer);
             parent =
                 measure_cpu_time(&mut build_time, || ledger.build(&draft))?.ok_or("no block")?;
             heads.push_back(consortium.certify_header(parent.header).into());
@@ -51,12 +57,14 @@ fn main() -> Result<(), Box<dyn Error>> {
         if let Some(head) = heads.pop_front_if(|_| index >= UNCOMMITTED_BLOCK_COUNT) {
             evict_caches(&mut eviction_buffer);
             measure_cpu_time(&mut commit_time, || ledger.commit(&head))?;
+            unindexed.commit(&head.header)?;
         }
     }
     let (reader, head) = (ledger.get_reader(), ledger.get_head().ok_or("no head")?);
     let entry_count = head.header.entry_count;
     let background_time = read_background_time() - background_start;
     print_cost("build", build_time, entry_count);
+    print_cost("build without look-ups", unindexed_time, entry_count);
     print_cost("commit", commit_time, entry_count);
     print_cost("background", background_time, entry_count);
 
