@@ -142,7 +142,7 @@ impl Instance {
             core: core.clone(),
             verification: verification_pool.clone(),
             read_limits: directory.config.get_read_limits(),
-            trade_index: open_trade_index(directory, &committee)?,
+            trade_index: open_trade_index(directory, &committee, &key)?,
         });
         #[cfg(feature = "fault-injection")]
         runtime.spawn(apply_fault_changes(

@@ -22,7 +22,8 @@ impl TradeIndexTarget {
     }
 
     fn open_index(&self) -> TradeIndex {
-        TradeIndex::open(self.0.path(), *CONSORTIUM.committee.get_ledger_id(), 1).unwrap()
+        let ledger_id = CONSORTIUM.committee.get_ledger_id();
+        TradeIndex::open(self.0.path(), ledger_id, &CONSORTIUM.validator_keys[0], 1).unwrap()
     }
 }
 
@@ -39,7 +40,7 @@ impl Target for TradeIndexTarget {
     fn process_input(&mut self, input: &[u8]) -> bool {
         fs::write(self.0.path().join(FILE_NAME), input).unwrap();
         let found = self.open_index().find_positions(b"LC-1", 0..ENTRY_COUNT, usize::MAX);
-        let expected = Some((0..ENTRY_COUNT).map(Position).collect());
-        found.inspect(|found| assert_eq!(*found, expected)).is_ok()
+        let expected: Vec<_> = (0..ENTRY_COUNT).map(Position).collect();
+        found.ok().flatten().inspect(|found| assert_eq!(*found, expected)).is_some()
     }
 }

@@ -13,22 +13,23 @@ use std::sync::Arc;
 use std::{fs, io};
 
 use itertools::Itertools;
-use kiravale_types::{Digest, Entry, EntryKind, Position, Request};
+use kiravale_types::{Digest, Entry, EntryKind, Position, Request, SecretKey};
 use parking_lot::{Mutex, RwLock};
 
 use self::run::{Record, Run};
 
 /// The entries in memory are read again after a restart, so their bytes are bounded too.
 const MAX_RECENT_BYTES: u64 = 128 << 20;
+const SECRET_DOMAIN: &[u8] = b"kiravale/trade-index-secret/v1";
 const MERGE_RUN_COUNT: usize = 8;
 /// Queries for new entries wait during a merge. One of this size writes 1 GiB.
 const MAX_RUN_ENTRY_COUNT: u64 = 64 << 20;
 
 /// The trade index in one directory. Every method may block on the disk.
-#[derive(Debug)]
 pub struct TradeIndex {
     directory: PathBuf,
-    ledger_id: Digest,
+    /// The source of the keys of the runs' MACs.
+    secret: Digest,
     max_recent_count: usize,
     state: RwLock<State>,
     /// Held while the index is changed.
@@ -51,8 +52,16 @@ impl TradeIndex {
     pub const DEFAULT_RECENT_COUNT: usize = 1 << 17;
 
     /// Opens or creates the index, and deletes the files that are not part of it. It writes a run
-    /// once `max_recent_count` entries are in memory.
-    pub fn open(directory: &Path, ledger_id: Digest, max_recent_count: usize) -> io::Result<Self> {
+    /// once `max_recent_count` entries are in memory. `key` is the validator's.
+    pub fn open(
+        directory: &Path,
+        ledger_id: &Digest,
+        key: &SecretKey,
+        max_recent_count: usize,
+    ) -> io::Result<Self> {
+        // Ed25519 signatures are deterministic, and this one is never stored or sent.
+        let signature = key.sign(&[SECRET_DOMAIN, &ledger_id.0].concat());
+        let secret = Digest::hash_bytes(&signature.0);
         fs::create_dir_all(directory)?;
         let mut files = Vec::new();
         for entry in fs::read_dir(directory)? {
@@ -64,15 +73,18 @@ impl TradeIndex {
             .sort_by_key(|(positions, _)| positions.as_ref().map(|it| (it.start, Reverse(it.end))));
         let mut state = State::default();
         for (positions, path) in files {
-            match positions.filter(|positions| positions.start == state.get_recent_start()) {
-                Some(positions) => {
-                    state.runs.push(Arc::new(Run::open(path, positions, &ledger_id)?))
+            let positions = positions.filter(|it| it.start == state.get_recent_start());
+            match positions.map(|positions| Run::open(&path, positions, &secret)) {
+                Some(Ok(run)) => state.runs.push(Arc::new(run)),
+                Some(Err(error)) => {
+                    tracing::warn!(%error, "rebuilding the trade index, which is damaged or has another key");
+                    fs::remove_file(path)?;
                 }
                 None => fs::remove_file(path)?,
             }
         }
         let (directory, state) = (directory.to_owned(), RwLock::new(state));
-        Ok(Self { directory, ledger_id, max_recent_count, state, write_lock: Mutex::default() })
+        Ok(Self { directory, secret, max_recent_count, state, write_lock: Mutex::default() })
     }
 
     /// Returns the number of entries that the index covers. It does not block on the disk.
@@ -102,7 +114,7 @@ impl TradeIndex {
         drop(state);
         records.sort_unstable();
         let run =
-            Run::create(&self.directory, positions, &self.ledger_id, records.into_iter().map(Ok))?;
+            Run::create(&self.directory, positions, &self.secret, records.into_iter().map(Ok))?;
         let mut state = self.state.write();
         state.runs.push(Arc::new(run));
         (state.recent_hashes, state.recent_bytes) = (Vec::new(), 0);
@@ -169,7 +181,7 @@ impl TradeIndex {
         // An error sorts first, and ends the merge.
         let records =
             sources.into_iter().kmerge_by(|left, right| left.as_ref().ok() < right.as_ref().ok());
-        let run = Run::create(&self.directory, first.start..last.end, &self.ledger_id, records)?;
+        let run = Run::create(&self.directory, first.start..last.end, &self.secret, records)?;
         let mut state = self.state.write();
         let kept_count = state.runs.len() - MERGE_RUN_COUNT;
         state.runs.splice(kept_count.., [Arc::new(run)]);

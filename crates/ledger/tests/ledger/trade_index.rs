@@ -5,7 +5,7 @@ use std::path::Path;
 
 use kiravale_ledger::TradeIndex;
 use kiravale_types::fixtures::TestConsortium;
-use kiravale_types::{Digest, Entry, Height, Position, RequestContent, Timestamp};
+use kiravale_types::{Digest, Entry, Height, Position, RequestContent, SecretKey, Timestamp};
 
 const LEDGER_ID: Digest = Digest([1; 32]);
 const ENTRY_COUNT: u64 = 9000;
@@ -16,10 +16,14 @@ fn get_trade_number(position: u64) -> u32 {
 }
 
 fn open_index(directory: &Path) -> TradeIndex {
-    TradeIndex::open(directory, LEDGER_ID, 64).unwrap()
+    TradeIndex::open(directory, &LEDGER_ID, &SecretKey::from_seed([1; 32]), 64).unwrap()
 }
 
 fn fill_index(index: &TradeIndex) {
+    fill_index_with(index, get_trade_number);
+}
+
+fn fill_index_with(index: &TradeIndex, get_trade_number: fn(u64) -> u32) {
     let consortium = TestConsortium::new(4, 1);
     let sign_request = |number: u32| {
         let content = TestConsortium::build_content(0, b"");
@@ -91,9 +95,26 @@ fn damage_gives_an_error_or_a_shorter_index_and_never_a_wrong_result() {
 }
 
 #[test]
-fn the_files_of_another_ledger_are_invalid() {
-    let directory = tempfile::tempdir().unwrap();
-    fill_index(&open_index(directory.path()));
-    let index = TradeIndex::open(directory.path(), Digest::ZERO, 64).unwrap();
-    assert!(index.find_positions(b"LC-0", 0..100, 1).is_err());
+fn the_files_of_another_ledger_or_key_are_discarded() {
+    for (ledger_id, seed) in [(Digest::ZERO, [1; 32]), (LEDGER_ID, [2; 32])] {
+        let directory = tempfile::tempdir().unwrap();
+        fill_index(&open_index(directory.path()));
+        let index = TradeIndex::open(directory.path(), &ledger_id, &SecretKey::from_seed(seed), 64);
+        assert_eq!(index.unwrap().get_entry_count(), 0);
+    }
+}
+
+#[test]
+fn an_omission_by_an_editor_without_the_key_is_an_error() {
+    let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let editor_key = SecretKey::from_seed([2; 32]);
+    let forged = TradeIndex::open(directories[1].path(), &LEDGER_ID, &editor_key, 64).unwrap();
+    fill_index_with(&forged, |position| get_trade_number(position).max(1));
+    assert_eq!(forged.find_positions(b"LC-0", 0..ENTRY_COUNT, 1).unwrap(), Some(Vec::new()));
+    let index = open_index(directories[0].path());
+    fill_index(&index);
+    for entry in directories[1].path().read_dir().unwrap().map(Result::unwrap) {
+        fs::copy(entry.path(), directories[0].path().join(entry.file_name())).unwrap();
+    }
+    assert!(index.find_positions(b"LC-0", 0..ENTRY_COUNT, 1).is_err());
 }

@@ -48,11 +48,10 @@ pub(super) fn open_ledger(
 pub(super) fn open_trade_index(
     directory: &DataDirectory,
     committee: &Committee,
+    key: &SecretKey,
 ) -> Result<Arc<TradeIndex>> {
     let path = directory.path.join(DataDirectory::TRADE_INDEX_DIRECTORY);
-    let index =
-        TradeIndex::open(&path, *committee.get_ledger_id(), TradeIndex::DEFAULT_RECENT_COUNT);
-    index
+    TradeIndex::open(&path, committee.get_ledger_id(), key, TradeIndex::DEFAULT_RECENT_COUNT)
         .map(Arc::new)
         .with_context(|| format!("cannot open the trade index in {}", path.display()))
 }

@@ -102,7 +102,7 @@ impl Handlers {
                 is_calm = (entry_count - sample.1) as f64 <= MAX_CALM_RATE * elapsed.as_secs_f64();
                 sample = (Instant::now(), entry_count);
             }
-            // An edited index makes this validator omit entries, so a flag discards it.
+            // An intruder who had the key may have forged the index, so a flag discards it.
             let is_flagged = self.is_flagged();
             let is_suspect = is_flagged && !std::mem::replace(&mut was_flagged, true);
             was_flagged = is_flagged;
@@ -230,6 +230,7 @@ fn find_candidates(
 
 fn discard_if_damaged<T>(index: &TradeIndex, error: io::Error) -> io::Result<T> {
     if matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof) {
+        tracing::error!(%error, "the trade index is damaged; rebuilding it");
         index.clear_entries()?;
     }
     Err(error)

@@ -207,7 +207,13 @@ impl FakeValidator {
             verification,
             read_limits: crate::NodeConfig::default().get_read_limits(),
             trade_index: Arc::new(
-                TradeIndex::open(&index_path, *fixture.committee.get_ledger_id(), 64).unwrap(),
+                TradeIndex::open(
+                    &index_path,
+                    fixture.committee.get_ledger_id(),
+                    &fixture.validator_keys[0],
+                    64,
+                )
+                .unwrap(),
             ),
         });
         let behavior = Mutex::new(LaneBehavior::Order);
