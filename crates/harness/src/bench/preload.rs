@@ -1,7 +1,8 @@
 //! `preload_bytes`: certified history that every validator holds before it starts.
 //!
 //! One ledger is built with the real store, from validly signed requests of the workload's clients.
-//! The other validators get hard links to its full segments and copies of its other files.
+//! The other validators get hard links to its full segments and copies of its other files. Each
+//! copy is then checked, because a validator re-reads at start every file that it did not write.
 
 use std::collections::HashMap;
 use std::fs;
@@ -17,9 +18,9 @@ use kiravale_node::DataDirectory;
 use kiravale_types::fixtures::DisposableSigner;
 use kiravale_types::limits::{MAX_BATCH_BYTES, MAX_REQUEST_BYTES};
 use kiravale_types::{
-    Batch, BatchHeader, BlockDraft, BlockInputs, CertifiedHead, Committee, Digest, Epoch, Header,
-    Incarnation, Request, SecretKey, Signed, SignedByMany, Timestamp, ValidatorIndex, Vote,
-    VoteKind,
+    Batch, BatchHeader, BlockDraft, BlockInputs, CertifiedHead, ChainState, Committee, Digest,
+    Epoch, Header, Incarnation, Request, SecretKey, Signed, SignedByMany, Timestamp,
+    ValidatorIndex, Vote, VoteKind,
 };
 use rand::RngExt;
 use rand::distr::weighted::WeightedIndex;
@@ -38,6 +39,8 @@ const ENVELOPE_BYTES: usize = 256;
 /// The blocks that are signed at a time, in parallel.
 const SIGNING_BLOCK_COUNT: usize = 256;
 const BLOCKS_PER_COMMIT: usize = 4;
+/// A check does not record a file whose ctime is within the clock's resolution of the present.
+const CTIME_MARGIN: Duration = Duration::from_millis(100);
 
 struct Preloader<'a> {
     committee: &'a Arc<Committee>,
@@ -75,17 +78,56 @@ pub(super) fn preload_ledgers(directory: &ClusterDirectory, workload: &Workload)
         directory.iter_validators().map(|it| directory.get_data_directory(it)).collect();
     let ledger_paths: Vec<_> =
         paths.iter().map(|path| path.join(DataDirectory::LEDGER_DIRECTORY)).collect();
-    let options = LedgerOptions::default();
-    let ledger = Ledger::open(&ledger_paths[0], committee.clone(), options)?;
-    let header = preloader.build_ledger(ledger, workload).context("cannot preload the ledger")?;
+    let ledger = preloader.open_ledger(&ledger_paths[0])?;
+    preloader.build_ledger(ledger, workload).context("cannot preload the ledger")?;
+    // This commit writes any checkpoint that is due, so the last one writes no index file.
+    preloader.commit_empty_block(&mut preloader.open_ledger(&ledger_paths[0])?, None)?;
     distribute_ledger(&ledger_paths).context("cannot copy the preloaded ledger")?;
+    let header = preloader.check_copies(&ledger_paths).context("cannot check the copies")?;
     paths.iter().try_for_each(|path| raise_vote_marks(path, &header))?;
     Ok(header.entry_count)
 }
 
 impl Preloader<'_> {
-    /// Returns the last header.
-    fn build_ledger(&self, mut ledger: Ledger, workload: &Workload) -> Result<Header> {
+    fn open_ledger(&self, path: &Path) -> Result<Ledger> {
+        Ok(Ledger::open(path, self.committee.clone(), LedgerOptions::default())?)
+    }
+
+    /// Re-reads every ledger, and appends one empty block to all. A validator trusts the result of
+    /// a check only for files that are older than its head. Returns that block's header.
+    fn check_copies(&self, paths: &[PathBuf]) -> Result<Header> {
+        std::thread::sleep(CTIME_MARGIN);
+        let check_copy = |path: &PathBuf| {
+            let ledger = self.open_ledger(path)?;
+            ledger.get_reader().check_ledger(true)?;
+            Ok(ledger)
+        };
+        // A check waits for a thread pool of its own, so it must not run on the global one.
+        let ledgers = std::thread::scope(|scope| {
+            let threads: Vec<_> = paths.iter().map(|it| scope.spawn(|| check_copy(it))).collect();
+            let results = threads.into_iter().map(|it| it.join().expect("a check does not panic"));
+            results.collect::<Result<Vec<_>>>()
+        })?;
+        let timestamp = Some(Timestamp::read_system_clock());
+        let commit_block = |mut ledger| self.commit_empty_block(&mut ledger, timestamp);
+        Ok(ledgers.into_iter().map(commit_block).collect::<Result<Vec<_>>>()?[0])
+    }
+
+    /// `timestamp` defaults to that of the parent.
+    fn commit_empty_block(
+        &self,
+        ledger: &mut Ledger,
+        timestamp: Option<Timestamp>,
+    ) -> Result<Header> {
+        let parent = ledger.get_chain_state();
+        let timestamp = timestamp.unwrap_or(parent.header.timestamp);
+        let header = build_block(ledger, &parent, timestamp, Vec::new())?.header;
+        ledger.commit(&Arc::new(self.certify_header(header)))?;
+        ledger.get_syncer().sync()?;
+        Ok(header)
+    }
+
+    fn build_ledger(&self, mut ledger: Ledger, workload: &Workload) -> Result<()> {
         let mut blocks = plan_blocks(workload)?;
         let (sender, receiver) = mpsc::sync_channel(1);
         std::thread::scope(|scope| {
@@ -100,21 +142,12 @@ impl Preloader<'_> {
             for blocks in receiver {
                 for commit in blocks.chunks(BLOCKS_PER_COMMIT) {
                     for (timestamp, batch) in commit.iter().cloned() {
-                        let (inputs, batches) = (BlockInputs::default(), vec![batch]);
-                        let draft = BlockDraft {
-                            parent: state.head,
-                            epoch: Epoch(0),
-                            timestamp,
-                            inputs,
-                            batches,
-                        };
-                        state = ledger.build(&draft)?.context("the builder refuses a block")?;
+                        state = build_block(&mut ledger, &state, timestamp, vec![batch])?;
                     }
                     ledger.commit(&Arc::new(self.certify_header(state.header)))?;
                 }
             }
-            ledger.get_syncer().sync()?;
-            Ok(state.header)
+            Ok(ledger.get_syncer().sync()?)
         })
     }
 
@@ -150,6 +183,17 @@ impl Preloader<'_> {
         });
         CertifiedHead { header, votes: SignedByMany { body, signatures: signatures.collect() } }
     }
+}
+
+fn build_block(
+    ledger: &mut Ledger,
+    parent: &ChainState,
+    timestamp: Timestamp,
+    batches: Vec<Batch>,
+) -> Result<Arc<ChainState>> {
+    let (parent, epoch, inputs) = (parent.head, Epoch(0), BlockInputs::default());
+    let draft = BlockDraft { parent, epoch, timestamp, inputs, batches };
+    ledger.build(&draft)?.context("the builder refuses a block")
 }
 
 /// Draws the requests with their indexes, in blocks of about 256 KiB.

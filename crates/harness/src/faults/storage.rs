@@ -66,8 +66,15 @@ pub(super) fn create_sibling_directory(data_directory: &Path) -> io::Result<temp
 
 /// Deletes the state of a stopped validator, and moves the state in `backup`, if any, there.
 pub(super) fn replace_state(data_directory: &Path, backup: Option<&Path>) -> io::Result<()> {
+    // Removing a link to a preloaded segment would change its ctime, which the other validators
+    // take for an edit. Those links move here, and are deleted with the run's directory.
+    let unused_links = create_sibling_directory(data_directory)?.keep();
     for name in STATE_DIRECTORIES {
-        ignore_missing(fs::remove_dir_all(data_directory.join(name)))?;
+        visit_tree(data_directory, Path::new(name), &mut |path, metadata| {
+            let is_private = metadata.is_file() && metadata.nlink() == 1;
+            if is_private { fs::remove_file(data_directory.join(path)) } else { Ok(()) }
+        })?;
+        ignore_missing(fs::rename(data_directory.join(name), unused_links.join(name)))?;
         if let Some(backup) = backup {
             ignore_missing(fs::rename(backup.join(name), data_directory.join(name)))?;
         }
