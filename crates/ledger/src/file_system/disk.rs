@@ -2,6 +2,7 @@
 
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, IoSlice, Seek, SeekFrom, Write};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
@@ -160,6 +161,15 @@ impl DiskFile {
         self.file.read_exact_at(buffer, offset)
     }
 
+    /// Starts to read `offsets` into the page cache. It is advice, so a failure costs only time.
+    pub(crate) fn prefetch_bytes(&self, offsets: Range<u64>) {
+        #[cfg(target_os = "linux")]
+        if let Some(length) = std::num::NonZeroU64::new(offsets.end - offsets.start) {
+            let advice = rustix::fs::Advice::WillNeed;
+            _ = rustix::fs::fadvise(&self.file, offsets.start, Some(length), advice);
+        }
+    }
+
     pub(crate) fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         self.disk.check_write()?;
         self.file.write_all_at(bytes, offset)
@@ -222,6 +232,12 @@ impl AppendFile for DiskFile {
         }
         self.sync_or_evict()
     }
+}
+
+/// Makes reads through `file` fetch only their own pages. It is advice, so a failure costs only time.
+pub(crate) fn disable_read_ahead(file: &File) {
+    #[cfg(target_os = "linux")]
+    let _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::Random);
 }
 
 /// Treats the removal or renaming of an absent file as a success.

@@ -10,8 +10,8 @@ use std::io::{self, IoSlice};
 use std::path::Path;
 
 use bytes::Bytes;
-pub(crate) use disk::ignore_not_found;
 pub use disk::{Disk, DiskFile};
+pub(crate) use disk::{disable_read_ahead, ignore_not_found};
 #[cfg(feature = "fault-injection")]
 pub use faults::{DiskFaults, emulate_power_loss};
 #[cfg(feature = "fault-injection")]

@@ -225,7 +225,7 @@ impl LedgerReader {
 
     fn read_range_header(&self, offsets: Range<u64>, head: StoredHead) -> io::Result<RangeHeader> {
         let start = self.0.locate_block(offsets.start, &head)?;
-        let segments = &self.0.segments;
+        let segments = &self.0.segments.with_read_ahead();
         let mut reader = PrefixReader { segments, offset: start.offset, buffer: Bytes::new() };
         let (mut blocks, mut heads, mut header_bytes) = (Vec::new(), Vec::new(), 0);
         let end_offset = head.end_offset;

@@ -15,6 +15,7 @@ use super::index::{IndexAudit, KeySum};
 use super::layout::ignore_damage;
 use super::reader::LedgerReader;
 use super::scan::ScanStart;
+use super::segments::Segments;
 use super::shared::Shared;
 use super::workers::Workers;
 use crate::{Corruption, RangeHeader, ScanError, VerifiedRange};
@@ -28,6 +29,7 @@ const WATCHED_SEGMENT_COUNT: u64 = 256;
 pub struct LedgerChecker<Handler> {
     shared: Arc<Shared>,
     handler: Handler,
+    segments: Segments,
     /// The offsets of the last repair. Damage that continues there doubles the next one.
     last_repair: Range<u64>,
     repair_count: u64,
@@ -78,6 +80,7 @@ impl LedgerReader {
         LedgerChecker {
             shared: self.0.clone(),
             handler,
+            segments: self.0.segments.clone(),
             last_repair: 0..0,
             repair_count: 0,
             read_bytes: 0,
@@ -194,6 +197,7 @@ impl<Handler: CheckHandler> LedgerChecker<Handler> {
             let check_segment = |index| {
                 let handler = FailOnDamage(|byte_count| handler.lock().handle_progress(byte_count));
                 let (mut checker, mut sum) = (reader.create_checker(handler), empty_sum);
+                checker.segments = checker.segments.with_read_ahead();
                 let is_intact = workers.get_thread_count() > 1
                     && checker.check_segment(index, &mut sum).is_ok();
                 (index, is_intact.then_some((checker.read_bytes, sum)))
@@ -247,7 +251,7 @@ impl<Handler: CheckHandler> LedgerChecker<Handler> {
         while start.offset < offsets.end {
             shared.check_usable()?;
             let offset = start.offset;
-            start = match shared.verify_unit(start, &offsets, &head, sum)? {
+            start = match shared.verify_unit(self.segments.clone(), start, &offsets, &head, sum)? {
                 Ok(end) => {
                     self.read_bytes += end.offset - offset;
                     self.handler.handle_progress(end.offset - offset)?;

@@ -211,6 +211,10 @@ impl LedgerReader {
     }
 
     fn read_stored_entries(&self, positions: Range<u64>, max_bytes: u64) -> io::Result<Vec<Entry>> {
+        let table_entry_count = self.0.state.read().get_table_header().entry_count;
+        if positions.start < table_entry_count {
+            self.0.tables.prefetch_proof(positions.start, table_entry_count);
+        }
         let mut locations = Vec::new();
         while let start = positions.start + locations.len() as u64
             && start < positions.end

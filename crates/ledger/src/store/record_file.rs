@@ -75,6 +75,12 @@ impl RecordFile {
         Ok(())
     }
 
+    /// Starts to read the records at `indexes` into the page cache, and does not wait.
+    pub fn prefetch_records(&self, indexes: Range<u64>) {
+        let record_bytes = self.record_bytes as u64;
+        self.file.prefetch_bytes(indexes.start * record_bytes..indexes.end * record_bytes);
+    }
+
     pub fn read_values<T: BorshDeserialize>(&self, indexes: Range<u64>) -> io::Result<Vec<T>> {
         let mut values = Vec::with_capacity((indexes.end - indexes.start) as usize);
         self.visit_records(indexes, |mut content| {

@@ -206,9 +206,8 @@ fn replay_blocks(
     let mut cursor = HeadCursor::new(start.clone(), heads.chain(is_ahead.then_some(target)));
     let workers = Workers::spawn_for_scan(end_offset.saturating_sub(start.offset))?;
     let max_memtable_bytes = REPLAY_CHECKPOINT_INTERVALS * shared.options.checkpoint_interval_bytes;
-    for block in
-        BlockScan::new(shared.segments.clone(), &shared.committee, start, end_offset, workers)
-    {
+    let segments = shared.segments.with_read_ahead();
+    for block in BlockScan::new(segments, &shared.committee, start, end_offset, workers) {
         let block = block?;
         cursor.check_block(&block)?;
         let block = Arc::new(block);

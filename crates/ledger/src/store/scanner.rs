@@ -55,7 +55,7 @@ impl LedgerScanner {
         let segment_bytes = layout::read_segment_bytes(directory, &committee)?;
         let committee = super::set_history::load_complete_committee(directory, committee)?;
         let segment_bytes = segment_bytes.unwrap_or(LedgerOptions::default().segment_bytes);
-        let segments = Segments::new(directory, segment_bytes);
+        let segments = Segments::new(directory, segment_bytes).with_read_ahead();
         let durable_bytes = layout::read_durable_length(directory)?;
         let last = find_last_head(directory, &committee, Height(u64::MAX))?;
         let end_offset = last.get_end_offset();

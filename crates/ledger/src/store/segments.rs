@@ -11,6 +11,7 @@ use bytes::Bytes;
 use kiravale_types::Timestamp;
 
 use super::layout::{DISCARDED_DIRECTORY, SEGMENT_DIRECTORY, ignore_damage, new_damage_error};
+use crate::file_system::disable_read_ahead;
 use crate::{AppendFile, Disk, DiskFile, FileSystem};
 
 /// Discarded bytes are kept only if the disk has room for them this many times, so that keeping a
@@ -22,11 +23,19 @@ const MIN_FREE_FACTOR: u64 = 16;
 pub struct Segments {
     pub directory: PathBuf,
     segment_bytes: u64,
+    has_read_ahead: bool,
 }
 
 impl Segments {
     pub fn new(ledger_directory: &Path, segment_bytes: u64) -> Self {
-        Self { directory: ledger_directory.join(SEGMENT_DIRECTORY), segment_bytes }
+        let directory = ledger_directory.join(SEGMENT_DIRECTORY);
+        Self { directory, segment_bytes, has_read_ahead: false }
+    }
+
+    /// Returns a reader for a scan at full speed. Other readers turn off the kernel's read-ahead,
+    /// because look-ups would queue at the disk behind its megabytes.
+    pub fn with_read_ahead(&self) -> Self {
+        Self { has_read_ahead: true, ..self.clone() }
     }
 
     pub fn get_segment_bytes(&self) -> u64 {
@@ -43,6 +52,9 @@ impl Segments {
             let (index, start) = self.split_offset(offsets.start);
             let length = (offsets.end - offsets.start).min(self.segment_bytes - start);
             let Some(mut file) = ignore_damage(File::open(self.get_path(index)))? else { break };
+            if !self.has_read_ahead {
+                disable_read_ahead(&file);
+            }
             file.seek(SeekFrom::Start(start))?;
             output.reserve(length as usize);
             if (file.take(length).read_to_end(output)? as u64) < length {

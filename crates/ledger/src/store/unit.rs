@@ -9,6 +9,7 @@ use kiravale_types::{Header, Height, Position};
 use super::certificates::StoredHead;
 use super::index::{KeySum, TableRecords};
 use super::scan::{BlockScan, HeadCursor, ScanStart};
+use super::segments::Segments;
 use super::shared::Shared;
 use super::workers::Workers;
 use crate::{Corruption, Damage, ScanError};
@@ -29,6 +30,7 @@ impl Shared {
     /// `sum`, and returns the unit's end or its first damage.
     pub fn verify_unit(
         &self,
+        segments: Segments,
         start: ScanStart,
         offsets: &Range<u64>,
         head: &StoredHead,
@@ -41,7 +43,7 @@ impl Shared {
         let table_height = self.state.read().get_table_header().height;
         let mut records = TableRecords::new(&start, 0);
         let mut cursor = HeadCursor::new(start.clone(), valid_heads.iter().map(|it| it.1.clone()));
-        let (segments, mut boundary) = (self.segments.clone(), start.clone());
+        let mut boundary = start.clone();
         let mut scan =
             BlockScan::new(segments, &self.committee, start, end_offset, Workers::default());
         let result = scan.try_for_each(|block| {

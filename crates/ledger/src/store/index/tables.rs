@@ -83,6 +83,17 @@ impl Tables {
         self.entries.read_values(positions)
     }
 
+    /// Starts, all at once, the disk reads for the location and the proof of `position`.
+    /// `entry_count` is the number of entries in the tables.
+    pub fn prefetch_proof(&self, position: u64, entry_count: u64) {
+        self.entries.prefetch_records(position..position + 1);
+        let levels = iter_levels().zip(&self.levels);
+        for (level, file) in levels.take_while(|(level, _)| entry_count >> level > 0) {
+            let start = position >> level >> LEVEL_STRIDE << LEVEL_STRIDE;
+            file.prefetch_records(start..start + (1 << LEVEL_STRIDE));
+        }
+    }
+
     pub fn read_subtree_hash(&self, Subtree { level, index }: Subtree) -> io::Result<Digest> {
         let depth = level % LEVEL_STRIDE;
         let file = self.levels.get((level / LEVEL_STRIDE) as usize);
