@@ -15,6 +15,8 @@ const MAX_ROUND_TRIP: Duration = Duration::from_secs(1);
 /// How much the estimate of the unloaded round trip rises per sample, so that it follows a route
 /// change.
 const BASE_ROUND_TRIP_DRIFT: Duration = Duration::from_micros(500);
+/// L7: about what a client pays for a detour through another validator.
+const SLOW_LINK_MARGIN: Duration = Duration::from_millis(200);
 const MAX_PACING_INTERVAL: Duration = Duration::from_millis(150);
 
 pub(crate) struct Peers {
@@ -32,6 +34,8 @@ pub(crate) struct Peers {
     quorum_round_trip: Duration,
     /// The quorum round trip that f + 1 live validators report or exceed.
     reported_round_trip: Duration,
+    /// The median, over the live validators, of the last round trip minus the unloaded one.
+    queueing_delay: Duration,
     pacing_interval: Duration,
     /// It follows only large changes, so that the ranks of verifiers are stable.
     verifier_round_trip: Duration,
@@ -68,6 +72,7 @@ impl Peers {
             healthy: only_self,
             quorum_round_trip: DEFAULT_ROUND_TRIP,
             reported_round_trip: Duration::ZERO,
+            queueing_delay: Duration::ZERO,
             pacing_interval: config.parameters.min_pacing_interval,
             verifier_round_trip: MAX_ROUND_TRIP,
         }
@@ -149,8 +154,8 @@ impl Peers {
         }
         let alive_peers = self.alive.iter().map(|peer| &self.peers[peer.as_usize()]);
         let queueing_delays = alive_peers.map(|peer| peer.get_queueing_delay().unwrap_or_default());
-        let target =
-            self.parameters.min_pacing_interval + 2 * compute_median(queueing_delays.collect());
+        self.queueing_delay = compute_median(queueing_delays.collect());
+        let target = self.parameters.min_pacing_interval + 2 * self.queueing_delay;
         self.pacing_interval = ((self.pacing_interval + target) / 2).min(MAX_PACING_INTERVAL);
     }
 
@@ -181,6 +186,13 @@ impl Peers {
     /// A1: returns how long a validator may be silent or lag. Queueing extends it.
     pub fn get_stall_timeout(&self) -> Duration {
         self.parameters.stall_timeout + 2 * self.get_overload_margin()
+    }
+
+    /// L7: returns whether this validator's links have become much slower than those of the others.
+    /// A validator that is merely distant has no queueing delay.
+    pub fn is_own_link_slow(&self) -> bool {
+        self.queueing_delay > SLOW_LINK_MARGIN
+            && self.quorum_round_trip > self.reported_round_trip + SLOW_LINK_MARGIN
     }
 
     /// Returns whether most links queue, so that fewer packets are worth a short delay.

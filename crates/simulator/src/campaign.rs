@@ -1,7 +1,6 @@
 //! Runs seeds, alone or on many threads, and summarizes what they covered.
 
-use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -10,6 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use kiravale_types::Header;
+use serde::{Deserialize, Serialize};
 
 use crate::scenario::{Scenario, draw_settings, get_validator_count};
 use crate::{BranchCounts, Cluster, Settings, Violation};
@@ -38,20 +38,20 @@ pub struct RunReport {
 }
 
 /// The sum of many runs.
-#[derive(Debug, Default)]
+#[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CampaignReport {
-    /// The failed runs in order of seed, without traces.
-    pub failures: Vec<RunReport>,
+    /// The description of each failed run, by seed.
+    pub failures: BTreeMap<u64, String>,
     /// The number of runs by validator count.
     pub run_counts: BTreeMap<usize, u64>,
     /// The number of runs that committed blocks in at least three epochs.
     pub three_epoch_run_count: u64,
     /// The total simulated time.
     pub duration: Duration,
-    /// The [`RunReport::resume_time`] and the seed of each run that passed, slowest first.
-    pub resume_times: Vec<(Duration, u64)>,
+    /// The [`RunReport::resume_time`] and the seed of each run that passed.
+    pub resume_times: BTreeSet<(Duration, u64)>,
     /// For each branch, the number of runs that reached it.
-    pub branch_run_counts: BranchCounts,
+    pub branch_run_counts: BTreeMap<String, u64>,
 }
 
 /// Runs the scenario of `seed`. `validator_count` overrides the count that the seed determines.
@@ -94,28 +94,39 @@ pub fn run_campaign(
             scope.spawn(|| {
                 while let Some(seed) = take_seed() {
                     let run = run_seed(seed, validator_count, 0);
-                    report.lock().expect("no thread panics with the lock").add_run(run);
+                    report.lock().expect("no thread panics with the lock").merge_report(run.into());
                 }
             });
         }
     });
-    let mut report = report.into_inner().expect("no thread panics with the lock");
-    report.failures.sort_by_key(|run| run.seed);
-    report.resume_times.sort_by_key(|&entry| Reverse(entry));
-    report
+    report.into_inner().expect("no thread panics with the lock")
 }
 
 impl CampaignReport {
-    fn add_run(&mut self, run: RunReport) {
-        *self.run_counts.entry(run.validator_count).or_default() += 1;
-        self.three_epoch_run_count += u64::from(run.head.epoch.0 >= 2);
-        self.duration += run.duration;
-        self.resume_times.extend(run.resume_time.map(|time| (time, run.seed)));
-        for name in run.branch_counts.keys() {
-            *self.branch_run_counts.entry(name).or_default() += 1;
+    /// Adds the runs of `other`, which must have other seeds.
+    pub fn merge_report(&mut self, other: Self) {
+        self.failures.extend(other.failures);
+        for (validator_count, run_count) in other.run_counts {
+            *self.run_counts.entry(validator_count).or_default() += run_count;
         }
-        if run.violation.is_some() {
-            self.failures.push(run);
+        self.three_epoch_run_count += other.three_epoch_run_count;
+        self.duration += other.duration;
+        self.resume_times.extend(other.resume_times);
+        for (name, run_count) in other.branch_run_counts {
+            *self.branch_run_counts.entry(name).or_default() += run_count;
+        }
+    }
+}
+
+impl From<RunReport> for CampaignReport {
+    fn from(run: RunReport) -> Self {
+        Self {
+            failures: run.violation.iter().map(|_| (run.seed, run.to_string())).collect(),
+            run_counts: [(run.validator_count, 1)].into(),
+            three_epoch_run_count: u64::from(run.head.epoch.0 >= 2),
+            duration: run.duration,
+            resume_times: run.resume_time.map(|time| (time, run.seed)).into_iter().collect(),
+            branch_run_counts: run.branch_counts.keys().map(|name| (name.to_string(), 1)).collect(),
         }
     }
 }
@@ -137,17 +148,19 @@ impl fmt::Display for CampaignReport {
         for (name, count) in &self.branch_run_counts {
             writeln!(formatter, "{count:>9}  {name}")?;
         }
-        for failure in &self.failures {
+        for failure in self.failures.values() {
             writeln!(formatter, "{failure}")?;
         }
         write!(formatter, "time until commits resume:")?;
         for (name, divisor) in [("p50", 2), ("p99", 100), ("p99.9", 1000), ("p99.99", 10_000)] {
-            if let Some((time, _)) = self.resume_times.get(self.resume_times.len() / divisor) {
+            if let Some((time, _)) =
+                self.resume_times.iter().nth_back(self.resume_times.len() / divisor)
+            {
                 write!(formatter, " {name} {time:.2?}")?;
             }
         }
         write!(formatter, "\nslowest seeds:")?;
-        for (time, seed) in self.resume_times.iter().take(SLOWEST_SEED_COUNT) {
+        for (time, seed) in self.resume_times.iter().rev().take(SLOWEST_SEED_COUNT) {
             write!(formatter, " {seed} ({time:.2?})")?;
         }
         writeln!(formatter, "\nruns by validator count: {:?}", self.run_counts)?;

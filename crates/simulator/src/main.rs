@@ -1,12 +1,15 @@
-//! Runs a campaign of seeds, or replays one seed with its trace.
+//! Runs a campaign of seeds, merges the reports of several, or replays one seed with its trace.
 
+use std::fs;
 use std::num::NonZeroUsize;
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Instant;
 
+use anyhow::{Context, Result};
 use clap::builder::RangedU64ValueParser;
 use clap::{Parser, Subcommand};
-use kiravale_simulator::{run_campaign, run_seed};
+use kiravale_simulator::{CampaignReport, run_campaign, run_seed};
 use kiravale_types::limits::{MAX_VALIDATOR_COUNT, MIN_VALIDATOR_COUNT};
 
 /// Runs the consensus core in a deterministic cluster under random faults.
@@ -32,6 +35,15 @@ enum Command {
         /// The number of threads [default: the number of cores]
         #[arg(long)]
         threads: Option<NonZeroUsize>,
+        /// Also writes the report to this file, for `merge`.
+        #[arg(long)]
+        report: Option<PathBuf>,
+    },
+    /// Prints the sum of campaigns with disjoint seeds.
+    Merge {
+        /// The files that `campaign --report` wrote.
+        #[arg(required = true)]
+        reports: Vec<PathBuf>,
     },
     /// Runs one seed and prints the end of its trace.
     Replay {
@@ -43,20 +55,29 @@ enum Command {
     },
 }
 
-fn main() -> ExitCode {
+fn main() -> Result<ExitCode> {
     let Arguments { validators, command } = Arguments::parse();
     let has_failed = match command {
-        Command::Campaign { first_seed, seed_count, threads } => {
+        Command::Campaign { first_seed, seed_count, threads, report: report_path } => {
             let threads = threads.or(std::thread::available_parallelism().ok());
             let (seeds, started_at) =
                 (first_seed..first_seed.saturating_add(seed_count), Instant::now());
             let report = run_campaign(seeds, validators, threads.map_or(1, NonZeroUsize::get));
-            println!("{report}\nwall time: {:.1?}", started_at.elapsed());
-            if let Some(run) = report.failures.first() {
-                let (seed, count) = (run.seed, run.validator_count);
-                println!("to see a trace: kiravale-simulator replay {seed} --validators {count}");
+            println!("wall time: {:.1?}", started_at.elapsed());
+            let has_failed = print_report(&report);
+            if let Some(path) = report_path {
+                fs::write(&path, serde_json::to_vec(&report)?)
+                    .with_context(|| format!("cannot write {path:?}"))?;
             }
-            !report.failures.is_empty()
+            has_failed
+        }
+        Command::Merge { reports } => {
+            let mut sum = CampaignReport::default();
+            for path in reports {
+                let read_report = || anyhow::Ok(serde_json::from_slice(&fs::read(&path)?)?);
+                sum.merge_report(read_report().with_context(|| format!("cannot read {path:?}"))?);
+            }
+            print_report(&sum)
         }
         Command::Replay { seed, lines } => {
             let report = run_seed(seed, validators, lines);
@@ -64,5 +85,14 @@ fn main() -> ExitCode {
             report.violation.is_some()
         }
     };
-    ExitCode::from(u8::from(has_failed))
+    Ok(ExitCode::from(u8::from(has_failed)))
+}
+
+/// Returns whether a run failed.
+fn print_report(report: &CampaignReport) -> bool {
+    println!("{report}");
+    if !report.failures.is_empty() {
+        println!("to see a trace: kiravale-simulator replay SEED --validators COUNT");
+    }
+    !report.failures.is_empty()
 }

@@ -1,6 +1,6 @@
 //! Fixed seeds of the random scenario.
 
-use kiravale_simulator::{FIRST_SET_CHANGE_SEED, run_campaign, run_seed};
+use kiravale_simulator::{CampaignReport, FIRST_SET_CHANGE_SEED, run_campaign, run_seed};
 
 const TRACE_LINE_COUNT: usize = 300;
 
@@ -8,9 +8,7 @@ const TRACE_LINE_COUNT: usize = 300;
 fn fixed_seeds_pass_and_cross_epochs() {
     let seed_count = 300;
     let report = run_campaign(0..seed_count, None, 2);
-    if let Some(failure) = report.failures.first() {
-        panic!("{}\n{report}", run_seed(failure.seed, None, TRACE_LINE_COUNT));
-    }
+    assert_no_failure(&report);
     assert!(report.three_epoch_run_count >= seed_count / 2, "{report}");
 }
 
@@ -30,9 +28,21 @@ fn seed_reproduces_a_run() {
 fn fixed_seeds_pass_with_set_changes() {
     let seed_count = 120;
     let report = run_campaign(FIRST_SET_CHANGE_SEED..FIRST_SET_CHANGE_SEED + seed_count, None, 2);
-    if let Some(failure) = report.failures.first() {
-        panic!("{}\n{report}", run_seed(failure.seed, None, TRACE_LINE_COUNT));
-    }
+    assert_no_failure(&report);
     assert!(report.branch_run_counts["set_retired"] >= seed_count / 2, "{report}");
     assert!(report.branch_run_counts["set_learned_from_peer"] >= seed_count / 10, "{report}");
+}
+
+#[test]
+fn merged_reports_equal_the_report_of_one_campaign() {
+    let mut merged = run_campaign(1..4, None, 1);
+    let file = serde_json::to_vec(&run_campaign(4..8, None, 1)).unwrap();
+    merged.merge_report(serde_json::from_slice(&file).unwrap());
+    assert_eq!(merged, run_campaign(1..8, None, 2));
+}
+
+fn assert_no_failure(report: &CampaignReport) {
+    if let Some(&seed) = report.failures.keys().next() {
+        panic!("{}\n{report}", run_seed(seed, None, TRACE_LINE_COUNT));
+    }
 }

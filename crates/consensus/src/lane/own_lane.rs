@@ -50,7 +50,7 @@ impl OwnLane {
             Some(RefusalReason::NotReady)
         } else if !env.peers.has_quorum() {
             Some(RefusalReason::NoQuorum)
-        } else if self.get_free_bytes(env) == 0 {
+        } else if self.get_free_bytes(env) == 0 || env.peers.is_own_link_slow() {
             Some(RefusalReason::WindowFull)
         } else {
             None

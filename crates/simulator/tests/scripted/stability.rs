@@ -1,4 +1,4 @@
-//! A1, H4: overload causes no switch, and the switch for a stalled voter is short.
+//! A1, H4, L7: overload causes no switch, and the switch for a stalled voter is short.
 
 use std::time::Duration;
 
@@ -119,6 +119,26 @@ fn sequencer_gains_no_time_by_leading_the_handover() {
         assert!(timeout < Duration::from_millis(1400), "{timeout:?}");
         script.deliver_all();
         script.require_progress(&[a, b, sequencer])
+    });
+}
+
+#[test]
+fn validator_refuses_requests_only_while_its_own_links_are_slow() {
+    run_optimistic(|script| {
+        let nodes @ [slow, ..] = script.assign_roles();
+        let added_delay = Duration::from_millis(300);
+        let faults = LinkFaults { added_delay, ..LinkFaults::default() };
+        // Two slow validators are more than f, so every quorum is slow.
+        for (slow_count, expected_nodes) in [(1, vec![slow]), (2, vec![]), (0, vec![])] {
+            script.set_link_faults(&nodes, &nodes, LinkFaults::default());
+            script.set_link_faults(&nodes[..slow_count], &nodes, faults);
+            script.run_for(Duration::from_secs(3))?;
+            let is_refusing = |&node: &NodeId| script.read_status(node).refusal.is_some();
+            let refusing_nodes: Vec<_> = nodes.into_iter().filter(is_refusing).collect();
+            assert_eq!(refusing_nodes, expected_nodes);
+        }
+        assert_eq!(script.count_branch("aborted"), 0);
+        Ok(())
     });
 }
 
