@@ -28,6 +28,8 @@ pub(crate) struct Environment {
     pub config: Config,
     pub now: Now,
     pub peers: Peers,
+    /// The sequencer, which alone receives accept and commit votes.
+    pub aggregator: Option<ValidatorIndex>,
     pub fetcher: Fetcher,
     pub diagnostics: Diagnostics,
     actions: Vec<Action>,
@@ -44,6 +46,7 @@ impl Environment {
         Self {
             peers: Peers::new(&config, now.monotonic),
             config,
+            aggregator: None,
             now,
             fetcher: Fetcher::default(),
             diagnostics: Diagnostics::default(),

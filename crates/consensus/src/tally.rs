@@ -100,7 +100,7 @@ impl Tally {
 }
 
 /// Combines the first `threshold` valid signatures of distinct signers, and removes invalid ones.
-pub(crate) fn combine<T: Signable>(
+pub(crate) fn combine<T: Signable + Clone>(
     env: &mut Environment,
     body: T,
     signatures: &mut Vec<(ValidatorIndex, Signature)>,
@@ -108,12 +108,10 @@ pub(crate) fn combine<T: Signable>(
 ) -> Option<SignedByMany<T>> {
     loop {
         let selected = signatures.get(..threshold)?;
-        let invalid_signers = env.get_committee().find_invalid_signers(&body, selected);
-        if invalid_signers.is_empty() {
-            let mut signatures = selected.to_vec();
-            signatures.sort_unstable();
-            return Some(SignedByMany { body, signatures });
-        }
+        let invalid_signers = match env.get_committee().combine_signatures(&body, selected) {
+            Ok(certificate) => return Some(certificate),
+            Err(invalid_signers) => invalid_signers,
+        };
         signatures.retain(|(signer, _)| !invalid_signers.contains(signer));
         for signer in invalid_signers {
             env.report_faulty(signer);

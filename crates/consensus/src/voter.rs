@@ -133,7 +133,10 @@ impl Voter {
         }
         let (_, message) = self.unsynced.pop_front_if(|(ticket, _)| env.is_synced(*ticket))?;
         self.released_at = env.get_time();
-        env.send(Recipient::All, message.clone());
+        let is_aggregated = matches!(&message, Message::Vote(vote)
+            if matches!(vote.body.kind, VoteKind::Accept | VoteKind::Commit));
+        let aggregator = env.aggregator.filter(|_| is_aggregated);
+        env.send(aggregator.map_or(Recipient::All, Recipient::One), message.clone());
         Some(message)
     }
 

@@ -132,6 +132,12 @@ impl Instance {
         let verification_pool = VerificationPool::new(committee.clone(), core.clone());
         let transport =
             Transport::new(TransportConfig::from_committee(&committee, own_index, key.clone()));
+        let disseminator = Arc::new(crate::driver::dissemination::Disseminator::new(
+            transport.clone(),
+            committee.clone(),
+            own_index,
+            directory.config.get_uplink_mbit_s().get(),
+        ));
         let reader = ledger.get_reader();
         let api = Api::new(ApiContext {
             initial_state: state,
@@ -166,6 +172,7 @@ impl Instance {
         if let Some((log, core_thread)) = voter {
             let dispatcher = Dispatcher {
                 transport: transport.clone(),
+                disseminator: disseminator.clone(),
                 log_queue: Arc::default(),
                 ledger_queue: ledger_queue.clone(),
                 verification_pool,
@@ -224,7 +231,7 @@ impl Instance {
             tokio::spawn(api.serve(listener, wrap_stream));
         }
         if let Some(listener) = peer_listener {
-            let peer_input = PeerInput::new(core, bulk_router, committee.get_size());
+            let peer_input = PeerInput::new(core, bulk_router, disseminator, committee.get_size());
             tokio::spawn(transport.run(listener, peer_input));
         }
         Ok(instance)

@@ -1,10 +1,11 @@
 //! A validator set: quorum arithmetic, verification of its signatures, and the sets before it.
 
 use std::collections::HashSet;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 
+use crate::bls_votes;
 use crate::governance::{Addresses, Registry, SetChange, SetChangeError};
 use crate::signed::frame_message;
 use crate::{
@@ -31,6 +32,8 @@ pub struct Committee {
     origin: Option<(Arc<Committee>, CommitCertificate)>,
     /// The current and the previous generation of digests of (key, signature, message).
     verified: Mutex<[HashSet<Digest>; 2]>,
+    /// The decompressed VRF keys.
+    bls_keys: OnceLock<Vec<blst::min_sig::PublicKey>>,
 }
 
 /// One validator of a [`Committee`].
@@ -57,6 +60,7 @@ impl Committee {
             hash: compute_set_hash(&validators),
             validators,
             origin: None,
+            bls_keys: OnceLock::new(),
             verified: Mutex::default(),
         }
     }
@@ -84,6 +88,7 @@ impl Committee {
             hash: compute_set_hash(&validators),
             validators,
             origin: Some((self.clone(), certificate.clone())),
+            bls_keys: OnceLock::new(),
             verified: Mutex::default(),
         }))
     }
@@ -216,7 +221,59 @@ impl Committee {
     ) -> bool {
         (threshold..=self.get_size()).contains(&signed.signatures.len())
             && signed.signatures.is_sorted_by(|first, second| first.0 < second.0)
-            && self.find_invalid_signers(&signed.body, &signed.signatures).is_empty()
+            && if T::uses_bls() {
+                self.verify_aggregate(&signed.body, &signed.signatures)
+            } else {
+                self.find_invalid_signers(&signed.body, &signed.signatures).is_empty()
+            }
+    }
+
+    /// Returns the certificate of `signatures`, or the signers of the invalid ones.
+    pub fn combine_signatures<T: Signable + Clone>(
+        &self,
+        body: &T,
+        signatures: &[(ValidatorIndex, Signature)],
+    ) -> Result<SignedByMany<T>, Vec<ValidatorIndex>> {
+        let mut signatures = signatures.to_vec();
+        signatures.sort_unstable();
+        if T::uses_bls() {
+            let signers = signatures.iter().map(|&(signer, _)| signer);
+            let aggregate = bls_votes::aggregate_signatures(&signatures);
+            return match aggregate.map(|it| bls_votes::build_entries(signers, it)) {
+                Some(signatures) if self.verify_aggregate(body, &signatures) => {
+                    Ok(SignedByMany { body: body.clone(), signatures })
+                }
+                _ => Err(self.find_invalid_signers(body, &signatures)),
+            };
+        }
+        let invalid_signers = self.find_invalid_signers(body, &signatures);
+        let certificate = SignedByMany { body: body.clone(), signatures };
+        if invalid_signers.is_empty() { Ok(certificate) } else { Err(invalid_signers) }
+    }
+
+    /// The first of `entries` holds the aggregate of all.
+    fn verify_aggregate<T: Signable>(
+        &self,
+        body: &T,
+        entries: &[(ValidatorIndex, Signature)],
+    ) -> bool {
+        let decompress_key = |member: &CommitteeMember| {
+            blst::min_sig::PublicKey::uncompress(&member.validator.vrf_key.0)
+                .expect("a registered key is a curve point")
+        };
+        let all_keys =
+            self.bls_keys.get_or_init(|| self.validators.iter().map(decompress_key).collect());
+        let keys: Option<Vec<_>> =
+            entries.iter().map(|(signer, _)| all_keys.get(signer.as_usize())).collect();
+        let (Some(keys), Some((_, aggregate))) = (keys, entries.first()) else { return false };
+        let message = body.get_signing_message(&self.ledger_id);
+        let cache_key = Digest::hash_value("kiravale/bls-cache/v1", &(entries, &message));
+        let is_valid =
+            self.is_cached(&cache_key) || bls_votes::verify_aggregate(&keys, &message, aggregate);
+        if is_valid {
+            self.insert_cached(cache_key);
+        }
+        is_valid
     }
 
     /// Verifies `signatures` of `body` as one batch, and returns the signers of the invalid ones.
@@ -225,6 +282,11 @@ impl Committee {
         body: &T,
         signatures: &[(ValidatorIndex, Signature)],
     ) -> Vec<ValidatorIndex> {
+        if T::uses_bls() {
+            let invalid =
+                signatures.iter().filter(|&&entry| !self.verify_aggregate(body, &[entry]));
+            return invalid.map(|&(signer, _)| signer).collect();
+        }
         let body = body.get_signed_body(&self.ledger_id);
         let message = frame_message(T::DOMAIN, &body);
         let mut invalid_signers = Vec::new();

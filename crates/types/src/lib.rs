@@ -7,6 +7,7 @@
 pub mod archive;
 mod batch;
 mod block;
+mod bls_votes;
 mod certificate;
 mod chain_state;
 pub mod checkpoint;
@@ -24,6 +25,7 @@ mod keys;
 pub mod limits;
 pub mod merkle;
 mod position_range;
+pub mod prototype;
 mod read_barrier;
 pub mod receipt;
 mod request;

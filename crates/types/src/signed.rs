@@ -11,6 +11,11 @@ pub trait Signable: BorshSerialize {
     /// The tag, unique among all signed types.
     const DOMAIN: &str;
 
+    /// Returns whether signatures of this type are those of `bls_votes`.
+    fn uses_bls() -> bool {
+        false
+    }
+
     /// Returns what follows the tag in the signed bytes: the ledger id and the canonical encoding.
     fn get_signed_body(&self, ledger_id: &Digest) -> Vec<u8> {
         encode(&(ledger_id, self))
@@ -42,7 +47,7 @@ pub struct Signed<T> {
 }
 
 /// A statement with several signatures, which [`crate::Committee::verify_threshold`] checks.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct SignedByMany<T> {
     /// The statement.
@@ -54,16 +59,21 @@ pub struct SignedByMany<T> {
 impl<T: Signable> Signed<T> {
     /// Signs `body` with `key`, which belongs to `signer`.
     pub fn sign(body: T, ledger_id: &Digest, signer: ValidatorIndex, key: &SecretKey) -> Self {
-        let signature = key.sign(&body.get_signing_message(ledger_id));
+        let message = body.get_signing_message(ledger_id);
+        let signature = if T::uses_bls() {
+            crate::bls_votes::sign_message(key, &message)
+        } else {
+            key.sign(&message)
+        };
         Self { body, signer, signature }
     }
 }
 
-impl<T: Clone> SignedByMany<T> {
+impl<T: Clone + Signable> SignedByMany<T> {
     /// Returns the statement as `signer` signed it, if its signature is present.
     pub fn get_signed(&self, signer: ValidatorIndex) -> Option<Signed<T>> {
         let &(_, signature) = self.signatures.iter().find(|(index, _)| *index == signer)?;
-        Some(Signed { body: self.body.clone(), signer, signature })
+        (!T::uses_bls()).then(|| Signed { body: self.body.clone(), signer, signature })
     }
 
     /// Iterates over the signers.

@@ -70,6 +70,10 @@ pub type VoteCertificate = SignedByMany<Vote>;
 
 impl Signable for Vote {
     const DOMAIN: &str = "kiravale/vote/v1";
+
+    fn uses_bls() -> bool {
+        crate::prototype::SWITCHES.uses_bls_votes
+    }
 }
 
 impl Vote {

@@ -48,7 +48,7 @@ impl SecretKey {
         VrfProof(self.derive_vrf_key().sign(&message, CIPHERSUITE, &[]).compress())
     }
 
-    fn derive_vrf_key(&self) -> bls::SecretKey {
+    pub(crate) fn derive_vrf_key(&self) -> bls::SecretKey {
         bls::SecretKey::key_gen(self.0.as_bytes(), b"kiravale/vrf-key/v1")
             .expect("the seed has the required 32 bytes")
     }

@@ -57,6 +57,9 @@ impl VoteHistory {
     ) -> Vec<(ValidatorIndex, Offense)> {
         let single = message.get_vote().map(|vote| (vote.signer, vote.signature));
         let (vote, signatures) = match (message, message.get_vote()) {
+            (Message::Certificate(_), _) if kiravale_types::prototype::SWITCHES.uses_bls_votes => {
+                return Vec::new();
+            }
             (Message::Certificate(votes), _) => (votes.body, &votes.signatures[..]),
             (_, Some(vote)) => (vote.body, single.as_slice()),
             _ => return Vec::new(),

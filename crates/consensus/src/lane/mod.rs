@@ -150,7 +150,10 @@ impl Lanes {
 
     pub fn handle_verified(&mut self, env: &mut Environment, id: &BatchId, is_valid: bool) {
         let lane = self.lanes.get_mut(id.owner.as_usize());
-        if lane.is_some_and(|lane| lane.set_verified(env, id, is_valid)) && is_valid {
+        if lane.is_some_and(|lane| lane.set_verified(env, id, is_valid))
+            && is_valid
+            && !kiravale_types::prototype::SWITCHES.verifies_every_batch
+        {
             self.announcer.add_broadcast(*id, true);
         }
     }

@@ -72,5 +72,6 @@ fn compute_duration(env: &Environment, byte_count: usize) -> Duration {
 fn get_lane_bytes_per_s(env: &Environment) -> f64 {
     let uplink_mbit_s = env.config.parameters.uplink_mbit_s;
     let uplink_bytes_per_s = uplink_mbit_s.map_or(f64::INFINITY, |it| f64::from(it.get()) * 125e3);
-    uplink_bytes_per_s * LANE_SHARE / (env.get_committee().get_size() - 1).max(1) as f64
+    uplink_bytes_per_s * LANE_SHARE
+        / kiravale_types::prototype::SWITCHES.get_copy_count(env.get_committee().get_size())
 }

@@ -17,7 +17,9 @@ impl Lanes {
         }
         if self.is_leader(env) {
             self.verify_locally(env, id, true);
-        } else if is_designated_verifier(env, self.leader) {
+        } else if kiravale_types::prototype::SWITCHES.verifies_every_batch
+            || is_designated_verifier(env, self.leader)
+        {
             self.verify_locally(env, id, false);
         } else if self.lanes[id.owner.as_usize()].is_needed(id) {
             self.verification_deadlines.insert((self.compute_needed_deadline(env), *id));

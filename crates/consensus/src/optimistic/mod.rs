@@ -154,6 +154,11 @@ impl Optimistic {
         for height in heights {
             if let Some(certificate) = self.accept_votes.certify(&mut context.env, height, quorum) {
                 context.env.log(Message::Certificate(certificate.clone()));
+                if context.env.aggregator.is_some() {
+                    context
+                        .env
+                        .send(crate::Recipient::All, Message::Certificate(certificate.clone()));
+                }
                 self.prepare = Some(certificate);
                 self.vote_commit(context);
             }
@@ -182,6 +187,9 @@ impl Optimistic {
         {
             context.env.log(Message::Certificate(certificate.clone()));
             self.prepare = Some(certificate);
+            if context.env.aggregator.is_some() {
+                self.vote_commit(context);
+            }
         }
     }
 
@@ -198,6 +206,9 @@ impl Optimistic {
             let certified_height = highest.map_or(0, |certificate| certificate.body.round);
             if let Some(certificate) = tally.certify_highest(env, certified_height, threshold) {
                 env.count_branch(branch);
+                if env.aggregator.is_some() {
+                    env.send(crate::Recipient::All, Message::Certificate(certificate.clone()));
+                }
                 chain.insert_certificate(env, certificate);
             }
         }
@@ -240,6 +251,8 @@ impl Instance for Optimistic {
     }
 
     fn poll(&mut self, context: &mut Context) -> Option<Abort> {
+        context.env.aggregator =
+            kiravale_types::prototype::SWITCHES.aggregates_votes.then_some(self.sequencer);
         self.prune(context);
         self.certify_commits(context);
         if let Some(certificate) =

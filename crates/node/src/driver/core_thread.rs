@@ -37,6 +37,7 @@ pub struct CoreThread {
 /// The destinations of the core's actions.
 pub struct Dispatcher {
     pub transport: Transport,
+    pub disseminator: Arc<super::dissemination::Disseminator>,
     pub log_queue: Arc<LogQueue>,
     pub ledger_queue: Arc<LedgerQueue>,
     pub verification_pool: VerificationPool,
@@ -145,6 +146,8 @@ impl Dispatcher {
                 Action::Send(recipient, message) => {
                     send_frame(recipient, Channel::Control, encode(&message).into());
                 }
+                Action::SendBatch(Recipient::All, batch)
+                    if self.disseminator.try_send_indirectly(&batch) => {}
                 Action::SendBatch(recipient, batch) => {
                     send_frame(recipient, Channel::Lane, batch.as_bytes().clone());
                 }

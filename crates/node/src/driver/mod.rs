@@ -11,6 +11,7 @@
 //! | `transport` | peers' frames | `Message`, `Batch`, `PeerConnected` |
 
 pub mod core_thread;
+pub mod dissemination;
 pub mod integrity;
 pub mod ledger_thread;
 pub mod log_thread;

@@ -6,9 +6,10 @@ use bytes::Bytes;
 use kiravale_consensus::{Event, Message};
 use kiravale_network::{Channel, FrameHandler};
 use kiravale_types::encoding::decode;
-use kiravale_types::{Batch, DecodeError, ValidatorIndex};
+use kiravale_types::{DecodeError, ValidatorIndex};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use super::dissemination::Disseminator;
 use crate::catch_up::BulkRouter;
 use crate::core_handle::CoreHandle;
 
@@ -23,6 +24,7 @@ const BATCH_BYTES_PER_PERMIT: usize = 32 << 10;
 pub struct PeerInput {
     core: CoreHandle,
     bulk_router: BulkRouter,
+    disseminator: Arc<Disseminator>,
     message_limit: InputLimit,
     batch_limit: InputLimit,
 }
@@ -35,10 +37,15 @@ struct InputLimit {
 }
 
 impl PeerInput {
-    pub fn new(core: CoreHandle, bulk_router: BulkRouter, validator_count: usize) -> Self {
+    pub fn new(
+        core: CoreHandle,
+        bulk_router: BulkRouter,
+        disseminator: Arc<Disseminator>,
+        validator_count: usize,
+    ) -> Self {
         let message_limit = InputLimit::new(validator_count, MESSAGE_BYTES_PER_PERMIT);
         let batch_limit = InputLimit::new(validator_count, BATCH_BYTES_PER_PERMIT);
-        Self { core, bulk_router, message_limit, batch_limit }
+        Self { core, bulk_router, disseminator, message_limit, batch_limit }
     }
 
     async fn handle_frame(
@@ -52,7 +59,10 @@ impl PeerInput {
             Channel::Control => {
                 (Event::Message(peer, decode_message(&frame)?), &self.message_limit)
             }
-            Channel::Lane => (Event::Batch(peer, Batch::parse(frame)?), &self.batch_limit),
+            Channel::Lane => match self.disseminator.handle_frame(peer, frame)? {
+                Some((sender, batch)) => (Event::Batch(sender, batch), &self.batch_limit),
+                None => return Ok(()),
+            },
             Channel::Bulk => return self.bulk_router.route_frame(peer, &frame),
         };
         let permit = limit.acquire_permits(peer, frame_bytes).await;

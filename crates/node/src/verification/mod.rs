@@ -122,7 +122,12 @@ impl VerificationPool {
                 self.0.run_round(jobs);
                 own_round = self.0.overflow_rounds.take_first(Some(started_at));
             }
-            self.0.jobs.pause_until(started_at + ROUND_INTERVAL);
+            self.0.jobs.pause_until(
+                started_at
+                    + kiravale_types::prototype::SWITCHES
+                        .verification_interval_ms
+                        .map_or(ROUND_INTERVAL, Duration::from_millis),
+            );
         }
     }
 
