@@ -46,3 +46,14 @@ acceptable for alerts; `kiravale bench` measures every request.
 
 A fixed default port would stop the second validator on a machine from starting, and "API port + 1" could take another
 validator's port. So the default is 127.0.0.1:7300 with a fallback to any free port, and only a configured address is fatal.
+
+## The overhead at 256 KiB
+
+HTTP seemed to add 4.1 to 5.1 ms to the largest submission, but only 2.3 to 2.5 ms to its repetition, which does the same
+encoding. The benchmark was a closed loop, and blocks are paced: each gRPC submission followed the slower HTTP calls, and so
+waited less for its block. It now pauses for a random time before each submission.
+
+The real cost is spread over JSON string escaping, copies, Base64, and the TLS and system calls for a third more bytes in one
+direction and all of them in the other. The vector engine of `base64` 0.23 took the repetition to 1.3 ms and a look-up from 1.1
+to 0.6 ms; the host's speed also differed between those runs. With both changes the submission adds 1.8 ms. Not built: a
+`Prefer: return=minimal` that omits the payload as gRPC does, because the response would no longer be a certificate file.

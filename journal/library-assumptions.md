@@ -1,7 +1,7 @@
 # Assumptions about libraries and the kernel
 
 A model-made check of the code against the source of hyper 1.13.1, h2 0.4.21 and tonic 0.14.11, and against the Linux
-manual pages 6.03. It was done by reading; only the first correction has a test of its own.
+manual pages 6.03. It was done by reading; only the first and the fourth correction have tests.
 
 ## Wrong, and corrected
 
@@ -10,6 +10,7 @@ manual pages 6.03. It was done by reading; only the first correction has a test 
 | A caller without a token costs no memory | tonic `codec/decode.rs` | The decoder reserves a message's declared length, up to 4 MiB by default, before it arrives. The health service takes such callers, with 64 calls on each of 1,024 connections | Health and reflection accept 1 KiB |
 | A client may cancel any of its 64 calls | h2 `proto/streams/recv.rs` | Above 20 streams that are reset before the server accepts them, h2 closes the connection, with its submission stream. A paused validator and timed-out reads suffice | The limit is 64 |
 | An 8 MiB stream window gives 28 MB/s at 300 ms | tcp(7) | Autotuning stops at the maximum of `tcp_wmem`, by default 4 MiB, so at most 14 MB/s. Emulated links hide this | The package raises both maxima to 32 MiB, and `doctor` checks them |
+| A follower that is not read delays no other call | hyper `body/incoming.rs` | Unread bytes also count against the connection's window. With 16 MiB, two unread followers blocked the client's submissions at that validator | The Rust SDK has 128 MiB |
 | A synced file survives power loss | fsync(2) | Its directory entry needs an fsync of the directory. `keygen` printed a public key, and `submit` reported a saved certificate, without one | Both sync the directory |
 
 ## Confirmed
@@ -20,12 +21,17 @@ manual pages 6.03. It was done by reading; only the first correction has a test 
 | Header lists are limited to 16 KiB, and a stream's send buffer to 400 KiB, so a reader that stops holds little | hyper `proto/h2/server.rs` |
 | h2 closes a connection whose unread DATA frames are too small. The budget is half of the connection window, at most 255 per frame: 32,896 frames or more. A stream whose reading has stopped is sent none, because the SDK keeps at most 4,096 requests unanswered | h2 `proto/streams/counts.rs` |
 | The server pings idle connections. The client pings only while a call is open, and TCP keepalive covers the rest | hyper `proto/h2/server.rs`, `client/conn/http2.rs` |
+| An HTTP/1.1 connection buffers at most 64 KiB and 100 headers. The header timeout also runs while it is idle, and does not cover a body | hyper `server/conn/http1.rs`, `proto/h1/conn.rs`, `proto/h1/role.rs` |
+| The body limit applies while a body is read, whatever length it declares. JSON nests at most 128 levels | axum-core 0.5.6 `ext_traits/request.rs`, serde_json `de.rs` |
 | Without CAP_NET_ADMIN, BBR must be in `tcp_allowed_congestion_control`. Tests run as root and would not notice, so the package sets it and `doctor` tries it as the service's user | tcp(7) |
 | `SO_RCVBUF` is capped by `rmem_max`, which is why it is not set. Rebinding a port needs `SO_REUSEADDR` on both the old and the new socket | socket(7) |
 | Keepalive probes only idle connections. With unacknowledged data TCP takes 13 to 30 minutes to fail, so the application's own timeouts are needed | tcp(7) |
 | The vote log syncs its directory after each creation and rename, before it reports the step; so do `replace_file`, new directories, segments and index runs | fsync(2), against each call site in `crates/ledger` |
 
 ## Left open
+
+Neither hyper nor tonic limits the time for a request body. A registered key can therefore hold 64 incomplete bodies of 1 MiB on each
+of its 32 connections, 2 GiB per validator, until it is revoked.
 
 After a failed fsync the ledger evicts the file's pages with `POSIX_FADV_DONTNEED`, so that recovery reads the disk.
 posix_fadvise(2) promises only an attempt. If a page stays cached, recovery can take unwritten bytes for durable. After a

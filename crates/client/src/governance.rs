@@ -3,8 +3,6 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use kiravale_proto::v1::{self, governance_client::GovernanceClient};
 use kiravale_types::encoding::decode;
 use kiravale_types::governance::{GovernanceEntry, RegistryView};
@@ -61,29 +59,6 @@ impl Client {
             Ok(view)
         };
         self.get_reader().read_any(read).await
-    }
-
-    /// Asks every validator for later validator sets, until a quorum of the newest set has none.
-    /// Other calls follow changes by themselves; this one suits a start or an offline verification.
-    pub async fn refresh_validator_set(&self) -> Result<(), Error> {
-        let consortium = self.get_consortium();
-        loop {
-            let committee = consortium.get_committee();
-            let mut calls: FuturesUnordered<_> = (committee.iter_validators())
-                .map(|validator| self.select_validator(validator))
-                .map(|client| async move { client.fetch_set_changes().await })
-                .collect();
-            let (mut answer_count, mut first_error) = (0, None);
-            while consortium.get_set_number() == committee.get_number() {
-                match calls.next().await {
-                    _ if consortium.get_set_number() > committee.get_number() => {}
-                    Some(Ok(())) if answer_count + 1 == committee.get_quorum() => return Ok(()),
-                    Some(Ok(())) => answer_count += 1,
-                    Some(Err(error)) => _ = first_error.get_or_insert(error),
-                    None => return Err(first_error.expect("fewer than q calls succeeded")),
-                }
-            }
-        }
     }
 }
 

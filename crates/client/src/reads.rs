@@ -171,7 +171,7 @@ impl Reader {
 
     /// Repeats `read` at one validator until `get_head` of its result is at least as high as the
     /// last linearizable read. A result without a head to compare is final.
-    pub async fn read_at_min_height<T, F: Future<Output = Result<T, Error>>>(
+    async fn read_at_min_height<T, F: Future<Output = Result<T, Error>>>(
         &self,
         client: ValidatorClient,
         read: impl Fn(ValidatorClient) -> F,

@@ -20,7 +20,7 @@ use self::lines::LineReader;
 use crate::Record;
 
 /// The most rows of one file. The reader keeps about 50 bytes per row.
-pub const MAX_ROW_COUNT: usize = 20_000_000;
+const MAX_ROW_COUNT: usize = 20_000_000;
 /// It admits the largest payload with every byte as a JSON escape sequence.
 const MAX_ROW_BYTES: usize = 2 << 20;
 /// A CSV header must be among this many lines, after titles and blank lines.

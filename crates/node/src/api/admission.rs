@@ -92,11 +92,11 @@ impl Handlers {
         {
             return Err(Decision::Rejected(Rejection::UnauthorizedAuthor));
         }
-        let status = self.context.core.get_status();
+        let (status, is_ordered) = (self.context.core.get_status(), request.get_after().is_some());
         match (status.phase, status.refusal.map(RefusalCause::from)) {
             (Phase::Starting, _) => Err(Decision::Refused(RefusalCause::NotReady)),
             (_, None)
-                if self.window.should_refuse_early(member, status.uplink_backlog)
+                if self.window.should_refuse_early(member, status.uplink_backlog, is_ordered)
                     && has_spare_lanes(&status) =>
             {
                 Err(Decision::Refused(RefusalCause::Overloaded))

@@ -17,6 +17,9 @@ use parking_lot::Mutex;
 const ACTIVITY_TIMEOUT: Duration = Duration::from_secs(3);
 /// The refused fraction is the uplink's backlog divided by this.
 const EARLY_REFUSAL_SCALE: Duration = Duration::from_secs(2);
+/// The backlog that does not count against a request with `after`. Refusing one also wastes the
+/// uplink on its successors, which are already on their way (`journal/bulk-submission.md`).
+const ORDERED_BACKLOG_ALLOWANCE: Duration = Duration::from_millis(250);
 
 pub(super) struct SharedWindow(Arc<Mutex<Usage>>);
 
@@ -58,7 +61,14 @@ impl SharedWindow {
     }
 
     /// Returns whether to refuse a request of `member` early, at this `backlog` of the uplink.
-    pub fn should_refuse_early(&self, member: ValidatorIndex, backlog: Duration) -> bool {
+    pub fn should_refuse_early(
+        &self,
+        member: ValidatorIndex,
+        backlog: Duration,
+        is_ordered: bool,
+    ) -> bool {
+        let backlog =
+            if is_ordered { backlog.saturating_sub(ORDERED_BACKLOG_ALLOWANCE) } else { backlog };
         if backlog.is_zero() {
             return false;
         }

@@ -13,7 +13,7 @@ use kiravale_types::{Digest, ValidatorIndex};
 use crate::commands::connection::Connection;
 use crate::output::{OutputFile, print_error, print_line, quote_path};
 
-/// One file convicts. A few more show the extent, and a liar must not fill the disk.
+/// One file convicts. A few more show the extent, and a faulty validator must not fill the disk.
 const MAX_FILE_COUNT_PER_VALIDATOR: usize = 8;
 
 #[derive(clap::Args)]

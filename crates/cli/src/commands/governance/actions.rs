@@ -15,7 +15,7 @@ use crate::descriptor::{Descriptor, MemberDescriptor};
 pub enum MemberAction {
     /// Register the key of a member system
     RegisterClient(NewKey),
-    /// Revoke the key of a member system for good
+    /// Revoke the key of a member system permanently
     RevokeClient {
         /// The public key in hexadecimal, or a public or private key file
         client_key: String,
@@ -66,7 +66,7 @@ pub enum QuorumAction {
         /// The auditor's file from `kiravale describe auditor`
         descriptor: PathBuf,
     },
-    /// Revoke an auditor's key for good
+    /// Revoke an auditor's key permanently
     RemoveAuditor { auditor: String },
     /// Refuse an auditor's key until it is reinstated
     SuspendAuditor { auditor: String },

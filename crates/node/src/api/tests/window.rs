@@ -45,12 +45,13 @@ fn flooding_member_gets_only_its_share() {
 fn early_refusals_follow_the_backlog_and_spare_smaller_members() {
     let (window, now) = (SharedWindow::new(ValidatorIndex(0), 4), Instant::now());
     let _reservation = window.reserve_bytes(ValidatorIndex(1), 100, 1000, now).unwrap();
-    let count_refusals = |member, backlog_ms| {
+    let count_refusals = |member, backlog_ms, is_ordered| {
         let (member, backlog) = (ValidatorIndex(member), Duration::from_millis(backlog_ms));
-        (0..1000).filter(|_| window.should_refuse_early(member, backlog)).count()
+        (0..1000).filter(|_| window.should_refuse_early(member, backlog, is_ordered)).count()
     };
-    assert_eq!([0, 20, 200].map(|backlog_ms| count_refusals(1, backlog_ms)), [0, 10, 100]);
-    assert_eq!(count_refusals(0, 200), 0);
+    assert_eq!([0, 20, 200].map(|backlog_ms| count_refusals(1, backlog_ms, false)), [0, 10, 100]);
+    assert_eq!([250, 450].map(|backlog_ms| count_refusals(1, backlog_ms, true)), [0, 100]);
+    assert_eq!(count_refusals(0, 200, false), 0);
 }
 
 #[test]
