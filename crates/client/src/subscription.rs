@@ -161,7 +161,7 @@ fn apply_entry(registry: &mut Registry, entry: &Entry, ledger_id: Digest) -> boo
             .apply_entry(request, &EntryLocation { ledger_id, position, height, timestamp })
             .is_ok(),
         EntryKind::SetChange => {
-            registry.start_next_set(position);
+            registry.start_next_set();
             true
         }
         _ => false,

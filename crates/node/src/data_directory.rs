@@ -100,7 +100,7 @@ impl DataDirectory {
     /// The name of the file that holds the version of the directory's layout.
     pub const VERSION_FILE: &str = "version";
     /// The name of the file that a running validator locks.
-    pub const LOCK_FILE: &str = "lock";
+    const LOCK_FILE: &str = "lock";
     /// The name of the directory that holds the ledger.
     pub const LEDGER_DIRECTORY: &str = "ledger";
     /// The name of the directory that holds the trade index.

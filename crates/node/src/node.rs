@@ -1,7 +1,6 @@
 //! A validator that restarts itself from its disk after a disk failure, and at each change of the
 //! validator set.
 
-use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -32,7 +31,7 @@ pub struct Node {
     /// `None` between a disk failure and the next successful recovery.
     core: Arc<Mutex<Option<CoreHandle>>>,
     monitor: Monitor,
-    monitoring_server: MonitoringServer,
+    _monitoring_server: MonitoringServer,
     #[cfg(feature = "fault-injection")]
     disk: Disk,
     #[cfg(feature = "fault-injection")]
@@ -54,7 +53,7 @@ impl Node {
         let directory = DataDirectory::open(data_directory)?;
         let monitor = Monitor::new(data_directory.to_owned());
         let mut node = Self {
-            monitoring_server: monitor.start_server(directory.config.metrics_listen_address)?,
+            _monitoring_server: monitor.start_server(directory.config.metrics_listen_address)?,
             monitor: monitor.clone(),
             commands: commands.clone(),
             supervisor: None,
@@ -104,11 +103,6 @@ impl Node {
     /// Returns the core's last status, or `None` while the node recovers from a disk failure.
     pub fn get_status(&self) -> Option<Arc<Status>> {
         self.core.lock().as_ref().map(CoreHandle::get_status)
-    }
-
-    /// Returns the address of `/metrics`.
-    pub fn get_metrics_address(&self) -> SocketAddr {
-        self.monitoring_server.address
     }
 
     /// Stops gracefully: unlike a drop, it first answers the requests that it has admitted.

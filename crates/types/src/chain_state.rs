@@ -195,7 +195,7 @@ impl ChainState {
     /// keeps its record and its lane's tip under its new index, unless its key is new.
     pub fn enter_next_set(&self) -> Self {
         let mut registry = Registry::clone(&self.registry);
-        let previous_indexes = registry.start_next_set(Position(self.header.entry_count - 1));
+        let previous_indexes = registry.start_next_set();
         let records = (0..).map(ValidatorIndex).zip(&previous_indexes).map(|(index, previous)| {
             let previous = previous.map(|previous| self.validators[previous.as_usize()]);
             let mut record = previous.unwrap_or_default();

@@ -92,7 +92,7 @@ impl Prefix {
     }
 
     /// Returns the tree of the entries before the last one.
-    pub fn build_earlier_frontier(&self) -> Frontier {
+    pub(crate) fn build_earlier_frontier(&self) -> Frontier {
         Frontier::load(self.last_index, |subtree| self.siblings[subtree.level as usize].ok_or(()))
             .expect("a left sibling exists for each set bit of the index")
     }

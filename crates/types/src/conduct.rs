@@ -57,7 +57,7 @@ pub struct Clearance {
 
 impl ConductRecord {
     /// Clears the flag, if there is one, in the block with `header`.
-    pub fn clear_flag(&mut self, header: &Header) {
+    pub(crate) fn clear_flag(&mut self, header: &Header) {
         if self.flag.take().is_some() {
             let (epoch, height, head) = (header.epoch, header.height, header.compute_hash());
             self.clearance = Some(Clearance { epoch, height, head });

@@ -46,11 +46,6 @@ pub fn read_public_key_file(path: &Path) -> io::Result<PublicKey> {
     })
 }
 
-/// Returns the PKCS#8 DER encoding of `key`, for the TLS library.
-pub fn encode_pkcs8_der(key: &SecretKey) -> Vec<u8> {
-    key.0.to_pkcs8_der_v1().expect("a 32-byte seed always encodes").as_bytes().to_vec()
-}
-
 /// Returns the text up to the end of the block with `label`, without surrounding white space.
 fn read_pem(file: File, label: &str) -> io::Result<String> {
     let text = io::read_to_string(file.take(MAX_KEY_FILE_BYTES))?;

@@ -92,7 +92,7 @@ impl Target for GovernanceEntryTarget {
         }
         let validator_count = registry.compute_next_set().len();
         assert!(validator_count >= MIN_VALIDATOR_COUNT);
-        assert_eq!(registry.start_next_set(Position(2)).len(), validator_count);
+        assert_eq!(registry.start_next_set().len(), validator_count);
         assert_eq!(decode::<Registry>(&encode(&registry)).unwrap(), registry);
         is_accepted
     }

@@ -25,7 +25,7 @@ use crate::workload::Workload;
 
 /// A run is invalid if more than 1% of its requests leave this long after their scheduled time.
 /// Smaller lags only add to the measured latency.
-pub const MAX_SCHEDULE_LAG: Duration = Duration::from_millis(250);
+const MAX_SCHEDULE_LAG: Duration = Duration::from_millis(250);
 
 /// The content of the `--report` file.
 #[derive(Debug, Clone, Serialize)]

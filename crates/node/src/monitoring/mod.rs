@@ -42,7 +42,6 @@ pub(crate) struct Attachment(Monitor);
 
 /// The thread that serves the endpoints. Dropping it closes the listener.
 pub(crate) struct MonitoringServer {
-    pub address: SocketAddr,
     stop_sender: Option<oneshot::Sender<()>>,
     thread: Option<thread::JoinHandle<()>>,
 }
@@ -95,7 +94,7 @@ impl Monitor {
             let _ = runtime.block_on(stop_receiver);
         })?;
         tracing::info!(%address, "serving metrics");
-        Ok(MonitoringServer { address, stop_sender: Some(stop_sender), thread: Some(thread) })
+        Ok(MonitoringServer { stop_sender: Some(stop_sender), thread: Some(thread) })
     }
 }
 

@@ -160,7 +160,7 @@ impl ProvenKey {
     }
 
     /// Returns whether the proof is for `member`.
-    pub fn verify_possession(&self, ledger_id: &Digest, member: &str) -> bool {
+    pub(super) fn verify_possession(&self, ledger_id: &Digest, member: &str) -> bool {
         let message = KeyPossession { member }.get_signing_message(ledger_id);
         self.public_key.verify(&message, &self.proof)
     }

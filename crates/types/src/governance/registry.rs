@@ -9,7 +9,7 @@ use serde::Serialize;
 
 use super::{Proposal, SetMember, ValidatorKeys};
 use crate::limits::{MAX_VALIDATOR_COUNT, MIN_VALIDATOR_CAPACITY};
-use crate::{Genesis, Height, Position, PublicKey, Timestamp, ValidatorIndex, ValidatorSet};
+use crate::{Genesis, Height, PublicKey, Timestamp, ValidatorIndex, ValidatorSet};
 
 /// The state of governance. It is a pure function of the genesis file and the ledger.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -113,8 +113,8 @@ pub(super) enum KeyRecord {
     Auditor {
         is_suspended: bool,
     },
-    /// The entry at this position revoked it. It can never be registered again.
-    Revoked(Position),
+    /// It can never be registered again.
+    Revoked,
 }
 
 impl Registry {
@@ -169,7 +169,7 @@ impl Registry {
     }
 
     /// Returns the auditors.
-    pub fn get_auditors(&self) -> &[AuditorRecord] {
+    pub(super) fn get_auditors(&self) -> &[AuditorRecord] {
         &self.auditors
     }
 
@@ -186,14 +186,6 @@ impl Registry {
     /// Returns whether `other` is known to give every key the same role. It takes constant time.
     pub fn shares_roles(&self, other: &Self) -> bool {
         Arc::ptr_eq(&self.keys, &other.keys) && self.set_number == other.set_number
-    }
-
-    /// Returns the position of the entry that revoked `key`.
-    pub fn find_revocation(&self, key: &PublicKey) -> Option<Position> {
-        match self.keys.get(key)? {
-            KeyRecord::Revoked(position) => Some(*position),
-            _ => None,
-        }
     }
 
     /// Returns the suspended validators (S6).
@@ -229,15 +221,15 @@ impl Registry {
         members.map(|member| member.get_next_validator().clone()).collect()
     }
 
-    /// Starts the next set at the seal at `position`. For each new index it returns the validator's
+    /// Starts the next set. For each new index it returns the validator's
     /// previous index, or `None` if its key is new.
-    pub fn start_next_set(&mut self, position: Position) -> Vec<Option<ValidatorIndex>> {
+    pub fn start_next_set(&mut self) -> Vec<Option<ValidatorIndex>> {
         self.set_number += 1;
         let mut previous_indexes = Vec::new();
         for number in 0..self.members.len() {
             let member = &mut self.members[number];
             if member.status == MemberStatus::Leaving {
-                self.retire_member(number, position);
+                self.retire_member(number);
             } else if member.is_in_next_set() {
                 let old_key = member.validator.keys.public_key;
                 if let Some(validator) = member.next_validator.take() {
@@ -248,7 +240,7 @@ impl Registry {
                 previous_indexes.push(member.index.replace(index).filter(|_| !is_rotated));
                 member.status = MemberStatus::Active;
                 if is_rotated {
-                    self.set_key(old_key, KeyRecord::Revoked(position));
+                    self.set_key(old_key, KeyRecord::Revoked);
                 }
             }
         }
@@ -256,7 +248,7 @@ impl Registry {
     }
 
     /// Removes a member and revokes all of its keys.
-    pub(super) fn retire_member(&mut self, number: usize, position: Position) {
+    pub(super) fn retire_member(&mut self, number: usize) {
         let member = &mut self.members[number];
         (member.status, member.index) = (MemberStatus::Removed, None);
         (member.next_validator, member.suspension) = (None, None);
@@ -266,7 +258,7 @@ impl Registry {
             | KeyRecord::Client(owner) = *record
                 && owner as usize == number
             {
-                *record = KeyRecord::Revoked(position);
+                *record = KeyRecord::Revoked;
             }
         }
     }
@@ -288,7 +280,7 @@ impl Registry {
             }
             KeyRecord::Client(number) => Some(Role::Client { member: get_member(number).index? }),
             KeyRecord::Auditor { is_suspended } => (!is_suspended).then_some(Role::Auditor),
-            KeyRecord::Revoked(_) => None,
+            KeyRecord::Revoked => None,
         }
     }
 }

@@ -107,7 +107,7 @@ impl Registry {
     }
 
     /// Returns the active member whose governance key is `key`.
-    pub fn find_governing_member(&self, key: &PublicKey) -> Result<&MemberRecord, GovernanceError> {
+    fn find_governing_member(&self, key: &PublicKey) -> Result<&MemberRecord, GovernanceError> {
         let mut members = self.members.iter();
         members
             .find(|member| member.governance_key == *key && member.status == MemberStatus::Active)
@@ -213,19 +213,18 @@ impl Registry {
     /// `action` must have passed [`Registry::check_action`].
     pub(super) fn execute_action(&mut self, action: GovernanceAction, location: &EntryLocation) {
         use GovernanceAction as Action;
-        let revoked = KeyRecord::Revoked(location.position);
         match action {
             Action::RegisterClient { member, key } => {
                 let (number, record) = self.get_checked_member(&member);
                 record.registration_count += 1;
                 self.set_key(key.public_key, KeyRecord::Client(number));
             }
-            Action::RevokeClient { public_key, .. } => self.set_key(public_key, revoked),
+            Action::RevokeClient { public_key, .. } => self.set_key(public_key, KeyRecord::Revoked),
             Action::ReplaceGovernanceKey { member, key } => {
                 let (number, record) = self.get_checked_member(&member);
                 record.registration_count += 1;
                 let old_key = std::mem::replace(&mut record.governance_key, key.public_key);
-                self.set_key(old_key, revoked);
+                self.set_key(old_key, KeyRecord::Revoked);
                 self.set_key(key.public_key, KeyRecord::Governance(number));
                 self.discard_approvals(&member);
             }
@@ -246,7 +245,7 @@ impl Registry {
             Action::RemoveValidator { member } => {
                 match self.get_checked_member(&member) {
                     (_, record) if record.index.is_some() => record.status = MemberStatus::Leaving,
-                    (number, _) => self.retire_member(number as usize, location.position),
+                    (number, _) => self.retire_member(number as usize),
                 }
                 self.discard_approvals(&member);
             }
@@ -264,7 +263,7 @@ impl Registry {
                     .filter(|key| *key != record.validator.keys.public_key);
                 record.next_validator = Some(SetMember { keys, ..validator });
                 if let Some(key) = superseded_key {
-                    self.set_key(key, revoked);
+                    self.set_key(key, KeyRecord::Revoked);
                 }
                 self.set_key(keys.public_key, KeyRecord::Validator(number));
             }
@@ -276,7 +275,7 @@ impl Registry {
             Action::RemoveAuditor { auditor } => {
                 let public_key = self.get_checked_auditor(&auditor).public_key;
                 self.auditors.retain(|record| record.public_key != public_key);
-                self.set_key(public_key, revoked);
+                self.set_key(public_key, KeyRecord::Revoked);
             }
             Action::SuspendAuditor { auditor } => self.set_auditor_suspension(&auditor, true),
             Action::ReinstateAuditor { auditor } => self.set_auditor_suspension(&auditor, false),

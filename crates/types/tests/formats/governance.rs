@@ -110,10 +110,8 @@ fn member_registers_and_revokes_only_its_own_clients() {
     ledger.propose_action(2, revoke(1)).unwrap();
     assert!(ledger.get_role(&key).is_some(), "another member's revocation is only a proposal");
     assert_eq!(ledger.apply_signed(&key, Entry::Propose(revoke(1))), Err(Error::NotMember));
-    let position = ledger.location.position;
     ledger.propose_action(1, revoke(1)).unwrap();
     assert_eq!(ledger.get_role(&key), None);
-    assert_eq!(ledger.registry.find_revocation(&public_key), Some(position));
     assert_eq!(ledger.propose_action(1, register(proof)), Err(Error::InvalidKey));
 }
 
@@ -170,7 +168,7 @@ fn added_validator_enters_the_next_set_only_after_its_match() {
     ledger.submit_match(&key, approval_height).unwrap();
     assert_eq!(ledger.registry.compute_next_set().len(), 5);
 
-    ledger.registry.start_next_set(Position(50));
+    ledger.registry.start_next_set();
     assert_eq!(ledger.get_role(&key), Some(Role::Validator(ValidatorIndex(4))));
     assert_eq!(ledger.registry.get_approval_quorum(), 4);
     assert!(!ledger.registry.is_set_change_due());
@@ -188,7 +186,7 @@ fn removal_and_rotation_take_effect_at_the_seal() {
     let TestConsortium { validator_keys, client_keys, .. } = ledger.consortium.clone();
     assert_eq!(ledger.get_role(&validator_keys[2]), Some(Role::Validator(ValidatorIndex(2))));
 
-    let previous_indexes = ledger.registry.start_next_set(Position(50));
+    let previous_indexes = ledger.registry.start_next_set();
     assert_eq!(
         previous_indexes,
         [Some(1), None, Some(3), Some(4)].map(|it| it.map(ValidatorIndex))
@@ -196,7 +194,7 @@ fn removal_and_rotation_take_effect_at_the_seal() {
     assert_eq!(ledger.get_role(&new_key), Some(Role::Validator(ValidatorIndex(1))));
     assert_eq!(ledger.get_role(&client_keys[1]), Some(Role::Client { member: ValidatorIndex(0) }));
     for key in [&validator_keys[0], &validator_keys[2], &client_keys[0]] {
-        assert_eq!(ledger.registry.find_revocation(&key.get_public_key()), Some(Position(50)));
+        assert_eq!(ledger.get_role(key), None);
     }
 }
 
@@ -220,7 +218,7 @@ fn one_member_cannot_force_repeated_seals_or_unbounded_state() {
     let action = Action::ChangeAddresses { member: format_name(0), addresses: build_addresses() };
     ledger.propose_action(0, action.clone()).unwrap();
     assert!(ledger.registry.is_set_change_due());
-    ledger.registry.start_next_set(Position(1));
+    ledger.registry.start_next_set();
     for _ in 0..16 {
         ledger.propose_action(0, action.clone()).unwrap();
     }
