@@ -11,10 +11,8 @@ use anyhow::{Context, Result};
 use kiravale_consensus::Status;
 use kiravale_ledger::{Disk, store_committee};
 use kiravale_types::Committee;
-use parking_lot::Mutex;
 
 use crate::DataDirectory;
-use crate::core_handle::CoreHandle;
 #[cfg(feature = "fault-injection")]
 use crate::faults::FaultSettings;
 use crate::instance::{Environment, Instance};
@@ -28,8 +26,6 @@ const RECOVERY_INTERVAL: Duration = Duration::from_secs(1);
 pub struct Node {
     commands: mpsc::Sender<Command>,
     supervisor: Option<JoinHandle<()>>,
-    /// `None` between a disk failure and the next successful recovery.
-    core: Arc<Mutex<Option<CoreHandle>>>,
     monitor: Monitor,
     _monitoring_server: MonitoringServer,
     #[cfg(feature = "fault-injection")]
@@ -57,7 +53,6 @@ impl Node {
             monitor: monitor.clone(),
             commands: commands.clone(),
             supervisor: None,
-            core: Arc::default(),
             #[cfg(feature = "fault-injection")]
             disk: disk.clone(),
             #[cfg(feature = "fault-injection")]
@@ -85,12 +80,10 @@ impl Node {
         node.set_faults(FaultSettings::read_file(data_directory)?);
 
         let (result_sender, result_receiver) = mpsc::channel();
-        let core = node.core.clone();
         let start_and_supervise = move || match Instance::start(&environment) {
             Ok(instance) => {
-                *core.lock() = Some(instance.core.clone());
                 let _ = result_sender.send(Ok(()));
-                supervise_instances(instance, &environment, &command_receiver, &core);
+                supervise_instances(instance, &environment, &command_receiver);
             }
             Err(error) => drop(result_sender.send(Err(error))),
         };
@@ -102,7 +95,7 @@ impl Node {
 
     /// Returns the core's last status, or `None` while the node recovers from a disk failure.
     pub fn get_status(&self) -> Option<Arc<Status>> {
-        self.core.lock().as_ref().map(CoreHandle::get_status)
+        self.monitor.get_api().map(|api| api.get_context().core.get_status())
     }
 
     /// Stops gracefully: unlike a drop, it first answers the requests that it has admitted.
@@ -133,10 +126,8 @@ fn supervise_instances(
     mut instance: Instance,
     environment: &Environment,
     commands: &mpsc::Receiver<Command>,
-    core: &Mutex<Option<CoreHandle>>,
 ) {
     while let Ok(command @ (Command::Recover | Command::Replace(_))) = commands.recv() {
-        *core.lock() = None;
         drop(instance);
         let mut delay = RECOVERY_INTERVAL;
         if let Command::Replace(committee) = command {
@@ -155,7 +146,6 @@ fn supervise_instances(
                 Err(error) => tracing::error!(error = format!("{error:#}"), "recovery failed"),
             }
         };
-        *core.lock() = Some(instance.core.clone());
     }
 }
 
