@@ -8,8 +8,9 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use kiravale_ledger::{Disk, VoteLog, load_committee};
+use kiravale_types::key_file::{read_key_file, write_key_file};
 use kiravale_types::text_file::parse_text_file;
-use kiravale_types::{Committee, Genesis, Role, SecretKey, ValidatorIndex, key_file};
+use kiravale_types::{Committee, Genesis, Role, SecretKey, ValidatorIndex};
 
 use crate::NodeConfig;
 
@@ -73,7 +74,7 @@ pub(crate) fn create_data_directory(
     let create_files = || -> Result<()> {
         DirBuilder::new().recursive(true).mode(0o700).create(path)?;
         ensure!(path.read_dir()?.next().is_none(), "it is not empty");
-        key_file::write_key_file(&path.join(DataDirectory::KEY_FILE), key)?;
+        write_key_file(&path.join(DataDirectory::KEY_FILE), key)?;
         write_new_file(&path.join(DataDirectory::GENESIS_FILE), &genesis.to_json())?;
         write_new_file(&path.join(DataDirectory::CONFIG_FILE), &config.to_toml())?;
         if has_vote_log {
@@ -126,7 +127,7 @@ impl DataDirectory {
         parse_text_file(&version_path, check_layout_version)?;
         let config = parse_text_file(&path.join(Self::CONFIG_FILE), NodeConfig::from_toml)?;
         let genesis = parse_text_file(&path.join(Self::GENESIS_FILE), Genesis::from_json)?;
-        read_key(&path.join(Self::KEY_FILE))?;
+        read_key_file(&path.join(Self::KEY_FILE))?;
         Ok(Self { path: path.to_owned(), config, genesis, _lock: None })
     }
 
@@ -158,7 +159,7 @@ impl DataDirectory {
             File::open(&self.path)?.sync_all()?;
             tracing::info!("rotated the validator key");
         }
-        read_key(&key_path)
+        Ok(read_key_file(&key_path)?)
     }
 }
 
@@ -178,11 +179,7 @@ pub(crate) fn check_layout_version(text: &str) -> Result<()> {
 /// Reads the key that replaces the validator's key at a rotation, if the operator has generated one.
 pub(crate) fn read_next_key(data_directory: &Path) -> Result<Option<SecretKey>> {
     let path = data_directory.join(DataDirectory::NEXT_KEY_FILE);
-    fs::exists(&path)?.then(|| read_key(&path)).transpose()
-}
-
-pub(crate) fn read_key(path: &Path) -> Result<SecretKey> {
-    key_file::read_key_file(path).with_context(|| format!("cannot read {}", path.display()))
+    Ok(fs::exists(&path)?.then(|| read_key_file(&path)).transpose()?)
 }
 
 /// Returns the index of the validator of `committee` that has `key`, if there is one.

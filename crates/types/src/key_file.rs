@@ -20,9 +20,15 @@ pub fn write_key_file(path: &Path, key: &SecretKey) -> io::Result<()> {
     file.sync_all()
 }
 
-/// Reads a key file. It refuses a file that the group or other users can access.
+/// Reads a key file. It refuses a file that the group or other users can access. An error names
+/// `path`.
 pub fn read_key_file(path: &Path) -> io::Result<SecretKey> {
-    let file = File::open(path)?;
+    File::open(path).and_then(read_key).map_err(|error| {
+        io::Error::new(error.kind(), format!("cannot read key file {path:?}: {error}"))
+    })
+}
+
+fn read_key(file: File) -> io::Result<SecretKey> {
     let mode = file.metadata()?.permissions().mode() & 0o777;
     if mode & 0o077 != 0 {
         let message = format!("key file has mode {mode:04o}, expected 0600; run `chmod 600` on it");

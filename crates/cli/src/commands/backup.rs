@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use kiravale_node::{RestoreReport, create_backup, restore_backup};
+use kiravale_types::key_file::read_key_file;
 
 use crate::output::{create_byte_progress_bar, print_line, quote_path};
 
@@ -46,7 +47,7 @@ pub fn back_up_ledger(arguments: &BackupArguments) -> Result<()> {
 }
 
 pub fn restore_ledger(arguments: &RestoreArguments) -> Result<()> {
-    let key = arguments.key.as_deref().map(super::read_key).transpose()?;
+    let key = arguments.key.as_deref().map(read_key_file).transpose()?;
     let (backup, path) = (&arguments.backup, &arguments.data_directory);
     let RestoreReport { header, replaced_path } =
         restore_backup(backup, path, key.as_ref(), create_progress_handler(f64::INFINITY))?;

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use kiravale_client::{Client, ClientConfig, Consortium, Replica, ValidatorStatus};
+use kiravale_types::key_file::read_key_file;
 use kiravale_types::{PublicKey, SecretKey, ValidatorIndex};
 use rand::seq::SliceRandom;
 
@@ -53,7 +54,7 @@ pub struct Connection {
 
 impl CredentialArguments {
     pub fn read_credentials(&self) -> Result<(Arc<Consortium>, Arc<SecretKey>)> {
-        Ok((self.genesis.open_consortium()?, Arc::new(super::read_key(&self.key)?)))
+        Ok((self.genesis.open_consortium()?, Arc::new(read_key_file(&self.key)?)))
     }
 }
 

@@ -4,8 +4,9 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use kiravale_types::Auditor;
+use kiravale_types::key_file::read_key_file;
 
-use super::{read_key, read_public_key};
+use super::read_public_key;
 use crate::descriptor::{Descriptor, MemberDescriptor};
 use crate::output::print_line;
 
@@ -57,7 +58,7 @@ pub fn print_descriptor(arguments: Arguments) -> Result<()> {
             api_address,
             client_key,
         } => {
-            let validator_key = read_key(&validator_key)?;
+            let validator_key = read_key_file(&validator_key)?;
             descriptor.members.push(MemberDescriptor {
                 name,
                 governance_key: read_public_key(&governance_key)?,

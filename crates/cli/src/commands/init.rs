@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use kiravale_ledger::{Disk, store_committee};
 use kiravale_node::{DataDirectory, NodeConfig, init_data_directory};
+use kiravale_types::key_file::read_key_file;
 use kiravale_types::text_file::parse_text_file;
 
 use super::GenesisArgument;
@@ -35,7 +36,7 @@ pub struct Arguments {
 pub fn initialize_validator(arguments: &Arguments) -> Result<()> {
     let consortium = arguments.genesis.open_consortium()?;
     let (genesis, committee) = (consortium.get_genesis(), consortium.get_committee());
-    let key = super::read_key(&arguments.key)?;
+    let key = read_key_file(&arguments.key)?;
     let public_key = key.get_public_key();
     let mut config = match &arguments.config {
         Some(path) => parse_text_file(path, NodeConfig::from_toml)?,

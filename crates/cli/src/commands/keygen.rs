@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use kiravale_types::key_file::write_key_file;
+use kiravale_types::key_file::{read_key_file, write_key_file};
 use kiravale_types::{PublicKey, SecretKey, VrfPublicKey};
 
 use crate::output::{print_json, print_line, sync_parent_directory};
@@ -30,7 +30,7 @@ struct PublicKeys {
 pub fn generate_key(arguments: &Arguments) -> Result<()> {
     let path = &arguments.key_file;
     let key = if arguments.show {
-        super::read_key(path)?
+        read_key_file(path)?
     } else {
         let key = SecretKey::generate();
         write_key_file(path, &key)

@@ -32,9 +32,9 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use kiravale_client::Consortium;
-use kiravale_types::key_file::{read_key_file, read_public_key_file};
+use kiravale_types::key_file::read_public_key_file;
 use kiravale_types::text_file::parse_text_file;
-use kiravale_types::{Genesis, PublicKey, SecretKey, ValidatorSetHistory};
+use kiravale_types::{Genesis, PublicKey, ValidatorSetHistory};
 
 /// The `--genesis` and `--validator-sets` arguments.
 #[derive(clap::Args)]
@@ -59,10 +59,6 @@ impl GenesisArgument {
         let history_path = self.validator_sets.as_ref().unwrap_or(&default_path);
         Ok(Consortium::open(self.read_genesis()?, history_path)?)
     }
-}
-
-fn read_key(path: &Path) -> Result<SecretKey> {
-    read_key_file(path).with_context(|| format!("cannot read key file {path:?}"))
 }
 
 /// `argument` is a public key in hexadecimal, or else the path of a public or private key file.

@@ -153,7 +153,7 @@ impl ClusterDirectory {
 
     /// Reads the key called `name`, such as `client-3`, without opening the cluster in `path`.
     pub fn read_key(path: &Path, name: &str) -> Result<SecretKey> {
-        read_key(&get_key_path(path, name))
+        Ok(read_key_file(&get_key_path(path, name))?)
     }
 
     /// Returns the genesis.
@@ -198,7 +198,7 @@ impl ClusterDirectory {
 
     /// Reads the private key of `validator` from its data directory.
     pub fn read_validator_key(&self, validator: ValidatorIndex) -> Result<SecretKey> {
-        read_key(&self.get_data_directory(validator).join(DataDirectory::KEY_FILE))
+        Ok(read_key_file(&self.get_data_directory(validator).join(DataDirectory::KEY_FILE))?)
     }
 
     /// Returns two reserved addresses, for a second process with the key of `validator`.
@@ -325,10 +325,6 @@ fn assign_ports(genesis: &mut Genesis) -> Result<PortReservation> {
 
 fn get_key_path(cluster_path: &Path, name: &str) -> PathBuf {
     cluster_path.join(format!("keys/{name}.key"))
-}
-
-fn read_key(path: &Path) -> Result<SecretKey> {
-    read_key_file(path).with_context(|| format!("cannot read key file {path:?}"))
 }
 
 fn lock_directory(path: &Path) -> Result<File> {

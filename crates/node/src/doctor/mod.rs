@@ -8,11 +8,12 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Result;
+use kiravale_types::key_file::read_key_file;
 use kiravale_types::{Committee, SecretKey, ValidatorIndex};
 use serde::Serialize;
 
 use crate::DataDirectory;
-use crate::data_directory::{find_own_index, read_key};
+use crate::data_directory::find_own_index;
 
 /// The result of one check.
 #[derive(Debug, Clone, Serialize)]
@@ -71,7 +72,7 @@ impl Subject {
     fn read_files(path: &Path) -> Result<Self> {
         let directory = DataDirectory::read_unlocked(path)?;
         let committee = directory.load_committee();
-        let key = read_key(&path.join(DataDirectory::KEY_FILE))?;
+        let key = read_key_file(&path.join(DataDirectory::KEY_FILE))?;
         Ok(Self { own_index: find_own_index(&committee, &key)?, directory, committee, key })
     }
 }

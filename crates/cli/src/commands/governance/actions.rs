@@ -4,10 +4,11 @@ use std::path::PathBuf;
 
 use anyhow::{Result, bail};
 use kiravale_types::governance::{GovernanceAction, ProvenKey, ValidatorKeys};
+use kiravale_types::key_file::read_key_file;
 use kiravale_types::text_file::parse_text_file;
 use kiravale_types::{Addresses, Digest, PublicKey, Signature, VrfPublicKey};
 
-use crate::commands::{read_key, read_public_key};
+use crate::commands::read_public_key;
 use crate::descriptor::{Descriptor, MemberDescriptor};
 
 /// What a member does alone. With `--member` of another member, it is a proposal.
@@ -100,9 +101,11 @@ impl MemberAction {
             let member = get_name(owner);
             let key = match proof {
                 Some(proof) => ProvenKey { public_key: read_public_key(&new_key)?, proof },
-                None => {
-                    ProvenKey::prove_possession(&read_key(new_key.as_ref())?, ledger_id, &member)
-                }
+                None => ProvenKey::prove_possession(
+                    &read_key_file(new_key.as_ref())?,
+                    ledger_id,
+                    &member,
+                ),
             };
             Ok((member, key))
         };

@@ -11,12 +11,13 @@ use kiravale_client::{ClientConfig, Error};
 use kiravale_types::governance::{
     GovernanceAction, GovernanceEntry, Proposal, ProvenKey, RegistryView,
 };
+use kiravale_types::key_file::read_key_file;
 use kiravale_types::{Digest, Position};
 use serde_json::json;
 
 use self::actions::{MemberAction, QuorumAction};
+use super::GenesisArgument;
 use super::connection::{Connection, ConnectionArguments};
-use super::{GenesisArgument, read_key};
 use crate::output::{print_json, print_line};
 
 /// Bounds the time in which a faulty validator can replay an entry that was rejected.
@@ -135,7 +136,7 @@ pub async fn run_governance(arguments: Arguments) -> Result<()> {
 
 pub fn print_key_proof(arguments: &ProofArguments) -> Result<()> {
     let ledger_id = arguments.genesis.read_genesis()?.compute_ledger_id();
-    let key = read_key(&arguments.key_file)?;
+    let key = read_key_file(&arguments.key_file)?;
     print_json(&json!(ProvenKey::prove_possession(&key, &ledger_id, &arguments.member)))
 }
 
