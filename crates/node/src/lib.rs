@@ -33,5 +33,5 @@ pub use doctor::{Finding, Severity, diagnose_validator};
 pub use faults::FaultSettings;
 pub use monitoring::serve_plain_http;
 pub use node::Node;
-pub use process::{RunOptions, run_node};
+pub use process::{RunOptions, raise_open_file_limit, run_node};
 pub use reconstruction::reconstruct_vote_log;

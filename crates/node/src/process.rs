@@ -1,10 +1,11 @@
-//! Runs a validator as the whole process: signals, standard input, logs and panics.
+//! Runs a validator as the whole process: signals, limits, standard input, logs and panics.
 
 use std::io::{self, IsTerminal};
 use std::path::Path;
 use std::{panic, process, thread};
 
 use anyhow::Result;
+use rustix::process::{Resource, Rlimit};
 use signal_hook::consts::{SIGINT, SIGTERM, SIGUSR1};
 use signal_hook::iterator::Signals;
 use tracing_subscriber::filter::{EnvFilter, LevelFilter};
@@ -27,6 +28,7 @@ pub fn run_node(data_directory: &Path, options: RunOptions) -> Result<()> {
     // The handlers come first, so that a signal during a long recovery waits for its end.
     let mut signals = Signals::new([SIGTERM, SIGINT, SIGUSR1])?;
     abort_on_panic();
+    raise_open_file_limit();
     install_log_subscriber(options.logs_json);
     if options.exit_on_stdin_close {
         let signals = signals.handle();
@@ -44,6 +46,13 @@ pub fn run_node(data_directory: &Path, options: RunOptions) -> Result<()> {
     node.stop_gracefully();
     tracing::info!("validator stopped");
     Ok(())
+}
+
+/// Raises this process's soft limit of open files to the hard limit. Children inherit it.
+pub fn raise_open_file_limit() {
+    let maximum = rustix::process::getrlimit(Resource::Nofile).maximum;
+    // Some systems refuse an unlimited soft limit. The old limit then applies.
+    let _ = rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
 }
 
 /// Logs to standard error, at the levels that `RUST_LOG` names or else from `info`. A subscriber

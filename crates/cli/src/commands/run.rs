@@ -3,7 +3,6 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use kiravale_harness::cluster::raise_open_file_limit;
 use kiravale_node::{RunOptions, run_node};
 
 #[derive(clap::Args)]
@@ -26,7 +25,6 @@ enum LogFormat {
 }
 
 pub fn run_validator(arguments: &Arguments) -> Result<()> {
-    raise_open_file_limit();
     let options = RunOptions {
         exit_on_stdin_close: arguments.exit_on_stdin_close,
         logs_json: arguments.log_format == LogFormat::Json,

@@ -20,6 +20,7 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
 use kiravale_client::{Consortium, ValidatorClient};
+use kiravale_node::raise_open_file_limit;
 use kiravale_types::ValidatorIndex;
 use parking_lot::Mutex;
 pub use rustix::process::Signal;
@@ -30,8 +31,8 @@ pub use directory::ClusterDirectory;
 pub use ledger_check::check_ledgers;
 pub use options::ClusterOptions;
 pub use ports::PortReservation;
+pub use process::Process;
 use process::ProcessGroup;
-pub use process::{Process, raise_open_file_limit};
 pub use status::ModeKind;
 
 const REAP_INTERVAL: Duration = Duration::from_millis(5);

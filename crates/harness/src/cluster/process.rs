@@ -6,7 +6,7 @@ use std::path::Path;
 use std::process::{Child, Command, ExitStatus, Stdio};
 
 use anyhow::{Context, Result};
-use rustix::process::{Pid, Resource, Rlimit, Signal};
+use rustix::process::{Pid, Signal};
 
 /// Waits for the end of its input, then kills its own process group. It ignores the SIGHUP that
 /// the kernel sends to an orphaned group with a stopped member.
@@ -107,11 +107,4 @@ impl Drop for Process {
         let _ = self.child.kill();
         let _ = self.child.wait();
     }
-}
-
-/// Raises this process's soft limit of open files to the hard limit. Children inherit it.
-pub fn raise_open_file_limit() {
-    let maximum = rustix::process::getrlimit(Resource::Nofile).maximum;
-    // Some systems refuse an unlimited soft limit. The old limit then applies.
-    let _ = rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
 }
