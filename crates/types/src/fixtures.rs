@@ -75,12 +75,7 @@ impl TestConsortium {
             Member {
                 name: format!("member-{index}"),
                 governance_key: governance_keys[index].get_public_key(),
-                validator: ValidatorDescriptor {
-                    public_key: key.get_public_key(),
-                    vrf_key: key.get_vrf_public_key(),
-                    peer_address: String::new(),
-                    api_address: String::new(),
-                },
+                validator: ValidatorDescriptor::derive(key),
                 clients: own_client_keys.map(SecretKey::get_public_key).collect(),
             }
         });

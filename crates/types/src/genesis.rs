@@ -10,7 +10,7 @@ use crate::limits::{
     MAX_BATCH_BYTES, MAX_LANE_QUOTA_BYTES, MAX_NAME_BYTES, MAX_REGISTERED_KEY_COUNT,
     MAX_VALIDATOR_COUNT, MIN_VALIDATOR_COUNT,
 };
-use crate::{Digest, PublicKey, VrfPublicKey};
+use crate::{Digest, PublicKey, SecretKey, VrfPublicKey};
 
 /// The founding configuration of a ledger. Its hash is the ledger id.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
@@ -93,6 +93,18 @@ pub enum GenesisError {
     InvalidName(String),
     #[error("two members or two auditors have the name {0:?}")]
     DuplicateName(String),
+}
+
+impl ValidatorDescriptor {
+    /// Returns the public keys of `key`, with empty addresses.
+    pub fn derive(key: &SecretKey) -> Self {
+        Self {
+            public_key: key.get_public_key(),
+            vrf_key: key.get_vrf_public_key(),
+            peer_address: String::new(),
+            api_address: String::new(),
+        }
+    }
 }
 
 impl Genesis {

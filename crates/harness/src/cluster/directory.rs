@@ -7,14 +7,14 @@
 //! | `keys/client-N.key`, `keys/auditor-N.key` | The keys of member systems and auditors |
 //! | `keys/monitor.key` | An additional auditor key, for status queries |
 //! | `logs/validator-N.log` | Standard output and standard error of each validator |
-//! | `validator-N/` | The data directory of each validator that is not placed elsewhere |
+//! | `validator-N/` | The data directory of each validator without another one in the options |
 
 use std::fs::{self, File};
-use std::io::Write;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use kiravale_ledger::Disk;
 use kiravale_node::{DataDirectory, NodeConfig, init_data_directory};
 use kiravale_types::encoding::{format_json, parse_json};
 use kiravale_types::key_file::{read_key_file, write_key_file};
@@ -284,12 +284,7 @@ fn build_genesis(
     let members = validator_keys.iter().enumerate().map(|(index, key)| Member {
         name: format!("member-{index}"),
         governance_key: governance_keys[index].get_public_key(),
-        validator: ValidatorDescriptor {
-            public_key: key.get_public_key(),
-            vrf_key: key.get_vrf_public_key(),
-            peer_address: String::new(),
-            api_address: String::new(),
-        },
+        validator: ValidatorDescriptor::derive(key),
         clients: Vec::new(),
     });
     let mut members: Vec<_> = members.collect();
@@ -335,14 +330,8 @@ fn lock_directory(path: &Path) -> Result<File> {
     Ok(directory)
 }
 
-/// Replaces the content of `path` atomically.
 fn replace_file(path: &Path, text: &str) -> Result<()> {
-    let temporary_path = path.with_extension("tmp");
-    let write = || {
-        let mut file = File::create(&temporary_path)?;
-        file.write_all(text.as_bytes())?;
-        file.sync_all()?;
-        fs::rename(&temporary_path, path)
-    };
-    write().with_context(|| format!("cannot write {path:?}"))
+    Disk::default()
+        .replace_file(path, text.as_bytes())
+        .with_context(|| format!("cannot write {path:?}"))
 }

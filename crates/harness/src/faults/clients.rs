@@ -253,8 +253,6 @@ fn build_oversized_request(mut envelope: Envelope, key: &SecretKey) -> Bytes {
     let payload = vec![0; MAX_PAYLOAD_BYTES + 1];
     envelope.payload_length = payload.len() as u32;
     envelope.payload_digest = Digest::hash_bytes(&payload);
-    let message = envelope.get_signing_message();
-    // The signing message is the length of a domain tag, the tag and the encoded envelope.
-    let encoding = &message[1 + usize::from(message[0])..];
-    [encoding, &key.sign(&message).0, &payload].concat().into()
+    let signature = key.sign(&envelope.get_signing_message());
+    [&envelope.to_bytes()[..], &signature.0, &payload].concat().into()
 }

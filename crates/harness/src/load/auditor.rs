@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::worker::Workers;
 use super::{Participant, sample_interarrival_s};
 use crate::history::{DivergentResponse, Recorder};
+use crate::report::select_quantiles;
 use crate::workload::{AuditorMode, Topology, Workload};
 
 const AUDITORS_PER_THREAD: usize = 2;
@@ -238,9 +239,7 @@ impl Auditor {
     }
 
     fn summarize_progress(&self) -> AuditorProgress {
-        let mut latencies = self.lookup_latencies.lock();
-        latencies.sort_unstable();
-        let p99 = latencies.get(latencies.len() * 99 / 100);
+        let [p99] = select_quantiles(self.lookup_latencies.lock().clone(), [990]);
         let lookup_p99_ms = p99.map(|latency| latency.as_secs_f64() * 1000.0);
         AuditorProgress { lookup_p99_ms, ..self.progress.borrow().clone() }
     }

@@ -15,6 +15,7 @@ use kiravale_types::{Epoch, ValidatorIndex};
 use serde::{Deserialize, Serialize};
 
 pub use resources::{Hardware, ResourceSample, ResourceSampler, ResourceSeries, read_cpu_time};
+pub(crate) use statistics::select_quantiles;
 pub use statistics::{RequestSample, RequestStatistics};
 pub use trend::TrendWindow;
 

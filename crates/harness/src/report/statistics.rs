@@ -115,7 +115,7 @@ impl RequestStatistics {
 }
 
 /// Applies the nearest-rank method. The results are `None` if `values` is empty.
-fn select_quantiles<const N: usize>(
+pub(crate) fn select_quantiles<const N: usize>(
     mut values: Vec<Duration>,
     per_milles: [usize; N],
 ) -> [Option<Duration>; N] {
