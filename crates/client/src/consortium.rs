@@ -1,6 +1,5 @@
 //! What the clients of one process share: the genesis file, the validator sets and the heads verified so far.
 
-use std::collections::HashMap;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -10,8 +9,8 @@ use borsh::BorshDeserialize;
 use kiravale_types::encoding::{decode, format_json};
 use kiravale_types::text_file::FileError;
 use kiravale_types::{
-    CertifiedHead, Committee, DecodeError, Digest, EntryKind, Genesis, Header, PublicKey, Role,
-    ValidatorSetHistory,
+    CertifiedHead, Committee, DecodeError, Digest, EntryKind, GenerationalCache, Genesis, Header,
+    PublicKey, Role, ValidatorSetHistory,
 };
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::OnceCell;
@@ -29,8 +28,8 @@ pub struct Consortium {
     /// The number of `committee`, which every call and submission reads.
     set_number: AtomicU64,
     history_path: Option<PathBuf>,
-    /// The current and the previous generation of heads, by header hash.
-    heads: Mutex<[HashMap<Digest, HeadCell>; 2]>,
+    /// Recent heads, by header hash.
+    heads: Mutex<GenerationalCache<HeadCell>>,
     /// The highest of them, which dates read receipts (T1).
     newest_head: Mutex<Option<Arc<CertifiedHead>>>,
 }
@@ -87,7 +86,7 @@ impl Consortium {
         *current = committee.clone();
         self.set_number.store(committee.get_number(), Ordering::Release);
         // A retired set may have signed a cached head above its seal.
-        *self.heads.lock() = Default::default();
+        *self.heads.lock() = GenerationalCache::new(CACHE_GENERATION_SIZE);
         self.newest_head.lock().take_if(|head| head.verify(&committee).is_err());
         if let Some(path) = &self.history_path
             && let Err(error) = store_history(path, committee)
@@ -119,8 +118,8 @@ impl Consortium {
         let sets = std::iter::successors(Some(&committee), |set| set.get_previous_set());
         let first_set = sets.last().unwrap_or(&committee).clone();
         let set_number = committee.get_number().into();
-        let (committee, heads, newest_head) =
-            (committee.into(), Mutex::default(), Mutex::default());
+        let (committee, newest_head) = (committee.into(), Mutex::default());
+        let heads = Mutex::new(GenerationalCache::new(CACHE_GENERATION_SIZE));
         Self { genesis, first_set, committee, set_number, history_path, heads, newest_head }
     }
 
@@ -167,15 +166,12 @@ impl Consortium {
     }
 
     fn get_head_cell(&self, hash: Digest) -> HeadCell {
-        let mut generations = self.heads.lock();
-        if let Some(cell) = generations.iter().find_map(|generation| generation.get(&hash)) {
-            return cell.clone();
-        }
-        if generations[0].len() >= CACHE_GENERATION_SIZE {
-            generations.swap(0, 1);
-            generations[0].clear();
-        }
-        generations[0].entry(hash).or_default().clone()
+        let mut heads = self.heads.lock();
+        heads.get(&hash).cloned().unwrap_or_else(|| {
+            let cell = HeadCell::default();
+            heads.insert(hash, cell.clone());
+            cell
+        })
     }
 }
 

@@ -1,6 +1,5 @@
 //! A validator set: quorum arithmetic, verification of its signatures, and the sets before it.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -8,8 +7,9 @@ use parking_lot::Mutex;
 use crate::governance::{Addresses, Registry, SetChange, SetChangeError};
 use crate::signed::frame_message;
 use crate::{
-    CommitCertificate, Digest, Epoch, Genesis, Height, PublicKey, Signable, Signature,
-    SignatureBatch, Signed, SignedByMany, ValidatorDescriptor, ValidatorIndex, VrfInput, VrfProof,
+    CommitCertificate, Digest, Epoch, GenerationalCache, Genesis, Height, PublicKey, Signable,
+    Signature, SignatureBatch, Signed, SignedByMany, ValidatorDescriptor, ValidatorIndex, VrfInput,
+    VrfProof,
 };
 
 /// Entries per generation of the cache of verified signatures.
@@ -29,8 +29,8 @@ pub struct Committee {
     hash: Digest,
     /// The previous set and its certificate for the seal that retired it.
     origin: Option<(Arc<Committee>, CommitCertificate)>,
-    /// The current and the previous generation of digests of (key, signature, message).
-    verified: Mutex<[HashSet<Digest>; 2]>,
+    /// By the digest of (key, signature, message).
+    verified: Mutex<GenerationalCache<()>>,
 }
 
 /// One validator of a [`Committee`].
@@ -57,7 +57,7 @@ impl Committee {
             hash: compute_set_hash(&validators),
             validators,
             origin: None,
-            verified: Mutex::default(),
+            verified: Mutex::new(GenerationalCache::new(CACHE_GENERATION_SIZE)),
         }
     }
 
@@ -84,7 +84,7 @@ impl Committee {
             hash: compute_set_hash(&validators),
             validators,
             origin: Some((self.clone(), certificate.clone())),
-            verified: Mutex::default(),
+            verified: Mutex::new(GenerationalCache::new(CACHE_GENERATION_SIZE)),
         }))
     }
 
@@ -279,16 +279,11 @@ impl Committee {
     }
 
     fn is_cached(&self, cache_key: &Digest) -> bool {
-        self.verified.lock().iter().any(|generation| generation.contains(cache_key))
+        self.verified.lock().get(cache_key).is_some()
     }
 
     fn insert_cached(&self, cache_key: Digest) {
-        let mut generations = self.verified.lock();
-        if generations[0].len() >= CACHE_GENERATION_SIZE {
-            generations.swap(0, 1);
-            generations[0].clear();
-        }
-        generations[0].insert(cache_key);
+        self.verified.lock().insert(cache_key, ());
     }
 }
 
