@@ -1,23 +1,18 @@
-//! The registered keys and validator sets as the API sees them, and the calls that return them.
+//! The registered keys and validator sets as the API sees them, and the handlers that return them.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::TryFutureExt;
-use kiravale_proto::v1::{self, governance_server::Governance};
-use kiravale_types::encoding::encode;
 use kiravale_types::governance::RegistryView;
 use kiravale_types::{ChainState, CommitCertificate, Committee, PublicKey, Role, Timestamp};
 use tokio::sync::watch;
-use tonic::{Request, Response, Result, Status};
 
 use super::Handlers;
 use super::authentication::Caller;
-use super::grpc::get_caller;
 use super::reads::ReadError;
 
 /// A change of 256 validators has 200 KB, and gRPC clients accept 4 MiB by default.
-const MAX_CHANGE_COUNT: usize = 16;
+pub(super) const MAX_CHANGE_COUNT: usize = 16;
 /// What a call costs of the read budget. Listing clients visits every registered key.
 const REGISTRY_COST_BYTES: u64 = 1 << 20;
 const CHANGE_COST_BYTES: u64 = 64 << 10;
@@ -31,8 +26,6 @@ pub(super) struct Authority {
     /// It is newer than the committee of the context from the seal that retires that one.
     newest_set: watch::Sender<Arc<Committee>>,
 }
-
-pub(super) struct GovernanceService(pub Arc<Handlers>);
 
 impl Authority {
     pub fn new(state: Arc<ChainState>, committee: Arc<Committee>) -> Self {
@@ -106,48 +99,5 @@ impl Handlers {
             newest_set.get_number().saturating_sub(number).min(MAX_CHANGE_COUNT as u64);
         self.charge_call(caller, change_count * CHANGE_COST_BYTES).await?;
         Ok(newest_set.get_changes_after(number))
-    }
-}
-
-#[tonic::async_trait]
-impl Governance for GovernanceService {
-    async fn get_set_changes(
-        &self,
-        call: Request<v1::GetSetChangesRequest>,
-    ) -> Result<Response<v1::SetChanges>> {
-        let changes =
-            self.0.get_set_changes(get_caller(&call)?, call.get_ref().known_number).await?;
-        let changes = changes.iter().take(MAX_CHANGE_COUNT).map(|change| encode(change).into());
-        Ok(Response::new(v1::SetChanges { changes: changes.collect() }))
-    }
-
-    async fn get_registry(
-        &self,
-        call: Request<v1::GetRegistryRequest>,
-    ) -> Result<Response<v1::RegistryResponse>> {
-        let view =
-            self.0.get_registry(get_caller(&call)?, call.get_ref().clients_of.as_deref()).await?;
-        Ok(Response::new(v1::RegistryResponse { view: encode(&view).into() }))
-    }
-
-    async fn exchange_catch_up(
-        &self,
-        call: Request<v1::CatchUpFrame>,
-    ) -> Result<Response<v1::CatchUpFrame>> {
-        let caller = call.extensions().get::<Caller>();
-        let may_follow =
-            |role| matches!(role, Role::Validator(_) | Role::Candidate | Role::Auditor);
-        let caller = *caller.filter(|it| may_follow(it.role)).ok_or_else(|| {
-            Status::permission_denied("the key is neither a validator's nor an auditor's")
-        })?;
-        let server = self.0.catch_up_server.get();
-        let server = server.ok_or_else(|| Status::unavailable("the validator is starting"))?;
-        let answer = server.answer_follower(caller.key, &call.get_ref().frame);
-        let answer = answer.map_err(|error| Status::invalid_argument(error.to_string()));
-        let frame = match caller.role {
-            Role::Auditor => self.0.serve_replica(caller, answer).await?,
-            _ => answer.await?,
-        };
-        Ok(Response::new(v1::CatchUpFrame { frame }))
     }
 }

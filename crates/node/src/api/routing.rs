@@ -18,7 +18,7 @@ use tonic::body::Body;
 use tonic::codegen::Service;
 
 use super::authentication::Authenticator;
-use super::governance::GovernanceService;
+use super::grpc::GovernanceService;
 use super::listener::MAX_MESSAGE_BYTES;
 use super::{Handlers, grpc, http};
 

@@ -1,6 +1,7 @@
 //! The gRPC service: it decodes arguments, calls the handlers and encodes their results.
 
 mod encoder;
+mod governance;
 mod retry;
 mod standard_services;
 
@@ -16,6 +17,7 @@ use tonic::{Code, Request, Response, Result, Status, Streaming};
 
 use self::encoder::{ResponseEncoder, encode_status};
 pub(super) use self::encoder::{encode_refusal, encode_rejection};
+pub(super) use self::governance::GovernanceService;
 pub(super) use self::retry::build_retry_status;
 pub(super) use self::standard_services::{build_standard_router, is_health_path};
 use super::Handlers;

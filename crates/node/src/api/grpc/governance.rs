@@ -1,0 +1,57 @@
+//! The gRPC service `Governance`.
+
+use std::sync::Arc;
+
+use futures::TryFutureExt;
+use kiravale_proto::v1::{self, governance_server::Governance};
+use kiravale_types::Role;
+use kiravale_types::encoding::encode;
+use tonic::{Request, Response, Result, Status};
+
+use super::get_caller;
+use crate::api::Handlers;
+use crate::api::governance::MAX_CHANGE_COUNT;
+
+pub(in crate::api) struct GovernanceService(pub Arc<Handlers>);
+
+#[tonic::async_trait]
+impl Governance for GovernanceService {
+    async fn get_set_changes(
+        &self,
+        call: Request<v1::GetSetChangesRequest>,
+    ) -> Result<Response<v1::SetChanges>> {
+        let changes =
+            self.0.get_set_changes(get_caller(&call)?, call.get_ref().known_number).await?;
+        let changes = changes.iter().take(MAX_CHANGE_COUNT).map(|change| encode(change).into());
+        Ok(Response::new(v1::SetChanges { changes: changes.collect() }))
+    }
+
+    async fn get_registry(
+        &self,
+        call: Request<v1::GetRegistryRequest>,
+    ) -> Result<Response<v1::RegistryResponse>> {
+        let view =
+            self.0.get_registry(get_caller(&call)?, call.get_ref().clients_of.as_deref()).await?;
+        Ok(Response::new(v1::RegistryResponse { view: encode(&view).into() }))
+    }
+
+    async fn exchange_catch_up(
+        &self,
+        call: Request<v1::CatchUpFrame>,
+    ) -> Result<Response<v1::CatchUpFrame>> {
+        let caller = get_caller(&call)?;
+        if !matches!(caller.role, Role::Validator(_) | Role::Candidate | Role::Auditor) {
+            let message = "the key is neither a validator's nor an auditor's";
+            return Err(Status::permission_denied(message));
+        }
+        let server = self.0.catch_up_server.get();
+        let server = server.ok_or_else(|| Status::unavailable("the validator is starting"))?;
+        let answer = server.answer_follower(caller.key, &call.get_ref().frame);
+        let answer = answer.map_err(|error| Status::invalid_argument(error.to_string()));
+        let frame = match caller.role {
+            Role::Auditor => self.0.serve_replica(caller, answer).await?,
+            _ => answer.await?,
+        };
+        Ok(Response::new(v1::CatchUpFrame { frame }))
+    }
+}
