@@ -3,12 +3,14 @@
 //! Each `[[fault]]` table is one task: it waits for its time and trigger, resolves its target,
 //! holds the fault until its end, and then waits until the validators have recovered.
 
+mod backups;
 mod byzantine;
 mod clients;
 mod edits;
 mod environment;
 mod kinds;
 mod links;
+mod pauses;
 mod recovery;
 mod rotation;
 mod storage;
@@ -27,9 +29,9 @@ use rand_chacha::ChaCha8Rng;
 use tokio::sync::{broadcast, mpsc};
 use tokio::time::timeout_at;
 
+use backups::Backups;
 use clients::FaultClients;
 pub use environment::Environment;
-use kinds::Backups;
 pub use links::create_limited_connector;
 pub use support::check_support;
 use targets::{Leadership, TargetContext};

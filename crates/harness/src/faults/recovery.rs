@@ -7,7 +7,7 @@ use futures::future::join_all;
 use kiravale_client::Phase;
 use kiravale_types::ValidatorIndex;
 
-use super::kinds::Backups;
+use super::backups::Backups;
 use super::storage::measure_ledger_bytes;
 use super::{ActiveFault, Injector};
 use crate::bench::{ClusterView, PROGRESS_TIMEOUT};
