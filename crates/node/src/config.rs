@@ -18,11 +18,9 @@ const DEFAULT_READ_KEY_MBIT_S: u32 = 500;
 #[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct NodeConfig {
-    /// Where to listen for validators. The default is this validator's `peer_address` in the
-    /// genesis file.
+    /// Where to listen for validators. The default is this validator's registered `peer_address`.
     pub peer_listen_address: Option<SocketAddr>,
-    /// Where to listen for clients. The default is this validator's `api_address` in the genesis
-    /// file.
+    /// Where to listen for clients. The default is this validator's registered `api_address`.
     pub api_listen_address: Option<SocketAddr>,
     /// Where to serve `/metrics`, `/healthz` and `/readyz`, which need no credential. The default is
     /// `127.0.0.1:7300`, or any free loopback port if that one is taken.

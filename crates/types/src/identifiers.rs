@@ -55,7 +55,7 @@ define_counter!(
     Position
 );
 define_integer!(
-    /// The index of a validator, and of its member and lane, in the genesis file.
+    /// The index of a validator, and of its member and lane, in one validator set.
     ValidatorIndex,
     u16
 );

@@ -69,7 +69,7 @@ pub struct CatchUpProgress {
     pub remaining_s: Option<u64>,
 }
 
-/// The stages of a validator's life.
+/// The stages of a validator's start.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Phase {

@@ -1,4 +1,4 @@
-//! The life of a run: directories, cluster, execution, evaluation, output and clean-up.
+//! The steps of a run: directories, cluster, execution, evaluation, output and clean-up.
 
 use std::num::NonZeroU32;
 use std::path::Path;

@@ -20,7 +20,7 @@ use crate::data_directory::find_own_index;
 pub struct Finding {
     /// What was checked.
     pub check: &'static str,
-    /// How bad the result is.
+    /// The severity of the result.
     pub severity: Severity,
     /// What was found and, for a problem, what to do. It may quote a peer.
     pub message: String,

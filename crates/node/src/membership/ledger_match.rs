@@ -1,4 +1,4 @@
-//! The Match of a validator that a quorum has added or reinstated (B8, S6).
+//! The Match of a validator that a quorum has added or reinstated (G3).
 
 use std::sync::Arc;
 use std::time::Duration;

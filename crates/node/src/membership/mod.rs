@@ -1,4 +1,4 @@
-//! A validator's relation to the validator set (B8).
+//! A validator's relation to the validator set (G4, G5).
 //!
 //! One instance serves one set. It votes if its key is in the newest known set and its ledger has
 //! reached that set. Otherwise it is a *follower*: it has no core, and downloads certified blocks
