@@ -40,3 +40,19 @@ ed25519-zebra. No signature arithmetic is ours. Costs:
   compares all three paths on ZIP-215's 196 small-order cases, torsion components, a non-canonical
   scalar, errors that cancel, and flipped bits.
 - It brings many dependencies that we do not use.
+
+## Shared against full verification, and batch size against delay
+
+Commit `7f072e2` selects each variant by an environment variable. The workload is its
+`workloads/prototypes/signatures.toml`: `peak.toml` at 20,000 tx/s without auditors, which does not saturate the 32 hardware
+threads that the 31 validators share. One run each, the last 4 s. Every request was certified with no violation.
+
+| Variant | p50 / p99, ms | Validators, cores |
+|---|---|---|
+| Shared (L4), at least 6 ms between rounds of verification | 295 / 391 | 18.9 |
+| Everyone verifies every batch and sends no statements, 6 ms | 286 / 387 | 20.9 |
+| Shared, no wait between rounds | 290 / 386 | 20.3 |
+
+Sharing saves 2 cores over 31 validators for about 9 ms of p50, and the larger batches save 1.4 cores for about 5 ms.
+The differences are small enough that single runs give only their direction. Both savings stay, because this machine is
+saturated at peak load. On a validator's own machine each is under a tenth of a core at this load.

@@ -10,15 +10,39 @@ the validator's own votes queued behind its batches, and the ledger switched to 
 
 ## Options
 
-| Option | Uplink of the busy validator | Uplink of the others | Added delay | Built |
-|---|---|---|---|---|
-| **Spill clients to other validators** | What is configured | 100 Mbit/s more on average | The round trip to the other validator, for the spilled requests only | Yes |
-| Relay whole batches through 6 peers | 630 Mbit/s | 420 Mbit/s more on each relay | One hop for all of the member's requests. A faulty relay costs five validators a fetch | No |
-| Erasure coding, 11 of 31, and an echo | 290 Mbit/s | 280 Mbit/s more on each | The eleventh fastest two-hop path, a Merkle proof per shard, and decoding everywhere | No |
+Spilling was built first, on a calculation. Commit `7f072e2` adds the other two as prototypes
+(`crates/node/src/driver/dissemination.rs`). A lane uses them only while its direct copies would exceed 42% of its uplink.
 
-The figures are calculated, for a member with 20,000 tx/s. Both unbuilt options add a wide-area hop before any
-validator can vote, and erasure coding moves 2.8 times the bytes. Spilling adds a hop too, but a short one while
-the nearby validators have room, and it is needed anyway for failover.
+- **Spilling.** The lane refuses its excess, and those clients move to other validators.
+- **Relaying.** The owner sends a batch to one validator in each of four regions, in rotation, which forwards it.
+- **Erasure coding, k of 31.** The owner sends each validator one Reed-Solomon shard with a Merkle proof, and each
+  broadcasts its shard. The owner broadcasts its own too.
+
+The workload is that commit's `workloads/prototypes/skew_half.toml`: the skew and geography of `skew.toml` with half the
+bytes, in 5,000 tx/s of one size, over 500 Mbit/s. It does not saturate the 32 hardware threads that the 31 validators
+share. Latency is p50 / p99 in ms, of the first and the last 4 s. Spilling and relaying alternated twice, and the others
+ran once. Every request was certified, with no switch and no violation.
+
+| Option | Copies that the owner sends | First 4 s | Last 4 s | Validators, cores |
+|---|---|---|---|---|
+| **Spilling** | 30 | 335 / 654, 331 / 618 | 330 / 630, 325 / 484 | 15.6, 11.1 |
+| Relaying | 4 | 317 / 384, 310 / 377 | 330 / 390, 312 / 378 | 14.5, 13.6 |
+| Erasure coding, 11 of 31 | 5.5 | 386 / 686 | 345 / 427 | 18.8 |
+| Erasure coding, 21 of 31 | 2.9 | 422 / 455 | 422 / 463 | 19.8 |
+
+**Our calculation picked the wrong winner.** We had counted a relay as one more wide-area hop. A relay in the recipients'
+region is almost on their direct path, whereas a spilled client pays a whole round trip to its new validator. Relaying
+has about the same p50 and 105 to 240 ms less p99. Erasure coding waits for the k-th fastest two-hop path, and turns each
+batch into about 900 messages.
+
+Spilling stays for now, because it is needed anyway for failover and the prototype is not safe to ship:
+
+- Its regions were chosen by hand for this geography, with the busy members in London. That is its best case. A product
+  must derive them from the round trips between other validators, which the owner does not know.
+- Forwarded bytes have no limit and are not paced, so a faulty owner could fill a relay's uplink.
+- A faulty relay costs its region a fetch for each batch that it drops. That was not measured.
+
+Relaying is the design to finish if one member's load regularly exceeds its lane's rate.
 
 ## Making spilling work
 
