@@ -50,6 +50,8 @@ pub(crate) struct Lanes {
     /// for it.
     leader: Option<ValidatorIndex>,
     is_designated_verifier: bool,
+    /// The number of requests in the last block that this validator started to build.
+    block_request_count: usize,
     /// While this validator is far behind, most batches commit before it needs them.
     is_catching_up: bool,
 }
@@ -72,6 +74,7 @@ impl Lanes {
             is_optimistic: false,
             leader: None,
             is_designated_verifier: false,
+            block_request_count: 0,
             is_catching_up: false,
         }
     }
@@ -242,7 +245,7 @@ impl Lanes {
         let slots = self.lanes.iter().flat_map(|lane| &lane.slots);
         let announcements = slots
             .filter(|(_, slot)| slot.batch.is_some() && slot.updated_at + min_age <= env.get_time())
-            .map(|(&id, slot)| (id, slot.verifiers.contains(env.config.own_index)));
+            .map(|(&id, slot)| (id, slot.is_verified_locally));
         let announcements: Vec<_> = announcements.collect();
         send_announcements(env, recipient, announcements);
     }

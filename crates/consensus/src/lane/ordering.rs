@@ -69,9 +69,10 @@ impl Lanes {
                 let slot = self.lanes[id.owner.as_usize()].slots.get_mut(id);
                 slot.expect("the walk visited it").is_ordered = true;
             }
+            self.block_request_count = batches.iter().map(|it| it.get_requests().len()).sum();
             return Ok(batches);
         }
-        let verify_at = self.compute_needed_deadline(env);
+        let verify_at = env.get_time() + self.compute_statement_timeout(env);
         for tip in pending_tips {
             self.expedite_batches(env, tip, holders, verify_at);
         }
@@ -86,7 +87,7 @@ impl Lanes {
         tips: &[BatchId],
         holders: ValidatorSet,
     ) {
-        let verify_at = self.compute_needed_deadline(env);
+        let verify_at = env.get_time() + self.compute_statement_timeout(env);
         for tip in tips {
             let lane = &mut self.lanes[tip.owner.as_usize()];
             lane.needed_tip = Some(*tip);
@@ -200,11 +201,11 @@ impl Lanes {
             let is_vouched = || has_room && slot.holders.iter().any(|peer| holders.contains(peer));
             if slot.is_missing() && (id == tip || slot.holders.contains(id.owner) || is_vouched()) {
                 fetch_needed_batch(env, *id, slot.holders.union(holders));
-            } else if slot.batch.is_some()
-                && slot.validity == Validity::Unknown
-                && !std::mem::replace(&mut slot.is_needed, true)
-            {
-                self.verification_deadlines.insert((verify_at, *id));
+            } else if slot.batch.is_some() && slot.needed_at.is_none() {
+                slot.needed_at = Some(env.get_time());
+                if slot.validity == Validity::Unknown {
+                    self.verification_deadlines.insert((verify_at, *id));
+                }
             }
         }
     }

@@ -29,6 +29,8 @@ pub(super) struct Lane {
     pub late_until: Duration,
     /// The last tip that a proposal named.
     pub needed_tip: Option<BatchId>,
+    /// The moving average of how long after [`Slot::needed_at`] f + 1 peers' statements arrive.
+    pub statement_lateness: Duration,
     held_count: usize,
     held_bytes: usize,
     max_held_bytes: usize,
@@ -48,12 +50,14 @@ pub(super) struct Slot {
     /// `None` while the batch is missing, and once it is known to be invalid.
     pub batch: Option<Batch>,
     pub holders: ValidatorSet,
-    pub verifiers: ValidatorSet,
+    /// The peers that have stated that the batch is valid.
+    verifiers: ValidatorSet,
+    pub is_verified_locally: bool,
     pub validity: Validity,
     /// When the batch arrived, or before that, when it was first announced.
     pub updated_at: Duration,
-    /// Whether a block that this validator wants to build names the batch.
-    pub is_needed: bool,
+    /// Since when the batch is held and a proposal names it.
+    pub needed_at: Option<Duration>,
     /// Whether this validator has started to build a block that holds the batch.
     pub is_ordered: bool,
     /// The peer whose announcement created the slot, until the batch arrives.
@@ -93,6 +97,7 @@ impl Lane {
             is_pruned: false,
             late_until: Duration::ZERO,
             needed_tip: None,
+            statement_lateness: Duration::ZERO,
             held_count: 0,
             held_bytes: 0,
             max_held_bytes: 2 * get_window_bytes(config),
@@ -154,11 +159,14 @@ impl Lane {
         }
         if is_verified
             && slot.verifiers.insert(holder)
-            && slot.verifiers.len() >= committee.get_weak_quorum()
-            && matches!(slot.validity, Validity::Unknown | Validity::Verifying)
+            && slot.verifiers.len() == committee.get_weak_quorum()
         {
-            slot.validity = Validity::Valid;
-            self.has_changed = true;
+            let lateness = slot.needed_at.map_or(Duration::ZERO, |time| env.get_time() - time);
+            self.statement_lateness = (self.statement_lateness * 7 + lateness) / 8;
+            if slot.validity != Validity::Invalid {
+                slot.validity = Validity::Valid;
+                self.has_changed = true;
+            }
         }
         Some(slot)
     }
@@ -177,8 +185,7 @@ impl Lane {
         let Some(batch) = &slot.batch else { return false };
         self.has_changed = true;
         if is_valid {
-            slot.validity = Validity::Valid;
-            slot.verifiers.insert(env.config.own_index);
+            (slot.validity, slot.is_verified_locally) = (Validity::Valid, true);
         } else {
             env.count_branch("batch_invalid");
             self.held_bytes -= batch.as_bytes().len();

@@ -9,18 +9,32 @@ use super::slots::Validity;
 use crate::Action;
 use crate::environment::Environment;
 
+/// About what verifying a block's batches adds to a vote.
+const VERIFICATION_DELAY: Duration = Duration::from_millis(5);
+/// About twice the time that verifying a request takes.
+const TIMEOUT_PER_REQUEST: Duration = Duration::from_micros(15);
+const MAX_LOAD_TIMEOUT: Duration = Duration::from_millis(12);
+
 impl Lanes {
     /// Starts or schedules the verification of a batch that has just arrived.
     pub(super) fn handle_unverified_batch(&mut self, env: &mut Environment, id: &BatchId) {
         if self.is_catching_up {
             return;
         }
+        let timeout = self.compute_statement_timeout(env);
+        let lane = &mut self.lanes[id.owner.as_usize()];
+        let is_needed = lane.is_needed(id);
+        if let Some(slot) = lane.slots.get_mut(id).filter(|_| is_needed) {
+            slot.needed_at = Some(env.get_time());
+        }
+        // Waiting for statements that will be late costs both the wait and the verification.
+        let is_lane_late = lane.statement_lateness > timeout * 3 / 4 + VERIFICATION_DELAY;
         if self.is_leader(env) {
             self.verify_locally(env, id, true);
-        } else if self.is_designated_verifier {
-            self.verify_locally(env, id, false);
-        } else if self.lanes[id.owner.as_usize()].is_needed(id) {
-            self.verification_deadlines.insert((self.compute_needed_deadline(env), *id));
+        } else if self.is_designated_verifier || is_lane_late {
+            self.verify_locally(env, id, is_needed);
+        } else if is_needed {
+            self.verification_deadlines.insert((env.get_time() + timeout, *id));
         }
     }
 
@@ -40,15 +54,16 @@ impl Lanes {
         }
     }
 
-    /// Returns when to verify a batch that a block needs. Waiting for statements trades latency for
-    /// processor time. That pays while the processors are saturated, and it is free near the leader,
-    /// where a vote is ready well before a quorum's.
-    pub(super) fn compute_needed_deadline(&self, env: &Environment) -> Duration {
+    /// Returns how long a batch that a block needs waits for statements. Waiting trades latency for
+    /// processor time. That pays for large blocks and while the processors are saturated, and it is
+    /// free near the leader, where a vote is ready well before a quorum's.
+    pub(super) fn compute_statement_timeout(&self, env: &Environment) -> Duration {
         let peers = &env.peers;
         let slack = self.leader.map_or(Duration::ZERO, |leader| {
             (peers.get_quorum_round_trip() / 2).saturating_sub(peers.get_round_trip(leader)) / 2
         });
-        env.get_time() + slack + 4 * peers.get_queueing_margin()
+        let load_timeout = TIMEOUT_PER_REQUEST * self.block_request_count as u32;
+        slack + load_timeout.min(MAX_LOAD_TIMEOUT) + 2 * peers.get_queueing_margin()
     }
 
     fn verify_locally(&mut self, env: &mut Environment, id: &BatchId, is_urgent: bool) {
