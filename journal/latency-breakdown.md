@@ -80,12 +80,43 @@ for validity, builds in 2.8 and syncs in 1.5. The commit vote leaves 15.6 after 
 commit follows 7 after the votes were. Each of these steps takes under 3 ms on an idle machine, except the
 two pacing waits: at 10 tx/s the p50 is 259 ms.
 
-## Open
+## Fewer statements, and a generator that is not starved
 
-- A stronger response to queueing is worse. On 27 processors, a pacing interval that adds 8 or 20 times the
-  queueing delay above 3 ms gave 415 / 570 and 464 / 650, against 375 / 493.
-- The load curve does not fit the conclusion above that the cost is per byte. The validators use 13.9 cores at
-  1,000 tx/s, 21.6 at 10,000 and 25.1 at 40,000, so much of it does not depend on the load. Wake-ups of
-  idle virtual processors are the suspect. Profile at 10,000 tx/s next, where saturation hides nothing.
-- The full `peak.toml` gave 389 / 521 at commit b5ad420, and the baseline's code 622 / 1,225 on the same machine two
-  hours earlier, on its first run there. They were not alternated.
+The host's speed dominates single runs. The auditors' threads do fixed work, so their CPU measures it: one binary
+gave a p50 of 330, 366 and 392 ms when they took 0.76, 0.80 and 0.87 cores. Each row is a 6 s run at peak, and only
+rows at a similar host speed can be compared.
+
+| Change | Auditors, cores | `peak.toml` | `uniform.toml` | Kept |
+|---|---|---|---|---|
+| Before | 0.89, 0.88 | 376 / 502, 426 / 608 (26 processors) | | |
+| Only designated verifiers send statements; longer verification rounds under congestion; a link's task does not poll its idle TCP stream; validators run below the generator's priority | 0.59, 0.78, 0.76 | 295 / 393, 325 / 428, 345 / 447 | 258 / 317 | Yes. Not timed apart |
+| Wait 15 ms for statements | | | 227 / 267, and 1.3 cores less | As the last row |
+| Verify on receipt in lanes whose statements are late | 0.78, 0.80 | 330 / 431, 366 / 467 | 251 / 313 | Yes |
+| The same, and wait up to 12 ms in proportion to the block's size | 0.80 | 352 / 450 | 224 / 262 | Yes |
+
+On uniform links the statements arrive a few milliseconds after the proposal, so everyone verified everything for
+nothing. On `world` links some lanes' statements are 66 ms late, so waiting for them cost the wait and then the
+verification. Each lane now keeps the average lateness of its statements.
+
+The generator's eight threads each need 0.4 cores, twice as much as most validator threads. At equal priority they
+were the first to starve: that added to the measured latency, and made runs invalid.
+
+## Tried without gain, again
+
+- **Wake-ups were the wrong suspect.** The validators use 13.9 cores at 1,000 tx/s and 21.6 at 10,000, so most of
+  the cost does not depend on the load. But waking the transport, API and generator threads at most every 2 ms left
+  the transport at 8.0 times the auditors' CPU, against 7.5. A saturated machine batches by itself.
+- Those intervals together with rounds of 5 ms (core) and 12 ms (verification) saved 2 cores on a fast host, and
+  cost 27 ms.
+- A scheduler slice of 0.3 or 0.7 ms for the latency-critical threads: 335 and 331 ms, against 330 to 345.
+- A pacing interval from 12 ms: 458 / 598 on a slow host.
+- A pacing interval that adds 8 or 20 times the queueing delay above 3 ms: 415 / 570 and 464 / 650, against
+  375 / 493.
+
+## The limit
+
+At peak the machine is 86 to 91% busy, and the profile is flat. Of 29 busy hardware threads, signatures take 5.5,
+SHA-256 1.7, AES-GCM and parity 0.8, and the kernel's sockets, copies and wake-ups about 7. Most of the rest is cache
+and TLB misses: 31 processes of six busy threads share one 32 MB cache under nested paging, and one look-up in a map
+of 2,000 keys costs 1.6 us. So the p50 target and the 14 cores of `uniform.toml` are out of reach on this machine
+with all-to-all votes and lanes. With a machine per validator, each uses 1.1 cores.

@@ -43,3 +43,9 @@ The same workload, now `overload.toml`, at commit b5ad420: 67,000, 76,000 and 97
 transport threads took 6.3 cores at 100,000 tx/s; datagrams of 1,280 bytes are the suspected cost on
 loopback, but receipts, scrubbing and the host's speed also changed between the runs. A1 also still counts a
 validator's own slow block building against the sequencer.
+
+## Without a switch
+
+A1 no longer counts the time in which a validator was itself building, verifying or paused. `overload.toml` then gave
+70,000, 85,000 and 91,000 tx/s with no switch. The machine was 96% busy: transport 8.0 cores, verification 6.7, the
+generator 5.6, the ledger 4.1. SHA-256 alone took 3.1.

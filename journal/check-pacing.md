@@ -1,0 +1,35 @@
+# The ledger check yields to congestion
+
+## Problem
+
+Fault workloads at peak load had a p99 of 2 to 13 s, and we blamed a backlog that drains slowly. That guess was
+wrong. With 11 validators paused for 3 s, the backlog drained at 60,000 to 79,000 tx/s, and latency was normal 7 s
+later. The stall came 10 s after the switch: goodput fell to 4,000 tx/s, and validators had to catch up.
+
+A profile of those seconds showed the `ledger-check` threads at 9.4 of 32 hardware threads. When the observation
+windows end, all validators start S1 at the same moment, and each re-reads everything that it has written since its
+last check. The threads already had nice 5.
+
+## Options
+
+One run each of that workload, on 32 hardware threads. The figures are for the 6 s after the checks start.
+
+| Option | Check, cores | Lowest goodput of a second | Worst p99 of a second, ms |
+|---|---|---|---|
+| Nice 5, unlimited (three runs) | 9.4 and 10.7 | 4,000 to 30,000 | 1,985 to 4,754 |
+| `SCHED_IDLE` | 5.8 | 31,000 | 2,642 |
+| **A rate that falls with the queueing margin, to 48 MB/s** | 4.3 | 33,000 | 1,077 |
+
+A lower priority is not enough, probably because the processors that look idle share cores and caches with the busy
+ones. A fixed low rate would make the 50 GB re-read take 17 minutes on a machine that has cores to spare. The floor
+exceeds the ledger's growth at peak, 33 MB/s, so the check ends even on a saturated machine.
+
+The hashing workers used to report progress only after four segments each, which allowed bursts of 512 MB. They now
+share the handler, so one limit holds for all of them.
+
+In a 34 s `flapping_peak.toml`, this and the shorter handover took the p99 from 6,944 to 1,082 ms.
+
+## Cost
+
+At the floor the check gains only 15 MB/s on the ledger. So on a saturated machine under sustained peak load,
+optimistic mode returns late, and the p50 is higher meanwhile.
