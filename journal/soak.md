@@ -1,0 +1,34 @@
+# The soak workload and its trend
+
+## Problem
+
+A leak of memory or file descriptors shows only after hours, and only across mode switches and faults. The workload
+schema could repeat one fault but not vary it, and a timeline of 7,200 seconds shows no trend to a reader.
+
+## Decisions
+
+| Question | Options | Choice |
+|---|---|---|
+| Random faults | 119 tables written by a script; independent draws; draws without replacement | The last. With independent draws a seed could omit a kind, or give too few switches |
+| The trend | A fitted slope; means per window; medians per window | Medians of twelve windows. Caches fill during the first bursts, which gives any fit a slope, and one burst or pause moves a mean |
+| Byzantine targets | Random; fixed | One fixed validator. The checker skips the ledger of any validator that was ever Byzantine, so random targets would leave few to check |
+| Restarts | | 3 of the 14 kinds, because a restart hides a leak |
+
+## Rehearsals
+
+One run each, with seven validators on tmpfs, on a machine that was also compiling. Both passed the checker.
+
+| Length | Bursts | Faults | Switches | Largest RSS by window, MB | File descriptors |
+|---|---|---|---|---|---|
+| 558 s | 12 of 5 s at 3,000 tx/s | 28 | 20 | 42, 82, 101, 124, 151, 173, 158, 192, 189, 192, 191, 191 | 94, then 117 to 125 |
+| 1,170 s | 12 of 40 s at 2,000 tx/s | 37 | 26 | 44, 165, 190, 191, 192, 196, 195, 209, 208, 204, 195, 191 | 96, then 119 to 143, and 132 at the end |
+
+The first run looked like a leak for over half of its length. The second had five times the records and reached the
+same level after the same 100 MB of ledger, so the growth is in bounded caches, such as the 48 MiB of recent batches.
+The file descriptors rose and then fell. We assume that they follow the index runs until their merge, and did not
+list them. The median latency alternates between about 65 ms in optimistic mode and 100 ms in BFT mode.
+
+A validator stored 810 bytes per record and 130 MB of vote log, which gives the 2.2 GB in `soak.toml`.
+
+Compression changes one thing: the backoffs of S4 decay in real time, so with a fault every 30 s a BFT epoch lasted up
+to 150 s and covered several faults.
