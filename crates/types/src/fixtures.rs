@@ -1,4 +1,4 @@
-//! A consortium with publicly derivable keys, for tests and the simulator.
+//! Support for tests and the simulator: chiefly a consortium with publicly derivable keys.
 
 use std::sync::Arc;
 
@@ -8,6 +8,7 @@ use sha2::{Digest as _, Sha512};
 
 use crate::encoding::encode;
 use crate::governance::{GovernanceEntry, SetChange, SetMember, ValidatorKeys};
+use crate::merkle::{hash_subtrees, verify_subtrees};
 use crate::{
     CertifiedHead, CommitCertificate, Committee, Digest, Entry, EntryKind, Epoch, Genesis, Header,
     Height, Member, Position, PublicKey, Request, RequestContent, RequestId, SecretKey, Signable,
@@ -34,6 +35,20 @@ pub struct DisposableSigner {
     public_key: PublicKey,
     nonce: Scalar,
     nonce_point: [u8; 32],
+}
+
+/// Returns whether `proof` proves `leaf_hashes` from index `start` in the tree of `leaf_count` and
+/// `root`.
+pub fn verify_range_proof(
+    leaf_hashes: &[Digest],
+    start: u64,
+    proof: &[Digest],
+    leaf_count: u64,
+    root: &Digest,
+) -> bool {
+    start.checked_add(leaf_hashes.len() as u64).is_some_and(|end| {
+        verify_subtrees(start..end, &hash_subtrees(leaf_hashes, start), proof, leaf_count, root)
+    })
 }
 
 impl DisposableSigner {

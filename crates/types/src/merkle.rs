@@ -90,20 +90,6 @@ pub fn build_range_proof<E>(
     split_range(0, start).chain(split_range(end, leaf_count)).map(get_hash).collect()
 }
 
-/// Returns whether `proof` proves `leaf_hashes` from index `start` in the tree of `leaf_count` and
-/// `root`.
-pub fn verify_range_proof(
-    leaf_hashes: &[Digest],
-    start: u64,
-    proof: &[Digest],
-    leaf_count: u64,
-    root: &Digest,
-) -> bool {
-    start.checked_add(leaf_hashes.len() as u64).is_some_and(|end| {
-        verify_subtrees(start..end, &hash_subtrees(leaf_hashes, start), proof, leaf_count, root)
-    })
-}
-
 /// Returns the hashes of the subtrees of [`split_range`] over `leaf_hashes` from index `start`.
 pub fn hash_subtrees(mut leaf_hashes: &[Digest], start: u64) -> Vec<Digest> {
     let subtrees = split_range(start, start.saturating_add(leaf_hashes.len() as u64));

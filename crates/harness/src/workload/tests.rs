@@ -163,10 +163,3 @@ fn names_the_cause_of_each_error() {
         assert!(message.contains(expected), "{replacement:?} gave {message:?}");
     }
 }
-
-#[test]
-fn sorts_validators_by_distance() {
-    let topology = Workload::build_example().topology;
-    let order = topology.sort_by_distance(ValidatorIndex(4));
-    assert_eq!(order, [4, 5, 3, 0, 1, 2, 6].map(ValidatorIndex));
-}

@@ -64,15 +64,6 @@ impl Topology {
         self.round_trip_ms[self.get_site(from)][self.get_site(to)].as_milliseconds()
     }
 
-    /// Returns all validators by increasing round trip from `origin`, which is the first. Ties
-    /// rotate with `origin`, so that members do not all prefer one validator.
-    pub fn sort_by_distance(&self, origin: ValidatorIndex) -> Vec<ValidatorIndex> {
-        let mut validators: Vec<_> = self.iter_validators().collect();
-        validators.rotate_left(origin.as_usize());
-        validators.sort_by_key(|&validator| self.get_round_trip(origin, validator));
-        validators
-    }
-
     pub(super) fn validate(&self) -> Result<()> {
         let site_count = self.sites.len();
         for (index, name) in self.sites.iter().enumerate() {

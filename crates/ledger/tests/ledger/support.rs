@@ -5,10 +5,10 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock};
 
 use kiravale_ledger::{Corruption, Ledger, LedgerBlock, LedgerOptions, RangeHeader, VerifiedRange};
-use kiravale_types::fixtures::TestConsortium;
+use kiravale_types::fixtures::{TestConsortium, verify_range_proof};
 use kiravale_types::{
     Batch, BatchHeader, BlockDraft, BlockInputs, CertifiedHead, ChainState, Digest, Entry, Epoch,
-    Incarnation, Position, Request, Timestamp, ValidatorIndex, merkle,
+    Incarnation, Position, Request, Timestamp, ValidatorIndex,
 };
 use tempfile::TempDir;
 
@@ -124,13 +124,7 @@ pub fn assert_contents(ledger: &Ledger, blocks: &[Arc<LedgerBlock>]) {
 pub fn assert_range_proof(entries: &[Entry], proof: &[Digest], head: &CertifiedHead) {
     let leaves: Vec<_> = entries.iter().map(Entry::compute_leaf_hash).collect();
     let (start, header) = (entries[0].position.0, &head.header);
-    assert!(merkle::verify_range_proof(
-        &leaves,
-        start,
-        proof,
-        header.entry_count,
-        &header.tree_root
-    ));
+    assert!(verify_range_proof(&leaves, start, proof, header.entry_count, &header.tree_root));
 }
 
 pub fn download_range(

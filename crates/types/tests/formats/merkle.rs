@@ -1,7 +1,8 @@
 //! The Merkle tree against RFC 6962.
 
 use kiravale_types::Digest;
-use kiravale_types::merkle::{self, Frontier, verify_inclusion_proof, verify_range_proof};
+use kiravale_types::fixtures::verify_range_proof;
+use kiravale_types::merkle::{self, Frontier, verify_inclusion_proof};
 use proptest::prelude::*;
 use proptest::sample::Index;
 
