@@ -17,17 +17,18 @@
 //! | | 64 | signature |
 //! | | payload length | payload |
 
-use std::io;
-use std::sync::LazyLock;
+mod envelope;
+mod json;
 
-use base64::engine::general_purpose::PAD;
-use base64::{Engine, engine};
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+pub use self::envelope::{Envelope, RequestContent};
+use self::json::RequestJson;
 use crate::limits::{MAX_PAYLOAD_BYTES, MAX_TRADE_ID_BYTES};
-use crate::signed::frame_message;
 use crate::{Digest, PublicKey, RequestId, SecretKey, Signature, SignatureBatch, Timestamp};
 
 const VERSION: u8 = 1;
@@ -42,13 +43,6 @@ const PAYLOAD_DIGEST_OFFSET: usize = 94;
 const AFTER_OFFSET: usize = 126;
 const SIGNATURE_BYTES: usize = 64;
 
-/// Standard Base64, with the vector instructions that the processor has.
-#[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
-static PAYLOAD_BASE64: LazyLock<engine::Simd> = LazyLock::new(|| engine::Simd::standard(PAD));
-#[cfg(not(any(target_arch = "x86_64", target_arch = "aarch64")))]
-static PAYLOAD_BASE64: LazyLock<engine::GeneralPurpose> =
-    LazyLock::new(|| engine::GeneralPurpose::new(&base64::alphabet::STANDARD, PAD));
-
 /// A well-formed encoded request. Cloning shares the bytes. Parsing verifies neither the signature
 /// nor the payload digest; [`Request::verify`] does.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,42 +51,6 @@ pub struct Request {
     bytes: Bytes,
     envelope_length: u16,
     kind: EntryKind,
-}
-
-/// The fields that a client signs.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Envelope {
-    /// The ledger that the request is for.
-    pub ledger_id: Digest,
-    /// The signer.
-    pub client: PublicKey,
-    /// Unique among the client's requests (R2).
-    pub request_id: RequestId,
-    /// No block with a later timestamp records the request.
-    pub expires_at: Timestamp,
-    /// An earlier request of this client that must precede this one in the ledger.
-    pub after: Option<RequestId>,
-    /// The kind of record.
-    pub kind: EntryKind,
-    /// The trade that the record belongs to.
-    pub trade_id: String,
-    /// The length of the payload in bytes.
-    pub payload_length: u32,
-    /// The SHA-256 digest of the payload.
-    pub payload_digest: Digest,
-}
-
-/// The parts of a request that its author chooses.
-#[derive(Debug, Clone, PartialEq, Eq)]
-#[allow(missing_docs)]
-pub struct RequestContent {
-    pub request_id: RequestId,
-    pub expires_at: Timestamp,
-    pub after: Option<RequestId>,
-    pub kind: EntryKind,
-    pub trade_id: String,
-    pub payload: Bytes,
 }
 
 /// The deduplication key (R2).
@@ -170,52 +128,6 @@ impl EntryKind {
     /// Returns whether validators, not member systems, author this kind.
     pub fn is_system(self) -> bool {
         self as u8 >= 128
-    }
-}
-
-impl Envelope {
-    /// Returns the envelope of `content` for the signer `client`.
-    pub fn new(
-        ledger_id: Digest,
-        client: PublicKey,
-        content: &RequestContent,
-    ) -> Result<Self, RequestError> {
-        check_lengths(content.trade_id.len(), content.payload.len())?;
-        Ok(Self {
-            ledger_id,
-            client,
-            request_id: content.request_id,
-            expires_at: content.expires_at,
-            after: content.after,
-            kind: content.kind,
-            trade_id: content.trade_id.clone(),
-            payload_length: content.payload.len() as u32,
-            payload_digest: Digest::hash_bytes(&content.payload),
-        })
-    }
-
-    /// Returns the bytes that the client signs.
-    pub fn get_signing_message(&self) -> Vec<u8> {
-        let mut message = frame_message(DOMAIN, &[]);
-        self.write_to(&mut message);
-        message
-    }
-
-    /// Returns the canonical encoding.
-    pub fn to_bytes(&self) -> Vec<u8> {
-        let mut bytes = Vec::new();
-        self.write_to(&mut bytes);
-        bytes
-    }
-
-    fn write_to(&self, output: &mut Vec<u8>) {
-        let fields = (
-            (VERSION, self.ledger_id, self.client, self.request_id, self.expires_at),
-            (self.kind as u8, self.payload_length, self.payload_digest, self.after),
-            self.trade_id.len() as u8,
-        );
-        BorshSerialize::serialize(&fields, output).expect("writing to a Vec cannot fail");
-        output.extend_from_slice(self.trade_id.as_bytes());
     }
 }
 
@@ -415,38 +327,6 @@ impl std::fmt::Debug for Request {
     }
 }
 
-impl BorshSerialize for Envelope {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        writer.write_all(&self.to_bytes())
-    }
-}
-
-impl BorshDeserialize for Envelope {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (version, ledger_id, client, request_id, expires_at): (u8, _, _, _, _) =
-            BorshDeserialize::deserialize_reader(reader)?;
-        let (kind, payload_length, payload_digest, after, trade_id_length): (_, _, _, _, u8) =
-            BorshDeserialize::deserialize_reader(reader)?;
-        if version != VERSION {
-            return Err(io::Error::other(RequestError::Version(version)));
-        }
-        let mut trade_id = vec![0; trade_id_length.into()];
-        reader.read_exact(&mut trade_id)?;
-        let trade_id = String::from_utf8(trade_id).map_err(io::Error::other)?;
-        Ok(Self {
-            ledger_id,
-            client,
-            request_id,
-            expires_at,
-            after,
-            kind,
-            trade_id,
-            payload_length,
-            payload_digest,
-        })
-    }
-}
-
 impl BorshSerialize for Request {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         BorshSerialize::serialize(&self.bytes[..], writer)
@@ -456,34 +336,6 @@ impl BorshSerialize for Request {
 impl BorshDeserialize for Request {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         Self::parse(Vec::<u8>::deserialize_reader(reader)?.into()).map_err(io::Error::other)
-    }
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct RequestJson {
-    envelope: Envelope,
-    signature: Signature,
-    payload_base64: String,
-}
-
-impl From<Request> for RequestJson {
-    fn from(request: Request) -> Self {
-        Self {
-            envelope: request.to_envelope(),
-            signature: request.get_signature(),
-            payload_base64: PAYLOAD_BASE64.encode(request.get_payload()),
-        }
-    }
-}
-
-impl TryFrom<RequestJson> for Request {
-    type Error = RequestError;
-
-    fn try_from(json: RequestJson) -> Result<Self, Self::Error> {
-        let payload = PAYLOAD_BASE64.decode(json.payload_base64);
-        let payload = payload.map_err(|_| RequestError::Field("payload_base64"))?;
-        Self::assemble(&json.envelope, &json.signature, &payload)
     }
 }
 
