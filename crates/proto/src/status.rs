@@ -9,7 +9,8 @@ use kiravale_types::status::{
     Blocker, BlockerReason, CatchUpProgress, PeerStatus, Phase, RefusalReason, Status,
 };
 use kiravale_types::{
-    Conviction, DecodeError, Epoch, Height, Mode, Position, PositionRange, Timestamp, View,
+    AbortCause, ComplaintCause, Conviction, DecodeError, Epoch, Height, Mode, Position,
+    PositionRange, Timestamp, View,
 };
 
 use crate::{decode_validator_index, v1};
@@ -39,6 +40,32 @@ macro_rules! map_enum {
     };
 }
 
+/// Converts between a structure and the message that has the same fields.
+macro_rules! map_struct {
+    ($name:ident, $($field:ident),+) => {
+        impl From<$name> for v1::$name {
+            fn from($name { $($field),+ }: $name) -> Self {
+                Self { $($field),+ }
+            }
+        }
+
+        impl From<v1::$name> for $name {
+            fn from(v1::$name { $($field),+ }: v1::$name) -> Self {
+                Self { $($field),+ }
+            }
+        }
+    };
+}
+
+map_struct!(PositionRange, start, end);
+map_struct!(
+    CatchUpProgress,
+    first_entry_count,
+    target_entry_count,
+    downloaded_bytes,
+    bytes_per_s,
+    remaining_s
+);
 map_enum!(Phase, Starting, Rejoining, Voting, Replica);
 map_enum!(RefusalReason, NotReady, NoQuorum, WindowFull = Overloaded);
 map_enum!(Standing, New, AlreadyFlagged, NotCurrent);
@@ -84,7 +111,7 @@ impl From<&Status> for v1::ValidatorStatus {
             peers: status.peers.iter().map(encode_peer).collect(),
             convictions: status.convictions.iter().map(encode_conviction).collect(),
             blockers: blockers.collect(),
-            catch_up: status.catch_up.map(encode_catch_up),
+            catch_up: status.catch_up.map(Into::into),
             ..Self::default()
         }
     }
@@ -118,42 +145,50 @@ impl TryFrom<&v1::ValidatorStatus> for Status {
             peers: message.peers.iter().map(decode_peer).collect(),
             convictions: Arc::new(convictions.collect::<Result<_, _>>()?),
             blockers: blockers.collect::<Result<_, DecodeError>>()?,
-            catch_up: message.catch_up.map(decode_catch_up),
+            catch_up: message.catch_up.map(Into::into),
         })
     }
 }
 
-fn encode_catch_up(progress: CatchUpProgress) -> v1::CatchUpProgress {
-    let CatchUpProgress {
-        first_entry_count,
-        target_entry_count,
-        downloaded_bytes,
-        bytes_per_s,
-        remaining_s,
-    } = progress;
-    v1::CatchUpProgress {
-        first_entry_count,
-        target_entry_count,
-        downloaded_bytes,
-        bytes_per_s,
-        remaining_s,
+impl From<AbortCause> for v1::Abort {
+    fn from(cause: AbortCause) -> Self {
+        let (cause, validator) = match cause {
+            AbortCause::FaultReport(validator) => (v1::AbortCause::FaultReport, validator.0),
+            AbortCause::Complaints(cause) => match cause {
+                ComplaintCause::SequencerSilent => (v1::AbortCause::SequencerSilent, 0),
+                ComplaintCause::NoProgress => (v1::AbortCause::NoProgress, 0),
+                ComplaintCause::Governance => (v1::AbortCause::Governance, 0),
+                ComplaintCause::BatchDelayed => (v1::AbortCause::BatchDelayed, 0),
+                ComplaintCause::ValidatorFlagged(validator) => {
+                    (v1::AbortCause::ValidatorFlagged, validator.0)
+                }
+                ComplaintCause::ValidatorStalled(validator) => {
+                    (v1::AbortCause::ValidatorStalled, validator.0)
+                }
+            },
+        };
+        Self { cause: cause.into(), validator: validator.into() }
     }
 }
 
-fn decode_catch_up(message: v1::CatchUpProgress) -> CatchUpProgress {
-    let v1::CatchUpProgress {
-        first_entry_count,
-        target_entry_count,
-        downloaded_bytes,
-        bytes_per_s,
-        remaining_s,
-    } = message;
-    CatchUpProgress {
-        first_entry_count,
-        target_entry_count,
-        downloaded_bytes,
-        bytes_per_s,
-        remaining_s,
+impl TryFrom<v1::Abort> for AbortCause {
+    type Error = DecodeError;
+
+    fn try_from(abort: v1::Abort) -> Result<Self, DecodeError> {
+        let validator = decode_validator_index(abort.validator)?;
+        let complaint = match abort.cause() {
+            v1::AbortCause::FaultReport => return Ok(Self::FaultReport(validator)),
+            v1::AbortCause::SequencerSilent => ComplaintCause::SequencerSilent,
+            v1::AbortCause::NoProgress => ComplaintCause::NoProgress,
+            v1::AbortCause::Governance => ComplaintCause::Governance,
+            v1::AbortCause::BatchDelayed => ComplaintCause::BatchDelayed,
+            v1::AbortCause::ValidatorStalled => ComplaintCause::ValidatorStalled(validator),
+            v1::AbortCause::ValidatorFlagged => ComplaintCause::ValidatorFlagged(validator),
+            v1::AbortCause::Unspecified => {
+                return Err(DecodeError(format!("unknown abort cause {}", abort.cause)));
+            }
+        };
+        Ok(Self::Complaints(complaint))
     }
 }
 
@@ -166,7 +201,7 @@ fn encode_peer(peer: &PeerStatus) -> v1::PeerStatus {
         remaining_observation_ms: peer.remaining_observation.as_millis() as u64,
         is_busy: peer.is_busy,
         is_flagged: peer.is_flagged,
-        required_range: peer.required_range.map(encode_range),
+        required_range: peer.required_range.map(Into::into),
     }
 }
 
@@ -179,7 +214,7 @@ fn decode_peer(peer: &v1::PeerStatus) -> PeerStatus {
         remaining_observation: Duration::from_millis(peer.remaining_observation_ms),
         is_busy: peer.is_busy,
         is_flagged: peer.is_flagged,
-        required_range: peer.required_range.map(decode_range),
+        required_range: peer.required_range.map(Into::into),
     }
 }
 
@@ -191,7 +226,7 @@ fn encode_conviction(conviction: &Conviction) -> v1::Conviction {
         position: conviction.position.0,
         height: conviction.height.0,
         timestamp_ms: conviction.timestamp.0,
-        disputed: Some(encode_range(conviction.disputed)),
+        disputed: Some(conviction.disputed.into()),
     }
 }
 
@@ -203,14 +238,6 @@ fn decode_conviction(conviction: &v1::Conviction) -> Result<Conviction, DecodeEr
         position: Position(conviction.position),
         height: Height(conviction.height),
         timestamp: Timestamp(conviction.timestamp_ms),
-        disputed: conviction.disputed.map(decode_range).unwrap_or_default(),
+        disputed: conviction.disputed.map(Into::into).unwrap_or_default(),
     })
-}
-
-fn encode_range(PositionRange { start, end }: PositionRange) -> v1::PositionRange {
-    v1::PositionRange { start, end }
-}
-
-fn decode_range(v1::PositionRange { start, end }: v1::PositionRange) -> PositionRange {
-    PositionRange { start, end }
 }
