@@ -9,6 +9,7 @@ mod clients;
 mod edits;
 mod environment;
 mod kinds;
+mod leadership;
 mod links;
 mod pauses;
 mod recovery;
@@ -16,14 +17,14 @@ mod rotation;
 mod storage;
 mod support;
 mod targets;
+mod triggers;
 
 use std::collections::{BTreeSet, HashMap};
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail};
 use futures::future::{join_all, try_join_all};
-use kiravale_consensus::{TermLength, get_leader_order};
-use kiravale_types::{Mode, ValidatorIndex, View, VrfInput};
+use kiravale_types::ValidatorIndex;
 use parking_lot::Mutex;
 use rand_chacha::ChaCha8Rng;
 use tokio::sync::{broadcast, mpsc};
@@ -34,13 +35,13 @@ use clients::FaultClients;
 pub use environment::Environment;
 pub use links::create_limited_connector;
 pub use support::check_support;
-use targets::{Leadership, TargetContext};
+use targets::TargetContext;
 
-use crate::bench::{ClusterView, Monitor, PROGRESS_TIMEOUT};
+use crate::bench::{Monitor, PROGRESS_TIMEOUT};
 use crate::history::Recorder;
 use crate::load::Participant;
 use crate::report::{CatchUp, Injection};
-use crate::workload::{Fault, FaultKind, Selector, Trigger, Workload};
+use crate::workload::{Fault, FaultKind, Selector, Workload};
 
 /// The progress reports of all catch-ups that a trigger can miss before it reads them.
 const PROGRESS_QUEUE_LENGTH: usize = 1024;
@@ -241,71 +242,6 @@ impl Injector<'_> {
         };
         context.resolve_selectors(selectors, rng)
     }
-
-    fn predict_leadership(&self, faulty: &BTreeSet<ValidatorIndex>) -> Result<Leadership> {
-        let status = self.setup.monitor.read_view(|view| {
-            let statuses = view.iter_voting().filter(|status| !faulty.contains(&status.validator));
-            statuses.max_by_key(|status| (status.epoch, status.view)).cloned()
-        });
-        let Some(status) = status else { return Ok(Leadership::default()) };
-        let (epoch, view) = match status.mode {
-            Mode::Optimistic { .. } => (status.epoch.next(), View(1)),
-            Mode::Bft => (status.epoch, TermLength::DEFAULT.get_last_view(status.view).next()),
-        };
-        let cluster = self.setup.environment.get_cluster();
-        let committee = &cluster.get_consortium().get_committee();
-        let input = VrfInput { epoch, view, seed: status.seed };
-        let mut outputs = Vec::new();
-        for validator in committee.iter_validators() {
-            let key = cluster.get_directory().read_validator_key(validator)?;
-            outputs
-                .push((key.prove_vrf(committee.get_ledger_id(), &input).get_output(), validator));
-        }
-        outputs.sort();
-        let mut rotation = get_leader_order(committee, epoch);
-        rotation.rotate_left(
-            (TermLength::DEFAULT.get_term(view) % committee.get_size() as u64) as usize,
-        );
-        let vrf_order = outputs.into_iter().map(|(_, validator)| validator).collect();
-        Ok(Leadership { leader: status.leader, vrf_order, rotation })
-    }
-
-    /// Fails unless the trigger fires within its timeout and before the end of the run.
-    async fn wait_for_required_trigger(&self, fault: &Fault, rng: &mut ChaCha8Rng) -> Result<()> {
-        let now = Instant::now();
-        let timeout_time = fault.trigger_timeout_s.map(|timeout| now + timeout.0);
-        let deadline = self.end.min(timeout_time.unwrap_or(self.end));
-        timeout_at(deadline.into(), self.wait_for_event(fault)).await.ok().with_context(|| {
-            format!("the trigger did not fire within {:.1} s", (deadline - now).as_secs_f64())
-        })?;
-        wait_for_trigger_delay(fault, rng).await;
-        Ok(())
-    }
-
-    async fn wait_for_trigger(&self, fault: &Fault, rng: &mut ChaCha8Rng) {
-        self.wait_for_event(fault).await;
-        wait_for_trigger_delay(fault, rng).await;
-    }
-
-    async fn wait_for_event(&self, fault: &Fault) {
-        let Some(trigger) = fault.trigger else { return };
-        if trigger == Trigger::CatchUpPercent {
-            let threshold = fault.trigger_value.unwrap_or_default().as_fraction();
-            let mut progress = self.catch_up_progress.subscribe();
-            while !progress.recv().await.is_ok_and(|fraction| fraction >= threshold) {}
-            return;
-        }
-        let known_count = self.setup.monitor.read_view(|view| view.epochs.len());
-        let is_match = |mode| trigger == Trigger::ModeSwitchStarted || mode != Mode::Bft;
-        let find_event = |view: &ClusterView| {
-            view.epochs[known_count..].iter().any(|entry| is_match(entry.mode)).then_some(())
-        };
-        self.setup.monitor.wait_until(find_event).await;
-    }
-}
-
-async fn wait_for_trigger_delay(fault: &Fault, rng: &mut ChaCha8Rng) {
-    tokio::time::sleep(fault.trigger_delay_s.unwrap_or_default().sample_duration(rng)).await;
 }
 
 async fn sleep_until(time: Instant) {

@@ -7,7 +7,8 @@ use kiravale_types::{Mode, ValidatorIndex};
 use rand_chacha::ChaCha8Rng;
 use tokio::time::{sleep, timeout_at};
 
-use super::{Injector, sleep_until, wait_for_trigger_delay};
+use super::triggers::wait_for_trigger_delay;
+use super::{Injector, sleep_until};
 use crate::report::read_cpu_time;
 use crate::workload::{Fault, SecondsRange, Trigger};
 

@@ -8,6 +8,7 @@ use kiravale_types::ValidatorIndex;
 use rand::Rng;
 use rand::seq::SliceRandom;
 
+use super::leadership::Leadership;
 use crate::load::rank_members;
 use crate::workload::{Selector, Workload};
 
@@ -21,17 +22,6 @@ pub(super) struct TargetContext<'a> {
     /// The targets of the labeled faults so far.
     pub labels: &'a HashMap<String, Vec<ValidatorIndex>>,
     pub leadership: Leadership,
-}
-
-/// Who leads now and who leads next.
-#[derive(Debug, Default)]
-pub(super) struct Leadership {
-    /// The sequencer or the current leader, if known.
-    pub leader: Option<ValidatorIndex>,
-    /// All validators by increasing VRF output for the next open view (B6).
-    pub vrf_order: Vec<ValidatorIndex>,
-    /// All validators, as the scheduled leaders of the views after that one (B5).
-    pub rotation: Vec<ValidatorIndex>,
 }
 
 impl TargetContext<'_> {

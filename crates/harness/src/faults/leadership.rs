@@ -1,0 +1,53 @@
+//! Predicts the next leaders from the validators' keys, as no real adversary can.
+
+use std::collections::BTreeSet;
+
+use anyhow::Result;
+use kiravale_consensus::{TermLength, get_leader_order};
+use kiravale_types::{Mode, ValidatorIndex, View, VrfInput};
+
+use super::Injector;
+
+/// Who leads now and who leads next.
+#[derive(Debug, Default)]
+pub(super) struct Leadership {
+    /// The sequencer or the current leader, if known.
+    pub leader: Option<ValidatorIndex>,
+    /// All validators by increasing VRF output for the next open view (B6).
+    pub vrf_order: Vec<ValidatorIndex>,
+    /// All validators, as the scheduled leaders of the views after that one (B5).
+    pub rotation: Vec<ValidatorIndex>,
+}
+
+impl Injector<'_> {
+    pub(super) fn predict_leadership(
+        &self,
+        faulty: &BTreeSet<ValidatorIndex>,
+    ) -> Result<Leadership> {
+        let status = self.setup.monitor.read_view(|view| {
+            let statuses = view.iter_voting().filter(|status| !faulty.contains(&status.validator));
+            statuses.max_by_key(|status| (status.epoch, status.view)).cloned()
+        });
+        let Some(status) = status else { return Ok(Leadership::default()) };
+        let (epoch, view) = match status.mode {
+            Mode::Optimistic { .. } => (status.epoch.next(), View(1)),
+            Mode::Bft => (status.epoch, TermLength::DEFAULT.get_last_view(status.view).next()),
+        };
+        let cluster = self.setup.environment.get_cluster();
+        let committee = &cluster.get_consortium().get_committee();
+        let input = VrfInput { epoch, view, seed: status.seed };
+        let mut outputs = Vec::new();
+        for validator in committee.iter_validators() {
+            let key = cluster.get_directory().read_validator_key(validator)?;
+            outputs
+                .push((key.prove_vrf(committee.get_ledger_id(), &input).get_output(), validator));
+        }
+        outputs.sort();
+        let mut rotation = get_leader_order(committee, epoch);
+        rotation.rotate_left(
+            (TermLength::DEFAULT.get_term(view) % committee.get_size() as u64) as usize,
+        );
+        let vrf_order = outputs.into_iter().map(|(_, validator)| validator).collect();
+        Ok(Leadership { leader: status.leader, vrf_order, rotation })
+    }
+}
