@@ -2,24 +2,24 @@
 //! validator set.
 
 mod resources;
+mod threads;
 
 use std::io;
-use std::ops::Range;
 use std::sync::Arc;
-use std::thread::{self, JoinHandle};
 
 use anyhow::{Result, ensure};
 use kiravale_client::Consortium;
 use kiravale_consensus::{Config, Parameters, RecoveredState};
-use kiravale_ledger::{Disk, Ledger, VoteLog};
+use kiravale_ledger::Disk;
 use kiravale_network::{Transport, TransportConfig};
-use kiravale_types::{Committee, Position, SecretKey, ValidatorIndex};
+use kiravale_types::{Committee, SecretKey, ValidatorIndex};
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
 
 pub(crate) use self::resources::bind_listeners;
 use self::resources::{open_ledger, open_trade_index, open_vote_log};
+use self::threads::Worker;
 use crate::DataDirectory;
 use crate::api::{Api, ApiContext};
 use crate::catch_up::{CatchUpContext, CatchUpGoal, spawn_catch_up};
@@ -28,8 +28,6 @@ use crate::core_handle::CoreHandle;
 use crate::data_directory::find_own_index;
 use crate::driver::core_thread::{CoreThread, Dispatcher};
 use crate::driver::integrity::IntegrityContext;
-use crate::driver::ledger_thread::{LedgerQueue, LedgerThread, run_pruner_thread};
-use crate::driver::log_thread::run_log_thread;
 use crate::driver::peer_input::PeerInput;
 #[cfg(feature = "fault-injection")]
 use crate::faults::{CoreFaults, FaultSettings, apply_fault_changes};
@@ -63,11 +61,6 @@ pub(crate) struct Instance {
     workers: Vec<Worker>,
     runtime: Runtime,
     _attachment: Attachment,
-}
-
-struct Worker {
-    close_input: Box<dyn FnOnce()>,
-    thread: JoinHandle<()>,
 }
 
 impl Instance {
@@ -228,125 +221,6 @@ impl Instance {
             tokio::spawn(transport.run(listener, peer_input));
         }
         Ok(instance)
-    }
-
-    fn spawn_consensus_threads(
-        &mut self,
-        log: VoteLog,
-        core_thread: CoreThread,
-        dispatcher: Dispatcher,
-    ) -> io::Result<()> {
-        let (core, ledger_queue) = (self.core.clone(), dispatcher.ledger_queue.clone());
-        self.spawn_worker(
-            "vote-log",
-            dispatcher.log_queue.clone(),
-            |queue| queue.close(),
-            |queue| run_log_thread(log, queue, core, ledger_queue),
-        )?;
-        self.spawn_verification_threads(&dispatcher.verification_pool)?;
-        self.spawn_core_thread(|core| core_thread.run(core, dispatcher))
-    }
-
-    fn spawn_core_thread(
-        &mut self,
-        run: impl FnOnce(&CoreHandle) + Send + 'static,
-    ) -> io::Result<()> {
-        let run = |core| {
-            run(&core);
-            Ok(())
-        };
-        self.spawn_worker("core", self.core.clone(), |core| core.inbox.close(), run)
-    }
-
-    fn spawn_ledger_threads(
-        &mut self,
-        ledger: Ledger,
-        api: Api,
-        checks: Arc<WorkQueue<bool>>,
-    ) -> io::Result<Arc<LedgerQueue>> {
-        let (log_pruners, syncer) = (Arc::new(WorkQueue::new()), ledger.get_syncer());
-        let queue = Arc::new(LedgerQueue::new());
-        let thread = LedgerThread {
-            ledger,
-            core: self.core.clone(),
-            api,
-            log_pruners: log_pruners.clone(),
-            checks,
-        };
-        self.spawn_worker(
-            "ledger",
-            queue.clone(),
-            |queue| queue.close(),
-            |queue| thread.run(&queue),
-        )?;
-        self.spawn_worker(
-            "log-pruner",
-            log_pruners,
-            |queue| queue.close(),
-            |queue| run_pruner_thread(&queue, syncer),
-        )?;
-        Ok(queue)
-    }
-
-    fn spawn_integrity_threads(
-        &mut self,
-        context: Arc<IntegrityContext>,
-        lost_positions: Option<Range<Position>>,
-    ) -> io::Result<()> {
-        let stop = |context: &Arc<IntegrityContext>| context.stop_threads();
-        self.spawn_worker("ledger-check", context.clone(), stop, |it| it.run_check_thread())?;
-        self.spawn_worker("ledger-scrub", context, stop, |it| it.run_scrub_thread(lost_positions))
-    }
-
-    fn spawn_verification_threads(&mut self, pool: &VerificationPool) -> io::Result<()> {
-        let cpu_count = thread::available_parallelism().map_or(1, usize::from);
-        for index in 0..(cpu_count / 2).clamp(1, 4) {
-            self.spawn_worker(
-                "verification",
-                pool.clone(),
-                |pool| pool.close(),
-                move |pool| {
-                    if index == 0 {
-                        pool.run_primary_worker()
-                    } else {
-                        pool.run_overflow_worker()
-                    }
-                    Ok(())
-                },
-            )?;
-        }
-        Ok(())
-    }
-
-    /// Spawns a thread that runs until `close` is called on its input. Its error stops the core.
-    fn spawn_worker<T: Clone + Send + 'static>(
-        &mut self,
-        name: &'static str,
-        input: T,
-        close: fn(&T),
-        run: impl FnOnce(T) -> io::Result<()> + Send + 'static,
-    ) -> io::Result<()> {
-        let (core, report_failure) = (self.core.clone(), self.report_failure.clone());
-        let thread_input = input.clone();
-        let thread = thread::Builder::new().name(name.to_owned()).spawn(move || {
-            if let Err(error) = run(thread_input) {
-                core.inbox.close();
-                report_failure(anyhow::Error::new(error).context(format!("{name} thread failed")));
-            }
-        })?;
-        let close_input = Box::new(move || close(&input));
-        self.workers.push(Worker { close_input, thread });
-        Ok(())
-    }
-}
-
-impl Drop for Instance {
-    fn drop(&mut self) {
-        while let Some(Worker { close_input, thread }) = self.workers.pop() {
-            close_input();
-            // The panic hook has already reported a panic.
-            let _ = thread.join();
-        }
     }
 }
 
