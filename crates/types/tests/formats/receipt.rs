@@ -38,7 +38,7 @@ fn sign_receipt(receipt: ReadReceipt) -> FalseRead {
     receipt.sign(CONSORTIUM.committee.get_ledger_id(), &CONSORTIUM.validator_keys[2]).into()
 }
 
-fn judge(accusation: &FalseRead) -> Verdict {
+fn judge_accusation(accusation: &FalseRead) -> Verdict {
     let committee = &*CONSORTIUM.committee;
     assert_eq!(decode(&encode(accusation)).as_ref(), Ok(accusation));
     assert_eq!(&parse_json::<FalseRead>(&format_json(accusation)).unwrap(), accusation);
@@ -46,7 +46,7 @@ fn judge(accusation: &FalseRead) -> Verdict {
 }
 
 fn judge_content(content: ServedContent) -> Verdict {
-    judge(&sign_receipt(build_receipt(content)))
+    judge_accusation(&sign_receipt(build_receipt(content)))
 }
 
 #[test]
@@ -88,7 +88,7 @@ fn entries_beyond_the_head_are_a_fault() {
     let expected = Verdict::Faulty(ReadFault::Entries(5..6));
     assert_eq!(judge_content(serve_range(5, &entries[..1])), expected);
     let receipt = ReadReceipt { head: None, ..build_receipt(serve_range(0, &entries)) };
-    assert_eq!(judge(&sign_receipt(receipt)), Verdict::Faulty(ReadFault::Entries(0..5)));
+    assert_eq!(judge_accusation(&sign_receipt(receipt)), Verdict::Faulty(ReadFault::Entries(0..5)));
 }
 
 #[test]
@@ -96,9 +96,9 @@ fn an_uncertified_head_is_a_fault_unless_its_validator_set_is_unknown() {
     let mut receipt = build_receipt(ServedContent::Head);
     Arc::make_mut(receipt.head.as_mut().unwrap()).header.entry_count += 1;
     let expected = Verdict::Faulty(ReadFault::Head(CertificateError::OtherHeader));
-    assert_eq!(judge(&sign_receipt(receipt.clone())), expected);
+    assert_eq!(judge_accusation(&sign_receipt(receipt.clone())), expected);
     Arc::make_mut(receipt.head.as_mut().unwrap()).header.validator_set_hash = Digest::ZERO;
-    assert_eq!(judge(&sign_receipt(receipt)), Verdict::Undecided(Digest::ZERO));
+    assert_eq!(judge_accusation(&sign_receipt(receipt)), Verdict::Undecided(Digest::ZERO));
 }
 
 #[test]
@@ -108,7 +108,10 @@ fn an_edited_receipt_proves_nothing() {
     redated.receipt.body.recent_head = Digest::ZERO;
     let mut falsified = honest;
     falsified.receipt.body.content = serve_range(1, &build_entries()[..2]);
-    assert_eq!([judge(&redated), judge(&falsified)], [Verdict::Unsigned, Verdict::Unsigned]);
+    assert_eq!(
+        [judge_accusation(&redated), judge_accusation(&falsified)],
+        [Verdict::Unsigned, Verdict::Unsigned]
+    );
 }
 
 #[test]
@@ -117,7 +120,7 @@ fn only_a_certified_matching_entry_in_the_searched_range_proves_an_omission() {
     let omitted = OmittedEntry::from(&certificate);
     let judge_search = |search: &ServedSearch, omitted: &OmittedEntry| {
         let accusation = sign_receipt(build_receipt(ServedContent::Search(search.clone())));
-        judge(&FalseRead { omitted: Some(omitted.clone().into()), ..accusation })
+        judge_accusation(&FalseRead { omitted: Some(omitted.clone().into()), ..accusation })
     };
     let search = ServedSearch {
         query: SearchQuery::Trade("LC-1".to_owned()),

@@ -204,11 +204,11 @@ async fn altered_reads_are_detected_and_repeated_elsewhere() {
     for tampering in [Vote, Proof, Timestamp, Payload, Offset] {
         *cluster.validators[0].tampering.lock() = Some(tampering);
         let client = create_isolated_client(&cluster);
-        let liar = client.select_validator(ValidatorIndex(0));
+        let faulty_validator = client.select_validator(ValidatorIndex(0));
         let errors = [
-            liar.get_entry(Position(2)).await.err(),
-            liar.read_range(Position(2), 3).await.err(),
-            liar.follow(Some(Position(2))).next().await.unwrap().err(),
+            faulty_validator.get_entry(Position(2)).await.err(),
+            faulty_validator.read_range(Position(2), 3).await.err(),
+            faulty_validator.follow(Some(Position(2))).next().await.unwrap().err(),
         ];
         for error in errors {
             assert!(

@@ -72,14 +72,14 @@ async fn false_history_is_proven_and_read_elsewhere() {
     let settings = FalseHistorySettings { start: Position(3), readers, log_path: None };
     cluster.validators[0].api.set_false_history(Some(settings));
     let (auditor, archive) = create_auditor(&cluster);
-    let liar = auditor.select_validator(ValidatorIndex(0));
+    let faulty_validator = auditor.select_validator(ValidatorIndex(0));
     // Four calls in each round, against a cycle of three falsifications, cover every pair.
     for _ in 0..3 {
         let errors = [
-            liar.get_entry(Position(3)).await.err(),
-            liar.get_outcome(entries[4].request.get_key()).await.err(),
-            liar.read_range(Position(1), 4).await.err(),
-            liar.follow(Some(Position(0))).next().await.unwrap().err(),
+            faulty_validator.get_entry(Position(3)).await.err(),
+            faulty_validator.get_outcome(entries[4].request.get_key()).await.err(),
+            faulty_validator.read_range(Position(1), 4).await.err(),
+            faulty_validator.follow(Some(Position(0))).next().await.unwrap().err(),
         ];
         assert!(
             errors.iter().all(|it| matches!(it, Some(Error::FalseResponse { .. }))),
@@ -88,7 +88,7 @@ async fn false_history_is_proven_and_read_elsewhere() {
     }
     let verdicts = judge_receipts(&cluster, &archive);
     assert!(verdicts.len() >= 12 && verdicts.iter().all(|it| matches!(it, Verdict::Faulty(_))));
-    assert_eq!(liar.read_range(Position(0), 3).await.unwrap().entries, entries[..3]);
+    assert_eq!(faulty_validator.read_range(Position(0), 3).await.unwrap().entries, entries[..3]);
     assert_eq!(auditor.read_range(Position(0), 6).await.unwrap().entries, entries);
     let other_reader = cluster.create_client(0).select_validator(ValidatorIndex(0));
     assert_eq!(other_reader.read_range(Position(0), 6).await.unwrap().entries, entries);
