@@ -19,7 +19,7 @@ ROWS_PER_FILE = 300
 
 def read_examples(page: str, heading: str, language: str = "sh") -> list[str]:
     """Returns the code blocks of one section of a page in docs/."""
-    sections = re.split(r"^##+ ", (REPOSITORY / "docs" / page).read_text(), flags=re.MULTILINE)
+    sections = re.split(r"(?m)\A# |^##+ ", (REPOSITORY / "docs" / page).read_text())
     (section,) = (text for text in sections if text.startswith(heading + "\n"))
     examples = re.findall(rf"```{language}\n(.*?)```", section, re.DOTALL)
     assert examples, f"{page} has no example under {heading!r}"

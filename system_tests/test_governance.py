@@ -1,6 +1,7 @@
 """The life of a consortium under load, from the examples in docs/."""
 
 import json
+import re
 import shutil
 import tempfile
 from collections.abc import Iterator
@@ -119,3 +120,23 @@ def test_validators_that_miss_changes_catch_up_across_them(consortium: Consortiu
     consortium.check_ledgers([1, 3, 4, 5], load.positions)
     registry = json.loads(consortium.run_script("kiravale governance list --json"))
     assert registry["members"][0]["api_address"] == f"127.0.0.1:{consortium.port_prefix + 1}6"
+
+
+def test_the_examples_for_members_and_auditors_run(consortium: Consortium) -> None:
+    consortium.run_script(
+        "cp -p bank-1/{genesis.json,payments.key} . && cp -p supervisor.key auditor.key"
+        " && echo '<Document/>' > pacs008.xml"
+        " && { echo kind,trade_id,payload; seq -f payment_release,LC-7,%g 12; }"
+        " | kiravale submit --key bank-3/payments.key --file -"
+    )
+    consortium.run_section("Submitting and reading", page="cli.md")
+
+    (example,) = read_examples("auditing.md", "Auditing")
+    # These two commands run until a signal, so they get one after their first line.
+    endless_command = r"^kiravale (audit follow|subscribe)[^#\n]*"
+    interrupted_command = r"{ exec 3< <(exec \g<0>); head -n 1 <&3; kill $!; wait $!; } "
+    output = consortium.run_script(
+        re.sub(endless_command, interrupted_command, example, flags=re.MULTILINE)
+    )
+    for expected in ["verified 1", "no validator differs", "13 entries of", '"payment_release"']:
+        assert expected in output
