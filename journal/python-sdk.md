@@ -15,3 +15,14 @@ and does the arithmetic in Python only for a signature that OpenSSL refuses. Hon
 
 **Test vectors.** Python builds them from the specification and the Rust command must agree, which tests the text of
 `docs/formats.md` in the direction that Rust's own fixtures cannot.
+
+## A client that is faster than one lane
+
+On a devnet one process certified 7,200 records/s, but about 1,150 once the 31 lanes were paced as in production, where each takes
+3,300. Every lane refused the client within a fraction of a second, each refusal cut its window to 32, and consecutive changes
+of validator raised its backoff to 1 s. Both reactions suit an overloaded ledger, and not a refusal that names lanes with room.
+
+Such a refusal now halves the window, to no less than 256, and resets the backoff if a certificate has arrived since the last
+refusal. Admitted requests stay where they are, so the changes spread the load. With 13 paced validators the rate went from 1,600 to
+7,800 and 8,300 records/s, and with 31 it is 5,800 and 6,200. An ordered client gains little (1,160 to 1,490), because its requests cannot
+be on two lanes at once.

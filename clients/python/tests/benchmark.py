@@ -5,14 +5,13 @@ import csv
 import json
 import os
 import random
-import re
 import tempfile
 import time
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
-from devnet import Devnet, wait_until
+from devnet import Devnet, configure_uplinks, wait_until
 from kiravale import EntryKind, Record
 
 #: The number of records and the median payload size. Sizes are log-normal around it.
@@ -80,13 +79,6 @@ def time_input(devnet: Devnet, name: str, record_count: int, median_bytes: int) 
             path.unlink()
         records = generate_records(min(record_count, MAX_PYTHON_RECORD_COUNT), median_bytes)
         report_time(f"{name}: Python", len(records), partial(client.submit_many, records))
-
-
-def configure_uplinks(directory: Path, validator_count: int, uplink_mbit_s: int) -> None:
-    with Devnet(directory, validator_count) as devnet:
-        paths = list(devnet.directory.glob("validator-*/config.toml"))
-    for path in paths:
-        path.write_text(re.sub(r"(?<=uplink_mbit_s = )\d+", str(uplink_mbit_s), path.read_text()))
 
 
 def wait_for_optimistic_mode(devnet: Devnet) -> None:

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import re
 import signal
 import subprocess
 import time
@@ -98,3 +99,11 @@ class Devnet:
         finally:
             for index in indexes:
                 self.send_signal(index, signal.SIGCONT)
+
+
+def configure_uplinks(directory: Path, validator_count: int, uplink_mbit_s: int) -> None:
+    """Creates a stopped devnet whose lanes are paced."""
+    with Devnet(directory, validator_count) as devnet:
+        paths = list(devnet.directory.glob("validator-*/config.toml"))
+    for path in paths:
+        path.write_text(re.sub(r"(?<=uplink_mbit_s = )\d+", str(uplink_mbit_s), path.read_text()))

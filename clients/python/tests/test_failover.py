@@ -1,6 +1,7 @@
 """Exactly-once submission and reads while validators crash, stall or send wrong responses."""
 
 import asyncio
+import itertools
 import json
 import signal
 from collections.abc import Callable
@@ -8,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from devnet import TIMEOUT_S, Devnet
+from devnet import TIMEOUT_S, Devnet, configure_uplinks
 from kiravale import (
     AsyncClient,
     Client,
@@ -55,6 +56,19 @@ def test_records_are_recorded_once_and_in_order_when_the_home_validator_fails(
         asyncio.run(submit_and_follow(devnet))
         if signal_number == signal.SIGSTOP:
             devnet.send_signal(0, signal.SIGKILL)
+
+
+def test_records_that_exceed_the_rate_of_one_lane_are_recorded_once(tmp_path: Path) -> None:
+    """A lane takes 0.5 MB/s and queues 0.5 MiB, so most of the records are refused at first."""
+    configure_uplinks(tmp_path, validator_count=4, uplink_mbit_s=20)
+    records = [Record(EntryKind.SHIPMENT_HANDOFF, "LC-1", bytes(2000)) for _ in range(800)]
+    with Devnet(tmp_path) as devnet, devnet.open_client() as client:
+        entries = [it.entry for it in client.submit_many(records, TIMEOUT_S)]
+        head = client.get_latest_head(TIMEOUT_S)
+        assert head
+        ledger = itertools.islice(client.follow(0, TIMEOUT_S), head.header.entry_count)
+        recorded = [it for it in ledger if it.request.envelope.kind == EntryKind.SHIPMENT_HANDOFF]
+    assert recorded == sorted(entries, key=lambda entry: entry.position)
 
 
 def test_without_a_quorum_a_submission_times_out_and_a_retry_records_it_once(

@@ -37,11 +37,14 @@ class Router:
         duration = min(max(2 * duration, shortest), longest) if now < end + longest else shortest
         self._avoidances[validator] = (max(end, now + add_jitter(duration)), duration)
 
+    def reset_backoff(self) -> None:
+        self._change_count = 0
+
     def start_backoff(self) -> None:
         """Delays sending, exponentially longer while changes of validator follow one another."""
         now = time.monotonic()
         if now > self.resume_at + _BACKOFF_RESET_INTERVAL_S:
-            self._change_count = 0
+            self.reset_backoff()
         exponent = min(self._change_count - 1, 8)
         backoff = min(_MIN_BACKOFF_S * 2.0**exponent, _MAX_BACKOFF_S) if exponent >= 0 else 0
         self._change_count += 1

@@ -34,8 +34,10 @@ from kiravale.v1 import ledger_pb2, status_pb2
 
 #: The most unanswered requests that a validator reads from one stream.
 _MAX_WINDOW = 4096
-#: The window after an overload refusal. Each certificate raises it by one.
+#: The window after an overload refusal that names no alternative. Each certificate adds one.
 _OVERLOAD_WINDOW = 32
+#: The least window after one that names alternatives, whose lanes have room.
+_SPILL_WINDOW = 256
 _MAX_EXPIRY_QUERY_COUNT = 32
 _EXPIRY_RETRY_DELAY_S = 1.0
 
@@ -78,6 +80,8 @@ class Submitter:
         self._streams: dict[Validator, _Stream] = {}
         self._current: _Stream | None = None
         self._window = _MAX_WINDOW
+        #: Whether a certificate has arrived since the last refusal by the current validator.
+        self._has_new_certificate = False
         self._send_timer: asyncio.Handle | None = None
         self._tasks: set[asyncio.Task[None]] = set()
         self._is_watching = False
@@ -187,22 +191,32 @@ class Submitter:
                 self._complete_request(sequence, certificate)
             else:
                 await verifier.update_head(message.head)
-            self._window = min(self._window + 1, _MAX_WINDOW)
+            self._window, self._has_new_certificate = min(self._window + 1, _MAX_WINDOW), True
         elif not job:
             pass
         elif response.HasField("refused"):
             if stream is self._current:
-                if response.refused.reason == status_pb2.REFUSAL_REASON_OVERLOADED:
-                    self._window = _OVERLOAD_WINDOW
-                shortest, longest = REFUSAL_AVOIDANCE_S
-                shortest = min(max(response.refused.retry_after_ms / 1000, shortest), longest)
-                self._router.hints = response.refused.alternatives
-                self._leave_stream(stream, (shortest, longest))
+                self._handle_refusal(stream, response.refused)
             self._requeue_request(sequence)
         else:
             self._handle_rejection(sequence, job, response.rejected)
         del stream.sending_times[sequence]
         self._schedule_sending()
+
+    def _handle_refusal(self, stream: _Stream, refusal: ledger_pb2.Refusal) -> None:
+        if refusal.reason == status_pb2.REFUSAL_REASON_OVERLOADED and refusal.alternatives:
+            self._window = max(len(stream.sending_times) // 2, _SPILL_WINDOW)
+            # A client that is faster than one lane changes validators all the time, which spreads
+            # its requests. Only changes without any certificate between them call for a delay.
+            if self._has_new_certificate:
+                self._router.reset_backoff()
+        elif refusal.reason == status_pb2.REFUSAL_REASON_OVERLOADED:
+            self._window = _OVERLOAD_WINDOW
+        self._has_new_certificate = False
+        shortest, longest = REFUSAL_AVOIDANCE_S
+        shortest = min(max(refusal.retry_after_ms / 1000, shortest), longest)
+        self._router.hints = refusal.alternatives
+        self._leave_stream(stream, (shortest, longest))
 
     def _handle_rejection(self, sequence: int, job: _Job, rejection: ledger_pb2.Rejection) -> None:
         """A rejection counts only if the SDK finds the cause in the request itself."""
