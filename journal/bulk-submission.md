@@ -30,14 +30,15 @@ devnet does not pace, and that hid the largest problem. The first row is an earl
 | Four clients, all at the member's validator | 23,000 to 25,000 | | 22 | |
 | 16 validators, chosen by a hash of `trade_id` | 49,000 to 50,000 | 8,300 | 49 | 6 |
 | Up to 32; a trade with no row in flight goes to the least loaded client; the client count also follows the bytes | 48,000 to 61,000 | 27,000 to 38,000 | 55 to 61 | 32 |
-| **The same, and ordered requests are spared early refusals** | | 53,000 | | 41 |
+| **The same, and ordered requests are spared early refusals** | 66,000 to 68,000 (400,000 rows) | 45,000 to 55,000 | 61 to 90 | 41 |
 
 - One lane's owner sends every byte to 30 peers, which limited the first version. Without pacing the others saturate the machine:
   the command takes about 10% of it, mostly to sign.
 - A hash puts several busy trades on one lane, which then fills the shared window and is refused.
 - An early refusal is meant to move one client at no cost (`skew.md`). An ordered client's later requests are already on their way.
   They use the uplink, are skipped for their missing predecessor, and are resent only when the old validator has answered all.
-  The experiment exempted ordered requests altogether. The code only ignores the first 250 ms of backlog for them, so that
+  The experiment, which gave 53,000 rows/s and the 41 MB/s, exempted ordered requests altogether.
+  The code only ignores the first 250 ms of backlog for them, so that
   an overloaded lane still sheds such clients. The cost: while a file is submitted over short links, other requests can wait
   that long on its lanes.
 - Wrong guess: that a smaller window would avoid the refusals. 4, 8 and 16 MiB gave 46,000, 21,000 and 33,000 to 38,000 rows/s,

@@ -12,5 +12,7 @@ use, in code that must be compiled without optimization.
 | The `ring` provider | Not tried | It has no ML-KEM key exchange |
 | Seeding on another thread at start | Not tried | The first handshake would still wait for most of it |
 
+A timeline of 100 entries among 10 million went from 68 to 31 ms, in 100 alternating runs of each binary.
+
 Long-term keys never came from that generator; they come from the kernel. The crate has no Cargo feature for the setting, so it is
 in `.cargo/config.toml`, which `cargo install --git` ignores. The manual gives the variable.
