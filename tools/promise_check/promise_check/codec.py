@@ -1,4 +1,4 @@
-"""Converts between the binary and the JSON form of receipts and evidence (docs/formats.md)."""
+"""Converts between the binary and the JSON form of the structures in docs/formats.md."""
 
 import struct
 from dataclasses import dataclass
@@ -130,6 +130,45 @@ class Enumeration:
         return {name: codec.decode_value(reader)} if codec else name
 
 
+@dataclass(frozen=True)
+class NamedByte:
+    names: dict[int, str]
+
+    def encode_value(self, value: str) -> bytes:
+        return bytes([{name: number for number, name in self.names.items()}[value]])
+
+    def decode_value(self, reader: Reader) -> str:
+        number = U8.decode_value(reader)
+        if number not in self.names:
+            raise FormatError(f"{number} is not one of {list(self.names)}")
+        return self.names[number]
+
+
+@dataclass(frozen=True)
+class Versioned:
+    """The version byte 1 precedes `item`, and is not in the JSON form."""
+
+    item: Codec
+
+    def encode_value(self, value: Any) -> bytes:
+        return b"\1" + self.item.encode_value(value)
+
+    def decode_value(self, reader: Reader) -> Any:
+        if (version := U8.decode_value(reader)) != 1:
+            raise FormatError(f"version {version}, expected 1")
+        return self.item.decode_value(reader)
+
+
+def decode_payload(codec: Codec, payload: bytes) -> Any:
+    try:
+        value = codec.decode_value(Reader(payload))
+    except UnicodeDecodeError as error:
+        raise FormatError(f"a string is not UTF-8: {error}") from error
+    if codec.encode_value(value) != payload:
+        raise FormatError("the payload is not in its canonical encoding")
+    return value
+
+
 def split_variant(value: str | dict[str, Any]) -> tuple[str, Any]:
     return (value, None) if isinstance(value, str) else next(iter(value.items()))
 
@@ -139,7 +178,7 @@ def _build_statement(body: Codec) -> Structure:
 
 
 DIGEST, SIGNATURE, REQUEST_ID = ByteString(32), ByteString(64), ByteString(16, "uuid")
-DIGESTS = List(DIGEST)
+DIGESTS, STRING = List(DIGEST), ByteString(U32, "text")
 VOTE_KINDS = ("accept", "commit", "abort", "propose", "notarize", "finalize", "nullify")
 VOTE = Structure(kind=Enumeration(**dict.fromkeys(VOTE_KINDS)), epoch=U64, round=U64, digest=DIGEST)
 HEAD = Structure(
@@ -176,7 +215,8 @@ RECEIPT = Structure(
         search=Structure(
             query=Enumeration(
                 request=Structure(client=DIGEST, request_id=REQUEST_ID),
-                trade=ByteString(U32, "text"),
+                trade=STRING,
+                governance=None,
             ),
             start=U64,
             end=U64,
@@ -185,19 +225,22 @@ RECEIPT = Structure(
         ),
     ),
 )
-# Only the binary form occurs in a history, so `version` and `kind` stay numbers.
-ENVELOPE = Structure(
-    version=U8,
-    ledger_id=DIGEST,
-    client=DIGEST,
-    request_id=REQUEST_ID,
-    expires_at=U64,
-    kind=U8,
-    payload_length=U32,
-    payload_digest=DIGEST,
-    after=Option(REQUEST_ID),
-    trade_id=ByteString(U8, "text"),
+CLIENT_KINDS = ("letter_of_credit", "shipment_handoff", "payment_release")
+SYSTEM_KINDS = ("handover", "seal", "rejoin", "evidence", "governance", "set_change")
+ENVELOPE = Versioned(
+    Structure(
+        ledger_id=DIGEST,
+        client=DIGEST,
+        request_id=REQUEST_ID,
+        expires_at=U64,
+        kind=NamedByte(dict(enumerate(CLIENT_KINDS, 1)) | dict(enumerate(SYSTEM_KINDS, 128))),
+        payload_length=U32,
+        payload_digest=DIGEST,
+        after=Option(REQUEST_ID),
+        trade_id=ByteString(U8, "text"),
+    )
 )
+SIGNED_ENVELOPE = Structure(envelope=ENVELOPE, signature=SIGNATURE)
 FALSE_READ = Structure(
     receipt=Structure(body=RECEIPT, signer=DIGEST, signature=SIGNATURE),
     omitted=Option(
@@ -227,4 +270,32 @@ EVIDENCE = Structure(
         ),
         false_response=Structure(read=FALSE_READ, recent_head=Option(HEAD)),
     ),
+)
+KEYS = Structure(public_key=DIGEST, vrf_key=ByteString(96))
+ADDRESSES = Structure(peer_address=STRING, api_address=STRING)
+SET_CHANGE = Structure(
+    number=U64,
+    validators=List(Structure(name=STRING, keys=KEYS, addresses=Option(ADDRESSES))),
+    seed_proof=ByteString(48),
+)
+PROVEN_KEY = Structure(member=STRING, public_key=DIGEST, proof=SIGNATURE)
+ACTION = Enumeration(
+    register_client=PROVEN_KEY,
+    revoke_client=Structure(member=STRING, key=DIGEST),
+    replace_governance_key=PROVEN_KEY,
+    change_addresses=Structure(member=STRING, addresses=ADDRESSES),
+    add_validator=Structure(member=STRING, key=DIGEST, keys=KEYS, addresses=ADDRESSES),
+    remove_validator=STRING,
+    suspend_validator=STRING,
+    reinstate_validator=STRING,
+    rotate_validator_key=Structure(member=STRING, keys=KEYS),
+    add_auditor=Structure(auditor=STRING, key=DIGEST),
+    remove_auditor=STRING,
+    suspend_auditor=STRING,
+    reinstate_auditor=STRING,
+)
+GOVERNANCE_ENTRY = Versioned(
+    Enumeration(
+        propose=ACTION, approve=DIGEST, withdraw=DIGEST, match=Structure(height=U64, head=DIGEST)
+    )
 )

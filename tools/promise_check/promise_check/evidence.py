@@ -5,37 +5,26 @@ from hashlib import sha256
 from . import codec, formats
 from .formats import FormatError, Genesis, Header, Json
 from .receipts import ReceiptJudge
+from .validator_sets import SetHistory
 
 VOTE_TAG, BATCH_TAG = "kiravale/vote/v1", "kiravale/batch/v1"
 
 
-def decode_evidence(payload: bytes) -> Json:
-    try:
-        evidence = codec.EVIDENCE.decode_value(codec.Reader(payload))
-    except UnicodeDecodeError as error:
-        raise FormatError(f"a string is not UTF-8: {error}") from error
-    if codec.EVIDENCE.encode_value(evidence) != payload:
-        raise FormatError("the evidence is not in its canonical encoding")
-    return evidence
-
-
-def verify_evidence(genesis: Genesis, evidence: Json) -> int:
+def verify_evidence(set_history: SetHistory, evidence: Json) -> int:
     """Returns the validator that `evidence` proves faulty, or raises FormatError."""
-    accused = evidence["accused"]
+    accused, genesis = evidence["accused"], set_history.genesis
     if evidence["version"] != 1 or evidence["ledger_id"] != genesis.ledger_id.hex():
         raise FormatError(f"version {evidence['version']}, ledger_id {evidence['ledger_id']}")
-    if bytes.fromhex(accused) not in genesis.validator_keys:
-        raise FormatError(f"{accused} is not a validator's key")
     kind, offense = codec.split_variant(evidence["offense"])
     if kind == "false_response":
-        is_offense = _is_response_false(genesis, accused, offense)
+        is_offense = _is_response_false(set_history, accused, offense)
     else:
         is_vote = kind == "conflicting_votes"
         tag, body_codec = (VOTE_TAG, codec.VOTE) if is_vote else (BATCH_TAG, codec.BATCH_SUMMARY)
         statements = [offense["batch"]] if kind == "invalid_batch" else offense
         for statement in statements:
             body = body_codec.encode_value(statement["body"])
-            genesis.verify_key_statement(tag, body, accused, statement["signature"])
+            formats.verify_statement(genesis.ledger_id, tag, body, accused, statement["signature"])
         bodies = [statement["body"] for statement in statements]
         if kind == "invalid_batch":
             is_offense = _is_request_invalid(genesis, offense)
@@ -43,7 +32,7 @@ def verify_evidence(genesis: Genesis, evidence: Json) -> int:
             is_offense = (_are_votes_conflicting if is_vote else _are_batches_conflicting)(*bodies)
     if not is_offense:
         raise FormatError(f"the {kind} evidence shows no offense")
-    return genesis.validator_keys.index(bytes.fromhex(accused))
+    return set_history.find_validator(accused)
 
 
 def is_evidence_current(evidence: Json, header: Header, clearance: Header | None) -> bool:
@@ -93,8 +82,9 @@ def _is_request_invalid(genesis: Genesis, offense: Json) -> bool:
     )
 
 
-def _is_response_false(genesis: Genesis, accused: str, offense: Json) -> bool:
-    judge, receipt, head = ReceiptJudge(genesis), offense["read"]["receipt"], offense["recent_head"]
+def _is_response_false(set_history: SetHistory, accused: str, offense: Json) -> bool:
+    judge = ReceiptJudge(set_history)
+    receipt, head = offense["read"]["receipt"], offense["recent_head"]
     if head is not None:
         head_hash = formats.parse_header(head["header"]).compute_hash().hex()
         if head_hash != receipt["body"]["recent_head"] or not judge.is_certified(head):

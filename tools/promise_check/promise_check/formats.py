@@ -3,6 +3,7 @@
 import struct
 from collections.abc import Iterable
 from dataclasses import dataclass
+from functools import cached_property
 from hashlib import sha256
 from typing import Any, NamedTuple
 from uuid import UUID
@@ -13,7 +14,7 @@ from nacl.exceptions import BadSignatureError
 Json = dict[str, Any]
 
 CLIENT_KINDS = (1, 2, 3)
-HANDOVER, SEAL, REJOIN, EVIDENCE = 128, 129, 130, 131
+HANDOVER, SEAL, REJOIN, EVIDENCE, GOVERNANCE, SET_CHANGE = range(128, 134)
 MAX_PAYLOAD_BYTES = 262_144
 MAX_TRADE_ID_BYTES = 128
 SIGNATURE_BYTES = 64
@@ -27,36 +28,41 @@ class FormatError(ValueError):
 
 
 @dataclass(frozen=True)
-class Genesis:
+class ValidatorSet:
     ledger_id: bytes
-    validator_set_hash: bytes
-    validator_keys: list[bytes]
-    client_keys: frozenset[bytes]
+    # The public key followed by the VRF key, by member name, in index order.
+    members: dict[str, bytes]
+    first_height: int = 0
 
-    @property
-    def validator_count(self) -> int:
-        return len(self.validator_keys)
+    @cached_property
+    def keys(self) -> list[bytes]:
+        return [keys[:32] for keys in self.members.values()]
+
+    @cached_property
+    def set_hash(self) -> bytes:
+        return hash_tagged("kiravale/validator-set/v1", _encode_list(self.members.values()))
 
     @property
     def max_faulty_count(self) -> int:
-        return (self.validator_count - 1) // 3
+        return (len(self.members) - 1) // 3
 
     @property
     def quorum_size(self) -> int:
-        return self.validator_count - self.max_faulty_count
-
-    def encode_statement(self, tag: str, body: bytes) -> bytes:
-        return bytes([len(tag)]) + tag.encode() + self.ledger_id + body
+        return len(self.members) - self.max_faulty_count
 
     def verify_statement(self, tag: str, body: bytes, signer: int, signature: bytes) -> None:
-        if not 0 <= signer < self.validator_count:
-            raise FormatError(f"signer {signer} is not below {self.validator_count}")
-        self.verify_key_statement(tag, body, self.validator_keys[signer].hex(), signature.hex())
+        if not 0 <= signer < len(self.keys):
+            raise FormatError(f"signer {signer} is not below {len(self.keys)}")
+        verify_statement(self.ledger_id, tag, body, self.keys[signer].hex(), signature.hex())
 
-    def verify_key_statement(self, tag: str, body: bytes, key: str, signature: str) -> None:
-        message = self.encode_statement(tag, body)
-        if not is_signature_valid(bytes.fromhex(key), message, bytes.fromhex(signature)):
-            raise FormatError(f"the {tag} signature of key {key[:8]} is invalid")
+
+@dataclass(frozen=True)
+class Genesis:
+    ledger_id: bytes
+    validators: ValidatorSet
+    client_keys: frozenset[bytes]
+    # Member names by governance key.
+    governance_keys: dict[bytes, str]
 
 
 class Header(NamedTuple):
@@ -155,17 +161,19 @@ def parse_genesis(value: Json) -> Genesis:
             for auditor in value["auditors"]
         )
     )
+    ledger_id = hash_tagged("kiravale/genesis/v1", encoded)
+    names = [member["name"] for member in members]
     return Genesis(
-        ledger_id=hash_tagged("kiravale/genesis/v1", encoded),
-        validator_set_hash=hash_tagged("kiravale/validator-set/v1", _encode_list(validators)),
-        validator_keys=[validator[:32] for validator in validators],
+        ledger_id,
+        ValidatorSet(ledger_id, dict(zip(names, validators, strict=True))),
         client_keys=frozenset(key for keys in clients for key in keys),
+        governance_keys={bytes.fromhex(it["governance_key"]): it["name"] for it in members},
     )
 
 
 def build_genesis_header(genesis: Genesis) -> Header:
     empty_root = MerkleTree().compute_root()
-    return Header(0, genesis.ledger_id, 0, 0, bytes(32), 0, empty_root, genesis.validator_set_hash)
+    return Header(0, genesis.ledger_id, 0, 0, bytes(32), 0, empty_root, genesis.validators.set_hash)
 
 
 def parse_header(value: Json) -> Header:
@@ -212,22 +220,32 @@ def format_key(key: bytes) -> str:
     return f"request {UUID(bytes=key[32:])} of client {key[:4].hex()}"
 
 
-def verify_votes(genesis: Genesis, header: Header, votes: Json) -> None:
+def verify_votes(validators: ValidatorSet, header: Header, votes: Json) -> None:
     """Raises FormatError unless `votes` commit `header` (certificate rules 3 to 6)."""
     body, signatures = votes["body"], votes["signatures"]
-    if header.validator_set_hash != genesis.validator_set_hash:
-        raise FormatError("validator_set_hash is not that of the genesis file")
+    if header.validator_set_hash != validators.set_hash:
+        raise FormatError(f"validator_set_hash is not that of the set at height {header.height}")
     digest = header.compute_hash()
     if body["digest"] != digest.hex():
         raise FormatError(f"the votes name {body['digest']}, expected {digest.hex()}")
     if body["kind"] not in COMMITTING_VOTE_KINDS:
         raise FormatError(f"{body['kind']} votes do not commit")
-    minimum_count = genesis.validator_count if body["kind"] == "accept" else genesis.quorum_size
+    minimum_count = len(validators.keys) if body["kind"] == "accept" else validators.quorum_size
     verify_signer_list([signer for signer, _ in signatures], minimum_count)
     kind = COMMITTING_VOTE_KINDS[body["kind"]]
     encoded = struct.pack("<BQQ32s", kind, body["epoch"], body["round"], digest)
     for signer, signature in signatures:
-        genesis.verify_statement("kiravale/vote/v1", encoded, signer, bytes.fromhex(signature))
+        validators.verify_statement("kiravale/vote/v1", encoded, signer, bytes.fromhex(signature))
+
+
+def encode_statement(ledger_id: bytes, tag: str, body: bytes) -> bytes:
+    return bytes([len(tag)]) + tag.encode() + ledger_id + body
+
+
+def verify_statement(ledger_id: bytes, tag: str, body: bytes, key: str, signature: str) -> None:
+    message = encode_statement(ledger_id, tag, body)
+    if not is_signature_valid(bytes.fromhex(key), message, bytes.fromhex(signature)):
+        raise FormatError(f"the {tag} signature of key {key[:8]} is invalid")
 
 
 def verify_signer_list(signers: list[int], minimum_count: int) -> None:

@@ -4,16 +4,17 @@ from functools import partial
 from itertools import accumulate
 
 from .findings import Findings, Promise
-from .formats import FormatError, Genesis, Header, parse_header, verify_votes
+from .formats import FormatError, Header, parse_header
 from .history import Chunk, History
 from .ledger import Ledger
 from .timing import Observations
+from .validator_sets import SetHistory
 
 
 def check_heads(history: History, ledger: Ledger, findings: Findings) -> dict[str, Header]:
     """Returns the recorded headers by their hexadecimal hash."""
     heads: dict[str, Header] = {}
-    verify = partial(_verify_heads, history.genesis)
+    verify = partial(_verify_heads, history.set_history)
     for headers, chunk_findings in history.map_chunks(verify, history.list_chunks("heads.jsonl")):
         findings.merge_findings(chunk_findings)
         heads |= headers
@@ -74,14 +75,14 @@ def check_latest_heads(
             findings.add_violation(Promise.LINEARIZABILITY, description)
 
 
-def _verify_heads(genesis: Genesis, chunk: Chunk) -> tuple[dict[str, Header], Findings]:
+def _verify_heads(set_history: SetHistory, chunk: Chunk) -> tuple[dict[str, Header], Findings]:
     heads, findings = {}, Findings()
     for record in chunk.read_records():
         header = parse_header(record["header"])
         heads[header.compute_hash().hex()] = header
         findings.statistics[f"heads with {record['votes']['body']['kind']} votes"] += 1
         try:
-            verify_votes(genesis, header, record["votes"])
+            set_history.verify_head(record)
         except FormatError as error:
             findings.add_violation(Promise.VALID_CERTIFICATE, f"height {header.height}: {error}")
     return heads, findings

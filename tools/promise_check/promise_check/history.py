@@ -10,6 +10,7 @@ from typing import TypeVar
 import orjson
 
 from .formats import Genesis, Json, parse_genesis
+from .validator_sets import parse_set_history
 
 Result = TypeVar("Result")
 
@@ -76,21 +77,28 @@ class History:
         )
         if any(other != self.genesis for other in others):
             raise HistoryError(f"the subdirectories of {directory} have different genesis files")
+        set_files = [
+            orjson.loads((path / "validator-sets.json").read_bytes()) for path in self.manifests
+        ]
+        longest_file = max(set_files, key=lambda file: len(file["changes"]))
+        self.set_history = parse_set_history(self.genesis, longest_file)
+        self.validator_count = len(self.genesis.validators.keys)
         self.ended_at: int = max(manifest["ended_at"] for manifest in manifests)
         self.preloaded_entry_count: int = max(item["preloaded_entry_count"] for item in manifests)
         self.faults = [
             Fault(fault["class"], fault["validators"], fault["started_at"], fault["ended_at"])
             for fault in self.list_items("faults")
         ]
+        self.byzantine_validators = {
+            validator
+            for fault in self.faults
+            if fault.fault_class == "byzantine"
+            for validator in fault.validators
+        }
 
     def list_items(self, name: str) -> list[Json]:
         """Concatenates the list `name` of all manifests."""
         return [item for manifest in self.manifests.values() for item in manifest[name]]
-
-    def find_validators(self, *fault_classes: str) -> set[int]:
-        """Returns the validators that ever had a fault of one of `fault_classes`."""
-        faults = [fault for fault in self.faults if fault.fault_class in fault_classes]
-        return {validator for fault in faults for validator in fault.validators}
 
     def list_chunks(self, file_name: str, directory: Path | None = None) -> list[Chunk]:
         """Splits `file_name` of the subdirectory `directory`, or by default of all of them."""

@@ -11,10 +11,11 @@ from typing import NamedTuple
 
 from . import formats
 from .findings import Findings, Promise
-from .formats import FormatError, Genesis, Header, Json, Request, format_key
+from .formats import FormatError, Header, Json, Request, format_key
 from .history import Chunk, History, HistoryError
+from .validator_sets import SetHistory
 
-SYSTEM_KINDS = (formats.HANDOVER, formats.SEAL, formats.REJOIN, formats.EVIDENCE)
+SYSTEM_KINDS = range(formats.HANDOVER, formats.SET_CHANGE + 1)
 
 
 class Entry(NamedTuple):
@@ -77,8 +78,8 @@ def check_ledgers(history: History, findings: Findings) -> Ledger:
 
 
 def _read_honest_records(history: History) -> list[tuple[Path, Json]]:
-    honest = set(range(history.genesis.validator_count))
-    honest -= history.find_validators("byzantine", "edited_storage")
+    """A validator whose files were edited is honest, and must have repaired them (T3)."""
+    honest = set(range(history.validator_count)) - history.byzantine_validators
     records = [
         (chunk.path.parent, record)
         for chunk in history.list_chunks("ledgers.jsonl")
@@ -96,19 +97,23 @@ def _rebuild_ledger(history: History, directory: Path, record: Json, findings: F
     ledger = Ledger([genesis_header], [genesis_header.compute_hash()])
     tree = formats.MerkleTree()
     # The file can belong to a faulty validator whose ledger is longer.
-    scan = partial(_scan_blocks, history.genesis, len(record["header_hashes"]))
+    scan = partial(_scan_blocks, history.set_history, len(record["header_hashes"]))
     chunks = history.list_chunks(record["source"]["block_file"], directory)
     for blocks, chunk_findings in history.map_chunks(scan, chunks):
         findings.merge_findings(chunk_findings)
         for block in blocks:
-            _append_block(ledger, tree, block, findings)
+            _append_block(history.set_history, ledger, tree, block, findings)
     findings.statistics["blocks"] = len(ledger.headers) - 1
     findings.statistics["entries"] = len(ledger.entries)
     return ledger
 
 
 def _append_block(
-    ledger: Ledger, tree: formats.MerkleTree, block: Block, findings: Findings
+    set_history: SetHistory,
+    ledger: Ledger,
+    tree: formats.MerkleTree,
+    block: Block,
+    findings: Findings,
 ) -> None:
     header, parent = block.header, ledger.headers[-1]
     for index, request in block.system_requests.items():
@@ -127,7 +132,7 @@ def _append_block(
         timestamp=max(header.timestamp, parent.timestamp),
         entry_count=tree.leaf_count,
         tree_root=tree.compute_root(),
-        validator_set_hash=parent.validator_set_hash,
+        validator_set_hash=set_history.get_set(parent.height + 1).set_hash,
     )
     if header != expected:
         names = [
@@ -138,7 +143,9 @@ def _append_block(
     ledger.header_hashes.append(header.compute_hash())
 
 
-def _scan_blocks(genesis: Genesis, max_height: int, chunk: Chunk) -> tuple[list[Block], Findings]:
+def _scan_blocks(
+    set_history: SetHistory, max_height: int, chunk: Chunk
+) -> tuple[list[Block], Findings]:
     blocks, findings = [], Findings()
     for record in chunk.read_records():
         header = formats.parse_header(record["header"])
@@ -156,7 +163,7 @@ def _scan_blocks(genesis: Genesis, max_height: int, chunk: Chunk) -> tuple[list[
             if not request.has_matching_payload():
                 description = f"position {position}: the payload differs from its envelope"
                 findings.add_violation(Promise.LEDGER_INTEGRITY, description)
-            if defect := _find_request_defect(genesis, request, header.timestamp):
+            if defect := _find_request_defect(set_history, request, header):
                 findings.add_violation(Promise.NO_INVALID_ENTRY, f"position {position}: {defect}")
             if request.kind in SYSTEM_KINDS:
                 block.system_requests[len(block.entries)] = request
@@ -176,16 +183,21 @@ def _scan_blocks(genesis: Genesis, max_height: int, chunk: Chunk) -> tuple[list[
     return blocks, findings
 
 
-def _find_request_defect(genesis: Genesis, request: Request, timestamp: int) -> str | None:
+def _find_request_defect(set_history: SetHistory, request: Request, header: Header) -> str | None:
+    genesis = set_history.genesis
     if request.ledger_id != genesis.ledger_id:
         return f"ledger_id is {request.ledger_id.hex()}"
-    if not (
-        (request.kind in formats.CLIENT_KINDS and request.client in genesis.client_keys)
-        or (request.kind in SYSTEM_KINDS and request.client in genesis.validator_keys)
-    ):
+    if request.kind in formats.CLIENT_KINDS:
+        is_authorized = request.client in genesis.client_keys
+    elif request.kind == formats.GOVERNANCE:
+        is_authorized = request.client in genesis.governance_keys
+    else:
+        validator_keys = set_history.get_set(header.height).keys
+        is_authorized = request.kind in SYSTEM_KINDS and request.client in validator_keys
+    if not is_authorized:
         return f"key {request.client.hex()} may not sign kind {request.kind}"
-    if request.expires_at < timestamp:
-        return f"expires_at {request.expires_at} is before the timestamp {timestamp}"
+    if request.expires_at < header.timestamp:
+        return f"expires_at {request.expires_at} is before the timestamp {header.timestamp}"
     if not request.has_valid_signature():
         return "the signature is invalid"
     return None

@@ -3,7 +3,8 @@
 from collections.abc import Iterator
 
 from . import codec, formats
-from .formats import FormatError, Genesis, Header, Json, parse_header
+from .formats import FormatError, Header, Json, parse_header
+from .validator_sets import SetHistory
 
 RECEIPT_TAG = "kiravale/read-receipt/v1"
 
@@ -11,18 +12,18 @@ RECEIPT_TAG = "kiravale/read-receipt/v1"
 class ReceiptJudge:
     """It verifies the votes of each distinct head once."""
 
-    def __init__(self, genesis: Genesis) -> None:
-        self._genesis = genesis
+    def __init__(self, set_history: SetHistory) -> None:
+        self._set_history = set_history
         self._head_validity: dict[bytes, bool] = {}
 
     def find_fault(self, receipt: Json, omitted: Json | None = None) -> str | None:
         """Returns why `receipt` is false. Raises FormatError if its signature is invalid."""
-        body = receipt["body"]
+        body, genesis = receipt["body"], self._set_history.genesis
         encoded = codec.RECEIPT.encode_value(body)
-        self._genesis.verify_key_statement(
-            RECEIPT_TAG, encoded, receipt["signer"], receipt["signature"]
+        formats.verify_statement(
+            genesis.ledger_id, RECEIPT_TAG, encoded, receipt["signer"], receipt["signature"]
         )
-        empty = formats.build_genesis_header(self._genesis)._replace(tree_root=bytes(32))
+        empty = formats.build_genesis_header(genesis)._replace(tree_root=bytes(32))
         header = parse_header(body["head"]["header"]) if body["head"] else empty
         kind, content = codec.split_variant(body["content"])
         if kind == "range" and not _is_range_proven(content, header):
@@ -41,7 +42,7 @@ class ReceiptJudge:
         key = codec.HEAD.encode_value(head)
         if key not in self._head_validity:
             try:
-                formats.verify_votes(self._genesis, parse_header(head["header"]), head["votes"])
+                self._set_history.verify_head(head)
                 self._head_validity[key] = True
             except FormatError:
                 self._head_validity[key] = False
@@ -50,11 +51,15 @@ class ReceiptJudge:
     def _is_omission(self, search: Json, omitted: Json) -> bool:
         envelope, position = omitted["envelope"], omitted["position"]
         key = {name: envelope[name] for name in ("client", "request_id")}
-        signed = codec.ENVELOPE.encode_value(envelope) + bytes.fromhex(omitted["signature"])
+        signed = codec.SIGNED_ENVELOPE.encode_value(omitted)
         leaf = formats.hash_leaf(omitted["height"], omitted["timestamp"], signed)
+        if search["query"] == "governance":
+            is_match = envelope["kind"] in ("governance", "set_change")
+        else:
+            queries = ({"request": key}, {"trade": envelope["trade_id"]})
+            is_match = envelope["kind"] in codec.CLIENT_KINDS and search["query"] in queries
         return (
-            envelope["kind"] in formats.CLIENT_KINDS
-            and search["query"] in ({"request": key}, {"trade": envelope["trade_id"]})
+            is_match
             and search["start"] <= position < search["end"]
             and position not in search["positions"]
             and _is_entry_proven(leaf, omitted, parse_header(omitted["head"]["header"]))

@@ -68,7 +68,7 @@ def find_stable_intervals(history: History) -> list[Interval]:
         ]
         faulty = {validator for fault in active for validator in fault.validators}
         is_unstable = any(fault.fault_class == "unstable_network" for fault in active)
-        if len(faulty) <= history.genesis.max_faulty_count and not is_unstable:
+        if len(faulty) <= history.genesis.validators.max_faulty_count and not is_unstable:
             intervals.append((start, end))
     return merge_intervals(intervals)
 

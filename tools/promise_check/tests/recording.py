@@ -13,12 +13,14 @@ from nacl.signing import SigningKey
 
 from promise_check import formats
 from promise_check.formats import Header, Json, Request
+from promise_check.validator_sets import SetHistory
 
 SECOND_US = 1_000_000
 STARTED_AT = 1000 * SECOND_US
 NO_EXPIRY = 2**64 - 1
 VOTE_KINDS = {**formats.COMMITTING_VOTE_KINDS, "notarize": 4}
 VALIDATOR_KEYS = [SigningKey(bytes([index]) * 32) for index in range(4)]
+GOVERNANCE_KEYS = [SigningKey(bytes([16 + index]) * 32) for index in range(4)]
 CLIENT_KEY = SigningKey(b"c" * 32)
 GENESIS_JSON: Json = {
     "version": 1,
@@ -27,7 +29,7 @@ GENESIS_JSON: Json = {
     "members": [
         {
             "name": f"member-{index}",
-            "governance_key": bytes([index]).hex() * 32,
+            "governance_key": bytes(GOVERNANCE_KEYS[index].verify_key).hex(),
             "validator": {"public_key": bytes(key.verify_key).hex(), "vrf_key": "00" * 96},
             "clients": [bytes(CLIENT_KEY.verify_key).hex()] if index == 0 else [],
         }
@@ -36,6 +38,7 @@ GENESIS_JSON: Json = {
     "auditors": [],
 }
 GENESIS = formats.parse_genesis(GENESIS_JSON)
+SET_HISTORY = SetHistory(GENESIS, [GENESIS.validators])
 
 
 def get_time(seconds: float) -> int:
@@ -70,9 +73,11 @@ def sign_request(
     return formats.parse_request(envelope + signature + payload)
 
 
-def sign_statement(tag: str, body: bytes, signer: int) -> bytes:
+def sign_statement(
+    tag: str, body: bytes, signer: int, keys: list[SigningKey] = VALIDATOR_KEYS
+) -> bytes:
     """Returns the signer's index followed by its signature."""
-    signed = VALIDATOR_KEYS[signer].sign(GENESIS.encode_statement(tag, body))
+    signed = keys[signer].sign(formats.encode_statement(GENESIS.ledger_id, tag, body))
     return struct.pack("<H", signer) + signed.signature
 
 
@@ -85,7 +90,12 @@ def encode_header(header: Header) -> Json:
     return {name: value.hex() if isinstance(value, bytes) else value for name, value in fields}
 
 
-def certify_header(header: Header, kind: str = "finalize", signers: str = "012") -> Json:
+def certify_header(
+    header: Header,
+    kind: str = "finalize",
+    signers: str = "012",
+    keys: list[SigningKey] = VALIDATOR_KEYS,
+) -> Json:
     digest = header.compute_hash()
     body = struct.pack("<BQQ32s", VOTE_KINDS[kind], header.epoch, header.height, digest)
     votes = {
@@ -96,7 +106,7 @@ def certify_header(header: Header, kind: str = "finalize", signers: str = "012")
             "digest": digest.hex(),
         },
         "signatures": [
-            [signer, sign_statement("kiravale/vote/v1", body, signer)[2:].hex()]
+            [signer, sign_statement("kiravale/vote/v1", body, signer, keys)[2:].hex()]
             for signer in map(int, signers)
         ],
     }
@@ -136,6 +146,10 @@ class Recording:
     # Fields that replace those of a validator's line in ledgers.jsonl.
     ledger_overrides: dict[int, Json] = field(default_factory=dict)
     clock_error_us: int = 0
+    set_changes: list[Json] = field(default_factory=list)
+    # The validator set of the next block.
+    validator_keys: list[SigningKey] = field(default_factory=VALIDATOR_KEYS.copy)
+    set_hash: bytes = GENESIS.validators.set_hash
 
     def append_block(self, requests: list[Request], at_s: float, epoch: int | None = None) -> None:
         parent, timestamp = self.headers[-1], get_ledger_time(at_s)
@@ -148,12 +162,13 @@ class Recording:
             timestamp=timestamp,
             entry_count=len(self.leaves),
             tree_root=compute_root(self.leaves),
+            validator_set_hash=self.set_hash,
         )
         self.headers.append(header)
         self.entries += [(header, request) for request in requests]
         encoded = [b64encode(it.signed_envelope + it.payload).decode() for it in requests]
         self.blocks.append({"header": encode_header(header), "requests": encoded})
-        self.heads.append(certify_header(header))
+        self.heads.append(certify_header(header, keys=self.validator_keys))
 
     def commit_request(self, request: Request, at_s: float) -> Json:
         """Appends a block with `request`, and returns the certified submission."""
@@ -241,6 +256,7 @@ class Recording:
         for name, records in {
             "manifest.json": [manifest],
             "genesis.json": [GENESIS_JSON],
+            "validator-sets.json": [{"version": 1, "changes": self.set_changes}],
             "submissions.jsonl": self.submissions,
             "heads.jsonl": self.heads,
             "reads.jsonl": self.reads,

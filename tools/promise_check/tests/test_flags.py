@@ -11,8 +11,10 @@ from promise_check import codec, evidence, formats
 from promise_check.findings import Promise
 from promise_check.formats import FormatError, Json
 from promise_check.receipts import RECEIPT_TAG, ReceiptJudge
+from promise_check.validator_sets import SetHistory
 from recording import (
     GENESIS,
+    SET_HISTORY,
     VALIDATOR_KEYS,
     Recording,
     compute_path,
@@ -25,7 +27,8 @@ from test_formats import FIXTURES
 from test_formats import GENESIS as FIXTURE_GENESIS
 from test_mode_switches import append_handover, append_seal, sign_match
 
-ACCUSED_KEY = GENESIS.validator_keys[3].hex()
+ACCUSED_KEY = GENESIS.validators.keys[3].hex()
+FIXTURE_SETS = SetHistory(FIXTURE_GENESIS, [FIXTURE_GENESIS.validators])
 EXAMPLES: list[Json] = json.loads((FIXTURES / "evidence.json").read_text())
 
 
@@ -91,11 +94,11 @@ def convicted(recording: Recording) -> Recording:
 
 @pytest.mark.parametrize("example", EXAMPLES)
 def test_evidence_vector_verifies_and_accuses_no_other_key(example: Json) -> None:
-    assert evidence.decode_evidence(codec.EVIDENCE.encode_value(example)) == example
-    assert evidence.verify_evidence(FIXTURE_GENESIS, example) == 2
+    assert codec.decode_payload(codec.EVIDENCE, codec.EVIDENCE.encode_value(example)) == example
+    assert evidence.verify_evidence(FIXTURE_SETS, example) == 2
     with pytest.raises(FormatError):
-        accused = FIXTURE_GENESIS.validator_keys[0].hex()
-        evidence.verify_evidence(FIXTURE_GENESIS, {**example, "accused": accused})
+        accused = FIXTURE_GENESIS.validators.keys[0].hex()
+        evidence.verify_evidence(FIXTURE_SETS, {**example, "accused": accused})
 
 
 @pytest.mark.parametrize("index", [0, 1])
@@ -104,7 +107,7 @@ def test_one_statement_twice_is_no_evidence(index: int) -> None:
     _, statements = codec.split_variant(example["offense"])
     statements[1] = statements[0]
     with pytest.raises(FormatError, match="no offense"):
-        evidence.verify_evidence(FIXTURE_GENESIS, example)
+        evidence.verify_evidence(FIXTURE_SETS, example)
 
 
 def test_search_is_false_only_if_it_omits_a_certified_match(recording: Recording) -> None:
@@ -123,7 +126,7 @@ def test_search_is_false_only_if_it_omits_a_certified_match(recording: Recording
     def find_fault(**fields: Any) -> str | None:
         search = {"query": {"trade": "LC"}, "start": 0, "end": 5, "positions": [], "entries": []}
         receipt = sign_receipt(recording, {"search": search | fields})
-        return ReceiptJudge(GENESIS).find_fault(receipt, omitted)
+        return ReceiptJudge(SET_HISTORY).find_fault(receipt, omitted)
 
     assert find_fault() == "position 1 is omitted"
     assert not any([find_fault(end=1), find_fault(positions=[1]), find_fault(query={"trade": ""})])
@@ -171,9 +174,11 @@ def test_flag_without_an_evidence_entry_is_found(
     assert find_violations() == {Promise.VALID_EVIDENCE}
 
 
+@pytest.mark.parametrize("fault_class", ["benign", "edited_storage"])
 def test_conviction_of_an_honest_validator_is_found(
-    recording: Recording, find_violations: FindViolations
+    recording: Recording, find_violations: FindViolations, fault_class: str
 ) -> None:
+    recording.add_fault(fault_class, [3], 1, 2)
     append_votes(recording)
     assert find_violations() == {Promise.NO_HONEST_FLAG}
 

@@ -26,7 +26,7 @@ def test_certificate_vector_verifies() -> None:
     assert request.has_valid_signature() and request.has_matching_payload()
     assert leaf == ENCODINGS["leaf_hash"]
     assert formats.is_inclusion_proof_valid(leaf, entry["position"], path, header)
-    formats.verify_votes(GENESIS, header, certificate["head"]["votes"])
+    formats.verify_votes(GENESIS.validators, header, certificate["head"]["votes"])
 
 
 def test_every_truncated_envelope_is_a_format_error() -> None:

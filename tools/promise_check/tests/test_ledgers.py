@@ -44,7 +44,7 @@ def test_reported_defect_breaks_integrity(
     assert find_violations() == {Promise.LEDGER_INTEGRITY}
 
 
-@pytest.mark.parametrize("fault_class", ["benign", "byzantine"])
+@pytest.mark.parametrize("fault_class", ["benign", "edited_storage", "byzantine"])
 def test_fork_is_a_violation_unless_the_validator_is_byzantine(
     recording: Recording, find_violations: FindViolations, fault_class: str
 ) -> None:
@@ -52,7 +52,7 @@ def test_fork_is_a_violation_unless_the_validator_is_byzantine(
         "header_hashes": [recording.list_header_hashes()[0], "ff" * 32]
     }
     recording.add_fault(fault_class, [3], 1, 2)
-    assert find_violations() == ({Promise.LEDGER_PREFIX} if fault_class == "benign" else set())
+    assert find_violations() == (set() if fault_class == "byzantine" else {Promise.LEDGER_PREFIX})
 
 
 @pytest.mark.parametrize("end_s", [3, None])
@@ -118,7 +118,7 @@ def test_request_that_is_recorded_twice_is_found(
     [
         sign_request(5, key=SigningKey(b"x" * 32)),
         sign_request(5, key=VALIDATOR_KEYS[0]),
-        sign_request(5, kind=132),
+        sign_request(5, kind=134),
         sign_request(5, ledger_id=bytes(32)),
         sign_request(5, expires_at=get_ledger_time(3) - 1),
         sign_request(5)._replace(signed_envelope=sign_request(5).signed_envelope[:-64] + bytes(64)),

@@ -27,7 +27,7 @@ def append_seal(recording: Recording, matches: list[bytes], at_s: float = 4) -> 
 
 
 def append_handover(
-    recording: Recording, signers: list[int], epoch: int, history_count: int
+    recording: Recording, signers: list[int], epoch: int, history_count: int, at_s: float = 6
 ) -> None:
     complaint = struct.pack("<QB", epoch, 0)
     payload = (
@@ -38,7 +38,9 @@ def append_handover(
         + struct.pack("<I", history_count)
         + b"".join(struct.pack("<H32s", validator, b"") for validator in range(history_count))
     )
-    recording.append_block([sign_request(101, payload, key=VALIDATOR_KEYS[0], kind=HANDOVER)], 6, 2)
+    number = 1000 + len(recording.leaves)
+    request = sign_request(number, payload, key=VALIDATOR_KEYS[0], kind=HANDOVER)
+    recording.append_block([request], at_s, recording.headers[-1].epoch // 2 * 2 + 2)
 
 
 def test_justified_switches_are_no_violation(
@@ -110,3 +112,14 @@ def test_handover_needs_an_abort_certificate_and_a_quorum_of_histories(
     append_seal(recording, sign_all_matches(recording))
     append_handover(recording, signers, epoch, history_count)
     assert find_violations() == {Promise.JUSTIFIED_HANDOVER}
+
+
+@pytest.mark.parametrize(("duration_s", "expected"), [(1.9, {Promise.SWITCH_BACKOFF}), (2, set())])
+def test_second_abort_doubles_the_bft_epoch(
+    recording: Recording, find_violations: FindViolations, duration_s: float, expected: set[Promise]
+) -> None:
+    append_seal(recording, sign_all_matches(recording))
+    for epoch, start_s, end_s in ((1, 6, 7), (3, 8, 8 + duration_s)):
+        append_handover(recording, [1, 2], epoch, history_count=3, at_s=start_s)
+        append_seal(recording, [sign_match(recording.headers[-1], it) for it in range(4)], end_s)
+    assert find_violations() == expected
