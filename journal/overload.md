@@ -49,3 +49,23 @@ validator's own slow block building against the sequencer.
 A1 no longer counts the time in which a validator was itself building, verifying or paused. `overload.toml` then gave
 70,000, 85,000 and 91,000 tx/s with no switch. The machine was 96% busy: transport 8.0 cores, verification 6.7, the
 generator 5.6, the ledger 4.1. SHA-256 alone took 3.1.
+
+## A1 without the validator's own time
+
+| Option | Verdict |
+|---|---|
+| A batch counts as ordered once a received proposal names it | A sequencer could name it behind 127 blocks whose data it releases slowly |
+| The timeout starts again after each own build | One small block per 0.9 s would postpone it for ever |
+| No time counts while any batch is being verified | One flooding lane would hide a stalled sequencer |
+| **Subtract the time spent verifying and building the next block** | Chosen. Only the sequencer's own progress causes that work |
+
+A censoring sequencer can keep the voters busy, so a second test needs no clock of their own: two accepted blocks
+arrived after the timeout, and omit the batch. The second was selected after the first was sent.
+
+A pause of the whole host made every timer fire at once. The core's monotonic clock now stops while a poll is over
+200 ms late, which replaced a special case for silence. Heartbeats must still carry the driver's clock: a peer adds
+the time for which it held one, so the stopped clock would give round trips that are too short, and they stay
+in the minimum for a minute.
+
+In the simulator, builds of 700 ms on all validators now cause no abort, and the same on the sequencer alone does.
+A validator that lags the quorum by 2 s under overload still causes one, as does a sequencer much slower than its voters.

@@ -133,12 +133,10 @@ growth when a peer reconnects would let one faulty peer prevent all growth.
 Model-made, by a reader who did not write them and ran nothing. It found no forking execution, and three gaps:
 
 - The init-order invariant exempts a pipelined vote without checking that both views are in one term. That is fixed.
-- Four scripts run with one view per term, and `terms.rs` does not replace them at 128:
-  `validators_that_enter_a_view_differently_agree_afterwards`,
-  `proposal_that_omits_a_notarized_block_gets_no_vote`,
-  `premature_timeouts_do_not_extend_the_wait_for_a_stalling_leader` and
-  `block_that_extends_a_seal_in_its_epoch_gets_no_vote`.
-- Suspected: D6's mark, unlike D4's, does not extend to the end of the term.
+- Four scripts ran only with one view per term. They now also run with 128.
+- D6's mark, unlike D4's, did not extend to the end of the term. A reconstructed leader then signed a second proposal
+  for a view that it had pipelined. The simulator hid that, because it forgot all votes above the mark, as D6 assumes. It
+  now keeps those of the term, and the mark covers them. Votes in a later term still rest on the assumption.
 
 A second reader found the doubled load of `a_throttled_validator_catches_up_each_time_despite_false_heights`
 as strict as before. Its old 38 MiB fit a link's buffers, so the validator often needed no catch-up.
