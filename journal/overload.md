@@ -62,6 +62,10 @@ generator 5.6, the ledger 4.1. SHA-256 alone took 3.1.
 A censoring sequencer can keep the voters busy, so a second test needs no clock of their own: two accepted blocks
 arrived after the timeout, and omit the batch. The second was selected after the first was sent.
 
+We first thought that the subtracted time needed no limit. A model-made review found a halt: a block names a tip that
+never arrives, and faulty owners stream small batches below it, which the voters verify. The extension is now at most
+one timeout for a commit and two for a batch, so builds of over a second still cause a switch.
+
 A pause of the whole host made every timer fire at once. The core's monotonic clock now stops while a poll is over
 200 ms late, which replaced a special case for silence. Heartbeats must still carry the driver's clock: a peer adds
 the time for which it held one, so the stopped clock would give round trips that are too short, and they stay

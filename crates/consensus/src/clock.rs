@@ -32,8 +32,8 @@ impl Environment {
     }
 
     /// Returns the lowest and highest clock of the live validators after dropping f at each end, or
-    /// `None` without a quorum. Whatever f liars report, the low end of one honest validator is at
-    /// most the median of the honest clocks, and the high end of another at least that.
+    /// `None` without a quorum. Whatever f faulty validators report, the low end of one honest
+    /// validator is at most the median of the honest clocks, and the high end of another at least that.
     fn find_clock_range(&self) -> Option<(Timestamp, Timestamp)> {
         let peers = self.peers.get_alive().iter().filter(|&peer| peer != self.config.own_index);
         let peer_clocks = peers.filter_map(|peer| self.peers.estimate_clock(peer, self.get_time()));

@@ -10,7 +10,7 @@ pub(crate) enum NotReady {
     Invalid,
 }
 
-/// Fails for good unless `condition` holds.
-pub(crate) fn require(condition: bool) -> Readiness<()> {
+/// Fails permanently unless `condition` holds.
+pub(crate) fn require_condition(condition: bool) -> Readiness<()> {
     if condition { Ok(()) } else { Err(NotReady::Invalid) }
 }

@@ -176,7 +176,7 @@ impl Voter {
     /// has lost records (D4).
     pub fn is_above_mark(&self, kind: VoteKind, slot: (Epoch, u64)) -> bool {
         // A lost log may have held pipelined votes up to the end of the term.
-        let is_above_loss = |epoch, view| match kind {
+        let is_above_loss = |epoch, view: View| match kind {
             VoteKind::Propose | VoteKind::Notarize => {
                 (epoch, self.terms.get_last_view(view).0) < slot
             }

@@ -10,7 +10,7 @@ use kiravale_types::{
 
 use super::{Bft, MAX_PIPELINE_DEPTH};
 use crate::instance::Context;
-use crate::readiness::{NotReady, Readiness, require};
+use crate::readiness::{NotReady, Readiness, require_condition};
 use crate::switch_policy::build_set_change;
 use crate::voter::Attachment;
 use crate::{BftProposal, BuildId};
@@ -56,7 +56,7 @@ impl Bft {
     }
 
     fn start_proposal(&mut self, context: &mut Context, view: View) -> Readiness<()> {
-        require(!self.current.is_open || self.current.pending_since.is_some())?;
+        require_condition(!self.current.is_open || self.current.pending_since.is_some())?;
         let parent_view = if view == self.current.view {
             self.certificates.find_parent_view(&mut context.env, view)?
         } else {

@@ -13,7 +13,7 @@ use kiravale_types::{
 use super::Bft;
 use crate::BftProposal;
 use crate::instance::Context;
-use crate::readiness::{NotReady, Readiness, require};
+use crate::readiness::{NotReady, Readiness, require_condition};
 use crate::switch_policy::{is_seal_valid, is_seed_valid};
 
 /// B5: the margin, beyond two round trips, before an available batch counts as omitted.
@@ -32,7 +32,7 @@ impl Bft {
         if view == self.current.view {
             self.certificates.check_parent_view(&mut context.env, parent_view, view, holders)?;
         } else {
-            require(parent_view.next() == view)?;
+            require_condition(parent_view.next() == view)?;
         }
         let parent = self.resolve_parent_state(context, parent_view)?;
         let Some(block) = block else {
@@ -42,16 +42,20 @@ impl Bft {
         let (parent, is_seal) = match parent {
             Some(parent) => {
                 let failed_leader = self.get_failed_leader((parent_view, view), &parent);
-                require(parent.epoch == self.epoch && block.inputs.failed_leader == failed_leader)?;
+                require_condition(
+                    parent.epoch == self.epoch && block.inputs.failed_leader == failed_leader,
+                )?;
                 (parent, block.inputs.system_entry.is_some())
             }
             None => (self.check_handover(context, block, holders)?, false),
         };
-        require(block.header.parent == parent.head)?;
-        require(context.env.is_timestamp_current(block.header.timestamp, parent.header.timestamp))?;
+        require_condition(block.header.parent == parent.head)?;
+        require_condition(
+            context.env.is_timestamp_current(block.header.timestamp, parent.header.timestamp),
+        )?;
         if is_seal {
             // A lane could hold a Rejoin, which would be later than its validator's Match (S3).
-            require(block.inputs.tips.is_empty())?;
+            require_condition(block.inputs.tips.is_empty())?;
             check_seal(context, &parent, block, vote.signer)?;
         } else {
             self.check_omission(context, &parent, &block.inputs.tips)?;
@@ -97,7 +101,7 @@ impl Bft {
         if is_omitted {
             context.env.count_branch("proposal_omits_batch");
         }
-        require(!is_omitted)
+        require_condition(!is_omitted)
     }
 }
 
@@ -109,10 +113,15 @@ fn check_seal(
     proposer: ValidatorIndex,
 ) -> Readiness<()> {
     if let Ok(Some(change)) = decode_system_entry::<SetChange>(block, EntryKind::SetChange) {
-        return require(is_seed_valid(context.env.get_committee(), parent, &change, proposer));
+        return require_condition(is_seed_valid(
+            context.env.get_committee(),
+            parent,
+            &change,
+            proposer,
+        ));
     }
     let seal = decode_system_entry::<Seal>(block, EntryKind::Seal)?.ok_or(NotReady::Invalid)?;
-    require(is_seal_valid(context, parent, block.header.timestamp, &seal, proposer))
+    require_condition(is_seal_valid(context, parent, block.header.timestamp, &seal, proposer))
 }
 
 /// Returns the payload of the block's system entry, which must be of `kind` if it is present.
@@ -121,6 +130,6 @@ fn decode_system_entry<T: BorshDeserialize>(
     kind: EntryKind,
 ) -> Readiness<Option<T>> {
     let Some(entry) = &block.inputs.system_entry else { return Ok(None) };
-    require(entry.get_kind() == kind)?;
+    require_condition(entry.get_kind() == kind)?;
     decode(entry.get_payload()).map(Some).map_err(|_| NotReady::Invalid)
 }

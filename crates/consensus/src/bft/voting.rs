@@ -160,7 +160,7 @@ impl Bft {
         self.proposals.get(self.current.view, self.current.leader?).cloned()
     }
 
-    /// Checks `proposal`, and rejects it for good if it is invalid.
+    /// Checks `proposal`, and rejects it permanently if it is invalid.
     fn evaluate_proposal(
         &mut self,
         context: &mut Context,

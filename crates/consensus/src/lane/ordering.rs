@@ -296,7 +296,7 @@ impl Lane {
 }
 
 /// L1: an incarnation cannot name a Rejoin that is not in the ledger. A stolen key could otherwise
-/// use the highest incarnation and close the lane for good.
+/// use the highest incarnation and close the lane permanently.
 fn is_incarnation_permitted(parent: &ChainState, id: &BatchId) -> bool {
     let rejoin = parent.validators[id.owner.as_usize()].rejoin;
     id.incarnation.rejoin_position <= rejoin.map(|rejoin| rejoin.position)

@@ -2,7 +2,8 @@
 //!
 //! The time in which this validator verifies or builds the next block does not count. An overloaded
 //! cluster spends its time that way, and a slow or censoring sequencer leaves the voters idle, or
-//! sends them blocks that pass a batch over.
+//! sends them blocks that pass a batch over. Faulty validators can cause such work, so it extends
+//! each timeout by a limited factor.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -16,8 +17,12 @@ use crate::environment::Environment;
 use crate::instance::Context;
 use crate::lane::Lanes;
 
-/// The most blocks whose local work is remembered. Two blocks after its timeout, a batch is delayed
-/// whatever they cost.
+/// In progress timeouts, the most that local work postpones a complaint. The handover must still
+/// commit within 5 s of the last commit.
+const MAX_COMMIT_EXTENSION: u32 = 1;
+/// A batch waits for up to three builds: two of the sequencer, and the voter's.
+const MAX_BATCH_EXTENSION: u32 = 2;
+/// The most blocks whose local work is remembered.
 const MAX_INTERVAL_COUNT: usize = 512;
 
 #[derive(Default)]
@@ -76,11 +81,11 @@ impl Progress {
         self.busy_height = is_busy.then_some(tip_height);
     }
 
-    /// Returns when the next commit is overdue, or `None` if no work is pending. Only the work on
-    /// one block postpones it, so a sequencer gains no time with blocks that do not commit.
+    /// Returns when the next commit is overdue, or `None` if no work is pending.
     pub fn get_commit_deadline(&self, env: &Environment, chain: &Chain) -> Option<Duration> {
-        let since = self.pending_since?.max(chain.get_committed_at()).max(self.commit_ready_at);
-        Some(since + env.peers.get_progress_timeout())
+        let timeout = env.peers.get_progress_timeout();
+        let since = self.pending_since?.max(chain.get_committed_at());
+        Some(self.commit_ready_at.clamp(since, since + MAX_COMMIT_EXTENSION * timeout) + timeout)
     }
 
     /// Returns whether an available batch is in no accepted block after the progress timeout.
@@ -90,9 +95,11 @@ impl Progress {
         let Some(available_at) = lanes.get_oldest_pending_time(&accepted.cut) else { return false };
         // `pending_since` excludes the wait for the seal, which is not the sequencer's doing.
         let since = available_at.max(self.pending_since.unwrap_or(env.get_time()));
-        let deadline = since + env.peers.get_progress_timeout();
+        let timeout = env.peers.get_progress_timeout();
+        let deadline = since + timeout;
         let is_passed_over = deadline <= self.arrival_times[0];
-        is_passed_over || env.is_due(deadline) && env.is_due(deadline + self.sum_busy_time(since))
+        let get_extension = || self.sum_busy_time(since).min(MAX_BATCH_EXTENSION * timeout);
+        is_passed_over || env.is_due(deadline) && env.is_due(deadline + get_extension())
     }
 
     fn sum_busy_time(&self, since: Duration) -> Duration {

@@ -11,7 +11,7 @@ pub(super) fn choose_sequencer(
     matches: &[Signed<LedgerMatch>],
 ) -> ValidatorIndex {
     let size = matches.len();
-    // A link counts with the larger of its two reports, so a liar can only lengthen its own links.
+    // A link counts with the larger of its two reports, so a false one lengthens only its own links.
     let get_report = |from: usize, to: usize| {
         u32::from(matches[from].body.round_trips_ms[matches[to].signer.as_usize()])
     };
@@ -31,7 +31,7 @@ pub(super) fn choose_sequencer(
 }
 
 /// Returns the sum of the `quorum` lowest commit latencies (O3) over all ingress validators, in
-/// round-trip units. The other f may be liars.
+/// round-trip units. The other f may be faulty.
 fn predict_latency(round_trips: &[Vec<u32>], sequencer: usize, quorum: usize) -> u32 {
     let accepted = &round_trips[sequencer];
     let unanimous = compute_arrival_times(round_trips, accepted, round_trips.len());

@@ -88,8 +88,8 @@ fn throttled_validator_catches_up_under_load_despite_false_heights() {
         7,
         |_| {},
         |script| {
-            let (slow, liar, nodes) = (0, 1, script.list_nodes());
-            script.set_behavior(liar, Some(Behavior::FalseHeights));
+            let (slow, byzantine, nodes) = (0, 1, script.list_nodes());
+            script.set_behavior(byzantine, Some(Behavior::FalseHeights));
             script.set_request_rate(30.0);
             let faults = LinkFaults {
                 added_delay: 5 * SECOND,

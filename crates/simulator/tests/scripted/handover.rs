@@ -45,7 +45,7 @@ fn history_that_splices_two_chains_is_rejected() {
             Some(y[0].header.compute_hash())
         );
         assert_eq!(history.accepted, []);
-        require_rejection(
+        require_history_rejection(
             script,
             [a, b, c, z],
             AbortHistory { accepted: vec![x[1].header], ..history },
@@ -88,7 +88,7 @@ fn prepare_certificate_of_an_earlier_epoch_is_rejected() {
         assert!(script.read_state(a).header.height < chain[49].header.height);
         abort_without_history_of_c(script, [a, b, c, z])?;
         assert_ne!(script.get_last_history(a).prepare, prepare);
-        require_rejection(
+        require_history_rejection(
             script,
             [a, b, c, z],
             AbortHistory { commit: None, prepare, accepted: Vec::new() },
@@ -263,7 +263,7 @@ fn abort_without_history_of_c(script: &mut Script, [a, b, c, z]: [NodeId; 4]) ->
     script.wait_for_votes(&[a, b, c], VoteKind::Abort, epoch)
 }
 
-fn require_rejection(
+fn require_history_rejection(
     script: &mut Script,
     [a, b, c, z]: [NodeId; 4],
     history: AbortHistory,

@@ -130,7 +130,7 @@ fn tip_beyond_the_lane_quota_gets_no_vote() {
     }
 }
 
-/// L1, L2: a stolen key could close its lane for good with the highest incarnation.
+/// L1, L2: a stolen key could close its lane permanently with the highest incarnation.
 #[test]
 fn tip_whose_incarnation_names_no_committed_rejoin_gets_no_vote() {
     for (rejoin_position, is_valid) in [(None, true), (Some(Position(0)), false)] {

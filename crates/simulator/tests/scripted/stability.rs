@@ -2,12 +2,15 @@
 
 use std::time::Duration;
 
-use kiravale_consensus::Behavior;
-use kiravale_simulator::{LinkFaults, NodeId};
+use kiravale_consensus::{Behavior, Message};
+use kiravale_simulator::{LinkFaults, NodeId, Payload};
 use kiravale_types::VoteKind::{Accept, Nullify, Propose};
 use kiravale_types::{Epoch, ValidatorIndex};
 
-use crate::script::{Outcome, Script, has_kind, run_optimistic, run_with_settings};
+use crate::invalid_blocks::{add_batch, build_draft, sign_batch};
+use crate::script::{
+    Outcome, Script, has_kind, is_protocol_packet_from, run_optimistic, run_with_settings,
+};
 
 /// A batch then waits for three builds, which is twice the progress timeout.
 const BUILD_DELAY: Duration = Duration::from_millis(700);
@@ -52,20 +55,63 @@ fn sequencer_that_alone_builds_slowly_is_replaced() {
     });
 }
 
-/// The voters are never idle.
+/// The voters are never idle, and the abort comes as early as without load.
 #[test]
 fn sequencer_that_censors_under_overload_is_replaced() {
     run_optimistic(|script| {
         let [a, b, c, sequencer] = script.assign_roles();
-        start_overload(script, &[a, b, c]);
-        script.set_build_delay(sequencer, BUILD_DELAY / 2);
+        [a, b, c].iter().for_each(|&node| script.set_build_delay(node, Duration::from_millis(25)));
         let censored_validators = vec![ValidatorIndex(a as u16)];
         script.set_behavior(sequencer, Some(Behavior::Censor { censored_validators }));
         script.submit_new_request(a);
-        for _ in 0..45 {
+        for _ in 0..160 {
             script.submit_new_request(b);
+            script.run_for_ms(10)?;
+        }
+        assert!(script.read_status(a).epoch > Epoch(1));
+        Ok(())
+    });
+}
+
+/// The block names a tip that never arrives, and the voters verify each batch below it.
+#[test]
+fn stream_of_batches_for_an_incomplete_block_postpones_the_abort_by_one_timeout() {
+    run_optimistic(|script| {
+        let [a, b, c, z] = script.assign_roles();
+        // Without announcements no batch is available, so only the commit is overdue.
+        script.drop_packets(move |packet| {
+            is_protocol_packet_from(packet, z)
+                || matches!(packet.get_message(), Some(Message::Announcements(_)))
+        });
+        let batches = std::iter::successors(Some(sign_batch(script, z, None, &[])), |parent| {
+            Some(sign_batch(script, z, Some(parent), &[]))
+        });
+        let batches: Vec<_> = batches.take(23).collect();
+        let (tip, streamed) = batches.split_last().unwrap();
+        let draft = add_batch(build_draft(script, z), tip);
+        let block = script.build_block(z, &draft).unwrap();
+        script.inject_proposals(z, &[a, b, c], &[block]);
+        for batch in streamed {
+            script.inject_payload(z, &[a, b, c], Payload::Batch(batch.clone()));
             script.run_for_ms(100)?;
         }
+        assert!(script.read_status(a).epoch > Epoch(1));
+        Ok(())
+    });
+}
+
+/// The blocks commit, and all of them arrived before the omitted batch.
+#[test]
+fn queue_of_expensive_blocks_postpones_the_abort_by_two_timeouts() {
+    run_optimistic(|script| {
+        let [a, b, c, z] = script.assign_roles();
+        script.drop_packets(move |packet| is_protocol_packet_from(packet, z));
+        [a, b, c].iter().for_each(|&node| script.set_build_delay(node, BUILD_DELAY));
+        let now = script.read_wall_clock(z);
+        let blocks = script.build_chain(z, now, 10);
+        script.inject_proposals(z, &[a, b, c], &blocks);
+        script.submit_new_request(a);
+        script.run_for_ms(3200)?;
         assert!(script.read_status(a).epoch > Epoch(1));
         Ok(())
     });

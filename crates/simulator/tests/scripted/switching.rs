@@ -62,7 +62,7 @@ fn timestamp_of_a_seal_does_not_change_the_seed() {
 /// B6.
 #[test]
 fn seal_with_a_seed_for_another_input_is_rejected() {
-    require_rejection(|script, z, seal| {
+    require_seal_rejection(|script, z, seal| {
         let consortium = script.get_consortium();
         let input = VrfInput { epoch: Epoch(0), view: View(0), seed: Digest::ZERO };
         seal.seed_proof =
@@ -73,19 +73,21 @@ fn seal_with_a_seed_for_another_input_is_rejected() {
 /// B8, S5.
 #[test]
 fn seal_with_a_sequencer_of_the_proposers_choice_is_rejected() {
-    require_rejection(|_, _, seal| seal.sequencer = ValidatorIndex((seal.sequencer.0 + 1) % 4));
+    require_seal_rejection(|_, _, seal| {
+        seal.sequencer = ValidatorIndex((seal.sequencer.0 + 1) % 4)
+    });
 }
 
 /// B8, S3.
 #[test]
 fn seal_without_a_match_from_every_validator_is_rejected() {
-    require_rejection(|_, _, seal| seal.matches.truncate(3));
+    require_seal_rejection(|_, _, seal| seal.matches.truncate(3));
 }
 
 /// B8, S3.
 #[test]
 fn seal_with_a_forged_match_is_rejected() {
-    require_rejection(|_, z, seal| seal.matches[(z + 1) % 4].body.checked_at.0 += 1);
+    require_seal_rejection(|_, z, seal| seal.matches[(z + 1) % 4].body.checked_at.0 += 1);
 }
 
 /// B8: a seal is alone in its block, and the new sequencer may then stall.
@@ -179,7 +181,7 @@ fn inject_seal(
     script.inject_first_block(leader, (View(0), View(1)), timestamp, inputs)
 }
 
-fn require_rejection(falsify_seal: impl Fn(&Script, NodeId, &mut Seal)) {
+fn require_seal_rejection(falsify_seal: impl Fn(&Script, NodeId, &mut Seal)) {
     run_before_first_seal(|script, [a, b, c, z]| {
         let mut seal = intercept_seal(script, z)?;
         falsify_seal(script, z, &mut seal);

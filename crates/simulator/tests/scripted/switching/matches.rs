@@ -6,19 +6,19 @@ use kiravale_consensus::Message;
 use kiravale_simulator::Packet;
 use kiravale_types::{EntryKind, Epoch, Height, LedgerMatch, Seal, VoteKind};
 
-use super::{require_rejection, run_before_first_seal};
+use super::{require_seal_rejection, run_before_first_seal};
 use crate::script::{Script, has_kind};
 
 #[test]
 fn seal_with_fewer_than_a_quorum_of_ready_statements_is_rejected() {
-    require_rejection(|script, _, seal| {
+    require_seal_rejection(|script, _, seal| {
         (0..2).for_each(|signer| edit_match(script, seal, signer, |body| body.is_ready = false));
     });
 }
 
 #[test]
 fn seal_with_an_expired_match_is_rejected() {
-    require_rejection(|script, _, seal| {
+    require_seal_rejection(|script, _, seal| {
         edit_match(script, seal, 0, |body| body.checked_at.0 -= 16_000);
     });
 }

@@ -1,0 +1,176 @@
+//! B2, B3, B6, H4: when a view ends, and whether the next one is open.
+
+use std::time::Duration;
+
+use kiravale_types::{Digest, ValidatorIndex, ValidatorSet, View, Vote, VoteKind};
+
+use super::Bft;
+use crate::FetchItem;
+use crate::environment::Environment;
+use crate::instance::{Abort, Context};
+
+/// The lowest view that no certificate has ended.
+#[derive(Default)]
+pub(super) struct CurrentView {
+    pub view: View,
+    pub entered_at: Duration,
+    /// B6. An open view stays open.
+    pub is_open: bool,
+    /// B5: decided once, on entry. The leader of the term has left work undone.
+    pub is_work_overdue: bool,
+    /// The scheduled leader, once the parent's state is built.
+    pub leader: Option<ValidatorIndex>,
+    /// H4: when to give up the view, if the sequencer of the aborted epoch leads it.
+    pub handover_deadline: Option<Duration>,
+    /// B3: since when work has been pending in this view.
+    pub pending_since: Option<Duration>,
+    /// The last step that this validator made in the view. The timeout counts from it.
+    pub progressed_at: Duration,
+    /// B6: the leader of the term that has just failed. The collection passes it over.
+    pub failed_leader: Option<ValidatorIndex>,
+    /// B6: when the collection of proposals began.
+    pub collection_started_at: Option<Duration>,
+    /// B6: the collection ended without a proposal that this validator can vote for.
+    pub has_no_candidate: bool,
+    /// B6: the proposer whose proposal this validator voted for.
+    pub selected_proposer: Option<ValidatorIndex>,
+    /// When a quorum had voted without notarizing anything.
+    pub split_at: Option<Duration>,
+    /// The peers whose votes show that the view has ended, and when the first did.
+    pub peers_ahead: Option<(ValidatorSet, Duration)>,
+}
+
+impl CurrentView {
+    /// Returns view 1 of an epoch that a seal, or `abort`, began.
+    pub fn new_first(env: &Environment, abort: Option<&Abort>) -> Self {
+        let first = Self { view: View(1), entered_at: env.get_time(), ..Self::default() };
+        let Some(&Abort { handover_leader: leader, progress_deadline, .. }) = abort else {
+            return first;
+        };
+        // H4: the sequencer leads unless it is about to fail.
+        let is_open = !leader.is_some_and(|leader| env.peers.get_healthy().contains(leader))
+            || progress_deadline < env.get_time() + env.peers.get_progress_timeout() / 2;
+        Self {
+            is_open,
+            leader,
+            handover_deadline: (!is_open).then_some(progress_deadline),
+            ..first
+        }
+    }
+}
+
+impl Bft {
+    /// Enters the view after the highest one that has a certificate.
+    pub(super) fn advance_view(&mut self, context: &mut Context) {
+        if self.certificates.adopt_finalization(&context.chain) {
+            context.voter.set_finalized_view(self.epoch, self.certificates.get_finalized_view());
+            self.timeouts.record_finalization();
+            self.unfinalized_since = None;
+        }
+        let now = context.env.get_time();
+        let was_unfinalized = self.unfinalized_since.is_some();
+        let has_unfinalized_block = self.certificates.has_unfinalized_block(&context.chain);
+        self.unfinalized_since =
+            has_unfinalized_block.then(|| self.unfinalized_since.unwrap_or(now));
+        self.detect_premature_timeout(context, was_unfinalized);
+        let (ended_view, notarized_head) = self.certificates.get_last_ended_view();
+        // A term can end by both certificates, and those who see only the notarization would follow
+        // the next leader while the others collect proposals.
+        let is_new_term = ended_view == self.terms.get_last_view(ended_view);
+        let has_term_failed = is_new_term
+            && (self.certificates.get_nullification(ended_view).is_some()
+                || (context.voter.has_given_up(self.epoch, ended_view)
+                    && !context.voter.has_given_up(self.epoch, ended_view.next())));
+        if ended_view < self.current.view {
+            self.current.is_open |= has_term_failed;
+            return;
+        }
+        if notarized_head.is_none() {
+            context.env.count_branch("view_nullified");
+            self.timeouts.record_nullification(self.current.is_open);
+        }
+        let is_overdue = notarized_head.is_some_and(|head| self.is_work_overdue(context, head));
+        if is_overdue && is_new_term {
+            context.env.count_branch("view_opened_by_overdue_work");
+        }
+        let failed_leader =
+            self.current.leader.filter(|_| has_term_failed && !self.current.is_open);
+        self.current = CurrentView {
+            view: ended_view.next(),
+            failed_leader,
+            entered_at: now,
+            is_open: has_term_failed || (is_new_term && is_overdue),
+            // After an open view or a handover, the leader has had no view yet.
+            is_work_overdue: is_overdue
+                && !is_new_term
+                && !self.current.is_open
+                && self.current.handover_deadline.is_none(),
+            ..CurrentView::default()
+        };
+        self.propose_at = self.propose_at.max(now + self.timeouts.get_proposal_delay(&context.env));
+        self.proposals.prune(self.get_oldest_kept_view());
+    }
+
+    /// B7: a timeout was premature if the view is notarized afterwards, even if it has ended by then.
+    /// One faulty leader can delay one notarization, so it counts only if an earlier block
+    /// `was_unfinalized` too.
+    fn detect_premature_timeout(&mut self, context: &mut Context, was_unfinalized: bool) {
+        let Some(notarization) = self.certificates.iter_unfinalized().next_back() else { return };
+        let view = View(notarization.body.round);
+        let has_voted = |kind| {
+            context.voter.get_last_vote(kind, self.epoch).is_some_and(|vote| vote.round >= view.0)
+        };
+        if std::mem::replace(&mut self.notarized_view, view) < view
+            && was_unfinalized
+            && has_voted(VoteKind::Notarize)
+            && has_voted(VoteKind::Nullify)
+        {
+            context.env.count_branch("timeout_premature");
+            self.timeouts.record_premature_timeout(context.env.get_time());
+        }
+    }
+
+    /// Returns whether an honest validator casts `vote` only after the current view has ended.
+    pub(super) fn is_view_ended_by(&self, vote: &Vote) -> bool {
+        let (view, current) = (View(vote.round), self.current.view);
+        match vote.kind {
+            VoteKind::Finalize => view >= current,
+            VoteKind::Nullify => view > current,
+            _ => view > self.terms.get_last_view(current),
+        }
+    }
+
+    /// At most the validator that combines a certificate broadcasts it, and that one may be faulty.
+    pub(super) fn fetch_ending_certificate(&self, env: &mut Environment) {
+        if let Some((peers, since)) = self.current.peers_ahead
+            && env.is_due(
+                since + env.peers.get_quorum_round_trip() / 2 + 4 * env.peers.get_pacing_interval(),
+            )
+        {
+            env.fetch(FetchItem::ViewCertificates(self.epoch, self.current.view), peers);
+        }
+    }
+
+    /// B5, B6: returns whether the leaders have left work undone for longer than the progress timeout.
+    fn is_work_overdue(&self, context: &Context, notarized_head: Digest) -> bool {
+        let Context { env, lanes, chain, switch_policy, .. } = context;
+        // A batch in a pipelined block waits for the voters, not for the leader.
+        let pipelined = self
+            .get_last_notarize_vote(context)
+            .filter(|vote| vote.round > self.certificates.get_last_ended_view().0.0);
+        let ordered = chain.tree.get_state(&pipelined.map_or(notarized_head, |vote| vote.digest));
+        // Only a leader can neglect a batch, and only one that was available when its view began.
+        // Otherwise a backlog would open every view, and the small blocks of open views keep it.
+        let batch_since =
+            ordered.and_then(|state| lanes.get_oldest_pending_time(&state.cut)).filter(|&since| {
+                !self.current.is_open
+                    && since + env.peers.get_quorum_round_trip() < self.current.entered_at
+            });
+        let seal_since = switch_policy
+            .get_seal_permitted_since()
+            .filter(|_| ordered.is_some_and(|state| state.epoch == self.epoch));
+        let mut pending_times =
+            [batch_since, seal_since, self.unfinalized_since].into_iter().flatten();
+        pending_times.any(|since| since + env.peers.get_progress_timeout() < env.get_time())
+    }
+}
