@@ -29,6 +29,13 @@ share the handler, so one limit holds for all of them.
 
 In a 34 s `flapping_peak.toml`, this and the shorter handover took the p99 from 6,944 to 1,082 ms.
 
+## The first curve was too steep
+
+The rate first fell in proportion to the margin, and reached its floor at 10 ms. Separate machines that were 63% busy
+have a margin of 1 to 8 ms at peak, so their checks ran at 60 to 350 MB/s. All wait for the slowest, which needed 34 s
+for 2.25 GB and then 12 s for what was written meanwhile. The return took 70 s instead of 20. The rate now falls with
+the square of the margin, and reaches its floor at 20 ms.
+
 ## Cost
 
 At the floor the check gains only 15 MB/s on the ledger. So on a saturated machine under sustained peak load,

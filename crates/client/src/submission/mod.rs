@@ -213,6 +213,9 @@ impl Submitter {
                         }
                     } else {
                         self.window.reset_limit();
+                        if reason == RefusalReason::Overloaded {
+                            self.router.record_full_lane();
+                        }
                     }
                     self.router.record_refusal(validator, retry_after, alternatives, now);
                     self.leave_current_validator(now);
@@ -246,6 +249,7 @@ impl Submitter {
             self.probes.record_certificate(now - sent.sent_at, base_timeout, now);
         }
         self.window.record_certificate();
+        self.router.record_certificate();
         self.queue.complete_request(sequence, outcome);
     }
 

@@ -28,6 +28,8 @@ pub(super) struct Router {
     hints: Vec<ValidatorIndex>,
     /// The number of consecutive changes of validator.
     change_count: u32,
+    /// Whether a certificate has arrived since the last change of validator.
+    has_progress: bool,
     /// No request is sent before this time.
     resume_at: Instant,
 }
@@ -47,6 +49,7 @@ impl Router {
             avoided: HashMap::new(),
             hints: Vec::new(),
             change_count: 0,
+            has_progress: false,
             resume_at: now,
         }
     }
@@ -76,6 +79,17 @@ impl Router {
         self.hints = alternatives;
     }
 
+    pub fn record_certificate(&mut self) {
+        self.has_progress = true;
+    }
+
+    /// A client that is faster than one lane fills each in turn, which is no reason to back off.
+    pub fn record_full_lane(&mut self) {
+        if self.has_progress {
+            self.change_count = 0;
+        }
+    }
+
     pub fn pause_sending(&mut self, duration: Duration, now: Instant) {
         self.resume_at = self.resume_at.max(now + add_jitter(duration));
     }
@@ -90,6 +104,7 @@ impl Router {
             None => Duration::ZERO,
         };
         self.change_count = self.change_count.saturating_add(1);
+        self.has_progress = false;
         self.resume_at = now + add_jitter(backoff);
     }
 
@@ -130,4 +145,23 @@ impl Router {
 /// Returns 1 to 1.25 times `duration`, so that clients that failed together do not retry together.
 pub(super) fn add_jitter(duration: Duration) -> Duration {
     duration.mul_f32(rand::random_range(1.0..1.25))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn full_lanes_cause_a_backoff_only_without_certificates() {
+        let now = Instant::now();
+        let mut router = Router::new(ValidatorIndex(0), 4, now);
+        for (has_certificate, is_delayed) in [(false, false), (true, false), (false, true)] {
+            if has_certificate {
+                router.record_certificate();
+            }
+            router.record_full_lane();
+            router.start_backoff(now);
+            assert_eq!(router.get_resume_time() > now, is_delayed);
+        }
+    }
 }

@@ -22,11 +22,12 @@ use crate::queue::WorkQueue;
 const WATCH_INTERVAL: Duration = Duration::from_millis(500);
 /// The rate at which changed files are read, and the whole ledger while it is under suspicion.
 const URGENT_BYTES_PER_S: f64 = 256e6;
-/// A check slows in proportion to the queueing margin, down to this rate. It exceeds the ledger's
+/// A check slows with the square of the queueing margin, down to this rate. It exceeds the ledger's
 /// growth at peak load, so optimistic mode still returns (`journal/check-pacing.md`).
 const CONGESTED_BYTES_PER_S: f64 = 48e6;
-/// The queueing margin at which a check reaches [`CONGESTED_BYTES_PER_S`].
-const CONGESTED_MARGIN: Duration = Duration::from_millis(10);
+/// The queueing margin at which a check reaches [`CONGESTED_BYTES_PER_S`]. A machine with spare
+/// processors has up to 8 ms at peak load.
+const CONGESTED_MARGIN: Duration = Duration::from_millis(20);
 /// The time between two passes, so that a small ledger is not read in a loop.
 const PASS_INTERVAL: Duration = Duration::from_secs(30);
 const REPAIR_RETRY_INTERVAL: Duration = Duration::from_millis(500);
@@ -243,7 +244,7 @@ impl CheckHandler for Scrubber<'_> {
 
 /// Returns the bytes per second that a check may read at `queueing_margin`.
 fn compute_check_rate(queueing_margin: Duration) -> f64 {
-    CONGESTED_BYTES_PER_S / queueing_margin.div_duration_f64(CONGESTED_MARGIN).min(1.0)
+    CONGESTED_BYTES_PER_S / queueing_margin.div_duration_f64(CONGESTED_MARGIN).min(1.0).powi(2)
 }
 
 #[cfg(test)]
@@ -253,7 +254,7 @@ mod tests {
     #[test]
     fn check_slows_with_congestion_but_never_stops() {
         assert_eq!(compute_check_rate(Duration::ZERO), f64::INFINITY);
-        assert_eq!(compute_check_rate(CONGESTED_MARGIN / 4), 4.0 * CONGESTED_BYTES_PER_S);
+        assert_eq!(compute_check_rate(CONGESTED_MARGIN / 4), 16.0 * CONGESTED_BYTES_PER_S);
         assert_eq!(compute_check_rate(100 * CONGESTED_MARGIN), CONGESTED_BYTES_PER_S);
     }
 }
