@@ -1,9 +1,9 @@
-//! A1, H4, L7: overload causes no switch, and the switch for a stalled voter is short.
+//! A1, H4, L7, S4: overload causes no switch, and the switch for a stalled voter is short.
 
 use std::time::Duration;
 
 use kiravale_consensus::{Behavior, Message};
-use kiravale_simulator::{LinkFaults, NodeId, Payload};
+use kiravale_simulator::{LinkFaults, NodeId, Payload, Settings};
 use kiravale_types::VoteKind::{Accept, Nullify, Propose};
 use kiravale_types::{Epoch, ValidatorIndex};
 
@@ -186,6 +186,35 @@ fn validator_refuses_requests_only_while_its_own_links_are_slow() {
         assert_eq!(script.count_branch("aborted"), 0);
         Ok(())
     });
+}
+
+/// With the long window, the flapping validator's observation sets the length of a BFT epoch. With
+/// the short one, the minimum duration does.
+#[test]
+fn each_abort_doubles_the_bft_epoch_until_calm_minutes_halve_it() {
+    for (window_ms, first_duration_ms) in [(2000, 4000), (20, 1000)] {
+        let edit_settings = |settings: &mut Settings| {
+            settings.parameters.observation_window = Duration::from_millis(window_ms)
+        };
+        run_with_settings(4, edit_settings, |script| {
+            script.wait_for_optimistic_mode()?;
+            let [flapping, observer, ..] = script.assign_roles();
+            for (calm_minutes, factor) in [(0, 1), (0, 2), (0, 4), (21, 2)] {
+                script.run_for(Duration::from_secs(60 * calm_minutes))?;
+                script.set_paused(flapping, true);
+                script
+                    .wait_until("the abort", |script| script.get_sequencer(observer).is_none())?;
+                let aborted_at = script.get_now();
+                script.set_paused(flapping, false);
+                script.wait_for_optimistic_mode()?;
+                let duration = script.get_now() - aborted_at;
+                let expected = factor * Duration::from_millis(first_duration_ms);
+                let margin = Duration::from_millis(900);
+                assert!((expected..expected + margin).contains(&duration), "{duration:?}");
+            }
+            Ok(())
+        });
+    }
 }
 
 fn start_overload(script: &mut Script, slow_nodes: &[NodeId]) {
