@@ -6,7 +6,7 @@ The ledger needs a cheap protocol in calm hours, a full BFT protocol when a vali
 and a handover that loses, duplicates and reorders nothing with tens of thousands of requests in
 flight. The Abstract/Aliph line of work ("The Next 700 BFT Protocols", Guerraoui et al.) is the
 starting point. A search for the paper's text found only surveys that cite it, so the account of it
-below comes from the project's design notes and from memory, not from a fresh reading.
+below comes from the project's initial design and from memory, not from a fresh reading.
 
 ## What we take
 

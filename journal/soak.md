@@ -16,12 +16,13 @@ schema could repeat one fault but not vary it, and a timeline of 7,200 seconds s
 
 ## Rehearsals
 
-One run each, with seven validators on tmpfs, on a machine that was also compiling. Both passed the checker.
+One run each, with seven validators on tmpfs, on a machine that was also compiling. All passed the checker.
 
 | Length | Bursts | Faults | Switches | Largest RSS by window, MB | File descriptors |
 |---|---|---|---|---|---|
 | 558 s | 12 of 5 s at 3,000 tx/s | 28 | 20 | 42, 82, 101, 124, 151, 173, 158, 192, 189, 192, 191, 191 | 94, then 117 to 125 |
 | 1,170 s | 12 of 40 s at 2,000 tx/s | 37 | 26 | 44, 165, 190, 191, 192, 196, 195, 209, 208, 204, 195, 191 | 96, then 119 to 143, and 132 at the end |
+| 318 s, at the later commit `ed3a4a3` | 12 of 5 s at 3,000 tx/s | 17 | 14 | 39, 80, 109, 125, 133, 146, 163, 223, 172, 180, 184, 182 | 94, then 110 to 132 |
 
 The first run looked like a leak for over half of its length. The second had five times the records and reached the
 same level after the same 100 MB of ledger, so the growth is in bounded caches, such as the 48 MiB of recent batches.
