@@ -13,14 +13,17 @@ use kiravale_types::{
     Batch, BatchHeader, BlockDraft, BlockInputs, ChainState, Digest, Envelope, Epoch, Incarnation,
     Position, Request, RequestId, Signature, Timestamp, ValidatorIndex,
 };
+use rand::seq::IndexedRandom;
 use rustix::time::{ClockId, clock_gettime};
 
 const CLIENT_COUNT: usize = 2000;
-const REQUESTS_PER_BLOCK: u64 = 700;
+const REQUESTS_PER_BLOCK: u64 = 560;
 const UNCOMMITTED_BLOCK_COUNT: usize = 20;
 /// Larger than the last-level cache.
 const EVICTION_BYTES: usize = 48 << 20;
-const PAYLOAD: [u8; 512] = [7; 512];
+/// The payload sizes of `workloads/peak.toml`, with their weights.
+const PAYLOAD_SIZES: [(usize, u32); 5] =
+    [(200, 500), (450, 330), (1100, 140), (3000, 28), (10_000, 2)];
 const READ_COUNT: u64 = 20_000;
 
 fn main() -> Result<(), Box<dyn Error>> {
@@ -81,17 +84,17 @@ fn main() -> Result<(), Box<dyn Error>> {
         print_cost(name, read_time, READ_COUNT);
     }
 
-    let mut check_time = Duration::ZERO;
-    measure_cpu_time(&mut check_time, || reader.check_ledger(true))?;
-    print_cost("check", check_time, entry_count);
+    let check_start = read_clock(ClockId::ProcessCPUTime);
+    reader.check_ledger(true)?;
+    print_cost("check", read_clock(ClockId::ProcessCPUTime) - check_start, entry_count);
 
     drop(ledger);
     let start = Instant::now();
     drop(open_ledger()?);
     println!("open: {:.0?}", start.elapsed());
-    let mut scan_time = Duration::ZERO;
-    let mut scanner = LedgerScanner::open(path, committee.clone())?;
-    measure_cpu_time(&mut scan_time, || scanner.try_for_each(|block| block.map(drop)))?;
+    let start = Instant::now();
+    LedgerScanner::open(path, committee.clone())?.try_for_each(|block| block.map(drop))?;
+    let scan_time = start.elapsed();
     println!("scan: {:.0} MB/s", reader.get_byte_count() as f64 / 1e6 / scan_time.as_secs_f64());
     Ok(())
 }
@@ -99,15 +102,20 @@ fn main() -> Result<(), Box<dyn Error>> {
 /// The store verifies no signature, so the requests have none.
 fn build_draft(consortium: &TestConsortium, parent: &ChainState, is_random: bool) -> BlockDraft {
     let ledger_id = *consortium.committee.get_ledger_id();
-    let content = TestConsortium::build_content(0, &PAYLOAD);
     let client = consortium.client_keys[0].get_public_key();
-    let mut envelope = Envelope::new(ledger_id, client, &content).expect("the content is valid");
+    let templates = PAYLOAD_SIZES.map(|(length, weight)| {
+        let content = TestConsortium::build_content(0, &vec![7; length]);
+        let envelope = Envelope::new(ledger_id, client, &content).expect("the content is valid");
+        (envelope, content.payload, weight)
+    });
     let build_request = |position: u64| {
+        let template = templates.choose_weighted(&mut rand::rng(), |(.., weight)| *weight);
+        let (mut envelope, payload, _) = template.expect("the weights are positive").clone();
         envelope.client =
             consortium.client_keys[rand::random_range(0..CLIENT_COUNT)].get_public_key();
         let id = if is_random { rand::random() } else { u128::from(position) };
         envelope.request_id = RequestId(id.to_be_bytes());
-        Request::assemble(&envelope, &Signature([0; 64]), &PAYLOAD).expect("the content is valid")
+        Request::assemble(&envelope, &Signature([0; 64]), &payload).expect("the content is valid")
     };
     let first = parent.header.entry_count;
     let requests: Vec<_> = (first..first + REQUESTS_PER_BLOCK).map(build_request).collect();

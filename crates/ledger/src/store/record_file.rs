@@ -60,7 +60,7 @@ impl RecordFile {
     }
 
     /// Reads the records at `indexes` with one system call, and passes each content to `visit`.
-    pub fn visit_records(
+    fn visit_records(
         &self,
         indexes: Range<u64>,
         mut visit: impl FnMut(&[u8]) -> io::Result<()>,

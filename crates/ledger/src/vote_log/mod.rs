@@ -247,7 +247,7 @@ impl<F: FileSystem> LogDirectory<F> {
         let temporary_path = self.path.join("next.tmp");
         let spare_path = self.path.join(SPARE_FILE);
         let rename = self.file_system.rename_file(&spare_path, &temporary_path);
-        // The spare file's old name must be gone for good before its content changes.
+        // The spare file's old name must be durably removed before its content changes.
         ignore_not_found(rename.and_then(|()| self.sync_names()))?;
         let file = self.file_system.overwrite_file(&temporary_path, MAX_REUSED_BYTES)?;
         let mut writer = FileWriter::new(file, header.marker, 0);

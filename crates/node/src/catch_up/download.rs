@@ -1,4 +1,4 @@
-//! Downloads the entries of one range from several peers, verifies them, and identifies liars.
+//! Downloads the entries of one range from several peers, verifies them, and identifies faulty sources.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -37,7 +37,7 @@ struct Download {
 /// Downloads the range of `offer` from `sources`.
 ///
 /// Each entry is hashed once, against the range's headers. Only if that fails is each chunk judged
-/// by its receipt, which identifies the liars, and their chunks are fetched from other sources.
+/// by its receipt, which identifies the faulty sources, and their chunks are fetched from other sources.
 pub(super) async fn download_range(
     requester: Arc<Requester>,
     offer: RangeOffer,
@@ -88,7 +88,7 @@ impl Download {
         let mut fetches = stream::iter(spans)
             .map(|positions| self.fetch_span(positions))
             .buffer_unordered(REORDER_BUFFER_CHUNK_COUNT);
-        // A span's last chunk is not judged, so a liar can inflate it to the limit of a chunk.
+        // A span's last chunk is not judged, so a faulty source can inflate it to the limit of a chunk.
         let mut judged_bytes = 0;
         while let Some(span) = fetches.try_next().await? {
             judged_bytes += span.iter().rev().skip(1).map(|chunk| chunk.byte_count).sum::<u64>();
@@ -131,7 +131,7 @@ impl Download {
         let is_certified = move |chunk: &Chunk| match chunk.judge_source(&requester.committee) {
             ChunkVerdict::Certified => true,
             ChunkVerdict::Wrong(evidence) => {
-                requester.report_liar(chunk.source, chunk.start, evidence);
+                requester.report_faulty_source(chunk.source, chunk.start, evidence);
                 false
             }
         };

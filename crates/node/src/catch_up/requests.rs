@@ -157,7 +157,7 @@ impl Requester {
     }
 
     /// Drops `source`, whose chunk at `start` is not certified history, and submits any evidence.
-    pub fn report_liar(
+    pub fn report_faulty_source(
         &self,
         source: ValidatorIndex,
         start: Position,

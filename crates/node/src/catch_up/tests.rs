@@ -21,8 +21,8 @@ use crate::driver::ledger_thread::LedgerCommand;
 /// It only turns a hang into a failure.
 const TEST_TIMEOUT: Duration = Duration::from_secs(120);
 const PAYLOAD_BYTES: usize = 100_000;
-/// The entries of each block. The largest block exceeds [`RANGE_BYTES`].
-const ENTRY_COUNTS: [u64; 5] = [1, 700, 2, 100, 1];
+/// The entries of each block. The large blocks exceed [`RANGE_BYTES`].
+const ENTRY_COUNTS: [u64; 5] = [1, 700, 2, 700, 1];
 const SOURCES: [ValidatorIndex; 3] = [ValidatorIndex(0), ValidatorIndex(1), ValidatorIndex(2)];
 
 /// Rewrites a response of the nearest source, or drops it.
@@ -107,7 +107,7 @@ async fn run_transfer(
         .into_iter()
         .for_each(|count| commit_block(&fixture, &mut source, count, PAYLOAD_BYTES));
     let (ledger_bytes, target_height) = source.get_reader().get_stream_end();
-    assert!(ledger_bytes > RANGE_BYTES);
+    assert!(ledger_bytes > 2 * RANGE_BYTES);
 
     let (mut listeners, mut validators) = (Vec::new(), Vec::new());
     for key in &fixture.validator_keys {
