@@ -94,3 +94,19 @@ Single runs on a shared machine, with other work running unless stated:
 
 Part of the second gain is the longer run. On loopback the importing thread needs 1.25 s per GB, over half of it
 for tmpfs, so about 800 MB/s is the limit of this design.
+
+## Headers limited the rate
+
+On `world` links of 1 Gbit/s a header took about 0.35 s, with its wait behind chunks, and a range of 32 MiB takes 0.27 s.
+Headers are fetched in sequence, so the link ran empty. With 31 validators and a gap of 2.1 GB, one run each, ranges of
+32 MiB gave 840 Mbit/s and ranges of 64 MiB gave 942 Mbit/s. The queue of ranges then went from four to three, to limit memory.
+Several headers per response would keep ranges small, but a server would hold a request for longer. That was not built.
+
+## Latency during a catch-up
+
+With a gap of 63 GB, the p99 of a second was typically 189 ms, against 98 ms when the validator stays down. The cause is
+not known. The validators used 9 of 32 cores. One guess was that the bulk links' encryption delays responses on the API's
+thread. A runtime of their own showed no gain, in one run that other load disturbed, and was not kept.
+
+A preloaded ledger needs care: removing one validator's hard link changes the ctime for all, and they re-read the segment.
+The harness now moves such links aside with their directory.

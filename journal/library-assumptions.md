@@ -43,3 +43,17 @@ real disk error, reboot before trusting the validator; `docs/runbooks.md` says s
 |---|---|---|
 | `cargo install --git` builds what a checkout builds | `cargo install -v`, and the binary's symbols | It has `lto=thin`, but it ignores `.cargo/config.toml`: no IFMA symbol of curve25519-dalek, against 19. A manifest cannot set that flag on stable Rust, so the manual gives `RUSTFLAGS`, and the package is built in the checkout |
 | The unit's sandbox permits what a validator does | `strace -f` of a start, a commit, a scrape, a rejoin and a stop, as the package's user | All 73 system calls are in the filter. No mapping is writable and executable, and no file is written outside the data directory. The unit has not run under systemd itself |
+
+## Storage
+
+Also model-made, against the manual pages, the kernel's `mm/fadvise.c`, and small programs on ext4 and tmpfs.
+
+| Assumption | Check | Result |
+|---|---|---|
+| Every edit changes a file's ctime | mmap(2), and a program | **Wrong.** Through a shared mapping the first write changed it, and later ones did not. Reads, the scrub and a whole re-read compare hashes and still find such an edit; the watch for changed files and an incremental S1 check do not. `docs/storage.md` says so |
+| Only a write changes it | inode(7), and a program | **Wrong** in the harness. Adding or removing a hard link changes it; renaming the directory does not |
+| `fdatasync` makes a new length durable, after an append or a truncation | fsync(2) | Confirmed: it flushes the metadata that a later read needs |
+| A checkpoint may become durable before the names of new table files | fsync(2), `recovery.rs` | Harmless. Opening finds too few records, and rebuilds the indexes |
+| The trade index needs no directory sync | fsync(2), `trade_index/mod.rs` | Confirmed. A run is synced before its rename, and a lost name leaves a gap from which it is rebuilt |
+| `POSIX_FADV_RANDOM` affects only its own open file | posix_fadvise(2), `mm/fadvise.c` | Confirmed, so a scan beside a look-up keeps its read-ahead |
+| `POSIX_FADV_WILLNEED` does not wait for the data, and covers partial pages | The same | Confirmed |

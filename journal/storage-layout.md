@@ -31,7 +31,7 @@ blocks.
 per level. Every fourth takes 38 bytes and a quarter of the seeks, for at most seven extra hashes per step.
 
 **Payloads are written twice,** to the vote log and to a segment. Segments are in ledger order and hold no
-skipped request, which the log cannot know when it writes. Writing once remains to be built and compared.
+skipped request, which the log cannot know when it writes. `write-path.md` compares writing once.
 
 **The vote log's records start with a random marker.** D1 looks for a later record that names a synced
 offset. After an invalid length that search is over raw bytes, which include client payloads. With a fixed
