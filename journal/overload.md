@@ -64,7 +64,8 @@ arrived after the timeout, and omit the batch. The second was selected after the
 
 We first thought that the subtracted time needed no limit. A model-made review found a halt: a block names a tip that
 never arrives, and faulty owners stream small batches below it, which the voters verify. The extension is now at most
-one timeout for a commit and two for a batch, so builds of over a second still cause a switch.
+two timeouts for a batch, so builds of over a second still cause a switch. A limit of one timeout for a commit still let
+that stream take 1 s of the promised 5 at no cost, so only the build of the awaited block extends that timeout.
 
 A pause of the whole host made every timer fire at once. The core's monotonic clock now stops while a poll is over
 200 ms late, which replaced a special case for silence. Heartbeats must still carry the driver's clock: a peer adds

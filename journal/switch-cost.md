@@ -46,5 +46,7 @@ In one run whose added delay rose to 600 ms in 20 s, the p99 per second fell fro
 ## Open
 
 That run also had a `BatchDelayed` abort 2.5 s after the faults began, with latencies of 3 s. A second run, whose
-sequencer had no fault, had none. The likely cause is that the slow disk was the sequencer's: a rotation of the vote
-log takes several fsyncs in a row, every 2 s at peak. We did not confirm it.
+sequencer had no fault, had none. A third, with the slow disk on the sequencer, had latencies of 3 s again, but was
+invalid. The likely cause is the rotation of the vote log, which takes several fsyncs in a row, every 2 s at peak.
+A sequencer could resign when its fsyncs are slow, but it cannot tell its own disk from overload on all disks
+unless heartbeats report that latency. Not built.

@@ -9,6 +9,10 @@ use crate::FetchItem;
 use crate::environment::Environment;
 use crate::instance::{Abort, Context};
 
+/// H4: limits the sequencer's view, because round trips from before a network fault ended can make
+/// the progress timeout 4 s.
+const MAX_HANDOVER_DURATION: Duration = Duration::from_millis(1500);
+
 /// The lowest view that no certificate has ended.
 #[derive(Default)]
 pub(super) struct CurrentView {
@@ -50,12 +54,8 @@ impl CurrentView {
         // H4: the sequencer leads unless it is about to fail.
         let is_open = !leader.is_some_and(|leader| env.peers.get_healthy().contains(leader))
             || progress_deadline < env.get_time() + env.peers.get_progress_timeout() / 2;
-        Self {
-            is_open,
-            leader,
-            handover_deadline: (!is_open).then_some(progress_deadline),
-            ..first
-        }
+        let deadline = progress_deadline.min(env.get_time() + MAX_HANDOVER_DURATION);
+        Self { is_open, leader, handover_deadline: (!is_open).then_some(deadline), ..first }
     }
 }
 

@@ -17,10 +17,8 @@ use crate::environment::Environment;
 use crate::instance::Context;
 use crate::lane::Lanes;
 
-/// In progress timeouts, the most that local work postpones a complaint. The handover must still
-/// commit within 5 s of the last commit.
-const MAX_COMMIT_EXTENSION: u32 = 1;
-/// A batch waits for up to three builds: two of the sequencer, and the voter's.
+/// In progress timeouts, the most that local work postpones the complaint about a batch, which waits
+/// for up to three builds: two of the sequencer, and the voter's.
 const MAX_BATCH_EXTENSION: u32 = 2;
 /// The most blocks whose local work is remembered.
 const MAX_INTERVAL_COUNT: usize = 512;
@@ -33,10 +31,10 @@ pub(super) struct Progress {
     pending_since: Option<Duration>,
     /// The intervals of local work on the next block, oldest first.
     busy_intervals: VecDeque<Range<Duration>>,
-    /// While the last interval lasts, the height of the tip that its block extends.
-    busy_height: Option<Height>,
-    /// The end of the local work on the block above the committed head.
-    commit_ready_at: Duration,
+    /// Whether the last interval lasts.
+    is_busy: bool,
+    /// The last build of a block on the committed head, and whether it lasts.
+    first_build: (Range<Duration>, bool),
     /// When the last two accepted proposals arrived. The sequencer selected the tips of the second
     /// after it sent the first.
     arrival_times: [Duration; 2],
@@ -64,28 +62,33 @@ impl Progress {
             has_proposals || lanes.get_oldest_pending_time(&chain.get_committed().cut).is_some();
         self.pending_since = is_pending.then(|| self.pending_since.unwrap_or(now));
         self.tip = tip;
-        if let Some((height, interval)) = self.busy_height.zip(self.busy_intervals.back_mut()) {
+        let is_building_first = chain.tree.has_running_build() && tip_height == chain.get_height();
+        match &mut self.first_build {
+            (build, true) => build.end = now,
+            (build, false) if is_building_first => *build = now..now,
+            _ => {}
+        }
+        self.first_build.1 = is_building_first;
+        if let Some(interval) = self.busy_intervals.back_mut().filter(|_| self.is_busy) {
             interval.end = now;
-            if height <= chain.get_height() {
-                self.commit_ready_at = now;
-            }
         }
         let is_busy = chain.tree.has_running_build()
             || next_proposal.is_some_and(|next| lanes.is_verifying(&next.block.inputs.tips));
-        if is_busy && self.busy_height.is_none() {
+        if is_busy && !self.is_busy {
             if self.busy_intervals.len() == MAX_INTERVAL_COUNT {
                 self.busy_intervals.pop_front();
             }
             self.busy_intervals.push_back(now..now);
         }
-        self.busy_height = is_busy.then_some(tip_height);
+        self.is_busy = is_busy;
     }
 
-    /// Returns when the next commit is overdue, or `None` if no work is pending.
+    /// Returns when the next commit is overdue, or `None` if no work is pending. Only one build
+    /// postpones it, because the handover must commit within 5 s of the last commit.
     pub fn get_commit_deadline(&self, env: &Environment, chain: &Chain) -> Option<Duration> {
         let timeout = env.peers.get_progress_timeout();
         let since = self.pending_since?.max(chain.get_committed_at());
-        Some(self.commit_ready_at.clamp(since, since + MAX_COMMIT_EXTENSION * timeout) + timeout)
+        Some(since + timeout + measure_overlap(&self.first_build.0, since).min(timeout))
     }
 
     /// Returns whether an available batch is in no accepted block after the progress timeout.
@@ -103,7 +106,11 @@ impl Progress {
     }
 
     fn sum_busy_time(&self, since: Duration) -> Duration {
-        let intervals = self.busy_intervals.iter().rev().take_while(|busy| since < busy.end);
-        intervals.map(|busy| busy.end - busy.start.max(since)).sum()
+        self.busy_intervals.iter().map(|busy| measure_overlap(busy, since)).sum()
     }
+}
+
+/// Returns the length of the part of `interval` that is after `since`.
+fn measure_overlap(interval: &Range<Duration>, since: Duration) -> Duration {
+    interval.end.saturating_sub(interval.start.max(since))
 }

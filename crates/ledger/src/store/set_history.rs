@@ -1,5 +1,5 @@
 //! The certificates of the validator-set changes (B8). They are never pruned, and each is durable
-//! before a block of the set that it starts.
+//! after its seal and before a block of the set that it starts.
 
 use std::io;
 use std::path::Path;
@@ -78,6 +78,9 @@ impl Ledger {
     /// history file and returns the next set. The ledger then accepts no block until it is reopened.
     pub(super) fn store_set_change(&self) -> io::Result<Option<Arc<Committee>>> {
         let Some(next_set) = self.find_next_set()? else { return Ok(None) };
+        // A validator that knows the next set no longer replays its vote log, so if all lost the
+        // seal in a power loss, none could restore it.
+        self.get_syncer().sync()?;
         store_committee(&self.shared.options.disk, &self.shared.directory, next_set.clone())?;
         Ok(Some(next_set))
     }

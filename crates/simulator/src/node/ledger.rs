@@ -112,6 +112,8 @@ impl Ledger {
         if let Some(head) = head.as_ref().filter(|_| self.get_chain_state().is_set_retired) {
             let set_number = invariants.record_set_change(disk.get_blocks(), &block, head)?;
             disk.set_number = disk.set_number.max(set_number);
+            // The seal is durable before the history file names the next set.
+            disk.synced_block_count = disk.blocks.len() + 1;
         }
         self.index.insert_block(&block);
         disk.blocks.push(StoredBlock { block, head });

@@ -75,7 +75,7 @@ fn sequencer_that_censors_under_overload_is_replaced() {
 
 /// The block names a tip that never arrives, and the voters verify each batch below it.
 #[test]
-fn stream_of_batches_for_an_incomplete_block_postpones_the_abort_by_one_timeout() {
+fn stream_of_batches_for_an_incomplete_block_does_not_postpone_the_abort() {
     run_optimistic(|script| {
         let [a, b, c, z] = script.assign_roles();
         // Without announcements no batch is available, so only the commit is overdue.
@@ -86,7 +86,7 @@ fn stream_of_batches_for_an_incomplete_block_postpones_the_abort_by_one_timeout(
         let batches = std::iter::successors(Some(sign_batch(script, z, None, &[])), |parent| {
             Some(sign_batch(script, z, Some(parent), &[]))
         });
-        let batches: Vec<_> = batches.take(23).collect();
+        let batches: Vec<_> = batches.take(12).collect();
         let (tip, streamed) = batches.split_last().unwrap();
         let draft = add_batch(build_draft(script, z), tip);
         let block = script.build_block(z, &draft).unwrap();
@@ -98,6 +98,22 @@ fn stream_of_batches_for_an_incomplete_block_postpones_the_abort_by_one_timeout(
         assert!(script.read_status(a).epoch > Epoch(1));
         Ok(())
     });
+}
+
+/// The block takes longer to build than the progress timeout.
+#[test]
+fn slow_build_postpones_the_complaint_about_its_commit_by_at_most_one_timeout() {
+    for (build_delay_ms, is_abort_expected) in [(1500, false), (2500, true)] {
+        run_optimistic(|script| {
+            let [a, b, c, _] = script.assign_roles();
+            let build_delay = Duration::from_millis(build_delay_ms);
+            [a, b, c].iter().for_each(|&node| script.set_build_delay(node, build_delay));
+            script.submit_new_request(a);
+            script.run_for_ms(2200)?;
+            assert_eq!(script.count_branch("aborted") > 0, is_abort_expected);
+            Ok(())
+        });
+    }
 }
 
 /// The blocks commit, and all of them arrived before the omitted batch.
