@@ -2,9 +2,13 @@
 
 use std::fs;
 use std::path::Path;
+use std::sync::Arc;
 
-use kiravale_ledger::{DiskFaults, LedgerOptions, emulate_power_loss};
-use kiravale_types::Position;
+use kiravale_ledger::{DiskFaults, Ledger, LedgerOptions, emulate_power_loss};
+use kiravale_types::encoding::encode;
+use kiravale_types::fixtures::TestConsortium;
+use kiravale_types::governance::{GovernanceAction, GovernanceEntry, Proposal, SetChange};
+use kiravale_types::{EntryKind, Position, Request, RequestContent, VrfProof};
 
 use crate::repair::repair_ledger;
 use crate::support::*;
@@ -133,6 +137,40 @@ fn power_loss_keeps_everything_up_to_the_last_sync() {
         test = TestLedger { ledger, directory, blocks };
     }
     assert!(lost_count > 0);
+}
+
+/// A validator that knows the next set can only download the seal, so some ledger must keep it.
+#[test]
+fn power_loss_keeps_the_seal_that_the_history_file_names() {
+    let (consortium, directory) = (TestConsortium::new(5, 0), create_directory());
+    let committee = &consortium.committee;
+    let open = || Ledger::open(directory.path(), committee.clone(), LedgerOptions::default());
+    let mut ledger = open().unwrap();
+    let member = committee.get_validators()[4].name.clone();
+    let action = GovernanceAction::RemoveValidator { member };
+    let approval = GovernanceEntry::Approve(Proposal::compute_id(Position(0), &action));
+    let entries = [&GovernanceEntry::Propose(action), &approval, &approval, &approval];
+    let requests: Vec<_> = (consortium.governance_keys.iter().zip(entries))
+        .map(|(key, entry)| consortium.sign_governance_entry(key, 0, entry))
+        .collect();
+    let parent = ledger.build(&build_draft(&ledger.get_chain_state(), &requests)).unwrap().unwrap();
+
+    let validators = parent.registry.compute_next_set();
+    let change = SetChange { number: 1, validators, seed_proof: VrfProof([0; 48]) };
+    let content = TestConsortium::build_content(0, &encode(&change));
+    let content = RequestContent { kind: EntryKind::SetChange, ..content };
+    let seal = Request::sign(*committee.get_ledger_id(), &consortium.validator_keys[0], &content);
+    let mut draft = build_draft(&parent, &[]);
+    (draft.inputs.system_entry, draft.inputs.tips) = (Some(seal.unwrap()), Vec::new());
+    draft.batches.clear();
+    let sealed = ledger.build(&draft).unwrap().unwrap();
+    ledger.commit(&Arc::new(consortium.certify_header(sealed.header))).unwrap();
+
+    drop(ledger);
+    emulate_power_loss(directory.path()).unwrap();
+    let ledger = open().unwrap();
+    assert_eq!(ledger.get_committee().get_number(), 1);
+    assert_eq!(ledger.get_chain_state().header, sealed.header);
 }
 
 #[test]
