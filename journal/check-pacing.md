@@ -21,8 +21,7 @@ One run each of that workload, on 32 hardware threads. The figures are for the 6
 | **A rate that falls with the queueing margin, to 48 MB/s** | 4.3 | 33,000 | 1,077 |
 
 A lower priority is not enough, probably because the processors that look idle share cores and caches with the busy
-ones. A fixed low rate would make the 50 GB re-read take 17 minutes on a machine that has cores to spare. The floor
-exceeds the ledger's growth at peak, 33 MB/s, so the check ends even on a saturated machine.
+ones. A fixed low rate would make the 50 GB re-read take 17 minutes on a machine that has cores to spare.
 
 The hashing workers used to report progress only after four segments each, which allowed bursts of 512 MB. They now
 share the handler, so one limit holds for all of them.
@@ -36,7 +35,9 @@ have a margin of 1 to 8 ms at peak, so their checks ran at 60 to 350 MB/s. All w
 for 2.25 GB and then 12 s for what was written meanwhile. The return took 70 s instead of 20. The rate now falls with
 the square of the margin, and reaches its floor at 20 ms.
 
-## Cost
+## The first floor was too high
 
-At the floor the check gains only 15 MB/s on the ledger. So on a saturated machine under sustained peak load,
-optimistic mode returns late, and the p50 is higher meanwhile.
+We had put the floor above the ledger's growth at peak, so that optimistic mode would return on a saturated machine.
+On a slow host it did not return anyway, and the checks held the p50 of `flapping_peak.toml` at 600 to 1,200 ms for
+20 s. Optimistic mode would have saved about 20 ms there. So the same curve now continues to 12 MB/s at 40 ms. A
+saturated cluster stays in BFT mode until its load falls.

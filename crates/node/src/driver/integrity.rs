@@ -22,12 +22,12 @@ use crate::queue::WorkQueue;
 const WATCH_INTERVAL: Duration = Duration::from_millis(500);
 /// The rate at which changed files are read, and the whole ledger while it is under suspicion.
 const URGENT_BYTES_PER_S: f64 = 256e6;
-/// A check slows with the square of the queueing margin, down to this rate. It exceeds the ledger's
-/// growth at peak load, so optimistic mode still returns (`journal/check-pacing.md`).
-const CONGESTED_BYTES_PER_S: f64 = 48e6;
+/// A check slows with the square of the queueing margin, down to this rate. On saturated processors
+/// it costs more latency than optimistic mode saves (`journal/check-pacing.md`).
+const CONGESTED_BYTES_PER_S: f64 = 12e6;
 /// The queueing margin at which a check reaches [`CONGESTED_BYTES_PER_S`]. A machine with spare
-/// processors has up to 8 ms at peak load.
-const CONGESTED_MARGIN: Duration = Duration::from_millis(20);
+/// processors has up to 8 ms at peak load, which allows 300 MB/s.
+const CONGESTED_MARGIN: Duration = Duration::from_millis(40);
 /// The time between two passes, so that a small ledger is not read in a loop.
 const PASS_INTERVAL: Duration = Duration::from_secs(30);
 const REPAIR_RETRY_INTERVAL: Duration = Duration::from_millis(500);

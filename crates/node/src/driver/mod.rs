@@ -16,8 +16,7 @@ pub mod ledger_thread;
 pub mod log_thread;
 pub mod peer_input;
 
-/// A third of the default scheduling weight. A ledger check must outrun the ledger's growth even on
-/// a saturated machine, or optimistic mode never returns.
+/// A third of the default scheduling weight, so that other programs cannot starve a ledger check.
 const LOW_PRIORITY_NICE_VALUE: i32 = 5;
 
 /// Lowers the CPU and I/O priority of the calling thread. Only Linux has a priority per thread.
