@@ -42,29 +42,24 @@ impl Digest {
     /// Returns [`Digest::hash_parts`] of each of `messages`. It is faster for many short messages:
     /// one compression is bound by instruction latency, so the processor overlaps those of several.
     pub fn hash_messages<'a, const PART_COUNT: usize>(
-        mut messages: impl ExactSizeIterator<Item = [&'a [u8]; PART_COUNT]>,
+        messages: impl ExactSizeIterator<Item = [&'a [u8]; PART_COUNT]>,
     ) -> Vec<Self> {
-        let mut digests = Vec::with_capacity(messages.len());
-        let mut buffers: [Vec<u8>; LANE_COUNT] = Default::default();
-        while messages.len() > 0 {
-            let (mut lane_count, mut max_length) = (0, 0);
-            for (buffer, parts) in buffers.iter_mut().zip(&mut messages) {
-                write_padded_message(buffer, parts);
-                lane_count += 1;
-                max_length = max_length.max(buffer.len());
-            }
-            let mut states = [INITIAL_STATE; LANE_COUNT];
-            for index in 0..max_length / BLOCK_BYTES {
-                for (state, buffer) in states.iter_mut().zip(&buffers[..lane_count]) {
-                    if let Some(block) = buffer.as_chunks().0.get(index..=index) {
-                        compress256(state, block);
+        let mut digests = vec![Self::ZERO; messages.len()];
+        let mut messages = messages.enumerate();
+        let mut lanes: [Lane; LANE_COUNT] = Default::default();
+        // A lane takes the next message as soon as its own ends, so unequal lengths leave none idle.
+        let mut is_running = true;
+        while std::mem::take(&mut is_running) {
+            for lane in &mut lanes {
+                if !lane.compress_block() {
+                    if let Some(index) = lane.message_index.take() {
+                        digests[index] = lane.get_digest();
                     }
+                    let Some((index, parts)) = messages.next() else { continue };
+                    lane.start_message(index, parts);
                 }
+                is_running = true;
             }
-            digests.extend(states[..lane_count].iter().map(|state| {
-                let words = state.map(u32::to_be_bytes);
-                Self(words.as_flattened().try_into().expect("a state has 32 bytes"))
-            }));
         }
         digests
     }
@@ -75,18 +70,53 @@ impl Digest {
     }
 }
 
-/// Replaces the content of `buffer` with `parts` and the padding of FIPS 180-4, section 5.1.1.
-fn write_padded_message<const PART_COUNT: usize>(buffer: &mut Vec<u8>, parts: [&[u8]; PART_COUNT]) {
-    buffer.clear();
-    for part in parts {
-        buffer.extend_from_slice(part);
+/// The state of one message of [`Digest::hash_messages`].
+#[derive(Default)]
+struct Lane<'a> {
+    message_index: Option<usize>,
+    state: [u32; 8],
+    /// The remaining whole blocks of the first part, which need no copy.
+    body: &'a [[u8; BLOCK_BYTES]],
+    /// The rest of the message, with the padding of FIPS 180-4, section 5.1.1.
+    tail: Vec<u8>,
+    tail_index: usize,
+}
+
+impl<'a> Lane<'a> {
+    fn start_message<const PART_COUNT: usize>(
+        &mut self,
+        index: usize,
+        mut parts: [&'a [u8]; PART_COUNT],
+    ) {
+        let bit_count = (8 * parts.iter().map(|part| part.len() as u64).sum::<u64>()).to_be_bytes();
+        (self.body, parts[0]) = parts[0].as_chunks();
+        (self.message_index, self.state, self.tail_index) = (Some(index), INITIAL_STATE, 0);
+        let tail = &mut self.tail;
+        tail.clear();
+        for part in parts {
+            tail.extend_from_slice(part);
+        }
+        tail.push(0x80);
+        let length = (tail.len() + bit_count.len()).next_multiple_of(BLOCK_BYTES);
+        tail.extend_from_slice(&[0; BLOCK_BYTES]);
+        tail.truncate(length - bit_count.len());
+        tail.extend_from_slice(&bit_count);
     }
-    let bit_count = (8 * buffer.len() as u64).to_be_bytes();
-    buffer.push(0x80);
-    let length = (buffer.len() + bit_count.len()).next_multiple_of(BLOCK_BYTES);
-    buffer.extend_from_slice(&[0; BLOCK_BYTES]);
-    buffer.truncate(length - bit_count.len());
-    buffer.extend_from_slice(&bit_count);
+
+    /// Returns `false` if no block remains.
+    fn compress_block(&mut self) -> bool {
+        let block = self.body.split_off_first().or_else(|| {
+            let block = self.tail.as_chunks().0.get(self.tail_index)?;
+            self.tail_index += 1;
+            Some(block)
+        });
+        block.map(|block| compress256(&mut self.state, std::slice::from_ref(block))).is_some()
+    }
+
+    fn get_digest(&self) -> Digest {
+        let words = self.state.map(u32::to_be_bytes);
+        Digest(words.as_flattened().try_into().expect("a state has 32 bytes"))
+    }
 }
 
 #[cfg(test)]

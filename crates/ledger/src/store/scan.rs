@@ -197,12 +197,10 @@ impl BatchReader {
         if self.offset >= self.end_offset {
             return Ok(Vec::new());
         }
-        let mut bytes = self.read_bytes(self.batch_bytes)?;
-        if let Some(length) = peek_block_bytes(&bytes)
-            && (self.batch_bytes + 1..=self.max_block_bytes).contains(&length)
-        {
-            bytes = self.read_bytes(length)?;
-        }
+        // The partial block at the end of a batch is read again, so a large block is read alone.
+        let length = peek_block_bytes(&self.read_bytes(LENGTH_BYTES as u64)?);
+        let length = length.filter(|it| (self.batch_bytes / 4..=self.max_block_bytes).contains(it));
+        let mut bytes = self.read_bytes(length.unwrap_or(self.batch_bytes))?;
         let mut blocks = Vec::new();
         while let Some(length) = peek_block_bytes(&bytes).filter(|&it| it <= bytes.len() as u64) {
             blocks.push(bytes.split_to(length as usize));
