@@ -66,3 +66,11 @@ vote log.
 the whole open segment: 32 MB on average, beside 58 MB of new blocks per 2 s check at peak. By that
 arithmetic, 16 MiB segments would save 27% of the reads, at four times the files to `stat` in every
 check. The default is unchanged.
+
+## Payloads of unequal length
+
+Four messages at a time left three lanes idle behind a long payload, and each payload was copied for its padding. A scan also
+read the partial block at the end of each batch twice. Lanes that refill, whole blocks hashed in place, and large blocks read
+alone were measured together, with the payload sizes of `peak.toml` and both versions on one core. In us per request,
+`check_ledger` went from 1.49, 1.48 and 1.61 to 1.31, 1.27 and 1.44, and building from 0.85, 0.87 and 0.81 to 0.81, 0.84 and 0.78.
+With payloads of one size there was no gain.
