@@ -110,6 +110,19 @@ The first full campaign after these changes had five failures in 100,000 seeds:
 
 The next had none, and its slowest run took 4.52 s, against 5.16 s before this round. p99.9 did not move.
 
+## A halt after a set change
+
+A campaign of 100,098 seeds and 10,050 with set changes had ten failures.
+
+- Seven were one permanent halt, in the real ledger too. The history file named the next set durably while the seal was
+  still unsynced. After a power loss on all validators, each knew the next set and so only followed, and none had the
+  seal. The ledger now syncs first.
+- In one, round trips from the fault had made the progress timeout 4 s, and a faulty sequencer held its handover view
+  (H4) for all of it. That view now lasts at most 1.5 s.
+- Two lose several views in a row with exactly a quorum up. In each lost open view, one honest validator votes for another
+  proposal than the rest, and every wait takes about 1 s. They are not fixed. A rerun found a third, with set changes,
+  whose views we did not examine.
+
 ## Rejected
 
 We let a voter pass over the previous view's winner if it had voted for it and f + 1 had not. That fixed its
