@@ -99,7 +99,10 @@ for tmpfs, so about 800 MB/s is the limit of this design.
 
 On `world` links of 1 Gbit/s a header took about 0.35 s, with its wait behind chunks, and a range of 32 MiB takes 0.27 s.
 Headers are fetched in sequence, so the link ran empty. With 31 validators and a gap of 2.1 GB, one run each, ranges of
-32 MiB gave 840 Mbit/s and ranges of 64 MiB gave 942 Mbit/s. The queue of ranges then went from four to three, to limit memory.
+32 MiB gave 840 Mbit/s and ranges of 64 MiB gave 942 Mbit/s. We reverted that change (commit 3a63965): a validator
+that caught up reached 1 GB, and the test of a paused validator passed only with a higher limit. With 32 MiB, real machines
+already used 85% of the spare bandwidth. That test's margin is below the 128 MiB that four ranges can hold, so it can fail
+when the import is starved.
 Several headers per response would keep ranges small, but a server would hold a request for longer. That was not built.
 
 ## Latency during a catch-up

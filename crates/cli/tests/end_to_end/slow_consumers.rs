@@ -18,7 +18,7 @@ const BURST_RECORD_COUNT: usize = 40;
 #[tokio::test]
 async fn a_paused_validator_keeps_memory_bounded_everywhere() -> Result<()> {
     const WARM_UP_BURST_COUNT: usize = 15;
-    const BURST_COUNT: usize = 45;
+    const BURST_COUNT: usize = 20;
     let mut cluster = LoadedCluster::start(ModeKind::Bft).await?;
     cluster.processes.pause_validators(&[AFFECTED])?;
     // The warm-up fills every cache and send queue.
@@ -28,15 +28,10 @@ async fn a_paused_validator_keeps_memory_bounded_everywhere() -> Result<()> {
     cluster.processes.resume_validators(&[AFFECTED])?;
     cluster.require_votes_of_affected().await?;
 
-    // Any copy of the data that a validator kept would add four and a half times this margin.
-    let burst_bytes = BURST_RECORD_COUNT * LARGE_PAYLOAD_BYTES;
-    let peak_bytes = read_peak_memory(&cluster, &VALIDATORS[1..3])?;
-    assert!(peak_bytes < warm_bytes + 10 * burst_bytes, "{warm_bytes} grew to {peak_bytes}");
-    // The resumed validator also holds up to four ranges of 64 MiB that wait for their import, which
-    // the others' size does not include. A copy of its backlog would alone reach this limit.
-    let backlog_bytes = (WARM_UP_BURST_COUNT + BURST_COUNT) * burst_bytes;
-    let resumed_bytes = read_peak_memory(&cluster, &[AFFECTED])?;
-    assert!(resumed_bytes < backlog_bytes, "{resumed_bytes} for a backlog of {backlog_bytes}");
+    // Any copy of the data that a validator kept would add all of `submitted_bytes`.
+    let submitted_bytes = BURST_COUNT * BURST_RECORD_COUNT * LARGE_PAYLOAD_BYTES;
+    let peak_bytes = read_peak_memory(&cluster, &VALIDATORS[1..])?;
+    assert!(peak_bytes < warm_bytes + submitted_bytes / 2, "{warm_bytes} grew to {peak_bytes}");
     cluster.stop_and_check().await.map(drop)
 }
 

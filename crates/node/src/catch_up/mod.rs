@@ -39,9 +39,8 @@ use crate::driver::ledger_thread::LedgerQueue;
 use crate::faults::FaultSettings;
 
 /// The nominal length of a range. A server extends it to block and certificate boundaries. Headers
-/// are fetched in sequence, so a range must take longer than a header on a saturated link: 0.54 s
-/// at 1 Gbit/s, against about 0.35 s between continents.
-const RANGE_BYTES: u64 = RangeHeader::MAX_REQUESTED_BYTES;
+/// are fetched in sequence, so a range must take longer than a round trip on a saturated link.
+const RANGE_BYTES: u64 = 32 << 20;
 /// The nominal length of a chunk: the unit of transfer, of retries and of the timeout.
 const CHUNK_BYTES: u64 = 512 << 10;
 /// A client knows only the mean length of a range's entries, so a chunk may be longer.

@@ -22,7 +22,7 @@ use crate::driver::ledger_thread::LedgerCommand;
 const TEST_TIMEOUT: Duration = Duration::from_secs(120);
 const PAYLOAD_BYTES: usize = 100_000;
 /// The entries of each block. The large blocks exceed [`RANGE_BYTES`].
-const ENTRY_COUNTS: [u64; 5] = [1, 700, 2, 700, 1];
+const ENTRY_COUNTS: [u64; 5] = [1, 400, 2, 400, 1];
 const SOURCES: [ValidatorIndex; 3] = [ValidatorIndex(0), ValidatorIndex(1), ValidatorIndex(2)];
 
 /// Rewrites a response of the nearest source, or drops it.
