@@ -5,7 +5,7 @@
 31 validators on 4-core virtual machines with their own disks, and eight load machines, one per site. MTU 1500,
 the round trips of `world.toml`, 2,000 clients with no skew, and 50 auditors limited to 10 Mbit/s each. Traffic
 passes through a tunnel that runs on the same cores, and processors differ between machines. Every run started
-on an empty ledger, and none had a violation. The figures of record are in `docs/performance.md`.
+on an empty ledger, and none had a violation. `thousand-machines.md` covers the later runs.
 
 ## What went wrong
 
