@@ -19,7 +19,7 @@ The figures of record are in `docs/performance.md`. `real-machines.md` covers th
 | The order check searched every share's history for each request: 5 billion searches | Sample the shares; merge their observations, each shifted by its clock error | Merge. The rule is the same, in two searches |
 | Every share records nearly every head: 15 MB each, 14 GB in all | Verify and copy all; keep one copy | One copy. Heads are looked up across histories |
 
-Neither change was timed alone. 65 shares with 5.2 million requests take 50 s on 8 cores. 965 shares remain untried.
+Neither change was timed alone. 65 shares with 5.2 million requests take 50 s on 8 cores. 221 shares take 75 s; 965 remain untried.
 
 ## What went wrong
 
@@ -29,6 +29,7 @@ Neither change was timed alone. 65 shares with 5.2 million requests take 50 s on
 | On 1,000 machines, the first attempt sent no load | The start time passed before the command had reached the machines, probably behind changes of the network conditions | A second attempt, with a new start time |
 | **The second attempt's client histories were lost** | We shortened the rehearsed sequence by joining two commands, and a settings file overwrote a shell variable that the second needed. The machines were released in the same batch, before anyone had read the output | None: there was no budget for another start. Run exactly what was rehearsed, and release machines only after the results have been read |
 | In that run optimistic mode returned only after the load | One machine dropped 500 to 1,000 packets/s from the start. Its validator kept up until 90 s, then fell 1.2 GB behind, and imported at half the ledger's rate. Its fsyncs rose from 5 to 60 ms | None. BFT mode is the right mode with such a validator, but why its catch-up was slower than live traffic is not isolated |
+| The same on 256 machines, from 20 s | One machine dropped 1,400 to 2,000 packets/s. Its validator caught up at 18 MB/s on average, against a growth of 28 | None. We assume that live batches, which it cannot use yet, take its link from the catch-up (see below) |
 
 ## Left alone
 
