@@ -14,6 +14,9 @@ const VERIFICATION_DELAY: Duration = Duration::from_millis(5);
 /// About twice the time that verifying a request takes.
 const TIMEOUT_PER_REQUEST: Duration = Duration::from_micros(15);
 const MAX_LOAD_TIMEOUT: Duration = Duration::from_millis(12);
+/// Above this queueing margin the processors are saturated. Statements are then late because their
+/// verifiers are busy, and more verifications make them later (`journal/latency-breakdown.md`).
+const SATURATION_MARGIN: Duration = Duration::from_millis(25);
 
 impl Lanes {
     /// Starts or schedules the verification of a batch that has just arrived.
@@ -28,7 +31,8 @@ impl Lanes {
             slot.needed_at = Some(env.get_time());
         }
         // Waiting for statements that will be late costs both the wait and the verification.
-        let is_lane_late = lane.statement_lateness > timeout * 3 / 4 + VERIFICATION_DELAY;
+        let is_lane_late =
+            lane.statement_lateness > timeout * 3 / 4 + VERIFICATION_DELAY && !is_saturated(env);
         if self.is_leader(env) {
             self.verify_locally(env, id, true);
         } else if self.is_designated_verifier || is_lane_late {
@@ -63,7 +67,8 @@ impl Lanes {
             (peers.get_quorum_round_trip() / 2).saturating_sub(peers.get_round_trip(leader)) / 2
         });
         let load_timeout = TIMEOUT_PER_REQUEST * self.block_request_count as u32;
-        slack + load_timeout.min(MAX_LOAD_TIMEOUT) + 2 * peers.get_queueing_margin()
+        let margin_factor = if is_saturated(env) { 8 } else { 2 };
+        slack + load_timeout.min(MAX_LOAD_TIMEOUT) + margin_factor * peers.get_queueing_margin()
     }
 
     fn verify_locally(&mut self, env: &mut Environment, id: &BatchId, is_urgent: bool) {
@@ -71,6 +76,10 @@ impl Lanes {
             env.push_action(Action::VerifyBatch { batch, is_urgent });
         }
     }
+}
+
+fn is_saturated(env: &Environment) -> bool {
+    env.peers.get_queueing_margin() > SATURATION_MARGIN
 }
 
 /// The verifiers are the healthy validators of the densest region, whose statements reach the others
