@@ -80,3 +80,49 @@ move the bound, which cannot fall below the permitted clock error.
 - It did not say that a fault lasts until its validator has caught up, that `bench` never records
   `unstable_network`, or that system entries have no submission.
 - docs/formats.md did not say whether `expires_at` is inclusive, or which epochs are in BFT mode.
+
+## Second check
+
+A model that wrote none of the validator's code compared the documents' promises with the checker. It found these gaps:
+
+- The checker refused any history with a set change. It now verifies `validator-sets.json`, replays key rotations
+  and passes `test-vectors/`, except the ZIP-215 and JSON syntax cases. docs/formats.md sufficed.
+- It ignored the ledger of a validator with edited files, and let it be flagged, although T3 promises a repair and no flag.
+- No promise workload edited storage, served a false history, slowed a link or changed the set. Three now do.
+- It did not check S4, and no test for S4 was found. Both exist now.
+
+Each workload ran once on e45f107, up to seven at a time, and passed both checkers.
+
+| Workload | Longest gap with at most f faults, s | With any faults, s |
+|---|---|---|
+| `crashes` | 0.72 | 0.72 |
+| `power_loss` | 0.26 | 3.9 |
+| `partitions` | 0.86 | 5.5 (no quorum for 5 s) |
+| `state_loss`, `state_loss_with_outage` | 0.69, 0.22 | 0.69, 3.7 |
+| `faults_at_switches` | 0.57 | 1.1 |
+| `byzantine_equivocation`, `byzantine_omission` | 0.31, 0.16 | the same |
+| `deadlines` (90% certified, the rest proven expired) | 0.59 | 3.1 |
+| `wrong_clocks` | 0.12 | 0.12 |
+| `slow_validators` | 0.47 | 0.47 |
+| `tampering` (flagged after 0.24 s) | 0.13 | 0.13 |
+| `set_changes` | 0.76 | 3.2 |
+| `ten_faulty` | 0.45 | 3.7 |
+| `ten_stalling` (94% certified, the rest proven expired) | 1.66 | 6.9 (no quorum for 5 s) |
+
+A history of `ten_byzantine.toml` on bcdbf61 passed too: 1,600,641 entries, five convictions and a gap of 0.61 s.
+Its 4.5 GB took 81 s on three processes.
+
+`set_changes` also passed before 2484392, so it does not detect a lost seal: its power loss comes seconds after the change.
+
+## Model-made review of 6571989 to 267d304
+
+It read the changes to `crates/consensus` and to existing fault tests, scripts and invariants, and built nothing.
+
+| Finding | Result |
+|---|---|
+| A1 excluded local verification without a limit. Faulty validators could stream batches below a tip that never arrives, and stop commits for an estimated 60 s | Fixed in 1a75868 and 2484392, with scripts |
+| The remaining extension of A1 lets one lost open view exceed 5 s | Stated in docs/protocol.md. The 5 s bound is probabilistic against colluding validators |
+| The catch-up test covered one full range instead of two | Restored |
+| The resumed validator's memory limit was raised for 64 MiB ranges | The limit and the 32 MiB ranges are restored |
+
+The other replacements are as strict as the originals. No safety bug was found.
