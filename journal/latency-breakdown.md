@@ -120,3 +120,24 @@ SHA-256 1.7, AES-GCM and parity 0.8, and the kernel's sockets, copies and wake-u
 and TLB misses: 31 processes of six busy threads share one 32 MB cache under nested paging, and one look-up in a map
 of 2,000 keys costs 1.6 us. So the p50 target and the 14 cores of `uniform.toml` are out of reach on this machine
 with all-to-all votes and lanes. With a machine per validator, each uses 1.1 cores.
+
+## A feedback loop that the fast machine hid
+
+The first alternated comparison with the baseline ran on processors without AVX-512 IFMA, and the current code lost:
+33,000 tx/s, a p99 of 21 to 28 s and a switch in every run of `peak.toml`, against 40,100 tx/s and 1.4 to 1.9 s. Every
+change above had been judged on a machine where a signature costs a third as much.
+
+When the verifiers are busy, their statements are late in every lane. Then everyone verified everything on receipt,
+which made the statements later still. One 7 s run each:
+
+| Variant | Goodput, tx/s | p50 / p99, ms | Switch | Verification, cores |
+|---|---|---|---|---|
+| As above, as the machine's first run | 24,546 | 6,501 / 12,714 | Yes | 11.3 |
+| Links on TCP | 32,285 | 2,194 / 7,071 | Yes | 15.6 |
+| Validators at the generator's priority | 38,352 | 2,046 / 6,048 | Yes | 14.1 |
+| No verification on receipt in late lanes | 35,156 | 1,403 / 6,617 | No | 14.2 |
+| **That, and a wait of 8 times the queueing margin instead of 2** | 39,450 | 744 / 1,824 | No | 13.0 |
+| The last, on TCP | 38,305 | 1,407 / 5,980 | No | 11.6 |
+
+The bold variant now applies above a margin of 25 ms. That threshold was chosen, not tuned. Signatures still take 13
+cores there, so the next gain on such machines is a faster AVX2 batch verifier, or votes that do not wait for validity.
