@@ -139,5 +139,6 @@ which made the statements later still. One 7 s run each:
 | **That, and a wait of 8 times the queueing margin instead of 2** | 39,450 | 744 / 1,824 | No | 13.0 |
 | The last, on TCP | 38,305 | 1,407 / 5,980 | No | 11.6 |
 
-The bold variant now applies above a margin of 25 ms. That threshold was chosen, not tuned. Signatures still take 13
+The bold variant now applies above a margin of 25 ms. That threshold was chosen, not tuned. BFT mode waits 4 times the
+margin: with 8, a script in which a link suddenly becomes 300 ms slower lost every view, because that also looks like queueing. Signatures still take 13
 cores there, so the next gain on such machines is a faster AVX2 batch verifier, or votes that do not wait for validity.

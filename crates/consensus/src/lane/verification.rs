@@ -67,7 +67,9 @@ impl Lanes {
             (peers.get_quorum_round_trip() / 2).saturating_sub(peers.get_round_trip(leader)) / 2
         });
         let load_timeout = TIMEOUT_PER_REQUEST * self.block_request_count as u32;
-        let margin_factor = if is_saturated(env) { 8 } else { 2 };
+        // A1's timeout grows by eight margins. A view's is shorter, and the wait must not fail it.
+        let saturated_factor = if self.is_optimistic { 8 } else { 4 };
+        let margin_factor = if is_saturated(env) { saturated_factor } else { 2 };
         slack + load_timeout.min(MAX_LOAD_TIMEOUT) + margin_factor * peers.get_queueing_margin()
     }
 
