@@ -142,3 +142,8 @@ which made the statements later still. One 7 s run each:
 The bold variant now applies above a margin of 25 ms. That threshold was chosen, not tuned. BFT mode waits 4 times the
 margin: with 8, a script in which a link suddenly becomes 300 ms slower lost every view, because that also looks like queueing. Signatures still take 13
 cores there, so the next gain on such machines is a faster AVX2 batch verifier, or votes that do not wait for validity.
+
+**It was not enough.** Over the full `peak.toml`, three alternated runs gave 35,700 to 37,200 tx/s and a p99 of 12 to
+18 s, and each switched to BFT mode within 11 s of the burst, twice with `ValidatorStalled` of the busiest validator.
+The baseline held 40,000 tx/s in two of three. The short run had hidden that. Not yet isolated: the lower priority of
+validators, the 25 ms threshold, the shorter wait in BFT mode, and what datagrams and receipts cost since the baseline.
