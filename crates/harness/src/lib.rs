@@ -8,4 +8,5 @@ pub mod faults;
 pub mod history;
 pub mod load;
 pub mod report;
-pub mod workload;
+
+pub use kiravale_workload as workload;

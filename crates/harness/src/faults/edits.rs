@@ -35,7 +35,7 @@ impl Injector<'_> {
             bail!("{} is no edit", active.fault.kind.get_name());
         };
         let edit = HistoryEdit {
-            kind: edit.into(),
+            kind: convert_edit_kind(edit),
             record_count: record_count.unwrap_or(1),
             index_fraction: index_fraction.map_or(DEFAULT_INDEX_FRACTION, |fraction| fraction.0),
             recomputes_hashes: recompute_hashes,
@@ -113,13 +113,11 @@ impl Injector<'_> {
     }
 }
 
-impl From<workload::HistoryEdit> for EditKind {
-    fn from(edit: workload::HistoryEdit) -> Self {
-        match edit {
-            workload::HistoryEdit::ModifyPayload => Self::ModifyPayload,
-            workload::HistoryEdit::SwapRecords => Self::SwapRecords,
-            workload::HistoryEdit::DeleteRecords => Self::DeleteRecords,
-            workload::HistoryEdit::TruncateSuffix => Self::TruncateSuffix,
-        }
+pub(crate) fn convert_edit_kind(edit: workload::HistoryEdit) -> EditKind {
+    match edit {
+        workload::HistoryEdit::ModifyPayload => EditKind::ModifyPayload,
+        workload::HistoryEdit::SwapRecords => EditKind::SwapRecords,
+        workload::HistoryEdit::DeleteRecords => EditKind::DeleteRecords,
+        workload::HistoryEdit::TruncateSuffix => EditKind::TruncateSuffix,
     }
 }

@@ -5,19 +5,9 @@ use std::collections::BTreeSet;
 use anyhow::Result;
 use kiravale_consensus::{TermLength, get_leader_order};
 use kiravale_types::{Mode, ValidatorIndex, View, VrfInput};
+use kiravale_workload::Leadership;
 
 use super::Injector;
-
-/// Who leads now and who leads next.
-#[derive(Debug, Default)]
-pub(super) struct Leadership {
-    /// The sequencer or the current leader, if known.
-    pub leader: Option<ValidatorIndex>,
-    /// All validators by increasing VRF output for the next open view (B6).
-    pub vrf_order: Vec<ValidatorIndex>,
-    /// All validators, as the scheduled leaders of the views after that one (B5).
-    pub rotation: Vec<ValidatorIndex>,
-}
 
 impl Injector<'_> {
     pub(super) fn predict_leadership(

@@ -6,7 +6,7 @@
 mod backups;
 mod byzantine;
 mod clients;
-mod edits;
+pub(crate) mod edits;
 mod environment;
 mod kinds;
 mod leadership;
@@ -16,7 +16,6 @@ mod recovery;
 mod rotation;
 mod storage;
 mod support;
-mod targets;
 mod triggers;
 
 use std::collections::{BTreeSet, HashMap};
@@ -33,9 +32,9 @@ use tokio::time::timeout_at;
 use backups::Backups;
 use clients::FaultClients;
 pub use environment::Environment;
+use kiravale_workload::TargetContext;
 pub use links::create_limited_connector;
 pub use support::check_support;
-use targets::TargetContext;
 
 use crate::bench::{Monitor, PROGRESS_TIMEOUT};
 use crate::history::Recorder;

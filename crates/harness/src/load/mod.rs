@@ -4,7 +4,6 @@
 mod auditor;
 mod generator;
 mod requests;
-mod schedule;
 mod worker;
 
 use std::sync::Arc;
@@ -14,8 +13,8 @@ use kiravale_types::{CommitCertificate, SecretKey, ValidatorIndex};
 
 pub use auditor::{Auditor, AuditorGroup, AuditorProgress, assign_auditor_validators};
 pub use generator::{LoadGenerator, LoadSetup};
+pub use kiravale_workload::{Arrival, Schedule, rank_members, sample_interarrival_s};
 pub use requests::{RequestGenerator, RequestParameters};
-pub use schedule::{Arrival, Schedule, rank_members, sample_interarrival_s};
 
 use crate::history::PendingSubmission;
 

@@ -11,7 +11,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, RngExt, SeedableRng};
 use rayon::prelude::*;
 
-use super::schedule::Arrival;
+use super::Arrival;
 
 const KINDS: [EntryKind; 3] =
     [EntryKind::LetterOfCredit, EntryKind::ShipmentHandoff, EntryKind::PaymentRelease];

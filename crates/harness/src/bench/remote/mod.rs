@@ -106,7 +106,7 @@ fn edit_ledger(options: &EditOptions) -> Result<()> {
         (0.0..=1.0).contains(&index_fraction),
         "--index-fraction is {index_fraction}, expected 0 to 1"
     );
-    let kind = kind.into();
+    let kind = crate::faults::edits::convert_edit_kind(kind);
     let edit =
         HistoryEdit { kind, record_count, index_fraction, recomputes_hashes: recompute_hashes };
     let (path, committee) = locate_ledger(&options.data_directory)?;

@@ -1,8 +1,11 @@
 //! The workload file: topology, clients, load, auditors and faults (`docs/benchmarks.md`).
 
+mod example;
 mod fault;
 mod random_faults;
+mod schedule;
 mod selector;
+mod targets;
 #[cfg(test)]
 mod tests;
 mod topology;
@@ -24,7 +27,9 @@ pub use fault::{
     Trigger,
 };
 use random_faults::RandomFaults;
+pub use schedule::{Arrival, Schedule, rank_members, sample_interarrival_s};
 pub use selector::Selector;
+pub use targets::{Leadership, TargetContext};
 pub use topology::Topology;
 pub use values::{NonNegative, Percent, Seconds, SecondsRange};
 

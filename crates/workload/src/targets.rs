@@ -8,12 +8,22 @@ use kiravale_types::ValidatorIndex;
 use rand::Rng;
 use rand::seq::SliceRandom;
 
-use super::leadership::Leadership;
-use crate::load::rank_members;
-use crate::workload::{Selector, Workload};
+use crate::{Selector, Workload, rank_members};
+
+/// Who leads now and who leads next.
+#[derive(Debug, Default)]
+pub struct Leadership {
+    /// The sequencer or the current leader, if known.
+    pub leader: Option<ValidatorIndex>,
+    /// All validators by increasing VRF output for the next open view (B6).
+    pub vrf_order: Vec<ValidatorIndex>,
+    /// All validators, as the scheduled leaders of the views after that one (B5).
+    pub rotation: Vec<ValidatorIndex>,
+}
 
 /// The state of a run at the time of an injection.
-pub(super) struct TargetContext<'a> {
+pub struct TargetContext<'a> {
+    /// The workload.
     pub workload: &'a Workload,
     /// Every selector skips these, except `validator:N` and `fault:LABEL`.
     pub faulty: BTreeSet<ValidatorIndex>,
@@ -21,6 +31,7 @@ pub(super) struct TargetContext<'a> {
     pub includes_whole_sites: bool,
     /// The targets of the labeled faults so far.
     pub labels: &'a HashMap<String, Vec<ValidatorIndex>>,
+    /// For `leader` and `next_leaders:K`.
     pub leadership: Leadership,
 }
 

@@ -9,7 +9,7 @@ use rand::seq::SliceRandom;
 use rand::{Rng, RngExt};
 use rand_distr::{Distribution, Exp1, Zipf};
 
-use crate::workload::{MemberOrder, Workload};
+use crate::{MemberOrder, Workload};
 
 /// A request takes about 400 bytes of memory until the history is checked.
 const MAX_REQUEST_COUNT: f64 = 1e8;
