@@ -6,10 +6,10 @@ use std::time::Duration;
 use kiravale_types::evidence::Evidence;
 use kiravale_types::{
     Batch, BatchId, BlockDraft, CertifiedHead, ChainState, Digest, Height, PositionRange, Request,
-    Timestamp, ValidatorIndex,
+    Timestamp, ValidatorIndex, ValidatorSet,
 };
 
-use crate::{Message, Record, RefusalReason};
+use crate::{Message, Record, RefusalReason, Route};
 
 /// The driver's clocks.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -38,6 +38,16 @@ pub enum Event {
     Message(ValidatorIndex, Message),
     /// A batch arrived on the authenticated link from a peer, its owner or a relay.
     Batch(ValidatorIndex, Batch),
+    /// A batch arrived from its owner, which asks for copies to these validators (F7).
+    RelayRequest(ValidatorIndex, Batch, ValidatorSet),
+    /// The peer closed its control connection.
+    PeerDisconnected(ValidatorIndex),
+    /// How long the oldest work waits in the driver's queues, for the uplink or a processor (F3).
+    /// It holds until the next report.
+    Backlog(Duration),
+    /// The bytes per second that this validator's clients would send, their backlog included (F3).
+    /// It holds until the next report.
+    Demand(u64),
     /// Messages to the peer may have been lost, and new ones can be delivered.
     PeerConnected(ValidatorIndex),
     /// Requests for this validator's lane. The driver has verified each with `Request::verify`.
@@ -93,7 +103,7 @@ pub enum Action {
     /// Send a control message. It may be lost.
     Send(Recipient, Message),
     /// Send a batch. It may be lost.
-    SendBatch(Recipient, Batch),
+    SendBatch(Recipient, Batch, Route),
     /// Append a record to the vote log.
     Log(Record),
     /// Make the appended records durable, then report [`Event::Synced`]. After a failed write or

@@ -23,6 +23,7 @@ mod readiness;
 mod recent_cache;
 mod record;
 mod recovery;
+mod route;
 mod switch_policy;
 mod tally;
 mod validator;
@@ -42,4 +43,5 @@ pub use message::{
 };
 pub use record::{LogError, Record, StateRecord, decode_log};
 pub use recovery::{ReconstructionError, is_state_lost, reconstruct_log};
+pub use route::{Route, decode_lane_frame};
 pub use validator::Validator;

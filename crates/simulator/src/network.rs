@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-use kiravale_consensus::Message;
+use kiravale_consensus::{Message, Route};
 use kiravale_types::{Batch, ValidatorIndex, Vote};
 use rand::RngExt;
 
@@ -24,6 +24,8 @@ pub struct Packet {
     pub destination: NodeId,
     /// The validator set of the sender. A receiver in another set has no connection to it.
     pub set_number: u64,
+    /// The route of a batch.
+    pub route: Route,
     /// The content, shared by the packets of one broadcast.
     pub payload: Rc<Payload>,
 }

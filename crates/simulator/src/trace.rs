@@ -46,7 +46,9 @@ impl Trace {
 pub(crate) fn describe_event(event: &Event) -> Option<String> {
     Some(match event {
         Event::Message(peer, message) => format!("  <- v{peer} {}", describe_message(message)?),
-        Event::Batch(peer, batch) => format!("  <- v{peer} {}", describe_batch(batch.get_id())),
+        Event::Batch(peer, batch) | Event::RelayRequest(peer, batch, _) => {
+            format!("  <- v{peer} {}", describe_batch(batch.get_id()))
+        }
         Event::Requests(requests) => format!("  receives {} requests", requests.len()),
         Event::PeerConnected(peer) => format!("  connected to v{peer}"),
         Event::BatchVerified { id, is_valid } => {
@@ -61,10 +63,11 @@ pub(crate) fn describe_event(event: &Event) -> Option<String> {
         Event::FreshHeadRequested => "  fresh head requested".to_owned(),
         Event::Evidence(evidence) => format!("receives evidence: {}", evidence.get_kind()),
         Event::LedgerCheckFailed
+        | Event::PeerDisconnected(_)
         | Event::DamageFound(_)
         | Event::DamageRepaired
         | Event::ChallengeFinished { .. } => format!("{event:?}"),
-        Event::Synced(_) => return None,
+        Event::Synced(_) | Event::Backlog(_) | Event::Demand(_) => return None,
     })
 }
 
@@ -78,7 +81,7 @@ pub(crate) fn describe_action(action: &Action) -> Option<String> {
         Action::Send(recipient, message) => {
             format!("-> {} {}", describe_recipient(recipient), describe_message(message)?)
         }
-        Action::SendBatch(recipient, batch) => {
+        Action::SendBatch(recipient, batch, _) => {
             format!("-> {} {}", describe_recipient(recipient), describe_batch(batch.get_id()))
         }
         Action::Log(Record::State(

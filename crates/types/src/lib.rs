@@ -33,6 +33,7 @@ mod signed;
 pub mod status;
 mod system_entry;
 pub mod text_file;
+mod token_bucket;
 mod validator_set;
 mod vote;
 mod vrf;
@@ -59,6 +60,7 @@ pub use system_entry::{
     AbortCause, AbortCertificate, Complaint, ComplaintCause, FaultReport, Handover, LedgerMatch,
     Seal,
 };
+pub use token_bucket::TokenBucket;
 pub use validator_set::ValidatorSet;
 pub use vote::{Vote, VoteCertificate, VoteKind};
 pub use vrf::{VrfInput, VrfProof, VrfPublicKey};

@@ -35,8 +35,17 @@ pub struct Status {
     pub read_barrier: crate::ReadBarrier,
     /// Why it admits no request, if so.
     pub refusal: Option<RefusalReason>,
-    /// The bytes that its lane's window still admits (L5).
+    /// The request bytes that its lane's queue accepts now. One request may exceed a nonzero value.
     pub free_window_bytes: usize,
+    /// The rate that its peers grant its lane (F3). It is not reported to clients.
+    #[serde(skip)]
+    pub lane_rate_bytes_s: u64,
+    /// A member's reserved rate (F3). It is not reported to clients.
+    #[serde(skip)]
+    pub reserved_rate_bytes_s: u64,
+    /// Whether the lanes' total demand exceeds its capacity (F3).
+    #[serde(skip)]
+    pub is_overloaded: bool,
     /// How long an admitted request waits for the uplink (L5). It is not reported to clients.
     #[serde(skip)]
     pub uplink_backlog: Duration,

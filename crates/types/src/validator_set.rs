@@ -1,10 +1,12 @@
 //! A bit set of validator indexes.
 
+use borsh::{BorshDeserialize, BorshSerialize};
+
 use crate::ValidatorIndex;
 use crate::limits::MAX_VALIDATOR_COUNT;
 
 /// A set of validators. Inserted indexes must be below [`MAX_VALIDATOR_COUNT`].
-#[derive(Default, Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Default, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct ValidatorSet([u64; MAX_VALIDATOR_COUNT / 64]);
 
 impl ValidatorSet {
@@ -44,6 +46,11 @@ impl ValidatorSet {
     /// Returns the validators that are in `self` and not in `other`.
     pub fn difference(self, other: Self) -> Self {
         Self(std::array::from_fn(|index| self.0[index] & !other.0[index]))
+    }
+
+    /// Returns the validators that are in both sets.
+    pub fn intersection(self, other: Self) -> Self {
+        Self(std::array::from_fn(|index| self.0[index] & other.0[index]))
     }
 
     /// Iterates in increasing order.

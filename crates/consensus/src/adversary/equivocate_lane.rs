@@ -38,14 +38,14 @@ impl EquivocateLane {
 impl Strategy for EquivocateLane {
     fn filter_action(&mut self, action: Action, context: &mut Context) {
         match action {
-            Action::SendBatch(recipient, batch)
+            Action::SendBatch(recipient, batch, route)
                 if batch.get_id().owner == context.config.own_index =>
             {
                 let variant = self.find_variant(batch.get_id()).cloned();
                 let variant = variant.unwrap_or_else(|| self.sign_variant(&batch, context));
                 for peer in context.list_peers(recipient) {
                     let batch = if context.is_in_first_half(peer) { &batch } else { &variant };
-                    context.emit(Action::SendBatch(Recipient::One(peer), batch.clone()));
+                    context.emit(Action::SendBatch(Recipient::One(peer), batch.clone(), route));
                 }
             }
             action => context.emit(action),

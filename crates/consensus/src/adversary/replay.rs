@@ -46,7 +46,10 @@ impl Strategy for Replay {
                 self.record_and_replay(Action::Send(Recipient::All, message.clone()), context);
             }
             Event::Batch(_, batch) => {
-                self.record_and_replay(Action::SendBatch(Recipient::All, batch.clone()), context);
+                self.record_and_replay(
+                    Action::SendBatch(Recipient::All, batch.clone(), crate::Route::Direct),
+                    context,
+                );
             }
             _ => {}
         }

@@ -33,9 +33,9 @@ impl Strategy for Withhold {
                     context.send(recipient, message.clone());
                 }
             }
-            Action::SendBatch(recipient, batch) => {
+            Action::SendBatch(recipient, batch, route) => {
                 for recipient in self.restrict(recipient, context) {
-                    context.emit(Action::SendBatch(recipient, batch.clone()));
+                    context.emit(Action::SendBatch(recipient, batch.clone(), route));
                 }
             }
             action => context.emit(action),

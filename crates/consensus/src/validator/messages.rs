@@ -8,7 +8,7 @@ use kiravale_types::{Block, CertifiedHead, Header, ValidatorIndex};
 use super::Validator;
 use crate::fetcher::MAX_FETCH_ITEM_COUNT;
 use crate::instance::Context;
-use crate::{Action, FetchItem, Message, Recipient};
+use crate::{Action, FetchItem, Message, Recipient, Route};
 
 impl Validator {
     pub(super) fn handle_peer_message(&mut self, from: ValidatorIndex, message: Message) {
@@ -85,7 +85,11 @@ impl Validator {
                 if let Some(batch) = lanes.get_batch(id)
                     && self.answer_budget.try_spend(peer, batch.as_bytes().len(), env.get_time())
                 {
-                    env.push_action(Action::SendBatch(Recipient::One(peer), batch.clone()));
+                    env.push_action(Action::SendBatch(
+                        Recipient::One(peer),
+                        batch.clone(),
+                        Route::Answer,
+                    ));
                 }
                 return;
             }

@@ -145,8 +145,8 @@ impl Dispatcher {
                 Action::Send(recipient, message) => {
                     send_frame(recipient, Channel::Control, encode(&message).into());
                 }
-                Action::SendBatch(recipient, batch) => {
-                    send_frame(recipient, Channel::Lane, batch.as_bytes().clone());
+                Action::SendBatch(recipient, batch, route) => {
+                    send_frame(recipient, Channel::Lane, route.encode_frame(&batch));
                 }
                 Action::Log(record) => log_commands.push(LogCommand::Append(record.encode())),
                 Action::Sync(ticket) => log_commands.push(LogCommand::Sync(ticket)),

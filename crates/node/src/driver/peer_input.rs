@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kiravale_consensus::{Event, Message};
+use kiravale_consensus::{Event, Message, decode_lane_frame};
 use kiravale_network::{Channel, FrameHandler};
 use kiravale_types::encoding::decode;
-use kiravale_types::{Batch, DecodeError, ValidatorIndex};
+use kiravale_types::{DecodeError, ValidatorIndex};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::catch_up::BulkRouter;
@@ -55,7 +55,7 @@ impl PeerInput {
             Channel::Control => {
                 (Event::Message(peer, decode_message(&frame)?), &self.message_limit)
             }
-            Channel::Lane => (Event::Batch(peer, Batch::parse(frame)?), &self.batch_limit),
+            Channel::Lane => (decode_lane_frame(peer, frame)?, &self.batch_limit),
             Channel::Bulk => return self.bulk_router.route_frame(peer, &frame),
         };
         let permit = limit.acquire_permits(peer, frame_bytes).await;

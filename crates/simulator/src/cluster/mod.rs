@@ -12,7 +12,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kiravale_consensus::{Event, Phase, Status};
+use kiravale_consensus::{Event, Phase, Route, Status};
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::{
     ChainState, Header, Height, Mode, Position, Request, RequestKey, ValidatorIndex,
@@ -281,15 +281,21 @@ impl Cluster {
         Ok(())
     }
 
-    fn deliver_packet(&mut self, Packet { source, destination, set_number, payload }: Packet) {
+    fn deliver_packet(
+        &mut self,
+        Packet { source, destination, set_number, route, payload }: Packet,
+    ) {
         let membership = self.nodes[destination].get_membership();
         let set = membership.map(|it| &it.set).filter(|set| set.get_number() == set_number);
         let Some(sender) = set.and_then(|set| set.find_index(self.nodes[source].index)) else {
             return;
         };
-        let event = match Rc::unwrap_or_clone(payload) {
-            Payload::Message(message) => Event::Message(sender, message),
-            Payload::Batch(batch) => Event::Batch(sender, batch),
+        let event = match (Rc::unwrap_or_clone(payload), route) {
+            (Payload::Message(message), _) => Event::Message(sender, message),
+            (Payload::Batch(batch), Route::Relay(peers)) => {
+                Event::RelayRequest(sender, batch, peers)
+            }
+            (Payload::Batch(batch), _) => Event::Batch(sender, batch),
         };
         self.nodes[destination].push_event(event, &mut self.world);
     }

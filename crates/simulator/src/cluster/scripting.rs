@@ -42,7 +42,13 @@ impl Cluster {
         self.mark_faulty(source);
         let (payload, set_number) = (Rc::new(payload), self.nodes[source].disk.set_number);
         for &destination in destinations {
-            let packet = Packet { source, destination, set_number, payload: payload.clone() };
+            let packet = Packet {
+                source,
+                destination,
+                set_number,
+                route: Default::default(),
+                payload: payload.clone(),
+            };
             self.world.network.transmit(packet, &mut self.world.scheduler);
         }
     }

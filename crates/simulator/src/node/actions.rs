@@ -2,7 +2,9 @@
 
 use std::rc::Rc;
 
-use kiravale_consensus::{Action, Event, Message, Parameters, Recipient, Record, StateRecord};
+use kiravale_consensus::{
+    Action, Event, Message, Parameters, Recipient, Record, Route, StateRecord,
+};
 
 use super::ledger::LedgerOperation;
 use super::log_writer::LogOperation;
@@ -90,7 +92,7 @@ impl Node {
         let durable = DurableState { log_files: &process.log.files, ledger_height };
         let (invariants, membership) = (&mut world.invariants, &process.membership);
         match action {
-            Action::Send(Recipient::One(peer), _) | Action::SendBatch(Recipient::One(peer), _)
+            Action::Send(Recipient::One(peer), _) | Action::SendBatch(Recipient::One(peer), ..)
                 if *peer == membership.own_index =>
             {
                 Err(Violation::Contract(format!("validator {peer} sends to itself")))
@@ -107,7 +109,7 @@ impl Node {
                     self.behavior.is_some() || !matches!(message, Message::Vote(_));
                 invariants.check_message(membership, message, &durable)
             }
-            Action::SendBatch(_, batch) => invariants.check_batch(membership, batch.get_id()),
+            Action::SendBatch(_, batch, _) => invariants.check_batch(membership, batch.get_id()),
             Action::Commit(head) => invariants.check_commit(membership, head, &durable),
             Action::Log(Record::State(StateRecord::StateLost))
                 if !self.is_state_lost && !invariants.faulty.contains(self.index) =>
@@ -120,11 +122,14 @@ impl Node {
 
     fn perform_action(&self, action: Action, process: &mut Process, world: &mut World) {
         match action {
-            Action::Send(recipient, message) => {
-                self.send(&process.membership, recipient, Payload::Message(message), world)
-            }
-            Action::SendBatch(recipient, batch) => {
-                self.send(&process.membership, recipient, Payload::Batch(batch), world)
+            Action::Send(recipient, message) => self.send(
+                &process.membership,
+                (recipient, Route::Direct),
+                Payload::Message(message),
+                world,
+            ),
+            Action::SendBatch(recipient, batch, route) => {
+                self.send(&process.membership, (recipient, route), Payload::Batch(batch), world)
             }
             Action::Log(record) => {
                 process.record_count += 1;
@@ -172,7 +177,7 @@ impl Node {
     fn send(
         &self,
         Membership { set, own_index }: &Membership,
-        recipient: Recipient,
+        (recipient, route): (Recipient, Route),
         payload: Payload,
         world: &mut World,
     ) {
@@ -186,6 +191,7 @@ impl Node {
                     source: self.id,
                     destination,
                     set_number: set.get_number(),
+                    route,
                     payload: payload.clone(),
                 };
                 world.network.send(packet, &mut world.scheduler);
