@@ -1,5 +1,7 @@
 # The baseline
 
+Commit gaps in this entry counted late certificates as progress, so they are lower bounds ([correction](commit-gap.md)).
+
 Later versions are measured against commit **925bb3308b629f310abde523192c9a0acdebc602**. After it, the
 vote log's minimum rotation size went back from 128 to 64 MiB; peak load was not run again with that.
 

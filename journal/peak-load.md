@@ -1,5 +1,7 @@
 # Getting 31 validators to 40,000 tx/s on one machine
 
+Commit gaps in this entry counted late certificates as progress, so they are lower bounds ([correction](commit-gap.md)).
+
 ## Problem
 
 The first run of `peak.toml` switched to BFT mode 2 s into the burst and reached 17,700 tx/s. A

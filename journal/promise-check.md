@@ -1,5 +1,7 @@
 # The independent promise check
 
+Commit gaps in this entry counted late certificates as progress, so they are lower bounds ([correction](commit-gap.md)).
+
 ## Problem
 
 `kiravale bench` checks its own history, but with the same hashing, encoding and certificate code as

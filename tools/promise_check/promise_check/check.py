@@ -25,7 +25,7 @@ def check_history(history: History) -> Findings:
     check_latest_heads(history, heads, observations, findings)
     check_flags(history, convictions, stable_intervals, findings)
     timing.check_order(history, ledger, observations, findings)
-    timing.check_commit_gaps(stable_intervals, observations, findings)
+    timing.check_progress(history, stable_intervals, observations, findings)
     if not observations.certified_at and not findings.violation_counts:
         raise HistoryError("no submission has a certificate, so the history shows nothing")
     return findings

@@ -60,7 +60,8 @@ class ValidatorSet:
 class Genesis:
     ledger_id: bytes
     validators: ValidatorSet
-    client_keys: frozenset[bytes]
+    # Member indexes by client key.
+    client_keys: dict[bytes, int]
     # Member names by governance key.
     governance_keys: dict[bytes, str]
 
@@ -166,7 +167,7 @@ def parse_genesis(value: Json) -> Genesis:
     return Genesis(
         ledger_id,
         ValidatorSet(ledger_id, dict(zip(names, validators, strict=True))),
-        client_keys=frozenset(key for keys in clients for key in keys),
+        client_keys={key: member for member, keys in enumerate(clients) for key in keys},
         governance_keys={bytes.fromhex(it["governance_key"]): it["name"] for it in members},
     )
 

@@ -23,7 +23,7 @@ def check_submissions(
     stable_intervals: list[Interval],
     findings: Findings,
 ) -> Observations:
-    check_chunk = partial(_check_chunk, ledger, heads, stable_intervals, history.ended_at)
+    check_chunk = partial(_check_chunk, history, ledger, heads, stable_intervals)
     observations = Observations()
     chunks = history.list_chunks("submissions.jsonl")
     for chunk_observations, chunk_findings in history.map_chunks(check_chunk, chunks):
@@ -33,26 +33,24 @@ def check_submissions(
 
 
 def _check_chunk(
+    history: History,
     ledger: Ledger,
     heads: dict[str, Header],
     stable_intervals: list[Interval],
-    ended_at: int,
     chunk: Chunk,
 ) -> tuple[Observations, Findings]:
-    checker = _SubmissionChecker(ledger, heads, stable_intervals, ended_at, chunk.clock_error_us)
+    checker = _SubmissionChecker(history, ledger, heads, stable_intervals, chunk.clock_error_us)
     for submission in chunk.read_records():
         checker.check_submission(submission)
-    observations = checker.observations
-    observations.pending_intervals = timing.merge_intervals(observations.pending_intervals)
-    return observations, checker.findings
+    return checker.observations, checker.findings
 
 
 @dataclass
 class _SubmissionChecker:
+    history: History
     ledger: Ledger
     heads: dict[str, Header]
     stable_intervals: list[Interval]
-    ended_at: int
     clock_error_us: int
     observations: Observations = field(default_factory=Observations)
     findings: Findings = field(default_factory=Findings)
@@ -72,7 +70,8 @@ class _SubmissionChecker:
             return
 
         request = formats.parse_request(a2b_base64(submission["raw"]["signed_envelope"]))
-        sent_at, completed_at = submission["sent_at"], submission["completed_at"] or self.ended_at
+        sent_at = submission["sent_at"]
+        completed_at = submission["completed_at"] or self.history.ended_at
         position = self.ledger.positions.get(request.key)
         # A replay copies an entry from the ledger, so it does not show that a client sent it.
         if purpose != "replay" and position is not None:
@@ -81,7 +80,10 @@ class _SubmissionChecker:
                 earliest_sent_at = sent_at - self.clock_error_us
                 timing.record_minimum(self.observations.sent_at, position, earliest_sent_at)
         if purpose in ("original", "dependent"):
-            self.observations.pending_intervals.append((sent_at, completed_at))
+            member = self.history.genesis.client_keys.get(request.client, -1)
+            is_certified = outcome in ("certified", "conflict")
+            new_request = timing.NewRequest(sent_at, completed_at, is_certified, member)
+            self.observations.new_requests.append(new_request)
         if purpose == "dependent" and position is not None:
             prerequisite_key = formats.parse_key(prerequisite)
             if self.ledger.positions.get(prerequisite_key, position) >= position:

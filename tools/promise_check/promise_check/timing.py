@@ -4,6 +4,7 @@ from bisect import bisect_left, bisect_right
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from itertools import accumulate, pairwise
+from typing import NamedTuple
 
 from .findings import Findings, Promise
 from .formats import Header, format_key
@@ -13,6 +14,17 @@ from .ledger import Ledger
 Interval = tuple[int, int]
 
 MAX_GAP_US = 5_000_000
+# A request that has been pending this long at a fault belongs to a backlog that precedes it.
+MIN_BACKLOG_AGE_US = 1_000_000
+
+
+class NewRequest(NamedTuple):
+    """The first submission of a valid request."""
+
+    sent_at: int
+    completed_at: int
+    is_certified: bool
+    member: int
 
 
 @dataclass
@@ -25,8 +37,7 @@ class Observations:
     certified_at: dict[int, int] = field(default_factory=dict)
     # By entry count: when anyone held a certified head of that size.
     head_seen_at: dict[int, int] = field(default_factory=dict)
-    # When a new valid request had no outcome.
-    pending_intervals: list[Interval] = field(default_factory=list)
+    new_requests: list[NewRequest] = field(default_factory=list)
 
     def record_head(self, header: Header, seen_at: int) -> None:
         record_minimum(self.head_seen_at, header.entry_count, seen_at)
@@ -46,7 +57,7 @@ class Observations:
         ):
             for key, time in source.items():
                 record_minimum(target, key, time)
-        self.pending_intervals += other.pending_intervals
+        self.new_requests += other.new_requests
 
 
 def record_minimum(times: dict[int, int], key: int, time: int) -> None:
@@ -56,9 +67,7 @@ def record_minimum(times: dict[int, int], key: int, time: int) -> None:
 
 def find_stable_intervals(history: History) -> list[Interval]:
     """Returns the times with at most f faulty validators and no `unstable_network` fault."""
-    boundaries = {0, history.ended_at}
-    for fault in history.faults:
-        boundaries |= {fault.started_at, fault.ended_at or history.ended_at}
+    boundaries = {0, history.ended_at, *_list_fault_boundaries(history)}
     intervals = []
     for start, end in pairwise(sorted(boundaries)):
         active = [
@@ -110,27 +119,80 @@ def check_order(
             findings.add_violation(Promise.LINEARIZABILITY, description)
 
 
-def check_commit_gaps(
-    stable_intervals: list[Interval], observations: Observations, findings: Findings
+def check_progress(
+    history: History,
+    stable_intervals: list[Interval],
+    observations: Observations,
+    findings: Findings,
 ) -> None:
-    commit_times = sorted(observations.certified_at.values())
-    longest_gap = longest_stable_gap = 0
-    for gap_start, gap_end in _list_gaps(observations.pending_intervals, commit_times):
-        longest_gap = max(longest_gap, gap_end - gap_start)
-        if gap_end - gap_start <= longest_stable_gap <= MAX_GAP_US:
-            continue
-        for start, end in clip_intervals(stable_intervals, gap_start, gap_end):
-            longest_stable_gap = max(longest_stable_gap, end - start)
+    """The highest certified position keeps rising, and new requests commit after each fault."""
+
+    def check_waits(waits: list[Interval], subject: str) -> int:
+        """Reports each stable part of `waits` above the limit, and returns the longest in ms."""
+        parts = [part for wait in waits for part in clip_intervals(stable_intervals, *wait)]
+        for start, end in parts:
             if end - start > MAX_GAP_US:
-                description = f"no new certificate for {(end - start) // 1000} ms from {start}"
-                findings.add_violation(Promise.COMMIT_GAP, description)
-    findings.statistics["longest stable commit gap, ms"] = longest_stable_gap // 1000
-    findings.statistics["longest commit gap with any faults, ms"] = longest_gap // 1000
+                problem = f"no certificate for {subject} in {(end - start) // 1000} ms from {start}"
+                findings.add_violation(Promise.COMMIT_GAP, problem)
+        return _compute_longest_ms(parts)
+
+    requests = sorted(observations.new_requests)
+    pending_intervals = merge_intervals((it.sent_at, it.completed_at) for it in requests)
+    gaps = list(_list_gaps(pending_intervals, _list_progress_times(history, observations)))
+    resume_waits = list(_list_resume_waits(history, requests, pending_intervals))
+    statistics = findings.statistics
+    statistics["longest stable commit gap, ms"] = check_waits(gaps, "a new highest position")
+    statistics["longest commit gap with any faults, ms"] = _compute_longest_ms(gaps)
+    statistics["longest stable resume time, ms"] = check_waits(
+        resume_waits, "a request sent after a fault"
+    )
 
 
-def _list_gaps(pending_intervals: list[Interval], commit_times: list[int]) -> Iterator[Interval]:
-    for start, end in merge_intervals(pending_intervals):
-        inner_times = commit_times[
-            bisect_right(commit_times, start) : bisect_left(commit_times, end)
-        ]
+def _compute_longest_ms(intervals: list[Interval]) -> int:
+    return max((end - start for start, end in intervals), default=0) // 1000
+
+
+def _list_fault_boundaries(history: History) -> list[int]:
+    ends = {fault.ended_at or history.ended_at for fault in history.faults}
+    return sorted({fault.started_at for fault in history.faults} | ends)
+
+
+def _list_progress_times(history: History, observations: Observations) -> list[int]:
+    """Returns when a position was certified to a client before every higher one, in order."""
+    certified_at = observations.certified_at
+    positions = [it for it in certified_at if it >= history.preloaded_entry_count]
+    times = (certified_at[position] for position in sorted(positions, reverse=True))
+    return sorted(set(accumulate(times, min)))
+
+
+def _list_gaps(pending_intervals: list[Interval], times: list[int]) -> Iterator[Interval]:
+    for start, end in pending_intervals:
+        inner_times = times[bisect_right(times, start) : bisect_left(times, end)]
         yield from pairwise([start, *inner_times, end])
+
+
+def _list_resume_waits(
+    history: History, requests: list[NewRequest], pending_intervals: list[Interval]
+) -> Iterator[Interval]:
+    """Yields the time from the first request after each fault boundary to a certificate for any.
+
+    A request that is sent into its member's backlog from before the fault does not start it.
+    """
+    times = (it.completed_at if it.is_certified else history.ended_at for it in reversed(requests))
+    first_certified_at = list(accumulate(times, min))[::-1]
+    backlog_ends: dict[int, int] = {}
+    backlog_count = 0
+    for boundary in _list_fault_boundaries(history):
+        previous_count = backlog_count
+        backlog_count = bisect_left(requests, (boundary - MIN_BACKLOG_AGE_US,))
+        for _, completed_at, _, member in requests[previous_count:backlog_count]:
+            backlog_ends[member] = max(completed_at, backlog_ends.get(member, 0))
+        first_index = bisect_left(requests, (boundary,))
+        for index in range(first_index, len(requests)):
+            start, _, _, member = requests[index]
+            if start >= first_certified_at[first_index]:
+                break
+            if start >= backlog_ends.get(member, 0):
+                idle_at = next(end for _, end in pending_intervals if end >= start)
+                yield start, min(idle_at, first_certified_at[first_index])
+                break

@@ -22,6 +22,8 @@ VOTE_KINDS = {**formats.COMMITTING_VOTE_KINDS, "notarize": 4}
 VALIDATOR_KEYS = [SigningKey(bytes([index]) * 32) for index in range(4)]
 GOVERNANCE_KEYS = [SigningKey(bytes([16 + index]) * 32) for index in range(4)]
 CLIENT_KEY = SigningKey(b"c" * 32)
+# By member.
+CLIENT_KEYS = [CLIENT_KEY, *(SigningKey(bytes([64 + index]) * 32) for index in range(3))]
 GENESIS_JSON: Json = {
     "version": 1,
     "name": "test",
@@ -31,7 +33,7 @@ GENESIS_JSON: Json = {
             "name": f"member-{index}",
             "governance_key": bytes(GOVERNANCE_KEYS[index].verify_key).hex(),
             "validator": {"public_key": bytes(key.verify_key).hex(), "vrf_key": "00" * 96},
-            "clients": [bytes(CLIENT_KEY.verify_key).hex()] if index == 0 else [],
+            "clients": [bytes(CLIENT_KEYS[index].verify_key).hex()],
         }
         for index, key in enumerate(VALIDATOR_KEYS)
     ],
@@ -146,6 +148,7 @@ class Recording:
     # Fields that replace those of a validator's line in ledgers.jsonl.
     ledger_overrides: dict[int, Json] = field(default_factory=dict)
     clock_error_us: int = 0
+    preloaded_entry_count: int = 0
     set_changes: list[Json] = field(default_factory=list)
     # The validator set of the next block.
     validator_keys: list[SigningKey] = field(default_factory=VALIDATOR_KEYS.copy)
@@ -238,7 +241,7 @@ class Recording:
             "version": 1,
             "ended_at": get_time(100),
             "clock_error_us": self.clock_error_us,
-            "preloaded_entry_count": 0,
+            "preloaded_entry_count": self.preloaded_entry_count,
             "faults": self.faults,
             "flags": self.flags,
             "divergent_responses": [],

@@ -4,7 +4,7 @@ import pytest
 
 from conftest import FindViolations
 from promise_check.findings import Promise
-from recording import Recording, encode_key, get_ledger_time, get_time, sign_request
+from recording import CLIENT_KEYS, Recording, encode_key, get_ledger_time, get_time, sign_request
 
 REJECTED = {"rejected": {"reason": "expired"}}
 
@@ -169,3 +169,48 @@ def test_certificate_for_a_retry_does_not_end_a_commit_gap(
 def test_idle_time_is_no_commit_gap(recording: Recording, find_violations: FindViolations) -> None:
     recording.commit_request(sign_request(5), 60)
     assert find_violations() == set()
+
+
+def add_late_certificates(recording: Recording, sent_s: float, completed_s: list[float]) -> None:
+    """Commits one request per element of `completed_s`, at increasing positions."""
+    for number, time_s in enumerate(completed_s, 10):
+        submission = recording.commit_request(sign_request(number), sent_s + 0.1)
+        submission["completed_at"] = get_time(time_s)
+
+
+def test_late_certificate_of_a_lower_position_does_not_end_a_commit_gap(
+    recording: Recording, find_violations: FindViolations
+) -> None:
+    add_late_certificates(recording, 9.5, [16, 13, 10])
+    recording.commit_request(sign_request(5), 18)["sent_at"] = get_time(10)
+    assert find_violations() == {Promise.COMMIT_GAP}
+
+
+@pytest.mark.parametrize(("committed_s", "is_violation"), [(7, False), (10, True)])
+def test_retry_of_a_preloaded_entry_is_valid_and_does_not_end_a_commit_gap(
+    recording: Recording, find_violations: FindViolations, committed_s: float, is_violation: bool
+) -> None:
+    recording.submissions.clear()
+    recording.preloaded_entry_count = 5
+    recording.add_certified(sign_request(4), 4, 6)["purpose"] = "replay"
+    recording.commit_request(sign_request(5), committed_s)["sent_at"] = get_time(3)
+    assert find_violations() == ({Promise.COMMIT_GAP} if is_violation else set())
+
+
+@pytest.mark.parametrize(
+    ("backlog_sent_s", "member", "committed_s", "is_violation"),
+    [(9.5, 0, 16.8, False), (9.5, 0, 17, True), (8, 0, 17, False), (8, 1, 17, True)],
+)
+def test_request_sent_after_a_fault_must_commit_unless_its_member_had_a_backlog(
+    recording: Recording,
+    find_violations: FindViolations,
+    backlog_sent_s: float,
+    member: int,
+    committed_s: float,
+    is_violation: bool,
+) -> None:
+    add_late_certificates(recording, backlog_sent_s, [12, 14, 16])
+    recording.add_fault("benign", [2], 10, 50)
+    request = sign_request(5, key=CLIENT_KEYS[member])
+    recording.commit_request(request, committed_s)["sent_at"] = get_time(12)
+    assert find_violations() == ({Promise.COMMIT_GAP} if is_violation else set())

@@ -1,6 +1,5 @@
 //! Checks a run's history and builds its report.
 
-use std::collections::HashMap;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -16,7 +15,7 @@ use crate::report::{
     Hardware, IntervalReport, ModeSwitchReport, Report, RequestSample, RequestStatistics,
     TrendWindow,
 };
-use crate::workload::{Topology, Workload};
+use crate::workload::Workload;
 
 /// The subdirectory of `--history` that this process writes.
 pub(super) const HISTORY_NAME: &str = "local";
@@ -48,7 +47,7 @@ pub(super) fn build_report(
 ) -> Result<Report> {
     let Observations { offered_count, events, auditors, resources } = observations;
     let verdict = check_histories(histories)?;
-    let requests = collect_requests(&workload.topology, histories);
+    let requests = collect_requests(histories);
     let schedule_lag = requests.compute_schedule_lag();
     faults.invalid_reasons.extend(schedule_lag.describe_missed_schedule());
     let end = resources.iter().filter_map(|series| Some(series.0.last()?.time)).max();
@@ -83,14 +82,11 @@ pub(super) fn build_report(
     })
 }
 
-fn collect_requests(topology: &Topology, histories: &[History]) -> RequestStatistics {
-    let mut sites = HashMap::new();
-    for (index, member) in topology.iter_validators().zip(&histories[0].genesis.members) {
-        sites.extend(member.clients.iter().map(|&key| (key, topology.get_site(index))));
-    }
+fn collect_requests(histories: &[History]) -> RequestStatistics {
+    let members = histories[0].map_clients_to_members();
     let create_sample = |submission: &Submission| {
-        let site = *sites.get(&submission.request?.key.client)?;
-        RequestSample::from_submission(submission, site, histories[0].started_at)
+        let member = *members.get(&submission.request?.key.client)?;
+        RequestSample::from_submission(submission, member, histories[0].started_at)
     };
     let submissions = histories.iter().flat_map(|history| &history.submissions);
     RequestStatistics::new(submissions.filter_map(create_sample).collect())

@@ -12,6 +12,8 @@ const END_OF_TIME: Time = Time(u64::MAX);
 /// The faults of all histories of a run.
 pub struct FaultTimeline<'a> {
     faults: Vec<&'a FaultInterval>,
+    /// The times at which a fault started or ended.
+    fault_boundaries: BTreeSet<Time>,
     /// The maximal intervals with at most f faulty validators and a stable network, in order.
     stable_intervals: Vec<Range<Time>>,
     started_at: Time,
@@ -22,9 +24,9 @@ impl<'a> FaultTimeline<'a> {
     pub fn new(histories: &'a [History], fault_limit: usize) -> Self {
         let faults: Vec<_> = histories.iter().flat_map(|history| &history.faults).collect();
         let fault_ranges = faults.iter().map(|fault| get_range(fault));
-        let boundaries = fault_ranges.flat_map(|range| [range.start, range.end]);
-        let boundaries =
-            Vec::from_iter(BTreeSet::from_iter(boundaries.chain([Time(0), END_OF_TIME])));
+        let fault_boundaries: BTreeSet<_> =
+            fault_ranges.flat_map(|range| [range.start, range.end]).collect();
+        let boundaries = Vec::from_iter(&fault_boundaries | &[Time(0), END_OF_TIME].into());
         let mut stable_intervals: Vec<Range<Time>> = Vec::new();
         for (&start, &end) in boundaries.iter().zip(&boundaries[1..]) {
             let mut active_faults = faults.iter().filter(|fault| get_range(fault).contains(&start));
@@ -44,10 +46,16 @@ impl<'a> FaultTimeline<'a> {
         let ended_at = histories.iter().map(|history| history.ended_at).max();
         Self {
             faults,
+            fault_boundaries,
             stable_intervals,
             started_at: started_at.unwrap_or_default(),
             ended_at: ended_at.unwrap_or_default(),
         }
+    }
+
+    /// Returns the times at which a fault started or ended.
+    pub fn get_fault_boundaries(&self) -> &BTreeSet<Time> {
+        &self.fault_boundaries
     }
 
     /// Returns the end of the last history.

@@ -10,6 +10,7 @@ mod ledgers;
 mod liveness;
 mod order;
 mod outcomes;
+mod progress;
 mod reference;
 mod verdict;
 
@@ -17,6 +18,7 @@ use anyhow::{Context, ensure};
 
 use crate::history::{History, Submission};
 use fault_timeline::FaultTimeline;
+use progress::ProgressCheck;
 use reference::ReferenceLedger;
 use verdict::ViolationLog;
 pub use verdict::{FlagDelay, Promise, Verdict, Violation};
@@ -44,10 +46,15 @@ pub fn check_histories(histories: &[History]) -> anyhow::Result<Verdict> {
     outcomes::check_reads(histories, &reference, &mut log);
     order::check_order(histories, &head_entry_counts, &reference, &mut log);
     liveness::check_answers(histories, &timeline, &mut log);
-    let max_commit_gap = liveness::check_commit_gaps(histories, &timeline, &mut log);
+    let progress = ProgressCheck::new(histories, &timeline);
+    let max_commit_gap_s = progress.check_commit_gaps(&mut log).as_secs_f64();
+    let max_resume_time_s = progress.check_resume_times(&mut log).as_secs_f64();
     let flags = flags::check_flags(histories, &committee, &timeline, &mut log);
-    let max_commit_gap_s = max_commit_gap.as_secs_f64();
-    Ok(Verdict { violations: log.into_violations(), max_commit_gap_s, flags })
+    Ok(Verdict { violations: log.into_violations(), max_commit_gap_s, max_resume_time_s, flags })
+}
+
+fn count_preloaded_entries(histories: &[History]) -> u64 {
+    histories.iter().map(|history| history.preloaded_entry_count).min().unwrap_or(0)
 }
 
 fn iter_submissions(histories: &[History]) -> impl Iterator<Item = &Submission> {

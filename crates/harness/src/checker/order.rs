@@ -66,6 +66,9 @@ pub fn check_order(
         }
     }
     for (entry, lowest_position) in entries.iter().zip(lowest_positions) {
+        if entry.is_preloaded {
+            continue;
+        }
         let IndexedEntry { key, position, .. } = entry;
         if let Some(length) = lowest_position.filter(|&length| position.0 < length) {
             report_violation!(

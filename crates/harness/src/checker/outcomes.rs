@@ -73,11 +73,13 @@ pub fn check_submissions(
         let (key, position) = (entry.key, entry.position);
         match origin {
             // A repeated key is a violation of `ExactlyOnce`.
-            Origin::Unsent if !entry.is_system && is_first(entry) => report_violation!(
-                log,
-                NoUnsentEntry,
-                "no client sent the content of {key:?} at position {position}"
-            ),
+            Origin::Unsent if !entry.is_system && !entry.is_preloaded && is_first(entry) => {
+                report_violation!(
+                    log,
+                    NoUnsentEntry,
+                    "no client sent the content of {key:?} at position {position}"
+                )
+            }
             Origin::InvalidSubmission => report_violation!(
                 log,
                 NoInvalidEntry,

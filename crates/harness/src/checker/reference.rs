@@ -1,7 +1,7 @@
 //! The index of the longest honest ledger, and the checks that need nothing but its entries.
 
-use std::collections::HashMap;
 use std::collections::hash_map::Entry as MapEntry;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use anyhow::Context;
@@ -12,6 +12,7 @@ use kiravale_types::{
 use rayon::prelude::*;
 
 use super::verdict::{ViolationLog, report_violation};
+use super::{count_preloaded_entries, iter_submissions};
 use crate::history::{History, LedgerLog, RequestSummary, compute_entry_checksum};
 
 /// The request bytes that are held in memory and verified in parallel at a time.
@@ -20,8 +21,8 @@ const SIGNATURE_BATCH_LENGTH: usize = 512;
 
 /// What the checks need to know about each entry.
 pub struct ReferenceLedger {
-    /// The position of `entries[0]`. Preloaded entries have only a checksum.
-    first_position: u64,
+    preloaded_count: u64,
+    /// In order. A preloaded entry whose key no client sent has only a checksum.
     entries: Vec<IndexedEntry>,
     /// The index in `entries` of the first entry with each key.
     indexes: HashMap<RequestKey, usize>,
@@ -36,6 +37,7 @@ pub struct IndexedEntry {
     pub leaf_hash: Digest,
     pub after: Option<RequestId>,
     pub is_system: bool,
+    pub is_preloaded: bool,
 }
 
 impl ReferenceLedger {
@@ -46,9 +48,13 @@ impl ReferenceLedger {
         committee: &Arc<Committee>,
         log: &mut ViolationLog,
     ) -> anyhow::Result<Self> {
-        let preloaded_counts = histories.iter().map(|history| history.preloaded_entry_count);
+        let preloaded_count = count_preloaded_entries(histories);
+        let mut sent_keys = HashSet::new();
+        if preloaded_count > 0 {
+            sent_keys.extend(iter_submissions(histories).filter_map(|it| Some(it.request?.key)));
+        }
         let mut reference = Self {
-            first_position: preloaded_counts.min().unwrap_or(0),
+            preloaded_count,
             entries: Vec::new(),
             indexes: HashMap::new(),
             checksums: Vec::new(),
@@ -69,7 +75,13 @@ impl ReferenceLedger {
                 buffer.push(entry);
             }
             if buffered_bytes >= BUFFER_BYTES || blocks.peek().is_none() {
-                reference.append_entries(&buffer, committee.get_ledger_id(), &roles, log);
+                reference.append_entries(
+                    &buffer,
+                    committee.get_ledger_id(),
+                    &roles,
+                    &sent_keys,
+                    log,
+                );
                 buffer.clear();
                 buffered_bytes = 0;
             }
@@ -78,14 +90,15 @@ impl ReferenceLedger {
         Ok(reference)
     }
 
-    /// Returns the entries that were not preloaded, in order.
+    /// Returns the entries that were not preloaded or whose key a client sent, in order.
     pub fn get_entries(&self) -> &[IndexedEntry] {
         &self.entries
     }
 
     /// Returns the entry at `position`.
     pub fn get_entry(&self, position: Position) -> Option<&IndexedEntry> {
-        self.entries.get(usize::try_from(position.0.checked_sub(self.first_position)?).ok()?)
+        let index = self.entries.binary_search_by_key(&position, |entry| entry.position).ok()?;
+        Some(&self.entries[index])
     }
 
     /// Returns the first entry with `key`.
@@ -110,13 +123,16 @@ impl ReferenceLedger {
         entries: &[Entry],
         ledger_id: &Digest,
         roles: &HashMap<PublicKey, Role>,
+        sent_keys: &HashSet<RequestKey>,
         log: &mut ViolationLog,
     ) {
         self.checksums.par_extend(entries.par_iter().map(compute_entry_checksum));
-        let preloaded_count =
-            entries.partition_point(|entry| entry.position.0 < self.first_position);
-        let entries = &entries[preloaded_count..];
-        self.entries.par_extend(entries.par_iter().map(IndexedEntry::new));
+        let (preloaded_entries, entries) =
+            entries.split_at(entries.partition_point(|it| it.position.0 < self.preloaded_count));
+        let retried_entries =
+            preloaded_entries.par_iter().filter(|it| sent_keys.contains(&it.request.get_key()));
+        self.entries.par_extend(retried_entries.map(|entry| IndexedEntry::new(entry, true)));
+        self.entries.par_extend(entries.par_iter().map(|entry| IndexedEntry::new(entry, false)));
         let chunks = entries.par_chunks(SIGNATURE_BATCH_LENGTH);
         let invalid_entries: Vec<_> =
             chunks.flat_map_iter(|chunk| find_invalid_entries(chunk, ledger_id, roles)).collect();
@@ -144,7 +160,7 @@ impl ReferenceLedger {
 }
 
 impl IndexedEntry {
-    fn new(entry: &Entry) -> Self {
+    fn new(entry: &Entry, is_preloaded: bool) -> Self {
         let RequestSummary { key, content_digest, .. } = RequestSummary::new(&entry.request);
         Self {
             position: entry.position,
@@ -153,6 +169,7 @@ impl IndexedEntry {
             leaf_hash: entry.compute_leaf_hash(),
             after: entry.request.get_after(),
             is_system: entry.request.get_kind().is_system(),
+            is_preloaded,
         }
     }
 }

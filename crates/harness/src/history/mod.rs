@@ -10,12 +10,15 @@ mod ledger_log;
 mod recorder;
 mod records;
 
+use std::collections::HashMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use kiravale_ledger::load_committee;
-use kiravale_types::{CertifiedHead, Committee, Genesis, ValidatorIndex, ValidatorSetHistory};
+use kiravale_types::{
+    CertifiedHead, Committee, Genesis, PublicKey, ValidatorIndex, ValidatorSetHistory,
+};
 use rayon::prelude::*;
 
 pub use files::read_histories;
@@ -86,6 +89,12 @@ impl History {
             flags: Vec::new(),
             ledgers: Vec::new(),
         }
+    }
+
+    /// Returns the index of the member of each client key in the genesis file.
+    pub fn map_clients_to_members(&self) -> HashMap<PublicKey, ValidatorIndex> {
+        let members = (0..).map(ValidatorIndex).zip(&self.genesis.members);
+        members.flat_map(|(index, it)| it.clients.iter().map(move |&key| (key, index))).collect()
     }
 
     /// Reads and verifies the given `ledger/` directories of stopped validators, in parallel. The

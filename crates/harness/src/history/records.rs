@@ -256,6 +256,13 @@ impl Time {
     }
 }
 
+impl Purpose {
+    /// Returns whether this is the first submission of a valid request.
+    pub fn is_new_request(&self) -> bool {
+        matches!(self, Self::Original | Self::Dependent(_))
+    }
+}
+
 impl RequestSummary {
     /// Summarizes `request`. The digest covers the fields of [`Request::has_same_content`].
     pub fn new(request: &Request) -> Self {

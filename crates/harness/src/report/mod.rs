@@ -81,6 +81,19 @@ pub struct IntervalReport {
     /// Empty in the timeline.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub sites: Vec<SiteLatency>,
+    /// Empty in the timeline.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub members: Vec<MemberLatency>,
+}
+
+/// The number and the latency of the requests of one member's clients.
+#[derive(Debug, Clone, PartialEq, Serialize)]
+#[allow(missing_docs)]
+pub struct MemberLatency {
+    pub member: ValidatorIndex,
+    pub count: usize,
+    pub p50_ms: Option<f64>,
+    pub p99_ms: Option<f64>,
 }
 
 /// The latency of the requests of one site's clients.
@@ -173,14 +186,25 @@ impl IntervalReport {
         let mut end = Duration::ZERO;
         let summarize_phase = |duration| {
             end += duration;
+            let (start, topology) = (end - duration, &workload.topology);
             let summarize_site = |(index, site): (usize, &String)| {
-                let latencies =
-                    requests.compute_latencies(end - duration..end, Some(index), [500, 990]);
-                let [p50_ms, p99_ms] = latencies.map(|it| it.map(convert_to_milliseconds));
+                let is_at_site = |member| topology.get_site(member) == index;
+                let [p50_ms, p99_ms] =
+                    requests.compute_latencies_ms(start..end, is_at_site, [500, 990]);
                 SiteLatency { site: site.clone(), p50_ms, p99_ms }
             };
-            let sites = workload.topology.sites.iter().enumerate().map(summarize_site).collect();
-            Self { sites, ..Self::summarize(end - duration, end, requests, resources) }
+            let summarize_member = |member| {
+                let is_member = |other| other == member;
+                let count = requests.count_scheduled(start..end, is_member);
+                let [p50_ms, p99_ms] =
+                    requests.compute_latencies_ms(start..end, is_member, [500, 990]);
+                MemberLatency { member, count, p50_ms, p99_ms }
+            };
+            Self {
+                sites: topology.sites.iter().enumerate().map(summarize_site).collect(),
+                members: topology.iter_validators().map(summarize_member).collect(),
+                ..Self::summarize(start, end, requests, resources)
+            }
         };
         workload.load.iter().map(|phase| phase.duration_s.0).map(summarize_phase).collect()
     }
@@ -203,15 +227,14 @@ impl IntervalReport {
         resources: &[ResourceSeries],
     ) -> Self {
         let duration_s = (end - start).as_secs_f64();
-        let [p50_ms, p99_ms, p999_ms] = requests
-            .compute_latencies(start..end, None, [500, 990, 999])
-            .map(|latency| latency.map(convert_to_milliseconds));
+        let [p50_ms, p99_ms, p999_ms] =
+            requests.compute_latencies_ms(start..end, |_| true, [500, 990, 999]);
         let usages = resources.iter().map(|series| series.compute_usage(start..end));
         let usage = usages.fold(ResourceSample::default(), ResourceSample::combine);
         Self {
             start_s: start.as_secs_f64(),
             duration_s,
-            offered_tx_s: requests.count_scheduled(start..end) as f64 / duration_s,
+            offered_tx_s: requests.count_scheduled(start..end, |_| true) as f64 / duration_s,
             goodput_tx_s: requests.count_certified(start..end) as f64 / duration_s,
             p50_ms,
             p99_ms,
@@ -221,6 +244,7 @@ impl IntervalReport {
             max_validator_rss_mb: usage.max_validator_rss_bytes as f64 / 1e6,
             max_validator_file_descriptor_count: usage.max_validator_file_descriptor_count,
             sites: Vec::new(),
+            members: Vec::new(),
         }
     }
 }

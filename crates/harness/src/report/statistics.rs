@@ -3,16 +3,17 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use kiravale_types::ValidatorIndex;
 use rayon::prelude::*;
 
 use super::{ScheduleLag, convert_to_milliseconds};
-use crate::history::{Outcome, Purpose, Submission, Time};
+use crate::history::{Outcome, Submission, Time};
 
 /// The times of one distinct valid request, since time 0.
 #[derive(Debug, Clone, Copy, PartialEq)]
 pub struct RequestSample {
-    /// The index of its client's site.
-    pub site: usize,
+    /// The index of its client's member.
+    pub member: ValidatorIndex,
     /// When the schedule called for it.
     pub scheduled_at: Duration,
     /// When the SDK received it.
@@ -36,9 +37,13 @@ pub struct RequestStatistics {
 
 impl RequestSample {
     /// Returns `None` for a duplicate and for the submissions of a fault's additional clients.
-    pub fn from_submission(submission: &Submission, site: usize, start: Time) -> Option<Self> {
-        matches!(submission.purpose, Purpose::Original | Purpose::Dependent(_)).then(|| Self {
-            site,
+    pub fn from_submission(
+        submission: &Submission,
+        member: ValidatorIndex,
+        start: Time,
+    ) -> Option<Self> {
+        submission.purpose.is_new_request().then(|| Self {
+            member,
             scheduled_at: submission.scheduled_at.duration_since(start),
             sent_at: submission.sent_at.duration_since(start),
             completed_at: submission.completed_at.duration_since(start),
@@ -58,9 +63,13 @@ impl RequestStatistics {
         Self { samples, certificate_times }
     }
 
-    /// Counts the requests that were scheduled in `interval`.
-    pub fn count_scheduled(&self, interval: Range<Duration>) -> usize {
-        self.find_scheduled(interval).len()
+    /// Counts the requests that were scheduled in `interval` by the selected members.
+    pub fn count_scheduled(
+        &self,
+        interval: Range<Duration>,
+        is_selected: impl Fn(ValidatorIndex) -> bool,
+    ) -> usize {
+        self.find_scheduled(interval).iter().filter(|it| is_selected(it.member)).count()
     }
 
     /// Counts the requests whose certificate was verified in `interval`.
@@ -80,23 +89,22 @@ impl RequestStatistics {
         samples.filter(|sample| (sample.sent_at..sample.completed_at).contains(&time)).count()
     }
 
-    /// Computes latency quantiles of the requests that were scheduled in `interval`, at `site` or
-    /// at all sites. A request without a certificate has an infinite latency, for which the
+    /// Computes latency quantiles of the requests that were scheduled in `interval` by the selected
+    /// members. A request without a certificate has an infinite latency, for which the
     /// result is `None`.
-    pub fn compute_latencies<const N: usize>(
+    pub fn compute_latencies_ms<const N: usize>(
         &self,
         interval: Range<Duration>,
-        site: Option<usize>,
+        is_selected: impl Fn(ValidatorIndex) -> bool,
         per_milles: [usize; N],
-    ) -> [Option<Duration>; N] {
+    ) -> [Option<f64>; N] {
         let samples = self.find_scheduled(interval).iter();
-        let latencies =
-            samples.filter(|it| site.is_none_or(|site| it.site == site)).map(|sample| {
-                let latency = sample.completed_at.saturating_sub(sample.scheduled_at);
-                if sample.is_certified { latency } else { Duration::MAX }
-            });
+        let latencies = samples.filter(|it| is_selected(it.member)).map(|sample| {
+            let latency = sample.completed_at.saturating_sub(sample.scheduled_at);
+            if sample.is_certified { latency } else { Duration::MAX }
+        });
         select_quantiles(latencies.collect(), per_milles)
-            .map(|latency| latency.filter(|&latency| latency < Duration::MAX))
+            .map(|latency| latency.filter(|&it| it < Duration::MAX).map(convert_to_milliseconds))
     }
 
     /// Computes how late the requests were sent.

@@ -19,6 +19,13 @@ impl Display for Report {
         if let Some(delay_s) = delays.reduce(f64::max) {
             writeln!(formatter, "longest time from a false response to its flag: {delay_s:.2} s")?;
         }
+        if !self.faults.is_empty() {
+            let time_s = self.verdict.max_resume_time_s;
+            writeln!(
+                formatter,
+                "longest time to certify a new request after a fault: {time_s:.2} s"
+            )?;
+        }
         let blockers = self.blockers.iter().map(|it| format!("BFT mode at the end: {it}"));
         write_list(formatter, &blockers.collect::<Vec<_>>())?;
         write_list(formatter, &self.catch_ups)?;

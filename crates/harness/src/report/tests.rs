@@ -2,7 +2,7 @@ use super::*;
 
 fn build_sample(scheduled_ms: u64, lag_ms: u64, latency_ms: Option<u64>) -> RequestSample {
     RequestSample {
-        site: 0,
+        member: ValidatorIndex(0),
         scheduled_at: Duration::from_millis(scheduled_ms),
         sent_at: Duration::from_millis(scheduled_ms + lag_ms),
         completed_at: Duration::from_millis(scheduled_ms + latency_ms.unwrap_or(60_000)),
@@ -34,11 +34,30 @@ fn goodput_follows_certificates_and_latency_follows_the_schedule() {
 
 #[test]
 fn each_site_has_the_latency_of_its_own_requests() {
-    let far_sample = RequestSample { site: 2, ..build_sample(0, 0, Some(300)) };
+    let member = Workload::build_example().topology.iter_validators().last().unwrap();
+    let far_sample = RequestSample { member, ..build_sample(0, 0, Some(300)) };
     let samples = vec![build_sample(0, 0, Some(100)), far_sample];
     let phase = &summarize_phases(samples, &ResourceSeries::default())[0];
     let medians: Vec<_> = phase.sites.iter().map(|site| site.p50_ms).collect();
     assert_eq!(medians, [Some(100.0), None, Some(300.0)]);
+}
+
+#[test]
+fn each_member_has_the_count_and_the_latency_of_its_own_requests_in_each_phase() {
+    let samples = [(0, 0, Some(100)), (0, 1, Some(200)), (2, 0, None), (0, 11_000, Some(900))];
+    let samples = samples.map(|(member, scheduled_ms, latency_ms)| RequestSample {
+        member: ValidatorIndex(member),
+        ..build_sample(scheduled_ms, 0, latency_ms)
+    });
+    let phases = summarize_phases(samples.into(), &ResourceSeries::default());
+    let list_figures = |phase: &IntervalReport| {
+        Vec::from_iter(phase.members.iter().map(|it| (it.member.0, it.count, it.p50_ms, it.p99_ms)))
+    };
+    assert_eq!(
+        list_figures(&phases[0])[..3],
+        [(0, 2, Some(100.0), Some(200.0)), (1, 0, None, None), (2, 1, None, None)]
+    );
+    assert_eq!(list_figures(&phases[1])[0], (0, 1, Some(900.0), Some(900.0)));
 }
 
 #[test]

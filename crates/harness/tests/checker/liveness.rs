@@ -3,6 +3,7 @@
 use kiravale_harness::checker::Promise::*;
 use kiravale_harness::history::{DivergentResponse, FaultClass, Outcome, Purpose};
 use kiravale_types::ValidatorIndex;
+use kiravale_types::fixtures::TestConsortium;
 
 use crate::run::{TestRun, convert_seconds};
 
@@ -69,6 +70,59 @@ fn counts_no_old_certificate_as_progress() {
     run.assert_violations(&[CommitGap]);
     run.commit_new_request(4, 103.0, 104.0);
     assert_eq!(run.assert_violations(&[]).max_commit_gap_s, 4.0);
+}
+
+/// Commits one request per element of `completed_at_s`, at increasing positions.
+fn add_late_certificates(run: &mut TestRun, sent_at_s: f64, completed_at_s: &[f64]) {
+    for (number, &completed_at_s) in (10..).zip(completed_at_s) {
+        run.commit_new_request(number, sent_at_s, completed_at_s);
+    }
+}
+
+#[test]
+fn counts_no_late_certificate_of_a_lower_position_as_progress() {
+    let mut run = TestRun::new();
+    add_late_certificates(&mut run, 99.5, &[106.0, 103.0, 100.0]);
+    run.commit_new_request(3, 100.0, 108.0);
+    assert_eq!(run.assert_violations(&[CommitGap]).max_commit_gap_s, 8.0);
+}
+
+#[test]
+fn counts_no_certificate_of_a_preloaded_entry_as_progress() {
+    let mut run = TestRun::new();
+    run.history.submissions.clear();
+    run.history.preloaded_entry_count = 3;
+    run.commit_new_request(3, 100.0, 108.0);
+    let outcome = Outcome::Certified(run.get_inclusion(2));
+    run.add_submission(&run.get_entry(2).request, Purpose::Replay, (103.0, 104.0), outcome);
+    assert_eq!(run.assert_violations(&[CommitGap]).max_commit_gap_s, 8.0);
+}
+
+#[test]
+fn requires_a_request_sent_after_a_fault_to_commit_while_older_ones_do() {
+    for (completed_at_s, expected) in [(107.0, &[][..]), (107.5, &[CommitGap])] {
+        let mut run = TestRun::new();
+        add_late_certificates(&mut run, 99.5, &[102.0, 104.0, 106.0]);
+        run.add_fault(FaultClass::Benign, &[1], 100.0, Some(150.0));
+        run.commit_new_request(3, 102.0, completed_at_s);
+        let verdict = run.assert_violations(expected);
+        assert_eq!(verdict.max_commit_gap_s, 2.5);
+        assert_eq!(verdict.max_resume_time_s, completed_at_s - 102.0);
+        run.add_fault(FaultClass::Benign, &[2], 100.0, Some(103.0));
+        run.assert_violations(&[]);
+    }
+}
+
+#[test]
+fn exempts_only_the_member_whose_backlog_precedes_the_fault() {
+    for (client, expected) in [(0, &[][..]), (1, &[CommitGap])] {
+        let mut run = TestRun::new();
+        add_late_certificates(&mut run, 96.0, &[99.0, 102.0, 105.0, 108.0]);
+        run.add_fault(FaultClass::Benign, &[2], 100.0, Some(150.0));
+        let request = run.consortium.sign_request(client, &TestConsortium::build_content(3, b""));
+        run.commit_request(&request, Purpose::Original, (101.0, 110.0));
+        run.assert_violations(expected);
+    }
 }
 
 #[test]

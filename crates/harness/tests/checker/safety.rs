@@ -252,6 +252,25 @@ fn ignores_the_origin_of_preloaded_entries() {
 }
 
 #[test]
+fn checks_retries_of_preloaded_entries_against_the_ledger() {
+    let mut run = TestRun::new();
+    run.history.submissions.drain(..2);
+    run.history.preloaded_entry_count = 2;
+    let (request, inclusion) = (run.get_entry(1).request, run.get_inclusion(1));
+    run.add_submission(&request, Purpose::Replay, (3.0, 4.0), Outcome::Certified(inclusion));
+    let conflict = Outcome::Conflict(run.get_inclusion(0));
+    run.add_submission(&run.sign_request(0, b"other"), Purpose::Conflicting, (3.0, 4.0), conflict);
+    run.assert_violations(&[]);
+
+    let wrong_outcome = Outcome::Certified(run.get_inclusion(0));
+    run.add_submission(&request, Purpose::Replay, (5.0, 6.0), wrong_outcome);
+    run.assert_violations(&[CertifiedPosition]);
+    run.history.submissions.pop();
+    run.commit_request(&request, Purpose::Replay, (5.0, 6.0));
+    run.assert_violations(&[ExactlyOnce]);
+}
+
+#[test]
 fn reports_each_kind_of_invalid_entry() {
     let consortium = TestRun::new().consortium;
     let (ledger_id, key) = (*consortium.committee.get_ledger_id(), &consortium.client_keys[0]);

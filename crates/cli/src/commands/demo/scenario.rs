@@ -128,9 +128,13 @@ impl Scenario<'_> {
         load.wait_for_certificates(REQUESTS_PER_EPOCH, STEP_TIMEOUT).await?;
 
         let requests = load.drain_requests(STEP_TIMEOUT).await?;
-        let gaps = requests.windows(2).map(|pair| pair[1].certified_at - pair[0].certified_at);
+        let mut progress = Vec::from_iter(&requests);
+        progress.dedup_by(|it, highest| {
+            it.certificate.entry.position < highest.certificate.entry.position
+        });
+        let gaps = progress.windows(2).map(|pair| pair[1].certified_at - pair[0].certified_at);
         self.print_step(format_args!(
-            "All {} requests are certified; longest time without a certificate: {:.2?}",
+            "All {} requests are certified; longest time without a commit: {:.2?}",
             requests.len(),
             gaps.max().unwrap_or_default()
         ))?;
