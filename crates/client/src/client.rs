@@ -17,7 +17,7 @@ use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use crate::connection::Identity;
 use crate::evidence::submit_evidence;
 use crate::reads::Reader;
-use crate::submission::{Chain, Job, Submitter};
+use crate::submission::{Chain, Job, SubmissionTask};
 use crate::validator_client::ConnectionPool;
 use crate::{
     ClientConfig, Consortium, EntryRange, Error, RequestOutcome, Signer, ValidatorClient,
@@ -51,7 +51,7 @@ pub struct Submission(oneshot::Receiver<Result<CommitCertificate, Error>>);
 struct Shared {
     reader: Arc<Reader>,
     /// Each job holds a permit of `capacity`, which bounds this queue.
-    jobs: mpsc::UnboundedSender<Job>,
+    jobs: mpsc::UnboundedSender<(Request, Job)>,
     capacity: Arc<Semaphore>,
     /// In ordered mode, the id and the chain of the last record.
     last_record: Mutex<Option<(RequestId, Chain)>>,
@@ -99,7 +99,7 @@ impl Client {
             Arc::new(Identity { consortium, signer, config, submission_log: Default::default() });
         let reader = Arc::new(Reader::new(ConnectionPool::new(identity, home)));
         let (jobs, job_receiver) = mpsc::unbounded_channel();
-        tokio::spawn(Submitter::new(reader.clone()).run(job_receiver));
+        tokio::spawn(SubmissionTask::new(reader.clone()).run(job_receiver));
         let (capacity, last_record) = (Arc::new(capacity), Mutex::new(None));
         Ok(Self(Arc::new(Shared { reader, jobs, capacity, last_record })))
     }
@@ -241,7 +241,7 @@ impl Client {
     ) -> Submission {
         let (outcome, receiver) = oneshot::channel();
         // If the submitter is gone, dropping the job resolves the submission to `Error::Closed`.
-        let _ = self.0.jobs.send(Job { request, chain, outcome, _permit: permit });
+        let _ = self.0.jobs.send((request, Job { chain, outcome, _permit: permit }));
         Submission(receiver)
     }
 }

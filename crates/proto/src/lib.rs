@@ -26,9 +26,6 @@ pub const COMMIT_LATENCY_BOUNDS_MS: [u32; 25] = [
     2, 5, 10, 15, 20, 30, 50, 75, 100, 150, 200, 250, 300, 350, 400, 450, 500, 600, 750, 1000,
     1500, 2000, 3000, 5000, 10_000,
 ];
-/// The most requests of one stream that a validator holds unanswered. It reads no further request
-/// until it has answered one.
-pub const MAX_STREAM_REQUEST_COUNT: usize = 4096;
 /// The HTTP/2 receive window of a stream: 28 MB/s on a 300 ms link, which exceeds the whole
 /// ledger's peak rate.
 pub const STREAM_WINDOW_BYTES: u32 = 8 << 20;

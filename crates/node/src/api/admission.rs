@@ -93,7 +93,7 @@ impl Handlers {
             return Err(Decision::Rejected(Rejection::UnauthorizedAuthor));
         }
         let (status, is_ordered) = (self.context.core.get_status(), request.get_after().is_some());
-        match (status.phase, status.refusal.map(RefusalCause::from)) {
+        match (status.phase, status.refusal.map(super::session::convert_refusal)) {
             (Phase::Starting, _) => Err(Decision::Refused(RefusalCause::NotReady)),
             (_, None)
                 if self.window.should_refuse_early(member, status.uplink_backlog, is_ordered)

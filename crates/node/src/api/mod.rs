@@ -157,7 +157,10 @@ impl Api {
     /// Answers requests that the lane did not admit (L5).
     pub fn notify_refused(&self, requests: Vec<Request>, reason: RefusalReason) {
         for request in requests {
-            self.0.pending.resolve_copy(&request, session::Decision::Refused(reason.into()));
+            self.0.pending.resolve_copy(
+                &request,
+                session::Decision::Refused(session::convert_refusal(reason)),
+            );
         }
     }
 

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kiravale_consensus::{RefusalReason, Status};
-use kiravale_proto::MAX_STREAM_REQUEST_COUNT;
+use kiravale_flow::MAX_STREAM_REQUEST_COUNT;
+pub(super) use kiravale_flow::RefusalCause;
 use kiravale_types::governance::GovernanceError;
 use kiravale_types::status::PeerStatus;
 use kiravale_types::{
@@ -80,16 +81,6 @@ pub(super) enum Outcome {
         alternatives: Vec<ValidatorIndex>,
     },
     Rejected(Rejection),
-}
-
-/// A reason to submit the same request again.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) enum RefusalCause {
-    NotReady,
-    NoQuorum,
-    Overloaded,
-    PredecessorMissing,
-    Timeout,
 }
 
 /// A reason that this validator never records a request.
@@ -218,22 +209,10 @@ impl Drop for Ticket {
     }
 }
 
-impl RefusalCause {
-    fn get_retry_delay(self) -> Duration {
-        Duration::from_millis(match self {
-            Self::PredecessorMissing => 100,
-            Self::Overloaded => 1000,
-            Self::NotReady | Self::NoQuorum | Self::Timeout => 2000,
-        })
-    }
-}
-
-impl From<RefusalReason> for RefusalCause {
-    fn from(reason: RefusalReason) -> Self {
-        match reason {
-            RefusalReason::NotReady => Self::NotReady,
-            RefusalReason::NoQuorum => Self::NoQuorum,
-            RefusalReason::WindowFull => Self::Overloaded,
-        }
+pub(super) fn convert_refusal(reason: RefusalReason) -> RefusalCause {
+    match reason {
+        RefusalReason::NotReady => RefusalCause::NotReady,
+        RefusalReason::NoQuorum => RefusalCause::NoQuorum,
+        RefusalReason::WindowFull => RefusalCause::Overloaded,
     }
 }

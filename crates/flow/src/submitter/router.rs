@@ -1,12 +1,15 @@
 //! The choice of validators after refusals and failures. It does no I/O.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use kiravale_types::ValidatorIndex;
+use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::IteratorRandom;
-use tokio::time::Instant;
+use rand::{RngExt, SeedableRng};
+
+use super::SubmitterConfig;
 
 /// The delay before the second consecutive change of validator. The first has none.
 const MIN_BACKOFF: Duration = Duration::from_millis(20);
@@ -23,7 +26,7 @@ const REFUSAL_AVOIDANCE: RangeInclusive<Duration> = Duration::from_secs(1)..=Dur
 pub(super) struct Router {
     home: ValidatorIndex,
     validator_count: u16,
-    avoided: HashMap<ValidatorIndex, Avoidance>,
+    avoided: BTreeMap<ValidatorIndex, Avoidance>,
     /// The alternatives of the last refusal.
     hints: Vec<ValidatorIndex>,
     /// The number of consecutive changes of validator.
@@ -31,39 +34,41 @@ pub(super) struct Router {
     /// Whether a certificate has arrived since the last change of validator.
     has_progress: bool,
     /// No request is sent before this time.
-    resume_at: Instant,
+    resume_at: Duration,
+    rng: Xoshiro256PlusPlus,
 }
 
 #[derive(Clone, Copy)]
 struct Avoidance {
-    until: Instant,
+    until: Duration,
     /// Without jitter.
     duration: Duration,
 }
 
 impl Router {
-    pub fn new(home: ValidatorIndex, validator_count: usize, now: Instant) -> Self {
+    pub fn new(config: &SubmitterConfig) -> Self {
         Self {
-            home,
-            validator_count: validator_count as u16,
-            avoided: HashMap::new(),
+            home: config.home,
+            validator_count: config.validator_count as u16,
+            avoided: BTreeMap::new(),
             hints: Vec::new(),
             change_count: 0,
             has_progress: false,
-            resume_at: now,
+            resume_at: Duration::ZERO,
+            rng: Xoshiro256PlusPlus::seed_from_u64(config.seed),
         }
     }
 
-    pub fn get_resume_time(&self) -> Instant {
+    pub fn get_resume_time(&self) -> Duration {
         self.resume_at
     }
 
-    pub fn is_avoided(&self, validator: ValidatorIndex, now: Instant) -> bool {
+    pub fn is_avoided(&self, validator: ValidatorIndex, now: Duration) -> bool {
         self.avoided.get(&validator).is_some_and(|avoidance| now < avoidance.until)
     }
 
     /// Records that `validator` was unreachable, silent or wrong.
-    pub fn record_fault(&mut self, validator: ValidatorIndex, now: Instant) {
+    pub fn record_fault(&mut self, validator: ValidatorIndex, now: Duration) {
         self.avoid_validator(validator, FAULT_AVOIDANCE, now);
     }
 
@@ -72,7 +77,7 @@ impl Router {
         validator: ValidatorIndex,
         retry_after: Duration,
         alternatives: Vec<ValidatorIndex>,
-        now: Instant,
+        now: Duration,
     ) {
         let (shortest, longest) = REFUSAL_AVOIDANCE.into_inner();
         self.avoid_validator(validator, retry_after.clamp(shortest, longest)..=longest, now);
@@ -90,12 +95,12 @@ impl Router {
         }
     }
 
-    pub fn pause_sending(&mut self, duration: Duration, now: Instant) {
-        self.resume_at = self.resume_at.max(now + add_jitter(duration));
+    pub fn pause_sending(&mut self, duration: Duration, now: Duration) {
+        self.resume_at = self.resume_at.max(now + self.add_jitter(duration));
     }
 
     /// Delays sending, exponentially longer while changes of validator follow one another.
-    pub fn start_backoff(&mut self, now: Instant) {
+    pub fn start_backoff(&mut self, now: Duration) {
         if now > self.resume_at + BACKOFF_RESET_INTERVAL {
             self.change_count = 0;
         }
@@ -105,7 +110,7 @@ impl Router {
         };
         self.change_count = self.change_count.saturating_add(1);
         self.has_progress = false;
-        self.resume_at = now + add_jitter(backoff);
+        self.resume_at = now + self.add_jitter(backoff);
     }
 
     /// Returns a validator that `is_eligible`: the home validator, a hinted one or a random one,
@@ -113,14 +118,15 @@ impl Router {
     pub fn choose_validator(
         &mut self,
         is_eligible: impl Fn(ValidatorIndex) -> bool,
-        now: Instant,
+        now: Duration,
     ) -> Option<ValidatorIndex> {
         let hints = std::mem::take(&mut self.hints);
         let eligible = (0..self.validator_count).map(ValidatorIndex).filter(|&v| is_eligible(v));
-        let usable = eligible.clone().filter(|&validator| !self.is_avoided(validator, now));
+        let usable: Vec<_> = eligible.clone().filter(|&it| !self.is_avoided(it, now)).collect();
+        let usable = usable.iter().copied();
         let follows_hints = self.change_count <= MAX_HINTED_CHANGE_COUNT;
         let hinted = usable.clone().filter(|validator| follows_hints && hints.contains(validator));
-        let random = &mut rand::rng();
+        let random = &mut self.rng;
         (usable.clone().find(|&validator| validator == self.home))
             .or_else(|| hinted.choose(random))
             .or_else(|| usable.choose(random))
@@ -132,19 +138,19 @@ impl Router {
         &mut self,
         validator: ValidatorIndex,
         durations: RangeInclusive<Duration>,
-        now: Instant,
+        now: Duration,
     ) {
         let (shortest, longest) = durations.into_inner();
         let last = self.avoided.get(&validator).filter(|last| now < last.until + longest);
         let duration = last.map_or(shortest, |last| (last.duration * 2).clamp(shortest, longest));
-        let until = last.map_or(now, |last| last.until).max(now + add_jitter(duration));
+        let until = last.map_or(now, |last| last.until).max(now + self.add_jitter(duration));
         self.avoided.insert(validator, Avoidance { until, duration });
     }
-}
 
-/// Returns 1 to 1.25 times `duration`, so that clients that failed together do not retry together.
-pub(super) fn add_jitter(duration: Duration) -> Duration {
-    duration.mul_f32(rand::random_range(1.0..1.25))
+    /// Returns 1 to 1.25 times `duration`, so that clients that failed together do not retry together.
+    pub fn add_jitter(&mut self, duration: Duration) -> Duration {
+        duration.mul_f64(self.rng.random_range(1.0..1.25))
+    }
 }
 
 #[cfg(test)]
@@ -153,8 +159,13 @@ mod tests {
 
     #[test]
     fn full_lanes_cause_a_backoff_only_without_certificates() {
-        let now = Instant::now();
-        let mut router = Router::new(ValidatorIndex(0), 4, now);
+        let now = Duration::ZERO;
+        let mut router = Router::new(&SubmitterConfig {
+            home: ValidatorIndex(0),
+            validator_count: 4,
+            response_timeout: MAX_BACKOFF,
+            seed: 0,
+        });
         for (has_certificate, is_delayed) in [(false, false), (true, false), (false, true)] {
             if has_certificate {
                 router.record_certificate();

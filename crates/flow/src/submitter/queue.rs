@@ -1,41 +1,24 @@
 //! The requests without an outcome, in the order of submission, and where each was last sent.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use kiravale_proto::v1;
-use kiravale_types::{CommitCertificate, Request, Timestamp, ValidatorIndex};
-use tokio::sync::{OwnedSemaphorePermit, oneshot};
-use tokio::time::Instant;
+use kiravale_types::{Request, Timestamp, ValidatorIndex};
 
-use crate::Error;
+use crate::ClientMessage;
 
 /// The low bits of a tag count the attempts, so that a late refusal of one does not undo the next.
 const ATTEMPT_BITS: u32 = u16::BITS;
 
-/// One submission.
-pub(crate) struct Job {
-    pub request: Request,
-    pub chain: Option<Chain>,
-    pub outcome: oneshot::Sender<Result<CommitCertificate, Error>>,
-    pub _permit: OwnedSemaphorePermit,
-}
-
-/// Shared by records that are linked by `after`. It breaks when one of them is never recorded.
-#[derive(Clone, Default)]
-pub(crate) struct Chain(Arc<AtomicBool>);
-
 /// Keyed by sequence number, which increases in the order of submission.
-#[derive(Default)]
-pub(super) struct PendingQueue {
-    requests: BTreeMap<u64, Pending>,
+pub(super) struct PendingQueue<T> {
+    requests: BTreeMap<u64, Pending<T>>,
     /// The requests in [`State::Unsent`].
     unsent: BTreeSet<u64>,
     /// The requests in [`State::Expired`].
     expired: BTreeSet<u64>,
     /// The number of requests in [`State::Sent`] per validator, if it is not zero.
-    sent_counts: HashMap<ValidatorIndex, usize>,
+    sent_counts: BTreeMap<ValidatorIndex, usize>,
     next_sequence: u64,
 }
 
@@ -43,11 +26,12 @@ pub(super) struct PendingQueue {
 #[derive(Clone, Copy)]
 pub(super) struct Transmission {
     pub validator: ValidatorIndex,
-    pub sent_at: Instant,
+    pub sent_at: Duration,
 }
 
-struct Pending {
-    job: Job,
+struct Pending<T> {
+    request: Request,
+    context: T,
     state: State,
     attempt: u16,
 }
@@ -62,13 +46,23 @@ enum State {
     Withdrawn,
 }
 
-impl Chain {
-    pub fn is_broken(&self) -> bool {
-        self.0.load(Ordering::Relaxed)
+pub(super) fn get_sequence(tag: u64) -> u64 {
+    tag >> ATTEMPT_BITS
+}
+
+/// Transmissions count their attempts from 1, so 0 tags any other use of a request.
+pub(super) fn build_tag(sequence: u64, attempt: u16) -> u64 {
+    sequence << ATTEMPT_BITS | u64::from(attempt)
+}
+
+impl<T> Default for PendingQueue<T> {
+    fn default() -> Self {
+        let (requests, unsent, expired, sent_counts) = Default::default();
+        Self { requests, unsent, expired, sent_counts, next_sequence: 0 }
     }
 }
 
-impl Pending {
+impl<T> Pending<T> {
     fn get_transmission(&self) -> Option<Transmission> {
         match self.state {
             State::Sent(transmission) => Some(transmission),
@@ -77,43 +71,36 @@ impl Pending {
     }
 }
 
-impl PendingQueue {
+impl<T> PendingQueue<T> {
     pub fn is_empty(&self) -> bool {
         self.requests.is_empty()
     }
 
-    pub fn is_awaited(&self) -> bool {
-        self.requests.values().any(|pending| !pending.job.outcome.is_closed())
+    pub fn iter_contexts(&self) -> impl ExactSizeIterator<Item = &T> {
+        self.requests.values().map(|pending| &pending.context)
     }
 
-    pub fn push_job(&mut self, job: Job) {
-        if job.chain.as_ref().is_some_and(Chain::is_broken) {
-            let _ = job.outcome.send(Err(Error::PredecessorFailed));
-            return;
-        }
-        let pending = Pending { job, state: State::Unsent, attempt: 0 };
+    pub fn push_request(&mut self, request: Request, context: T) {
+        let pending = Pending { request, context, state: State::Unsent, attempt: 0 };
         self.requests.insert(self.next_sequence, pending);
         self.unsent.insert(self.next_sequence);
         self.next_sequence += 1;
     }
 
     pub fn get_request(&self, sequence: u64) -> Option<&Request> {
-        Some(&self.requests.get(&sequence)?.job.request)
+        Some(&self.requests.get(&sequence)?.request)
     }
 
     pub fn get_transmission(&self, sequence: u64) -> Option<Transmission> {
         self.requests.get(&sequence)?.get_transmission()
     }
 
-    /// Returns the sequence number in `tag`, and whether `tag` names the unanswered transmission of
-    /// that request to `validator`.
-    pub fn decode_tag(&self, tag: u64, validator: ValidatorIndex) -> (u64, bool) {
-        let sequence = tag >> ATTEMPT_BITS;
-        let is_current = self.requests.get(&sequence).is_some_and(|pending| {
+    /// Returns whether `tag` names the unanswered transmission of its request to `validator`.
+    pub fn is_current_attempt(&self, tag: u64, validator: ValidatorIndex) -> bool {
+        self.requests.get(&get_sequence(tag)).is_some_and(|pending| {
             pending.attempt == tag as u16
                 && matches!(pending.state, State::Sent(sent) if sent.validator == validator)
-        });
-        (sequence, is_current)
+        })
     }
 
     pub fn has_unsent(&self) -> bool {
@@ -132,26 +119,26 @@ impl PendingQueue {
 
     /// Marks the first unsent request as sent and returns its message. A request with `after`
     /// waits while another validator holds requests, because it could overtake its predecessor.
-    pub fn send_next(&mut self, transmission: Transmission) -> Option<v1::SubmitRequest> {
+    pub fn send_next(&mut self, transmission: Transmission) -> Option<ClientMessage> {
         let sequence = *self.unsent.first()?;
         let pending = self.requests.get_mut(&sequence)?;
-        if pending.job.request.get_after().is_some()
+        if pending.request.get_after().is_some()
             && self.sent_counts.keys().any(|&validator| validator != transmission.validator)
         {
             return None;
         }
-        pending.attempt = pending.attempt.wrapping_add(1);
-        let tag = sequence << ATTEMPT_BITS | u64::from(pending.attempt);
-        let request = pending.job.request.as_bytes().clone();
+        pending.attempt = pending.attempt.wrapping_add(1).max(1);
+        let tag = build_tag(sequence, pending.attempt);
+        let request = pending.request.clone();
         self.set_state(sequence, State::Sent(transmission));
-        Some(v1::SubmitRequest { tag, request })
+        Some(ClientMessage::Request { tag, request })
     }
 
     /// Marks a request as unsent. Later requests of an ordered sequence would be skipped without
     /// it, so they are resent behind it.
     pub fn requeue_request(&mut self, sequence: u64) {
         let later = self.requests.range(sequence + 1..).take_while(|(_, pending)| {
-            matches!(pending.state, State::Sent(_)) && pending.job.request.get_after().is_some()
+            matches!(pending.state, State::Sent(_)) && pending.request.get_after().is_some()
         });
         let dependents: Vec<_> = later.map(|(&sequence, _)| sequence).collect();
         for sequence in [sequence].into_iter().chain(dependents) {
@@ -175,55 +162,34 @@ impl PendingQueue {
     pub fn mark_all_expired(&mut self, now: Timestamp) {
         let expired = self.requests.iter().filter(|(_, pending)| {
             matches!(pending.state, State::Unsent | State::Sent(_))
-                && pending.job.request.get_expires_at() < now
+                && pending.request.get_expires_at() < now
         });
         for sequence in expired.map(|(&sequence, _)| sequence).collect::<Vec<_>>() {
             self.mark_expired(sequence);
         }
     }
 
-    /// Returns the oldest expired request whose outcome has not been queried.
+    /// Returns the oldest expired request whose outcome has not been queried, and a tag.
     pub fn take_expired(&mut self) -> Option<(u64, Request)> {
         let sequence = *self.expired.first()?;
         self.set_state(sequence, State::Withdrawn);
-        Some((sequence, self.get_request(sequence)?.clone()))
+        Some((build_tag(sequence, 0), self.get_request(sequence)?.clone()))
     }
 
-    /// Delivers the final outcome of a request, if it is still pending.
-    pub fn complete_request(&mut self, sequence: u64, outcome: Result<CommitCertificate, Error>) {
-        let Some(job) = self.remove_job(sequence) else { return };
-        // After a conflict the id is in the ledger, which is all that `after` requires.
-        if let Some(chain) =
-            job.chain.filter(|_| !matches!(outcome, Ok(_) | Err(Error::Conflict(_))))
-        {
-            self.break_chain(&chain, sequence);
-        }
-        let _ = job.outcome.send(outcome);
-    }
-
-    /// Ends every pending request with `error`.
-    pub fn fail_all_requests(&mut self, error: &Error) {
-        // The last goes first, so that none is reported as a dependent of another.
-        while let Some((&sequence, _)) = self.requests.last_key_value() {
-            self.complete_request(sequence, Err(error.clone()));
-        }
-    }
-
-    fn break_chain(&mut self, chain: &Chain, failed_sequence: u64) {
-        chain.0.store(true, Ordering::Relaxed);
-        let dependents = self.requests.range(failed_sequence..).filter(|(_, pending)| {
-            pending.job.chain.as_ref().is_some_and(|other| Arc::ptr_eq(&other.0, &chain.0))
-        });
-        for sequence in dependents.map(|(&sequence, _)| sequence).collect::<Vec<_>>() {
-            if let Some(job) = self.remove_job(sequence) {
-                let _ = job.outcome.send(Err(Error::PredecessorFailed));
-            }
-        }
-    }
-
-    fn remove_job(&mut self, sequence: u64) -> Option<Job> {
+    pub fn remove_request(&mut self, sequence: u64) -> Option<T> {
         self.set_state(sequence, State::Withdrawn);
-        Some(self.requests.remove(&sequence)?.job)
+        Some(self.requests.remove(&sequence)?.context)
+    }
+
+    pub fn remove_requests(
+        &mut self,
+        first_sequence: u64,
+        is_selected: impl Fn(&T) -> bool,
+    ) -> Vec<T> {
+        let selected =
+            self.requests.range(first_sequence..).filter(|(_, it)| is_selected(&it.context));
+        let sequences: Vec<_> = selected.map(|(&sequence, _)| sequence).collect();
+        sequences.into_iter().filter_map(|sequence| self.remove_request(sequence)).collect()
     }
 
     /// Keeps `unsent`, `expired` and `sent_counts` consistent.

@@ -2,8 +2,7 @@
 
 use std::time::Duration;
 
-use kiravale_proto::MAX_STREAM_REQUEST_COUNT;
-use tokio::time::Instant;
+use crate::MAX_STREAM_REQUEST_COUNT;
 
 /// Certificates per increase of the limit by one.
 const CERTIFICATES_PER_INCREASE: usize = 4;
@@ -20,7 +19,7 @@ pub(super) struct Window {
     /// The limit times [`CERTIFICATES_PER_INCREASE`].
     scaled_limit: usize,
     /// When the current overload began, and when it last decreased the limit.
-    overload: Option<(Instant, Instant)>,
+    overload: Option<(Duration, Duration)>,
 }
 
 impl Default for Window {
@@ -40,7 +39,7 @@ impl Window {
 
     /// Halves the limit from `sent_count`, the unanswered requests. It returns whether the overload
     /// has lasted too long to stay with this validator.
-    pub fn record_overload(&mut self, sent_count: usize, now: Instant) -> bool {
+    pub fn record_overload(&mut self, sent_count: usize, now: Duration) -> bool {
         let overload = self.overload.filter(|&(_, last)| now < last + OVERLOAD_TIMEOUT);
         if overload.is_some_and(|(_, decreased_at)| now < decreased_at + DECREASE_INTERVAL) {
             return false;

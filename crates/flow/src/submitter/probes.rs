@@ -6,13 +6,11 @@
 
 use std::time::Duration;
 
-use kiravale_types::{CommitCertificate, ValidatorIndex, ValidatorSet};
-use tokio::time::Instant;
+use kiravale_types::ValidatorIndex;
 
-use super::queue::Transmission;
-use super::router::add_jitter;
-use super::{Event, Submitter, Tasks};
-use crate::{Error, ValidatorClient};
+use super::Submitter;
+use super::queue::{Transmission, build_tag};
+use crate::{ClientMessage, Reply};
 
 /// How much later than a probed validator an honest one may answer: a long round trip.
 const GRACE_PERIOD: Duration = Duration::from_millis(400);
@@ -27,42 +25,41 @@ const MAX_TIMEOUT_FACTOR: f32 = 2.5;
 
 #[derive(Default)]
 pub(super) struct Probes {
-    pub tasks: Tasks,
-    targets: ValidatorSet,
+    running: Vec<Probe>,
     /// A probe that has committed, and the time by which its suspect must answer older requests.
-    committed: Option<(Probe, Instant)>,
+    committed: Option<(Probe, Duration)>,
     /// The last target. While certificates stay late, its connection saves a handshake per probe.
-    last_target: Option<ValidatorClient>,
+    last_target: Option<ValidatorIndex>,
     /// When the last certificate arrived, if it came after the response timeout.
-    late_certificate_at: Option<Instant>,
+    late_certificate_at: Option<Duration>,
     /// The changes of validator that silence has caused since the last timely certificate. Each
     /// doubles the timeout, so that clients do not sustain an overload by resending.
     change_count: u32,
     /// The highest recent latency of a certificate. It halves every [`LATENCY_HALF_LIFE`].
-    peak_latency: Option<(Duration, Instant)>,
+    peak_latency: Option<(Duration, Duration)>,
 }
 
 /// A request that was sent to `target` at `started_at`, because `suspect` was silent.
 pub(super) struct Probe {
     sequence: u64,
     suspect: ValidatorIndex,
-    target: ValidatorClient,
-    started_at: Instant,
+    target: ValidatorIndex,
+    started_at: Duration,
 }
 
 impl Probes {
-    pub fn get_deadline(&self) -> Option<Instant> {
+    pub fn get_deadline(&self) -> Option<Duration> {
         self.committed.as_ref().map(|&(_, deadline)| deadline)
     }
 
     /// Returns twice the recent peak latency, at least `base`. When the whole ledger is slow, probes
     /// and changes of validator only add load.
-    pub fn get_response_timeout(&self, base: Duration, now: Instant) -> Duration {
+    pub fn get_response_timeout(&self, base: Duration, now: Duration) -> Duration {
         (2 * self.get_peak_latency(now)).clamp(base, base.mul_f32(MAX_TIMEOUT_FACTOR))
     }
 
     /// `latency` is from the request's last transmission to its certificate.
-    pub fn record_certificate(&mut self, latency: Duration, base_timeout: Duration, now: Instant) {
+    pub fn record_certificate(&mut self, latency: Duration, base_timeout: Duration, now: Duration) {
         let is_late = latency >= self.get_response_timeout(base_timeout, now);
         if latency > self.get_peak_latency(now) {
             self.peak_latency = Some((latency, now));
@@ -73,23 +70,24 @@ impl Probes {
         }
     }
 
-    fn get_peak_latency(&self, now: Instant) -> Duration {
+    fn get_peak_latency(&self, now: Duration) -> Duration {
         self.peak_latency.map_or(Duration::ZERO, |(latency, measured_at)| {
             latency.mul_f32(0.5f32.powf((now - measured_at).div_duration_f32(LATENCY_HALF_LIFE)))
         })
     }
 
     pub fn cancel_all(&mut self) {
-        if !self.tasks.is_empty() {
-            self.tasks.clear();
-            self.targets = ValidatorSet::default();
-        }
+        self.running.clear();
+    }
+
+    pub fn uses_validator(&self, validator: ValidatorIndex) -> bool {
+        self.last_target == Some(validator) || self.running.iter().any(|it| it.target == validator)
     }
 }
 
-impl Submitter {
+impl<T> Submitter<T> {
     /// Probes if the oldest transmission has timed out, and returns when to check again.
-    pub(super) fn check_silence(&mut self, now: Instant) -> Instant {
+    pub(super) fn check_silence(&mut self, now: Duration) -> Duration {
         let exponent = self.probes.change_count.min(MAX_TIMEOUT_EXPONENT);
         let response_timeout = self.get_response_timeout(now) * (1 << exponent);
         let oldest = self.queue.iter_sent().min_by_key(|(_, sent)| sent.sent_at);
@@ -108,75 +106,81 @@ impl Submitter {
             self.leave_current_validator(now);
         }
         self.start_probe(sequence, sent.validator, now);
-        now + add_jitter(response_timeout)
+        now + self.router.add_jitter(response_timeout)
     }
 
-    pub(super) fn handle_probe_result(
+    pub(super) fn handle_probe_reply(
         &mut self,
-        probe: Probe,
-        outcome: Result<CommitCertificate, Error>,
-        now: Instant,
+        target: ValidatorIndex,
+        sequence: u64,
+        reply: &Reply,
+        now: Duration,
     ) {
-        let target = probe.target.get_validator();
-        self.probes.targets.remove(target);
-        match outcome {
-            Ok(_) | Err(Error::Conflict(_)) => {
+        let is_answered = |probe: &Probe| (probe.target, probe.sequence) == (target, sequence);
+        let Some(index) = self.probes.running.iter().position(is_answered) else { return };
+        match reply {
+            Reply::Recorded => {
+                let probe = self.probes.running.remove(index);
                 self.probes.cancel_all();
-                self.complete_recorded_request(probe.sequence, outcome, now);
                 // A probe that was slow itself shows a backlog, in which lanes advance unevenly.
                 let grace_period = (now - probe.started_at).clamp(GRACE_PERIOD, MAX_GRACE_PERIOD);
                 self.probes.committed = Some((probe, now + grace_period));
             }
-            Err(Error::Refused { retry_after, alternatives, .. }) => {
-                self.router.record_refusal(target, retry_after, alternatives, now);
+            Reply::Refused { retry_after, alternatives, .. } => {
+                self.probes.running.remove(index);
+                self.router.record_refusal(target, *retry_after, alternatives.clone(), now);
             }
-            Err(_) => {
-                // Only a new fault repeats the probe at once, which bounds the rate of attempts.
-                if !self.router.is_avoided(target, now) {
-                    self.next_check_at = Some(now);
-                }
+            _ => {
+                self.handle_probe_failure(target, now);
                 self.router.record_fault(target, now);
             }
         }
     }
 
+    /// Only a new fault repeats the probe at once, which bounds the rate of attempts.
+    pub(super) fn handle_probe_failure(&mut self, target: ValidatorIndex, now: Duration) {
+        let failed_count = self.probes.running.extract_if(.., |it| it.target == target).count();
+        if failed_count > 0 && !self.router.is_avoided(target, now) {
+            self.next_check_at = Some(now);
+        }
+    }
+
     /// Abandons a suspect that has not answered the requests sent before a committed probe.
-    pub(super) fn check_committed_probe(&mut self, now: Instant) {
+    pub(super) fn check_committed_probe(&mut self, now: Duration) {
         let due = self.probes.committed.take_if(|(_, deadline)| *deadline <= now);
         let Some((Probe { suspect, target, started_at, .. }, _)) = due else { return };
         let is_overdue =
             |sent: Transmission| sent.validator == suspect && sent.sent_at < started_at;
         if self.queue.iter_sent().any(|(_, sent)| is_overdue(sent)) {
-            let error = Error::new_unavailable(suspect, "requests are unanswered");
             self.probes.change_count += 1;
-            self.abandon_validator(suspect, &error, now);
+            self.handle_failure(suspect, now);
             if self.current.is_none() {
-                self.set_current_validator(target.get_validator());
+                self.set_current_validator(target);
             }
         }
     }
 
-    fn start_probe(&mut self, sequence: u64, suspect: ValidatorIndex, now: Instant) {
-        if self.probes.tasks.len() >= MAX_PROBE_COUNT {
+    fn start_probe(&mut self, sequence: u64, suspect: ValidatorIndex, now: Duration) {
+        if self.probes.running.len() >= MAX_PROBE_COUNT {
             self.probes.cancel_all();
         }
-        let targets = self.probes.targets;
-        let is_eligible = |validator| validator != suspect && !targets.contains(validator);
-        let last_target = self.probes.last_target.as_ref().map(ValidatorClient::get_validator);
-        let last_target = last_target
+        let targets: Vec<_> = self.probes.running.iter().map(|probe| probe.target).collect();
+        let is_eligible = |validator| validator != suspect && !targets.contains(&validator);
+        let last_target = self
+            .probes
+            .last_target
             .filter(|&target| is_eligible(target) && !self.router.is_avoided(target, now));
         if self.probes.committed.is_none()
             && let Some(target) =
                 last_target.or_else(|| self.router.choose_validator(is_eligible, now))
             && let Some(request) = self.queue.get_request(sequence).cloned()
         {
-            self.probes.targets.insert(target);
-            let target = self.reader.pool.select_validator(target);
-            self.probes.last_target = Some(target.clone());
-            self.probes.tasks.push(Box::pin(async move {
-                let outcome = target.submit_signed(&request).await;
-                Event::ProbeEnded(Probe { sequence, suspect, target, started_at: now }, outcome)
-            }));
+            self.probes.last_target = Some(target);
+            self.probes.running.push(Probe { sequence, suspect, target, started_at: now });
+            self.send_message(
+                target,
+                ClientMessage::Request { tag: build_tag(sequence, 0), request },
+            );
         }
     }
 }

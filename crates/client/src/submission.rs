@@ -1,0 +1,325 @@
+//! The task that drives one client's [`Submitter`]: it performs its actions, and verifies replies.
+
+use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use futures::stream::{self, BoxStream, FuturesUnordered};
+use futures::{FutureExt, StreamExt};
+use kiravale_flow::{
+    Action, ClientMessage, RefusalCause, Reply, StatusReport, Submitter, SubmitterConfig,
+};
+use kiravale_proto::v1;
+use kiravale_types::{CommitCertificate, Committee, Request, Timestamp, ValidatorIndex};
+use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use crate::reads::Reader;
+use crate::token_refusals::TokenRefusals;
+use crate::verifier::{SubmitReply, check_content};
+use crate::{Error, Phase, RefusalReason, RejectionReason, RequestOutcome, ValidatorClient};
+
+const EXPIRY_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// The caller's side of one submission.
+pub(crate) struct Job {
+    pub chain: Option<Chain>,
+    pub outcome: oneshot::Sender<Result<CommitCertificate, Error>>,
+    pub _permit: OwnedSemaphorePermit,
+}
+
+/// Shared by records that are linked by `after`. It breaks when one of them is never recorded.
+#[derive(Clone, Default)]
+pub(crate) struct Chain(Arc<AtomicBool>);
+
+pub(crate) struct SubmissionTask {
+    reader: Arc<Reader>,
+    submitter: Submitter<Job>,
+    clock_origin: Instant,
+    /// The validator set that the indexes of `submitter` refer to.
+    set_number: u64,
+    /// It keeps the connection open while it is unused.
+    home: ValidatorClient,
+    token_refusals: TokenRefusals,
+    streams: BTreeMap<ValidatorIndex, SubmitStream>,
+    expiry_queries: Queries,
+    status_queries: Queries,
+}
+
+type Queries = FuturesUnordered<BoxFuture<'static, Event>>;
+
+struct SubmitStream {
+    /// The submitter bounds this queue.
+    requests: mpsc::UnboundedSender<v1::SubmitRequest>,
+    replies: BoxStream<'static, Result<(u64, SubmitReply), Error>>,
+}
+
+enum Event {
+    Reply(ValidatorIndex, Result<(u64, SubmitReply), Error>),
+    ExpiryResolved(u64, Result<CommitCertificate, Error>),
+    Status(ValidatorIndex, Option<StatusReport>),
+}
+
+impl Chain {
+    pub fn is_broken(&self) -> bool {
+        self.0.load(Ordering::Relaxed)
+    }
+}
+
+impl Job {
+    fn has_broken_chain(&self) -> bool {
+        self.chain.as_ref().is_some_and(Chain::is_broken)
+    }
+
+    /// The caller may have dropped its submission.
+    fn send_outcome(self, outcome: Result<CommitCertificate, Error>) {
+        let _ = self.outcome.send(outcome);
+    }
+}
+
+impl SubmissionTask {
+    pub fn new(reader: Arc<Reader>) -> Self {
+        let (committee, home) =
+            (reader.pool.identity.consortium.get_committee(), reader.pool.get_home());
+        Self {
+            submitter: Submitter::new(build_config(&home, &committee)),
+            clock_origin: Instant::now(),
+            set_number: committee.get_number(),
+            home,
+            reader,
+            token_refusals: TokenRefusals::default(),
+            streams: BTreeMap::new(),
+            expiry_queries: Queries::new(),
+            status_queries: Queries::new(),
+        }
+    }
+
+    /// Runs until the client is dropped and nobody awaits a pending request.
+    pub async fn run(mut self, mut jobs: mpsc::UnboundedReceiver<(Request, Job)>) {
+        let mut timer = std::pin::pin!(sleep_until(Instant::now()));
+        let (mut is_timer_set, mut is_client_alive) = (false, true);
+        while is_client_alive || self.submitter.iter_contexts().any(|job| !job.outcome.is_closed())
+        {
+            tokio::select! {
+                biased;
+                () = &mut timer, if is_timer_set => is_timer_set = false,
+                event = poll_fn(|context| self.poll_event(context)) => self.handle_event(event),
+                job = jobs.recv(), if is_client_alive => match job {
+                    Some((request, job)) => self.push_job(request, job),
+                    None => is_client_alive = false,
+                },
+            }
+            self.follow_set_change();
+            let now = self.clock_origin.elapsed();
+            for action in self.submitter.poll_actions(now, Timestamp::read_system_clock()) {
+                self.perform_action(action);
+            }
+            // A timer that fires early is harmless, so it is reset only to an earlier time.
+            if let Some(deadline) = self.submitter.get_deadline(now)
+                && (!is_timer_set || self.clock_origin + deadline < timer.deadline())
+            {
+                timer.as_mut().reset(self.clock_origin + deadline);
+                is_timer_set = true;
+            }
+        }
+    }
+
+    fn push_job(&mut self, request: Request, job: Job) {
+        if job.has_broken_chain() {
+            job.send_outcome(Err(Error::PredecessorFailed));
+        } else {
+            self.submitter.push_request(request, job);
+        }
+    }
+
+    fn poll_event(&mut self, context: &mut Context<'_>) -> Poll<Event> {
+        for queries in [&mut self.expiry_queries, &mut self.status_queries] {
+            if !queries.is_empty()
+                && let Poll::Ready(Some(event)) = queries.poll_next_unpin(context)
+            {
+                return Poll::Ready(event);
+            }
+        }
+        for (&validator, stream) in &mut self.streams {
+            if let Poll::Ready(Some(reply)) = stream.replies.poll_next_unpin(context) {
+                return Poll::Ready(Event::Reply(validator, reply));
+            }
+        }
+        Poll::Pending
+    }
+
+    fn handle_event(&mut self, event: Event) {
+        let now = self.clock_origin.elapsed();
+        match event {
+            Event::Reply(validator, Ok((tag, reply))) => {
+                self.token_refusals.clear();
+                self.handle_reply(validator, tag, reply, now);
+            }
+            Event::Reply(validator, Err(error)) => self.handle_failure(validator, &error, now),
+            Event::ExpiryResolved(tag, outcome) => {
+                if let Some(job) = self.submitter.handle_outcome(tag) {
+                    self.complete_job(tag, job, outcome);
+                }
+            }
+            Event::Status(validator, report) => {
+                self.submitter.handle_status(validator, report, now)
+            }
+        }
+    }
+
+    fn handle_reply(
+        &mut self,
+        validator: ValidatorIndex,
+        tag: u64,
+        reply: SubmitReply,
+        now: Duration,
+    ) {
+        let Some(request) = self.submitter.get_request(tag) else {
+            self.submitter.handle_reply(validator, tag, Reply::Recorded, now);
+            return;
+        };
+        let mut outcome = reply.verify_outcome(Some(request));
+        let reply = match &outcome {
+            Ok(_) | Err(Error::Conflict(_)) => Reply::Recorded,
+            &Err(Error::Refused { reason, retry_after, ref alternatives, .. }) => {
+                let (cause, alternatives) = (decode_refusal(reason), alternatives.clone());
+                Reply::Refused { cause, retry_after, alternatives }
+            }
+            &Err(Error::Rejected { reason, .. }) => {
+                let ledger_id = self.reader.pool.identity.consortium.get_ledger_id();
+                let is_expired = request.get_expires_at() < Timestamp::read_system_clock();
+                // A rejection counts only if the SDK finds the cause in the request itself (R3).
+                if let Err(cause) = request.verify(ledger_id) {
+                    outcome = Err(cause.into());
+                    Reply::Invalid
+                } else if is_expired && reason == RejectionReason::Expired {
+                    Reply::Expired
+                } else {
+                    Reply::Rejected
+                }
+            }
+            Err(error) => return self.handle_failure(validator, error, now),
+        };
+        if let Some(job) = self.submitter.handle_reply(validator, tag, reply, now) {
+            self.complete_job(tag, job, outcome);
+        }
+    }
+
+    /// Fails every pending request once a quorum refuses the key: it is unknown or revoked.
+    fn handle_failure(&mut self, validator: ValidatorIndex, error: &Error, now: Duration) {
+        tracing::debug!(%error, "stream of submissions failed");
+        let committee = self.reader.pool.identity.consortium.get_committee();
+        if self.token_refusals.record_error(error, &committee, self.clock_origin + now) {
+            for job in self.submitter.remove_requests(0, |_| true) {
+                job.chain.iter().for_each(|chain| chain.0.store(true, Ordering::Relaxed));
+                job.send_outcome(Err(error.clone()));
+            }
+        }
+        self.submitter.handle_failure(validator, now);
+    }
+
+    fn complete_job(&mut self, tag: u64, job: Job, outcome: Result<CommitCertificate, Error>) {
+        // After a conflict the id is in the ledger, which is all that `after` requires.
+        if let Some(Chain(chain)) = &job.chain
+            && !matches!(outcome, Ok(_) | Err(Error::Conflict(_)))
+        {
+            chain.store(true, Ordering::Relaxed);
+            let is_dependent =
+                |job: &Job| job.chain.as_ref().is_some_and(|other| Arc::ptr_eq(&other.0, chain));
+            for dependent in self.submitter.remove_requests(tag, is_dependent) {
+                dependent.send_outcome(Err(Error::PredecessorFailed));
+            }
+        }
+        job.send_outcome(outcome);
+    }
+
+    fn follow_set_change(&mut self) {
+        let consortium = &self.reader.pool.identity.consortium;
+        if consortium.get_set_number() != self.set_number {
+            let committee = consortium.get_committee();
+            (self.set_number, self.home) = (committee.get_number(), self.reader.pool.get_home());
+            self.submitter.handle_set_change(build_config(&self.home, &committee));
+            self.status_queries.clear();
+        }
+    }
+
+    fn perform_action(&mut self, action: Action) {
+        let pool = &self.reader.pool;
+        match action {
+            Action::OpenStream(validator) => {
+                let (requests, mut receiver) = mpsc::unbounded_channel();
+                let messages = stream::poll_fn(move |context| receiver.poll_recv(context));
+                let replies = pool.select_validator(validator).open_submit_stream(messages);
+                self.streams.insert(validator, SubmitStream { requests, replies });
+            }
+            Action::Send(validator, message) => {
+                // If the stream has failed, its replies report that.
+                let _ = self.streams[&validator].requests.send(encode_message(message));
+            }
+            Action::CloseStream(validator) => drop(self.streams.remove(&validator)),
+            Action::QueryStatus(validator) => {
+                let limit = 2 * pool.identity.config.response_timeout;
+                let report = timeout(limit, query_status(pool.select_validator(validator)));
+                let event = report.map(move |it| Event::Status(validator, it.ok().flatten()));
+                self.status_queries.push(event.boxed());
+            }
+            Action::QueryOutcome { tag, request } => {
+                let outcome = resolve_expired_request(self.reader.clone(), request);
+                let event = outcome.map(move |outcome| Event::ExpiryResolved(tag, outcome));
+                self.expiry_queries.push(event.boxed());
+            }
+        }
+    }
+}
+
+fn build_config(home: &ValidatorClient, committee: &Committee) -> SubmitterConfig {
+    SubmitterConfig {
+        home: home.get_validator(),
+        validator_count: committee.get_size(),
+        response_timeout: home.0.identity.config.response_timeout,
+        seed: rand::random(),
+    }
+}
+
+fn encode_message(message: ClientMessage) -> v1::SubmitRequest {
+    let ClientMessage::Request { tag, request } = message;
+    v1::SubmitRequest { tag, request: request.as_bytes().clone() }
+}
+
+fn decode_refusal(reason: RefusalReason) -> RefusalCause {
+    match reason {
+        RefusalReason::Unspecified | RefusalReason::NotReady => RefusalCause::NotReady,
+        RefusalReason::NoQuorum => RefusalCause::NoQuorum,
+        RefusalReason::Overloaded => RefusalCause::Overloaded,
+        RefusalReason::PredecessorMissing => RefusalCause::PredecessorMissing,
+        RefusalReason::Timeout => RefusalCause::Timeout,
+    }
+}
+
+async fn query_status(client: ValidatorClient) -> Option<StatusReport> {
+    let status = client.get_status().await.ok()?;
+    let is_ready = status.phase == Phase::Voting && status.refusal.is_none();
+    let own_report = status.peers.get(client.get_validator().as_usize());
+    Some(StatusReport { is_ready, is_overloaded: own_report.is_some_and(|it| it.is_busy) })
+}
+
+/// Waits for a certificate, or for f + 1 reports of absence after `expires_at` (R3).
+async fn resolve_expired_request(
+    reader: Arc<Reader>,
+    request: Request,
+) -> Result<CommitCertificate, Error> {
+    reader.wait_for_expiry(request.get_key(), request.get_expires_at()).await;
+    loop {
+        match reader.get_outcome(request.get_key(), Some(request.get_expires_at())).await {
+            Ok(RequestOutcome::Committed(certificate)) => {
+                return check_content(&request, certificate);
+            }
+            Ok(RequestOutcome::Absent(_)) => return Err(Error::Expired),
+            Err(_) => sleep(EXPIRY_RETRY_DELAY.mul_f32(rand::random_range(1.0..1.25))).await,
+        }
+    }
+}
