@@ -9,6 +9,7 @@ mod file_system;
 mod key_table;
 mod position_table;
 mod prefetch;
+mod storage_key;
 mod store;
 mod trade_index;
 mod vote_log;
@@ -18,6 +19,7 @@ pub use builder::{BlockBuilder, MemoryIndex, RequestIndex, UnknownBlock};
 pub use file_system::{AppendFile, Disk, DiskFile, FileSystem};
 #[cfg(feature = "fault-injection")]
 pub use file_system::{DiskFaults, MemoryFile, MemoryFileSystem, emulate_power_loss};
+pub use storage_key::{MAC_BYTES, StorageKey};
 pub use store::{
     CheckHandler, CheckReport, Corruption, Damage, EntryRange, ImportError, Ledger, LedgerChecker,
     LedgerOptions, LedgerReader, LedgerScanner, LedgerSyncer, MissingSetChange, RangeHeader,
