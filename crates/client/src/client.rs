@@ -51,7 +51,7 @@ pub struct Submission(oneshot::Receiver<Result<CommitCertificate, Error>>);
 struct Shared {
     reader: Arc<Reader>,
     /// Each job holds a permit of `capacity`, which bounds this queue.
-    jobs: mpsc::UnboundedSender<(Request, Job)>,
+    jobs: mpsc::UnboundedSender<Job>,
     capacity: Arc<Semaphore>,
     /// In ordered mode, the id and the chain of the last record.
     last_record: Mutex<Option<(RequestId, Chain)>>,
@@ -241,7 +241,7 @@ impl Client {
     ) -> Submission {
         let (outcome, receiver) = oneshot::channel();
         // If the submitter is gone, dropping the job resolves the submission to `Error::Closed`.
-        let _ = self.0.jobs.send((request, Job { chain, outcome, _permit: permit }));
+        let _ = self.0.jobs.send(Job { request, chain, outcome, _permit: permit });
         Submission(receiver)
     }
 }

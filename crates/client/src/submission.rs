@@ -11,7 +11,8 @@ use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 use kiravale_flow::{
-    Action, ClientMessage, RefusalCause, Reply, StatusReport, Submitter, SubmitterConfig,
+    Action, ClientMessage, PendingRequest, RefusalCause, Reply, StatusReport, Submitter,
+    SubmitterConfig,
 };
 use kiravale_proto::v1;
 use kiravale_types::{CommitCertificate, Committee, Request, Timestamp, ValidatorIndex};
@@ -25,8 +26,9 @@ use crate::{Error, Phase, RefusalReason, RejectionReason, RequestOutcome, Valida
 
 const EXPIRY_RETRY_DELAY: Duration = Duration::from_secs(1);
 
-/// The caller's side of one submission.
+/// One submission.
 pub(crate) struct Job {
+    pub request: Request,
     pub chain: Option<Chain>,
     pub outcome: oneshot::Sender<Result<CommitCertificate, Error>>,
     pub _permit: OwnedSemaphorePermit,
@@ -81,6 +83,20 @@ impl Job {
     }
 }
 
+impl PendingRequest for Job {
+    fn get_byte_count(&self) -> u64 {
+        self.request.as_bytes().len() as u64
+    }
+
+    fn has_predecessor(&self) -> bool {
+        self.request.get_after().is_some()
+    }
+
+    fn get_expires_at(&self) -> Timestamp {
+        self.request.get_expires_at()
+    }
+}
+
 impl SubmissionTask {
     pub fn new(reader: Arc<Reader>) -> Self {
         let (committee, home) =
@@ -99,17 +115,17 @@ impl SubmissionTask {
     }
 
     /// Runs until the client is dropped and nobody awaits a pending request.
-    pub async fn run(mut self, mut jobs: mpsc::UnboundedReceiver<(Request, Job)>) {
+    pub async fn run(mut self, mut jobs: mpsc::UnboundedReceiver<Job>) {
         let mut timer = std::pin::pin!(sleep_until(Instant::now()));
         let (mut is_timer_set, mut is_client_alive) = (false, true);
-        while is_client_alive || self.submitter.iter_contexts().any(|job| !job.outcome.is_closed())
+        while is_client_alive || self.submitter.iter_requests().any(|job| !job.outcome.is_closed())
         {
             tokio::select! {
                 biased;
                 () = &mut timer, if is_timer_set => is_timer_set = false,
                 event = poll_fn(|context| self.poll_event(context)) => self.handle_event(event),
                 job = jobs.recv(), if is_client_alive => match job {
-                    Some((request, job)) => self.push_job(request, job),
+                    Some(job) => self.push_job(job),
                     None => is_client_alive = false,
                 },
             }
@@ -128,11 +144,11 @@ impl SubmissionTask {
         }
     }
 
-    fn push_job(&mut self, request: Request, job: Job) {
+    fn push_job(&mut self, job: Job) {
         if job.has_broken_chain() {
             job.send_outcome(Err(Error::PredecessorFailed));
         } else {
-            self.submitter.push_request(request, job);
+            self.submitter.push_request(job);
         }
     }
 
@@ -178,7 +194,7 @@ impl SubmissionTask {
         reply: SubmitReply,
         now: Duration,
     ) {
-        let Some(request) = self.submitter.get_request(tag) else {
+        let Some(Job { request, .. }) = self.submitter.get_request(tag) else {
             self.submitter.handle_reply(validator, tag, Reply::Recorded, now);
             return;
         };
@@ -247,6 +263,16 @@ impl SubmissionTask {
         }
     }
 
+    /// `tag` must be from an action of the last poll.
+    fn get_request(&self, tag: u64) -> &Request {
+        &self.submitter.get_request(tag).expect("an action names a pending request").request
+    }
+
+    fn encode_message(&self, message: ClientMessage) -> v1::SubmitRequest {
+        let ClientMessage::Request { tag } = message;
+        v1::SubmitRequest { tag, request: self.get_request(tag).as_bytes().clone() }
+    }
+
     fn perform_action(&mut self, action: Action) {
         let pool = &self.reader.pool;
         match action {
@@ -258,7 +284,7 @@ impl SubmissionTask {
             }
             Action::Send(validator, message) => {
                 // If the stream has failed, its replies report that.
-                let _ = self.streams[&validator].requests.send(encode_message(message));
+                let _ = self.streams[&validator].requests.send(self.encode_message(message));
             }
             Action::CloseStream(validator) => drop(self.streams.remove(&validator)),
             Action::QueryStatus(validator) => {
@@ -267,8 +293,9 @@ impl SubmissionTask {
                 let event = report.map(move |it| Event::Status(validator, it.ok().flatten()));
                 self.status_queries.push(event.boxed());
             }
-            Action::QueryOutcome { tag, request } => {
-                let outcome = resolve_expired_request(self.reader.clone(), request);
+            Action::QueryOutcome { tag } => {
+                let outcome =
+                    resolve_expired_request(self.reader.clone(), self.get_request(tag).clone());
                 let event = outcome.map(move |outcome| Event::ExpiryResolved(tag, outcome));
                 self.expiry_queries.push(event.boxed());
             }
@@ -283,11 +310,6 @@ fn build_config(home: &ValidatorClient, committee: &Committee) -> SubmitterConfi
         response_timeout: home.0.identity.config.response_timeout,
         seed: rand::random(),
     }
-}
-
-fn encode_message(message: ClientMessage) -> v1::SubmitRequest {
-    let ClientMessage::Request { tag, request } = message;
-    v1::SubmitRequest { tag, request: request.as_bytes().clone() }
 }
 
 fn decode_refusal(reason: RefusalReason) -> RefusalCause {

@@ -7,4 +7,4 @@ mod messages;
 mod submitter;
 
 pub use messages::{ClientMessage, MAX_STREAM_REQUEST_COUNT, RefusalCause, Reply, StatusReport};
-pub use submitter::{Action, Submitter, SubmitterConfig};
+pub use submitter::{Action, PendingRequest, Submitter, SubmitterConfig};

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kiravale_types::{Request, ValidatorIndex};
+use kiravale_types::ValidatorIndex;
 
 /// The most requests of one stream that a validator holds unanswered. It reads no further request
 /// until it has answered one.
@@ -12,8 +12,8 @@ pub const MAX_STREAM_REQUEST_COUNT: usize = 4096;
 #[derive(Debug, Clone, PartialEq, Eq)]
 #[allow(missing_docs)]
 pub enum ClientMessage {
-    /// It gets exactly one [`Reply`] with `tag`.
-    Request { tag: u64, request: Request },
+    /// The request of [`crate::Submitter::get_request`]. It gets exactly one [`Reply`] with `tag`.
+    Request { tag: u64 },
 }
 
 /// A validator's answer to one request, after the client's driver has verified it.

@@ -20,7 +20,7 @@ mod window;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kiravale_types::{Request, Timestamp, ValidatorIndex};
+use kiravale_types::{Timestamp, ValidatorIndex};
 
 use self::probes::Probes;
 use self::queue::{PendingQueue, Transmission, get_sequence};
@@ -46,6 +46,16 @@ pub struct SubmitterConfig {
     pub seed: u64,
 }
 
+/// What a [`Submitter`] needs to know about a request. The values never change.
+pub trait PendingRequest {
+    /// Returns the size of its encoding.
+    fn get_byte_count(&self) -> u64;
+    /// Returns whether it names another request in `after`.
+    fn has_predecessor(&self) -> bool;
+    /// Returns its `expires_at`.
+    fn get_expires_at(&self) -> Timestamp;
+}
+
 /// What a [`Submitter`] asks of its driver.
 #[derive(Debug, Clone, PartialEq, Eq)]
 #[allow(missing_docs)]
@@ -60,11 +70,10 @@ pub enum Action {
     /// R3 for an expired request. It ends in one [`Submitter::handle_outcome`].
     QueryOutcome {
         tag: u64,
-        request: Request,
     },
 }
 
-/// One client's pending requests, each with a context `T` of its driver. The driver calls
+/// One client's pending requests. The driver calls
 /// [`Submitter::poll_actions`] after any other call, and at [`Submitter::get_deadline`].
 pub struct Submitter<T> {
     config: SubmitterConfig,
@@ -84,7 +93,7 @@ pub struct Submitter<T> {
     actions: Vec<Action>,
 }
 
-impl<T> Submitter<T> {
+impl<T: PendingRequest> Submitter<T> {
     /// Returns a submitter with no request and no stream.
     pub fn new(config: SubmitterConfig) -> Self {
         Self {
@@ -103,26 +112,26 @@ impl<T> Submitter<T> {
     }
 
     /// Queues `request` behind all earlier ones.
-    pub fn push_request(&mut self, request: Request, context: T) {
-        self.queue.push_request(request, context);
+    pub fn push_request(&mut self, request: T) {
+        self.queue.push_request(request);
     }
 
     /// Returns the request that was sent with `tag`, if it is still pending.
-    pub fn get_request(&self, tag: u64) -> Option<&Request> {
+    pub fn get_request(&self, tag: u64) -> Option<&T> {
         self.queue.get_request(get_sequence(tag))
     }
 
-    /// Iterates over the contexts of the pending requests.
-    pub fn iter_contexts(&self) -> impl ExactSizeIterator<Item = &T> {
-        self.queue.iter_contexts()
+    /// Iterates over the pending requests.
+    pub fn iter_requests(&self) -> impl ExactSizeIterator<Item = &T> {
+        self.queue.iter_requests()
     }
 
-    /// Removes those requests from that of `first_tag` on whose context `is_selected`.
+    /// Removes those requests from that of `first_tag` on for which `is_selected` holds.
     pub fn remove_requests(&mut self, first_tag: u64, is_selected: impl Fn(&T) -> bool) -> Vec<T> {
         self.queue.remove_requests(get_sequence(first_tag), is_selected)
     }
 
-    /// Returns the context of the request if `reply` completes it. Every reply must be reported,
+    /// Returns the request if `reply` completes it. Every reply must be reported,
     /// with any value if its request is no longer pending.
     pub fn handle_reply(
         &mut self,
@@ -197,7 +206,7 @@ impl<T> Submitter<T> {
         }
     }
 
-    /// Ends an [`Action::QueryOutcome`], and returns the context if the request was still pending.
+    /// Ends an [`Action::QueryOutcome`], and returns the request if it was still pending.
     pub fn handle_outcome(&mut self, tag: u64) -> Option<T> {
         self.expiry_query_count -= 1;
         self.queue.remove_request(get_sequence(tag))
@@ -219,10 +228,10 @@ impl<T> Submitter<T> {
     pub fn poll_actions(&mut self, now: Duration, wall_time: Timestamp) -> Vec<Action> {
         self.handle_deadlines(now, wall_time);
         while self.expiry_query_count < MAX_EXPIRY_QUERY_COUNT
-            && let Some((tag, request)) = self.queue.take_expired()
+            && let Some(tag) = self.queue.take_expired()
         {
             self.expiry_query_count += 1;
-            self.actions.push(Action::QueryOutcome { tag, request });
+            self.actions.push(Action::QueryOutcome { tag });
         }
         self.send_requests(now);
         std::mem::take(&mut self.actions)
@@ -238,10 +247,10 @@ impl<T> Submitter<T> {
         if let Some(sent) = self.queue.get_transmission(sequence) {
             self.probes.record_certificate(now - sent.sent_at, self.config.response_timeout, now);
         }
-        let context = self.queue.remove_request(sequence)?;
+        let request = self.queue.remove_request(sequence)?;
         self.window.record_certificate();
         self.router.record_certificate();
-        Some(context)
+        Some(request)
     }
 
     fn handle_deadlines(&mut self, now: Duration, wall_time: Timestamp) {

@@ -85,7 +85,7 @@ impl Probes {
     }
 }
 
-impl<T> Submitter<T> {
+impl<T: crate::PendingRequest> Submitter<T> {
     /// Probes if the oldest transmission has timed out, and returns when to check again.
     pub(super) fn check_silence(&mut self, now: Duration) -> Duration {
         let exponent = self.probes.change_count.min(MAX_TIMEOUT_EXPONENT);
@@ -173,14 +173,10 @@ impl<T> Submitter<T> {
         if self.probes.committed.is_none()
             && let Some(target) =
                 last_target.or_else(|| self.router.choose_validator(is_eligible, now))
-            && let Some(request) = self.queue.get_request(sequence).cloned()
         {
             self.probes.last_target = Some(target);
             self.probes.running.push(Probe { sequence, suspect, target, started_at: now });
-            self.send_message(
-                target,
-                ClientMessage::Request { tag: build_tag(sequence, 0), request },
-            );
+            self.send_message(target, ClientMessage::Request { tag: build_tag(sequence, 0) });
         }
     }
 }

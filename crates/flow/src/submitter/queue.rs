@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use kiravale_types::{Request, Timestamp, ValidatorIndex};
+use kiravale_types::{Timestamp, ValidatorIndex};
 
-use crate::ClientMessage;
+use crate::{ClientMessage, PendingRequest};
 
 /// The low bits of a tag count the attempts, so that a late refusal of one does not undo the next.
 const ATTEMPT_BITS: u32 = u16::BITS;
@@ -30,8 +30,7 @@ pub(super) struct Transmission {
 }
 
 struct Pending<T> {
-    request: Request,
-    context: T,
+    request: T,
     state: State,
     attempt: u16,
 }
@@ -71,23 +70,23 @@ impl<T> Pending<T> {
     }
 }
 
-impl<T> PendingQueue<T> {
+impl<T: PendingRequest> PendingQueue<T> {
     pub fn is_empty(&self) -> bool {
         self.requests.is_empty()
     }
 
-    pub fn iter_contexts(&self) -> impl ExactSizeIterator<Item = &T> {
-        self.requests.values().map(|pending| &pending.context)
+    pub fn iter_requests(&self) -> impl ExactSizeIterator<Item = &T> {
+        self.requests.values().map(|pending| &pending.request)
     }
 
-    pub fn push_request(&mut self, request: Request, context: T) {
-        let pending = Pending { request, context, state: State::Unsent, attempt: 0 };
+    pub fn push_request(&mut self, request: T) {
+        let pending = Pending { request, state: State::Unsent, attempt: 0 };
         self.requests.insert(self.next_sequence, pending);
         self.unsent.insert(self.next_sequence);
         self.next_sequence += 1;
     }
 
-    pub fn get_request(&self, sequence: u64) -> Option<&Request> {
+    pub fn get_request(&self, sequence: u64) -> Option<&T> {
         Some(&self.requests.get(&sequence)?.request)
     }
 
@@ -122,23 +121,22 @@ impl<T> PendingQueue<T> {
     pub fn send_next(&mut self, transmission: Transmission) -> Option<ClientMessage> {
         let sequence = *self.unsent.first()?;
         let pending = self.requests.get_mut(&sequence)?;
-        if pending.request.get_after().is_some()
+        if pending.request.has_predecessor()
             && self.sent_counts.keys().any(|&validator| validator != transmission.validator)
         {
             return None;
         }
         pending.attempt = pending.attempt.wrapping_add(1).max(1);
         let tag = build_tag(sequence, pending.attempt);
-        let request = pending.request.clone();
         self.set_state(sequence, State::Sent(transmission));
-        Some(ClientMessage::Request { tag, request })
+        Some(ClientMessage::Request { tag })
     }
 
     /// Marks a request as unsent. Later requests of an ordered sequence would be skipped without
     /// it, so they are resent behind it.
     pub fn requeue_request(&mut self, sequence: u64) {
         let later = self.requests.range(sequence + 1..).take_while(|(_, pending)| {
-            matches!(pending.state, State::Sent(_)) && pending.request.get_after().is_some()
+            matches!(pending.state, State::Sent(_)) && pending.request.has_predecessor()
         });
         let dependents: Vec<_> = later.map(|(&sequence, _)| sequence).collect();
         for sequence in [sequence].into_iter().chain(dependents) {
@@ -169,16 +167,16 @@ impl<T> PendingQueue<T> {
         }
     }
 
-    /// Returns the oldest expired request whose outcome has not been queried, and a tag.
-    pub fn take_expired(&mut self) -> Option<(u64, Request)> {
+    /// Returns a tag of the oldest expired request whose outcome has not been queried.
+    pub fn take_expired(&mut self) -> Option<u64> {
         let sequence = *self.expired.first()?;
         self.set_state(sequence, State::Withdrawn);
-        Some((build_tag(sequence, 0), self.get_request(sequence)?.clone()))
+        Some(build_tag(sequence, 0))
     }
 
     pub fn remove_request(&mut self, sequence: u64) -> Option<T> {
         self.set_state(sequence, State::Withdrawn);
-        Some(self.requests.remove(&sequence)?.context)
+        Some(self.requests.remove(&sequence)?.request)
     }
 
     pub fn remove_requests(
@@ -187,7 +185,7 @@ impl<T> PendingQueue<T> {
         is_selected: impl Fn(&T) -> bool,
     ) -> Vec<T> {
         let selected =
-            self.requests.range(first_sequence..).filter(|(_, it)| is_selected(&it.context));
+            self.requests.range(first_sequence..).filter(|(_, it)| is_selected(&it.request));
         let sequences: Vec<_> = selected.map(|(&sequence, _)| sequence).collect();
         sequences.into_iter().filter_map(|sequence| self.remove_request(sequence)).collect()
     }
