@@ -14,10 +14,8 @@ use kiravale_ledger::{Disk, Ledger, LedgerOptions, load_committee, store_committ
 use kiravale_types::text_file::parse_text_file;
 use kiravale_types::{Committee, Genesis, Header, SecretKey, Timestamp};
 
-use crate::data_directory::{
-    check_layout_version, create_data_directory, lock_directory, write_layout_version,
-};
-use crate::{DataDirectory, NodeConfig};
+use crate::data_directory::{check_layout_version, create_data_directory, write_layout_version};
+use crate::{DataDirectory, DirectoryLock, NodeConfig};
 
 /// It differs from a data directory's, so that no validator runs on a backup.
 const VERSION_FILE: &str = "backup-version";
@@ -44,10 +42,11 @@ pub fn create_backup(
         let builder = DirBuilder::new().recursive(true).mode(0o700).create(backup_path);
         builder.with_context(|| format!("cannot create {backup_path:?}"))?;
         ensure!(is_empty(backup_path)?, "{backup_path:?} is neither empty nor a backup");
+        let _lock = DirectoryLock::acquire_without_writing(backup_path)?;
         write_layout_version(&version_path)?;
     }
     parse_text_file(&version_path, check_layout_version)?;
-    let _lock = lock_directory(backup_path)?;
+    let _lock = DirectoryLock::acquire(backup_path)?;
     // Opening the ledger refuses the backup of another one, before any file is replaced.
     let ledger = open_ledger(backup_path, &genesis)?;
     for name in [DataDirectory::GENESIS_FILE, DataDirectory::CONFIG_FILE] {

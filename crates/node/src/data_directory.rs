@@ -1,6 +1,6 @@
 //! The files of one validator.
 
-use std::fs::{self, DirBuilder, File, TryLockError};
+use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
@@ -13,6 +13,7 @@ use kiravale_types::text_file::parse_text_file;
 use kiravale_types::{Committee, Genesis, Role, SecretKey, ValidatorIndex};
 
 use crate::NodeConfig;
+use crate::directory_lock::{DirectoryLock, is_directory_locked};
 
 const LAYOUT_VERSION: &str = "1";
 
@@ -22,7 +23,7 @@ pub struct DataDirectory {
     pub(crate) path: PathBuf,
     pub(crate) config: NodeConfig,
     pub(crate) genesis: Genesis,
-    _lock: Option<File>,
+    lock: Option<DirectoryLock>,
 }
 
 /// The size and the free space of a file system.
@@ -73,6 +74,7 @@ pub(crate) fn create_data_directory(
     }
     let create_files = || -> Result<()> {
         DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+        let _lock = DirectoryLock::acquire_without_writing(path)?;
         ensure!(path.read_dir()?.next().is_none(), "it is not empty");
         write_key_file(&path.join(DataDirectory::KEY_FILE), key)?;
         write_new_file(&path.join(DataDirectory::GENESIS_FILE), &genesis.to_json())?;
@@ -100,8 +102,6 @@ impl DataDirectory {
     pub const NEXT_KEY_FILE: &str = "next-validator.key";
     /// The name of the file that holds the version of the directory's layout.
     pub const VERSION_FILE: &str = "version";
-    /// The name of the file that a running validator locks.
-    const LOCK_FILE: &str = "lock";
     /// The name of the directory that holds the ledger.
     pub const LEDGER_DIRECTORY: &str = "ledger";
     /// The name of the directory that holds the trade index.
@@ -112,7 +112,7 @@ impl DataDirectory {
     /// Locks the directory at `path` and reads its configuration, genesis and key.
     pub fn open(path: &Path) -> Result<Self> {
         let directory = Self::read_unlocked(path)?;
-        Ok(Self { _lock: Some(lock_directory(path)?), ..directory })
+        Ok(Self { lock: Some(DirectoryLock::acquire(path)?), ..directory })
     }
 
     /// Reads the directory for a caller that changes nothing in it.
@@ -128,17 +128,17 @@ impl DataDirectory {
         let config = parse_text_file(&path.join(Self::CONFIG_FILE), NodeConfig::from_toml)?;
         let genesis = parse_text_file(&path.join(Self::GENESIS_FILE), Genesis::from_json)?;
         read_key_file(&path.join(Self::KEY_FILE))?;
-        Ok(Self { path: path.to_owned(), config, genesis, _lock: None })
+        Ok(Self { path: path.to_owned(), config, genesis, lock: None })
     }
 
     /// Returns whether a process, normally the validator, holds the lock.
     pub(crate) fn is_locked(&self) -> io::Result<bool> {
-        match File::open(self.path.join(Self::LOCK_FILE)).map(|file| file.try_lock_shared()) {
-            Ok(Ok(())) => Ok(false),
-            Ok(Err(TryLockError::WouldBlock)) => Ok(true),
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
-            Ok(Err(TryLockError::Error(error))) | Err(error) => Err(error),
-        }
+        is_directory_locked(&self.path)
+    }
+
+    /// Extends the lock to the subdirectories that were created or replaced since it was taken.
+    pub(crate) fn lock_subdirectories(&self) -> Result<()> {
+        self.lock.iter().try_for_each(DirectoryLock::lock_subdirectories)
     }
 
     /// Returns the newest validator set that the directory records.
@@ -195,21 +195,6 @@ pub(crate) fn find_own_index(
         member.name
     );
     Ok(Some(index))
-}
-
-pub(crate) fn lock_directory(path: &Path) -> Result<File> {
-    let lock_path = path.join(DataDirectory::LOCK_FILE);
-    let file = File::options().create(true).append(true).open(&lock_path);
-    let file = file.with_context(|| format!("cannot open {}", lock_path.display()))?;
-    match file.try_lock() {
-        Ok(()) => Ok(file),
-        Err(TryLockError::WouldBlock) => {
-            bail!("data directory {} is locked by another process", path.display())
-        }
-        Err(TryLockError::Error(error)) => {
-            Err(error).with_context(|| format!("cannot lock {}", lock_path.display()))
-        }
-    }
 }
 
 fn write_new_file(path: &Path, text: &str) -> io::Result<()> {

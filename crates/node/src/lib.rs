@@ -9,6 +9,7 @@ mod challenges;
 mod config;
 mod core_handle;
 mod data_directory;
+mod directory_lock;
 mod doctor;
 mod driver;
 #[cfg(feature = "fault-injection")]
@@ -28,6 +29,7 @@ pub use backup::{RestoreReport, create_backup, restore_backup};
 pub use config::NodeConfig;
 pub use core_handle::CoreHandle;
 pub use data_directory::{DataDirectory, init_data_directory};
+pub use directory_lock::DirectoryLock;
 pub use doctor::{Finding, Severity, diagnose_validator};
 #[cfg(feature = "fault-injection")]
 pub use faults::FaultSettings;

@@ -80,7 +80,7 @@ impl Node {
         node.set_faults(FaultSettings::read_file(data_directory)?);
 
         let (result_sender, result_receiver) = mpsc::channel();
-        let start_and_supervise = move || match Instance::start(&environment) {
+        let start_and_supervise = move || match start_instance(&environment) {
             Ok(instance) => {
                 let _ = result_sender.send(Ok(()));
                 supervise_instances(instance, &environment, &command_receiver);
@@ -120,6 +120,14 @@ impl Drop for Node {
     }
 }
 
+fn start_instance(environment: &Environment) -> Result<Instance> {
+    environment.directory.lock_subdirectories()?;
+    let instance = Instance::start(environment)?;
+    // It has created the missing ones.
+    environment.directory.lock_subdirectories()?;
+    Ok(instance)
+}
+
 /// Replaces each failed or retired instance with a new one, until [`Command::Stop`]. Nothing in memory
 /// survives a failure, because the state of the files after it is unknown (D1).
 fn supervise_instances(
@@ -141,7 +149,7 @@ fn supervise_instances(
             if is_stopped_within(commands, std::mem::replace(&mut delay, RECOVERY_INTERVAL)) {
                 return;
             }
-            match Instance::start(environment) {
+            match start_instance(environment) {
                 Ok(instance) => break instance,
                 Err(error) => tracing::error!(error = format!("{error:#}"), "recovery failed"),
             }

@@ -8,6 +8,7 @@ use kiravale_ledger::Disk;
 
 use crate::DataDirectory;
 use crate::data_directory::find_own_index;
+use crate::directory_lock::is_directory_locked;
 use crate::driver::log_thread::recover_log;
 
 /// Replaces the lost vote log in `data_directory` with one derived from the vote log directories
@@ -30,6 +31,7 @@ pub fn reconstruct_vote_log(data_directory: &Path, donor_paths: &[PathBuf]) -> R
         log_path.display()
     );
     let read_donor_log = |path: &PathBuf| {
+        ensure!(!is_directory_locked(path)?, "{} is locked by another process", path.display());
         open_log(path)?.1.with_context(|| format!("{} holds no intact vote log", path.display()))
     };
     let donor_logs = donor_paths.iter().map(read_donor_log).collect::<Result<Vec<_>>>()?;

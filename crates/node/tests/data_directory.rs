@@ -43,6 +43,14 @@ fn the_lock_lasts_until_the_directory_is_dropped() {
 }
 
 #[test]
+fn a_process_that_locks_only_the_lock_file_excludes_others() {
+    let (directory, _) = create_directory();
+    let lock_file = fs::File::create(directory.path().join("lock")).unwrap();
+    lock_file.lock().unwrap();
+    assert_open_fails(directory.path(), "locked by another process");
+}
+
+#[test]
 fn open_names_the_cause_of_each_invalid_file() {
     let (directory, _) = create_directory();
     let path = directory.path();

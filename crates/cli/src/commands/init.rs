@@ -56,6 +56,7 @@ pub fn initialize_validator(arguments: &Arguments) -> Result<()> {
     );
     init_data_directory(&arguments.data_directory, genesis, &key, &config)?;
     if committee.get_number() > 0 {
+        let _directory = DataDirectory::open(&arguments.data_directory)?;
         let ledger_path = arguments.data_directory.join(DataDirectory::LEDGER_DIRECTORY);
         store_committee(&Disk::default(), &ledger_path, committee)?;
     }

@@ -14,6 +14,7 @@ mod injected_faults;
 mod loaded_cluster;
 mod local_cluster;
 mod member_workflow;
+mod second_process;
 mod setup_files;
 mod slow_consumers;
 mod state_loss;

@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use kiravale_client::Consortium;
 use kiravale_consensus::{LogError, Record};
 use kiravale_ledger::{
-    Disk, Ledger, LedgerOptions, MissingSetChange, TradeIndex, VoteLog, store_committee,
+    Disk, FileSystem, Ledger, LedgerOptions, MissingSetChange, TradeIndex, VoteLog, store_committee,
 };
 use kiravale_network::socket::bind_listener;
 use kiravale_types::{Committee, SecretKey};
@@ -64,6 +64,7 @@ pub(super) fn open_vote_log(
     committee: &Committee,
 ) -> Result<Option<(VoteLog, Option<Vec<Record>>)>> {
     let path = directory.path.join(DataDirectory::VOTE_LOG_DIRECTORY);
+    disk.create_directory(&path).with_context(|| format!("cannot create {}", path.display()))?;
     match recover_log(disk.clone(), &path, committee) {
         Err(error) if has_cause::<LogError>(&error) => Ok(None),
         result => result
