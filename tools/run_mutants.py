@@ -18,7 +18,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parent.parent
-PACKAGES = ("types", "ledger", "consensus", "model", "simulator")
+PACKAGES = ("types", "ledger", "kernel", "consensus", "model", "simulator")
 CARGO_TIMEOUT_S = 1800
 
 

@@ -4,9 +4,9 @@ use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kiravale_types::{Committee, SecretKey, ValidatorIndex};
+use kiravale_types::{Committee, ValidatorIndex};
 
-use crate::TermLength;
+use crate::{TermLength, ValidatorKey};
 
 /// What a validator needs at start, besides its stored state.
 #[derive(Debug, Clone)]
@@ -16,7 +16,7 @@ pub struct Config {
     /// This validator.
     pub own_index: ValidatorIndex,
     /// Its private key.
-    pub key: SecretKey,
+    pub key: ValidatorKey,
     /// `Genesis::lane_quota_bytes`.
     pub lane_quota_bytes: usize,
     /// Random bytes that are fresh at each start (D3, D4).
@@ -55,9 +55,8 @@ pub struct Parameters {
 }
 
 impl Parameters {
-    /// O2: how far a validator accepts above its highest commit certificate. It bounds the length
-    /// of a valid abort history (A3), so it is the same for all validators.
-    pub const ACCEPT_WINDOW: u64 = 256;
+    /// O2: how far a validator accepts above its committed head.
+    pub const ACCEPT_WINDOW: u64 = kiravale_kernel::ACCEPT_WINDOW;
 }
 
 impl Default for Parameters {

@@ -1,14 +1,16 @@
 //! What every part of the core uses: the configuration, the time, the peers and the output.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::BorshSerialize;
 use bytes::Bytes;
+use kiravale_kernel::{UnloggedStatement, Verified};
 use kiravale_types::encoding::encode;
 use kiravale_types::{
-    Committee, Digest, EntryKind, Epoch, Request, RequestContent, RequestId, Signable, Signed,
-    Timestamp, ValidatorIndex, ValidatorSet, VoteCertificate, VrfInput, VrfProof,
+    Committee, Digest, EntryKind, Epoch, Request, RequestContent, RequestId, Signed, Timestamp,
+    ValidatorIndex, ValidatorSet, VoteCertificate, VrfInput, VrfProof,
 };
 
 use crate::fetcher::Fetcher;
@@ -172,9 +174,9 @@ impl Environment {
     }
 
     /// Signs a statement that needs no log record. Votes go through `Voter`.
-    pub fn sign<T: Signable>(&self, body: T) -> Signed<T> {
+    pub fn sign<T: UnloggedStatement>(&self, body: T) -> Signed<T> {
         let Config { committee, own_index, key, .. } = &self.config;
-        Signed::sign(body, committee.get_ledger_id(), *own_index, key)
+        key.sign_statement(body, committee.get_ledger_id(), *own_index)
     }
 
     pub fn prove_vrf(&self, input: &VrfInput) -> VrfProof {
@@ -200,16 +202,23 @@ impl Environment {
         is_valid
     }
 
-    /// Verifies that `certificate`, which `peer` sent, has the signatures of a quorum.
+    /// Verifies that `certificate`, which `peer` sent, has the signatures of a quorum. If `peer` is
+    /// this validator, the certificate comes from its log.
     pub fn verify_certificate(
         &mut self,
         peer: ValidatorIndex,
-        certificate: &VoteCertificate,
-    ) -> bool {
-        let committee = self.get_committee();
-        let is_valid = peer == self.config.own_index
-            || committee.verify_threshold(certificate, committee.get_quorum());
-        self.require_valid(peer, is_valid)
+        certificate: Arc<VoteCertificate>,
+    ) -> Option<Verified<VoteCertificate>> {
+        if peer == self.config.own_index {
+            return Some(Verified::restore(certificate));
+        }
+        self.require_verified(peer, Verified::verify_certificate(self.get_committee(), certificate))
+    }
+
+    /// Returns `verified`, and if it is `None`, records `peer` as faulty.
+    pub fn require_verified<T>(&mut self, peer: ValidatorIndex, verified: Option<T>) -> Option<T> {
+        self.require_valid(peer, verified.is_some());
+        verified
     }
 
     pub fn report_faulty(&mut self, peer: ValidatorIndex) {
@@ -238,7 +247,8 @@ impl Config {
             trade_id: String::new(),
             payload,
         };
-        Request::sign(*self.committee.get_ledger_id(), &self.key, &content)
+        self.key
+            .sign_request(*self.committee.get_ledger_id(), &content)
             .expect("a system entry fits a payload at the largest validator count")
     }
 }

@@ -1,16 +1,15 @@
 //! The interface between the validator and the protocol of its current epoch.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use kiravale_types::{AbortCertificate, Epoch, Mode, ValidatorIndex, View, VoteCertificate};
+use kiravale_kernel::{AbortedEpoch, Voter};
+use kiravale_types::{Epoch, Mode, ValidatorIndex, View};
 
 use crate::chain::Chain;
 use crate::environment::Environment;
 use crate::evidence::EvidencePool;
 use crate::lane::Lanes;
 use crate::switch_policy::SwitchPolicy;
-use crate::voter::Voter;
 use crate::{FetchItem, Message};
 
 /// The state that outlives epochs.
@@ -59,9 +58,7 @@ pub(crate) struct InstanceSummary {
 
 /// What an aborted optimistic epoch passes to the next epoch.
 pub(crate) struct Abort {
-    pub certificate: Arc<AbortCertificate>,
-    /// This validator's highest prepare certificate of the epoch.
-    pub prepare: Option<Arc<VoteCertificate>>,
+    pub epoch: AbortedEpoch,
     /// H4: the sequencer, if the abort is not about it or its work.
     pub handover_leader: Option<ValidatorIndex>,
     /// H4: when the epoch's progress timeout ends. The sequencer gains no time by the abort.

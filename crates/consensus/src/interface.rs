@@ -9,7 +9,7 @@ use kiravale_types::{
     Timestamp, ValidatorIndex, ValidatorSet,
 };
 
-use crate::{Message, Record, RefusalReason, Route};
+use crate::{Message, Record, RefusalReason, Route, SyncTicket};
 
 /// The driver's clocks.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -150,10 +150,6 @@ pub enum Recipient {
     /// One peer.
     One(ValidatorIndex),
 }
-
-/// Matches [`Event::Synced`] to [`Action::Sync`].
-#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct SyncTicket(pub u64);
 
 /// Matches [`Event::BlockBuilt`] to [`Action::Build`]. The core counts up from 0.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

@@ -2,6 +2,9 @@
 //!
 //! A driver passes each [`Event`] to the core and performs the [`Action`]s that it returns. Rule
 //! numbers such as O2 refer to `docs/protocol.md`.
+//!
+//! This crate is the policy: it decides when to ask for which vote. `kiravale-kernel` holds the
+//! safety rules, and signs a vote only if they permit it.
 
 #[cfg(feature = "fault-injection")]
 pub mod adversary;
@@ -18,8 +21,8 @@ mod interface;
 mod lane;
 mod message;
 mod optimistic;
+mod own_votes;
 mod peers;
-mod readiness;
 mod recent_cache;
 mod record;
 mod recovery;
@@ -27,20 +30,20 @@ mod route;
 mod switch_policy;
 mod tally;
 mod validator;
-mod voter;
 
 #[cfg(feature = "fault-injection")]
 pub use adversary::{Adversary, Behavior};
-pub use bft::{TermLength, get_leader_order};
+pub use bft::get_leader_order;
 pub use config::{Config, Parameters};
 pub use environment::Diagnostics;
-pub use handover::{BlockReference, select_init_head};
-pub use interface::{Action, BuildId, Event, Now, Recipient, RecoveredState, SyncTicket};
-pub use kiravale_types::status::{PeerStatus, Phase, RefusalReason, Status};
-pub use message::{
-    AbortHistory, Announcement, BftProposal, DamageReport, FetchItem, Heartbeat, Message,
-    OptimisticProposal, SignedHistory,
+pub use interface::{Action, BuildId, Event, Now, Recipient, RecoveredState};
+use kiravale_kernel::readiness;
+pub use kiravale_kernel::{
+    AbortHistory, BftProposal, BlockReference, OptimisticProposal, SignedHistory, SyncTicket,
+    TermLength, ValidatorKey,
 };
+pub use kiravale_types::status::{PeerStatus, Phase, RefusalReason, Status};
+pub use message::{Announcement, DamageReport, FetchItem, Heartbeat, Message};
 pub use record::{LogError, Record, StateRecord, decode_log};
 pub use recovery::{ReconstructionError, is_state_lost, reconstruct_log};
 pub use route::{Route, decode_lane_frame};

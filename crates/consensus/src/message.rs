@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use kiravale_kernel::{BftProposal, OptimisticProposal, SignedHistory};
 use kiravale_types::evidence::Evidence;
 use kiravale_types::{
-    AbortCertificate, BatchId, Block, CertifiedHead, Complaint, Digest, Epoch, Header, Height,
-    LedgerMatch, PositionRange, Request, Signed, Timestamp, ValidatorIndex, View, Vote,
-    VoteCertificate, VrfProof,
+    AbortCertificate, BatchId, Block, CertifiedHead, Complaint, Digest, Epoch, Height, LedgerMatch,
+    PositionRange, Request, Signed, Timestamp, ValidatorIndex, View, Vote, VoteCertificate,
 };
 
 /// A control message, in the canonical encoding on the wire. Nothing in it is verified yet.
@@ -121,50 +121,6 @@ pub enum FetchItem {
     ViewCertificates(Epoch, View),
 }
 
-/// A block with its sequencer's accept vote.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct OptimisticProposal {
-    /// The block.
-    pub block: Arc<Block>,
-    /// The sequencer's accept vote for it.
-    pub vote: Signed<Vote>,
-}
-
-/// A proposal for one view.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct BftProposal {
-    /// The notarized view that it extends, or 0.
-    pub parent_view: View,
-    /// The header hash of `block`, or, in an empty proposal, the head of the parent view.
-    pub head: Digest,
-    /// The new block.
-    pub block: Option<Arc<Block>>,
-    /// The proposer's VRF proof, present if it considers the view open (B6).
-    pub vrf_proof: Option<VrfProof>,
-    /// The propose vote, for [`BftProposal::compute_digest`].
-    pub vote: Signed<Vote>,
-}
-
-/// What one validator knows of an aborted epoch (A3).
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct AbortHistory {
-    /// Its highest commit certificate of the epoch.
-    pub commit: Option<Arc<VoteCertificate>>,
-    /// Its highest prepare certificate of the epoch.
-    pub prepare: Option<Arc<VoteCertificate>>,
-    /// Its accepted blocks that descend from `commit`, or with none, from the opening seal.
-    pub accepted: Vec<Header>,
-}
-
-/// An abort history with its author's abort vote.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct SignedHistory {
-    /// The history.
-    pub history: AbortHistory,
-    /// The abort vote, for [`AbortHistory::compute_digest`].
-    pub vote: Signed<Vote>,
-}
-
 impl Message {
     /// Upper bound of an encoded message that an honest validator sends.
     pub const MAX_BYTES: usize = 512 << 10;
@@ -195,24 +151,5 @@ impl Message {
             Self::Match(statement) => Some(statement.body.epoch),
             _ => self.get_vote().map(|vote| vote.body.epoch),
         }
-    }
-}
-
-impl BftProposal {
-    /// Computes the digest that the propose vote names.
-    pub fn compute_digest(
-        parent_view: View,
-        head: Digest,
-        has_block: bool,
-        vrf_proof: Option<VrfProof>,
-    ) -> Digest {
-        Digest::hash_value("kiravale/proposal/v1", &(parent_view, head, has_block, vrf_proof))
-    }
-}
-
-impl AbortHistory {
-    /// Computes the digest that the abort vote and a handover name.
-    pub fn compute_digest(&self) -> Digest {
-        Digest::hash_value("kiravale/abort-history/v1", self)
     }
 }

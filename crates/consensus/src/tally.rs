@@ -6,8 +6,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use kiravale_kernel::Verified;
 use kiravale_types::{
-    Signable, Signature, Signed, SignedByMany, ValidatorIndex, ValidatorSet, Vote, VoteCertificate,
+    Committee, Signable, Signature, Signed, SignedByMany, ValidatorIndex, ValidatorSet, Vote,
+    VoteCertificate,
 };
 
 use crate::environment::Environment;
@@ -69,11 +71,11 @@ impl Tally {
         env: &mut Environment,
         round: u64,
         threshold: usize,
-    ) -> Option<Arc<VoteCertificate>> {
+    ) -> Option<Verified<VoteCertificate>> {
         let mut candidates = self.rounds.get_mut(&round)?.signatures.iter_mut();
-        let certificate =
-            candidates.find_map(|(vote, signatures)| combine(env, *vote, signatures, threshold));
-        certificate.map(Arc::new)
+        let verify =
+            |committee: &Committee, votes| Verified::verify_certificate(committee, Arc::new(votes));
+        candidates.find_map(|(vote, signatures)| combine(env, *vote, signatures, threshold, verify))
     }
 
     /// Returns the certificate of the highest round above `round` that has one.
@@ -82,7 +84,7 @@ impl Tally {
         env: &mut Environment,
         round: u64,
         threshold: usize,
-    ) -> Option<Arc<VoteCertificate>> {
+    ) -> Option<Verified<VoteCertificate>> {
         let rounds: Vec<_> = self.iter_rounds_above(round, threshold).rev().collect();
         rounds.into_iter().find_map(|round| self.certify(env, round, threshold))
     }
@@ -100,19 +102,24 @@ impl Tally {
 }
 
 /// Combines the first `threshold` valid signatures of distinct signers, and removes invalid ones.
-pub(crate) fn combine<T: Signable>(
+/// `verify` is the kernel's verification of the result.
+pub(crate) fn combine<T: Signable + Copy, C>(
     env: &mut Environment,
     body: T,
     signatures: &mut Vec<(ValidatorIndex, Signature)>,
     threshold: usize,
-) -> Option<SignedByMany<T>> {
+    verify: impl Fn(&Committee, SignedByMany<T>) -> Option<Verified<C>>,
+) -> Option<Verified<C>> {
     loop {
         let selected = signatures.get(..threshold)?;
+        let mut combined = SignedByMany { body, signatures: selected.to_vec() };
+        combined.signatures.sort_unstable();
+        if let Some(verified) = verify(env.get_committee(), combined) {
+            return Some(verified);
+        }
         let invalid_signers = env.get_committee().find_invalid_signers(&body, selected);
         if invalid_signers.is_empty() {
-            let mut signatures = selected.to_vec();
-            signatures.sort_unstable();
-            return Some(SignedByMany { body, signatures });
+            return None;
         }
         signatures.retain(|(signer, _)| !invalid_signers.contains(signer));
         for signer in invalid_signers {

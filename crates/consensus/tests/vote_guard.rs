@@ -31,7 +31,7 @@ fn is_nullify_sent(logged_kind: VoteKind) -> bool {
     let config = Config {
         committee: consortium.committee.clone(),
         own_index: ValidatorIndex(0),
-        key: consortium.validator_keys[0].clone(),
+        key: consortium.validator_keys[0].clone().into(),
         lane_quota_bytes: DEFAULT_LANE_QUOTA_BYTES as usize,
         start_nonce: NONCE,
         parameters: Parameters::default(),

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kiravale_consensus::{AbortHistory, select_init_head};
+use kiravale_kernel::{AbortHistory, select_init_head};
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::{
     Committee, Digest, Epoch, Header, Height, Timestamp, Vote, VoteCertificate, VoteKind,

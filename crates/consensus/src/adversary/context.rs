@@ -69,7 +69,7 @@ impl Context {
 
     pub(super) fn sign<T: Signable>(&self, body: T) -> Signed<T> {
         let Config { committee, own_index, key, .. } = &self.config;
-        Signed::sign(body, committee.get_ledger_id(), *own_index, key)
+        Signed::sign(body, committee.get_ledger_id(), *own_index, key.expose_secret())
     }
 
     /// Signs a proposal that differs from `original` in `head` and `block` only.

@@ -29,7 +29,7 @@ impl EquivocateLane {
         });
         let header = BatchHeader { owner, incarnation, sequence, parent, clearance_head: digest };
         let ledger_id = context.config.committee.get_ledger_id();
-        let variant = Batch::sign(header, batch.get_requests(), ledger_id, &context.config.key);
+        let variant = context.config.key.sign_batch(header, batch.get_requests(), ledger_id);
         push_bounded(&mut self.variants, (id, variant.clone()), MAX_VARIANT_COUNT);
         variant
     }

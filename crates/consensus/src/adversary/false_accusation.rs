@@ -156,7 +156,7 @@ fn fabricate_response(accused: ValidatorIndex, context: &Context) -> Option<Evid
     let entry = ServedEntry { position: Position(0), leaf: Digest::ZERO, merkle_path: Vec::new() };
     let receipt =
         ReadReceipt { recent_head: Digest::ZERO, head: None, content: ServedContent::Entry(entry) };
-    let mut receipt = receipt.sign(committee.get_ledger_id(), &context.config.key);
+    let mut receipt = receipt.sign(committee.get_ledger_id(), context.config.key.expose_secret());
     receipt.signer = *committee.get_public_key(accused)?;
     Some(Evidence::from_false_read(committee, receipt.into(), None))
 }

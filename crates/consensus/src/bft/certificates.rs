@@ -1,55 +1,47 @@
-//! The votes and certificates of the views since the last finalization.
+//! Collects the votes of the views since the last finalization into certificates.
 
-use std::collections::BTreeMap;
+use std::ops::Deref;
 use std::sync::Arc;
 
+use kiravale_kernel::{CertifiedViews, Verified};
 use kiravale_types::{
     Digest, Epoch, Signed, ValidatorIndex, ValidatorSet, View, Vote, VoteCertificate, VoteKind,
 };
 
-use super::TermLength;
 use crate::chain::Chain;
 use crate::environment::Environment;
 use crate::instance::Context;
 use crate::readiness::{NotReady, Readiness};
 use crate::tally::Tally;
-use crate::{FetchItem, Message, Recipient};
+use crate::{FetchItem, Message, Recipient, TermLength};
 
 pub(super) struct ViewCertificates {
     epoch: Epoch,
     terms: TermLength,
-    /// The highest finalized view, or 0.
-    finalized_view: View,
-    /// Every certificate is verified and logged. The finalization stands in for the notarization of
-    /// `finalized_view`, and nothing older is kept.
-    notarizations: BTreeMap<View, Arc<VoteCertificate>>,
-    /// Each covers its view and the rest of that term (B3).
-    nullifications: BTreeMap<View, Arc<VoteCertificate>>,
+    certified: CertifiedViews,
     notarize_votes: Tally,
     nullify_votes: Tally,
     finalize_votes: Tally,
 }
 
+impl Deref for ViewCertificates {
+    type Target = CertifiedViews;
+
+    fn deref(&self) -> &CertifiedViews {
+        &self.certified
+    }
+}
+
 impl ViewCertificates {
-    pub fn new(epoch: Epoch, terms: TermLength) -> Self {
+    pub fn new(context: &Context, epoch: Epoch) -> Self {
         Self {
             epoch,
-            terms,
-            finalized_view: View(0),
-            notarizations: BTreeMap::new(),
-            nullifications: BTreeMap::new(),
+            terms: context.env.config.parameters.term_length,
+            certified: CertifiedViews::new(&context.voter, epoch),
             notarize_votes: Tally::default(),
             nullify_votes: Tally::default(),
             finalize_votes: Tally::default(),
         }
-    }
-
-    pub fn get_finalized_view(&self) -> View {
-        self.finalized_view
-    }
-
-    pub fn get_notarization(&self, view: View) -> Option<&Arc<VoteCertificate>> {
-        self.notarizations.get(&view)
     }
 
     pub fn get_notarize_votes(&self) -> &Tally {
@@ -64,27 +56,22 @@ impl ViewCertificates {
         rounds.flat_map(|round| self.nullify_votes.get_voters(round).iter()).collect()
     }
 
-    /// Returns the lowest nullification that covers `view`.
-    pub fn get_nullification(&self, view: View) -> Option<&Arc<VoteCertificate>> {
-        let mut covering = self.nullifications.range(self.terms.get_first_view(view)..=view);
-        covering.next().map(|(_, certificate)| certificate)
-    }
-
     /// Returns the highest view that a certificate ends, and its head if it is notarized.
     pub fn get_last_ended_view(&self) -> (View, Option<Digest>) {
-        let notarized = self.notarizations.last_key_value();
-        let notarized = notarized.map(|(&view, certificate)| (view, Some(certificate.body.digest)));
-        let nullified = self.nullifications.last_key_value();
-        let nullified = nullified.map(|(&view, _)| (self.terms.get_last_view(view), None));
+        let notarized = self.iter_notarizations(..).next_back();
+        let notarized = notarized.map(|votes| (View(votes.body.round), Some(votes.body.digest)));
+        let nullified = self.iter_nullifications().next_back();
+        let nullified =
+            nullified.map(|votes| (self.terms.get_last_view(View(votes.body.round)), None));
         notarized.max(nullified).unwrap_or_default()
     }
 
-    pub fn iter_unfinalized(&self) -> impl DoubleEndedIterator<Item = &Arc<VoteCertificate>> {
-        self.notarizations.range(self.finalized_view.next()..).map(|(_, certificate)| certificate)
+    pub fn iter_unfinalized(&self) -> impl DoubleEndedIterator<Item = &Verified<VoteCertificate>> {
+        self.iter_notarizations(self.get_finalized_view().next()..)
     }
 
     pub fn has_unfinalized_block(&self, chain: &Chain) -> bool {
-        let finalization = self.notarizations.get(&self.finalized_view);
+        let finalization = self.get_notarization(self.get_finalized_view());
         let finalized_head =
             finalization.map_or(chain.get_committed().head, |certificate| certificate.body.digest);
         self.iter_unfinalized()
@@ -109,31 +96,35 @@ impl ViewCertificates {
         from: ValidatorIndex,
         certificate: Arc<VoteCertificate>,
     ) {
-        let view = View(certificate.body.round);
-        let certificates = match certificate.body.kind {
-            VoteKind::Notarize => &mut self.notarizations,
-            VoteKind::Nullify => &mut self.nullifications,
-            _ => return env.report_faulty(from),
-        };
-        if view > self.finalized_view
-            && !certificates.contains_key(&view)
-            && env.verify_certificate(from, &certificate)
+        if !matches!(certificate.body.kind, VoteKind::Notarize | VoteKind::Nullify) {
+            return env.report_faulty(from);
+        }
+        if self.is_new(&certificate.body)
+            && let Some(certificate) = env.verify_certificate(from, certificate)
         {
-            store_certificate(env, certificates, certificate);
+            store_certificate(env, &mut self.certified, certificate);
         }
     }
 
     /// Combines votes into certificates, and broadcasts those that begin or end a term.
     pub fn certify_votes(&mut self, Context { env, chain, .. }: &mut Context) {
-        let quorum = env.get_committee().get_quorum();
-        let kinds = [
-            (&mut self.notarize_votes, &mut self.notarizations),
-            (&mut self.nullify_votes, &mut self.nullifications),
+        let (quorum, finalized_view) =
+            (env.get_committee().get_quorum(), self.get_finalized_view());
+        let tallies = [
+            (VoteKind::Notarize, &mut self.notarize_votes),
+            (VoteKind::Nullify, &mut self.nullify_votes),
         ];
-        for (tally, certificates) in kinds {
-            let rounds = tally.iter_rounds_above(self.finalized_view.0, quorum);
+        for (kind, tally) in tallies {
+            let is_new = |&round: &u64| {
+                self.certified.is_new(&Vote {
+                    kind,
+                    epoch: self.epoch,
+                    round,
+                    digest: Digest::ZERO,
+                })
+            };
             let rounds: Vec<_> =
-                rounds.filter(|&round| !certificates.contains_key(&View(round))).collect();
+                tally.iter_rounds_above(finalized_view.0, quorum).filter(is_new).collect();
             for round in rounds {
                 if let Some(certificate) = tally.certify(env, round, quorum) {
                     // Peers that a faulty voter or a stalled link left short of a quorum follow at
@@ -143,14 +134,14 @@ impl ViewCertificates {
                         || view == self.terms.get_first_view(view)
                         || view == self.terms.get_last_view(view)
                     {
-                        env.send(Recipient::All, Message::Certificate(certificate.clone()));
+                        env.send(Recipient::All, Message::from(&certificate));
                     }
-                    store_certificate(env, certificates, certificate);
+                    store_certificate(env, &mut self.certified, certificate);
                 }
             }
         }
         if let Some(certificate) =
-            self.finalize_votes.certify_highest(env, self.finalized_view.0, quorum)
+            self.finalize_votes.certify_highest(env, finalized_view.0, quorum)
         {
             env.count_branch("commit_finalized");
             chain.insert_certificate(env, certificate);
@@ -158,56 +149,38 @@ impl ViewCertificates {
     }
 
     /// Takes the chain's highest finalization, and returns whether it is new.
-    pub fn adopt_finalization(&mut self, chain: &Chain) -> bool {
+    pub fn adopt_finalization(&mut self, Context { chain, voter, .. }: &mut Context) -> bool {
         let finalization = chain.get_highest_certificate(self.epoch);
-        let Some(finalization) =
-            finalization.filter(|highest| highest.body.round > self.finalized_view.0)
-        else {
+        if !finalization.is_some_and(|votes| self.certified.insert_finalization(voter, votes)) {
             return false;
-        };
-        let view = View(finalization.body.round);
-        self.finalized_view = view;
-        self.notarizations = self.notarizations.split_off(&view);
-        self.notarizations.insert(view, Arc::new(finalization.clone()));
-        self.nullifications = self.nullifications.split_off(&view);
+        }
         for tally in [&mut self.notarize_votes, &mut self.nullify_votes, &mut self.finalize_votes] {
-            tally.prune(view.0);
+            tally.prune(self.certified.get_finalized_view().0);
         }
         true
     }
 
     /// B1: returns the view that this validator's proposal for `view` extends.
-    pub fn find_parent_view(&self, env: &mut Environment, view: View) -> Readiness<View> {
-        let parent_view =
-            self.notarizations.range(..view).next_back().map_or(View(0), |(&view, _)| view);
-        self.check_parent_view(env, parent_view, view, env.peers.get_healthy())
-            .map(|()| parent_view)
+    pub fn find_parent_view(&self, context: &mut Context, view: View) -> Readiness<View> {
+        let notarization = self.iter_notarizations(..view).next_back();
+        let parent_view = View(notarization.map_or(0, |votes| votes.body.round));
+        let holders = context.env.peers.get_healthy();
+        self.check_parent_view(context, (parent_view, view), holders).map(|()| parent_view)
     }
 
-    /// B1: checks that `parent_view` is notarized and that every view from it to `view` is
-    /// nullified. It fetches missing certificates from `holders`.
+    /// Asks the kernel whether a proposal for the second of `views` may extend the first, and
+    /// fetches missing certificates from `holders`.
     pub fn check_parent_view(
         &self,
-        env: &mut Environment,
-        parent_view: View,
-        view: View,
+        Context { env, voter, .. }: &mut Context,
+        views: (View, View),
         holders: ValidatorSet,
     ) -> Readiness<()> {
-        if !(self.finalized_view..view).contains(&parent_view) {
-            return Err(NotReady::Invalid);
-        }
-        let is_parent_missing =
-            parent_view != View(0) && !self.notarizations.contains_key(&parent_view);
-        let get_next_term = |&view: &View| Some(self.terms.get_last_view(view).next());
-        let skipped_views = std::iter::successors(Some(parent_view.next()), get_next_term)
-            .take_while(|&skipped_view| skipped_view < view);
-        let missing_views = skipped_views.filter(|&view| self.get_nullification(view).is_none());
-        let mut result = Ok(());
-        for view in
-            is_parent_missing.then_some(parent_view).into_iter().chain(missing_views).take(64)
-        {
-            env.fetch(FetchItem::ViewCertificates(self.epoch, view), holders);
-            result = Err(NotReady::Pending);
+        let result = voter.find_parent(self, views).map(|_| ());
+        if result == Err(NotReady::Pending) {
+            for view in self.iter_missing_views(views).take(64) {
+                env.fetch(FetchItem::ViewCertificates(self.epoch, view), holders);
+            }
         }
         result
     }
@@ -215,35 +188,29 @@ impl ViewCertificates {
     /// Returns the certificates of `view`, or the finalization that has replaced them, and those
     /// that take a peer from there to the end of its term.
     pub fn get_view_messages(&self, view: View) -> impl Iterator<Item = Message> {
-        let view = view.max(self.finalized_view);
+        let view = view.max(self.get_finalized_view());
         let last_view = self.terms.get_last_view(view);
-        let mut notarizations = self.notarizations.range(view..=last_view);
+        let mut notarizations = self.iter_notarizations(view..=last_view);
         let certificates = [notarizations.next(), notarizations.next_back()].into_iter().flatten();
-        let certificates = certificates.map(|(_, certificate)| certificate);
-        certificates.chain(self.get_nullification(last_view)).cloned().map(Message::Certificate)
+        certificates.chain(self.get_nullification(last_view)).map(Message::from)
     }
 
     pub fn count_items(&self) -> usize {
         let tallies = [&self.notarize_votes, &self.nullify_votes, &self.finalize_votes];
-        self.notarizations.len()
-            + self.nullifications.len()
+        self.iter_notarizations(..).chain(self.iter_nullifications()).count()
             + tallies.map(Tally::count_items).iter().sum::<usize>()
     }
 
     pub fn iter_messages(&self) -> impl Iterator<Item = Message> {
-        self.notarizations
-            .values()
-            .chain(self.nullifications.values())
-            .cloned()
-            .map(Message::Certificate)
+        self.iter_notarizations(..).chain(self.iter_nullifications()).map(Message::from)
     }
 }
 
-/// B2: a certificate is logged before any vote that it justifies.
+/// Ends the fetches that `certificate` answers, and passes it to the kernel.
 fn store_certificate(
     env: &mut Environment,
-    certificates: &mut BTreeMap<View, Arc<VoteCertificate>>,
-    certificate: Arc<VoteCertificate>,
+    certified: &mut CertifiedViews,
+    certificate: Verified<VoteCertificate>,
 ) {
     let Vote { kind, epoch, round, .. } = certificate.body;
     let view = View(round);
@@ -251,6 +218,5 @@ fn store_certificate(
     for round in round..=if kind == VoteKind::Nullify { last_view.0 } else { round } {
         env.fetcher.complete(&FetchItem::ViewCertificates(epoch, View(round)));
     }
-    env.log(Message::Certificate(certificate.clone()));
-    certificates.insert(view, certificate);
+    certified.insert_certificate(env, certificate);
 }

@@ -3,9 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use kiravale_types::{
-    Block, Digest, Epoch, Timestamp, ValidatorIndex, ValidatorSet, View, Vote, VoteKind, VrfInput,
-};
+use kiravale_kernel::Verified;
+use kiravale_types::{Digest, ValidatorIndex, ValidatorSet, View, Vote, VoteKind, VrfInput};
 
 use crate::environment::Environment;
 use crate::{BftProposal, FetchItem, Message, Recipient};
@@ -17,7 +16,7 @@ pub(super) struct Proposals {
 }
 
 struct Candidate {
-    proposal: Arc<BftProposal>,
+    proposal: Verified<BftProposal>,
     /// The output of the unverified VRF proof.
     vrf_output: Option<Digest>,
     is_vrf_verified: bool,
@@ -33,7 +32,7 @@ impl Proposals {
         from: ValidatorIndex,
         proposal: Arc<BftProposal>,
     ) {
-        let BftProposal { parent_view, head, ref block, vrf_proof, vote } = *proposal;
+        let BftProposal { head, vote, .. } = *proposal;
         let candidates = self.views.entry(View(vote.body.round)).or_default();
         let known = candidates.get_mut(&vote.signer);
         if known
@@ -42,16 +41,8 @@ impl Proposals {
         {
             return;
         }
-        let is_authentic = vote.body.kind == VoteKind::Propose
-            && vote.body.digest
-                == BftProposal::compute_digest(parent_view, head, block.is_some(), vrf_proof)
-            && block.as_ref().is_none_or(|block| {
-                block.header.compute_hash() == head && block.is_well_formed(env.get_committee())
-            })
-            && env.get_committee().verify(&vote);
-        if !env.require_valid(from, is_authentic) {
-            return;
-        }
+        let verified = Verified::verify_proposal(env.get_committee(), proposal);
+        let Some(proposal) = env.require_verified(from, verified) else { return };
         env.fetcher.complete(&FetchItem::Proposal(Vote {
             kind: VoteKind::Notarize,
             digest: head,
@@ -62,14 +53,12 @@ impl Proposals {
             env.report_faulty(vote.signer);
             known.is_rejected = true;
             // Both proposals together show every peer that the view is split.
-            env.send(Recipient::All, Message::BftProposal(known.proposal.clone()));
-            env.send(Recipient::All, Message::BftProposal(proposal));
+            env.send(Recipient::All, Message::BftProposal(known.proposal.to_shared()));
+            env.send(Recipient::All, Message::BftProposal(proposal.to_shared()));
             return;
         }
-        let is_rejected = block
-            .as_ref()
-            .is_some_and(|block| !is_block_attributable(env, block, vote.body.epoch, vote.signer));
-        let vrf_output = vrf_proof.map(|proof| proof.get_output());
+        let is_rejected = !proposal.is_block_attributable(env.get_committee());
+        let vrf_output = proposal.vrf_proof.map(|proof| proof.get_output());
         candidates.insert(
             vote.signer,
             Candidate { proposal, vrf_output, is_vrf_verified: false, is_rejected },
@@ -77,7 +66,7 @@ impl Proposals {
     }
 
     /// Returns the proposal of `proposer` for `view`, unless it is rejected.
-    pub fn get(&self, view: View, proposer: ValidatorIndex) -> Option<&Arc<BftProposal>> {
+    pub fn get(&self, view: View, proposer: ValidatorIndex) -> Option<&Verified<BftProposal>> {
         let candidate = self.views.get(&view)?.get(&proposer)?;
         (!candidate.is_rejected).then_some(&candidate.proposal)
     }
@@ -107,7 +96,7 @@ impl Proposals {
         &self,
         view: View,
         head: Digest,
-    ) -> impl Iterator<Item = &Arc<BftProposal>> {
+    ) -> impl Iterator<Item = &Verified<BftProposal>> {
         let candidates = self.views.get(&view).into_iter().flat_map(BTreeMap::values);
         candidates
             .map(|candidate| &candidate.proposal)
@@ -121,7 +110,7 @@ impl Proposals {
         env: &mut Environment,
         input: &VrfInput,
         excluded: ValidatorSet,
-    ) -> Option<Arc<BftProposal>> {
+    ) -> Option<Verified<BftProposal>> {
         let candidates = self.views.get_mut(&input.view)?;
         loop {
             let eligible = candidates.iter_mut().filter(|(proposer, candidate)| {
@@ -138,7 +127,7 @@ impl Proposals {
                     continue;
                 }
                 lowest.is_vrf_verified = true;
-                env.send(Recipient::All, Message::BftProposal(lowest.proposal.clone()));
+                env.send(Recipient::All, Message::BftProposal(lowest.proposal.to_shared()));
             }
             return Some(lowest.proposal.clone());
         }
@@ -152,21 +141,4 @@ impl Proposals {
     pub fn prune(&mut self, view: View) {
         self.views = self.views.split_off(&view);
     }
-}
-
-/// Returns whether `block` is of `epoch`, and whether `proposer` signed its system entry, if any,
-/// with no condition that R1 would have to check.
-fn is_block_attributable(
-    env: &Environment,
-    block: &Block,
-    epoch: Epoch,
-    proposer: ValidatorIndex,
-) -> bool {
-    let committee = env.get_committee();
-    block.header.epoch == epoch
-        && block.inputs.system_entry.as_ref().is_none_or(|entry| {
-            committee.get_public_key(proposer) == Some(&entry.get_client())
-                && (entry.get_expires_at(), entry.get_after()) == (Timestamp(u64::MAX), None)
-                && entry.verify(committee.get_ledger_id()).is_ok()
-        })
 }

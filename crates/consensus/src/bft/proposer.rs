@@ -9,11 +9,10 @@ use kiravale_types::{
 };
 
 use super::{Bft, MAX_PIPELINE_DEPTH};
+use crate::BuildId;
 use crate::instance::Context;
 use crate::readiness::{NotReady, Readiness, require_condition};
 use crate::switch_policy::build_set_change;
-use crate::voter::Attachment;
-use crate::{BftProposal, BuildId};
 
 /// The most that congestion adds to the pacing interval between two blocks.
 const MAX_CONGESTION_DELAY: Duration = Duration::from_millis(100);
@@ -58,7 +57,7 @@ impl Bft {
     fn start_proposal(&mut self, context: &mut Context, view: View) -> Readiness<()> {
         require_condition(!self.current.is_open || self.current.pending_since.is_some())?;
         let parent_view = if view == self.current.view {
-            self.certificates.find_parent_view(&mut context.env, view)?
+            self.certificates.find_parent_view(context, view)?
         } else {
             View(view.0 - 1)
         };
@@ -91,7 +90,9 @@ impl Bft {
         (parent_view, view): (View, View),
     ) -> Readiness<(Arc<ChainState>, BlockInputs)> {
         let mut inputs = BlockInputs::default();
-        let parent = if let Some(parent) = self.resolve_parent_state(context, parent_view)? {
+        let parent = if let Some(parent) =
+            self.resolve_parent_state(context, (parent_view, view))?
+        {
             if self.is_chain_closed(context, &parent) {
                 return Ok((parent, inputs));
             }
@@ -117,7 +118,7 @@ impl Bft {
             let handover_state = self.handover.as_mut().ok_or(NotReady::Invalid)?;
             let quorum = context.env.get_committee().get_quorum();
             let handover = handover_state.build_handover(quorum).ok_or(NotReady::Pending)?;
-            let parent =
+            let (_, parent) =
                 handover_state.resolve_init_state(context, &handover, ValidatorSet::default())?;
             if !self.current.is_open {
                 context.env.count_branch("handover_by_sequencer");
@@ -145,8 +146,6 @@ impl Bft {
         let Context { env, voter, .. } = context;
         let input = self.get_vrf_input(view);
         let vrf_proof = self.current.is_open.then(|| env.prove_vrf(&input));
-        let digest = BftProposal::compute_digest(parent_view, head, block.is_some(), vrf_proof);
-        let attachment = Attachment::Proposal { parent_view, head, block, vrf_proof };
-        voter.cast(env, self.build_vote(VoteKind::Propose, view, digest), attachment);
+        voter.sign_proposal(env, self.epoch, (parent_view, view), (head, block), vrf_proof);
     }
 }

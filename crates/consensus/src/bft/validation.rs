@@ -1,84 +1,68 @@
-//! B1, B2, B5, B8, B9, H1: whether a proposal for the voting view may get a notarize vote.
+//! Collects what the kernel needs to check a proposal, and adds the conditions of R5, B5, S4 and S5.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use borsh::BorshDeserialize;
-use kiravale_types::encoding::decode;
-use kiravale_types::governance::SetChange;
-use kiravale_types::{
-    BatchId, Block, ChainState, EntryKind, Handover, Seal, ValidatorIndex, ValidatorSet, View,
-};
+use kiravale_kernel::{JustifiedProposal, Verified};
+use kiravale_types::{BatchId, ChainState, EntryKind, View};
 
 use super::Bft;
 use crate::BftProposal;
 use crate::instance::Context;
 use crate::readiness::{NotReady, Readiness, require_condition};
-use crate::switch_policy::{is_seal_valid, is_seed_valid};
+use crate::switch_policy::is_seal_acceptable;
 
 /// B5: the margin, beyond two round trips, before an available batch counts as omitted.
 const OMISSION_MARGIN: Duration = Duration::from_millis(300);
 
+/// The kernel's approval of a proposal, and the built state at its head.
+pub(super) type ValidProposal = (JustifiedProposal, Arc<ChainState>);
+
 impl Bft {
+    /// `proposal` is for the voting view.
     pub(super) fn check_proposal(
         &mut self,
         context: &mut Context,
-        proposal: &BftProposal,
-    ) -> Readiness<()> {
-        let BftProposal { parent_view, head, ref block, vote, .. } = *proposal;
+        proposal: &Verified<BftProposal>,
+    ) -> Readiness<ValidProposal> {
+        let BftProposal { parent_view, head, ref block, vote, .. } = **proposal;
         let mut holders = self.certificates.get_notarize_votes().get_voters(vote.body.round);
         holders.insert(vote.signer);
         let view = View(vote.body.round);
-        if view == self.current.view {
-            self.certificates.check_parent_view(&mut context.env, parent_view, view, holders)?;
-        } else {
-            require_condition(parent_view.next() == view)?;
-        }
-        let parent = self.resolve_parent_state(context, parent_view)?;
+        // A pipelined proposal that skips a view is rejected without a fetch of nullifications.
+        require_condition(view == self.current.view || parent_view.next() == view)?;
+        self.certificates.check_parent_view(context, (parent_view, view), holders)?;
+        let (parent, init_history) =
+            match self.resolve_parent_state(context, (parent_view, view))? {
+                Some(parent) => (parent, None),
+                None => {
+                    let handover = proposal.decode_system_entry(EntryKind::Handover)?;
+                    let state = self.handover.as_mut().ok_or(NotReady::Invalid)?;
+                    let (init_history, parent) =
+                        state.resolve_init_state(context, &handover, holders)?;
+                    (parent, Some(init_history))
+                }
+            };
+        let init_history = init_history.as_deref();
+        let justified =
+            context.voter.check_proposal(&self.certificates, proposal, &parent, init_history)?;
         let Some(block) = block else {
-            let parent = parent.filter(|parent| parent.head == head).ok_or(NotReady::Invalid)?;
-            return self.check_omission(context, &parent, &[]);
+            return self.check_omission(context, &parent, &[]).map(|()| (justified, parent));
         };
-        let (parent, is_seal) = match parent {
-            Some(parent) => {
-                let failed_leader = self.get_failed_leader((parent_view, view), &parent);
-                require_condition(
-                    parent.epoch == self.epoch && block.inputs.failed_leader == failed_leader,
-                )?;
-                (parent, block.inputs.system_entry.is_some())
-            }
-            None => (self.check_handover(context, block, holders)?, false),
-        };
-        require_condition(block.header.parent == parent.head)?;
+        let timestamp = block.header.timestamp;
+        let failed_leader = self.get_failed_leader((parent_view, view), &parent);
         require_condition(
-            context.env.is_timestamp_current(block.header.timestamp, parent.header.timestamp),
+            block.inputs.failed_leader == failed_leader.filter(|_| init_history.is_none())
+                && context.env.is_timestamp_current(timestamp, parent.header.timestamp),
         )?;
-        if is_seal {
-            // A lane could hold a Rejoin, which would be later than its validator's Match (S3).
-            require_condition(block.inputs.tips.is_empty())?;
-            check_seal(context, &parent, block, vote.signer)?;
-        } else {
+        if let Ok(seal) = proposal.decode_system_entry(EntryKind::Seal) {
+            require_condition(is_seal_acceptable(context, &parent, timestamp, &seal))?;
+        } else if block.inputs.system_entry.is_none() || init_history.is_some() {
             self.check_omission(context, &parent, &block.inputs.tips)?;
         }
         let Context { env, lanes, chain, .. } = context;
         chain.tree.insert_block(env, head, block);
-        chain.tree.resolve_block(env, lanes, head, holders, false).map(|_| ())
-    }
-
-    /// H1: returns the state that the handover in `block` must extend.
-    fn check_handover(
-        &mut self,
-        context: &mut Context,
-        block: &Block,
-        holders: ValidatorSet,
-    ) -> Readiness<Arc<ChainState>> {
-        let handover = decode_system_entry::<Handover>(block, EntryKind::Handover)?;
-        match (handover, &mut self.handover) {
-            (Some(handover), Some(state)) if block.inputs.failed_leader.is_none() => {
-                state.resolve_init_state(context, &handover, holders)
-            }
-            _ => Err(NotReady::Invalid),
-        }
+        Ok((justified, chain.tree.resolve_block(env, lanes, head, holders, false)?))
     }
 
     /// B5. The age counts up to the view's start, so a proposer's build time does not add to it.
@@ -103,33 +87,4 @@ impl Bft {
         }
         require_condition(!is_omitted)
     }
-}
-
-/// B8: the system entry of `block` must be a seal into optimistic mode or into the next set.
-fn check_seal(
-    context: &Context,
-    parent: &ChainState,
-    block: &Block,
-    proposer: ValidatorIndex,
-) -> Readiness<()> {
-    if let Ok(Some(change)) = decode_system_entry::<SetChange>(block, EntryKind::SetChange) {
-        return require_condition(is_seed_valid(
-            context.env.get_committee(),
-            parent,
-            &change,
-            proposer,
-        ));
-    }
-    let seal = decode_system_entry::<Seal>(block, EntryKind::Seal)?.ok_or(NotReady::Invalid)?;
-    require_condition(is_seal_valid(context, parent, block.header.timestamp, &seal, proposer))
-}
-
-/// Returns the payload of the block's system entry, which must be of `kind` if it is present.
-fn decode_system_entry<T: BorshDeserialize>(
-    block: &Block,
-    kind: EntryKind,
-) -> Readiness<Option<T>> {
-    let Some(entry) = &block.inputs.system_entry else { return Ok(None) };
-    require_condition(entry.get_kind() == kind)?;
-    decode(entry.get_payload()).map(Some).map_err(|_| NotReady::Invalid)
 }

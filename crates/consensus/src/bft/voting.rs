@@ -1,16 +1,15 @@
 //! B2, B3, B6, B7, B9: which proposal gets this validator's notarize vote, and when it votes finalize
 //! or nullify.
 
-use std::sync::Arc;
-
-use kiravale_types::{Digest, ValidatorIndex, ValidatorSet, View, Vote, VoteKind};
+use kiravale_kernel::Verified;
+use kiravale_types::{ValidatorIndex, ValidatorSet, View, Vote, VoteKind};
 
 use super::Bft;
+use super::validation::ValidProposal;
 use crate::BftProposal;
 use crate::environment::Environment;
 use crate::instance::Context;
 use crate::readiness::{NotReady, Readiness};
-use crate::voter::Attachment;
 
 impl Bft {
     pub(super) fn poll_voter(&mut self, context: &mut Context) {
@@ -23,19 +22,14 @@ impl Bft {
             && let Some(reason) = self.find_nullify_reason(context)
         {
             context.env.count_branch(reason);
-            let vote = self.build_vote(VoteKind::Nullify, self.current.view, Digest::ZERO);
-            context.voter.cast(&mut context.env, vote, Attachment::None);
+            context.voter.vote_nullify(&mut context.env, self.epoch, self.current.view);
         }
     }
 
-    /// B2. A reconstructed log (D6) lacks its own nullify votes, but has the nullifications.
-    pub(super) fn vote_finalize(&self, context: &mut Context) {
+    /// B2.
+    pub(super) fn vote_finalize(&self, Context { env, voter, .. }: &mut Context) {
         for notarization in self.certificates.iter_unfinalized() {
-            let view = View(notarization.body.round);
-            if self.certificates.get_nullification(view).is_none() {
-                let vote = Vote { kind: VoteKind::Finalize, ..notarization.body };
-                context.voter.cast(&mut context.env, vote, Attachment::None);
-            }
+            voter.vote_finalize(env, &self.certificates, View(notarization.body.round));
         }
     }
 
@@ -57,17 +51,16 @@ impl Bft {
     fn vote_for_leader(&mut self, context: &mut Context) -> bool {
         let view = self.get_voting_view(context);
         let nullify_vote = context.voter.get_last_vote(VoteKind::Nullify, self.epoch);
-        let is_abstaining = context.voter.has_given_up(self.epoch, view)
+        let is_abstaining = context.voter.has_binding_nullify_vote(self.epoch, view)
             && nullify_vote.is_some_and(|vote| vote.round < view.0);
         if !is_abstaining
             && context.voter.can_cast(VoteKind::Notarize, self.epoch, view.0)
             && !self.proposals.get_proposers(view).is_empty()
             && let Some(leader) = self.find_voting_leader(context, view)
             && let Some(proposal) = self.proposals.get(view, leader).cloned()
-            && self.evaluate_proposal(context, &proposal).is_ok()
+            && let Ok(valid) = self.evaluate_proposal(context, &proposal)
         {
-            self.vote_notarize(context, &proposal);
-            return true;
+            return self.vote_notarize(context, &proposal, valid);
         }
         false
     }
@@ -115,8 +108,10 @@ impl Bft {
             && let Some(proposal) = self.get_leader_proposal()
             && !is_data_late
         {
-            if self.evaluate_proposal(context, &proposal).is_ok() && is_collected {
-                self.vote_notarize(context, &proposal);
+            if let Ok(valid) = self.evaluate_proposal(context, &proposal)
+                && is_collected
+            {
+                self.vote_notarize(context, &proposal, valid);
             }
             return;
         }
@@ -130,7 +125,10 @@ impl Bft {
         let mut excluded: ValidatorSet = proposers.iter().filter(is_excluded).collect();
         while let Some(proposal) = self.proposals.find_lowest(&mut context.env, &input, excluded) {
             match self.evaluate_proposal(context, &proposal) {
-                Ok(()) if is_collected => return self.vote_notarize(context, &proposal),
+                Ok(valid) if is_collected => {
+                    self.vote_notarize(context, &proposal, valid);
+                    return;
+                }
                 Err(NotReady::Invalid) => {}
                 Err(NotReady::Pending)
                     if (is_data_late
@@ -152,11 +150,11 @@ impl Bft {
     fn is_outvoted(&self, env: &Environment, proposal: &BftProposal) -> bool {
         let (votes, threshold) =
             (self.certificates.get_notarize_votes(), env.get_committee().get_weak_quorum());
-        let vote = self.build_vote(VoteKind::Notarize, self.current.view, proposal.head);
+        let vote = Vote { kind: VoteKind::Notarize, digest: proposal.head, ..proposal.vote.body };
         votes.count_votes(&vote) < threshold && votes.get_leading_count(vote.round) >= threshold
     }
 
-    fn get_leader_proposal(&self) -> Option<Arc<BftProposal>> {
+    fn get_leader_proposal(&self) -> Option<Verified<BftProposal>> {
         self.proposals.get(self.current.view, self.current.leader?).cloned()
     }
 
@@ -164,8 +162,8 @@ impl Bft {
     fn evaluate_proposal(
         &mut self,
         context: &mut Context,
-        proposal: &BftProposal,
-    ) -> Readiness<()> {
+        proposal: &Verified<BftProposal>,
+    ) -> Readiness<ValidProposal> {
         let (view, result) =
             (View(proposal.vote.body.round), self.check_proposal(context, proposal));
         if result == Err(NotReady::Invalid) {
@@ -177,10 +175,17 @@ impl Bft {
         result
     }
 
-    fn vote_notarize(&mut self, context: &mut Context, proposal: &BftProposal) {
+    /// Returns whether the kernel cast the vote.
+    fn vote_notarize(
+        &mut self,
+        context: &mut Context,
+        proposal: &BftProposal,
+        (justified, built): ValidProposal,
+    ) -> bool {
         let view = View(proposal.vote.body.round);
-        let vote = self.build_vote(VoteKind::Notarize, view, proposal.head);
-        context.voter.cast(&mut context.env, vote, Attachment::None);
+        if !context.voter.vote_notarize(&mut context.env, justified, &built) {
+            return false;
+        }
         if view == self.current.view {
             self.current.selected_proposer = Some(proposal.vote.signer);
             self.current.progressed_at = context.env.get_time();
@@ -191,16 +196,17 @@ impl Bft {
             // The proposer can now extend this block.
             context.env.request_poll();
         }
+        true
     }
 
     /// B3, B5: returns the name of the first reason to give up the term.
     fn find_nullify_reason(&mut self, context: &mut Context) -> Option<&'static str> {
         let (view, has_voted) = (self.current.view, self.get_last_notarize_vote(context).is_some());
-        let has_given_up = context.voter.has_given_up(self.epoch, view);
+        let has_nullified = context.voter.has_binding_nullify_vote(self.epoch, view);
         // D4: the quorum may need this validator, which can vote notarize only in the next term.
         let is_excluded =
             !has_voted && !context.voter.can_cast(VoteKind::Notarize, self.epoch, view.0);
-        let is_syncing = context.voter.is_syncing(VoteKind::Propose);
+        let is_syncing = context.voter.iter_unreleased().any(|(_, kind)| kind == VoteKind::Propose);
         let env = &mut context.env;
         // Without the validators that have given up, no quorum is left to finalize in this term.
         let reachable = if env.peers.has_quorum() {
@@ -216,11 +222,11 @@ impl Bft {
         if !has_voted && leader.is_some_and(|leader| nullify_voters.contains(leader)) {
             return Some("nullify_leader_resigned");
         }
-        if self.current.is_work_overdue && !has_given_up {
+        if self.current.is_work_overdue && !has_nullified {
             return Some("nullify_work_overdue");
         }
         let pending_since = self.current.pending_since?;
-        if is_excluded && !has_given_up {
+        if is_excluded && !has_nullified {
             return Some("nullify_after_rejoin");
         }
         let proposer = self.current.selected_proposer.or(leader);

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use kiravale_kernel::{Verified, Voter};
 use kiravale_types::{
     CertifiedHead, ChainState, Digest, Epoch, Height, ValidatorIndex, VoteCertificate,
 };
@@ -25,9 +26,11 @@ pub(crate) struct Chain {
     pub tree: BlockTree,
     /// The committed head, with the latest certificate for it.
     head: Option<Arc<CertifiedHead>>,
-    /// Verified and logged commit certificates whose blocks are not built yet. Slot order is chain
+    /// The votes of `head`.
+    head_certificate: Option<Verified<VoteCertificate>>,
+    /// Logged commit certificates whose blocks are not built yet. Slot order is chain
     /// order.
-    pending: BTreeMap<(Epoch, u64), Arc<VoteCertificate>>,
+    pending: BTreeMap<(Epoch, u64), Verified<VoteCertificate>>,
     /// The last committed blocks, oldest first. Never empty. Catch-up leaves gaps.
     recent_commits: VecDeque<RecentCommit>,
 }
@@ -44,6 +47,9 @@ impl Chain {
             RecentCommit { height: state.header.height, head: state.head, committed_at: now };
         Self {
             tree: BlockTree::new(state),
+            head_certificate: head
+                .as_ref()
+                .map(|head| Verified::restore(head.votes.clone().into())),
             head,
             pending: BTreeMap::new(),
             recent_commits: [commit].into(),
@@ -63,10 +69,10 @@ impl Chain {
     }
 
     /// Returns the highest known commit certificate of `epoch`, whether or not its block is built.
-    pub fn get_highest_certificate(&self, epoch: Epoch) -> Option<&VoteCertificate> {
+    pub fn get_highest_certificate(&self, epoch: Epoch) -> Option<&Verified<VoteCertificate>> {
         let pending = self.pending.range((epoch, 0)..=(epoch, u64::MAX)).next_back();
-        let committed = self.head.as_ref().map(|head| &head.votes);
-        let certificate = pending.map(|(_, certificate)| &**certificate).or(committed);
+        let committed = self.head_certificate.as_ref();
+        let certificate = pending.map(|(_, certificate)| certificate).or(committed);
         certificate.filter(|certificate| certificate.body.epoch == epoch)
     }
 
@@ -96,7 +102,7 @@ impl Chain {
     ) {
         if certificate.body.epoch >= env.get_committee().get_first_epoch()
             && self.is_new(&certificate)
-            && env.verify_certificate(peer, &certificate)
+            && let Some(certificate) = env.verify_certificate(peer, certificate)
         {
             self.insert_certificate(env, certificate);
         }
@@ -104,15 +110,19 @@ impl Chain {
 
     /// Keeps a verified commit certificate. It is logged first, because O2's window and the abort
     /// history count from it.
-    pub fn insert_certificate(&mut self, env: &mut Environment, certificate: Arc<VoteCertificate>) {
+    pub fn insert_certificate(
+        &mut self,
+        env: &mut Environment,
+        certificate: Verified<VoteCertificate>,
+    ) {
         if self.restore_certificate(certificate.clone()) {
-            env.log(Message::Certificate(certificate));
+            env.log(Message::from(&certificate));
             env.request_poll();
         }
     }
 
     /// Keeps a commit certificate without logging it, and returns whether it is new.
-    pub fn restore_certificate(&mut self, certificate: Arc<VoteCertificate>) -> bool {
+    pub fn restore_certificate(&mut self, certificate: Verified<VoteCertificate>) -> bool {
         let is_new = self.is_new(&certificate);
         if is_new {
             self.pending.insert(certificate.body.get_slot(), certificate);
@@ -124,35 +134,54 @@ impl Chain {
     }
 
     /// Commits the certified blocks that are built, and returns whether the head advanced.
-    pub fn poll_commit(&mut self, env: &mut Environment, lanes: &mut Lanes) -> bool {
+    pub fn poll_commit(
+        &mut self,
+        env: &mut Environment,
+        lanes: &mut Lanes,
+        voter: &mut Voter,
+    ) -> bool {
         let mut highest = None;
         for certificate in self.pending.values() {
             let signers = certificate.iter_signers().collect();
             match self.tree.resolve_block(env, lanes, certificate.body.digest, signers, true) {
-                Ok(state) => highest = Some((state, certificate)),
+                Ok(state) => highest = Some((state, certificate.clone())),
                 Err(_) => break,
             }
         }
         let Some((state, certificate)) = highest else { return false };
-        let head = Arc::new(CertifiedHead { header: state.header, votes: (**certificate).clone() });
+        let Some(head) = voter.commit_block(&state, &certificate) else { return false };
         if state.header.height > self.get_height() {
             env.push_action(Action::Commit(head.clone()));
         }
-        self.advance_head(env, head, state)
+        self.advance_head(env, (head, certificate), state)
+    }
+
+    /// D5: takes a head that catch-up has stored, and returns whether the committed height rose.
+    pub fn handle_caught_up(
+        &mut self,
+        env: &Environment,
+        voter: &mut Voter,
+        head: &CertifiedHead,
+        state: Arc<ChainState>,
+    ) -> bool {
+        Verified::verify_head(env.get_committee(), head).is_some_and(|certificate| {
+            let head = voter.commit_block(&state, &certificate);
+            head.is_some_and(|head| self.advance_head(env, (head, certificate), state))
+        })
     }
 
     /// Moves the committed head, and returns whether its height rose.
-    pub fn advance_head(
+    fn advance_head(
         &mut self,
         env: &Environment,
-        head: Arc<CertifiedHead>,
+        (head, certificate): (Arc<CertifiedHead>, Verified<VoteCertificate>),
         state: Arc<ChainState>,
     ) -> bool {
         if !self.is_above_head(&head.votes) {
             return false;
         }
         self.pending.retain(|&slot, _| slot > head.votes.body.get_slot());
-        self.head = Some(head);
+        (self.head, self.head_certificate) = (Some(head), Some(certificate));
         if state.header.height <= self.get_height() {
             return false;
         }
@@ -178,7 +207,7 @@ impl Chain {
         self.tree.append_records(records);
         let committed = self.head.iter().filter(|head| head.votes.body.epoch >= first_epoch);
         let committed = committed.map(|head| Arc::new(head.votes.clone()));
-        let certificates = committed.chain(self.pending.values().cloned());
+        let certificates = committed.chain(self.pending.values().map(Verified::to_shared));
         records.extend(certificates.map(|certificate| Message::Certificate(certificate).into()));
     }
 

@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use kiravale_kernel::Verified;
 use kiravale_types::{
-    AbortCertificate, Complaint, ComplaintCause, Epoch, Signature, Signed, ValidatorIndex,
+    AbortCertificate, Committee, Complaint, ComplaintCause, Epoch, Signature, Signed,
+    ValidatorIndex,
 };
 
 use super::progress::Progress;
@@ -46,7 +48,7 @@ impl Complaints {
         &mut self,
         env: &mut Environment,
         epoch: Epoch,
-    ) -> Option<Arc<AbortCertificate>> {
+    ) -> Option<Verified<AbortCertificate>> {
         let (now, threshold) = (env.get_time(), env.get_committee().get_weak_quorum());
         self.received.retain(|_, complaints| {
             complaints.retain(|_, (_, received_at)| now < *received_at + COMPLAINT_LIFETIME);
@@ -57,12 +59,15 @@ impl Complaints {
         candidates.find_map(|(&cause, complaints)| {
             let mut signatures =
                 complaints.iter().map(|(&signer, &(signature, _))| (signer, signature)).collect();
+            let verify = |committee: &Committee, combined| {
+                Verified::verify_abort(committee, Arc::new(AbortCertificate::Complaints(combined)))
+            };
             let combined =
-                tally::combine(env, Complaint { epoch, cause }, &mut signatures, threshold);
+                tally::combine(env, Complaint { epoch, cause }, &mut signatures, threshold, verify);
             complaints.retain(|signer, _| {
                 signatures.iter().any(|(valid_signer, _)| valid_signer == signer)
             });
-            combined.map(|combined| Arc::new(AbortCertificate::Complaints(combined)))
+            combined
         })
     }
 

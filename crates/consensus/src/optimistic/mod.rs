@@ -11,12 +11,12 @@ mod progress;
 mod sequencer;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
+use kiravale_kernel::{AbortedEpoch, Verified};
 use kiravale_types::{
-    AbortCause, AbortCertificate, ComplaintCause, Digest, Epoch, Height, Mode, Signed,
-    ValidatorIndex, View, Vote, VoteCertificate, VoteKind,
+    AbortCause, AbortCertificate, ComplaintCause, Epoch, Height, Mode, Signed, ValidatorIndex,
+    View, Vote, VoteKind,
 };
 
 use self::complaints::Complaints;
@@ -24,22 +24,19 @@ use self::progress::Progress;
 use self::sequencer::Sequencer;
 use crate::instance::{Abort, Context, Instance, InstanceSummary};
 use crate::tally::Tally;
-use crate::voter::Attachment;
-use crate::{FetchItem, Message, OptimisticProposal, Parameters};
+use crate::{FetchItem, Message, OptimisticProposal};
 
 pub(crate) struct Optimistic {
     epoch: Epoch,
     sequencer: ValidatorIndex,
     /// The first verified proposal for each uncommitted height, and its arrival time.
-    proposals: BTreeMap<Height, (OptimisticProposal, Duration)>,
+    proposals: BTreeMap<Height, (Verified<OptimisticProposal>, Duration)>,
     accept_votes: Tally,
     commit_votes: Tally,
-    /// The highest prepare certificate. It is logged before the commit vote that it justifies.
-    prepare: Option<Arc<VoteCertificate>>,
     progress: Progress,
     own_sequencer: Sequencer,
     complaints: Complaints,
-    abort: Option<Arc<AbortCertificate>>,
+    abort: Option<Verified<AbortCertificate>>,
 }
 
 impl Optimistic {
@@ -50,7 +47,6 @@ impl Optimistic {
             proposals: BTreeMap::new(),
             accept_votes: Tally::default(),
             commit_votes: Tally::default(),
-            prepare: None,
             progress: Progress::default(),
             own_sequencer: Sequencer::default(),
             complaints: Complaints::default(),
@@ -64,23 +60,17 @@ impl Optimistic {
         from: ValidatorIndex,
         proposal: OptimisticProposal,
     ) {
-        let Context { env, lanes, chain, .. } = context;
-        let OptimisticProposal { block, vote } = &proposal;
-        let height = block.header.height;
+        let Context { env, lanes, chain, voter, .. } = context;
+        let height = proposal.block.header.height;
         let known_vote = self.get_proposal(height).map(|known| known.vote.body);
-        if !chain.tree.is_within_depth(height) || known_vote == Some(vote.body) {
+        if !chain.tree.is_within_depth(height) || known_vote == Some(proposal.vote.body) {
             return;
         }
-        let is_valid = vote.signer == self.sequencer
-            && vote.body == build_accept_vote(self.epoch, height, block.header.compute_hash())
-            && block.header.epoch == self.epoch
-            && block.inputs.system_entry.is_none()
-            && block.inputs.failed_leader.is_none()
-            && block.is_well_formed(env.get_committee())
-            && env.get_committee().verify(vote);
-        if !env.require_valid(from, is_valid) {
+        let Some(proposal) = env.require_verified(from, voter.verify_sequenced_block(proposal))
+        else {
             return;
-        }
+        };
+        let OptimisticProposal { block, vote } = &*proposal;
         env.fetcher.complete(&FetchItem::Proposal(vote.body));
         if known_vote.is_some() {
             env.count_branch("sequencer_equivocated");
@@ -114,81 +104,41 @@ impl Optimistic {
         }
     }
 
-    /// Returns the block that the next accepted block must extend (O2): the last accepted block, or
-    /// the committed head once that is at least as high.
-    fn get_tip(&self, context: &Context) -> (Height, Digest) {
-        let committed = context.chain.get_committed();
-        match context.voter.get_last_vote(VoteKind::Accept, self.epoch) {
-            Some(vote) if vote.round > committed.header.height.0 => {
-                (Height(vote.round), vote.digest)
-            }
-            _ => (committed.header.height, committed.head),
-        }
-    }
-
     fn get_proposal(&self, height: Height) -> Option<&OptimisticProposal> {
-        self.proposals.get(&height).map(|(proposal, _)| proposal)
+        self.proposals.get(&height).map(|(proposal, _)| &**proposal)
     }
 
     /// O2. It returns the proposal's arrival time, or `None` if the next block cannot be accepted yet.
     fn accept_next_block(&self, context: &mut Context) -> Option<Duration> {
-        let (tip_height, tip) = self.get_tip(context);
+        let (tip_height, tip) = context.voter.get_accepted_tip();
         let Context { env, lanes, chain, voter, .. } = context;
-        let (OptimisticProposal { block, vote }, received_at) =
-            self.proposals.get(&tip_height.next())?;
-        // The committed head's certificate is logged, so the abort history fits the window.
-        let is_in_window = vote.body.round - chain.get_height().0 <= Parameters::ACCEPT_WINDOW;
-        let can_vote = voter.can_cast(VoteKind::Accept, self.epoch, vote.body.round);
-        if block.header.parent != tip || !is_in_window || !can_vote {
+        let (proposal, received_at) = self.proposals.get(&tip_height.next())?;
+        let OptimisticProposal { block, vote } = &**proposal;
+        if !voter.can_accept(&block.header) {
             return None;
         }
         let mut holders = self.accept_votes.get_voters(vote.body.round);
         holders.insert(self.sequencer);
-        chain.tree.resolve_block(env, lanes, vote.body.digest, holders, false).ok()?;
+        let built = chain.tree.resolve_block(env, lanes, vote.body.digest, holders, false).ok()?;
         let parent_timestamp = chain.tree.get_state(&tip)?.header.timestamp;
         let is_current = env.is_timestamp_current(block.header.timestamp, parent_timestamp);
-        (is_current && voter.cast(env, vote.body, Attachment::None)).then_some(*received_at)
+        (is_current && voter.vote_accept(env, proposal, &built)).then_some(*received_at)
     }
 
     /// O2: votes commit for each new prepare certificate. It skips none, because validators that
     /// skipped different heights would form no quorum.
-    fn prepare_blocks(&mut self, context: &mut Context) {
-        let quorum = context.env.get_committee().get_quorum();
-        let prepared_height = self.prepare.as_ref().map_or(0, |prepare| prepare.body.round);
+    fn prepare_blocks(&mut self, Context { env, voter, .. }: &mut Context) {
+        let quorum = env.get_committee().get_quorum();
+        let prepared_height = voter.get_prepare(self.epoch).map_or(0, |prepare| prepare.body.round);
         let heights: Vec<_> =
             self.accept_votes.iter_rounds_above(prepared_height, quorum).collect();
         for height in heights {
-            if let Some(certificate) = self.accept_votes.certify(&mut context.env, height, quorum) {
-                context.env.log(Message::Certificate(certificate.clone()));
-                self.prepare = Some(certificate);
-                self.vote_commit(context);
+            if let Some(certificate) = self.accept_votes.certify(env, height, quorum) {
+                voter.insert_prepare(env, certificate);
+                voter.vote_commit(env);
             }
         }
-        self.vote_commit(context);
-    }
-
-    fn vote_commit(&self, context: &mut Context) {
-        if let Some(prepare) = &self.prepare {
-            let vote = Vote { kind: VoteKind::Commit, ..prepare.body };
-            context.voter.cast(&mut context.env, vote, Attachment::None);
-        }
-    }
-
-    fn handle_prepare(
-        &mut self,
-        context: &mut Context,
-        from: ValidatorIndex,
-        certificate: Arc<VoteCertificate>,
-    ) {
-        let is_higher =
-            self.prepare.as_ref().is_none_or(|known| known.body.round < certificate.body.round);
-        if certificate.body.kind == VoteKind::Accept
-            && is_higher
-            && context.env.verify_certificate(from, &certificate)
-        {
-            context.env.log(Message::Certificate(certificate.clone()));
-            self.prepare = Some(certificate);
-        }
+        voter.vote_commit(env);
     }
 
     /// O3.
@@ -209,8 +159,8 @@ impl Optimistic {
         }
     }
 
-    fn build_abort(&mut self, context: &Context, certificate: Arc<AbortCertificate>) -> Abort {
-        let is_sequencer_trusted = match certificate.get_cause() {
+    fn build_abort(&self, context: &Context, epoch: AbortedEpoch) -> Abort {
+        let is_sequencer_trusted = match epoch.get_certificate().get_cause() {
             AbortCause::Complaints(ComplaintCause::ValidatorStalled(validator)) => {
                 validator != self.sequencer
             }
@@ -219,8 +169,7 @@ impl Optimistic {
         let Context { env, chain, .. } = context;
         let idle_deadline = env.get_time() + env.peers.get_progress_timeout();
         Abort {
-            certificate,
-            prepare: self.prepare.take(),
+            epoch,
             handover_leader: is_sequencer_trusted.then_some(self.sequencer),
             progress_deadline: self
                 .progress
@@ -249,17 +198,20 @@ impl Instance for Optimistic {
         match message {
             Message::OptimisticProposal(proposal) => self.handle_proposal(context, from, proposal),
             Message::Vote(vote) => self.handle_vote(context, &vote),
-            Message::Certificate(certificate) => self.handle_prepare(context, from, certificate),
+            Message::Certificate(votes) if context.voter.is_new_prepare(&votes.body) => {
+                if let Some(certificate) = context.env.verify_certificate(from, votes) {
+                    context.voter.insert_prepare(&mut context.env, certificate);
+                }
+            }
             Message::Complaint(complaint) => {
                 self.complaints.insert(&mut context.env, from, complaint)
             }
             Message::Abort(certificate) if self.abort.is_none() => {
-                let is_valid = certificate.verify(context.env.get_committee());
                 // S6.
                 let is_exempt = matches!(&*certificate, AbortCertificate::FaultReport(report)
                     if context.chain.get_committed().get_exempt().contains(report.signer));
-                self.abort = (context.env.require_valid(from, is_valid) && !is_exempt)
-                    .then_some(certificate);
+                let verified = Verified::verify_abort(context.env.get_committee(), certificate);
+                self.abort = context.env.require_verified(from, verified).filter(|_| !is_exempt);
             }
             _ => {}
         }
@@ -271,10 +223,11 @@ impl Instance for Optimistic {
         if let Some(certificate) =
             self.abort.take().or_else(|| self.complaints.combine(&mut context.env, self.epoch))
         {
-            return Some(self.build_abort(context, certificate));
+            let epoch = context.voter.abort_epoch(certificate)?;
+            return Some(self.build_abort(context, epoch));
         }
         if self.sequencer == context.env.config.own_index {
-            let tip = self.get_tip(context);
+            let tip = context.voter.get_accepted_tip();
             self.own_sequencer.poll(context, self.epoch, tip);
         } else {
             while let Some(received_at) = self.accept_next_block(context) {
@@ -283,8 +236,8 @@ impl Instance for Optimistic {
         }
         self.prepare_blocks(context);
 
-        let tip = self.get_tip(context);
-        let next_proposal = self.proposals.get(&tip.0.next()).map(|(proposal, _)| proposal);
+        let tip = context.voter.get_accepted_tip();
+        let next_proposal = self.proposals.get(&tip.0.next()).map(|(proposal, _)| &**proposal);
         self.progress.update_state(context, tip, next_proposal, !self.proposals.is_empty());
         self.complaints.poll(context, self.epoch, self.sequencer, &self.progress);
         None
@@ -308,14 +261,10 @@ impl Instance for Optimistic {
     fn get_retained_messages(&self, context: &Context) -> Vec<Message> {
         let is_sequencer = self.sequencer == context.env.config.own_index;
         let own_proposals = self.proposals.values().filter(|_| is_sequencer);
-        let prepare = self.prepare.clone().map(Message::Certificate);
+        let prepare = context.voter.get_prepare(self.epoch).map(Message::from);
         own_proposals
-            .map(|(own, _)| Message::OptimisticProposal(own.clone()))
+            .map(|(own, _)| Message::OptimisticProposal(OptimisticProposal::clone(own)))
             .chain(prepare)
             .collect()
     }
-}
-
-fn build_accept_vote(epoch: Epoch, height: Height, digest: Digest) -> Vote {
-    Vote { kind: VoteKind::Accept, epoch, round: height.0, digest }
 }

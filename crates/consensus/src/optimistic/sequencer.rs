@@ -4,11 +4,9 @@ use std::time::Duration;
 
 use kiravale_types::{BlockInputs, Digest, Epoch, Height, VoteKind};
 
-use super::build_accept_vote;
 use crate::BuildId;
 use crate::instance::Context;
 use crate::readiness::NotReady;
-use crate::voter::Attachment;
 
 #[derive(Default)]
 pub(super) struct Sequencer {
@@ -30,8 +28,9 @@ impl Sequencer {
                 Err(NotReady::Pending) => return,
                 Ok(block) if block.header.parent == tip => {
                     (height, tip) = (block.header.height, block.header.compute_hash());
-                    let vote = build_accept_vote(epoch, height, tip);
-                    voter.cast(env, vote, Attachment::SequencedBlock(block));
+                    if let Some(built) = chain.tree.get_state(&tip) {
+                        voter.sequence_block(env, block, built);
+                    }
                 }
                 _ => {}
             }

@@ -1,9 +1,10 @@
 //! Lists the unmet conditions of S1 to S4, for operators and for this validator's Ready.
 
+use kiravale_kernel::seal::{is_match_acceptable, is_ready_acceptable};
 use kiravale_types::ValidatorIndex;
 use kiravale_types::status::{Blocker, BlockerReason};
 
-use super::seal::{is_match_acceptable, is_min_duration_over, is_ready_acceptable};
+use super::seal::is_min_duration_over;
 use super::{SwitchPolicy, get_reread_causes, iter_unsuspended};
 use crate::environment::Environment;
 use crate::instance::Context;

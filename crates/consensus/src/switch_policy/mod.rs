@@ -15,22 +15,25 @@ mod suspicion;
 
 use std::time::Duration;
 
+use kiravale_kernel::Voter;
+use kiravale_kernel::seal::{
+    are_matches_sufficient, get_seed_input, is_match_recent, iter_unsuspended,
+};
 use kiravale_types::{
     ChainState, Committee, Digest, Height, LedgerMatch, Mode, PositionRange, Seal, Signed,
-    ValidatorIndex, ValidatorSet, View, VrfInput,
+    ValidatorIndex, ValidatorSet,
 };
 
 pub(crate) use self::blockers::list_blockers;
 pub(crate) use self::observation::Observation;
 use self::own_ledger::{OwnLedger, RereadCauses};
-pub(crate) use self::seal::is_seal_valid;
-use self::seal::{are_matches_sufficient, is_min_duration_over};
+use self::seal::is_min_duration_over;
+pub(crate) use self::seal::is_seal_acceptable;
 use self::sequencer_choice::choose_sequencer;
-pub(crate) use self::set_change::{build_set_change, is_seed_valid};
+pub(crate) use self::set_change::build_set_change;
 use self::suspicion::Suspicions;
 use crate::chain::Chain;
 use crate::environment::Environment;
-use crate::voter::Voter;
 use crate::{DamageReport, Message, Recipient};
 
 /// A check starts this long before the last observation window ends.
@@ -251,9 +254,7 @@ impl SwitchPolicy {
     fn count_ready_peers(&self, env: &Environment, committed: &ChainState) -> usize {
         let statements = self.confirmed.iter().flatten().map(|statement| &statement.body);
         statements
-            .filter(|body| {
-                body.is_ready && seal::is_match_recent(body, committed.epoch, env.now.wall)
-            })
+            .filter(|body| body.is_ready && is_match_recent(body, committed.epoch, env.now.wall))
             .count()
     }
 
@@ -264,7 +265,7 @@ impl SwitchPolicy {
         committed: &ChainState,
         mut statement: LedgerMatch,
     ) {
-        if !seal::is_match_recent(&statement, committed.epoch, env.now.wall) {
+        if !is_match_recent(&statement, committed.epoch, env.now.wall) {
             return;
         }
         statement.is_ready = self.observation.get_longest_remaining(env, committed).is_zero()
@@ -281,23 +282,15 @@ impl SwitchPolicy {
     }
 }
 
-/// S6: iterates over the validators that the return to optimistic mode depends on.
-fn iter_unsuspended(state: &ChainState) -> impl Iterator<Item = ValidatorIndex> + Clone + use<> {
-    let suspended = state.registry.get_suspended();
-    let validators = (0..state.validators.len() as u16).map(ValidatorIndex);
-    validators.filter(move |&validator| !suspended.contains(validator))
-}
-
 fn get_reread_causes(
     own_ledger: &OwnLedger,
     env: &Environment,
     chain: &Chain,
     voter: &Voter,
 ) -> RereadCauses {
-    own_ledger.get_causes(env, chain.get_committed(), voter.get_rejoin_epoch())
-}
-
-/// B6: the proposer of a seal cannot grind the seed, because the input is fixed.
-fn get_seed_input(parent: &ChainState) -> VrfInput {
-    VrfInput { epoch: parent.epoch, view: View(0), seed: parent.seed }
+    own_ledger.get_causes(
+        env,
+        chain.get_committed(),
+        voter.get_rejoin_slot().map(|(epoch, _)| epoch),
+    )
 }

@@ -1,7 +1,7 @@
 //! B8: the seal that changes the validator set.
 
+use kiravale_types::ChainState;
 use kiravale_types::governance::SetChange;
-use kiravale_types::{ChainState, Committee, ValidatorIndex};
 
 use super::get_seed_input;
 use crate::environment::Environment;
@@ -13,14 +13,4 @@ pub(crate) fn build_set_change(env: &Environment, parent: &ChainState) -> Option
         validators: parent.registry.compute_next_set(),
         seed_proof: env.prove_vrf(&get_seed_input(parent)),
     })
-}
-
-/// Returns whether `change` has the seed of `proposer`. Building its block checks the set.
-pub(crate) fn is_seed_valid(
-    committee: &Committee,
-    parent: &ChainState,
-    change: &SetChange,
-    proposer: ValidatorIndex,
-) -> bool {
-    committee.verify_vrf(proposer, &get_seed_input(parent), &change.seed_proof)
 }

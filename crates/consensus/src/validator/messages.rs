@@ -3,6 +3,7 @@
 use std::cmp::Ordering;
 use std::sync::Arc;
 
+use kiravale_kernel::Verified;
 use kiravale_types::{Block, CertifiedHead, Header, ValidatorIndex};
 
 use super::Validator;
@@ -137,9 +138,12 @@ impl Validator {
         let Context { env, chain, .. } = &mut self.context;
         let is_higher =
             head.header.height > self.catch_up.get_target_height().max(chain.get_height());
-        if is_higher && env.require_valid(from, head.verify(env.get_committee()).is_ok()) {
+        if is_higher
+            && let Some(certificate) =
+                env.require_verified(from, Verified::verify_head(env.get_committee(), head))
+        {
             self.catch_up.raise_target(head.header.height);
-            chain.insert_certificate(env, Arc::new(head.votes.clone()));
+            chain.insert_certificate(env, certificate);
         }
     }
 }

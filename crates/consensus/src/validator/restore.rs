@@ -1,5 +1,7 @@
 //! Converts between the vote log and the validator's state.
 
+use kiravale_kernel::{Verified, Voter};
+
 use super::answer_budget::AnswerBudget;
 use super::deferred::DeferredMessages;
 use super::retransmission::Retransmission;
@@ -11,8 +13,7 @@ use crate::instance::Context;
 use crate::lane::{Lanes, OwnLane};
 use crate::recovery::{Recovery, Witness};
 use crate::switch_policy::SwitchPolicy;
-use crate::voter::Voter;
-use crate::{Action, Config, Message, Now, Record, RecoveredState, StateRecord};
+use crate::{Action, Config, Message, Now, Record, RecoveredState, StateRecord, own_votes};
 
 impl Validator {
     /// Restores a validator from its disk. It votes once D3 is complete.
@@ -21,8 +22,13 @@ impl Validator {
         let (committee, own_index) = (config.committee.clone(), config.own_index);
         let mut context = Context {
             lanes: Lanes::new(&config, chain_state.cut.clone()),
+            voter: Voter::new(
+                committee.clone(),
+                (own_index, config.key.clone()),
+                config.parameters.term_length,
+                chain_state.clone(),
+            ),
             chain: Chain::new(chain_state, head, now.monotonic),
-            voter: Voter::new(config.parameters.term_length),
             switch_policy: SwitchPolicy::new(&committee),
             evidence: EvidencePool::new(&committee),
             env: Environment::new(config, now),
@@ -37,6 +43,8 @@ impl Validator {
         for record in records {
             replay.apply_record(&mut context, record);
         }
+        let tree = &context.chain.tree;
+        context.voter.restore_accepted(|hash| tree.get_block(hash).map(|block| block.header));
         let mut validator = Self {
             instance: create_committed_instance(&context),
             pending_abort: None,
@@ -49,6 +57,7 @@ impl Validator {
             catch_up: CatchUp::default(),
             retransmission: Retransmission::new(&committee),
             is_rotation_requested: false,
+            vote_released_at: Default::default(),
             context,
         };
         if replay.set_number != committee.get_number() {
@@ -65,7 +74,7 @@ impl Validator {
     pub(super) fn rotate_log(&mut self) {
         let committee = self.context.env.get_committee();
         let mut records = Vec::from_iter(Record::build_set_marker(committee));
-        self.context.voter.append_records(&mut records);
+        own_votes::append_records(&self.context.voter, &mut records);
         self.recovery.append_records(&mut records);
         self.context.lanes.append_records(&mut records);
         self.context.chain.append_records(&mut records, committee.get_first_epoch());
@@ -113,10 +122,10 @@ impl Replay {
             Record::State(StateRecord::Message(Message::Certificate(certificate)))
                 if certificate.is_committing(env.get_committee()) =>
             {
-                chain.restore_certificate(certificate);
+                chain.restore_certificate(Verified::restore(certificate));
             }
             Record::State(StateRecord::Message(message)) => {
-                voter.restore_vote(&message);
+                own_votes::restore_vote(voter, &message);
                 self.instance_messages.push(message);
             }
         }

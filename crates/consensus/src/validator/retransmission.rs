@@ -115,9 +115,9 @@ impl Validator {
                 if votes.body.kind == VoteKind::Nullify && terms.get_term(View(votes.body.round)) < first_term)
         });
         let Context { env, voter, .. } = &mut self.context;
-        for message in
-            retained.into_iter().chain(voter.iter_resendable(self.instance.get_summary().epoch))
-        {
+        let epoch = Some(self.instance.get_summary().epoch);
+        let votes = voter.iter_resendable().map(Message::from);
+        for message in retained.into_iter().chain(votes.filter(|vote| vote.get_epoch() == epoch)) {
             env.send(recipient, message);
         }
     }

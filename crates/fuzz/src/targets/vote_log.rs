@@ -138,7 +138,7 @@ pub fn start_core(chain_state: Arc<ChainState>, records: Vec<Record>) {
     let config = Config {
         committee: committee.clone(),
         own_index: SIGNER,
-        key: CONSORTIUM.validator_keys[SIGNER.as_usize()].clone(),
+        key: CONSORTIUM.validator_keys[SIGNER.as_usize()].clone().into(),
         lane_quota_bytes: CONSORTIUM.genesis.lane_quota_bytes as usize,
         start_nonce: [0; 16],
         parameters: Parameters::default(),

@@ -233,7 +233,7 @@ fn build_core_config(
     Config {
         committee,
         own_index,
-        key,
+        key: key.into(),
         lane_quota_bytes: directory.genesis.lane_quota_bytes as usize,
         start_nonce: rand::random(),
         parameters: Parameters {

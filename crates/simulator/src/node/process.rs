@@ -82,7 +82,7 @@ impl Process {
         let config = Config {
             committee: set.committee.clone(),
             own_index,
-            key,
+            key: key.into(),
             lane_quota_bytes: world.settings.lane_quota_bytes,
             start_nonce: world.scheduler.rng.random(),
             parameters: world.settings.parameters.clone(),

@@ -1,9 +1,11 @@
 //! The outcome of a check whose data may not have arrived yet.
 
-pub(crate) type Readiness<T> = Result<T, NotReady>;
+/// The result of a check that can be repeated.
+pub type Readiness<T> = Result<T, NotReady>;
 
+/// Why a check has not passed.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) enum NotReady {
+pub enum NotReady {
     /// Data is missing, and is being fetched or verified.
     Pending,
     /// The check can never pass.
@@ -11,6 +13,6 @@ pub(crate) enum NotReady {
 }
 
 /// Fails permanently unless `condition` holds.
-pub(crate) fn require_condition(condition: bool) -> Readiness<()> {
+pub fn require_condition(condition: bool) -> Readiness<()> {
     if condition { Ok(()) } else { Err(NotReady::Invalid) }
 }

@@ -9,7 +9,7 @@ use kiravale_types::View;
 pub struct TermLength(NonZeroU64);
 
 impl TermLength {
-    /// The length that every node uses: 2.5 s or more, at one view per pacing interval.
+    /// The length that every node uses.
     pub const DEFAULT: Self = Self::new(128);
 
     /// Panics if `view_count` is 0.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use kiravale_types::{Committee, Digest, Epoch, Height, VoteCertificate, VoteKind};
 
-use crate::{AbortHistory, Parameters};
+use crate::{ACCEPT_WINDOW, AbortHistory};
 
 /// A block, by height and header hash.
 pub type BlockReference = (Height, Digest);
@@ -18,7 +18,7 @@ impl AbortHistory {
                 && committee.verify_threshold(certificate, committee.get_quorum())
         };
         let links = self.iter_chain(seal).zip(&self.accepted);
-        self.accepted.len() as u64 <= Parameters::ACCEPT_WINDOW
+        self.accepted.len() as u64 <= ACCEPT_WINDOW
             && { links }.all(|((height, hash), header)| {
                 (header.height, header.parent, header.epoch) == (height.next(), hash, epoch)
             })
@@ -61,7 +61,7 @@ pub fn select_init_head(
 }
 
 /// H2: returns the highest block with a certificate in `histories`, or with none, `seal`.
-pub(super) fn find_start_block(
+pub(crate) fn find_start_block(
     seal: BlockReference,
     histories: &[&AbortHistory],
 ) -> BlockReference {
@@ -70,6 +70,6 @@ pub(super) fn find_start_block(
     certificates.map(|certificate| get_certified_block(certificate)).max().unwrap_or(seal)
 }
 
-fn get_certified_block(certificate: &VoteCertificate) -> BlockReference {
+pub(crate) fn get_certified_block(certificate: &VoteCertificate) -> BlockReference {
     (Height(certificate.body.round), certificate.body.digest)
 }

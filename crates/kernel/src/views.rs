@@ -1,0 +1,119 @@
+//! The certificates of a BFT epoch since its last finalization, which justify its votes (B1 to B4).
+
+use std::collections::BTreeMap;
+use std::ops::RangeBounds;
+
+use kiravale_types::{Epoch, View, Vote, VoteCertificate, VoteKind};
+
+use crate::{TermLength, Verified, VoteLog, Voter};
+
+type Certificate = Verified<VoteCertificate>;
+
+/// Every certificate is of one epoch, and is logged before any vote that it justifies (B2).
+#[derive(Debug, Clone)]
+pub struct CertifiedViews {
+    pub(crate) epoch: Epoch,
+    terms: TermLength,
+    /// The highest finalized view, or 0.
+    finalized_view: View,
+    /// The finalization stands in for the notarization of `finalized_view`. Nothing older is kept.
+    notarizations: BTreeMap<View, Certificate>,
+    /// Each covers its view and the rest of that term (B3).
+    nullifications: BTreeMap<View, Certificate>,
+}
+
+impl CertifiedViews {
+    /// Returns the start of `epoch`, with the term length of `voter`.
+    pub fn new(voter: &Voter, epoch: Epoch) -> Self {
+        Self {
+            epoch,
+            terms: voter.terms,
+            finalized_view: View(0),
+            notarizations: BTreeMap::new(),
+            nullifications: BTreeMap::new(),
+        }
+    }
+
+    /// Returns whether a certificate for `vote` would be a new notarization or nullification.
+    pub fn is_new(&self, vote: &Vote) -> bool {
+        let view = View(vote.round);
+        let is_absent = match vote.kind {
+            VoteKind::Notarize => !self.notarizations.contains_key(&view),
+            VoteKind::Nullify => !self.nullifications.contains_key(&view),
+            _ => false,
+        };
+        is_absent && vote.epoch == self.epoch && view > self.finalized_view
+    }
+
+    /// Logs and keeps `certificate` if [`CertifiedViews::is_new`] holds.
+    pub fn insert_certificate(&mut self, log: &mut impl VoteLog, certificate: Certificate) {
+        if self.is_new(&certificate.body) {
+            log.append_certificate(&certificate);
+            let certificates = match certificate.body.kind {
+                VoteKind::Notarize => &mut self.notarizations,
+                _ => &mut self.nullifications,
+            };
+            certificates.insert(View(certificate.body.round), certificate);
+        }
+    }
+
+    /// Returns whether `certificate` is a new highest finalization. If so, the older certificates
+    /// are dropped, and the nullify votes of `voter` up to its view no longer bind (B2).
+    pub fn insert_finalization(&mut self, voter: &mut Voter, certificate: &Certificate) -> bool {
+        let Vote { kind, epoch, round, .. } = certificate.body;
+        let view = View(round);
+        if (kind, epoch) != (VoteKind::Finalize, self.epoch) || view <= self.finalized_view {
+            return false;
+        }
+        self.finalized_view = view;
+        self.notarizations = self.notarizations.split_off(&view);
+        self.notarizations.insert(view, certificate.clone());
+        self.nullifications = self.nullifications.split_off(&view);
+        voter.finalized_slot = voter.finalized_slot.max((epoch, round));
+        true
+    }
+
+    /// Returns the highest finalized view, or 0.
+    pub fn get_finalized_view(&self) -> View {
+        self.finalized_view
+    }
+
+    /// Returns the notarization of `view`, or its finalization.
+    pub fn get_notarization(&self, view: View) -> Option<&Certificate> {
+        self.notarizations.get(&view)
+    }
+
+    /// Returns the lowest nullification that covers `view`.
+    pub fn get_nullification(&self, view: View) -> Option<&Certificate> {
+        let mut covering = self.nullifications.range(self.terms.get_first_view(view)..=view);
+        covering.next().map(|(_, certificate)| certificate)
+    }
+
+    /// Iterates in increasing order over the notarizations of `views`, the finalization included.
+    pub fn iter_notarizations(
+        &self,
+        views: impl RangeBounds<View>,
+    ) -> impl DoubleEndedIterator<Item = &Certificate> {
+        self.notarizations.range(views).map(|(_, certificate)| certificate)
+    }
+
+    /// Iterates in increasing order over the nullifications.
+    pub fn iter_nullifications(&self) -> impl DoubleEndedIterator<Item = &Certificate> {
+        self.nullifications.values()
+    }
+
+    /// B1: iterates over the views whose certificates a proposal for `view` on `parent_view` lacks:
+    /// the parent unless it is notarized, and in each term the first skipped view unless it is covered.
+    pub fn iter_missing_views(
+        &self,
+        (parent_view, view): (View, View),
+    ) -> impl Iterator<Item = View> {
+        let is_parent_missing =
+            parent_view != View(0) && !self.notarizations.contains_key(&parent_view);
+        let get_next_term = |&view: &View| Some(self.terms.get_last_view(view).next());
+        let skipped_views = std::iter::successors(Some(parent_view.next()), get_next_term)
+            .take_while(move |&skipped_view| skipped_view < view);
+        let missing_views = skipped_views.filter(|&view| self.get_nullification(view).is_none());
+        is_parent_missing.then_some(parent_view).into_iter().chain(missing_views)
+    }
+}

@@ -1,0 +1,166 @@
+//! The voter's state, its epoch (O3, B4, A3, B8), and the durability of its votes (D1).
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use kiravale_types::{
+    CertifiedHead, ChainState, Committee, Epoch, Header, Mode, Signed, ValidatorIndex, View, Vote,
+    VoteCertificate, VoteKind,
+};
+
+use crate::{TermLength, ValidatorKey, Verified, VoteMessage};
+
+/// Identifies one sync of the vote log. A later ticket stands for the earlier ones.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SyncTicket(pub u64);
+
+/// The vote log. It is written in order, so a durable vote implies that the batches, blocks and
+/// certificates logged before it are durable too.
+pub trait VoteLog {
+    /// Appends a certificate that justifies later votes.
+    fn append_certificate(&mut self, certificate: &Verified<VoteCertificate>);
+
+    /// Appends a vote, and requests a sync that covers it.
+    fn append_vote(&mut self, message: &VoteMessage) -> SyncTicket;
+
+    /// Returns whether the sync of `ticket` is complete.
+    fn is_synced(&self, ticket: SyncTicket) -> bool;
+}
+
+/// The votes of one validator in one validator set. Each method that votes returns whether it did.
+#[derive(Debug, Clone)]
+pub struct Voter {
+    pub(crate) committee: Arc<Committee>,
+    pub(crate) own_index: ValidatorIndex,
+    key: ValidatorKey,
+    pub(crate) terms: TermLength,
+    /// False until D3 is complete, and from state loss until the rejoin (D4).
+    pub(crate) is_enabled: bool,
+    /// The state after the highest committed block.
+    pub(crate) committed: Arc<ChainState>,
+    /// The last epoch that an abort certificate has ended.
+    pub(crate) aborted_epoch: Option<Epoch>,
+    /// The last vote of each kind: the high-water marks of D4. Never pruned.
+    pub(crate) last_votes: BTreeMap<VoteKind, VoteMessage>,
+    /// The chain that ends at the last accepted block, above the committed height.
+    pub(crate) accepted: VecDeque<Header>,
+    /// The highest prepare certificate. It is logged before the commit vote that it justifies.
+    pub(crate) prepare: Option<Verified<VoteCertificate>>,
+    /// The highest view that is known to be finalized.
+    pub(crate) finalized_slot: (Epoch, u64),
+    /// The view in which the last Rejoin took effect. A lost log may have held any vote up to it.
+    pub(crate) rejoin_slot: Option<(Epoch, View)>,
+    /// D6: the highest slot in the donors' logs, and their highest accept vote.
+    pub(crate) reconstruction: Option<((Epoch, u64), Option<Vote>)>,
+    /// The votes that have not been released, in log order.
+    unsynced: VecDeque<(SyncTicket, VoteMessage)>,
+}
+
+impl Voter {
+    /// Returns a disabled voter without marks. `committed` is the state of the stored ledger.
+    pub fn new(
+        committee: Arc<Committee>,
+        (own_index, key): (ValidatorIndex, ValidatorKey),
+        terms: TermLength,
+        committed: Arc<ChainState>,
+    ) -> Self {
+        Self {
+            committee,
+            own_index,
+            key,
+            terms,
+            is_enabled: false,
+            committed,
+            aborted_epoch: None,
+            last_votes: BTreeMap::new(),
+            accepted: VecDeque::new(),
+            prepare: None,
+            finalized_slot: Default::default(),
+            rejoin_slot: None,
+            reconstruction: None,
+            unsynced: VecDeque::new(),
+        }
+    }
+
+    /// Returns whether the voter may vote (D3, D4).
+    pub fn is_enabled(&self) -> bool {
+        self.is_enabled
+    }
+
+    /// Disabling drops the unreleased votes, because a lost log may conflict with them.
+    pub fn set_enabled(&mut self, is_enabled: bool) {
+        self.unsynced.clear();
+        self.is_enabled = is_enabled;
+    }
+
+    /// O3, B4: returns the certified head if `certificate` commits the block of `state`. If that is
+    /// above the committed block, the voter continues from it, in the epoch that it defines.
+    pub fn commit_block(
+        &mut self,
+        state: &Arc<ChainState>,
+        certificate: &Verified<VoteCertificate>,
+    ) -> Option<Arc<CertifiedHead>> {
+        if !certificate.is_committing(&self.committee) || certificate.body.digest != state.head {
+            return None;
+        }
+        if state.header.height > self.committed.header.height {
+            self.committed = state.clone();
+            self.prune_accepted();
+        }
+        Some(Arc::new(CertifiedHead { header: state.header, votes: (**certificate).clone() }))
+    }
+
+    /// D1: returns the next vote that has become durable, for the caller to send.
+    pub fn release_synced(&mut self, log: &impl VoteLog) -> Option<VoteMessage> {
+        let (_, message) = self.unsynced.pop_front_if(|(ticket, _)| log.is_synced(*ticket))?;
+        Some(message)
+    }
+
+    /// Iterates in log order over the votes that have not been released.
+    pub fn iter_unreleased(&self) -> impl Iterator<Item = (SyncTicket, VoteKind)> {
+        self.unsynced.iter().map(|(ticket, message)| (*ticket, message.get_vote().body.kind))
+    }
+
+    /// Iterates over the last votes that are durable.
+    pub fn iter_resendable(&self) -> impl Iterator<Item = &VoteMessage> {
+        let is_durable = |message: &VoteMessage| {
+            self.unsynced.iter().all(|(_, unsynced)| unsynced.get_vote() != message.get_vote())
+        };
+        self.last_votes.values().filter(move |message| self.is_enabled && is_durable(message))
+    }
+
+    /// Iterates over the votes that a new log file must hold. They may not be sent.
+    pub fn iter_retained_votes(&self) -> impl Iterator<Item = &VoteMessage> {
+        self.unsynced.iter().map(|(_, message)| message).chain(self.last_votes.values())
+    }
+
+    /// Returns the current epoch and its mode, or `None` once the validator set is retired (G4).
+    pub(crate) fn get_epoch(&self) -> Option<(Epoch, Mode)> {
+        let ChainState { epoch, mode, is_set_retired, .. } = *self.committed;
+        let current =
+            if self.is_handover_pending() { (epoch.next(), Mode::Bft) } else { (epoch, mode) };
+        (!is_set_retired).then_some(current)
+    }
+
+    /// Returns whether the epoch of the committed block is aborted.
+    pub(crate) fn is_handover_pending(&self) -> bool {
+        self.aborted_epoch == Some(self.committed.epoch)
+    }
+
+    /// Signs and logs a justified `vote` if the marks permit it, and returns whether it did.
+    pub(crate) fn cast_vote(
+        &mut self,
+        log: &mut impl VoteLog,
+        vote: Vote,
+        build_message: impl FnOnce(Signed<Vote>) -> VoteMessage,
+    ) -> bool {
+        if !self.can_cast(vote.kind, vote.epoch, vote.round) {
+            return false;
+        }
+        let ledger_id = self.committee.get_ledger_id();
+        let message = build_message(self.key.sign_vote(vote, ledger_id, self.own_index));
+        self.unsynced.push_back((log.append_vote(&message), message.clone()));
+        self.last_votes.insert(vote.kind, message);
+        true
+    }
+}
