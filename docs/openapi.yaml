@@ -7,7 +7,7 @@ info:
     Every validator serves this API at its `api_address`, beside gRPC. Trust the server by its
     Ed25519 key, not by a certificate authority. `docs/http.md` has an example, and
     `docs/formats.md` says how to sign requests and to verify what is returned.
-    Integers may exceed 2^53.
+    An integer above 2^53 - 1 is a decimal string, except 2^64 - 1, which may be rounded.
 servers:
   - url: https://{api_address}
     variables:
@@ -79,6 +79,33 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Certificate" }
         "404": { $ref: "#/components/responses/Absent" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/lookups:
+    post:
+      operationId: FindRequests
+      summary: Look up many of the caller's request ids. The responses of f + 1 validators must be equal
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [request_ids, end_position]
+              properties:
+                request_ids: { type: array, maxItems: 4096, items: { type: string, format: uuid } }
+                end_position: { $ref: "#/components/schemas/U64", description: Only earlier positions count }
+      responses:
+        "200":
+          description: An item for each id, `null` if it is absent. The list ends early once the requests found total 4 MiB.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [expires_at]
+                properties:
+                  expires_at:
+                    type: array
+                    items: { oneOf: [{ $ref: "#/components/schemas/U64" }, { type: "null" }] }
         default: { $ref: "#/components/responses/Error" }
   /v1/entries/{position}:
     get:
@@ -342,7 +369,7 @@ components:
         application/json:
           schema: { $ref: "#/components/schemas/Error" }
   schemas:
-    U64: { type: integer, minimum: 0, maximum: 18446744073709551615 }
+    U64: { type: [integer, string], minimum: 0, maximum: 18446744073709551615, pattern: "^[0-9]{1,20}$" }
     ValidatorIndex: { type: integer, minimum: 0, maximum: 65535 }
     Hex32: { type: string, pattern: "^[0-9a-fA-F]{64}$" }
     Signature: { type: string, pattern: "^[0-9a-fA-F]{128}$" }
@@ -374,7 +401,7 @@ components:
             expires_at: { $ref: "#/components/schemas/U64", description: Unix milliseconds }
             after: { type: [string, "null"], format: uuid }
             kind: { $ref: "#/components/schemas/Kind" }
-            trade_id: { type: string, maxLength: 128, description: At most 128 bytes of UTF-8 }
+            trade_id: { type: string, maxLength: 128, description: "At most 128 bytes of UTF-8. `docs/formats.md` has the rule for new records" }
             payload_length: { type: integer, minimum: 0, maximum: 262144 }
             payload_digest: { $ref: "#/components/schemas/Hex32" }
         signature: { $ref: "#/components/schemas/Signature" }

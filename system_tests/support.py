@@ -44,6 +44,15 @@ class Devnet:
 
     def run_command(self, *arguments: str, expected_code: int = 0) -> str:
         """Returns the standard output."""
+        return self.run_process(arguments, expected_code).stdout
+
+    def run_failing_command(self, *arguments: str, expected_code: int = 1) -> str:
+        """Runs `kiravale`, and returns its standard error."""
+        return self.run_process(("kiravale", *arguments), expected_code).stderr
+
+    def run_process(
+        self, arguments: tuple[str, ...], expected_code: int
+    ) -> subprocess.CompletedProcess[str]:
         result = subprocess.run(
             arguments,
             cwd=self.working_directory,
@@ -53,7 +62,7 @@ class Devnet:
             timeout=TIMEOUT_S,
         )
         assert result.returncode == expected_code, result
-        return result.stdout
+        return result
 
     def run_script(self, script: str) -> str:
         return self.run_command("bash", "-euo", "pipefail", "-c", script)
@@ -83,19 +92,22 @@ class Devnet:
             for process_id in process_ids:
                 os.kill(process_id, signal.SIGCONT)
 
-    def sign_evidence(self, validator: int) -> dict[str, Any]:
+    def sign_message(self, key_path: Path, message: bytes) -> str:
+        (self.working_directory / "message.bin").write_bytes(message)
+        command = f"openssl pkeyutl -sign -rawin -inkey {key_path} -in message.bin | xxd -p -c 64"
+        return self.run_script(command).strip()
+
+    def sign_evidence(self, validator: int, round_number: int = 1) -> dict[str, Any]:
         """Signs two conflicting accept votes with the key of `validator` (docs/formats.md)."""
         key_path = self.get_data_directory(validator) / "validator.key"
         ledger_id = self.submit_record("LC-0", "x")["entry"]["request"]["envelope"]["ledger_id"]
         tag = b"kiravale/vote/v1"
         votes = []
         for digest in [b"\1" * 32, b"\2" * 32]:
-            vote = struct.pack("<BQQ", 0, 0, 1) + digest
+            vote = struct.pack("<BQQ", 0, 0, round_number) + digest
             statement = bytes([len(tag)]) + tag + bytes.fromhex(ledger_id) + vote
-            (self.working_directory / "vote.bin").write_bytes(statement)
-            command = f"openssl pkeyutl -sign -rawin -inkey {key_path} -in vote.bin | xxd -p -c 64"
-            body = {"kind": "accept", "epoch": 0, "round": 1, "digest": digest.hex()}
-            votes.append({"body": body, "signature": self.run_script(command).strip()})
+            body = {"kind": "accept", "epoch": 0, "round": round_number, "digest": digest.hex()}
+            votes.append({"body": body, "signature": self.sign_message(key_path, statement)})
         return {
             "version": 1,
             "ledger_id": ledger_id,

@@ -3,10 +3,13 @@
 import json
 import os
 import re
+import struct
 from typing import Any
+from uuid import UUID, uuid4
 
 import jsonschema
 import openapi_spec_validator
+import pytest
 import yaml
 
 from system_tests.support import REPOSITORY, Devnet, wait_until
@@ -87,11 +90,13 @@ def test_responses_match_the_openapi_document(devnet: Devnet) -> None:
     forged = request | {"signature": "00" * 64}
     position = call_operation(devnet, "Submit", "/v1/requests", request)["entry"]["position"]
     evidence = devnet.sign_evidence(3)
+    lookup = {"request_ids": [request_id, str(uuid4())], "end_position": position + 1}
     cases: list[tuple[str, str, Any, str]] = [
         ("Submit", "/v1/requests", conflicting, "conflict"),
         ("Submit", "/v1/requests", forged, "rejected"),
         ("Submit", "/v1/requests", {}, "error"),
         ("GetOutcome", f"/v1/requests/{client}/{request_id}", None, "entry"),
+        ("FindRequests", "/v1/lookups", lookup, "expires_at"),
         ("GetEntry", f"/v1/entries/{position}", None, "entry"),
         ("GetEntry", "/v1/entries/1000000", None, "absent_at_head"),
         ("ReadRange", "/v1/entries?start_position=0&max_count=100", None, "entries"),
@@ -111,3 +116,55 @@ def test_responses_match_the_openapi_document(devnet: Devnet) -> None:
         assert expected_key in call_operation(devnet, operation_id, path, body), path
     outcomes = call_operation(devnet, "SubmitStream", "/v1/batches", [request, conflicting, forged])
     assert [next(iter(outcome)) for outcome in outcomes] == ["committed", "conflict", "rejected"]
+
+
+def sign_unchecked_request(devnet: Devnet, **fields: object) -> Any:
+    """Signs an envelope with `fields` as docs/formats.md specifies, without the SDKs' checks."""
+    request = sign_request(devnet, "--payload=x")
+    envelope = request["envelope"] | fields
+    trade_id = envelope["trade_id"].encode()
+    message = (
+        b"\x13kiravale/request/v1\1"
+        + bytes.fromhex(envelope["ledger_id"] + envelope["client"])
+        + struct.pack("<16sQBI", UUID(envelope["request_id"]).bytes, envelope["expires_at"], 3, 1)
+        + bytes.fromhex(envelope["payload_digest"])
+        + bytes([0, len(trade_id), *trade_id])
+    )
+    signature = devnet.sign_message(devnet.path / "keys/client-0.key", message)
+    return request | {"envelope": envelope, "signature": signature}
+
+
+@pytest.mark.parametrize("trade_id", ["", "LC-9 ", "LC\u00a09", "LC-9\u200b"], ids=ascii)
+def test_a_validator_rejects_an_ambiguous_trade_id(devnet: Devnet, trade_id: str) -> None:
+    write_curl_config(devnet)
+    request = sign_unchecked_request(devnet, trade_id=trade_id)
+    outcome = call_operation(devnet, "Submit", "/v1/requests", request)
+    assert outcome["rejected"]["message"].startswith("trade_id ")
+
+
+@pytest.mark.parametrize("expires_at", [2**53 - 1, 2**53 + 1, 2**63 - 1, 2**64 - 2, 2**64 - 1])
+def test_a_certificate_survives_a_json_reader_with_doubles(devnet: Devnet, expires_at: int) -> None:
+    write_curl_config(devnet)
+    request = sign_unchecked_request(devnet, expires_at=expires_at)
+    verify_after_rounding(devnet, call_operation(devnet, "Submit", "/v1/requests", request))
+
+
+def test_evidence_survives_a_json_reader_with_doubles(devnet: Devnet) -> None:
+    write_curl_config(devnet)
+    evidence = devnet.sign_evidence(2, round_number=2**63 - 1)
+    call_operation(devnet, "SubmitEvidence", "/v1/evidence", evidence)
+
+    def find_conviction() -> Any:
+        convictions = devnet.run_json_command("evidence", "list")
+        return next((it for it in convictions if evidence["accused"] in str(it)), None)
+
+    position = str(wait_until(find_conviction)["position"])
+    command = f"kiravale evidence get --position {position} --output evidence.json >&2"
+    verify_after_rounding(devnet, json.loads(devnet.run_script(f"{command}; cat evidence.json")))
+
+
+def verify_after_rounding(devnet: Devnet, document: Any) -> None:
+    """Since version 1.7, jq rounds only the numbers that it computes with."""
+    (devnet.working_directory / "exact.json").write_text(json.dumps(document))
+    devnet.run_script("jq '(.. | numbers) += 0' exact.json > rounded.json")
+    devnet.run_command("kiravale", "verify", "rounded.json")

@@ -23,7 +23,9 @@ def entries(devnet: Devnet) -> list[Entry]:
     payloads = [b"", b"\0", "é\n".encode(), *[b"small"] * 6000]
     payloads += [generator.randbytes(256 << 10) for _ in range(20)]
     payloads += [b"x" * generator.choice([10] * 30 + [200_000]) for _ in range(1000)]
-    records = [Record(EntryKind.PAYMENT_RELEASE, text, text.encode()) for text in FORMULAS]
+    records = [
+        Record(EntryKind.PAYMENT_RELEASE, "".join(text.split()), text.encode()) for text in FORMULAS
+    ]
     records += [Record(EntryKind.LETTER_OF_CREDIT, "LC-1", payload) for payload in payloads]
     with devnet.open_client() as client:
         positions = [it.entry.position for it in client.submit_many(records, TIMEOUT_S)]

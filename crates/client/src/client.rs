@@ -38,7 +38,7 @@ pub struct Record {
     pub request_id: RequestId,
     /// The kind of event.
     pub kind: EntryKind,
-    /// The trade that the event belongs to.
+    /// The trade that the event belongs to. It must pass [`kiravale_types::check_trade_id`].
     pub trade_id: String,
     /// Opaque content, at most [`kiravale_types::limits::MAX_PAYLOAD_BYTES`].
     pub payload: Bytes,
@@ -118,9 +118,22 @@ impl Client {
     /// Signs and queues `record` like [`Client::submit`], without waiting for its outcome. It
     /// waits while `max_pending_requests` submissions are pending.
     pub async fn start_submission(&self, record: Record) -> Result<Submission, Error> {
+        self.start_submission_until(record, std::convert::identity).await
+    }
+
+    /// Like [`Client::start_submission`]. `choose_expiry` maps the default `expires_at` to the signed one.
+    pub async fn start_submission_until(
+        &self,
+        record: Record,
+        choose_expiry: impl FnOnce(Timestamp) -> Timestamp,
+    ) -> Result<Submission, Error> {
         let permit = self.0.capacity.clone().acquire_owned().await.map_err(|_| Error::Closed)?;
         if !self.get_identity().config.is_ordered {
-            return Ok(self.queue_job(self.sign_record(record, None).await?, None, permit));
+            return Ok(self.queue_job(
+                self.sign_record(record, None, choose_expiry).await?,
+                None,
+                permit,
+            ));
         }
         // The lock is held until the job is queued, so that `after` follows the order of sending.
         let mut last_record = self.0.last_record.lock().await;
@@ -128,7 +141,9 @@ impl Client {
         let predecessor = last_record.clone().filter(|(_, chain)| !chain.is_broken());
         let (after, chain) = predecessor.unzip();
         let chain = chain.unwrap_or_default();
-        let request = self.sign_record(record, after.filter(|&after| after != request_id)).await?;
+        let request = self
+            .sign_record(record, after.filter(|&after| after != request_id), choose_expiry)
+            .await?;
         *last_record = Some((request_id, chain.clone()));
         Ok(self.queue_job(request, Some(chain), permit))
     }
@@ -140,6 +155,7 @@ impl Client {
         let permit =
             consortium.check_author(request.get_client(), request.get_kind()).and_then(|()| {
                 consortium.check_author(signer.get_public_key(), request.get_kind())?;
+                request.get_kind().check_trade_id(request.get_trade_id())?;
                 request.verify_payload()?;
                 let permit = self.0.capacity.clone().try_acquire_owned();
                 permit.map_err(|_| Error::QueueFull(config.max_pending_requests))
@@ -221,13 +237,16 @@ impl Client {
         &self,
         record: Record,
         after: Option<RequestId>,
+        choose_expiry: impl FnOnce(Timestamp) -> Timestamp,
     ) -> Result<Request, Error> {
         let Identity { consortium, signer, config, .. } = self.get_identity();
         let Record { request_id, kind, trade_id, payload } = record;
-        let expires_at = Timestamp::read_system_clock().saturating_add(config.request_lifetime);
+        let expires_at =
+            choose_expiry(Timestamp::read_system_clock().saturating_add(config.request_lifetime));
         let content = RequestContent { request_id, expires_at, after, kind, trade_id, payload };
         let ledger_id = *consortium.get_ledger_id();
         consortium.check_author(signer.get_public_key(), kind)?;
+        kind.check_trade_id(&content.trade_id)?;
         let envelope = Envelope::new(ledger_id, signer.get_public_key(), &content)?;
         let signature = signer.sign_message(&envelope.get_signing_message()).await?;
         Ok(Request::assemble(&envelope, &signature, &content.payload)?)

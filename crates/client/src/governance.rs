@@ -24,7 +24,7 @@ impl Client {
         entry: &GovernanceEntry,
     ) -> Result<CommitCertificate, Error> {
         let record = Record::new(EntryKind::Governance, "", entry.encode());
-        let request = &self.sign_record(record, None).await?;
+        let request = &self.sign_record(record, None, std::convert::identity).await?;
         let submit = |client: ValidatorClient| async move {
             match client.submit_signed(request).await {
                 Err(Error::Rejected { reason: RejectionReason::Expired, .. }) => {

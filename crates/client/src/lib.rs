@@ -18,6 +18,7 @@
 //! }
 //! ```
 
+mod bulk_lookup;
 mod checkpoints;
 mod client;
 mod config;

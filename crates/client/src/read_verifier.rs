@@ -160,7 +160,9 @@ impl ReadVerifier {
             || byte_count >= MAX_TIMELINE_BYTES)
             && entries.last().is_some_and(|entry| entry.position.next() == page_end);
         let unknown_positions = positions.iter().filter(|it| !known_positions.contains(it));
-        let is_well_formed = (page_end == expected_end || (is_full && page_end < expected_end))
+        // Only the first page of a search has no `end`, so an early end there cannot stall it.
+        let min_end = if is_full || end.is_none() { start } else { expected_end };
+        let is_well_formed = (min_end..=expected_end).contains(&page_end)
             && positions.is_sorted_by(|first, second| first < second)
             && positions.iter().all(|position| (start..page_end).contains(position))
             && unknown_positions.eq(entries.iter().map(|entry| &entry.position))

@@ -80,7 +80,7 @@ impl Reader {
 
     /// Repeats `read` until no validator-set change is learned during it, because its answers count
     /// only as those of distinct validators of one set (B8).
-    async fn read_within_one_set<T, F: Future<Output = T>>(&self, read: impl Fn() -> F) -> T {
+    pub async fn read_within_one_set<T, F: Future<Output = T>>(&self, read: impl Fn() -> F) -> T {
         let consortium = &self.pool.identity.consortium;
         loop {
             let set_number = consortium.get_set_number();
@@ -123,8 +123,7 @@ impl Reader {
                 Ok(Some((Ok(answer), client))) => {
                     reporters.push(client);
                     if reporters.len() == weak_quorum {
-                        *self.preferred.lock() = reporters[0].clone();
-                        *self.absence_reporters.lock() = reporters;
+                        self.prefer_validators(reporters);
                         return Ok(answer);
                     }
                     (weak_quorum - reporters.len()).saturating_sub(calls.len())
@@ -264,8 +263,14 @@ impl Reader {
         }
     }
 
+    /// Keeps the connections of `reporters`, f + 1 validators that have answered, for the next read.
+    pub fn prefer_validators(&self, reporters: Vec<ValidatorClient>) {
+        *self.preferred.lock() = reporters[0].clone();
+        *self.absence_reporters.lock() = reporters;
+    }
+
     /// Returns the preferred validator, the last reporters of an absence, and then the others.
-    fn order_validators(&self) -> Vec<ValidatorIndex> {
+    pub fn order_validators(&self) -> Vec<ValidatorIndex> {
         let first = self.preferred.lock().get_validator();
         let reporters = self.absence_reporters.lock();
         let mut validators =

@@ -35,3 +35,5 @@ pub const CONNECTION_WINDOW_BYTES: u32 = 2 * STREAM_WINDOW_BYTES;
 pub const MAX_TIMELINE_ENTRY_COUNT: usize = 128;
 /// A page of a timeline also ends with the entry at which its requests reach this size.
 pub const MAX_TIMELINE_BYTES: usize = 1 << 20;
+/// The most ids of one `FindRequests` call.
+pub const MAX_LOOKUP_ID_COUNT: usize = 4096;

@@ -47,6 +47,7 @@ pub struct Incarnation {
     /// The position of the owner's last Rejoin entry (D4).
     pub rejoin_position: Option<Position>,
     /// Raised durably at each start.
+    #[serde(with = "crate::encoding::json_integer")]
     pub start_counter: u64,
 }
 
@@ -61,6 +62,7 @@ pub struct BatchHeader {
     /// The owner's incarnation.
     pub incarnation: Incarnation,
     /// The index within the incarnation, from 0.
+    #[serde(with = "crate::encoding::json_integer")]
     pub sequence: u64,
     /// The digest of the previous batch of the incarnation, or zero for the first.
     pub parent: Digest,

@@ -25,6 +25,7 @@ pub struct Header {
     /// The digest of the [`BlockInputs`].
     pub inputs_digest: Digest,
     /// The number of entries in the ledger after this block.
+    #[serde(with = "crate::encoding::json_integer")]
     pub entry_count: u64,
     /// The root of the Merkle tree over those entries.
     pub tree_root: Digest,

@@ -27,6 +27,57 @@ pub fn format_json<T: serde::Serialize>(value: &T) -> String {
     serde_json::to_string_pretty(value).expect("map keys are strings") + "\n"
 }
 
+/// The JSON form of a `u64`, for `#[serde(with)]`: a number up to 2^53 - 1, and above that a decimal
+/// string, because readers with doubles round such numbers (RFC 7493). Both forms are always read.
+///
+/// `u64::MAX`, the `expires_at` of every system entry, stays a number, because verifiers that read
+/// only numbers share `validator-sets.json`. Its rounded form is read as `u64::MAX`.
+pub(crate) mod json_integer {
+    use serde::de::{Error, Unexpected, Visitor};
+    use serde::{Deserializer, Serializer};
+
+    const MAX_SAFE_INTEGER: u64 = (1 << 53) - 1;
+
+    struct IntegerVisitor;
+
+    pub fn serialize<S: Serializer>(value: &u64, serializer: S) -> Result<S::Ok, S::Error> {
+        match *value {
+            ..=MAX_SAFE_INTEGER | u64::MAX => serializer.serialize_u64(*value),
+            _ => serializer.collect_str(value),
+        }
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+        deserializer.deserialize_any(IntegerVisitor)
+    }
+
+    impl Visitor<'_> for IntegerVisitor {
+        type Value = u64;
+
+        fn expecting(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+            formatter.write_str("an unsigned 64-bit integer, as a number or a decimal string")
+        }
+
+        fn visit_u64<E: Error>(self, value: u64) -> Result<u64, E> {
+            Ok(value)
+        }
+
+        fn visit_i64<E: Error>(self, value: i64) -> Result<u64, E> {
+            value.try_into().map_err(|_| E::invalid_value(Unexpected::Signed(value), &self))
+        }
+
+        fn visit_f64<E: Error>(self, value: f64) -> Result<u64, E> {
+            let integer = (value == u64::MAX as f64).then_some(u64::MAX);
+            integer.ok_or_else(|| E::invalid_type(Unexpected::Float(value), &self))
+        }
+
+        fn visit_str<E: Error>(self, text: &str) -> Result<u64, E> {
+            let value = text.parse().ok().filter(|_| !text.starts_with('+'));
+            value.ok_or_else(|| E::invalid_value(Unexpected::Str(text), &self))
+        }
+    }
+}
+
 impl From<std::io::Error> for DecodeError {
     fn from(error: std::io::Error) -> Self {
         Self(error.to_string())

@@ -10,12 +10,12 @@ use uuid::Uuid;
 use crate::DecodeError;
 
 macro_rules! define_integer {
-    ($(#[$attribute:meta])* $name:ident, $integer:ty) => {
+    ($(#[$attribute:meta])* $name:ident, $(#[$field_attribute:meta])* $integer:ty) => {
         $(#[$attribute])*
         #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
         #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
         #[serde(transparent)]
-        pub struct $name(pub $integer);
+        pub struct $name($(#[$field_attribute])* pub $integer);
 
         impl fmt::Display for $name {
             fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -27,7 +27,7 @@ macro_rules! define_integer {
 
 macro_rules! define_counter {
     ($(#[$attribute:meta])* $name:ident) => {
-        define_integer!($(#[$attribute])* $name, u64);
+        define_integer!($(#[$attribute])* $name, #[serde(with = "crate::encoding::json_integer")] u64);
 
         impl $name {
             /// Returns the successor. It saturates, because the value may come from a peer.
@@ -62,6 +62,7 @@ define_integer!(
 define_integer!(
     /// Milliseconds since the Unix epoch.
     Timestamp,
+    #[serde(with = "crate::encoding::json_integer")]
     u64
 );
 

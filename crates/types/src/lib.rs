@@ -53,7 +53,10 @@ pub use identifiers::{Epoch, Height, Position, RequestId, Timestamp, ValidatorIn
 pub use keys::{PublicKey, SecretKey, Signature};
 pub use position_range::PositionRange;
 pub use read_barrier::ReadBarrier;
-pub use request::{EntryKind, Envelope, Request, RequestContent, RequestError, RequestKey};
+pub use request::{
+    EntryKind, Envelope, Request, RequestContent, RequestError, RequestKey, TradeIdError,
+    check_trade_id,
+};
 pub use signature_batch::SignatureBatch;
 pub use signed::{Signable, Signed, SignedByMany};
 pub use system_entry::{

@@ -23,7 +23,9 @@ use serde::{Deserialize, Serialize};
 #[serde(deny_unknown_fields)]
 #[allow(missing_docs)]
 pub struct PositionRange {
+    #[serde(with = "crate::encoding::json_integer")]
     pub start: u64,
+    #[serde(with = "crate::encoding::json_integer")]
     pub end: u64,
 }
 

@@ -60,6 +60,7 @@ pub struct Vote {
     /// The epoch in which it is cast.
     pub epoch: Epoch,
     /// A height in optimistic mode, and a view in BFT mode.
+    #[serde(with = "crate::encoding::json_integer")]
     pub round: u64,
     /// A header hash, unless [`VoteKind`] says otherwise.
     pub digest: Digest,

@@ -111,7 +111,10 @@ class _Page:
 def _check_page_bounds(
     message: ledger_pb2.GetTimelineRequest, response: ledger_pb2.Timeline, entry_count: int
 ) -> None:
-    """A page must reach the requested end or be full, so that no validator can stall a search."""
+    """A page must reach the requested end or be full, so that no validator can stall a search.
+
+    Only the first page of a search has no requested end, and it may end anywhere.
+    """
     start, end, entries = message.start_position, response.end_position, response.entries
     expected_end = max(
         message.end_position if message.HasField("end_position") else entry_count, start
@@ -121,8 +124,9 @@ def _check_page_bounds(
         or sum(len(it.request) for it in entries) >= _MAX_PAGE_BYTES
     ) and entries[-1].position + 1 == end
     positions, known_positions = list(response.positions), set(message.known_positions)
+    min_end = start if is_full or not message.HasField("end_position") else expected_end
     if not (
-        (end == expected_end or (is_full and end < expected_end))
+        min_end <= end <= expected_end
         and positions == sorted({it for it in positions if start <= it < end})
         and [it for it in positions if it not in known_positions] == [it.position for it in entries]
     ):

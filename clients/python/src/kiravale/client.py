@@ -19,7 +19,7 @@ from kiravale._validator import Session
 from kiravale.certificate import CommitCertificate
 from kiravale.committee import CertifiedHead, Validator, ValidatorKeys
 from kiravale.consortium import Consortium
-from kiravale.encoding import encode_utf8
+from kiravale.encoding import decode_enum, encode_utf8
 from kiravale.errors import FormatError, KiravaleError
 from kiravale.evidence import Evidence
 from kiravale.receipt import RequestQuery
@@ -30,6 +30,7 @@ from kiravale.request import (
     Envelope,
     Record,
     Request,
+    check_trade_id,
     read_clock_ms,
 )
 from kiravale.signer import Signer
@@ -247,6 +248,7 @@ class AsyncClient:
         consortium, signer = self._session.consortium, self._session.signer
         if record.kind >= EntryKind.HANDOVER:
             raise FormatError(f"kind {record.kind!r} is a system kind")
+        check_trade_id(record.trade_id)
         last_request = self._submitter.last_request if self._config.is_ordered else None
         after = last_request.envelope.request_id if last_request else None
         payload = bytes(memoryview(record.payload))
@@ -256,7 +258,7 @@ class AsyncClient:
             request_id=record.request_id,
             expires_at=read_clock_ms() + int(1000 * self._config.request_lifetime_s),
             after=None if after == record.request_id else after,
-            kind=record.kind,
+            kind=decode_enum(EntryKind, record.kind),
             trade_id=record.trade_id,
             payload_length=len(payload),
             payload_digest=sha256(payload).digest(),

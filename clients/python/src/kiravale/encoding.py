@@ -19,6 +19,11 @@ T = TypeVar("T")
 FilePath = str | PathLike[str]
 
 MAX_FILE_BYTES = 32 << 20
+#: JSON readers with doubles round larger numbers, so those are written as strings.
+_MAX_SAFE_INTEGER = (1 << 53) - 1
+#: It stays a number, and is recovered from the forms in which those readers print it.
+_MAX_U64 = (1 << 64) - 1
+_ROUNDED_MAX_U64 = (1 << 64, 18446744073709552000)
 #: Marks a field that is only in JSON: `Annotated[str, JSON_ONLY]`. It needs a default.
 JSON_ONLY = object()
 
@@ -98,10 +103,17 @@ class IntegerCodec(Codec):
         return value.to_bytes(self.length, "little")
 
     def import_json(self, item: object) -> int:
+        if self.length == 8 and isinstance(item, str) and re.fullmatch("[0-9]{1,20}", item):
+            item = int(item)
+        elif isinstance(item, int | float) and item in _ROUNDED_MAX_U64:
+            item = _MAX_U64
         value = check_json_type(item, int)
         if not 0 <= value < 1 << 8 * self.length:
             raise FormatError(f"{value} is not a u{8 * self.length}")
         return value
+
+    def export_json(self, value: int) -> int | str:
+        return value if value <= _MAX_SAFE_INTEGER or value == _MAX_U64 else str(value)
 
 
 class ByteListCodec(Codec):

@@ -2,10 +2,12 @@
 
 import base64
 import enum
+import re
 import secrets
 import struct
 import threading
 import time
+import unicodedata
 from dataclasses import dataclass, field
 from hashlib import sha256
 from typing import Annotated, Self
@@ -34,6 +36,11 @@ MAX_TRADE_ID_BYTES = 128
 _ENVELOPE_VERSION = 1
 #: The fields from `version` to `payload_digest`.
 _FIXED_FIELDS = struct.Struct("<B32s32s16sQBI32s")
+_FORBIDDEN_TRADE_ID_CHARACTER = re.compile(
+    r"[\x00-\x1f\x7f-\xa0\xad\u034f\u061c\u115f\u1160\u1680\u17b4\u17b5\u180b-\u180f\u2000-\u200f"
+    r"\u2028-\u202f\u205f-\u206f\u2800\u3000\u3164\ufe00-\ufe0f\ufeff\uffa0\ufff0-\uffff"
+    r"\U0001bca0-\U0001bca3\U0001d173-\U0001d17a\U000e0000-\U000e0fff]"
+)
 
 
 class EntryKind(enum.IntEnum):
@@ -61,6 +68,20 @@ def generate_request_id() -> UUID:
         _last_id_time = max(_last_id_time + 1, (time.time_ns() << 12) // 1_000_000)
         milliseconds, fraction = divmod(_last_id_time, 1 << 12)
     return UUID(int=milliseconds << 80 | 7 << 76 | fraction << 64 | 2 << 62 | secrets.randbits(62))
+
+
+def check_trade_id(trade_id: str) -> None:
+    """Raises `FormatError` unless a new record may have `trade_id` (docs/formats.md)."""
+    if not 1 <= (length := len(encode_utf8(trade_id))) <= MAX_TRADE_ID_BYTES:
+        raise FormatError(f"trade_id has {length} bytes, expected 1 to {MAX_TRADE_ID_BYTES}")
+    if trade_id != trade_id.strip(" "):
+        raise FormatError("trade_id starts or ends with a space")
+    if match := _FORBIDDEN_TRADE_ID_CHARACTER.search(trade_id):
+        raise FormatError(
+            f"trade_id has the control, blank or invisible character U+{ord(match[0]):04X}"
+        )
+    if not unicodedata.is_normalized("NFC", trade_id):
+        raise FormatError("trade_id is not in Unicode normalization form C")
 
 
 def read_clock_ms() -> int:

@@ -17,7 +17,7 @@ pub struct Arguments {
     /// The kind of record: letter_of_credit, shipment_handoff or payment_release
     #[arg(long, value_parser = parse_kind)]
     kind: EntryKind,
-    /// The trade that the record belongs to, 1 to 128 bytes without its surrounding white space
+    /// The trade that the record belongs to, 1 to 128 bytes with no surrounding space or invisible character
     #[arg(long, value_name = "TEXT", value_parser = parse_trade_id)]
     trade_id: String,
     /// The payload as text

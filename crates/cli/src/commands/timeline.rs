@@ -1,8 +1,8 @@
 //! `kiravale timeline`.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use futures::TryStreamExt;
-use kiravale_types::{Entry, Position};
+use kiravale_types::{Entry, Position, check_trade_id};
 
 use super::connection::ConnectionArguments;
 use crate::output::{escape_text, print_json_lines, print_line};
@@ -40,6 +40,11 @@ pub async fn print_timeline(arguments: &Arguments) -> Result<()> {
         } else if !print_json_lines(&page.entries)? {
             break;
         }
+    }
+    // The search is exact, so that it finds a stored id that breaks the rule.
+    if entry_count == 0 && start == Position(0) {
+        check_trade_id(&arguments.trade_id)
+            .with_context(|| format!("no entry has the trade_id {:?}", arguments.trade_id))?;
     }
     if arguments.json {
         return Ok(());

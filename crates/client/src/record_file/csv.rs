@@ -6,10 +6,12 @@
 use std::io::BufRead;
 
 use super::lines::LineReader;
-use super::{Fields, MAX_ROW_BYTES, RowError, normalize_name};
+use super::{Fields, MAX_ROW_BYTES, RowError, normalize_name, parse_kind};
 
 const SEPARATORS: [char; 4] = [',', ';', '\t', '|'];
 const COLUMN_NAMES: [&str; 5] = ["kind", "trade_id", "payload", "payload_base64", "request_id"];
+/// The index of `payload` in [`COLUMN_NAMES`].
+const PAYLOAD_COLUMN: usize = 2;
 
 pub(super) struct Header {
     separator: char,
@@ -17,6 +19,15 @@ pub(super) struct Header {
     columns: Vec<Option<usize>>,
     /// Whether the names have surrounding spaces, which the cells may then have too.
     is_padded: bool,
+}
+
+/// Distinguishes a row above the header from a title: it has a kind, a further value and at least
+/// three cells. A spreadsheet pads a title with empty cells.
+pub(super) fn is_row_like(line: &str) -> bool {
+    let cells = line.split(SEPARATORS).map(|cell| cell.trim().trim_matches('"'));
+    cells.clone().count() >= 3
+        && cells.clone().filter(|cell| !cell.is_empty()).count() >= 2
+        && cells.clone().any(|cell| parse_kind(cell).is_ok())
 }
 
 impl Header {
@@ -80,14 +91,18 @@ impl Header {
             let rest = &text[offset..];
             let length = memchr::memchr3(self.separator as u8, b'\r', b'\n', rest.as_bytes());
             let (unquoted, rest) = rest.split_at(length.unwrap_or(rest.len()));
-            if !is_quoted {
-                cell += unquoted;
+            if !is_quoted && unquoted.trim_start().starts_with('"') {
+                return Err(build_error("white space precedes an opening quote; remove it"));
+            } else if !is_quoted {
+                // White space around an unquoted cell is padding, except in a payload.
+                let is_payload = self.columns.get(cells.len()) == Some(&Some(PAYLOAD_COLUMN));
+                cell += if is_payload { unquoted } else { unquoted.trim() };
             } else if !unquoted.trim().is_empty() {
                 return Err(build_error("text follows a closing quote; write a quote as \"\""));
             }
-            // Empty cells beyond the header carry no data, and dropping them bounds the memory.
+            // Blank cells beyond the header carry no data, and dropping them bounds the memory.
             if cells.len() < self.columns.len()
-                || (cells.len() == self.columns.len() && !cell.is_empty())
+                || (cells.len() == self.columns.len() && !cell.trim().is_empty())
             {
                 cells.push(cell);
             }
@@ -111,8 +126,7 @@ impl Header {
                 None if cell.trim().is_empty() => {}
                 None => {
                     return Err(format!(
-                        "cell {} has no column name; quote a cell that contains {:?}",
-                        index + 1,
+                        "the cell {cell:?} has no column name; quote a cell that contains {:?}",
                         self.separator
                     ));
                 }

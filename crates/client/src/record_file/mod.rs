@@ -1,6 +1,7 @@
 //! Reads records from JSON Lines or CSV. `docs/bulk.md` specifies both forms.
 
 mod csv;
+mod file_id;
 mod lines;
 #[cfg(test)]
 mod tests;
@@ -10,12 +11,13 @@ use std::io::BufRead;
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
-use kiravale_types::limits::{MAX_PAYLOAD_BYTES, MAX_TRADE_ID_BYTES};
-use kiravale_types::{EntryKind, RequestId};
+use kiravale_types::limits::MAX_PAYLOAD_BYTES;
+use kiravale_types::{EntryKind, RequestId, check_trade_id};
 use serde_json::value::RawValue;
 use sha2::{Digest, Sha256};
 
-use self::csv::Header;
+use self::csv::{Header, is_row_like};
+pub use self::file_id::FileId;
 use self::lines::LineReader;
 use crate::Record;
 
@@ -25,6 +27,8 @@ const MAX_ROW_COUNT: usize = 20_000_000;
 const MAX_ROW_BYTES: usize = 2 << 20;
 /// A CSV header must be among this many lines, after titles and blank lines.
 const MAX_HEADER_LINE_NUMBER: u64 = 20;
+const FORMAT_MESSAGE: &str = "expected one JSON object per line, or a CSV header with the columns kind, trade_id and payload";
+const SAVE_ADVICE: &str = "save the file as UTF-8 text (in a spreadsheet: Save As, \"CSV UTF-8\")";
 
 /// An iterator over the rows of a file. After a malformed row it continues with the next one, if
 /// that can be located.
@@ -47,6 +51,8 @@ pub struct RecordReader<R> {
 pub struct Row {
     pub line_number: u64,
     pub record: Record,
+    /// Whether the row has no `request_id`, so that an identical row of another file has the same id.
+    pub has_derived_id: bool,
 }
 
 /// Why a row is not a record.
@@ -86,7 +92,7 @@ struct JsonRow<'a> {
 }
 
 impl<R: BufRead> RecordReader<R> {
-    /// `input` is UTF-8 without a byte-order mark. Its first lines decide the format.
+    /// `input` is UTF-8, or UTF-16 with a byte-order mark. Its first lines decide the format.
     pub fn new(input: R) -> Self {
         Self {
             lines: LineReader::new(input),
@@ -119,6 +125,9 @@ impl<R: BufRead> RecordReader<R> {
                 Format::Unknown | Format::Failed => {
                     match Header::parse(&line).map_err(build_error)? {
                         Some(header) => (self.format, has_title) = (Format::Csv(header), false),
+                        None if is_row_like(&line) || parse_json_row(&line).is_ok() => {
+                            return Err(build_error(format!("{FORMAT_MESSAGE} above this row")));
+                        }
                         None if line_number < MAX_HEADER_LINE_NUMBER => has_title = true,
                         None => return Err(build_format_error()),
                     }
@@ -128,24 +137,26 @@ impl<R: BufRead> RecordReader<R> {
             if self.line_numbers.len() == MAX_ROW_COUNT {
                 return Err(build_error(format!("the file exceeds {MAX_ROW_COUNT} rows")));
             }
-            let record = fields.and_then(|fields| self.build_record(fields, line_number));
-            return Ok(Some(record.map(|record| Row { line_number, record }).map_err(build_error)));
+            let row = fields.and_then(|fields| self.build_row(fields, line_number));
+            return Ok(Some(row.map_err(build_error)));
         }
         if has_title { Err(build_format_error()) } else { Ok(None) }
     }
 
-    fn build_record(&mut self, fields: Fields, line_number: u64) -> Result<Record, String> {
+    fn build_row(&mut self, fields: Fields, line_number: u64) -> Result<Row, String> {
         let kind = parse_kind(&fields.kind)?;
         let trade_id = parse_trade_id(&fields.trade_id)?;
         let payload = decode_payload(fields.payload, fields.payload_base64)?;
-        let request_id = match fields.request_id.as_deref().map(str::trim) {
-            None | Some("") => self.derive_request_id(kind, &trade_id, &payload),
+        let id_text = fields.request_id.as_deref().map(str::trim).filter(|text| !text.is_empty());
+        let request_id = match id_text {
+            None => self.derive_request_id(kind, &trade_id, &payload),
             Some(text) => text.parse().map_err(|_| format!("request_id {text:?} is not a UUID"))?,
         };
         if let Some(earlier) = self.line_numbers.insert(request_id, line_number) {
             return Err(format!("request_id {request_id} is also that of line {earlier}"));
         }
-        Ok(Record { request_id, kind, trade_id, payload: payload.into() })
+        let record = Record { request_id, kind, trade_id, payload: payload.into() };
+        Ok(Row { line_number, record, has_derived_id: id_text.is_none() })
     }
 
     fn derive_request_id(&mut self, kind: EntryKind, trade_id: &str, payload: &[u8]) -> RequestId {
@@ -155,9 +166,7 @@ impl<R: BufRead> RecordReader<R> {
             .chain_update(trade_id)
             .chain_update(payload);
         let build_id = |repetition_count: u64| {
-            let digest = content.clone().chain_update(repetition_count.to_le_bytes()).finalize();
-            let bytes = digest[..16].try_into().expect("a digest has 32 bytes");
-            RequestId::from(uuid::Builder::from_custom_bytes(bytes).into_uuid())
+            finish_request_id(content.clone().chain_update(repetition_count.to_le_bytes()))
         };
         let first_id = build_id(0);
         if !self.line_numbers.contains_key(&first_id) {
@@ -195,15 +204,15 @@ pub fn parse_kind(name: &str) -> Result<EntryKind, String> {
     }
 }
 
-/// Returns a typed `trade_id` without its surrounding white space. It must not be empty.
+/// Returns `text` unchanged, if it passes [`check_trade_id`].
 pub fn parse_trade_id(text: &str) -> Result<String, String> {
-    match text.trim() {
-        trade_id if (1..=MAX_TRADE_ID_BYTES).contains(&trade_id.len()) => Ok(trade_id.to_owned()),
-        trade_id => Err(format!(
-            "trade_id has {} bytes, expected 1 to {MAX_TRADE_ID_BYTES}",
-            trade_id.len()
-        )),
-    }
+    check_trade_id(text).map(|()| text.to_owned()).map_err(|error| error.to_string())
+}
+
+/// Returns the first bytes of the digest, marked as a version 8 UUID.
+fn finish_request_id(hasher: Sha256) -> RequestId {
+    let bytes = hasher.finalize()[..16].try_into().expect("a digest has 32 bytes");
+    uuid::Builder::from_custom_bytes(bytes).into_uuid().into()
 }
 
 fn normalize_name(name: &str) -> String {
@@ -215,9 +224,7 @@ fn is_json_object(line: &str) -> bool {
 }
 
 fn build_format_error() -> RowError {
-    let message = "expected one JSON object per line, or a CSV header with the columns kind, \
-                   trade_id and payload";
-    RowError { line_number: 1, message: message.into() }
+    RowError { line_number: 1, message: format!("{FORMAT_MESSAGE}; {SAVE_ADVICE}") }
 }
 
 fn parse_json_row(line: &str) -> Result<Fields, String> {

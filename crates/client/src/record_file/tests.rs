@@ -1,5 +1,7 @@
 use std::io::BufReader;
 
+use kiravale_types::Timestamp;
+
 use super::*;
 
 const CLEAN_CSV: &str = "kind,trade_id,payload\nletter_of_credit,LC-1,issued\n\
@@ -75,7 +77,7 @@ fn each_bad_row_is_reported_with_its_line() {
         "line 5: trade_id has 0 bytes",
         "line 6: request_id \"7\" is not a UUID",
         "line 7: the row has 2 cells, expected 4",
-        "line 8: cell 5 has no column name",
+        "line 8: the cell \"000\" has no column name",
         "line 9: request_id eb6305c9-1f7f-49de-aed0-16487c27b42d is also that of line 2",
         "line 10: the payload has 262145 bytes",
         "line 11: a quoted cell has no closing quote",
@@ -89,7 +91,20 @@ fn each_bad_row_is_reported_with_its_line() {
 #[test]
 fn a_file_that_cannot_be_read_unambiguously_is_refused() {
     let long_line = vec![b'{'; MAX_ROW_BYTES + 1];
-    let cases: [(&[u8], &str); 10] = [
+    let cases: [(&[u8], &str); _] = [
+        (b"Title\npayment_release,A,x\nkind,trade_id,payload\n", "line 2: expected one JSON"),
+        (b"x;A;\"Payment Release\"\nkind,trade_id,payload\n", "line 1: expected one JSON"),
+        (b"Title\n{\"kind\":\"x\",\"trade_id\":\"A\"}\nkind,trade_id,payload", "line 2: expected"),
+        (b"kind,trade_id,payload\npayment_release,A,pay, ,\t,USD 5", "line 2: the cell \"USD 5\""),
+        (b"kind,trade_id,payload\npayment_release,\"A \",x", "line 2: trade_id starts or ends"),
+        (b"kind,trade_id,payload\npayment_release, \"A\",x", "line 2: white space precedes"),
+        (b"kind,trade_id,payload\rpayment_release,A,x\r\xe9", "line 3: the text is not UTF-8"),
+        (b"kind,trade_id,payload\npayment_release,A,\xc3", "line 2: the text is not UTF-8"),
+        (br#"{"payload": "a", "payload": "b"}"#, "line 1: duplicate field `payload`"),
+        (
+            br#"{"kind": "x", "trade_id": "A", "payload": "\ud800"}"#,
+            "line 1: unexpected end of hex",
+        ),
         (b"kind,trade_id,payload,amount\n", "line 1: unknown column \"amount\""),
         (b"kind,trade_id,payload,Payload\n", "line 1: column \"payload\" appears twice"),
         (b"payment_release,A,x\n", "line 1: expected one JSON object per line, or a CSV header"),
@@ -105,4 +120,39 @@ fn a_file_that_cannot_be_read_unambiguously_is_refused() {
         let errors = read_errors(text);
         assert!(errors.len() == 1 && errors[0].starts_with(expected), "{errors:?}: {expected}");
     }
+}
+
+#[test]
+fn a_title_may_name_a_kind() {
+    for title in ["Payment release", "Payment release,,", "Letter of credit, January", "a,b,c"] {
+        assert_eq!(read_records(&format!("{title}\n{CLEAN_CSV}")), read_records(CLEAN_CSV));
+    }
+}
+
+#[test]
+fn utf16_is_decoded_exactly_or_refused() {
+    let text = "\u{feff}kind,trade_id,payload\npayment_release,A,\u{fffd}\u{1f4b6}";
+    for encode_unit in [u16::to_le_bytes, u16::to_be_bytes] {
+        let bytes: Vec<_> = text.encode_utf16().flat_map(encode_unit).collect();
+        assert_eq!(read_rows(&bytes).remove(0).unwrap().record.payload, "\u{fffd}\u{1f4b6}");
+        for suffix in [&encode_unit(0xd800)[..], &encode_unit(0xdc00), b"x"] {
+            let rows = read_rows([&bytes, suffix].concat());
+            let [Err(error)] = &rows[..] else { panic!("expected one error: {rows:?}") };
+            assert!(error.to_string().starts_with("line 2: the text is not UTF-16"), "{error}");
+        }
+    }
+}
+
+#[test]
+fn the_tag_and_the_scoped_ids_of_a_file_are_frozen() {
+    let request_id = read_records(CLEAN_CSV)[0].request_id;
+    let mut file_id = FileId::default();
+    file_id.add_row(request_id);
+    let expires_at = file_id.tag_expiry(Timestamp(1 << 40));
+    assert_eq!(expires_at, Timestamp(1_099_523_770_187));
+    assert!(file_id.has_tagged(expires_at) && !FileId::default().has_tagged(expires_at));
+    assert_eq!(
+        file_id.derive_scoped_id(request_id).to_string(),
+        "24eb0a83-2655-8aa1-b6a8-edfd48a6c430"
+    );
 }

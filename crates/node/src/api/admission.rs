@@ -115,7 +115,8 @@ impl Handlers {
     }
 
     /// The request becomes pending before the look-up, so either the look-up or the notification
-    /// of a concurrent commit finds it. Expiry is checked last: a recorded request stays so (R2).
+    /// of a concurrent commit finds it. Expiry and `trade_id` are checked last: a recorded request
+    /// stays so (R2).
     fn forward_request(&self, request: Request, ticket: Ticket, mut reservation: Reservation) {
         reservation.mark_in_lane();
         self.pending.insert_request(request.clone(), ticket, reservation);
@@ -123,6 +124,11 @@ impl Handlers {
             Ok(true) => {}
             Ok(false) if request.get_expires_at() < Timestamp::read_system_clock() => {
                 self.pending.resolve_copy(&request, Decision::Rejected(Rejection::Expired));
+            }
+            Ok(false)
+                if let Err(error) = request.get_kind().check_trade_id(request.get_trade_id()) =>
+            {
+                self.pending.resolve_copy(&request, Decision::Rejected(Rejection::Invalid(error)));
             }
             Ok(false) => self.context.core.submit_requests(vec![request]),
             Err(error) => {

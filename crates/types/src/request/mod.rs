@@ -19,6 +19,7 @@
 
 mod envelope;
 mod json;
+mod trade_id;
 
 use std::io;
 
@@ -28,6 +29,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::envelope::{Envelope, RequestContent};
 use self::json::RequestJson;
+pub use self::trade_id::{TradeIdError, check_trade_id};
 use crate::limits::{MAX_PAYLOAD_BYTES, MAX_TRADE_ID_BYTES};
 use crate::{Digest, PublicKey, RequestId, SecretKey, Signature, SignatureBatch, Timestamp};
 
@@ -116,6 +118,8 @@ pub enum RequestError {
     PayloadTooLarge(usize),
     #[error("trade_id has {0} bytes, expected at most {MAX_TRADE_ID_BYTES}")]
     TradeIdTooLong(usize),
+    #[error(transparent)]
+    TradeId(#[from] TradeIdError),
     #[error("request is for ledger {0}")]
     OtherLedger(Digest),
     #[error("payload does not match the length and digest in the envelope")]
@@ -128,6 +132,11 @@ impl EntryKind {
     /// Returns whether validators, not member systems, author this kind.
     pub fn is_system(self) -> bool {
         self as u8 >= 128
+    }
+
+    /// Applies [`check_trade_id`] to a new entry of this kind. System entries belong to no trade.
+    pub fn check_trade_id(self, trade_id: &str) -> Result<(), RequestError> {
+        if self.is_system() { Ok(()) } else { Ok(check_trade_id(trade_id)?) }
     }
 }
 

@@ -24,7 +24,7 @@ pub struct Arguments {
     /// The kind of record: letter_of_credit, shipment_handoff or payment_release
     #[arg(long, value_parser = parse_kind, required_unless_present = "file")]
     kind: Option<EntryKind>,
-    /// The trade that the record belongs to, 1 to 128 bytes without its surrounding white space
+    /// The trade that the record belongs to, 1 to 128 bytes with no surrounding space or invisible character
     #[arg(long, value_name = "TEXT", value_parser = parse_trade_id, required_unless_present = "file")]
     trade_id: Option<String>,
     #[command(flatten)]
@@ -36,6 +36,10 @@ pub struct Arguments {
     /// With --file, write each row's line, request id and position to this new JSON Lines file
     #[arg(long, value_name = "FILE", conflicts_with_all = ["payload", "payload_file"])]
     results_output: Option<PathBuf>,
+    /// With --file, the meaning of a row without a request_id that is identical to a recorded row
+    /// of another file [default: submit nothing, and list such rows]
+    #[arg(long, value_name = "MEANING", conflicts_with_all = ["payload", "payload_file"])]
+    matching_rows: Option<file::MatchMeaning>,
     #[command(flatten)]
     connection: ConnectionArguments,
     #[command(flatten)]
@@ -63,7 +67,8 @@ pub async fn submit_record(arguments: &Arguments) -> Result<()> {
     if let Some(path) = &arguments.payload.file {
         let connection = arguments.connection.open_connection()?;
         let results_path = arguments.results_output.as_deref();
-        return file::submit_file(path, results_path, arguments.record.json, &connection).await;
+        let (meaning, is_json) = (arguments.matching_rows, arguments.record.json);
+        return file::submit_file(path, results_path, meaning, is_json, &connection).await;
     }
     let (Some(kind), Some(trade_id)) = (arguments.kind, &arguments.trade_id) else {
         unreachable!("--kind and --trade-id are required without --file")

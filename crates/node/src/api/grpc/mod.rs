@@ -85,6 +85,18 @@ impl Ledger for GrpcService {
         Ok(Response::new(ResponseEncoder::default().encode_lookup(&lookup)))
     }
 
+    async fn find_requests(
+        &self,
+        call: Request<v1::FindRequestsRequest>,
+    ) -> Result<Response<v1::FindRequestsResponse>> {
+        let v1::FindRequestsRequest { request_ids, end_position } = call.get_ref();
+        let ids = request_ids.chunks(16).map(|id| decode_array("request_ids", id).map(RequestId));
+        let (read, ids) = (decode_read_call(&call, &[])?, ids.collect::<Result<_>>()?);
+        let expiries = self.0.find_requests(read, ids, Position(*end_position)).await?;
+        let expires_at_ms = expiries.into_iter().map(|it| it.unwrap_or_default().0).collect();
+        Ok(Response::new(v1::FindRequestsResponse { expires_at_ms }))
+    }
+
     async fn get_entry(
         &self,
         call: Request<v1::GetEntryRequest>,
@@ -228,7 +240,7 @@ impl From<EvidenceRefusal> for Status {
 impl From<ReadError> for Status {
     fn from(error: ReadError) -> Self {
         match error {
-            ReadError::QueryTooLarge => build_argument_status(error),
+            ReadError::QueryTooLarge | ReadError::TooManyIds(_) => build_argument_status(error),
             ReadError::OverBudget => build_retry_status(Code::ResourceExhausted, error),
             _ => build_retry_status(Code::Unavailable, error),
         }

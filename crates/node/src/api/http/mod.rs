@@ -38,6 +38,7 @@ pub(super) fn build_router(handlers: Arc<Handlers>) -> Router {
         .route("/v1/requests", post(submission::submit_request))
         .route("/v1/batches", post(submission::submit_batch))
         .route("/v1/requests/{client}/{request_id}", get(reads::get_outcome))
+        .route("/v1/lookups", post(reads::find_requests))
         .route("/v1/entries", get(reads::read_range))
         .route("/v1/entries/{position}", get(reads::get_entry))
         .route("/v1/follow", get(reads::follow_ledger))

@@ -5,8 +5,8 @@ use std::num::NonZeroU64;
 use std::sync::Arc;
 
 use axum::Json;
-use axum::body::Body;
-use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::body::{Body, Bytes};
+use axum::extract::rejection::{BytesRejection, PathRejection, QueryRejection};
 use axum::extract::{FromRequestParts, Path, Query, State};
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
@@ -17,13 +17,14 @@ use kiravale_client::ValidatorStatus;
 use kiravale_proto::PayloadFilter;
 use kiravale_types::receipt::SearchQuery;
 use kiravale_types::{
-    CertifiedHead, Digest, Entry, EntryKind, Envelope, Height, Position, PublicKey, RequestKey,
-    Signature, Timestamp,
+    CertifiedHead, Digest, Entry, EntryKind, Envelope, Height, Position, PublicKey, RequestId,
+    RequestKey, Signature, Timestamp,
 };
 use serde::de::{DeserializeOwned, IntoDeserializer};
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::{Value, json};
 
+use super::submission::parse_body;
 use super::{HandlersState, HttpError};
 use crate::api::reads::{ReadCall, ReadResponse, TimelineQuery};
 
@@ -63,6 +64,13 @@ pub(super) struct TimelineParameters {
     #[serde(default)]
     start_position: Position,
     end_position: Option<Position>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct LookupBody {
+    request_ids: Vec<RequestId>,
+    end_position: Position,
 }
 
 #[derive(Serialize)]
@@ -115,6 +123,17 @@ pub(super) async fn get_outcome(
     parameters: Result<Query<OutcomeParameters>, QueryRejection>,
 ) -> Result<Lookup, HttpError> {
     Ok(Lookup(handlers.get_outcome(call, key?.0, parameters?.expires_at_ms).await?))
+}
+
+pub(super) async fn find_requests(
+    State(handlers): HandlersState,
+    call: ReadCall,
+    body: Result<Bytes, BytesRejection>,
+) -> Result<Json<Value>, HttpError> {
+    let LookupBody { request_ids, end_position } = parse_body(&body?)?;
+    Ok(Json(
+        json!({ "expires_at": handlers.find_requests(call, request_ids, end_position).await? }),
+    ))
 }
 
 pub(super) async fn get_entry(

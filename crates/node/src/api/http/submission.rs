@@ -71,7 +71,7 @@ pub(super) async fn submit_evidence(
 }
 
 /// The content type is ignored: `curl --data` declares a form, and there are no cookies to protect.
-fn parse_body<T: DeserializeOwned>(body: &[u8]) -> Result<T, HttpError> {
+pub(super) fn parse_body<T: DeserializeOwned>(body: &[u8]) -> Result<T, HttpError> {
     let build_error =
         |cause: String| HttpError::new(StatusCode::BAD_REQUEST, format!("invalid body: {cause}"));
     let text = str::from_utf8(body).map_err(|error| build_error(error.to_string()))?;

@@ -2,9 +2,8 @@
 
 use kiravale_types::checkpoint::Prefix;
 use kiravale_types::{Position, Signature};
-use tokio::time::{Instant, timeout_at};
 
-use super::{FRESH_HEAD_TIMEOUT, ReadCall, ReadError};
+use super::{ReadCall, ReadError};
 use crate::api::Handlers;
 
 impl Handlers {
@@ -15,12 +14,7 @@ impl Handlers {
         call: ReadCall,
         last_position: Position,
     ) -> Result<Signature, ReadError> {
-        let deadline = Instant::now() + FRESH_HEAD_TIMEOUT;
-        let mut head_changes = self.head_changes.subscribe();
-        while self.get_served_head()?.is_none_or(|it| it.header.entry_count <= last_position.0) {
-            let _ =
-                timeout_at(deadline, head_changes.changed()).await.or(Err(ReadError::Behind))?;
-        }
+        self.wait_for_head(last_position.next()).await?;
         let response = self.get_entry(call, last_position).await?;
         let certificate = response.build_certificate().ok_or(ReadError::Behind)?;
         let text = Prefix::new(&certificate).build_checkpoint().format_text();

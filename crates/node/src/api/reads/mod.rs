@@ -2,6 +2,7 @@
 //! a signed receipt (T1). A reader that is slow only delays itself.
 
 mod budget;
+mod bulk_lookup;
 mod checkpoint;
 mod evidence;
 #[cfg(any(test, feature = "fault-injection"))]
@@ -18,6 +19,7 @@ use bytes::Bytes;
 use futures::Stream;
 use kiravale_consensus::Phase;
 use kiravale_ledger::{LedgerReader, TradeIndex};
+use kiravale_proto::MAX_LOOKUP_ID_COUNT;
 use kiravale_types::limits::MAX_REQUEST_BYTES;
 use kiravale_types::receipt::{
     ReadReceipt, SearchQuery, ServedContent, ServedEntry, ServedRange, ServedSearch, SignedReceipt,
@@ -25,7 +27,7 @@ use kiravale_types::receipt::{
 use kiravale_types::{
     CertifiedHead, CommitCertificate, Digest, Entry, Position, RequestKey, Role, Timestamp,
 };
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 pub use self::budget::ReadLimits;
 use self::budget::{ReadBudget, ReadClass, Reservation};
@@ -86,6 +88,8 @@ pub(super) enum ReadError {
     OverBudget,
     #[error("trade_id or known_positions is longer than 128")]
     QueryTooLarge,
+    #[error("request_ids has {0} ids, expected at most {MAX_LOOKUP_ID_COUNT}")]
+    TooManyIds(usize),
     #[error("the ledger and its trade index hold {indexed_count} entries, expected {entry_count}")]
     NotIndexed { indexed_count: u64, entry_count: u64 },
 }
@@ -345,6 +349,20 @@ impl Handlers {
             self.reads.false_history.falsify(&call.caller.key, entries, receipt);
         let receipt = receipt.sign(self.context.committee.get_ledger_id(), &self.context.key);
         Ok(ReadResponse { entries, receipt })
+    }
+
+    /// Returns the served head once it covers every position before `end`.
+    async fn wait_for_head(&self, end: Position) -> Result<Option<Arc<CertifiedHead>>, ReadError> {
+        let deadline = Instant::now() + FRESH_HEAD_TIMEOUT;
+        let mut head_changes = self.head_changes.subscribe();
+        loop {
+            let head = self.get_served_head()?;
+            if head.as_ref().map_or(0, |head| head.header.entry_count) >= end.0 {
+                return Ok(head);
+            }
+            let _ =
+                timeout_at(deadline, head_changes.changed()).await.or(Err(ReadError::Behind))?;
+        }
     }
 
     /// A starting validator may hold an old backup, so it serves nothing (D3).

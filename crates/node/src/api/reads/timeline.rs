@@ -82,7 +82,10 @@ impl Handlers {
         }
         self.wait_for_index(positions.end).await?;
         let index = self.reads.timelines.index.clone();
-        let read = move |ledger: &LedgerReader, head: &Arc<CertifiedHead>| {
+        // The default end is the entry count of the served head, although the ledger may have grown.
+        let head = head.filter(|_| query.end.is_none());
+        let read = move |ledger: &LedgerReader, newest_head: &Arc<CertifiedHead>| {
+            let head = head.as_ref().unwrap_or(newest_head);
             read_page(ledger, &index, head, empty, &query.known_positions)
         };
         self.serve_read(call, call.get_class(), reservation, read).await

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
-use kiravale_client::{Client, Consortium, Error, RequestOutcome};
+use kiravale_client::{Client, Consortium, Error, Record, RequestOutcome};
 use kiravale_proto::v1::ledger_server::Ledger;
 use kiravale_proto::v1::{self, lookup_response, submit_response};
-use kiravale_types::{Position, ValidatorIndex};
+use kiravale_types::limits::MAX_PAYLOAD_BYTES;
+use kiravale_types::{EntryKind, Position, RequestId, ValidatorIndex};
 use parking_lot::Mutex;
 use tonic::{Request, Response, Result, Streaming};
 
@@ -33,6 +34,8 @@ pub enum Tampering {
     Withholding,
     /// Omits the payloads of records that match the filter.
     Filter,
+    /// Ends a timeline that has no requested end at position 1, under a later head.
+    EarlyEnd,
 }
 
 impl Tampering {
@@ -42,7 +45,7 @@ impl Tampering {
             Self::Proof => proof,
             Self::Payload => request,
             Self::Timestamp => return *timestamp_ms += 1,
-            Self::Offset | Self::Withholding | Self::Filter => return,
+            Self::Offset | Self::Withholding | Self::Filter | Self::EarlyEnd => return,
         };
         let mut bytes = field.to_vec();
         match bytes.last_mut() {
@@ -115,6 +118,19 @@ impl Ledger for LyingService {
         self.honest.get_outcome(call).await
     }
 
+    async fn find_requests(
+        &self,
+        call: Request<v1::FindRequestsRequest>,
+    ) -> Result<Response<v1::FindRequestsResponse>> {
+        let mut response = self.honest.find_requests(call).await?;
+        match self.get_tampering() {
+            Some(Tampering::Offset) => response.get_mut().expires_at_ms.rotate_left(1),
+            Some(Tampering::Withholding) => response.get_mut().expires_at_ms.clear(),
+            _ => {}
+        }
+        Ok(response)
+    }
+
     async fn get_entry(
         &self,
         mut call: Request<v1::GetEntryRequest>,
@@ -153,8 +169,11 @@ impl Ledger for LyingService {
 
     async fn get_timeline(
         &self,
-        call: Request<v1::GetTimelineRequest>,
+        mut call: Request<v1::GetTimelineRequest>,
     ) -> Result<Response<v1::Timeline>> {
+        if self.get_tampering() == Some(Tampering::EarlyEnd) {
+            call.get_mut().end_position.get_or_insert(1);
+        }
         self.honest.get_timeline(call).await
     }
 
@@ -266,4 +285,24 @@ async fn follower_leaves_a_validator_that_withholds() {
     let certificate = cluster.submit_records(&cluster.create_client(1), 1).await.remove(0);
     let mut ranges = cluster.create_client(0).follow(Some(Position(0)));
     assert_eq!(wait_for(ranges.next()).await.unwrap().unwrap().entries, [certificate.entry]);
+}
+
+#[tokio::test]
+async fn a_bulk_look_up_outvotes_a_false_response_and_continues_a_full_one() {
+    let cluster = Cluster::start().await;
+    let (mut request_ids, mut expected) = (Vec::new(), Vec::new());
+    let writer = cluster.create_client(0);
+    for _ in 0..20 {
+        let record = Record::new(EntryKind::PaymentRelease, "LC-1", vec![0; MAX_PAYLOAD_BYTES]);
+        request_ids.extend([RequestId::generate(), record.request_id]);
+        let certificate = wait_for(writer.submit(record)).await.unwrap();
+        expected.extend([None, Some(certificate.entry.request.get_expires_at())]);
+    }
+    let end = Position(cluster.get_entry_count() - 1);
+    *expected.last_mut().unwrap() = None;
+    for tampering in [None, Some(Tampering::Offset), Some(Tampering::Withholding)] {
+        *cluster.validators[0].tampering.lock() = tampering;
+        let client = create_isolated_client(&cluster);
+        assert_eq!(wait_for(client.find_requests(&request_ids, end)).await.unwrap(), expected);
+    }
 }

@@ -108,3 +108,44 @@ async fn starting_validator_serves_only_its_status() {
     assert!(errors.iter().all(|error| matches!(error, Some(Error::Unavailable { .. }))));
     assert!(client.get_entry(Position(0)).await.unwrap().is_some());
 }
+
+/// No failover hides a refused response here: each call goes to one honest validator.
+#[tokio::test]
+async fn every_read_of_an_honest_validator_verifies_while_the_ledger_grows() {
+    let cluster = Cluster::start().await;
+    let (writer, reader) = (cluster.create_client(1), cluster.create_client(0));
+    let validator = reader.select_validator(ValidatorIndex(0));
+    let absent_key = cluster.sign_request(1, b"").get_key();
+    let read_everything = async || {
+        let entry_count = cluster.get_entry_count();
+        for position in [entry_count.saturating_sub(1), entry_count, 0, u64::MAX].map(Position) {
+            for trade_id in ["absent", "LC-1"] {
+                validator.get_timeline_page(trade_id, position).await.unwrap();
+            }
+            validator.get_entry(position).await.unwrap();
+            for max_count in [0, 1, u32::MAX] {
+                validator.read_range(position, max_count).await.unwrap();
+            }
+            validator.follow(Some(position)).next().await.unwrap().unwrap();
+        }
+        validator.follow(None).next().await.unwrap().unwrap();
+        validator.get_outcome(absent_key).await.unwrap();
+        validator.get_latest_head().await.unwrap();
+        validator.get_status().await.unwrap();
+    };
+    wait_for(read_everything()).await;
+    let write_records = async {
+        loop {
+            cluster.submit_records(&writer, 10).await;
+        }
+    };
+    let repeat_reads = async {
+        for _ in 0..20 {
+            wait_for(read_everything()).await;
+        }
+    };
+    tokio::select! {
+        () = write_records => {}
+        () = repeat_reads => {}
+    }
+}

@@ -7,7 +7,7 @@ use kiravale_types::governance::{GovernanceAction, GovernanceEntry, ProvenKey};
 use kiravale_types::limits::MAX_PAYLOAD_BYTES;
 use kiravale_types::{Entry, EntryKind, Position, SecretKey};
 
-use super::cluster::{Cluster, build_config, wait_for};
+use super::cluster::{Cluster, build_config, build_record, wait_for};
 use super::receipts::create_auditor;
 use crate::api::FalseHistorySettings;
 
@@ -61,6 +61,16 @@ async fn timeline_has_every_entry_of_its_trade_across_pages() {
     assert!(late_pages.iter().all(|page| page.entries.is_empty()));
     assert!(matches!(auditor.get_timeline(&"x".repeat(129)).await, Err(Error::Invalid(_))));
     assert_eq!(*archive.evidence.lock(), []);
+}
+
+#[tokio::test]
+async fn a_first_page_that_ends_before_the_head_is_continued() {
+    let cluster = Cluster::start().await;
+    let entries = submit_all(&cluster.create_client(1), (0..5).map(build_record)).await;
+    for validator in &cluster.validators {
+        *validator.tampering.lock() = Some(super::lying_server::Tampering::EarlyEnd);
+    }
+    assert_eq!(read_timeline(&cluster, &cluster.create_client(0), "LC-1").await, entries);
 }
 
 #[tokio::test]

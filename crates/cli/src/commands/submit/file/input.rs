@@ -5,8 +5,8 @@ use std::io::{self, BufReader, Seek};
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use encoding_rs_io::DecodeReaderBytesBuilder;
-use kiravale_client::record_file::{RecordReader, Row, RowError};
+use kiravale_client::record_file::{FileId, RecordReader, Row, RowError};
+use kiravale_types::RequestId;
 
 const MAX_REPORTED_ERROR_COUNT: usize = 20;
 
@@ -17,11 +17,14 @@ pub struct RowErrors {
     count: u64,
 }
 
-/// The amount of work in a file.
-#[derive(Default, Clone, Copy)]
-pub struct FileSize {
+/// What the first pass over a file finds.
+#[derive(Default)]
+pub struct CheckedFile {
+    pub id: FileId,
     pub row_count: u64,
     pub payload_bytes: u64,
+    /// The line and the id of each row that has no `request_id` of its own.
+    pub derived_ids: Vec<(u64, RequestId)>,
 }
 
 /// Copies a pipe to a temporary file, because the rows are read twice.
@@ -38,23 +41,28 @@ pub fn open_seekable_file(path: &Path) -> io::Result<File> {
 pub fn read_rows(file: &File) -> Result<impl Iterator<Item = Result<Row, RowError>> + use<>> {
     let mut file = file.try_clone()?;
     file.rewind()?;
-    let text = DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(file);
-    Ok(RecordReader::new(BufReader::with_capacity(1 << 16, text)))
+    Ok(RecordReader::new(BufReader::with_capacity(1 << 16, file)))
 }
 
-/// Fails unless all rows are valid.
-pub fn check_rows(file: &File) -> Result<FileSize> {
-    let (mut size, mut errors) = (FileSize::default(), RowErrors::default());
+/// Fails unless there are rows, and all are valid.
+pub fn check_rows(file: &File) -> Result<CheckedFile> {
+    let (mut checked, mut errors) = (CheckedFile::default(), RowErrors::default());
     for row in read_rows(file)? {
         match row {
-            Ok(row) => {
-                size.row_count += 1;
-                size.payload_bytes += row.record.payload.len() as u64;
+            Ok(Row { line_number, record, has_derived_id }) => {
+                checked.id.add_row(record.request_id);
+                checked.row_count += 1;
+                checked.payload_bytes += record.payload.len() as u64;
+                checked
+                    .derived_ids
+                    .extend(has_derived_id.then_some((line_number, record.request_id)));
             }
             Err(error) => errors.push_error(&error),
         }
     }
-    errors.into_result().map(|()| size)
+    errors.into_result()?;
+    ensure!(checked.row_count > 0, "the file has no rows");
+    Ok(checked)
 }
 
 impl RowErrors {

@@ -1,6 +1,7 @@
 //! `kiravale submit --file`: checks every row, and then submits all of them.
 
 mod input;
+mod matches;
 mod scheduler;
 
 use std::fs::File;
@@ -10,13 +11,15 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use kiravale_client::record_file::{Row, RowError};
+use kiravale_client::record_file::{FileId, Row, RowError};
 use kiravale_client::{Client, ClientConfig, Error};
-use kiravale_types::{CommitCertificate, Position, RequestId, Timestamp, ValidatorIndex};
+use kiravale_types::{CommitCertificate, Position, RequestId, ValidatorIndex};
 use serde::Serialize;
 use tokio::sync::mpsc;
 
-use self::input::{FileSize, RowErrors, check_rows, open_seekable_file, read_rows};
+use self::input::{CheckedFile, RowErrors, check_rows, open_seekable_file, read_rows};
+pub use self::matches::MatchMeaning;
+use self::matches::{Matches, build_match_error, find_matches};
 use self::scheduler::{Assignment, Scheduler};
 use crate::commands::connection::Connection;
 use crate::output::{OutputFile, create_progress_bar, print_json, print_line};
@@ -53,16 +56,20 @@ type Outcome = (u64, Assignment, Result<CommitCertificate, Error>);
 pub async fn submit_file(
     path: &Path,
     results_path: Option<&Path>,
+    meaning: Option<MatchMeaning>,
     is_json: bool,
     connection: &Connection,
 ) -> Result<()> {
     let mut results = results_path.map(OutputFile::create).transpose()?.map(BufWriter::new);
     let file = open_seekable_file(path).with_context(|| format!("cannot read {path:?}"))?;
-    let size = check_rows(&file).with_context(|| format!("{path:?} was not submitted"))?;
-    let row_count = size.row_count;
+    let describe_refusal = || format!("{path:?} was not submitted");
+    let checked = check_rows(&file).with_context(describe_refusal)?;
+    let matches =
+        find_matches(connection, &checked, meaning).await.with_context(describe_refusal)?;
+    let row_count = checked.row_count;
     let mut summary = Summary { row_count, ..Summary::default() };
     let mut errors = RowErrors::default();
-    let result = submit_rows(&file, connection, size, |outcome| {
+    let result = submit_rows(&file, connection, &checked, &matches, |outcome| {
         match outcome {
             Ok(result) => {
                 *if result.is_new {
@@ -103,18 +110,17 @@ pub async fn submit_file(
 async fn submit_rows(
     file: &File,
     connection: &Connection,
-    size: FileSize,
+    checked: &CheckedFile,
+    matches: &Matches,
     mut handle_outcome: impl FnMut(Result<RowResult, RowError>) -> Result<()>,
 ) -> Result<()> {
     let config = ClientConfig { is_ordered: true, ..connection.config.clone() };
-    // A recorded request that expires earlier was signed before this run.
-    let first_expiry = Timestamp::read_system_clock().saturating_add(config.request_lifetime);
     let (outcome_sender, mut outcomes) = mpsc::unbounded_channel();
     let mut row_senders = Vec::new();
-    for home in choose_homes(connection, size) {
+    for home in choose_homes(connection, checked) {
         let (row_sender, rows) = mpsc::unbounded_channel();
         let client = connection.create_client(ClientConfig { home, ..config.clone() })?;
-        tokio::spawn(run_client(client, rows, outcome_sender.clone()));
+        tokio::spawn(run_client(client, checked.id, rows, outcome_sender.clone()));
         row_senders.push(row_sender);
     }
     let window_bytes = row_senders.len().min(2)
@@ -123,13 +129,17 @@ async fn submit_rows(
     let mut rows = read_rows(file)?.fuse();
 
     let mut signals = StopSignals::install()?;
-    let progress_bar = create_progress_bar(size.row_count);
-    let mut outcome_count = 0;
+    let progress_bar = create_progress_bar(checked.row_count);
+    let mut submitted_id = FileId::default();
     loop {
         while scheduler.has_capacity()
             && let Some(row) = rows.next()
         {
-            let row = row.context(FILE_CHANGE_MESSAGE)?;
+            let mut row = row.context(FILE_CHANGE_MESSAGE)?;
+            submitted_id.add_row(row.record.request_id);
+            if matches.scoped_lines.contains(&row.line_number) {
+                row.record.request_id = checked.id.derive_scoped_id(row.record.request_id);
+            }
             let assignment = scheduler.assign_row(&row.record);
             // A client that has ended has sent its failure, which ends this loop.
             let _ = row_senders[assignment.client_index].send((row, assignment));
@@ -143,11 +153,22 @@ async fn submit_rows(
         };
         let (line_number, assignment, outcome) = outcome.expect("`outcome_sender` is not dropped");
         handle_outcome(match outcome {
+            // Another file, submitted at the same time, has recorded the row since the look-up.
+            Ok(CommitCertificate { entry, .. })
+                if entry.position >= matches.end
+                    && !checked.id.has_tagged(entry.request.get_expires_at())
+                    && checked
+                        .derived_ids
+                        .binary_search_by_key(&line_number, |it| it.0)
+                        .is_ok() =>
+            {
+                Err(build_match_error(line_number))
+            }
             Ok(CommitCertificate { entry, .. }) => Ok(RowResult {
                 line: line_number,
                 request_id: entry.request.get_key().request_id,
                 position: entry.position,
-                is_new: entry.request.get_expires_at() >= first_expiry,
+                is_new: entry.position >= matches.end,
             }),
             Err(error @ Error::Conflict(_)) => {
                 Err(RowError { line_number, message: error.to_string() })
@@ -155,17 +176,16 @@ async fn submit_rows(
             Err(error) => bail!("line {line_number}: {error}"),
         })?;
         scheduler.complete_row(assignment);
-        outcome_count += 1;
         progress_bar.inc(1);
     }
-    ensure!(outcome_count == size.row_count, FILE_CHANGE_MESSAGE);
+    ensure!(submitted_id == checked.id, FILE_CHANGE_MESSAGE);
     Ok(())
 }
 
 /// Returns each client's home validator. A small file uses only the default one.
-fn choose_homes(connection: &Connection, size: FileSize) -> Vec<Option<ValidatorIndex>> {
-    let client_count = (size.row_count / MIN_ROWS_PER_CLIENT)
-        .max(size.payload_bytes / MIN_PAYLOAD_BYTES_PER_CLIENT);
+fn choose_homes(connection: &Connection, checked: &CheckedFile) -> Vec<Option<ValidatorIndex>> {
+    let client_count = (checked.row_count / MIN_ROWS_PER_CLIENT)
+        .max(checked.payload_bytes / MIN_PAYLOAD_BYTES_PER_CLIENT);
     if client_count <= 1 {
         return vec![connection.validator];
     }
@@ -178,6 +198,7 @@ fn choose_homes(connection: &Connection, size: FileSize) -> Vec<Option<Validator
 /// It ends at the first failure other than a conflict, so that no later row of that trade commits.
 async fn run_client(
     client: Client,
+    file_id: FileId,
     mut rows: mpsc::UnboundedReceiver<(Row, Assignment)>,
     outcomes: mpsc::UnboundedSender<Outcome>,
 ) {
@@ -187,8 +208,8 @@ async fn run_client(
             biased;
             Some(outcome) = submissions.next() => outcome,
             Some((row, assignment)) = rows.recv() => {
-                let Row { line_number, record } = row;
-                match client.start_submission(record).await {
+                let Row { line_number, record, .. } = row;
+                match client.start_submission_until(record, |time| file_id.tag_expiry(time)).await {
                     Ok(submission) => {
                         submissions.push(submission.map(move |it| (line_number, assignment, it)));
                         continue;

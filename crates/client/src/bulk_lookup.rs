@@ -1,0 +1,85 @@
+//! Looks up many request ids. All honest validators give the same response for a prefix of the
+//! ledger, so f + 1 equal responses replace a proof and a receipt for each id.
+
+use std::collections::HashMap;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use kiravale_proto::{MAX_LOOKUP_ID_COUNT, v1};
+use kiravale_types::{Position, RequestId, Timestamp};
+use tokio::time::timeout;
+
+use crate::reads::Reader;
+use crate::{Client, Error, ValidatorClient};
+
+impl Client {
+    /// Returns for each of `request_ids` the `expires_at` of the request that a submission of that id
+    /// by this client would find before position `end`, or `None`.
+    pub async fn find_requests(
+        &self,
+        request_ids: &[RequestId],
+        end: Position,
+    ) -> Result<Vec<Option<Timestamp>>, Error> {
+        let (reader, mut expiries) = (self.get_reader(), Vec::new());
+        while let Some(ids) = request_ids[expiries.len()..].chunks(MAX_LOOKUP_ID_COUNT).next() {
+            let message = v1::FindRequestsRequest {
+                request_ids: ids.iter().flat_map(|id| id.0).collect(),
+                end_position: end.0,
+            };
+            let page = reader.read_within_one_set(|| reader.find_agreed_page(&message)).await?;
+            expiries.extend(page.into_iter().map(|time| (time != 0).then_some(Timestamp(time))));
+        }
+        Ok(expiries)
+    }
+}
+
+impl Reader {
+    /// A failed, slow or differing call starts another, to a further validator.
+    async fn find_agreed_page(&self, message: &v1::FindRequestsRequest) -> Result<Vec<u64>, Error> {
+        let identity = &self.pool.identity;
+        let weak_quorum = identity.consortium.get_committee().get_weak_quorum();
+        let mut validators = self.order_validators().into_iter();
+        let (mut calls, mut start_count) = (FuturesUnordered::new(), weak_quorum);
+        let (mut reporters, mut first_error) = (HashMap::<_, Vec<_>>::new(), None);
+        loop {
+            for validator in validators.by_ref().take(start_count) {
+                let client = self.pool.select_validator(validator);
+                calls.push(async move { (client.query_page(message).await, client) });
+            }
+            match timeout(identity.config.response_timeout, calls.next()).await {
+                Ok(Some((Ok(page), client))) => {
+                    let clients = reporters.entry(page.clone()).or_default();
+                    clients.push(client);
+                    if clients.len() == weak_quorum {
+                        self.prefer_validators(std::mem::take(clients));
+                        return Ok(page);
+                    }
+                }
+                Ok(Some((Err(error), _))) => first_error = first_error.or(Some(error)),
+                Ok(None) => {
+                    let validator = self.preferred.lock().get_validator();
+                    let cause = "fewer than f + 1 validators gave the same response";
+                    return Err(first_error.unwrap_or(Error::new_unavailable(validator, cause)));
+                }
+                Err(_) => {
+                    start_count = calls.len();
+                    continue;
+                }
+            }
+            let agreeing_count = reporters.values().map(Vec::len).max().unwrap_or(0);
+            start_count = (weak_quorum - agreeing_count).saturating_sub(calls.len());
+        }
+    }
+}
+
+impl ValidatorClient {
+    async fn query_page(&self, message: &v1::FindRequestsRequest) -> Result<Vec<u64>, Error> {
+        let call = self.call(|mut stub| async move { stub.find_requests(message.clone()).await });
+        let (page, id_count) = (call.await?.expires_at_ms, message.request_ids.len() / 16);
+        if !(1..=id_count).contains(&page.len()) {
+            let cause = format!("expires_at_ms has {} items, expected 1 to {id_count}", page.len());
+            return Err(Error::new_invalid_response(self.get_validator(), cause));
+        }
+        Ok(page)
+    }
+}

@@ -1,0 +1,58 @@
+//! Looks up many request ids in one call.
+
+use std::io;
+
+use kiravale_proto::MAX_LOOKUP_ID_COUNT;
+use kiravale_types::{Position, RequestId, RequestKey, Timestamp};
+
+use super::budget::ReadClass;
+use super::{RESPONSE_COST_BYTES, ReadCall, ReadError};
+use crate::api::Handlers;
+
+/// What one look-up in the request index costs of the read budget.
+const ID_COST_BYTES: u64 = 128;
+/// A response ends with the id at which the requests read reach this size. Callers compare the
+/// responses of several validators, so it is part of the API.
+const MAX_READ_BYTES: u64 = 4 << 20;
+
+impl Handlers {
+    /// Returns, for a prefix of `request_ids`, the `expires_at` of each one recorded before `end`.
+    pub(in crate::api) async fn find_requests(
+        &self,
+        call: ReadCall,
+        request_ids: Vec<RequestId>,
+        end: Position,
+    ) -> Result<Vec<Option<Timestamp>>, ReadError> {
+        if request_ids.len() > MAX_LOOKUP_ID_COUNT {
+            return Err(ReadError::TooManyIds(request_ids.len()));
+        }
+        let Some(head) = self.wait_for_head(end).await? else {
+            return Ok(vec![None; request_ids.len()]);
+        };
+        let index_cost_bytes = ID_COST_BYTES * request_ids.len() as u64;
+        let mut reservation = self.reserve_call(call, ReadClass::Bulk, index_cost_bytes).await?;
+        let (ledger, client) = (self.context.ledger.clone(), call.caller.key);
+        let read = move || {
+            let (mut expiries, mut byte_count) = (Vec::new(), 0);
+            for request_id in request_ids {
+                let position =
+                    ledger.find_request(&RequestKey { client, request_id }, &head.header)?;
+                let Some(position) = position.filter(|&position| position < end) else {
+                    expiries.push(None);
+                    continue;
+                };
+                let certificate = ledger.read_certificate(position, &head)?;
+                let request = certificate.ok_or(io::ErrorKind::NotFound)?.entry.request;
+                expiries.push(Some(request.get_expires_at()));
+                byte_count += request.as_bytes().len() as u64;
+                if byte_count >= MAX_READ_BYTES {
+                    break;
+                }
+            }
+            Ok((expiries, byte_count))
+        };
+        let (expiries, byte_count) = self.reads.threads.run_read(ReadClass::Bulk, read).await?;
+        reservation.settle_cost(RESPONSE_COST_BYTES + index_cost_bytes + byte_count);
+        Ok(expiries)
+    }
+}

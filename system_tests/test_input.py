@@ -1,0 +1,129 @@
+"""The command records its input exactly, or refuses it."""
+
+import json
+import re
+import zipfile
+from concurrent.futures import ThreadPoolExecutor
+from uuid import uuid4
+
+import pytest
+
+from system_tests.support import REPOSITORY, Devnet
+
+HEADER = "kind,trade_id,payload\n"
+TRADE_IDS = json.loads((REPOSITORY / "test-vectors/trade-ids.json").read_text())
+
+
+class Trade:
+    """A new trade id, and files of its records."""
+
+    def __init__(self, devnet: Devnet) -> None:
+        self.devnet, self.id = devnet, uuid4().hex
+
+    def write_file(self, *payloads: str, encoding: str = "utf-8", newline: str = "\n") -> str:
+        path = self.devnet.working_directory / f"{uuid4()}.csv"
+        rows = "".join(f"payment_release,{self.id},{payload}\n" for payload in payloads)
+        path.write_text(HEADER + rows, encoding, newline=newline)
+        return str(path)
+
+    def submit_file(self, path: str, *options: str) -> tuple[int, int]:
+        summary = self.devnet.run_json_command("submit", "--file", path, *options)
+        return summary["new_count"], summary["existing_count"]
+
+    def list_ambiguous_lines(self, path: str) -> list[int]:
+        error = self.devnet.run_failing_command("submit", "--file", path)
+        assert "--matching-rows new" in error
+        assert "--matching-rows existing" in error
+        return list(map(int, re.findall(r"line (\d+):", error)))
+
+    def count_entries(self) -> int:
+        command = ["kiravale", "timeline", "--linearizable", "--json", self.id]
+        return len(self.devnet.run_command(*command).splitlines())
+
+
+@pytest.fixture
+def trade(devnet: Devnet) -> Trade:
+    return Trade(devnet)
+
+
+@pytest.mark.parametrize("other_payloads", [[], ["february"]])
+def test_a_row_of_another_file_is_ambiguous(trade: Trade, other_payloads: list[str]) -> None:
+    assert trade.submit_file(trade.write_file("instalment", "january")) == (2, 0)
+    path, row_count = trade.write_file(*other_payloads, "instalment"), len(other_payloads) + 1
+    assert trade.list_ambiguous_lines(path) == [row_count + 1]
+    assert trade.count_entries() == 2
+    assert trade.submit_file(path, "--matching-rows=new") == (row_count, 0)
+    for options in [[], ["--matching-rows=new"], ["--matching-rows=existing"]]:
+        assert trade.submit_file(path, *options) == (0, row_count)
+    march = trade.write_file("instalment", "instalment", "march")
+    assert trade.submit_file(march, "--matching-rows=new") == (3, 0)
+    assert trade.count_entries() == 5 + row_count
+
+
+def test_an_extended_file_records_only_its_further_rows(trade: Trade) -> None:
+    payloads = list(map(str, range(5000)))
+    trade.submit_file(trade.write_file("a", "a", "4999"))
+    path = trade.write_file("a", "a", "a", *payloads)
+    assert trade.list_ambiguous_lines(path) == [2, 3, 5004]
+    assert trade.submit_file(path, "--matching-rows=existing") == (5000, 3)
+    assert trade.count_entries() == 5003
+
+
+def test_a_file_that_is_saved_again_or_sorted_is_the_same_file(trade: Trade) -> None:
+    assert trade.submit_file(trade.write_file("b", "a", "b")) == (3, 0)
+    path = trade.write_file("a", "b", "b", encoding="utf-16", newline="\r\n")
+    assert trade.submit_file(path) == trade.submit_file(path, "--matching-rows=new") == (0, 3)
+
+
+def test_only_one_of_several_concurrent_files_gets_a_shared_row(trade: Trade) -> None:
+    paths = [trade.write_file(str(index), "instalment") for index in range(4)]
+    scripts = [f"kiravale submit --file {path} 2>&1 || true" for path in paths]
+    with ThreadPoolExecutor(len(scripts)) as pool:
+        outputs = list(pool.map(trade.devnet.run_script, scripts))
+    assert sum("line 3: an identical row" in output for output in outputs) == 3, outputs
+
+
+@pytest.mark.parametrize(
+    ("text", "encoding", "expected"),
+    [
+        ("{row}first\n{header}{row}second", "utf-8", "line 1: .* above this row"),
+        ("{header}{row}x\n{row}pay, ,USD 5", "utf-8", 'line 3: the cell "USD 5"'),
+        ("{header}{row}x\n{row}\ud800", "utf-16", "line 3: the text is not UTF-16"),
+        ("{header}{row}x\n{row}caf\u00e9", "cp1252", "line 3: .*CSV UTF-8"),
+        ("{header}{row}x", "utf-16-le", "line 1: .*CSV UTF-8"),
+        ("", "utf-8", "no rows"),
+        ("{header}\n", "utf-8-sig", "no rows"),
+    ],
+    ids=ascii,
+)
+def test_a_file_that_would_lose_data_is_refused(
+    trade: Trade, text: str, encoding: str, expected: str
+) -> None:
+    text = text.format(header=HEADER, row=f"payment_release,{trade.id},")
+    (trade.devnet.working_directory / "bad.csv").write_bytes(text.encode(encoding, "surrogatepass"))
+    assert re.search(expected, trade.devnet.run_failing_command("submit", "--file=bad.csv"))
+    assert trade.count_entries() == 0
+
+
+def test_the_refusal_of_a_workbook_says_how_to_save_it(devnet: Devnet) -> None:
+    with zipfile.ZipFile(devnet.working_directory / "a.xlsx", "w", zipfile.ZIP_DEFLATED) as file:
+        file.writestr("xl/workbook.xml", "<workbook/>")
+    assert "CSV UTF-8" in devnet.run_failing_command("submit", "--file=a.xlsx")
+
+
+@pytest.mark.parametrize("trade_id", TRADE_IDS["invalid"], ids=lambda text: f"{text!a:.20}")
+def test_every_command_refuses_an_ambiguous_trade_id(devnet: Devnet, trade_id: str) -> None:
+    options = ["--kind=payment_release", "--payload=x", f"--trade-id={trade_id}"]
+    for command in ["submit", "sign"]:
+        assert "trade_id " in devnet.run_failing_command(command, *options, expected_code=2)
+    row = {"kind": "payment_release", "trade_id": trade_id, "payload": "x"}
+    (devnet.working_directory / "bad.jsonl").write_text(json.dumps(row))
+    assert "line 1: trade_id " in devnet.run_failing_command("submit", "--file=bad.jsonl")
+    assert "trade_id " in devnet.run_failing_command("timeline", trade_id)
+
+
+@pytest.mark.parametrize("trade_id", TRADE_IDS["valid"], ids=lambda text: f"{text!a:.20}")
+def test_a_recorded_trade_id_is_found_by_the_same_text(trade: Trade, trade_id: str) -> None:
+    trade.id = trade_id
+    trade.devnet.submit_record(trade_id, "x")
+    assert trade.count_entries() == 1
