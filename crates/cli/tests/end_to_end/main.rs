@@ -3,6 +3,7 @@
 mod auditing;
 mod backup;
 mod bulk;
+mod compatibility;
 mod crash_recovery;
 mod demo;
 mod devnet;

@@ -149,7 +149,7 @@ fn iter_vote_slots(records: &[Record]) -> impl Iterator<Item = (Epoch, u64)> {
     })
 }
 
-fn read_records(log_path: &Path, committee: &Committee) -> Result<Vec<Record>> {
+pub fn read_records(log_path: &Path, committee: &Committee) -> Result<Vec<Record>> {
     match VoteLog::open(Disk::default(), log_path)?.1 {
         Recovery::Lost(reason) => bail!(reason),
         Recovery::Records(records) => {

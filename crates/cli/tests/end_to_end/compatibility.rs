@@ -1,0 +1,158 @@
+//! Opens the files that version 0.1.0 wrote. `tests/fixtures/generate` shows what they hold.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use anyhow::Result;
+use kiravale_consensus::{Record, StateRecord};
+use kiravale_harness::cluster::{ClusterDirectory, LocalCluster, ModeKind};
+use kiravale_ledger::LedgerScanner;
+use kiravale_node::DataDirectory;
+use kiravale_types::{CommitCertificate, VoteKind};
+
+use crate::loaded_cluster::{AFFECTED, VALIDATORS};
+use crate::state_loss::read_records;
+use crate::support::{EXECUTABLE, TIMEOUT, Workspace, assert_contains, lock_cluster_tests};
+
+const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/0.1.0.tar.gz");
+const GENESIS: &str = "--genesis cluster/genesis.json";
+const SUBMIT: &str = "submit --kind payment_release --trade-id LC-1 --payload paid";
+/// Recorded once by each of two keys of one member.
+const REQUEST_ID: &str = "eb6305c9-1f7f-49de-aed0-16487c27b42d";
+
+/// Extracts `members` of the fixture, or all of it, into `workspace`.
+fn extract_fixture(workspace: &Workspace, members: &[&str]) {
+    let mut command = Command::new("tar");
+    command.args(["--extract", "--file", FIXTURE]).args(members);
+    assert!(command.current_dir(workspace.get_path("")).status().unwrap().success());
+}
+
+/// The cluster gets other ports if the fixture's are in use.
+fn open_cluster(workspace: &Workspace) -> Result<LocalCluster> {
+    extract_fixture(workspace, &[]);
+    LocalCluster::new(
+        ClusterDirectory::open(&workspace.get_path("cluster"))?,
+        Path::new(EXECUTABLE),
+    )
+}
+
+fn list_certificates(workspace: &Workspace) -> Vec<String> {
+    let entries = fs::read_dir(workspace.get_path("certificates")).unwrap();
+    let names = entries.map(|it| format!("certificates/{}", it.unwrap().file_name().display()));
+    let names = Vec::from_iter(names);
+    assert!(names.len() > 4, "{names:?}");
+    names
+}
+
+fn add_connection(arguments: &str, key_name: &str) -> String {
+    format!("{arguments} {GENESIS} --key cluster/keys/{key_name}.key")
+}
+
+fn assert_uncommitted_votes(cluster: &LocalCluster) -> Result<()> {
+    let committee = cluster.get_consortium().get_committee();
+    for validator in VALIDATORS {
+        let path = cluster.get_directory().get_data_directory(validator);
+        let ledger_path = path.join(DataDirectory::LEDGER_DIRECTORY);
+        let height = LedgerScanner::open(&ledger_path, committee.clone())?.count() as u64;
+        let records = read_records(&path.join(DataDirectory::VOTE_LOG_DIRECTORY), &committee)?;
+        assert!(records.iter().any(|record| {
+            let Record::State(StateRecord::Message(message)) = record else { return false };
+            let vote = message.get_vote().map(|vote| vote.body);
+            vote.is_some_and(|vote| vote.kind == VoteKind::Accept && vote.round > height)
+        }));
+    }
+    Ok(())
+}
+
+async fn assert_certified_positions(workspace: &Workspace, cluster: &LocalCluster) -> Result<()> {
+    let client = cluster.create_client(cluster.get_directory().get_monitor_key())?;
+    for name in list_certificates(workspace) {
+        let CommitCertificate { entry, .. } = serde_json::from_str(&workspace.read_file(&name))?;
+        cluster.wait_for_all_voting(TIMEOUT, |_, own| own.entry_count > entry.position.0).await?;
+        for validator in VALIDATORS {
+            let stored = client.select_validator(validator).get_entry(entry.position).await?;
+            assert_eq!(stored.map(|it| it.entry).as_ref(), Some(&entry), "{name}");
+        }
+    }
+    Ok(())
+}
+
+fn list_rejoined_validators(cluster: &LocalCluster) -> Vec<u16> {
+    let validators = VALIDATORS.into_iter().filter(|&validator| {
+        let log_path = cluster.get_directory().get_log_path(validator);
+        fs::read_to_string(log_path).unwrap().contains("phase=Rejoining")
+    });
+    validators.map(|validator| validator.0).collect()
+}
+
+#[test]
+fn released_certificates_evidence_archive_and_ledgers_verify_offline() {
+    let workspace = Workspace::new();
+    extract_fixture(&workspace, &[]);
+    for name in list_certificates(&workspace) {
+        workspace.run_command(&format!("verify {name} {GENESIS}"));
+    }
+    assert_contains(
+        &workspace.read_file("certificates/trailing-space.json"),
+        "9223372036854775807",
+    );
+    let offense = workspace.run_json_command(&format!("verify evidence.json {GENESIS}"));
+    assert_eq!(offense["member"], "member-2");
+    for path in ["ledger.archive", "backup", "cluster/validator-0"] {
+        workspace.run_command(&format!("audit verify {path} {GENESIS}"));
+    }
+}
+
+#[tokio::test]
+async fn released_validators_that_were_killed_under_load_resume_without_loss() -> Result<()> {
+    let (_lock, workspace) = (lock_cluster_tests(), Workspace::new());
+    let cluster = open_cluster(&workspace)?;
+    assert_uncommitted_votes(&cluster)?;
+    // The second start reads what the first has migrated.
+    for _ in 0..2 {
+        cluster.kill_validators(&VALIDATORS).await?;
+        cluster.start_all()?;
+        assert_certified_positions(&workspace, &cluster).await?;
+        workspace.run_command(&add_connection(SUBMIT, "registered"));
+    }
+
+    let original_positions = ["genesis-key", "registered-key"].map(|name| {
+        let arguments = format!("verify certificates/{name}.json {GENESIS}");
+        workspace.run_json_command(&arguments)["entry"]["position"].as_u64().unwrap()
+    });
+    assert_ne!(original_positions[0], original_positions[1]);
+    for key_name in ["client-0", "registered"] {
+        let retry = add_connection(&format!("{SUBMIT} --request-id {REQUEST_ID}"), key_name);
+        let position = workspace.run_json_command(&retry)["entry"]["position"].as_u64().unwrap();
+        assert!(original_positions.contains(&position), "{key_name} got position {position}");
+    }
+    workspace.run_command(&add_connection("status", "registered"));
+    workspace.run_failing_command(&add_connection("status", "revoked"));
+    let client = cluster.create_client(cluster.get_directory().get_monitor_key())?;
+    let timeline = client.get_timeline("LC-9 ").await?;
+    let trade_ids = timeline.entries.iter().map(|it| it.entry.request.get_trade_id());
+    assert_eq!(Vec::from_iter(trade_ids), ["LC-9 "]);
+
+    cluster.wait_for_mode(ModeKind::Optimistic, TIMEOUT).await?;
+    assert_eq!(list_rejoined_validators(&cluster), [0; 0]);
+    Ok(cluster.check_processes()?)
+}
+
+#[tokio::test]
+async fn released_backup_restores_and_can_be_extended() -> Result<()> {
+    let (_lock, workspace) = (lock_cluster_tests(), Workspace::new());
+    let cluster = open_cluster(&workspace)?;
+    let output =
+        workspace.run_command("restore --backup backup --data-directory cluster/validator-3");
+    assert_contains(&output, "Restored 11 verified entries");
+    cluster.start_all()?;
+    assert_certified_positions(&workspace, &cluster).await?;
+    assert_eq!(list_rejoined_validators(&cluster), [AFFECTED.0]);
+
+    let verify_backup = || workspace.run_command(&format!("audit verify backup {GENESIS}"));
+    let earlier_output = verify_backup();
+    workspace.run_command("backup --data-directory cluster/validator-0 --output backup");
+    assert_ne!(verify_backup(), earlier_output);
+    Ok(())
+}
