@@ -4,6 +4,7 @@
 //! - [`socket`]: the TCP options of every connection, to peers and to clients.
 //! - `Transport` (feature `validator`, on by default): framed links between validators.
 //! - `session` (the same feature): the protocol that carries a link over datagrams with parity.
+//! - `uplink` (the same feature): the pace and the priorities of all that a validator sends.
 //! - `emulation` (feature `fault-injection`): delay, loss, partitions and bandwidth limits.
 
 #[cfg(feature = "fault-injection")]
@@ -14,6 +15,10 @@ pub mod socket;
 pub mod tls;
 #[cfg(feature = "validator")]
 mod transport;
+#[cfg(feature = "validator")]
+pub mod uplink;
 
 #[cfg(feature = "validator")]
-pub use transport::{Channel, FrameHandler, Outbox, SendError, Transport, TransportConfig};
+pub use transport::{
+    Channel, FrameHandler, Outbox, PROTOCOL_VERSION, SendError, Transport, TransportConfig,
+};

@@ -74,7 +74,7 @@ async fn bytes_in_flight_arrive_before_the_end_of_the_stream() {
 #[tokio::test(start_paused = true)]
 async fn lossy_link_delivers_every_byte_in_order() {
     let conditions =
-        LinkConditions { delay_ms: 20.0, jitter_ms: 10.0, loss_percent: 5.0, is_blocked: false };
+        LinkConditions { delay_ms: 20.0, jitter_ms: 10.0, loss_percent: 5.0, ..Default::default() };
     let link = EmulatedLink::new(conditions, 7);
     let (mut client, mut server) = create_pair(&link, &link);
     assert!(transfer_bytes(&mut client, &mut server, 10 << 20).await > 3 * 70);
@@ -95,8 +95,9 @@ async fn streams_share_one_bandwidth_limit_fairly() {
             transfer_bytes(&mut client, &mut server, 100).await
         },
     );
-    assert!((950..1010).contains(&upload_ms), "{upload_ms} ms");
-    assert!((950..1010).contains(&download_ms), "{download_ms} ms");
+    // The packets' headers add 3.6%.
+    assert!((986..1046).contains(&upload_ms), "{upload_ms} ms");
+    assert!((986..1046).contains(&download_ms), "{download_ms} ms");
     assert!(small_write_ms < 15, "{small_write_ms} ms");
 }
 

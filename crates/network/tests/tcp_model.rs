@@ -4,8 +4,13 @@ use std::time::Duration;
 
 use kiravale_network::emulation::{LinkConditions, TcpModel};
 
-const LINK: LinkConditions =
-    LinkConditions { delay_ms: 100.0, jitter_ms: 0.0, loss_percent: 0.0, is_blocked: false };
+const LINK: LinkConditions = LinkConditions {
+    delay_ms: 100.0,
+    jitter_ms: 0.0,
+    loss_percent: 0.0,
+    is_blocked: false,
+    is_udp_blocked: false,
+};
 
 /// Writes `write_bytes` every `interval_ms`, and returns each write's delay above `delay_ms`.
 fn simulate_writes(

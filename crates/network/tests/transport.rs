@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use common::*;
+#[cfg(feature = "fault-injection")]
+use kiravale_network::emulation::{LinkConditions, NetworkConditions};
 use kiravale_network::session::{Feedback, Record};
 use kiravale_network::{Channel, SendError};
 use kiravale_types::ValidatorIndex;
@@ -68,8 +70,6 @@ async fn links_use_tcp_until_the_udp_port_is_free() {
 #[cfg(feature = "fault-injection")]
 #[tokio::test]
 async fn frames_survive_loss_and_a_bandwidth_limit() {
-    use kiravale_network::emulation::{LinkConditions, NetworkConditions};
-
     let [first, mut second] = Cluster::new(2).start_nodes().await;
     for (loss_percent, bandwidth_mbit_s) in [(2.0, None), (0.0, Some(50.0))] {
         wait_for_datagrams(&[&first], Channel::Lane).await;
@@ -266,8 +266,6 @@ async fn waiting_bulk_sender_fails_when_the_peer_stops() {
 #[cfg(feature = "fault-injection")]
 #[tokio::test]
 async fn emulated_conditions_apply_to_open_links() {
-    use kiravale_network::emulation::{LinkConditions, NetworkConditions};
-
     let [mut first, mut second] = Cluster::new(2).start_nodes().await;
     let set_link = |node: &Node, peer, link| {
         let conditions = NetworkConditions { links: [(peer, link)].into(), bandwidth_mbit_s: None };
@@ -308,4 +306,53 @@ async fn address_override_moves_the_links_to_another_instance() {
         first.transport.send(SECOND, Channel::Control, "frame".into());
         assert_eq!(receiver.receive_frames(FIRST, Channel::Control).await, ["frame"]);
     }
+}
+
+#[cfg(feature = "fault-injection")]
+#[tokio::test]
+async fn vote_and_urgent_batch_pass_the_backlog_of_a_shaped_link() {
+    let mut cluster = Cluster::new(2);
+    cluster.uplink_mbit_s = 2.try_into().unwrap();
+    let [first, mut second] = cluster.start_nodes().await;
+    let conditions = NetworkConditions { bandwidth_mbit_s: Some(2.0), ..Default::default() };
+    first.transport.get_emulator().set_conditions(&conditions);
+    for index in 0..100 {
+        first.transport.send(SECOND, Channel::Lane, build_frame(index, 50_000));
+    }
+    second.receive_frames(FIRST, Channel::Lane).await;
+    first.transport.create_outbox().send_urgent(SECOND, Channel::Lane, "urgent".into());
+    first.transport.send(SECOND, Channel::Control, "vote".into());
+    let mut frames = Vec::new();
+    while !["urgent", "vote"].iter().all(|&expected| frames.contains(&Bytes::from(expected))) {
+        frames.extend(second.receive_read(FIRST).await.1);
+    }
+    assert!(frames.len() < 20, "{} frames", frames.len());
+    assert!(first.transport.get_uplink_backlog() > Duration::from_secs(15));
+}
+
+#[tokio::test]
+async fn peer_that_does_not_read_adds_nothing_to_the_uplink_backlog() {
+    let [first, _second] = Cluster::new(2).start_nodes().await;
+    for _ in 0..24 {
+        first.transport.send(SECOND, Channel::Lane, vec![0; 1 << 20].into());
+    }
+    wait_until(|| first.transport.get_uplink_backlog().is_zero()).await;
+    assert_eq!(first.transport.get_connected_peers(Channel::Lane).len(), 1);
+}
+
+#[cfg(feature = "fault-injection")]
+#[tokio::test]
+async fn blockage_of_control_datagrams_moves_the_idle_lane_to_tcp_too() {
+    let [first, mut second] = Cluster::new(2).start_nodes().await;
+    wait_for_datagrams(&[&first], Channel::Control).await;
+    wait_for_datagrams(&[&first], Channel::Lane).await;
+    let link = LinkConditions { is_udp_blocked: true, ..Default::default() };
+    let conditions = NetworkConditions { links: [(SECOND, link)].into(), bandwidth_mbit_s: None };
+    first.transport.get_emulator().set_conditions(&conditions);
+    for _ in 0..3 {
+        first.transport.send(SECOND, Channel::Control, "heartbeat".into());
+        assert_eq!(second.receive_frames(FIRST, Channel::Control).await, ["heartbeat"]);
+    }
+    wait_until(|| first.transport.get_datagram_peers(Channel::Lane).is_empty()).await;
+    assert!(second.connections.try_recv().is_err());
 }

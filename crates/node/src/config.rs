@@ -9,7 +9,7 @@ use crate::api::ReadLimits;
 
 /// Under 1% of a core, and one pass over 2 TB in six days.
 const DEFAULT_SCRUB_MB_S: u32 = 4;
-/// Too low a value only sends clients to other validators. Too high a one lets the link queue.
+/// Too low a value wastes capacity. Too high a one lets votes wait in the queue of the link.
 const DEFAULT_UPLINK_MBIT_S: NonZeroU32 = NonZeroU32::new(1000).unwrap();
 /// Twice what a follower needs at 40,000 records per second.
 const DEFAULT_READ_KEY_MBIT_S: u32 = 500;
@@ -29,7 +29,7 @@ pub struct NodeConfig {
     pub pin_bft_mode: bool,
     /// Whether this is a read replica: it has an auditor's key, follows the ledger, and serves reads.
     pub is_replica: bool,
-    /// The speed of the link to the other validators, in Mbit/s. The default is 1,000.
+    /// The speed of its link, in Mbit/s, which limits all that it sends. The default is 1,000.
     pub uplink_mbit_s: Option<NonZeroU32>,
     /// The rate at which the stored ledger is continuously re-read, in MB/s. The default is 4.
     pub scrub_mb_s: Option<NonZeroU32>,

@@ -3,15 +3,15 @@
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use kiravale_consensus::{Event, Message, RefusalReason, Status};
 use kiravale_types::evidence::Evidence;
 use kiravale_types::status::CatchUpProgress;
 use kiravale_types::{Request, ValidatorIndex};
 use parking_lot::Mutex;
-use tokio::sync::OwnedSemaphorePermit;
 
+use crate::driver::peer_input::InputPermit;
 use crate::monitoring::EventMetrics;
 use crate::queue::WorkQueue;
 
@@ -20,6 +20,8 @@ use crate::queue::WorkQueue;
 pub struct CoreHandle {
     pub(crate) inbox: Arc<WorkQueue<QueuedEvent>>,
     pub(crate) metrics: Arc<EventMetrics>,
+    /// See [`CoreHandle::take_input_backlog`].
+    pub(crate) input_backlog: Arc<Mutex<Duration>>,
     status: Arc<Mutex<Arc<Status>>>,
     is_stopping: Arc<AtomicBool>,
 }
@@ -30,7 +32,7 @@ pub(crate) struct QueuedEvent {
     /// For a heartbeat, which does not wake an idle core, its arrival.
     pub deferred_at: Option<Instant>,
     /// For an event from a peer, its share of that peer's input limit.
-    pub _permit: Option<OwnedSemaphorePermit>,
+    pub _permit: Option<InputPermit>,
 }
 
 impl CoreHandle {
@@ -39,6 +41,7 @@ impl CoreHandle {
         Self {
             inbox: Arc::new(WorkQueue::new()),
             metrics: Arc::default(),
+            input_backlog: Arc::default(),
             is_stopping: Arc::default(),
             status: Arc::new(Mutex::new(Arc::new(status))),
         }
@@ -79,12 +82,17 @@ impl CoreHandle {
         self.status.lock().clone()
     }
 
+    /// Returns the longest time that a received batch has waited for the core since the last call.
+    pub fn take_input_backlog(&self) -> Duration {
+        std::mem::take(&mut self.input_backlog.lock())
+    }
+
     pub(crate) fn push_event(&self, event: Event) {
         self.queue_event(event, None);
     }
 
     /// Each step from a proposal to its vote starts a round at once. Other events can share one.
-    pub(crate) fn queue_event(&self, event: Event, permit: Option<OwnedSemaphorePermit>) {
+    pub(crate) fn queue_event(&self, event: Event, permit: Option<InputPermit>) {
         let is_critical = matches!(
             event,
             Event::BlockBuilt(..)

@@ -25,7 +25,7 @@ impl Target for SessionTarget {
     fn build_seeds(&self) -> Vec<Vec<u8>> {
         let feedback = Feedback { consumed_count: 0, loss: 0 };
         let confirmation = Record::Status { feedback, probe_attempt: 1 }.encode();
-        let mut peer = Session::new(WINDOW_BYTES);
+        let mut peer = Session::new(WINDOW_BYTES, true);
         peer.handle_record(&confirmation).unwrap();
         let mut steps = vec![Step::Record(confirmation), Step::Send(9), Step::Send(9), Step::Tick];
         for chunk_bytes in [1300, 10] {
@@ -45,7 +45,7 @@ impl Target for SessionTarget {
 
     fn process_input(&mut self, input: &[u8]) -> bool {
         let Ok(steps) = decode::<Vec<Step>>(input) else { return false };
-        let mut session = Session::new(WINDOW_BYTES);
+        let mut session = Session::new(WINDOW_BYTES, true);
         steps.into_iter().try_for_each(|step| run_step(&mut session, step)).is_ok()
     }
 }

@@ -319,5 +319,6 @@ fn encode_stream(channel: Channel, next_sequence: &mut u64, frames: &[u8]) -> Ve
 }
 
 fn encode_hello(channel: Channel) -> Vec<u8> {
-    encode(&(1u16, 1u16, CONSORTIUM.committee.get_ledger_id(), channel as u8, 0u64))
+    let versions = [kiravale_network::PROTOCOL_VERSION; 2];
+    encode(&(versions, CONSORTIUM.committee.get_ledger_id(), channel as u8, 0u64))
 }

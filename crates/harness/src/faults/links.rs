@@ -134,7 +134,7 @@ pub(super) fn compute_conditions(
         delay_ms: round_trip.as_secs_f64() * 1e3 / 2.0,
         jitter_ms: if is_within_member { 0.0 } else { topology.jitter_ms.0 / 2.0 },
         loss_percent: if is_within_site { 0.0 } else { topology.loss_percent.0 },
-        is_blocked: false,
+        ..LinkConditions::default()
     };
     for fault in faults {
         let is_target = |endpoint| match endpoint {

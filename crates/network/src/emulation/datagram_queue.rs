@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, HashMap};
 use std::future::poll_fn;
 use std::net::SocketAddr;
 use std::task::{Poll, Waker};
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
@@ -16,32 +15,31 @@ use super::delay_line::{TIMER_LEAD, Timer};
 use super::tcp_model::Path;
 use crate::session::{Datagrams, Packets};
 
-/// The bandwidth limit is a drop-tail queue of this length.
-const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(100);
-
-/// The items of one validator that are in flight. Each stands for consecutive datagrams.
-pub(crate) struct DatagramQueue<T>(Mutex<State<T>>);
+/// By destination, its generator and its last arrival time. Jitter does not reorder a link.
+#[derive(Default)]
+pub(crate) struct DatagramPaths(Mutex<HashMap<SocketAddr, (SmallRng, Instant)>>);
 
 /// What a link does to consecutive datagrams.
 pub(crate) struct Passage {
-    arrival_time: Instant,
+    pub arrival_time: Instant,
     lost_indexes: Vec<usize>,
 }
 
+/// Items in flight. Each stands for consecutive datagrams.
+pub(crate) struct DelayQueue<T>(Mutex<State<T>>);
+
 struct State<T> {
     /// By arrival time, then in the order of sending.
-    arrivals: BTreeMap<(Instant, u64), (Passage, T)>,
+    arrivals: BTreeMap<(Instant, u64), T>,
     sent_count: u64,
-    /// By destination, its generator and its last arrival time. Jitter does not reorder a link.
-    destinations: HashMap<SocketAddr, (SmallRng, Instant)>,
     timer: Timer,
     waker: Option<Waker>,
 }
 
-impl<T> Default for DatagramQueue<T> {
+impl<T> Default for DelayQueue<T> {
     fn default() -> Self {
-        let (arrivals, sent_count, destinations, timer, waker) = Default::default();
-        Self(Mutex::new(State { arrivals, sent_count, destinations, timer, waker }))
+        let (arrivals, sent_count, timer, waker) = Default::default();
+        Self(Mutex::new(State { arrivals, sent_count, timer, waker }))
     }
 }
 
@@ -53,7 +51,7 @@ impl Passage {
     }
 }
 
-impl<T> DatagramQueue<T> {
+impl DatagramPaths {
     /// Returns `None` if `link` drops all of `packets`.
     pub fn draw_passage(
         &self,
@@ -61,35 +59,40 @@ impl<T> DatagramQueue<T> {
         destination: SocketAddr,
         packets: &Packets,
     ) -> Option<Passage> {
-        let (now, path) = (Instant::now(), Path::new(&link.get_conditions()));
-        if path.is_blocked || link.bandwidth.reserve_transmission(now, 0) > now + MAX_QUEUEING_DELAY
-        {
+        let conditions = link.get_conditions();
+        let (now, path) = (Instant::now(), Path::new(&conditions));
+        if path.is_blocked || conditions.is_udp_blocked {
             return None;
         }
-        let byte_count = packets.get_count() * packets.get_datagram_bytes();
-        let departure_time = link.bandwidth.reserve_transmission(now, byte_count);
-        let state = &mut *self.0.lock();
+        let departure_time = link.bandwidth.queue_datagrams(now, packets.get_wire_bytes())?;
+        let mut destinations = self.0.lock();
         let create_destination = || (SmallRng::seed_from_u64(link.draw_seed()), now);
         let (random, arrival_time) =
-            state.destinations.entry(destination).or_insert_with(create_destination);
+            destinations.entry(destination).or_insert_with(create_destination);
         let is_lost = |_: &usize| random.random_bool(path.loss_probability);
         let lost_indexes = (0..packets.get_count()).filter(is_lost).collect();
         let delay = path.delay + path.jitter.mul_f64(random.random());
         *arrival_time = (departure_time + delay - TIMER_LEAD).max(*arrival_time);
         Some(Passage { arrival_time: *arrival_time, lost_indexes })
     }
+}
 
-    pub fn push_item(&self, passage: Passage, item: T) {
+impl<T> DelayQueue<T> {
+    pub fn is_empty(&self) -> bool {
+        self.0.lock().arrivals.is_empty()
+    }
+
+    pub fn push_item(&self, arrival_time: Instant, item: T) {
         let state = &mut *self.0.lock();
-        let key = (passage.arrival_time, state.sent_count);
+        let key = (arrival_time, state.sent_count);
         state.sent_count += 1;
-        state.arrivals.insert(key, (passage, item));
+        state.arrivals.insert(key, item);
         let is_first = state.arrivals.keys().next() == Some(&key);
         state.waker.take_if(|_| is_first).into_iter().for_each(Waker::wake);
     }
 
     /// Waits for the next item that is due. Only one task may call it.
-    pub async fn wait_for_arrival(&self) -> (Passage, T) {
+    pub async fn wait_for_arrival(&self) -> T {
         poll_fn(|context| {
             let state = &mut *self.0.lock();
             let first_entry = state.arrivals.first_entry();

@@ -9,6 +9,7 @@ use std::time::Duration;
 use tokio::time::{Instant, Sleep, sleep_until};
 
 use super::{EmulatedLink, TcpModel};
+use crate::uplink::add_tcp_headers;
 
 /// The bytes in flight at which the sender blocks: the default ceiling of `net.ipv4.tcp_wmem`.
 const WINDOW_BYTES: usize = 4 << 20;
@@ -17,7 +18,10 @@ const LIMITED_CHUNK_BYTES: usize = 16 << 10;
 const UNLIMITED_CHUNK_BYTES: usize = 256 << 10;
 /// A stream may queue this far ahead at a bandwidth limit. It exceeds the timer error, so that one
 /// stream can saturate the limit, and is short, so that a bulk stream delays the others little.
-pub(super) const MAX_BACKLOG: Duration = Duration::from_millis(4);
+const MAX_BACKLOG: Duration = Duration::from_millis(4);
+/// All streams together fill the queue of a bandwidth limit up to here. That stands for congestion
+/// control, which backs off shortly before the queue would drop much.
+const MAX_SHARED_BACKLOG: Duration = Duration::from_millis(80);
 /// Tokio's timers fire 0 to 2 ms late. Running the model this far ahead reduces that error, and
 /// keeps the mean delay above the configured one.
 pub(super) const TIMER_LEAD: Duration = Duration::from_micros(500);
@@ -70,7 +74,7 @@ impl DelayLine {
             0
         } else if !self.link.bandwidth.is_limited() {
             UNLIMITED_CHUNK_BYTES
-        } else if self.departure_time <= now + MAX_BACKLOG {
+        } else if self.get_capacity_time(now).is_none() {
             LIMITED_CHUNK_BYTES
         } else {
             0
@@ -90,7 +94,8 @@ impl DelayLine {
             self.bytes.extend(accepted);
             byte_count += accepted.len();
         }
-        self.departure_time = self.link.bandwidth.reserve_transmission(now, byte_count);
+        self.departure_time =
+            self.link.bandwidth.reserve_transmission(now, add_tcp_headers(byte_count));
         let send_time = self.departure_time - self.origin;
         self.model.send_bytes(send_time, byte_count, &self.link.get_conditions());
         byte_count
@@ -113,9 +118,15 @@ impl DelayLine {
     /// Returns the next time after `now` at which bytes arrive or capacity returns.
     pub(super) fn get_deadline(&self, now: Instant) -> Option<Instant> {
         let arrival_time = self.model.get_deadline().map(|time| self.origin + time - TIMER_LEAD);
-        let is_backlogged = self.departure_time > now + MAX_BACKLOG;
-        let capacity_time = is_backlogged.then(|| self.departure_time - MAX_BACKLOG);
-        arrival_time.into_iter().chain(capacity_time).min()
+        arrival_time.into_iter().chain(self.get_capacity_time(now)).min()
+    }
+
+    /// Returns when the bandwidth limit accepts bytes again, unless it does so at `now`.
+    pub(super) fn get_capacity_time(&self, now: Instant) -> Option<Instant> {
+        let shared_delay = self.link.bandwidth.reserve_transmission(now, 0) - now;
+        let wait = (self.departure_time - now).saturating_sub(MAX_BACKLOG);
+        let wait = wait.max(shared_delay.saturating_sub(MAX_SHARED_BACKLOG));
+        (!wait.is_zero()).then(|| now + wait)
     }
 }
 

@@ -19,12 +19,14 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-pub(crate) use datagram_queue::DatagramQueue;
+pub(crate) use datagram_queue::{DatagramPaths, DelayQueue, Passage};
 pub use stream::EmulatedStream;
 pub use tcp_model::TcpModel;
 
 /// Smaller limits are raised to this one, which keeps transmission times finite.
 const MIN_BANDWIDTH_MBIT_S: f64 = 0.001;
+/// A bandwidth limit is one drop-tail queue of this length, with no priorities.
+const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(100);
 
 /// The conditions of one direction of a link. The default is a perfect link.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -38,6 +40,8 @@ pub struct LinkConditions {
     pub loss_percent: f64,
     /// Nothing arrives. Data is retransmitted after the partition, if the connection survives.
     pub is_blocked: bool,
+    /// No datagram arrives, as behind a firewall that admits only TCP.
+    pub is_udp_blocked: bool,
 }
 
 /// The conditions of one validator's network.
@@ -141,6 +145,12 @@ impl BandwidthLimit {
         *busy_until = now.max(*busy_until) + duration;
         *busy_until
     }
+
+    /// Like [`BandwidthLimit::reserve_transmission`], but returns `None` if the queue is full.
+    fn queue_datagrams(&self, now: Instant, wire_bytes: usize) -> Option<Instant> {
+        let has_room = self.reserve_transmission(now, 0) <= now + MAX_QUEUEING_DELAY;
+        has_room.then(|| self.reserve_transmission(now, wire_bytes))
+    }
 }
 
 impl NetworkEmulator {
@@ -177,13 +187,8 @@ impl NetworkEmulator {
         &self.peer_links[peer.as_usize()]
     }
 
-    /// Waits until `byte_count` received bytes have passed the bandwidth limit. Meanwhile the
-    /// socket's buffer is the queue, and drops what it cannot hold.
-    pub(crate) async fn wait_for_downlink(&self, byte_count: usize) {
-        let now = Instant::now();
-        let end_time = self.downlink.bandwidth.reserve_transmission(now, byte_count);
-        if end_time > now + delay_line::MAX_BACKLOG {
-            tokio::time::sleep_until(end_time - delay_line::MAX_BACKLOG).await;
-        }
+    /// Returns when received datagrams have passed the bandwidth limit, or `None` if it drops them.
+    pub(crate) fn queue_on_downlink(&self, now: Instant, wire_bytes: usize) -> Option<Instant> {
+        self.downlink.bandwidth.queue_datagrams(now, wire_bytes)
     }
 }

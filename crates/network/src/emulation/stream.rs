@@ -25,6 +25,7 @@ pub struct EmulatedStream<S> {
     shared: Arc<Mutex<Shared<S>>>,
     inbound: DelayLine,
     read_timer: Timer,
+    write_timer: Timer,
     /// The end of `S` or its error, reported after the bytes that precede it.
     read_outcome: Option<io::Result<()>>,
 }
@@ -63,6 +64,7 @@ impl<S> EmulatedStream<S> {
             shared: Arc::new(Mutex::new(shared)),
             inbound: DelayLine::new(inbound),
             read_timer: Timer::default(),
+            write_timer: Timer::default(),
             read_outcome: None,
         }
     }
@@ -138,7 +140,8 @@ impl<S: AsyncWrite + Unpin + Send + 'static> AsyncWrite for EmulatedStream<S> {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        let mut shared = self.shared.lock();
+        let this = self.get_mut();
+        let mut shared = this.shared.lock();
         shared.check_write_error()?;
         if shared.outbound.can_bypass() {
             return Pin::new(&mut shared.inner).poll_write_vectored(context, slices);
@@ -146,12 +149,13 @@ impl<S: AsyncWrite + Unpin + Send + 'static> AsyncWrite for EmulatedStream<S> {
         let now = Instant::now();
         let capacity = shared.outbound.get_capacity(now);
         if capacity == 0 {
+            this.write_timer.schedule_wake(context, shared.outbound.get_capacity_time(now));
             shared.writer_waker = Some(context.waker().clone());
             return Poll::Pending;
         }
         let written_bytes = shared.outbound.push_slices(now, slices, capacity);
         if !std::mem::replace(&mut shared.has_delivery_task, true) {
-            let (shared, mut timer) = (self.shared.clone(), Timer::default());
+            let (shared, mut timer) = (this.shared.clone(), Timer::default());
             tokio::spawn(poll_fn(move |context| shared.lock().poll_delivery(context, &mut timer)));
         } else if shared.outbound.get_deadline(now) != shared.delivery_deadline {
             wake_task(&mut shared.delivery_waker);

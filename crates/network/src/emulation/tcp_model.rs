@@ -16,8 +16,8 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::LinkConditions;
+use crate::uplink::TCP_PAYLOAD_BYTES;
 
-const PACKET_BYTES: usize = 1448;
 /// Linux's `TCP_RTO_MIN`, the floor of the variance term of the retransmission timeout.
 const MIN_TIMEOUT_MARGIN: Duration = Duration::from_millis(200);
 /// Bounds the wait after a partition. The transport replaces a connection that is blocked for
@@ -84,8 +84,8 @@ impl TcpModel {
             return;
         }
         let arrival_time = now + path.delay + path.jitter.mul_f64(self.random.random());
-        for offset in (0..byte_count).step_by(PACKET_BYTES) {
-            let packet_bytes = PACKET_BYTES.min(byte_count - offset);
+        for offset in (0..byte_count).step_by(TCP_PAYLOAD_BYTES) {
+            let packet_bytes = TCP_PAYLOAD_BYTES.min(byte_count - offset);
             if self.random.random_bool(path.loss_probability) {
                 self.add_lost_packet(now, packet_bytes, &path);
             } else {

@@ -10,10 +10,14 @@
 //! | The peer confirms a full-size probe | New chunks travel as datagrams |
 //! | The peer reports its packet loss | The number of parity shards follows it |
 //! | A chunk is incomplete when the second next one starts, or for a whole tick | The receiver requests it, and it is resent over TCP |
-//! | Many requests, over 5% loss, or no acknowledgement | All chunks travel over TCP, and probes resume after a backoff |
+//! | A chunk is unacknowledged for 600 ms | The sender announces its chunk count over TCP |
+//! | Every 150 ms, in a session with TCP copies | It does so at once, and copies the unacknowledged chunks to TCP |
+//! | No datagram of the last two announced chunks arrives, or over 5% are lost | All chunks travel over TCP, and probes resume after a backoff |
+//! | The receiver's own socket overflows | It requests the lost chunks, but reports no loss and no blockage |
 //! | The window is full | The sender waits until the peer has consumed chunks |
 //!
-//! The fourth rule is the congestion control: a congested path is handed over to BBR.
+//! The fallback to TCP is the circuit breaker (RFC 8084): a congested path is handed over to BBR. It
+//! acts only on the receiver's report, so a peer that is merely slow causes no additional work.
 
 mod parity;
 mod receiver;
@@ -34,16 +38,16 @@ use receiver::Receiver;
 use sender::Sender;
 pub use wire::{
     Datagrams, Feedback, MAX_CHUNK_BYTES, MAX_RECORD_BYTES, PREFIX_BYTES, PacketHeader, Packets,
-    Record, ShardHeader, TAG_BYTES,
+    Record, ShardHeader, TAG_BYTES, UDP_HEADER_BYTES,
 };
 
 /// The interval between calls to [`Session::handle_tick`].
-pub const TICK_INTERVAL: Duration = Duration::from_millis(250);
+pub const TICK_INTERVAL: Duration = Duration::from_millis(50);
 /// A session that has sent nothing for this long sends a status record.
-const KEEPALIVE_TICK_COUNT: u32 = 4;
+const KEEPALIVE_TICK_COUNT: u32 = 20;
 /// A session fails after this long with no record and no chunk. Counting ticks, and not elapsed
 /// time, keeps a pause of this process from counting in full.
-const MAX_SILENT_TICK_COUNT: u32 = 14;
+const MAX_SILENT_TICK_COUNT: u32 = 68;
 /// Counted for each chunk in addition to its length, which bounds the number of chunks in a window.
 const CHUNK_OVERHEAD_BYTES: usize = 256;
 
@@ -57,9 +61,12 @@ pub struct Session {
 
 impl Session {
     /// Creates a session that uses TCP. Both peers must pass the same `window_bytes`.
-    pub fn new(window_bytes: usize) -> Self {
+    ///
+    /// With `has_tcp_copies`, a path that stops carrying datagrams delays no chunk by more than
+    /// 150 ms. Any reaction to feedback would take a round trip more.
+    pub fn new(window_bytes: usize, has_tcp_copies: bool) -> Self {
         Self {
-            sender: Sender::new(window_bytes),
+            sender: Sender::new(window_bytes, has_tcp_copies),
             receiver: Receiver::new(window_bytes),
             ticks_since_output: 0,
             ticks_since_input: 0,
@@ -89,7 +96,29 @@ impl Session {
             self.ticks_since_output = 0;
             return Some(self.receiver.take_status());
         }
-        self.receiver.take_request().or_else(|| self.sender.take_record())
+        let report = self.receiver.take_blockage_report().or_else(|| self.receiver.take_request());
+        report.or_else(|| self.sender.take_record())
+    }
+
+    /// Returns the bytes of the chunks that [`Session::poll_record`] has yielded since the last
+    /// call, and that were sent as datagrams before.
+    pub fn take_resent_bytes(&mut self) -> usize {
+        self.sender.take_resent_bytes()
+    }
+
+    /// Returns whether the peer has reported since the last call that no datagram reaches it.
+    pub fn take_blockage(&mut self) -> bool {
+        self.sender.take_blockage()
+    }
+
+    /// Applies [`Session::take_blockage`] of another session on the same path.
+    pub fn handle_blockage(&mut self) {
+        self.sender.handle_blockage();
+    }
+
+    /// Attributes the next missing datagrams to the local socket, and not to the path.
+    pub fn handle_socket_overflow(&mut self) {
+        self.receiver.handle_socket_overflow();
     }
 
     /// Returns a probe, if one is due.
@@ -123,6 +152,11 @@ impl Session {
             }
             Record::Request { start, end } => {
                 self.sender.handle_request(start..end);
+                Ok(())
+            }
+            Record::Announcement { sent_count } => self.receiver.handle_announcement(sent_count),
+            Record::Blockage { start, end } => {
+                self.sender.handle_blockage_report(start..end);
                 Ok(())
             }
         }

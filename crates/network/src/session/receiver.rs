@@ -15,6 +15,12 @@ use super::{
 const LOSS_SAMPLE_COUNT: u64 = 8192;
 /// The estimate starts as if this many datagrams had arrived, so that one loss changes it little.
 const INITIAL_SAMPLE_COUNT: u64 = 256;
+/// A longer gap is an outage, against which parity is useless. It counts as this many lost datagrams.
+const MAX_COUNTED_GAP: u64 = 40;
+/// For this long after the socket was full, missing datagrams are attributed to it.
+const OVERFLOW_TICK_COUNT: u32 = 5;
+/// The longest wait of an acknowledgement for a datagram in its direction.
+const ACKNOWLEDGEMENT_DELAY_TICK_COUNT: u32 = 5;
 /// A status record is due when this fraction of the window is consumed and unacknowledged.
 const WINDOW_ACKNOWLEDGEMENT_DIVISOR: usize = 16;
 
@@ -27,13 +33,20 @@ pub(super) struct Receiver {
     /// One more than the highest sequence number in a datagram, now and at the last tick.
     seen_end: u64,
     seen_end_at_tick: u64,
+    /// The announced chunk count: now, at the last tick, and when it was last compared with `seen_end`.
+    announced_count: u64,
+    announced_count_at_tick: u64,
+    checked_count: u64,
+    blockage_report: Option<Record>,
+    /// The remaining ticks of [`OVERFLOW_TICK_COUNT`].
+    overflow_tick_count: u32,
     /// Every incomplete chunk before it has been requested.
     requested_end: u64,
     /// Every incomplete chunk before it is considered lost.
     lost_end: u64,
     unacknowledged_bytes: usize,
-    /// Whether `unacknowledged_bytes` has been positive since before the last tick.
-    is_acknowledgement_late: bool,
+    /// The ticks for which `unacknowledged_bytes` has been positive.
+    unacknowledged_tick_count: u32,
     is_status_due: bool,
     probe_attempt: u64,
     next_packet_number: u64,
@@ -61,10 +74,15 @@ impl Receiver {
             buffered_bytes: 0,
             seen_end: 0,
             seen_end_at_tick: 0,
+            announced_count: 0,
+            announced_count_at_tick: 0,
+            checked_count: 0,
+            blockage_report: None,
+            overflow_tick_count: 0,
             requested_end: 0,
             lost_end: 0,
             unacknowledged_bytes: 0,
-            is_acknowledgement_late: false,
+            unacknowledged_tick_count: 0,
             is_status_due: false,
             probe_attempt: 0,
             next_packet_number: 0,
@@ -79,12 +97,13 @@ impl Receiver {
 
     pub fn has_output(&self) -> bool {
         self.is_status_due
+            || self.blockage_report.is_some()
             || self.is_complete(self.consumed_count)
             || self.requested_end < self.lost_end
     }
 
     pub fn take_feedback(&mut self) -> Feedback {
-        (self.unacknowledged_bytes, self.is_acknowledgement_late) = (0, false);
+        (self.unacknowledged_bytes, self.unacknowledged_tick_count) = (0, 0);
         let loss = (self.lost_count * u64::from(u16::MAX) / self.sample_count) as u16;
         Feedback { consumed_count: self.consumed_count, loss }
     }
@@ -92,6 +111,10 @@ impl Receiver {
     pub fn take_status(&mut self) -> Record {
         self.is_status_due = false;
         Record::Status { feedback: self.take_feedback(), probe_attempt: self.probe_attempt }
+    }
+
+    pub fn take_blockage_report(&mut self) -> Option<Record> {
+        self.blockage_report.take()
     }
 
     pub fn take_request(&mut self) -> Option<Record> {
@@ -126,7 +149,7 @@ impl Receiver {
     pub fn count_packet(&mut self, packet_number: u64) -> bool {
         let Some(gap) = packet_number.checked_sub(self.next_packet_number) else { return false };
         self.next_packet_number = packet_number.saturating_add(1);
-        let gap = gap.min(LOSS_SAMPLE_COUNT);
+        let gap = if self.overflow_tick_count > 0 { 0 } else { gap.min(MAX_COUNTED_GAP) };
         self.lost_count += gap;
         self.sample_count += gap + 1;
         if self.sample_count > LOSS_SAMPLE_COUNT {
@@ -165,11 +188,37 @@ impl Receiver {
         Ok(())
     }
 
+    pub fn handle_announcement(&mut self, sent_count: u64) -> io::Result<()> {
+        if sent_count > self.consumed_count + self.get_max_chunk_count() {
+            return Err(build_violation(format!(
+                "{sent_count} announced chunks exceed the window"
+            )));
+        }
+        self.announced_count = self.announced_count.max(sent_count);
+        Ok(())
+    }
+
+    pub fn handle_socket_overflow(&mut self) {
+        self.overflow_tick_count = OVERFLOW_TICK_COUNT;
+    }
+
+    /// A chunk gets a whole tick to arrive, also after an announcement, which may have overtaken it.
     pub fn handle_tick(&mut self) {
-        self.lost_end = self.lost_end.max(self.seen_end_at_tick);
-        self.seen_end_at_tick = self.seen_end;
-        self.is_status_due |= self.is_acknowledgement_late;
-        self.is_acknowledgement_late = self.unacknowledged_bytes > 0;
+        let (start, end) = (self.seen_end, self.announced_count_at_tick);
+        if end > self.checked_count && self.overflow_tick_count == 0 {
+            self.checked_count = end;
+            self.blockage_report = (start < end).then_some(Record::Blockage { start, end });
+        }
+        self.lost_end = self.lost_end.max(self.seen_end_at_tick).max(end);
+        (self.seen_end_at_tick, self.announced_count_at_tick) =
+            (self.seen_end, self.announced_count);
+        self.overflow_tick_count = self.overflow_tick_count.saturating_sub(1);
+        self.unacknowledged_tick_count += u32::from(self.unacknowledged_bytes > 0);
+        self.is_status_due |= self.unacknowledged_tick_count >= ACKNOWLEDGEMENT_DELAY_TICK_COUNT;
+    }
+
+    fn get_max_chunk_count(&self) -> u64 {
+        (self.window_bytes / CHUNK_OVERHEAD_BYTES) as u64
     }
 
     fn is_complete(&self, sequence: u64) -> bool {
@@ -191,6 +240,7 @@ impl Receiver {
         parity_count: usize,
     ) -> io::Result<Option<&mut ReceivedChunk>> {
         let Some(distance) = sequence.checked_sub(self.consumed_count) else { return Ok(None) };
+        let max_distance = self.get_max_chunk_count();
         let chunk = match self.chunks.entry(sequence) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
@@ -202,7 +252,6 @@ impl Receiver {
                     )));
                 }
                 self.buffered_bytes += chunk_bytes + CHUNK_OVERHEAD_BYTES;
-                let max_distance = (self.window_bytes / CHUNK_OVERHEAD_BYTES) as u64;
                 if self.buffered_bytes > self.window_bytes || distance > max_distance {
                     return Err(build_violation(format!("chunk {sequence} exceeds the window")));
                 }

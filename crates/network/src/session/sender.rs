@@ -14,20 +14,25 @@ use super::{
     build_violation,
 };
 
-/// The age at which an unacknowledged chunk ends the use of datagrams. The receiver delays an
-/// acknowledgement by up to two ticks, which leaves at least 750 ms for the round trip.
-const TIMEOUT_TICK_COUNT: u64 = 6;
+/// The interval between announcements, and between copies to TCP.
+const ANNOUNCEMENT_INTERVAL_TICK_COUNT: u64 = 3;
+/// The age at which an unacknowledged chunk is announced. It exceeds an intercontinental round trip
+/// plus the receiver's delay of an acknowledgement, so a working link rarely needs an announcement.
+const OVERDUE_TICK_COUNT: u64 = 12;
+/// The age of the oldest unacknowledged chunk at which TCP has a backlog.
+const BACKLOG_TICK_COUNT: u64 = 30;
 /// More loss than this indicates congestion, which parity would only increase.
 const MAX_LOSS_PROBABILITY: f64 = 0.05;
-/// The tolerated burst of requested chunks. The allowance refills by one per tick.
-const MAX_RETRANSMISSION_COUNT: u32 = 8;
-const PROBE_INTERVAL_TICK_COUNT: u64 = 2;
-const MIN_BACKOFF_TICK_COUNT: u64 = 4;
+/// A burst of loss can take all datagrams of one chunk.
+const MIN_BLOCKED_CHUNK_COUNT: u64 = 2;
+const PROBE_INTERVAL_TICK_COUNT: u64 = 10;
+const MIN_BACKOFF_TICK_COUNT: u64 = 20;
 /// Datagrams that worked for this long also reset the backoff.
-const MAX_BACKOFF_TICK_COUNT: u64 = 128;
+const MAX_BACKOFF_TICK_COUNT: u64 = 640;
 
 pub(super) struct Sender {
     window_bytes: usize,
+    has_tcp_copies: bool,
     /// The unacknowledged chunks, from `first_sequence`.
     chunks: VecDeque<SentChunk>,
     first_sequence: u64,
@@ -36,6 +41,13 @@ pub(super) struct Sender {
     tcp_queue: BTreeSet<u64>,
     /// Every chunk before it has been requested or skipped, so a repeated request costs nothing.
     request_end: u64,
+    resent_bytes: usize,
+    /// One more than the last sequence number that was sent as datagrams.
+    datagram_end: u64,
+    /// The count of the last announcement, which waits for the connection if `is_announcement_due`.
+    announced_count: u64,
+    is_announcement_due: bool,
+    is_blockage_reported: bool,
     path: Path,
     probe_attempt: u64,
     backoff_tick_count: u64,
@@ -47,23 +59,30 @@ struct SentChunk {
     parts: Vec<Bytes>,
     chunk_bytes: usize,
     sent_tick: u64,
+    is_in_datagrams: bool,
     is_on_tcp: bool,
 }
 
 enum Path {
     Tcp { next_probe_tick: u64 },
-    Datagrams { start_tick: u64, retransmission_count: u32 },
+    Datagrams { start_tick: u64, start_sequence: u64 },
 }
 
 impl Sender {
-    pub fn new(window_bytes: usize) -> Self {
+    pub fn new(window_bytes: usize, has_tcp_copies: bool) -> Self {
         Self {
             window_bytes,
+            has_tcp_copies,
             chunks: VecDeque::new(),
             first_sequence: 0,
             unacknowledged_bytes: 0,
             tcp_queue: BTreeSet::new(),
             request_end: 0,
+            resent_bytes: 0,
+            datagram_end: 0,
+            announced_count: 0,
+            is_announcement_due: false,
+            is_blockage_reported: false,
             path: Path::Tcp { next_probe_tick: 0 },
             probe_attempt: 1,
             backoff_tick_count: 0,
@@ -81,7 +100,7 @@ impl Sender {
     }
 
     pub fn has_record(&self) -> bool {
-        !self.tcp_queue.is_empty()
+        self.is_announcement_due || !self.tcp_queue.is_empty()
     }
 
     pub fn send_chunk(
@@ -91,11 +110,18 @@ impl Sender {
     ) -> Option<Packets> {
         let (sequence, is_on_tcp) = (self.get_next_sequence(), !self.is_using_datagrams());
         let chunk_bytes = parts.iter().map(Bytes::len).sum();
-        let chunk = SentChunk { parts, chunk_bytes, sent_tick: self.tick, is_on_tcp };
+        let chunk = SentChunk {
+            parts,
+            chunk_bytes,
+            sent_tick: self.tick,
+            is_in_datagrams: !is_on_tcp,
+            is_on_tcp,
+        };
         let datagrams = if is_on_tcp {
             self.tcp_queue.insert(sequence);
             None
         } else {
+            self.datagram_end = sequence + 1;
             Some(chunk.build_packets(sequence, take_feedback(), self.loss_probability))
         };
         self.unacknowledged_bytes += chunk_bytes + CHUNK_OVERHEAD_BYTES;
@@ -104,14 +130,26 @@ impl Sender {
     }
 
     pub fn take_record(&mut self) -> Option<Record> {
+        if std::mem::take(&mut self.is_announcement_due) {
+            return Some(Record::Announcement { sent_count: self.announced_count });
+        }
         let sequence = self.tcp_queue.pop_first()?;
         let chunk = &self.chunks[(sequence - self.first_sequence) as usize];
+        self.resent_bytes += if chunk.is_in_datagrams { chunk.chunk_bytes } else { 0 };
         Some(Record::Chunk { sequence, bytes: chunk.parts.concat().into() })
+    }
+
+    pub fn take_resent_bytes(&mut self) -> usize {
+        std::mem::take(&mut self.resent_bytes)
+    }
+
+    pub fn take_blockage(&mut self) -> bool {
+        std::mem::take(&mut self.is_blockage_reported)
     }
 
     /// There is no probe while TCP has a backlog, because datagrams would only queue behind it.
     pub fn take_probe(&mut self) -> Option<Packets> {
-        let has_backlog = self.has_overdue_chunk();
+        let has_backlog = self.is_unacknowledged_for(self.first_sequence, BACKLOG_TICK_COUNT);
         let Path::Tcp { next_probe_tick } = &mut self.path else { return None };
         if self.tick < *next_probe_tick || has_backlog {
             return None;
@@ -124,7 +162,8 @@ impl Sender {
 
     pub fn handle_probe_confirmation(&mut self, attempt: u64) {
         if attempt == self.probe_attempt && !self.is_using_datagrams() {
-            self.path = Path::Datagrams { start_tick: self.tick, retransmission_count: 0 };
+            let start_sequence = self.get_next_sequence();
+            self.path = Path::Datagrams { start_tick: self.tick, start_sequence };
         }
     }
 
@@ -152,23 +191,37 @@ impl Sender {
         let start = sequences.start.max(self.first_sequence).max(self.request_end);
         let end = sequences.end.min(self.get_next_sequence());
         self.request_end = self.request_end.max(end);
-        let resent_count = self.move_to_tcp(start..end);
-        if let Path::Datagrams { retransmission_count, .. } = &mut self.path {
-            *retransmission_count += resent_count;
-            if *retransmission_count > MAX_RETRANSMISSION_COUNT {
-                self.fall_back_to_tcp("parity restores too few chunks");
-            }
+        self.move_to_tcp(start..end);
+    }
+
+    /// Chunks from before the last probe say nothing about the path now.
+    pub fn handle_blockage_report(&mut self, sequences: Range<u64>) {
+        if let Path::Datagrams { start_sequence, .. } = self.path
+            && sequences.end.saturating_sub(sequences.start.max(start_sequence))
+                >= MIN_BLOCKED_CHUNK_COUNT
+        {
+            self.is_blockage_reported = true;
+            self.handle_blockage();
         }
+    }
+
+    pub fn handle_blockage(&mut self) {
+        self.fall_back_to_tcp("no datagram arrives");
+        self.move_to_tcp(self.first_sequence..self.get_next_sequence());
     }
 
     pub fn handle_tick(&mut self) {
         self.tick += 1;
-        if let Path::Datagrams { retransmission_count, .. } = &mut self.path {
-            *retransmission_count = retransmission_count.saturating_sub(1);
-        }
-        if self.has_overdue_chunk() {
-            self.fall_back_to_tcp("an acknowledgement is overdue");
-            self.move_to_tcp(self.first_sequence..self.get_next_sequence());
+        let unannounced = self.announced_count.max(self.first_sequence)..self.datagram_end;
+        let min_age = if self.has_tcp_copies { 0 } else { OVERDUE_TICK_COUNT };
+        if self.tick.is_multiple_of(ANNOUNCEMENT_INTERVAL_TICK_COUNT)
+            && !unannounced.is_empty()
+            && self.is_unacknowledged_for(unannounced.start, min_age)
+        {
+            (self.announced_count, self.is_announcement_due) = (unannounced.end, true);
+            if self.has_tcp_copies {
+                self.move_to_tcp(unannounced);
+            }
         }
     }
 
@@ -176,21 +229,19 @@ impl Sender {
         self.first_sequence + self.chunks.len() as u64
     }
 
-    fn has_overdue_chunk(&self) -> bool {
-        self.chunks.front().is_some_and(|chunk| self.tick >= chunk.sent_tick + TIMEOUT_TICK_COUNT)
+    fn is_unacknowledged_for(&self, sequence: u64, tick_count: u64) -> bool {
+        let chunk = self.chunks.get((sequence - self.first_sequence) as usize);
+        chunk.is_some_and(|chunk| self.tick >= chunk.sent_tick + tick_count)
     }
 
-    /// Queues those of `sequences` that TCP has not carried, and returns their number.
-    fn move_to_tcp(&mut self, sequences: Range<u64>) -> u32 {
-        let mut moved_count = 0;
+    /// Queues those of `sequences` that TCP has not carried.
+    fn move_to_tcp(&mut self, sequences: Range<u64>) {
         for sequence in sequences {
             let chunk = &mut self.chunks[(sequence - self.first_sequence) as usize];
             if !std::mem::replace(&mut chunk.is_on_tcp, true) {
                 self.tcp_queue.insert(sequence);
-                moved_count += 1;
             }
         }
-        moved_count
     }
 
     fn fall_back_to_tcp(&mut self, cause: &str) {

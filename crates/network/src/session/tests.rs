@@ -22,9 +22,13 @@ struct Pair {
 
 impl Pair {
     fn start_on_datagrams() -> Self {
+        Self::start(false)
+    }
+
+    fn start(has_tcp_copies: bool) -> Self {
         let mut pair = Self {
-            sender: Session::new(WINDOW_BYTES),
-            receiver: Session::new(WINDOW_BYTES),
+            sender: Session::new(WINDOW_BYTES, has_tcp_copies),
+            receiver: Session::new(WINDOW_BYTES, false),
             random: ChaCha8Rng::seed_from_u64(1),
             loss_probability: 0.0,
             next_packet_number: 0,
@@ -77,13 +81,13 @@ impl Pair {
         }
     }
 
-    /// Sends chunks of random lengths, ten per tick.
+    /// Sends chunks of random lengths, two per tick.
     fn send_chunks(&mut self, chunk_count: usize) {
         for index in 1..=chunk_count {
             let chunk_bytes = self.random.random_range(1..=MAX_CHUNK_BYTES >> (index % 8));
             let packets = self.create_packets(chunk_bytes);
             self.deliver_packets(packets);
-            self.run_ticks(usize::from(index % 10 == 0));
+            self.run_ticks(usize::from(index % 2 == 0));
         }
     }
 
@@ -157,10 +161,50 @@ fn blocked_or_congested_path_falls_back_to_tcp_and_returns() {
         pair.send_chunks(2000);
         assert!(pair.tcp_chunk_count > 1500, "{} chunks", pair.tcp_chunk_count);
         pair.loss_probability = 0.0;
-        pair.run_ticks(130);
+        pair.run_ticks(650);
         pair.assert_delivered();
         assert!(pair.sender.is_using_datagrams());
     }
+}
+
+#[test]
+fn tcp_copies_pass_a_blockage_within_150_ms_and_before_any_feedback() {
+    for phase in 0..3 {
+        let mut pair = Pair::start(true);
+        pair.run_ticks(phase);
+        pair.loss_probability = 1.0;
+        pair.create_packets(100);
+        pair.create_packets(100);
+        (0..3).for_each(|_| pair.sender.handle_tick().unwrap());
+        pair.deliver_packets(Vec::new());
+        pair.assert_delivered();
+        assert!(pair.sender.is_using_datagrams());
+        pair.run_ticks(2);
+        assert!(!pair.sender.is_using_datagrams() && pair.sender.take_blockage());
+    }
+}
+
+#[test]
+fn loss_of_the_last_chunk_is_repaired_without_a_fallback() {
+    let mut pair = Pair::start_on_datagrams();
+    pair.create_packets(100);
+    pair.run_ticks(17);
+    pair.assert_delivered();
+    assert!(pair.sender.is_using_datagrams());
+}
+
+#[test]
+fn paused_receiver_whose_socket_overflows_gets_only_the_lost_chunks_again() {
+    let mut pair = Pair::start_on_datagrams();
+    let buffered: Vec<_> = (0..10).flat_map(|_| pair.create_packets(30_000)).collect();
+    let packet_count = buffered.len() / 10;
+    (0..20).for_each(|_| drop(pair.create_packets(30_000)));
+    (0..40).for_each(|_| pair.sender.handle_tick().unwrap());
+    pair.receiver.handle_socket_overflow();
+    pair.deliver_packets(buffered);
+    pair.send_chunks(20);
+    pair.assert_delivered();
+    assert_eq!((pair.tcp_chunk_count, pair.create_packets(30_000).len()), (20, packet_count));
 }
 
 #[test]
@@ -187,10 +231,11 @@ fn records_outside_the_window_end_the_session() {
         vec![build_chunk(u64::MAX, 1)],
         vec![build_chunk(1, 1), build_chunk(1, 2)],
         (0..26).map(|sequence| build_chunk(sequence, MAX_CHUNK_BYTES)).collect(),
+        vec![Record::Announcement { sent_count: u64::MAX }],
         vec![Record::Status { feedback, probe_attempt: 0 }],
     ];
     for mut records in scripts {
-        let (mut session, last) = (Session::new(WINDOW_BYTES), records.pop().unwrap());
+        let (mut session, last) = (Session::new(WINDOW_BYTES, false), records.pop().unwrap());
         records.iter().for_each(|record| session.handle_record(&record.encode()).unwrap());
         let error = session.handle_record(&last.encode()).unwrap_err();
         assert_eq!(error.kind(), io::ErrorKind::InvalidData);

@@ -8,6 +8,8 @@ use kiravale_types::encoding::encode;
 pub const PREFIX_BYTES: usize = 16;
 /// The bytes after a datagram's plaintext: the authentication tag.
 pub const TAG_BYTES: usize = 16;
+/// The IPv4 and UDP headers of a datagram.
+pub const UDP_HEADER_BYTES: usize = 28;
 /// With its headers a shard takes 1,383 bytes over IPv6, which also fits common tunnels.
 pub(super) const MAX_SHARD_BYTES: usize = 1280;
 /// The largest chunk. With its parity it fits one system call with segmentation offload.
@@ -27,6 +29,10 @@ pub enum Record {
     Status { feedback: Feedback, probe_attempt: u64 },
     /// Asks for the chunks from `start` to before `end`.
     Request { start: u64, end: u64 },
+    /// The sender has sent this many chunks, and the last one as datagrams.
+    Announcement { sent_count: u64 },
+    /// No datagram has arrived of the announced chunks from `start` to before `end`, or of a later one.
+    Blockage { start: u64, end: u64 },
 }
 
 /// The start of a datagram's plaintext.
@@ -89,6 +95,11 @@ impl Packets {
     /// Returns the length of each packet's datagram.
     pub fn get_datagram_bytes(&self) -> usize {
         PREFIX_BYTES + SHARD_HEADER_BYTES + self.body_bytes + TAG_BYTES
+    }
+
+    /// Returns the length of all packets, with their IP and UDP headers.
+    pub fn get_wire_bytes(&self) -> usize {
+        self.get_count() * (UDP_HEADER_BYTES + self.get_datagram_bytes())
     }
 
     /// Encodes the packets, and reuses the allocation of `buffer`.

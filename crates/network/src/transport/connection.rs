@@ -16,13 +16,14 @@ use tokio::time::{Instant, sleep, sleep_until};
 use tokio_rustls::TlsConnector;
 
 use super::framing::{
-    FrameReader, KEEPALIVE_LENGTH, READ_BUDGET_BYTES, create_writer, write_frame,
+    FrameReader, KEEPALIVE_LENGTH, READ_BUDGET_BYTES, WRITE_BUFFER_BYTES, create_writer,
 };
 use super::handshake::{PeerStream, dial_peer};
 use super::send_queue::{OpenQueue, WriterStep};
 use super::session_link::SessionSetup;
 use super::{Channel, FrameHandler, Transport};
 use crate::tls::Identity;
+use crate::uplink::{PacedStream, TrafficClass};
 
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(20);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(200);
@@ -127,6 +128,7 @@ impl<H: FrameHandler> Link<H> {
                 result = self.read_frames(&mut reader) => result,
             },
         };
+        self.handler.handle_disconnected(peer, channel);
         if error.kind() == io::ErrorKind::InvalidData {
             tracing::warn!(%peer, ?channel, %error, "peer violated the link protocol");
         } else {
@@ -139,13 +141,13 @@ impl<H: FrameHandler> Link<H> {
         writer: WriteHalf<PeerStream>,
         queue: &OpenQueue<'_>,
     ) -> io::Result<Infallible> {
-        let mut writer = create_writer(writer);
-        let mut frames = Vec::new();
+        let uplink = Some(self.transport.get_uplink().clone());
+        let mut writer = create_writer(PacedStream::new(writer, uplink, || TrafficClass::CatchUp));
         loop {
-            match queue.wait_for_step(&mut frames).await {
+            match queue.wait_for_step().await {
                 WriterStep::WriteFrames => {
-                    for frame in frames.drain(..) {
-                        write_frame(&mut writer, &frame).await?;
+                    for part in queue.take_chunk(WRITE_BUFFER_BYTES) {
+                        writer.write_all(&part).await?;
                     }
                 }
                 WriterStep::WriteKeepalive => writer.write_u32_le(KEEPALIVE_LENGTH).await?,

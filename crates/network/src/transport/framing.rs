@@ -5,17 +5,17 @@ use std::pin::Pin;
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
-use tokio::io::{AsyncRead, AsyncWriteExt, BufWriter, ReadBuf, ReadHalf, WriteHalf};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufWriter, ReadBuf, ReadHalf, WriteHalf};
 
 use super::handshake::PeerStream;
 
 /// A length with no frame after it. It shows that the connection is alive.
 pub(super) const KEEPALIVE_LENGTH: u32 = u32::MAX;
-const HEADER_BYTES: usize = size_of::<u32>();
+pub(super) const HEADER_BYTES: usize = size_of::<u32>();
 /// The plaintext of the largest TLS record.
 const RECORD_BYTES: usize = 16 << 10;
 /// What rustls encrypts before it writes to the socket.
-const WRITE_BUFFER_BYTES: usize = 64 << 10;
+pub(super) const WRITE_BUFFER_BYTES: usize = 64 << 10;
 /// After this much input the task yields, so that a flooding peer cannot monopolize a worker.
 pub(super) const READ_BUDGET_BYTES: usize = 64 << 10;
 
@@ -118,7 +118,7 @@ impl<'a> FrameReader<'a> {
     }
 }
 
-pub(super) fn create_writer(stream: WriteHalf<PeerStream>) -> BufWriter<WriteHalf<PeerStream>> {
+pub(super) fn create_writer<S: AsyncWrite>(stream: S) -> BufWriter<S> {
     BufWriter::with_capacity(WRITE_BUFFER_BYTES, stream)
 }
 

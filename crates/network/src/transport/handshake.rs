@@ -13,8 +13,8 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use super::{Channel, Transport, TransportConfig};
 use crate::{socket, tls};
 
-/// The protocol versions that this build speaks. A connection uses the highest common one.
-const VERSIONS: RangeInclusive<u16> = 1..=1;
+/// The version of the protocol between validators: of the links, and of the frames that they carry.
+pub const PROTOCOL_VERSION: u16 = 2;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// rustls reads 4 KiB at a time; this buffer turns that into one system call per burst.
 const SOCKET_BUFFER_BYTES: usize = 64 << 10;
@@ -105,7 +105,7 @@ fn identify_peer(transport: &Transport, stream: &PeerStream) -> Option<Validator
 impl Hello {
     fn new(config: &TransportConfig, channel: Channel) -> Self {
         Self {
-            versions: VERSIONS,
+            versions: PROTOCOL_VERSION..=PROTOCOL_VERSION,
             ledger_id: config.ledger_id,
             channel,
             set_number: config.set_number,
@@ -136,8 +136,13 @@ impl Hello {
     }
 
     fn check_compatibility(&self, peer: &Self) -> io::Result<()> {
-        let message = if !self.versions.clone().any(|version| peer.versions.contains(&version)) {
-            format!("peer has protocol versions {:?}, expected {:?}", peer.versions, self.versions)
+        let message = if !peer.versions.contains(&PROTOCOL_VERSION) {
+            let version = *peer.versions.end();
+            let older = if version < PROTOCOL_VERSION { "that" } else { "this" };
+            format!(
+                "peer has validator protocol version {version}, expected {PROTOCOL_VERSION}: \
+                 upgrade {older} validator"
+            )
         } else if peer.ledger_id != self.ledger_id {
             format!("peer has ledger id {}, expected {}", peer.ledger_id, self.ledger_id)
         } else if peer.set_number != self.set_number {

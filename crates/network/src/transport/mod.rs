@@ -7,12 +7,12 @@
 //! | Event | Reaction |
 //! |---|---|
 //! | A connection completes its handshake | It replaces any older one; `handle_connected` |
-//! | A connection fails, or is silent for 3 to 4 s | Its queue is discarded; the dialer reconnects |
+//! | A connection fails, or is silent for 3 to 4 s | Its queue is discarded; `handle_disconnected`; the dialer reconnects |
 //! | A frame is sent with no connection | The frame is dropped |
 //! | A send queue is full | Frames are dropped until the queue is empty; then `handle_connected` |
 //!
-//! So the frames of one channel arrive in order and at most once, and a sender gets a call to
-//! [`FrameHandler::handle_connected`] after every gap.
+//! So the frames of one channel and urgency arrive in order and at most once, and a sender gets a
+//! call to [`FrameHandler::handle_connected`] after every gap.
 
 mod cipher;
 mod connection;
@@ -24,7 +24,9 @@ mod listener;
 mod send_queue;
 mod session_link;
 
+use std::num::NonZeroU32;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use kiravale_types::{Committee, Digest, PublicKey, SecretKey, ValidatorIndex, ValidatorSet};
@@ -36,6 +38,8 @@ use tokio::task::JoinSet;
 #[cfg(feature = "fault-injection")]
 use crate::emulation::NetworkEmulator;
 use crate::tls::Identity;
+use crate::uplink::Uplink;
+pub use handshake::PROTOCOL_VERSION;
 use io_thread::IoThread;
 use send_queue::SendQueue;
 
@@ -63,6 +67,8 @@ pub struct TransportConfig {
     pub key: SecretKey,
     /// The key and `host:port` of every validator, by index.
     pub validators: Vec<(PublicKey, String)>,
+    /// The speed of this validator's link.
+    pub uplink_mbit_s: NonZeroU32,
 }
 
 /// The receiver of a transport's frames. Its methods run on the task of the connection. All
@@ -82,6 +88,9 @@ pub trait FrameHandler: Send + Sync + 'static {
     /// Reports that earlier frames to `peer` may have been lost and that new ones can be sent.
     /// It must not block.
     fn handle_connected(&self, peer: ValidatorIndex, channel: Channel);
+
+    /// Reports that the connection was closed or has failed. It must not block.
+    fn handle_disconnected(&self, _peer: ValidatorIndex, _channel: Channel) {}
 }
 
 /// A handle to the links of one validator. Clones share the links.
@@ -92,7 +101,8 @@ pub struct Transport(Arc<Shared>);
 /// share a TLS record and a system call.
 pub struct Outbox<'a> {
     transport: &'a Transport,
-    /// By channel, the peers whose writers must be woken.
+    /// The writers that must be woken, in the order of their first frames, and as a set by channel.
+    pending_links: Vec<(ValidatorIndex, Channel)>,
     pending_peers: [ValidatorSet; Channel::ALL.len()],
 }
 
@@ -111,6 +121,7 @@ struct Shared {
     /// By validator index, then channel. This validator's own queues are never connected.
     queues: Vec<[SendQueue; Channel::ALL.len()]>,
     endpoint: endpoint::Endpoint,
+    uplink: Uplink,
     /// By validator index, the address to dial.
     addresses: Vec<watch::Sender<String>>,
     #[cfg(feature = "fault-injection")]
@@ -144,7 +155,7 @@ impl Channel {
 }
 
 impl TransportConfig {
-    /// Takes the ledger id, keys and peer addresses from `committee`.
+    /// Takes the ledger id, keys and peer addresses from `committee`. The uplink is unlimited.
     pub fn from_committee(
         committee: &Committee,
         own_index: ValidatorIndex,
@@ -160,6 +171,7 @@ impl TransportConfig {
             own_index,
             key,
             validators,
+            uplink_mbit_s: NonZeroU32::MAX,
         }
     }
 }
@@ -171,6 +183,7 @@ impl Transport {
         Self(Arc::new(Shared {
             addresses: addresses.map(watch::Sender::new).collect(),
             endpoint: endpoint::Endpoint::default(),
+            uplink: Uplink::new(config.uplink_mbit_s),
             queues: config.validators.iter().map(|_| Channel::ALL.map(SendQueue::new)).collect(),
             #[cfg(feature = "fault-injection")]
             emulator: NetworkEmulator::new(config.own_index, config.validators.len()),
@@ -210,11 +223,12 @@ impl Transport {
         }
         tasks.spawn_on(connection::run_keepalive_timer(self.clone()), io_runtime);
         tasks.spawn_on(self.clone().run_session_timer(), io_runtime);
+        tasks.spawn_on(self.0.uplink.clone().run_scheduler(), io_runtime);
         if let Ok(address) = listener.local_addr() {
             tasks.spawn_on(self.clone().run_endpoint(address), io_runtime);
         }
         #[cfg(feature = "fault-injection")]
-        tasks.spawn_on(self.clone().run_delay_queue(), io_runtime);
+        tasks.spawn_on(self.clone().run_delay_queues(), io_runtime);
         tokio::select! {
             () = listener::accept_peers(self, listener, &identity, routes, io_runtime) => {}
             // A task ends only by a panic, or by cancellation when the runtime shuts down.
@@ -238,7 +252,7 @@ impl Transport {
 
     /// Starts a group of frames that are written together.
     pub fn create_outbox(&self) -> Outbox<'_> {
-        Outbox { transport: self, pending_peers: Default::default() }
+        Outbox { transport: self, pending_links: Vec::new(), pending_peers: Default::default() }
     }
 
     /// Queues `frame` on [`Channel::Bulk`], and waits while that queue is full.
@@ -259,6 +273,24 @@ impl Transport {
     /// so a round trip of delay for each lost packet.
     pub fn get_datagram_peers(&self, channel: Channel) -> ValidatorSet {
         self.0.endpoint.get_datagram_peers(channel)
+    }
+
+    /// Returns the scheduler of the uplink, which the validator's other connections must share.
+    pub fn get_uplink(&self) -> &Uplink {
+        &self.0.uplink
+    }
+
+    /// Returns how long the uplink takes for the queued lane frames, without those that a peer's
+    /// window holds back.
+    pub fn get_uplink_backlog(&self) -> Duration {
+        let queues = self.iter_peers().map(|peer| self.get_queue(peer, Channel::Lane));
+        self.0.uplink.compute_duration(queues.map(SendQueue::get_backlog_bytes).sum())
+    }
+
+    /// Returns how late the transport thread ran its last timer, which is about as long as a
+    /// received datagram waits for it.
+    pub fn get_thread_backlog(&self) -> Duration {
+        self.0.endpoint.get_tick_lateness()
     }
 
     /// Returns the emulator of this validator's network.
@@ -306,10 +338,30 @@ impl std::fmt::Debug for Transport {
 impl Outbox<'_> {
     /// Queues `frame` for `peer`.
     pub fn send(&mut self, peer: ValidatorIndex, channel: Channel, frame: Bytes) {
+        self.queue_frame(peer, channel, frame, false);
+    }
+
+    /// Queues `frame` for `peer`, ahead of the ordinary frames of `channel` to any peer.
+    pub fn send_urgent(&mut self, peer: ValidatorIndex, channel: Channel, frame: Bytes) {
+        self.queue_frame(peer, channel, frame, true);
+    }
+
+    fn queue_frame(
+        &mut self,
+        peer: ValidatorIndex,
+        channel: Channel,
+        frame: Bytes,
+        is_urgent: bool,
+    ) {
         if let Err(error) = check_frame_size(channel, &frame) {
             tracing::error!(%peer, ?channel, %error, "dropped an outgoing frame");
-        } else if self.transport.find_queue(peer, channel).is_some_and(|queue| queue.push(frame)) {
-            self.pending_peers[channel as usize].insert(peer);
+        } else if self
+            .transport
+            .find_queue(peer, channel)
+            .is_some_and(|queue| queue.push(frame, is_urgent))
+            && self.pending_peers[channel as usize].insert(peer)
+        {
+            self.pending_links.push((peer, channel));
         }
     }
 
@@ -323,10 +375,9 @@ impl Outbox<'_> {
 
 impl Drop for Outbox<'_> {
     fn drop(&mut self) {
-        for (channel, peers) in Channel::ALL.into_iter().zip(self.pending_peers) {
-            for peer in peers.iter() {
-                self.transport.get_queue(peer, channel).wake_writer();
-            }
+        self.pending_links.sort_by_key(|&(_, channel)| channel as usize);
+        for &(peer, channel) in &self.pending_links {
+            self.transport.get_queue(peer, channel).wake_writer();
         }
     }
 }

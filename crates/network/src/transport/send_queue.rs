@@ -7,11 +7,10 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::Channel;
+use super::framing::HEADER_BYTES;
 
 /// Counted for each frame in addition to its length, which bounds a queue of empty frames.
 const FRAME_OVERHEAD_BYTES: usize = 64;
-/// The writer stops taking frames at this size, so that it holds little outside the queue's limit.
-const WRITE_BATCH_BYTES: usize = 256 << 10;
 
 pub(super) struct SendQueue {
     limit_bytes: usize,
@@ -34,13 +33,25 @@ pub(super) struct OpenQueue<'a>(&'a SendQueue);
 
 #[derive(Default)]
 struct State {
-    frames: VecDeque<Bytes>,
-    queued_bytes: usize,
+    /// What the writer has not taken of the frame that it has started.
+    remainder: Bytes,
+    is_remainder_urgent: bool,
+    urgent: Frames,
+    ordinary: Frames,
+    /// The bytes that have accumulated while the peer's window was full, or `usize::MAX` meanwhile.
+    window_blocked_bytes: usize,
     is_connected: bool,
     /// Set from the first dropped frame until the queue is empty: one overload is one gap.
     is_overflowed: bool,
     has_written_since_tick: bool,
     is_keepalive_due: bool,
+}
+
+#[derive(Default)]
+struct Frames {
+    frames: VecDeque<Bytes>,
+    /// With the length prefixes.
+    wire_bytes: usize,
 }
 
 impl SendQueue {
@@ -62,13 +73,25 @@ impl SendQueue {
         self.state.lock().is_connected
     }
 
-    /// Returns whether `frame` was queued, in which case the caller must wake the writer.
-    pub(super) fn push(&self, frame: Bytes) -> bool {
-        let mut state = self.state.lock();
-        state.is_overflowed |= state.queued_bytes >= self.limit_bytes;
-        let is_accepted = state.is_connected && !state.is_overflowed;
+    /// Returns the bytes that wait for the uplink. Those that the peer has held back do not count,
+    /// even after it opens its window: otherwise one peer could raise the backlog at will.
+    pub(super) fn get_backlog_bytes(&self) -> usize {
+        let state = self.state.lock();
+        state.get_queued_bytes().saturating_sub(state.window_blocked_bytes)
+    }
+
+    /// Returns whether `frame` was queued, in which case the caller must wake the writer. Urgent
+    /// frames have a limit of their own, a quarter of the channel's.
+    pub(super) fn push(&self, frame: Bytes, is_urgent: bool) -> bool {
+        let state = &mut *self.state.lock();
+        let is_full = match is_urgent {
+            true => state.urgent.get_memory_bytes() >= self.limit_bytes / 4,
+            false => state.is_overflowed || state.ordinary.get_memory_bytes() >= self.limit_bytes,
+        };
+        state.is_overflowed |= is_full;
+        let is_accepted = state.is_connected && !is_full;
         if is_accepted {
-            state.append_frame(frame);
+            state.get_frames(is_urgent).append_frame(frame);
         }
         is_accepted
     }
@@ -83,8 +106,8 @@ impl SendQueue {
                     return false;
                 }
                 // The other half stays free for senders that cannot wait.
-                if state.queued_bytes < self.limit_bytes / 2 {
-                    state.append_frame(frame);
+                if state.ordinary.get_memory_bytes() < self.limit_bytes / 2 {
+                    state.ordinary.append_frame(frame);
                     break;
                 }
             }
@@ -110,16 +133,40 @@ impl SendQueue {
 }
 
 impl OpenQueue<'_> {
-    /// Waits for work. For [`WriterStep::WriteFrames`], it moves the frames to `frames`.
-    pub(super) async fn wait_for_step(&self, frames: &mut Vec<Bytes>) -> WriterStep {
+    pub(super) async fn wait_for_step(&self) -> WriterStep {
         loop {
-            let step = self.0.state.lock().take_step(frames);
-            if let Some(step) = step {
-                self.0.capacity_notify.notify_waiters();
+            if let Some(step) = self.0.state.lock().take_step() {
                 return step;
             }
             self.0.writer_notify.notified().await;
         }
+    }
+
+    /// Returns whether an urgent frame, or a part of one, is queued.
+    pub(super) fn is_urgent(&self) -> bool {
+        let state = self.0.state.lock();
+        !state.urgent.frames.is_empty() || state.is_remainder_urgent && !state.remainder.is_empty()
+    }
+
+    pub(super) async fn wait_until_urgent(&self) {
+        while !self.is_urgent() {
+            self.0.writer_notify.notified().await;
+        }
+    }
+
+    pub(super) fn set_window_full(&self, is_full: bool) {
+        let mut state = self.0.state.lock();
+        state.window_blocked_bytes = if is_full { usize::MAX } else { state.get_queued_bytes() };
+    }
+
+    /// Removes up to `max_bytes` of the stream of frames and their length prefixes.
+    ///
+    /// A frame is split only if it exceeds `max_bytes` by itself. So the peers of a broadcast mostly
+    /// get the same chunks, which share their parity.
+    pub(super) fn take_chunk(&self, max_bytes: usize) -> Vec<Bytes> {
+        let parts = self.0.state.lock().take_chunk(max_bytes);
+        self.0.capacity_notify.notify_waiters();
+        parts
     }
 }
 
@@ -132,22 +179,17 @@ impl Drop for OpenQueue<'_> {
 }
 
 impl State {
-    fn append_frame(&mut self, frame: Bytes) {
-        self.queued_bytes += frame.len() + FRAME_OVERHEAD_BYTES;
-        self.frames.push_back(frame);
+    fn get_frames(&mut self, is_urgent: bool) -> &mut Frames {
+        if is_urgent { &mut self.urgent } else { &mut self.ordinary }
     }
 
-    fn take_step(&mut self, frames: &mut Vec<Bytes>) -> Option<WriterStep> {
+    fn get_queued_bytes(&self) -> usize {
+        self.remainder.len() + self.urgent.wire_bytes + self.ordinary.wire_bytes
+    }
+
+    fn take_step(&mut self) -> Option<WriterStep> {
         let is_keepalive_due = std::mem::take(&mut self.is_keepalive_due);
-        let mut taken_bytes = 0;
-        while taken_bytes < WRITE_BATCH_BYTES
-            && let Some(frame) = self.frames.pop_front()
-        {
-            taken_bytes += frame.len() + FRAME_OVERHEAD_BYTES;
-            frames.push(frame);
-        }
-        self.queued_bytes -= taken_bytes;
-        if taken_bytes > 0 {
+        if self.get_queued_bytes() > 0 {
             self.has_written_since_tick = true;
             Some(WriterStep::WriteFrames)
         } else if std::mem::take(&mut self.is_overflowed) {
@@ -155,6 +197,44 @@ impl State {
         } else {
             is_keepalive_due.then_some(WriterStep::WriteKeepalive)
         }
+    }
+
+    fn take_chunk(&mut self, max_bytes: usize) -> Vec<Bytes> {
+        let (mut parts, mut free_bytes) = (Vec::new(), max_bytes);
+        while free_bytes > 0 {
+            if self.remainder.is_empty() {
+                let is_urgent = !self.urgent.frames.is_empty();
+                let max_frame_bytes = if parts.is_empty() { usize::MAX } else { free_bytes };
+                let Some(frame) = self.get_frames(is_urgent).take_frame(max_frame_bytes) else {
+                    break;
+                };
+                parts.push(Bytes::copy_from_slice(&(frame.len() as u32).to_le_bytes()));
+                free_bytes -= HEADER_BYTES;
+                (self.remainder, self.is_remainder_urgent) = (frame, is_urgent);
+            }
+            let part = self.remainder.split_to(self.remainder.len().min(free_bytes));
+            free_bytes -= part.len();
+            parts.push(part);
+        }
+        self.window_blocked_bytes = self.window_blocked_bytes.min(self.get_queued_bytes());
+        parts
+    }
+}
+
+impl Frames {
+    fn get_memory_bytes(&self) -> usize {
+        self.wire_bytes + self.frames.len() * FRAME_OVERHEAD_BYTES
+    }
+
+    fn append_frame(&mut self, frame: Bytes) {
+        self.wire_bytes += HEADER_BYTES + frame.len();
+        self.frames.push_back(frame);
+    }
+
+    fn take_frame(&mut self, max_wire_bytes: usize) -> Option<Bytes> {
+        let frame = self.frames.pop_front_if(|it| HEADER_BYTES + it.len() <= max_wire_bytes)?;
+        self.wire_bytes -= HEADER_BYTES + frame.len();
+        Some(frame)
     }
 }
 
@@ -165,17 +245,53 @@ mod tests {
     #[test]
     fn overflow_drops_frames_until_the_queue_is_empty_and_is_reported_once() {
         let queue = SendQueue::new(Channel::Control);
-        let _open_queue = queue.open();
-        let frame = Bytes::from(vec![0; WRITE_BATCH_BYTES]);
-        let take_step = || queue.state.lock().take_step(&mut Vec::new());
-        let queued_count = (0..100).filter(|_| queue.push(frame.clone())).count();
+        let open_queue = queue.open();
+        let frame = Bytes::from(vec![0; 256 << 10]);
+        let take_step = || queue.state.lock().take_step();
+        let queued_count = (0..100).filter(|_| queue.push(frame.clone(), false)).count();
         assert_eq!(queued_count, queue.limit_bytes / frame.len());
-        for _ in 0..queued_count {
+        let urgent_count = (0..100).filter(|_| queue.push(frame.clone(), true)).count();
+        assert_eq!(urgent_count, queued_count / 4);
+        for _ in 0..queued_count + urgent_count {
             assert_eq!(take_step(), Some(WriterStep::WriteFrames));
-            assert!(!queue.push(Bytes::new()));
+            open_queue.take_chunk(HEADER_BYTES + frame.len());
+            assert!(!queue.push(Bytes::new(), false));
         }
         assert_eq!(take_step(), Some(WriterStep::ReportRecovery));
         assert_eq!(take_step(), None);
-        assert!(queue.push(frame));
+        assert!(queue.push(frame, false));
+    }
+
+    #[test]
+    fn urgent_frame_passes_every_frame_that_has_not_started() {
+        let queue = SendQueue::new(Channel::Lane);
+        let open_queue = queue.open();
+        queue.push("started".into(), false);
+        queue.push("ordinary".into(), false);
+        assert_eq!(open_queue.take_chunk(9).concat(), b"\x07\0\0\0start");
+        assert!(!open_queue.is_urgent());
+        queue.push("urgent".into(), true);
+        assert!(open_queue.is_urgent());
+        assert_eq!(open_queue.take_chunk(20).concat(), b"ed\x06\0\0\0urgent");
+        assert!(!open_queue.is_urgent());
+        assert_eq!(open_queue.take_chunk(20).concat(), b"\x08\0\0\0ordinary");
+    }
+
+    #[test]
+    fn backlog_omits_what_accumulated_behind_a_full_window() {
+        let queue = SendQueue::new(Channel::Lane);
+        let open_queue = queue.open();
+        let push_frame = || queue.push(vec![0; 1000 - HEADER_BYTES].into(), false);
+        push_frame();
+        assert_eq!(queue.get_backlog_bytes(), 1000);
+        open_queue.set_window_full(true);
+        push_frame();
+        assert_eq!(queue.get_backlog_bytes(), 0);
+        open_queue.set_window_full(false);
+        push_frame();
+        assert_eq!(queue.get_backlog_bytes(), 1000);
+        open_queue.take_chunk(3000);
+        push_frame();
+        assert_eq!(queue.get_backlog_bytes(), 1000);
     }
 }

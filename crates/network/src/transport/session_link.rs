@@ -1,6 +1,5 @@
 //! Drives a [`Session`] for one connection of the control or the lane channel.
 
-use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::io;
@@ -23,6 +22,7 @@ use super::handshake::{PeerStream, get_peer_address};
 use super::send_queue::{OpenQueue, WriterStep};
 use super::{Channel, FrameHandler};
 use crate::session::{MAX_CHUNK_BYTES, MAX_RECORD_BYTES, Packets, Session};
+use crate::uplink::{TrafficClass, add_tcp_headers};
 
 /// What the task of a link shares with the endpoint.
 pub(super) struct SharedSession {
@@ -71,7 +71,8 @@ impl<H: FrameHandler> Link<H> {
     ) -> io::Result<Infallible> {
         let Self { peer, channel, .. } = *self;
         let SessionSetup { sealer, opener, peer_address, is_dialer } = setup;
-        let (id, mut session) = (opener.get_id(), Session::new(channel.get_window_bytes()));
+        let id = opener.get_id();
+        let mut session = Session::new(channel.get_window_bytes(), channel == Channel::Control);
         let state = State {
             probe: session.poll_probe(),
             session,
@@ -93,7 +94,7 @@ impl<H: FrameHandler> Link<H> {
             result = self.deliver_frames(&shared) => result,
             result = self.send_frames(&shared, &sealer, queue) => result,
             result = self.send_probes(&shared, &sealer) => result,
-            result = write_records(writer, &shared) => result,
+            result = self.write_records(writer, &shared) => result,
         }
     }
 
@@ -123,23 +124,72 @@ impl<H: FrameHandler> Link<H> {
         sealer: &Arc<Mutex<Sealer>>,
         queue: &OpenQueue<'_>,
     ) -> io::Result<Infallible> {
-        let (mut frames, mut parts) = (Vec::new(), VecDeque::new());
+        let uplink = self.transport.get_uplink();
+        let max_chunk_bytes = uplink.get_quantum_bytes().min(MAX_CHUNK_BYTES);
         loop {
-            if queue.wait_for_step(&mut frames).await == WriterStep::ReportRecovery {
+            if queue.wait_for_step().await == WriterStep::ReportRecovery {
                 self.handler.handle_connected(self.peer, self.channel);
+                continue;
             }
-            for frame in frames.drain(..) {
-                parts.extend([Bytes::copy_from_slice(&(frame.len() as u32).to_le_bytes()), frame]);
+            if !shared.state.lock().session.has_capacity() {
+                queue.set_window_full(true);
+                shared.wait_for(|state| state.session.has_capacity().then_some(())).await?;
+                queue.set_window_full(false);
             }
-            while !parts.is_empty() {
-                let send_chunk = |state: &mut State| {
-                    let has_capacity = state.session.has_capacity();
-                    has_capacity.then(|| state.session.send_chunk(take_chunk(&mut parts)))
-                };
-                if let Some(packets) = shared.wait_for(send_chunk).await? {
-                    self.send_packets(shared, sealer, packets).await;
+            let class = self.get_traffic_class(queue.is_urgent());
+            let parts = queue.take_chunk(max_chunk_bytes);
+            let chunk_bytes = parts.iter().map(Bytes::len).sum();
+            let class = tokio::select! {
+                biased;
+                () = uplink.wait_for_turn(class, chunk_bytes) => class,
+                // An urgent frame waits for this chunk, which therefore inherits its priority.
+                () = queue.wait_until_urgent(), if class == TrafficClass::Batch => {
+                    uplink.wait_for_turn(TrafficClass::UrgentBatch, chunk_bytes).await;
+                    TrafficClass::UrgentBatch
                 }
+            };
+            let packets = shared.state.lock().session.send_chunk(parts);
+            let wire_bytes =
+                packets.as_ref().map_or(add_tcp_headers(chunk_bytes), Packets::get_wire_bytes);
+            uplink.charge_overhead(class, wire_bytes - chunk_bytes);
+            if let Some(packets) = packets {
+                self.send_packets(shared, sealer, packets).await;
             }
+        }
+    }
+
+    fn get_traffic_class(&self, is_urgent: bool) -> TrafficClass {
+        match self.channel {
+            Channel::Control => TrafficClass::Control,
+            _ if is_urgent => TrafficClass::UrgentBatch,
+            _ => TrafficClass::Batch,
+        }
+    }
+
+    async fn write_records(
+        &self,
+        writer: WriteHalf<PeerStream>,
+        shared: &SharedSession,
+    ) -> io::Result<Infallible> {
+        let mut writer = create_writer(writer);
+        let take_record = |state: &mut State| {
+            let record = state.session.poll_record()?;
+            Some((record, state.session.take_resent_bytes()))
+        };
+        loop {
+            let mut next_record = Some(shared.wait_for(take_record).await?);
+            while let Some((record, resent_bytes)) = next_record {
+                // The first transmission of a chunk has had its turn. A second one is urgent,
+                // because the peer holds back every later chunk.
+                if resent_bytes > 0 {
+                    let (uplink, class) =
+                        (self.transport.get_uplink(), self.get_traffic_class(true));
+                    uplink.wait_for_turn(class, resent_bytes).await;
+                }
+                write_frame(&mut writer, &record.encode()).await?;
+                next_record = take_record(&mut shared.state.lock());
+            }
+            writer.flush().await?;
         }
     }
 
@@ -189,7 +239,22 @@ impl SharedSession {
     pub fn handle_tick(&self) {
         self.update_state(|state| {
             state.span.in_scope(|| state.session.handle_tick())?;
-            state.probe = state.session.poll_probe();
+            state.probe = state.session.poll_probe().or(state.probe.take());
+            Ok(())
+        });
+    }
+
+    pub fn handle_socket_overflow(&self) {
+        self.state.lock().session.handle_socket_overflow();
+    }
+
+    pub fn take_blockage(&self) -> bool {
+        self.state.lock().session.take_blockage()
+    }
+
+    pub fn handle_blockage(&self) {
+        self.update_state(|state| {
+            state.span.in_scope(|| state.session.handle_blockage());
             Ok(())
         });
     }
@@ -243,30 +308,4 @@ async fn read_records(
         tokio::task::yield_now().await;
         result?;
     }
-}
-
-async fn write_records(
-    writer: WriteHalf<PeerStream>,
-    shared: &SharedSession,
-) -> io::Result<Infallible> {
-    let mut writer = create_writer(writer);
-    loop {
-        let mut next_record = Some(shared.wait_for(|state| state.session.poll_record()).await?);
-        while let Some(record) = next_record {
-            write_frame(&mut writer, &record.encode()).await?;
-            next_record = shared.state.lock().session.poll_record();
-        }
-        writer.flush().await?;
-    }
-}
-
-/// Removes the first [`MAX_CHUNK_BYTES`] bytes of `parts`, or all.
-fn take_chunk(parts: &mut VecDeque<Bytes>) -> Vec<Bytes> {
-    let (mut chunk, mut free_bytes) = (Vec::new(), MAX_CHUNK_BYTES);
-    while let Some(part) = parts.pop_front_if(|part| part.len() <= free_bytes) {
-        free_bytes -= part.len();
-        chunk.push(part);
-    }
-    chunk.extend(parts.front_mut().map(|part| part.split_to(free_bytes)));
-    chunk
 }

@@ -3,6 +3,7 @@
 #![allow(dead_code, reason = "each test binary uses a subset")]
 
 use std::io;
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -26,6 +27,7 @@ pub const HELLO_BYTES: usize = 45;
 /// Validators with bound ports, none of them started.
 pub struct Cluster {
     pub consortium: TestConsortium,
+    pub uplink_mbit_s: NonZeroU32,
     listeners: Vec<std::net::TcpListener>,
 }
 
@@ -51,7 +53,7 @@ impl Cluster {
             member.validator.peer_address = listener.local_addr().unwrap().to_string();
             listener
         });
-        Self { listeners: listeners.collect(), consortium }
+        Self { listeners: listeners.collect(), consortium, uplink_mbit_s: NonZeroU32::MAX }
     }
 
     pub fn build_config(&self, index: ValidatorIndex) -> TransportConfig {
@@ -78,7 +80,9 @@ impl Cluster {
         let (frame_senders, frames) = self.listeners.iter().map(|_| mpsc::channel(1)).unzip();
         let (connection_sender, connections) = mpsc::unbounded_channel();
         let recorder = Recorder { frames: frame_senders, connections: connection_sender };
-        let transport = Transport::new(self.build_config(index));
+        let config =
+            TransportConfig { uplink_mbit_s: self.uplink_mbit_s, ..self.build_config(index) };
+        let transport = Transport::new(config);
         let task = tokio::spawn(transport.clone().run(self.get_listener(index), recorder));
         Node { transport, frames, connections, task }
     }
@@ -109,7 +113,7 @@ impl Cluster {
 
     /// Opens the control channel from `FIRST` to `SECOND`.
     pub async fn open_control_channel(&self) -> TlsStream<TcpStream> {
-        let hello = encode_hello([1, 1], self.consortium.genesis.compute_ledger_id(), 0);
+        let hello = encode_hello([2, 2], self.consortium.genesis.compute_ledger_id(), 0);
         self.dial_second(self.get_key(FIRST), &hello).await.unwrap()
     }
 }
@@ -123,9 +127,13 @@ impl Node {
 
     /// Returns the frames of the next read from `peer`, which must be on `channel`.
     pub async fn receive_frames(&mut self, peer: ValidatorIndex, channel: Channel) -> Vec<Bytes> {
-        let read = run_with_timeout(self.frames[peer.as_usize()].recv()).await.unwrap();
+        let read = self.receive_read(peer).await;
         assert_eq!(read.0, channel);
         read.1
+    }
+
+    pub async fn receive_read(&mut self, peer: ValidatorIndex) -> (Channel, Vec<Bytes>) {
+        run_with_timeout(self.frames[peer.as_usize()].recv()).await.unwrap()
     }
 
     pub fn has_frames(&self) -> bool {

@@ -7,9 +7,11 @@ use futures::future::Either;
 use hyper::server::conn::{http1, http2};
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use kiravale_network::uplink::{PacedStream, TrafficClass, Uplink};
 use kiravale_network::{socket, tls};
 use kiravale_proto::v1::ledger_server::Ledger;
 use kiravale_proto::{CONNECTION_WINDOW_BYTES, STREAM_WINDOW_BYTES};
+use kiravale_types::Role;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
@@ -68,11 +70,12 @@ pub(super) async fn accept_connections<S: AsyncRead + AsyncWrite + Send + Unpin 
             if let Ok(Ok(stream)) = handshake.await {
                 let authenticator = Arc::new(Mutex::new(authenticator));
                 let list_callers = || authenticator.lock().list_callers();
+                let uplink = handlers.context.transport.as_ref().map(|it| it.get_uplink().clone());
                 // Closing the connection ends its open streams.
                 tokio::select! {
                     biased;
                     () = handlers.authority.wait_for_revocation(list_callers) => {}
-                    () = serve_connection(stream, services, authenticator.clone()) => {}
+                    () = serve_connection(stream, uplink, services, authenticator.clone()) => {}
                 }
             }
         });
@@ -92,13 +95,21 @@ pub(crate) async fn accept_stream(listener: &TcpListener) -> TcpStream {
 
 async fn serve_connection(
     stream: TlsStream<impl AsyncRead + AsyncWrite + Send + Unpin + 'static>,
+    uplink: Option<Uplink>,
     services: Arc<Services<impl Ledger>>,
     authenticator: Arc<Mutex<Authenticator>>,
 ) {
     let call_authenticator = authenticator.clone();
     let service =
         service_fn(move |request| services.route_call(&mut call_authenticator.lock(), request));
-    let connection = if stream.get_ref().1.alpn_protocol() == Some(tls::HTTP2_PROTOCOL) {
+    let is_http2 = stream.get_ref().1.alpn_protocol() == Some(tls::HTTP2_PROTOCOL);
+    let get_class = || match authenticator.lock().list_callers().first().map(|it| it.role) {
+        Some(Role::Validator(_)) => TrafficClass::CatchUp,
+        Some(Role::Auditor) | None => TrafficClass::Read,
+        Some(_) => TrafficClass::Reply,
+    };
+    let stream = PacedStream::new(stream, uplink, get_class);
+    let connection = if is_http2 {
         let connection = http2::Builder::new(TokioExecutor::new())
             .timer(TokioTimer::new())
             .max_concurrent_streams(MAX_STREAM_COUNT)

@@ -26,6 +26,7 @@ use std::sync::{Arc, OnceLock};
 
 use kiravale_consensus::RefusalReason;
 use kiravale_ledger::{LedgerBlock, LedgerReader, TradeIndex};
+use kiravale_network::Transport;
 use kiravale_types::{CertifiedHead, ChainState, Committee, Request, SecretKey, ValidatorIndex};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
@@ -59,6 +60,8 @@ pub struct ApiContext {
     pub core: CoreHandle,
     /// Verifies the signatures of requests.
     pub verification: VerificationPool,
+    /// The links whose uplink the responses share. A follower has none.
+    pub transport: Option<Transport>,
     /// The read budget.
     pub read_limits: ReadLimits,
     /// The index of timelines, which the API builds.

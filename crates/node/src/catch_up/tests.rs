@@ -125,6 +125,7 @@ async fn run_transfer(
             own_index,
             key: fixture.validator_keys[own_index.as_usize()].clone(),
             validators: validators.clone(),
+            uplink_mbit_s: std::num::NonZeroU32::MAX,
         });
         let goal = watch::Sender::new(CatchUpGoal::default());
         let router = spawn_catch_up(CatchUpContext {

@@ -7,7 +7,9 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use kiravale_consensus::{Action, Config, Now, Recipient, RecoveredState, Status, Validator};
+use kiravale_consensus::{
+    Action, Config, Event, Now, Recipient, RecoveredState, Route, Status, Validator,
+};
 use kiravale_network::{Channel, Transport};
 use kiravale_types::Timestamp;
 use kiravale_types::encoding::encode;
@@ -25,6 +27,8 @@ use crate::verification::VerificationPool;
 /// The shortest time between the starts of two rounds. Under load the thread then wakes once for
 /// many messages; an event that finds it idle is handled at once.
 const ROUND_INTERVAL: Duration = Duration::from_millis(2);
+/// The shortest time between two reports of the backlog (F3). A report starts no round.
+const BACKLOG_REPORT_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The core with its clocks.
 pub struct CoreThread {
@@ -69,8 +73,14 @@ impl CoreThread {
     pub fn run(mut self, handle: &CoreHandle, dispatcher: Dispatcher) {
         let mut deadline = Some(self.clock_origin);
         let mut idle_since = self.clock_origin;
-        while let Some(events) = handle.inbox.take_all(deadline) {
+        let mut reported_at = self.clock_origin;
+        while let Some(mut events) = handle.inbox.take_all(deadline) {
             let started_at = Instant::now();
+            if started_at >= reported_at + BACKLOG_REPORT_INTERVAL {
+                reported_at = started_at;
+                let event = Event::Backlog(dispatcher.measure_backlog(handle));
+                events.push(QueuedEvent { event, deferred_at: None, _permit: None });
+            }
             if dispatcher.log_queue.take_rotation_request() {
                 self.validator.request_log_rotation();
             }
@@ -132,10 +142,17 @@ impl CoreThread {
 }
 
 impl Dispatcher {
+    /// The core itself times the verification of batches, builds and syncs.
+    fn measure_backlog(&self, core: &CoreHandle) -> Duration {
+        let processor_backlog = core.take_input_backlog().max(self.transport.get_thread_backlog());
+        processor_backlog.max(self.transport.get_uplink_backlog())
+    }
+
     fn dispatch_actions(&self, actions: Vec<Action>) {
         let mut outbox = self.transport.create_outbox();
-        let mut send_frame = |recipient, channel, frame: Bytes| match recipient {
+        let mut send_frame = |recipient, channel, frame: Bytes, is_urgent| match recipient {
             Recipient::All => outbox.broadcast(channel, frame),
+            Recipient::One(peer) if is_urgent => outbox.send_urgent(peer, channel, frame),
             Recipient::One(peer) => outbox.send(peer, channel, frame),
         };
         let (mut log_commands, mut ledger_commands) = (Vec::new(), Vec::new());
@@ -143,10 +160,11 @@ impl Dispatcher {
         for action in actions {
             match action {
                 Action::Send(recipient, message) => {
-                    send_frame(recipient, Channel::Control, encode(&message).into());
+                    send_frame(recipient, Channel::Control, encode(&message).into(), false);
                 }
                 Action::SendBatch(recipient, batch, route) => {
-                    send_frame(recipient, Channel::Lane, route.encode_frame(&batch));
+                    let is_urgent = matches!(route, Route::Answer);
+                    send_frame(recipient, Channel::Lane, route.encode_frame(&batch), is_urgent);
                 }
                 Action::Log(record) => log_commands.push(LogCommand::Append(record.encode())),
                 Action::Sync(ticket) => log_commands.push(LogCommand::Sync(ticket)),

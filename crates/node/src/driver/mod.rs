@@ -8,7 +8,7 @@
 //! | `log-pruner` | completed rotations | |
 //! | `ledger-check` | `CheckLedger` | `LedgerChecked` |
 //! | `ledger-scrub` | failed reads, changed files | `DamageFound`, `DamageRepaired` |
-//! | `transport` | peers' frames | `Message`, `Batch`, `PeerConnected` |
+//! | `transport` | peers' frames | `Message`, `Batch`, `PeerConnected`, `PeerDisconnected` |
 
 pub mod core_thread;
 pub mod integrity;

@@ -1,13 +1,14 @@
 //! Turns peers' frames into events, on the task of each connection.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use kiravale_consensus::{Event, Message, decode_lane_frame};
 use kiravale_network::{Channel, FrameHandler};
 use kiravale_types::encoding::decode;
 use kiravale_types::{DecodeError, ValidatorIndex};
+use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::catch_up::BulkRouter;
@@ -15,10 +16,10 @@ use crate::core_handle::CoreHandle;
 
 /// The input that one connection may have waiting for the core. Past it the connection is not
 /// read, so a flooding peer gets a bounded share of each of the core's rounds.
-const PERMITS_PER_CONNECTION: usize = 64;
-/// A frame takes one permit, plus one per this many bytes.
-const MESSAGE_BYTES_PER_PERMIT: usize = 1 << 10;
-const BATCH_BYTES_PER_PERMIT: usize = 32 << 10;
+const MESSAGE_QUOTA: Quota = Quota { permit_count: 64, bytes_per_permit: 1 << 10 };
+/// The quota of batches is separate, so that they never hold back a vote. It is smaller, because a
+/// vote waits for the batches of its round.
+const BATCH_QUOTA: Quota = Quota { permit_count: 32, bytes_per_permit: 64 << 10 };
 /// A malformed frame takes no permit, so its connection is not read for this long.
 const MALFORMED_FRAME_PAUSE: Duration = Duration::from_millis(1);
 
@@ -30,17 +31,31 @@ pub struct PeerInput {
     batch_limit: InputLimit,
 }
 
+/// A frame's share of its peer's quota, until the core has handled the frame.
+pub(crate) struct InputPermit {
+    _permit: OwnedSemaphorePermit,
+    /// For a batch, its arrival and where its wait is recorded.
+    measurement: Option<(Instant, Arc<Mutex<Duration>>)>,
+}
+
+/// A frame takes one permit, plus one per `bytes_per_permit`.
+#[derive(Clone, Copy)]
+struct Quota {
+    permit_count: usize,
+    bytes_per_permit: usize,
+}
+
 /// The permits of each peer's connection on one channel.
 struct InputLimit {
     /// By validator index.
     semaphores: Vec<Arc<Semaphore>>,
-    bytes_per_permit: usize,
+    quota: Quota,
 }
 
 impl PeerInput {
     pub fn new(core: CoreHandle, bulk_router: BulkRouter, validator_count: usize) -> Self {
-        let message_limit = InputLimit::new(validator_count, MESSAGE_BYTES_PER_PERMIT);
-        let batch_limit = InputLimit::new(validator_count, BATCH_BYTES_PER_PERMIT);
+        let message_limit = InputLimit::new(validator_count, MESSAGE_QUOTA);
+        let batch_limit = InputLimit::new(validator_count, BATCH_QUOTA);
         Self { core, bulk_router, message_limit, batch_limit }
     }
 
@@ -58,8 +73,10 @@ impl PeerInput {
             Channel::Lane => (decode_lane_frame(peer, frame)?, &self.batch_limit),
             Channel::Bulk => return self.bulk_router.route_frame(peer, &frame),
         };
+        let measurement =
+            (channel == Channel::Lane).then(|| (Instant::now(), self.core.input_backlog.clone()));
         let permit = limit.acquire_permits(peer, frame_bytes).await;
-        self.core.queue_event(event, Some(permit));
+        self.core.queue_event(event, Some(InputPermit { _permit: permit, measurement }));
         Ok(())
     }
 }
@@ -80,13 +97,27 @@ impl FrameHandler for PeerInput {
             self.core.push_event(Event::PeerConnected(peer));
         }
     }
+
+    fn handle_disconnected(&self, peer: ValidatorIndex, channel: Channel) {
+        if channel == Channel::Control {
+            self.core.push_event(Event::PeerDisconnected(peer));
+        }
+    }
+}
+
+impl Drop for InputPermit {
+    fn drop(&mut self) {
+        if let Some((received_at, backlog)) = &self.measurement {
+            let mut backlog = backlog.lock();
+            *backlog = received_at.elapsed().max(*backlog);
+        }
+    }
 }
 
 impl InputLimit {
-    fn new(validator_count: usize, bytes_per_permit: usize) -> Self {
-        let semaphores =
-            (0..validator_count).map(|_| Semaphore::new(PERMITS_PER_CONNECTION).into());
-        Self { semaphores: semaphores.collect(), bytes_per_permit }
+    fn new(validator_count: usize, quota: Quota) -> Self {
+        let semaphores = (0..validator_count).map(|_| Semaphore::new(quota.permit_count).into());
+        Self { semaphores: semaphores.collect(), quota }
     }
 
     async fn acquire_permits(
@@ -94,7 +125,8 @@ impl InputLimit {
         peer: ValidatorIndex,
         frame_bytes: usize,
     ) -> OwnedSemaphorePermit {
-        let permit_count = (1 + frame_bytes / self.bytes_per_permit).min(PERMITS_PER_CONNECTION);
+        let permit_count =
+            (1 + frame_bytes / self.quota.bytes_per_permit).min(self.quota.permit_count);
         let semaphore = self.semaphores[peer.as_usize()].clone();
         semaphore.acquire_many_owned(permit_count as u32).await.expect("it is never closed")
     }
@@ -116,11 +148,11 @@ mod tests {
 
     #[test]
     fn a_flooding_peer_waits_without_delaying_another() {
-        let limit = InputLimit::new(2, MESSAGE_BYTES_PER_PERMIT);
+        let limit = InputLimit::new(2, MESSAGE_QUOTA);
         let try_acquire =
             |peer, bytes| limit.acquire_permits(ValidatorIndex(peer), bytes).now_or_never();
         let queued: Vec<_> = std::iter::from_fn(|| try_acquire(0, 100)).collect();
-        assert_eq!(queued.len(), PERMITS_PER_CONNECTION);
+        assert_eq!(queued.len(), MESSAGE_QUOTA.permit_count);
         assert!(try_acquire(1, Message::MAX_BYTES).is_some());
         drop(queued);
         assert!(try_acquire(0, Message::MAX_BYTES).is_some());

@@ -123,8 +123,10 @@ impl Instance {
             None => build_follower_status(&state, &committee),
         });
         let verification_pool = VerificationPool::new(committee.clone(), core.clone());
-        let transport =
-            Transport::new(TransportConfig::from_committee(&committee, own_index, key.clone()));
+        let transport = Transport::new(TransportConfig {
+            uplink_mbit_s: directory.config.get_uplink_mbit_s(),
+            ..TransportConfig::from_committee(&committee, own_index, key.clone())
+        });
         let reader = ledger.get_reader();
         let api = Api::new(ApiContext {
             initial_state: state,
@@ -134,6 +136,7 @@ impl Instance {
             ledger: reader.clone(),
             core: core.clone(),
             verification: verification_pool.clone(),
+            transport: (!is_follower).then(|| transport.clone()),
             read_limits: directory.config.get_read_limits(),
             trade_index: open_trade_index(directory, &committee, &key)?,
         });

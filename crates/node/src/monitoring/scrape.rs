@@ -3,9 +3,11 @@
 use std::path::Path;
 
 use kiravale_consensus::{PeerStatus, Phase};
+use kiravale_network::Channel;
+use kiravale_network::uplink::TrafficClass;
 use kiravale_types::Mode;
 use prometheus::process_collector::ProcessCollector;
-use prometheus::{Gauge, GaugeVec, IntCounter, Registry, Result, TextEncoder, opts};
+use prometheus::{Gauge, GaugeVec, IntCounter, IntCounterVec, Registry, Result, TextEncoder, opts};
 
 use super::check_readiness;
 use crate::api::Api;
@@ -36,6 +38,7 @@ pub(super) fn encode_metrics(data_directory: &Path, api: Option<&Api>) -> Result
         if api.get_context().core.get_status().phase != Phase::Replica {
             scrape.add_consensus_metrics(api)?;
             scrape.add_peer_metrics(api)?;
+            scrape.add_link_metrics(api)?;
         }
     }
     let process = Registry::new();
@@ -76,6 +79,9 @@ impl Scrape {
         self.add_gauge("convictions", "The evidence entries in the ledger.", conviction_count)?;
         let quorum = context.committee.get_quorum() as f64;
         self.add_gauge("quorum_size", "The validators that a commit needs.", quorum)?;
+        let help = "The age of the oldest job that waits for signature verification.";
+        let backlog = context.verification.get_backlog();
+        self.add_gauge("verification_backlog_seconds", help, backlog.as_secs_f64())?;
         context.core.metrics.register_metrics(&self.0)
     }
 
@@ -100,6 +106,36 @@ impl Scrape {
         add_peer_gauges("peer_round_trip_seconds", "The round trip to it.", |peer| {
             Some(peer.round_trip?.as_secs_f64())
         })
+    }
+
+    fn add_link_metrics(&self, api: &Api) -> Result<()> {
+        let context = api.get_context();
+        let Some(transport) = &context.transport else { return Ok(()) };
+        let mut paths = Vec::new();
+        for (channel, channel_name) in [(Channel::Control, "control"), (Channel::Lane, "lane")] {
+            let datagram_peers = transport.get_datagram_peers(channel);
+            for peer in transport.get_connected_peers(channel).iter() {
+                let member = context.committee.get_validators()[peer.as_usize()].name.as_str();
+                let is_udp = datagram_peers.contains(peer);
+                paths.push(([member, channel_name, "udp"], f64::from(is_udp)));
+                paths.push(([member, channel_name, "tcp"], f64::from(!is_udp)));
+            }
+        }
+        let help = "1 for the path on which it sends to a connected validator.";
+        self.add_gauges("link_path", help, ["member", "channel", "path"], paths)?;
+        let help = "How long the uplink takes for the queued batches.";
+        let backlog = transport.get_uplink_backlog();
+        self.add_gauge("uplink_backlog_seconds", help, backlog.as_secs_f64())?;
+        let help = "How late the transport thread is.";
+        let backlog = transport.get_thread_backlog();
+        self.add_gauge("transport_backlog_seconds", help, backlog.as_secs_f64())?;
+        let help = "The bytes that it has sent, with parity and packet headers.";
+        let sent_bytes = IntCounterVec::new(opts!("uplink_sent_bytes_total", help), &["class"])?;
+        for class in TrafficClass::ALL {
+            let byte_count = transport.get_uplink().get_sent_bytes(class);
+            sent_bytes.with_label_values(&[class.get_name()]).inc_by(byte_count);
+        }
+        self.0.register(Box::new(sent_bytes))
     }
 
     fn add_gauge(&self, name: &str, help: &str, value: impl Into<f64>) -> Result<()> {

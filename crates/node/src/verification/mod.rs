@@ -4,6 +4,7 @@
 //! queued jobs into one round, and under steady load lets jobs accumulate between rounds. The other
 //! workers wake only for a backlog that exceeds one round.
 
+mod job_queue;
 #[cfg(test)]
 mod tests;
 
@@ -14,54 +15,41 @@ use std::time::{Duration, Instant};
 
 use kiravale_consensus::Event;
 use kiravale_types::{Batch, Committee, Request, RequestError, SignatureBatch};
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex, MutexGuard};
 
+use self::job_queue::{Job, JobQueue, estimate_cost};
 use crate::core_handle::CoreHandle;
-use crate::queue::WorkQueue;
 
 /// A round takes jobs up to this many signatures, and leaves the rest to the other workers.
 const ROUND_SIGNATURE_COUNT: usize = 384;
 /// The shortest time between the starts of two rounds of the primary worker. A job that finds the
 /// pool idle starts at once.
 const ROUND_INTERVAL: Duration = Duration::from_millis(6);
-/// While links are congested, twice the queueing margin lengthens the interval by up to this much, and a
-/// round grows in proportion. A signature costs a third less in a round of 1,000 than in one of 250.
-const MAX_ROUND_EXTENSION: Duration = Duration::from_millis(12);
 /// The limit of unverified admission work, as [`estimate_cost`] counts it: about 4,000 requests.
-/// It bounds how long admission can delay a peer's batch.
 const MAX_ADMISSION_BACKLOG: usize = 4096;
-/// Hashing this many bytes takes as long as verifying one signature.
-const BYTES_PER_SIGNATURE: usize = 16 << 10;
 
 /// A handle to the verification workers.
 #[derive(Clone)]
 pub struct VerificationPool(Arc<Shared>);
 
-type Callback = Box<dyn FnOnce(Vec<Request>, Vec<Result<(), RequestError>>) + Send>;
 type Completion = Box<dyn FnOnce() + Send>;
 
 struct Shared {
     committee: Arc<Committee>,
     core: CoreHandle,
-    jobs: WorkQueue<Job>,
-    /// The rounds that the primary worker has left to the others.
-    overflow_rounds: WorkQueue<Vec<Job>>,
+    state: Mutex<State>,
+    primary_signal: Condvar,
+    overflow_signal: Condvar,
     admission_backlog: AtomicUsize,
-    next_sequence: Mutex<u64>,
     reorder_buffer: Mutex<ReorderBuffer>,
 }
 
-enum Job {
-    /// The core's lane windows bound the number of these.
-    Batch {
-        batch: Batch,
-        is_urgent: bool,
-    },
-    Admission {
-        sequence: u64,
-        requests: Vec<Request>,
-        callback: Callback,
-    },
+struct State {
+    jobs: JobQueue,
+    next_admission_sequence: u64,
+    /// Whether the primary worker lets jobs accumulate, so that a job must not wake it.
+    is_accumulating: bool,
+    is_closed: bool,
 }
 
 /// Holds the results of admission jobs until those of all earlier jobs are delivered.
@@ -75,13 +63,16 @@ impl VerificationPool {
     /// Returns a pool that reports verified batches to `core`. It has no thread until one calls
     /// [`VerificationPool::run_primary_worker`].
     pub fn new(committee: Arc<Committee>, core: CoreHandle) -> Self {
+        let jobs = JobQueue::new(committee.get_size());
+        let state =
+            State { jobs, next_admission_sequence: 0, is_accumulating: false, is_closed: false };
         Self(Arc::new(Shared {
             committee,
             core,
-            jobs: WorkQueue::new(),
-            overflow_rounds: WorkQueue::new(),
+            state: Mutex::new(state),
+            primary_signal: Condvar::new(),
+            overflow_signal: Condvar::new(),
             admission_backlog: AtomicUsize::new(0),
-            next_sequence: Mutex::new(0),
             reorder_buffer: Mutex::default(),
         }))
     }
@@ -94,59 +85,96 @@ impl VerificationPool {
         requests: Vec<Request>,
         callback: impl FnOnce(Vec<Request>, Vec<Result<(), RequestError>>) + Send + 'static,
     ) -> Result<(), Vec<Request>> {
-        let mut next_sequence = self.0.next_sequence.lock();
+        let mut state = self.0.state.lock();
         if self.0.admission_backlog.load(Ordering::Relaxed) >= MAX_ADMISSION_BACKLOG {
             return Err(requests);
         }
         self.0.admission_backlog.fetch_add(estimate_cost(&requests), Ordering::Relaxed);
-        let sequence = *next_sequence;
-        *next_sequence += 1;
-        self.0.jobs.push(Job::Admission { sequence, requests, callback: Box::new(callback) });
+        let sequence = state.next_admission_sequence;
+        state.next_admission_sequence += 1;
+        let job = Job::Admission { sequence, requests, callback: Box::new(callback) };
+        self.0.push_jobs(&mut state, [job]);
         Ok(())
     }
 
-    /// Verifies `batches`, and reports [`Event::BatchVerified`] for each. Urgent ones do not wait
-    /// for other jobs to accumulate.
+    /// Verifies `batches`, and reports [`Event::BatchVerified`] for each. Urgent ones go first, and
+    /// do not wait for other jobs to accumulate.
     pub fn verify_batches(&self, batches: impl IntoIterator<Item = Batch>, is_urgent: bool) {
-        self.0.jobs.extend(batches.into_iter().map(|batch| Job::Batch { batch, is_urgent }), true);
-        if is_urgent {
-            self.0.jobs.interrupt_pause();
-        }
+        let jobs = batches.into_iter().map(|batch| Job::Batch { batch, is_urgent });
+        self.0.push_jobs(&mut self.0.state.lock(), jobs);
+    }
+
+    /// Returns the age of the oldest job that waits for a worker.
+    pub fn get_backlog(&self) -> Duration {
+        self.0.state.lock().jobs.get_oldest_time().map_or(Duration::ZERO, |time| time.elapsed())
     }
 
     /// Runs the one primary worker on the calling thread until the pool is closed.
     pub fn run_primary_worker(&self) {
-        while let Some(jobs) = self.0.jobs.take_all(None) {
-            let started_at = Instant::now();
-            let margin = self.0.core.get_status().queueing_margin;
-            let interval = ROUND_INTERVAL + (2 * margin).min(MAX_ROUND_EXTENSION);
-            let max_cost = ROUND_SIGNATURE_COUNT as f64 * interval.div_duration_f64(ROUND_INTERVAL);
-            let mut rounds = split_into_rounds(jobs, max_cost as usize).into_iter();
-            let mut own_round = rounds.next();
-            self.0.overflow_rounds.extend(rounds, true);
-            while let Some(jobs) = own_round {
-                self.0.run_round(jobs);
-                own_round = self.0.overflow_rounds.take_first(Some(started_at));
-            }
-            self.0.jobs.pause_until(started_at + interval);
+        let mut next_round_at = Instant::now();
+        loop {
+            let (mut state, signal) = (self.0.state.lock(), &self.0.primary_signal);
+            state.is_accumulating = true;
+            signal.wait_while_until(&mut state, |state| !state.is_round_due(), next_round_at);
+            state.is_accumulating = false;
+            signal.wait_while(&mut state, |state| state.jobs.get_cost() == 0 && !state.is_closed);
+            next_round_at = Instant::now() + ROUND_INTERVAL;
+            let Some(jobs) = self.0.take_round(state) else { return };
+            self.0.run_round(jobs);
         }
     }
 
     /// Runs an additional worker on the calling thread until the pool is closed.
     pub fn run_overflow_worker(&self) {
-        while let Some(jobs) = self.0.overflow_rounds.take_first(None) {
+        loop {
+            let mut state = self.0.state.lock();
+            let is_idle = |state: &mut State| !state.has_full_round() && !state.is_closed;
+            self.0.overflow_signal.wait_while(&mut state, is_idle);
+            let Some(jobs) = self.0.take_round(state) else { return };
             self.0.run_round(jobs);
         }
     }
 
-    /// Makes the workers return. Queued jobs may be dropped.
+    /// Refuses further jobs, and makes the workers return after the queued ones.
     pub fn close(&self) {
-        self.0.jobs.close();
-        self.0.overflow_rounds.close();
+        self.0.state.lock().is_closed = true;
+        self.0.primary_signal.notify_all();
+        self.0.overflow_signal.notify_all();
+    }
+}
+
+impl State {
+    fn has_full_round(&self) -> bool {
+        self.jobs.get_cost() >= ROUND_SIGNATURE_COUNT
+    }
+
+    fn is_round_due(&self) -> bool {
+        self.jobs.has_urgent_job() || self.has_full_round() || self.is_closed
     }
 }
 
 impl Shared {
+    fn push_jobs(&self, state: &mut State, jobs: impl IntoIterator<Item = Job>) {
+        if state.is_closed {
+            return;
+        }
+        jobs.into_iter().for_each(|job| state.jobs.push_job(job));
+        let is_due = state.is_round_due() || !state.is_accumulating && state.jobs.get_cost() > 0;
+        let has_woken_primary = is_due && self.primary_signal.notify_one();
+        if !has_woken_primary && state.has_full_round() {
+            self.overflow_signal.notify_one();
+        }
+    }
+
+    /// Returns `None` if no job is queued.
+    fn take_round(&self, mut state: MutexGuard<'_, State>) -> Option<Vec<Job>> {
+        let jobs = state.jobs.take_round(ROUND_SIGNATURE_COUNT);
+        if state.has_full_round() {
+            self.overflow_signal.notify_one();
+        }
+        (!jobs.is_empty()).then_some(jobs)
+    }
+
     fn run_round(&self, jobs: Vec<Job>) {
         let mut signatures = SignatureBatch::default();
         let is_all_valid =
@@ -201,30 +229,4 @@ impl ReorderBuffer {
             completion();
         }
     }
-}
-
-/// Returns the time that verifying `requests` takes, in units of one signature.
-fn estimate_cost(requests: &[Request]) -> usize {
-    let costs = requests.iter().map(|request| 1 + request.as_bytes().len() / BYTES_PER_SIGNATURE);
-    costs.sum::<usize>().max(1)
-}
-
-fn split_into_rounds(jobs: Vec<Job>, max_cost: usize) -> Vec<Vec<Job>> {
-    let mut rounds: Vec<Vec<Job>> = Vec::new();
-    let mut round_cost = 0;
-    for job in jobs {
-        let cost = match &job {
-            Job::Batch { batch, .. } => estimate_cost(batch.get_requests()),
-            Job::Admission { requests, .. } => estimate_cost(requests),
-        };
-        match rounds.last_mut() {
-            Some(round) if round_cost < max_cost => round.push(job),
-            _ => {
-                rounds.push(vec![job]);
-                round_cost = 0;
-            }
-        }
-        round_cost += cost;
-    }
-    rounds
 }

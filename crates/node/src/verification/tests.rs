@@ -51,30 +51,59 @@ fn delivers_admission_results_in_order_across_workers() {
     }
 }
 
-#[test]
-fn an_invalid_batch_does_not_affect_the_others_in_its_round() {
-    let consortium = TestConsortium::new(4, 1);
-    let (pool, (valid, forged)) = (create_pool(&consortium), sign_requests(&consortium));
-    let batches = [(0, valid.clone()), (1, forged), (2, valid)].map(|(sequence, request)| {
-        let header = BatchHeader {
-            owner: ValidatorIndex(0),
-            incarnation: Default::default(),
-            sequence,
-            parent: Digest::ZERO,
-            clearance_head: Digest::ZERO,
-        };
-        let ledger_id = consortium.committee.get_ledger_id();
-        Batch::sign(header, &[request], ledger_id, &consortium.validator_keys[0])
-    });
-    pool.verify_batches(batches, false);
+fn sign_batch(
+    consortium: &TestConsortium,
+    owner: u16,
+    sequence: u64,
+    requests: &[Request],
+) -> Batch {
+    let header = BatchHeader {
+        owner: ValidatorIndex(owner),
+        incarnation: Default::default(),
+        sequence,
+        parent: Digest::ZERO,
+        clearance_head: Digest::ZERO,
+    };
+    let key = &consortium.validator_keys[usize::from(owner)];
+    Batch::sign(header, requests, consortium.committee.get_ledger_id(), key)
+}
+
+/// Runs the queued jobs, and returns the sequence number and the validity of each batch.
+fn run_queued_jobs(pool: &VerificationPool) -> Vec<Option<(u64, bool)>> {
     pool.close();
     pool.run_primary_worker();
     let events = pool.0.core.inbox.take_all(None).unwrap();
     let results = events.into_iter().map(|queued| match queued.event {
-        Event::BatchVerified { id, is_valid } => (id.sequence, is_valid),
-        other => panic!("unexpected event {other:?}"),
+        Event::BatchVerified { id, is_valid } => Some((id.sequence, is_valid)),
+        _ => None,
     });
-    assert_eq!(results.collect::<Vec<_>>(), [(0, true), (1, false), (2, true)]);
+    results.collect()
+}
+
+#[test]
+fn an_invalid_batch_does_not_affect_the_others_in_its_round() {
+    let consortium = TestConsortium::new(4, 1);
+    let (pool, (valid, forged)) = (create_pool(&consortium), sign_requests(&consortium));
+    let batches = [(0, valid.clone()), (1, forged), (2, valid)]
+        .map(|(sequence, request)| sign_batch(&consortium, 0, sequence, &[request]));
+    pool.verify_batches(batches, false);
+    assert_eq!(run_queued_jobs(&pool), [(0, true), (1, false), (2, true)].map(Some));
+}
+
+#[test]
+fn urgent_batches_go_first_then_the_lanes_in_turn_then_admission() {
+    let consortium = TestConsortium::new(4, 1);
+    let (pool, (valid, _)) = (create_pool(&consortium), sign_requests(&consortium));
+    let (core, requests) = (pool.0.core.clone(), vec![valid; ROUND_SIGNATURE_COUNT / 2]);
+    let build_batch = |(owner, sequence)| sign_batch(&consortium, owner, sequence, &requests);
+    pool.verify_requests(requests.clone(), move |_, _| core.request_fresh_head()).unwrap();
+    let first_job_at = Instant::now();
+    pool.verify_batches([(0, 0), (0, 1), (0, 3), (1, 10)].map(build_batch), false);
+    pool.verify_batches([build_batch((0, 2))], true);
+    assert!(first_job_at.elapsed() <= pool.get_backlog());
+    let expected = [2, 0, 10, 1, 3].map(|sequence| Some((sequence, true)));
+    assert_eq!(run_queued_jobs(&pool), [&expected[..], &[None]].concat());
+    assert_eq!(pool.get_backlog(), Duration::ZERO);
 }
 
 #[test]

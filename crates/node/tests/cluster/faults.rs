@@ -1,5 +1,7 @@
 //! Tests with injected faults.
 
+use std::time::{Duration, Instant};
+
 use kiravale_ledger::DiskFaults;
 use kiravale_network::emulation::LinkConditions;
 use kiravale_node::{FaultSettings, NodeConfig};
@@ -70,4 +72,25 @@ fn catches_up_despite_a_corrupting_source_and_a_slow_source() {
 
     cluster.get_node(1).set_faults(FaultSettings::default());
     cluster.assert_ledgers_match_certificates();
+}
+
+#[test]
+fn blocking_only_the_udp_of_the_sequencer_causes_no_switch() {
+    let mut cluster = Cluster::start(NodeConfig::default());
+    let sequencer = cluster.wait_for_optimistic_mode();
+    let epoch = cluster.get_node(sequencer).get_status().unwrap().epoch;
+    let link = LinkConditions { is_udp_blocked: true, ..LinkConditions::default() };
+    for index in 0..VALIDATOR_COUNT {
+        let peers = (0..VALIDATOR_COUNT).filter(|&peer| sequencer == index || sequencer == peer);
+        let mut settings = FaultSettings::default();
+        settings.network.links = peers.map(|peer| (ValidatorIndex(peer as u16), link)).collect();
+        cluster.get_node(index).set_faults(settings);
+    }
+    let blocked_at = Instant::now();
+    while blocked_at.elapsed() < Duration::from_secs(2) {
+        cluster.submit_records(8, 512);
+    }
+    for index in 0..VALIDATOR_COUNT {
+        assert_eq!(cluster.get_node(index).get_status().unwrap().epoch, epoch);
+    }
 }

@@ -205,6 +205,7 @@ impl FakeValidator {
             ledger: ledger.get_reader(),
             core,
             verification,
+            transport: None,
             read_limits: crate::NodeConfig::default().get_read_limits(),
             trade_index: Arc::new(
                 TradeIndex::open(

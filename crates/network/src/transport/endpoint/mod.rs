@@ -1,16 +1,20 @@
 //! The UDP socket that all sessions share. It has the address of the TCP listener.
 
+#[cfg(feature = "fault-injection")]
+mod emulated;
+
 use std::collections::HashMap;
 use std::io::{self, IoSliceMut};
 use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use kiravale_types::{ValidatorIndex, ValidatorSet};
 use parking_lot::Mutex;
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 use tokio::io::Interest;
 use tokio::net::UdpSocket;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::cipher::{Sealer, SessionId};
 use super::session_link::SharedSession;
@@ -21,6 +25,9 @@ use crate::socket::UDP_BUFFER_BYTES;
 /// The most that the kernel merges into one read.
 const READ_BUFFER_BYTES: usize = 64 << 10;
 const READ_BUFFER_COUNT: usize = 16;
+/// About what the kernel counts against the socket's buffer for each read, besides its bytes.
+const READ_OVERHEAD_BYTES: usize = 512;
+const BIND_WARNING_FAILURE_COUNT: u64 = 5;
 
 /// Routes datagrams and ticks to the open sessions.
 #[derive(Default)]
@@ -29,8 +36,9 @@ pub(super) struct Endpoint {
     sessions: Mutex<HashMap<SessionId, Arc<SharedSession>>>,
     /// The buffer of the last transmission, for the next.
     send_buffer: Mutex<Datagrams>,
+    tick_lateness: Mutex<Duration>,
     #[cfg(feature = "fault-injection")]
-    delay_queue: crate::emulation::DatagramQueue<Transmission>,
+    delay_queues: emulated::DelayQueues,
 }
 
 /// Packets that are not yet encrypted.
@@ -53,6 +61,23 @@ impl Endpoint {
         let sessions = self.sessions.lock();
         let matching = sessions.values().filter(|it| it.channel == channel);
         matching.filter(|it| it.is_using_datagrams()).map(|session| session.peer).collect()
+    }
+
+    pub fn get_tick_lateness(&self) -> Duration {
+        *self.tick_lateness.lock()
+    }
+
+    fn tick_sessions(&self) {
+        let sessions = self.sessions.lock();
+        // The sessions of a peer share their path, and the control session notices a blockage first.
+        let blocked_sessions = sessions.values().filter(|session| session.take_blockage());
+        let blocked_peers: ValidatorSet = blocked_sessions.map(|session| session.peer).collect();
+        for session in sessions.values() {
+            if blocked_peers.contains(session.peer) {
+                session.handle_blockage();
+            }
+            session.handle_tick();
+        }
     }
 
     fn seal_packets(&self, transmission: &Transmission) -> Datagrams {
@@ -107,34 +132,19 @@ impl Transport {
         if let link = self.get_emulator().get_peer_link(peer)
             && !link.is_perfect()
         {
-            let (destination, packets) = (transmission.destination, &transmission.packets);
-            match endpoint.delay_queue.draw_passage(link, destination, packets) {
-                Some(passage) => endpoint.delay_queue.push_item(passage, transmission),
-                None => transmission.sealer.lock().skip_packets(packets.get_count()),
-            }
-            return;
+            return endpoint.delay_queues.delay_transmission(link, transmission);
         }
         let datagrams = endpoint.seal_packets(&transmission);
         endpoint.transmit_datagrams(transmission.destination, datagrams).await;
     }
 
-    /// Sends the packets that the emulator has delayed.
-    #[cfg(feature = "fault-injection")]
-    pub(super) async fn run_delay_queue(self) {
-        let endpoint = &self.0.endpoint;
-        loop {
-            let (passage, transmission) = endpoint.delay_queue.wait_for_arrival().await;
-            let mut datagrams = endpoint.seal_packets(&transmission);
-            passage.remove_lost_datagrams(&mut datagrams);
-            endpoint.transmit_datagrams(transmission.destination, datagrams).await;
-        }
-    }
-
     /// Ticks all sessions together, so that an idle validator wakes once for them.
     pub(super) async fn run_session_timer(self) {
         loop {
-            sleep(TICK_INTERVAL).await;
-            self.0.endpoint.sessions.lock().values().for_each(|session| session.handle_tick());
+            let deadline = Instant::now() + TICK_INTERVAL;
+            sleep_until(deadline).await;
+            *self.0.endpoint.tick_lateness.lock() = deadline.elapsed();
+            self.0.endpoint.tick_sessions();
         }
     }
 
@@ -146,21 +156,30 @@ impl Transport {
         let mut buffers: Vec<_> =
             storage.chunks_mut(READ_BUFFER_BYTES).map(IoSliceMut::new).collect();
         let mut reads = [RecvMeta::default(); READ_BUFFER_COUNT];
+        // Since the socket was last empty.
         let mut read_bytes = 0;
         loop {
-            let receive = || state.recv(socket.into(), &mut buffers, &mut reads);
+            let receive = || {
+                let result = state.recv(socket.into(), &mut buffers, &mut reads);
+                result.inspect_err(|_| read_bytes = 0)
+            };
             // A failed read counts as loss.
             let read_count = socket.async_io(Interest::READABLE, receive).await.unwrap_or(0);
             for (buffer, read) in buffers.iter_mut().zip(&reads[..read_count]) {
+                let bytes = &mut buffer[..read.len];
+                read_bytes += read.len + READ_OVERHEAD_BYTES;
                 #[cfg(feature = "fault-injection")]
-                self.get_emulator().wait_for_downlink(read.len).await;
-                endpoint.route_datagrams(read.addr, &mut buffer[..read.len], read.stride);
-                read_bytes += read.len;
+                if self.delay_reception(read, bytes) {
+                    continue;
+                }
+                endpoint.route_datagrams(read.addr, bytes, read.stride);
             }
-            // This lets the links run during a flood. Yielding sooner would let the socket overflow
-            // while they send.
+            // The socket may have been full, and the gaps would follow what it held.
             if read_bytes >= UDP_BUFFER_BYTES {
                 read_bytes = 0;
+                endpoint.sessions.lock().values().for_each(|it| it.handle_socket_overflow());
+                // This lets the links run during a flood. Yielding sooner would let the socket
+                // overflow while they send.
                 tokio::task::yield_now().await;
             }
         }
@@ -173,7 +192,7 @@ async fn wait_for_socket(address: SocketAddr) -> (UdpSocket, UdpSocketState) {
     loop {
         match bind_socket(address).await {
             Ok(socket) => return socket,
-            Err(error) if failure_count == 1 => {
+            Err(error) if failure_count == BIND_WARNING_FAILURE_COUNT => {
                 tracing::warn!(%address, %error, "cannot bind the UDP port, so all links use TCP");
             }
             Err(_) => {}

@@ -1,0 +1,62 @@
+//! The scheduler in simulated time.
+
+use futures::FutureExt;
+use futures::future::join_all;
+use tokio::io::AsyncWriteExt;
+use tokio::time::{sleep, timeout};
+
+use super::TrafficClass::*;
+use super::*;
+
+const DURATION: Duration = Duration::from_secs(5);
+
+fn start_uplink() -> Uplink {
+    let uplink = Uplink::new(NonZeroU32::new(100).unwrap());
+    tokio::spawn(uplink.clone().run_scheduler());
+    uplink
+}
+
+/// Writes without a pause for [`DURATION`], and returns the percentage of the pace that it got.
+async fn saturate_uplink(uplink: Uplink, class: TrafficClass) -> f64 {
+    let mut stream = PacedStream::new(tokio::io::sink(), Some(uplink.clone()), || class);
+    let (bytes, mut written_bytes) = (vec![0; 1 << 20], 0);
+    let write_forever = async {
+        loop {
+            written_bytes += add_tcp_headers(stream.write(&bytes).await.unwrap());
+        }
+    };
+    let _ = timeout(DURATION, write_forever).await;
+    100.0 * uplink.compute_duration(written_bytes).div_duration_f64(DURATION)
+}
+
+#[tokio::test(start_paused = true)]
+async fn highest_class_gets_what_the_minimum_shares_leave_and_its_senders_share_that_evenly() {
+    let cases: [&[(TrafficClass, f64)]; 5] = [
+        &[(Read, 100.0)],
+        &[(CatchUp, 10.0), (Batch, 30.0), (Batch, 30.0), (Batch, 30.0)],
+        &[(Batch, 30.0), (Reply, 70.0)],
+        &[(Read, 5.0), (CatchUp, 10.0), (Batch, 30.0), (Reply, 10.0), (UrgentBatch, 45.0)],
+        &[(Batch, 30.0), (Control, 35.0), (Control, 35.0)],
+    ];
+    for senders in cases {
+        let uplink = start_uplink();
+        let tasks = senders.iter().map(|it| tokio::spawn(saturate_uplink(uplink.clone(), it.0)));
+        let shares: Vec<_> = join_all(tasks).await.into_iter().map(Result::unwrap).collect();
+        let is_expected = shares.iter().zip(senders).all(|(share, it)| (share - it.1).abs() < 1.5);
+        assert!(is_expected, "shares are {shares:?}, expected {senders:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn control_frame_leaves_at_once_and_finds_a_short_queue_on_a_full_uplink() {
+    let uplink = start_uplink();
+    for class in [UrgentBatch, Reply, Batch, CatchUp, Read].repeat(30) {
+        tokio::spawn(saturate_uplink(uplink.clone(), class));
+    }
+    for _ in 0..100 {
+        sleep(Duration::from_millis(7)).await;
+        let queueing_delay = uplink.0.state.lock().drained_at - Instant::now();
+        assert!(queueing_delay < Duration::from_millis(5), "{queueing_delay:?}");
+        assert!(uplink.wait_for_turn(Control, 300).now_or_never().is_some());
+    }
+}
