@@ -8,6 +8,7 @@ mod campaign;
 mod clients;
 mod cluster;
 mod invariants;
+pub mod load;
 mod network;
 mod node;
 mod scenario;

@@ -9,8 +9,14 @@ use std::time::Instant;
 use anyhow::{Context, Result};
 use clap::builder::RangedU64ValueParser;
 use clap::{Parser, Subcommand};
+use kiravale_simulator::load::{LoadSettings, Table, run_workload};
 use kiravale_simulator::{CampaignReport, run_campaign, run_seed};
 use kiravale_types::limits::{MAX_VALIDATOR_COUNT, MIN_VALIDATOR_COUNT};
+use kiravale_workload::Workload;
+use serde::Serialize;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Runs the consensus core in a deterministic cluster under random faults.
 #[derive(Parser)]
@@ -45,6 +51,25 @@ enum Command {
         #[arg(required = true)]
         reports: Vec<PathBuf>,
     },
+    /// Runs a workload file on finite processors, disks and links.
+    Load {
+        /// The workload file.
+        workload: PathBuf,
+        #[command(flatten)]
+        settings: LoadSettings,
+        /// Multiplies the rate of every load phase.
+        #[arg(long, default_value_t = 1.0)]
+        load_scale: f64,
+        /// Replaces the workload's seed.
+        #[arg(long)]
+        seed: Option<u64>,
+        /// Further tables to print.
+        #[arg(long, value_delimiter = ',')]
+        show: Vec<Table>,
+        /// Also writes the report to this file, as JSON.
+        #[arg(long)]
+        report: Option<PathBuf>,
+    },
     /// Runs one seed and prints the end of its trace.
     Replay {
         /// The seed.
@@ -65,10 +90,7 @@ fn main() -> Result<ExitCode> {
             let report = run_campaign(seeds, validators, threads.map_or(1, NonZeroUsize::get));
             println!("wall time: {:.1?}", started_at.elapsed());
             let has_failed = print_report(&report);
-            if let Some(path) = report_path {
-                fs::write(&path, serde_json::to_vec(&report)?)
-                    .with_context(|| format!("cannot write {path:?}"))?;
-            }
+            write_report(report_path, &report)?;
             has_failed
         }
         Command::Merge { reports } => {
@@ -79,6 +101,16 @@ fn main() -> Result<ExitCode> {
             }
             print_report(&sum)
         }
+        Command::Load { workload, settings, load_scale, seed, show, report: report_path } => {
+            let mut workload = Workload::read_file(&workload)?;
+            workload.scale_load(load_scale)?;
+            workload.apply_seed(seed.unwrap_or(workload.seed))?;
+            let started_at = Instant::now();
+            let report = run_workload(&workload, &settings)?;
+            println!("{}wall time: {:.1?}", report.format_tables(&show), started_at.elapsed());
+            write_report(report_path, &report)?;
+            report.certified_count < report.offered_count
+        }
         Command::Replay { seed, lines } => {
             let report = run_seed(seed, validators, lines);
             println!("{report}");
@@ -86,6 +118,11 @@ fn main() -> Result<ExitCode> {
         }
     };
     Ok(ExitCode::from(u8::from(has_failed)))
+}
+
+fn write_report(path: Option<PathBuf>, report: &impl Serialize) -> Result<()> {
+    let Some(path) = path else { return Ok(()) };
+    fs::write(&path, serde_json::to_vec(report)?).with_context(|| format!("cannot write {path:?}"))
 }
 
 /// Returns whether a run failed.

@@ -13,12 +13,12 @@ use crate::network::Packet;
 use crate::node::Job;
 
 /// Runs tasks in order of time, and in order of scheduling within one instant.
-pub(crate) struct Scheduler {
+pub(crate) struct Scheduler<T = Task> {
     pub(crate) rng: ChaCha8Rng,
     now: Duration,
     /// The time in microseconds, the sequence number and the index in `tasks`.
     queue: BinaryHeap<Reverse<(u64, u64, usize)>>,
-    tasks: Vec<Option<Task>>,
+    tasks: Vec<Option<T>>,
     free_indexes: Vec<usize>,
     scheduled_count: u64,
 }
@@ -32,7 +32,7 @@ pub(crate) enum Task {
     PollClients,
 }
 
-impl Scheduler {
+impl<T> Scheduler<T> {
     pub(crate) fn new(seed: u64) -> Self {
         Self {
             rng: ChaCha8Rng::seed_from_u64(seed),
@@ -54,7 +54,7 @@ impl Scheduler {
     }
 
     /// Schedules `task` at `time`, rounded up to a microsecond.
-    pub(crate) fn schedule_at(&mut self, time: Duration, task: Task) {
+    pub(crate) fn schedule_at(&mut self, time: Duration, task: T) {
         let index = self.free_indexes.pop().unwrap_or_else(|| {
             self.tasks.push(None);
             self.tasks.len() - 1
@@ -66,13 +66,13 @@ impl Scheduler {
     }
 
     /// Schedules `task` after a random delay of at most `max_delay`.
-    pub(crate) fn schedule_within(&mut self, max_delay: Duration, task: Task) {
+    pub(crate) fn schedule_within(&mut self, max_delay: Duration, task: T) {
         let time = self.now + self.draw_duration(max_delay);
         self.schedule_at(time, task);
     }
 
     /// Advances to the next task and returns it, or advances to `deadline` if that is earlier.
-    pub(crate) fn pop_task(&mut self, deadline: Duration) -> Option<Task> {
+    pub(crate) fn pop_task(&mut self, deadline: Duration) -> Option<T> {
         let next = self.queue.peek().map(|entry| Duration::from_micros(entry.0.0));
         let Some(time) = next.filter(|&time| time <= deadline) else {
             self.now = self.now.max(deadline);

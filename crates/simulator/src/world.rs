@@ -1,5 +1,6 @@
 //! Everything in a cluster that is outside its nodes.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
@@ -83,4 +84,16 @@ pub(crate) fn add_branch_counts(totals: &mut BranchCounts, counts: &BranchCounts
     for (name, count) in counts {
         *totals.entry(name).or_default() += count;
     }
+}
+
+/// Runs on one thread share a consortium, because deriving keys costs more than a short run, and
+/// because the committee's cache then spares repeated verifications. No result depends on it.
+pub(crate) fn get_consortium(validator_count: usize, client_count: usize) -> Arc<TestConsortium> {
+    thread_local! {
+        static CONSORTIUMS: RefCell<BTreeMap<[usize; 2], Arc<TestConsortium>>> = RefCell::default();
+    }
+    let create = || Arc::new(TestConsortium::new(validator_count, client_count));
+    CONSORTIUMS.with_borrow_mut(|cache| {
+        cache.entry([validator_count, client_count]).or_insert_with(create).clone()
+    })
 }

@@ -6,8 +6,6 @@ mod reads;
 mod scripting;
 mod tampering;
 
-use std::cell::RefCell;
-use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,7 +21,7 @@ use crate::clients::{self, CLIENT_KEY_COUNT, Clients};
 use crate::network::{Packet, Payload};
 use crate::node::{Disk, Job, Node, StoredBlock};
 use crate::scheduler::Task;
-use crate::world::{BranchCounts, World, add_branch_counts};
+use crate::world::{BranchCounts, World, add_branch_counts, get_consortium};
 use crate::{NodeId, Settings, Violation};
 
 /// How often [`Cluster::run_until`] evaluates its condition.
@@ -44,7 +42,7 @@ pub struct Cluster {
 impl Cluster {
     /// Starts all validators on initialized disks, without load.
     pub fn new(settings: Settings) -> Result<Self, Violation> {
-        let consortium = get_consortium(settings.validator_count);
+        let consortium = get_consortium(settings.validator_count, CLIENT_KEY_COUNT);
         let mut world = World::new(settings, consortium);
         world.scheduler.schedule_at(Duration::ZERO, Task::PollClients);
         let mut cluster = Self {
@@ -342,14 +340,4 @@ impl Cluster {
         }
         Vec::new()
     }
-}
-
-/// Runs on one thread share a consortium, because deriving keys costs more than a short run, and
-/// because the committee's cache then spares repeated verifications. No result depends on it.
-fn get_consortium(validator_count: usize) -> Arc<TestConsortium> {
-    thread_local! {
-        static CONSORTIUMS: RefCell<BTreeMap<usize, Arc<TestConsortium>>> = RefCell::default();
-    }
-    let create = || Arc::new(TestConsortium::new(validator_count, CLIENT_KEY_COUNT));
-    CONSORTIUMS.with_borrow_mut(|cache| cache.entry(validator_count).or_insert_with(create).clone())
 }

@@ -22,7 +22,7 @@ use crate::world::{BranchCounts, World, add_branch_counts};
 use crate::{NodeId, Violation};
 
 /// The wall clock at the start of every run: 2027-01-01.
-const WALL_CLOCK_ORIGIN_MS: u64 = 1_798_761_600_000;
+pub(crate) const WALL_CLOCK_ORIGIN: Timestamp = Timestamp(1_798_761_600_000);
 
 pub(crate) struct Node {
     pub(crate) id: NodeId,
@@ -213,7 +213,7 @@ impl Node {
     }
 
     pub(crate) fn read_wall_clock(&self, world: &World) -> Timestamp {
-        let origin = Timestamp(WALL_CLOCK_ORIGIN_MS.saturating_add_signed(self.clock_offset_ms));
+        let origin = Timestamp(WALL_CLOCK_ORIGIN.0.saturating_add_signed(self.clock_offset_ms));
         origin.saturating_add(world.scheduler.get_now())
     }
 

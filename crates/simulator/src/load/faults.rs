@@ -1,0 +1,195 @@
+//! The `[[fault]]` tables that the simulation supports, and the start and end of processes.
+
+use std::collections::{BTreeSet, HashMap};
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use kiravale_consensus::{Behavior, Event, Record};
+use kiravale_types::ValidatorIndex;
+use kiravale_workload::{BehaviorName, ByzantineFault, FaultKind, Leadership, TargetContext};
+
+use super::links::Endpoint;
+use super::processors::ProcessId;
+use super::validator::{Process, Work};
+use super::{Environment, Simulation, Task};
+use crate::world::add_branch_counts;
+
+/// The one-way delays of TCP's and TLS's handshakes and of the hellos.
+const HANDSHAKE_DELAY_COUNT: u32 = 6;
+
+pub(super) struct Faults {
+    /// By validator.
+    disks: Vec<StoppedState>,
+    faulty: BTreeSet<ValidatorIndex>,
+    labels: HashMap<String, Vec<ValidatorIndex>>,
+}
+
+/// What the last process of a validator left.
+#[derive(Default, Clone)]
+struct StoppedState {
+    start_count: u32,
+    height: usize,
+    records: Vec<Record>,
+}
+
+/// Each variant names a fault by its index in the workload.
+pub(super) enum FaultTask {
+    Start(usize),
+    End(usize, Vec<ValidatorIndex>),
+}
+
+impl Faults {
+    pub(super) fn new(validator_count: usize) -> Self {
+        let disks = vec![StoppedState::default(); validator_count];
+        Self { disks, faulty: BTreeSet::new(), labels: HashMap::new() }
+    }
+
+    /// Schedules every fault from the present time, and fails if one cannot be honored.
+    pub(super) fn schedule_faults(&self, env: &mut Environment) -> Result<()> {
+        for (index, fault) in env.workload.faults.iter().enumerate() {
+            ensure!(
+                fault.trigger.is_none() && fault.repeat_count.is_none(),
+                "fault[{index}]: the simulator supports neither trigger nor repeat_count"
+            );
+            let time = env.scheduler.get_now() + fault.at_s.0;
+            env.scheduler.schedule_at(time, Task::Fault(FaultTask::Start(index)));
+        }
+        Ok(())
+    }
+}
+
+impl Simulation {
+    pub(super) fn run_fault_task(&mut self, task: FaultTask) -> Result<()> {
+        let (index, targets, is_active) = match task {
+            FaultTask::Start(index) => (index, self.select_targets(index)?, true),
+            FaultTask::End(index, targets) => (index, targets, false),
+        };
+        let kind = self.env.workload.faults[index].kind.clone();
+        for validator in targets {
+            if !is_active {
+                self.faults.faulty.remove(&validator);
+            }
+            self.set_fault(validator, &kind, is_active)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn start_validator(&mut self, validator: ValidatorIndex) {
+        let (env, disk) = (&mut self.env, &mut self.faults.disks[validator.as_usize()]);
+        if self.processes[validator.as_usize()].is_some() {
+            return;
+        }
+        disk.start_count += 1;
+        let id = ProcessId { validator, start_count: disk.start_count };
+        let process = Process::start(id, disk.height, std::mem::take(&mut disk.records), env);
+        for peer in self.processes.iter().flatten() {
+            for (receiver, other) in [(peer, validator), (&process, peer.id.validator)] {
+                receiver.report_connection(other, HANDSHAKE_DELAY_COUNT, Event::PeerConnected, env);
+            }
+        }
+        self.processes[validator.as_usize()] = Some(process);
+    }
+
+    fn kill_validator(&mut self, validator: ValidatorIndex) {
+        let Some(process) = self.processes[validator.as_usize()].take() else { return };
+        let disk = &mut self.faults.disks[validator.as_usize()];
+        (disk.height, disk.records) = (process.ledger.height, process.log.files.concat());
+        let counts = &process.core.validator.get_diagnostics().branch_counts;
+        add_branch_counts(&mut self.env.recorder.branch_counts, counts);
+        for stream in self.clients.iter().filter_map(|client| client.find_stream(validator)) {
+            self.env.reset_stream(stream);
+        }
+        for peer in self.processes.iter().flatten() {
+            peer.report_connection(validator, 1, Event::PeerDisconnected, &mut self.env);
+        }
+    }
+
+    /// Resolves the targets of the fault with `index`, and schedules its end.
+    fn select_targets(&mut self, index: usize) -> Result<Vec<ValidatorIndex>> {
+        let (env, faults) = (&mut self.env, &mut self.faults);
+        let fault = &env.workload.faults[index];
+        let statuses = self.processes.iter().flatten().map(|process| &process.core.status);
+        let newest = statuses.max_by_key(|status| (status.epoch, status.view));
+        let context = TargetContext {
+            workload: &env.workload,
+            faulty: faults.faulty.clone(),
+            includes_whole_sites: false,
+            labels: &faults.labels,
+            leadership: Leadership {
+                leader: newest.and_then(|status| status.leader),
+                ..Leadership::default()
+            },
+        };
+        let targets = context.resolve_selectors(&fault.target, &mut env.scheduler.rng)?;
+        faults.faulty.extend(&targets);
+        faults.labels.extend(fault.label.clone().map(|label| (label, targets.clone())));
+        let duration = fault.duration_s.0.min(env.workload.duration_s.0 - fault.at_s.0);
+        let task = Task::Fault(FaultTask::End(index, targets.clone()));
+        env.scheduler.schedule_at(env.scheduler.get_now() + duration, task);
+        Ok(targets)
+    }
+
+    fn set_fault(
+        &mut self,
+        validator: ValidatorIndex,
+        kind: &FaultKind,
+        is_active: bool,
+    ) -> Result<()> {
+        let env = &mut self.env;
+        let select_delay = |delay: Duration| if is_active { delay } else { Duration::ZERO };
+        match (kind, &mut self.processes[validator.as_usize()]) {
+            (FaultKind::Crash {}, _) if is_active => self.kill_validator(validator),
+            (FaultKind::Crash {}, _) => self.start_validator(validator),
+            (FaultKind::SlowNetwork { added_delay_ms, final_added_delay_ms: None, .. }, _) => {
+                env.links.added_delays[validator.as_usize()] =
+                    select_delay(added_delay_ms.as_milliseconds());
+            }
+            (_, None) => {}
+            (FaultKind::Pause {}, Some(process)) if is_active => {
+                process.paused_tasks.get_or_insert_default();
+            }
+            (FaultKind::Pause {}, Some(process)) => {
+                let tasks = process.paused_tasks.take().unwrap_or_default();
+                tasks.into_iter().try_for_each(|task| self.run_task(task))?;
+            }
+            (FaultKind::SlowDisk { fsync_delay_ms }, Some(process)) => {
+                process.log.fsync_delay = select_delay(fsync_delay_ms.as_milliseconds());
+            }
+            (FaultKind::Byzantine(keys), Some(process)) => {
+                env.byzantine.insert(validator);
+                process
+                    .core
+                    .adversary
+                    .set_behavior(Some(convert_behavior(keys)?).filter(|_| is_active));
+                process.schedule_round(env.get_now(), env);
+            }
+            _ => bail!("the simulator does not support the fault {kind:?}"),
+        }
+        Ok(())
+    }
+}
+
+impl Process {
+    /// Reports a change of the connection to `peer` after `delay_count` one-way delays.
+    fn report_connection(
+        &self,
+        peer: ValidatorIndex,
+        delay_count: u32,
+        build_event: fn(ValidatorIndex) -> Event,
+        env: &mut Environment,
+    ) {
+        let [source, destination] = [peer, self.id.validator].map(Endpoint::Validator);
+        let time = env.get_now() + delay_count * env.links.get_delay(source, destination);
+        self.set_timer(time, Work::Report(Box::new(build_event(peer))), env);
+    }
+}
+
+fn convert_behavior(keys: &ByzantineFault) -> Result<Behavior> {
+    Ok(match (keys.behavior, keys.timeout_fraction) {
+        (BehaviorName::StallWhenLeader, _) => Behavior::StallWhenLeader,
+        (BehaviorName::DelayBelowTimeout, Some(fraction)) => {
+            Behavior::DelayBelowTimeout { timeout_fraction: fraction.0 }
+        }
+        (name, _) => bail!("the simulator does not support the behavior {name}"),
+    })
+}

@@ -1,0 +1,228 @@
+//! Each validator's uplink and downlink, and the delays between them.
+//!
+//! A frame passes its sender's uplink, the delay, and its receiver's downlink. Connections share a
+//! link equally. Control frames precede all others on an uplink; on a downlink they wait only for
+//! the router's buffer. Clients are at their member's site, and their own links have no limit.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use kiravale_consensus::{Message, Route};
+use kiravale_types::{Batch, ValidatorIndex};
+use kiravale_workload::Topology;
+
+use super::api::{ServerMessage, Upload};
+use super::clients::Stream;
+use super::resource::SharedResource;
+use super::{LoadScheduler, Task};
+
+/// The queue of the router before a downlink.
+const MAX_BUFFER_DELAY: Duration = Duration::from_millis(100);
+const PACKET_PAYLOAD_BYTES: usize = 1280;
+const PACKET_HEADER_BYTES: usize = 84;
+/// On a lossy link, a frame between validators gets one parity packet per this many.
+const PACKETS_PER_PARITY: usize = 16;
+
+/// The index of a client.
+pub(super) type ClientId = u32;
+
+/// One end of a connection.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Endpoint {
+    Validator(ValidatorIndex),
+    Client(ClientId),
+}
+
+pub(super) struct Frame {
+    pub(super) source: Endpoint,
+    pub(super) destination: Endpoint,
+    /// Without headers and parity.
+    pub(super) byte_count: usize,
+    pub(super) content: Content,
+}
+
+pub(super) enum Content {
+    /// The control messages of one round of the core.
+    Messages(Vec<Rc<Message>>),
+    Batch(Batch, Route),
+    /// Asks for the blocks above this height.
+    DownloadRequest(usize),
+    /// The blocks with these indexes in the ledger.
+    Blocks(Range<usize>),
+    FromClient(Rc<Stream>, Upload),
+    ToClient(Rc<Stream>, ServerMessage),
+}
+
+/// Names one direction of one validator's link.
+#[derive(Clone, Copy)]
+pub(super) struct LinkId {
+    pub(super) validator: ValidatorIndex,
+    pub(super) is_uplink: bool,
+}
+
+pub(super) struct Links {
+    /// By validator: the downlink, then the uplink.
+    links: Vec<[SharedResource<Frame>; 2]>,
+    /// The transmission time of a byte. It is 0 on unlimited links.
+    byte_time_ns: f64,
+    /// One way, by the members of the source and of the destination.
+    delays: Vec<Vec<Duration>>,
+    /// By validator: added to the delay of what it sends.
+    pub(super) added_delays: Vec<Duration>,
+    max_jitter: Duration,
+    has_parity: bool,
+    /// The last arrival, by source and destination. Jitter reorders no frames.
+    arrival_times: Vec<Vec<Duration>>,
+    /// The messages and their bytes so far, by kind.
+    pub(super) traffic: BTreeMap<&'static str, [u64; 2]>,
+    /// The bytes so far with headers and parity, indexed as `links`.
+    pub(super) wire_bytes: Vec<[u64; 2]>,
+}
+
+impl Frame {
+    fn is_cancelled(&self) -> bool {
+        match &self.content {
+            Content::FromClient(stream, _) | Content::ToClient(stream, _) => stream.is_closed.get(),
+            _ => false,
+        }
+    }
+}
+
+impl Links {
+    pub(super) fn new(topology: &Topology) -> Self {
+        let validators = topology.iter_validators();
+        let list_delays =
+            |from| validators.clone().map(|to| topology.get_round_trip(from, to) / 2).collect();
+        let count = topology.get_validator_count();
+        Self {
+            links: (0..count).map(|_| [1.0; 2].map(SharedResource::new)).collect(),
+            byte_time_ns: topology.validator_mbit_s.map_or(0.0, |rate| 8e3 / rate.0),
+            delays: validators.clone().map(list_delays).collect(),
+            added_delays: vec![Duration::ZERO; count],
+            max_jitter: topology.jitter_ms.as_milliseconds() / 2,
+            has_parity: topology.loss_percent.0 > 0.0,
+            arrival_times: vec![vec![Duration::ZERO; count]; count],
+            traffic: BTreeMap::new(),
+            wire_bytes: vec![[0; 2]; count],
+        }
+    }
+
+    /// Returns the one-way delay without jitter and faults.
+    pub(super) fn get_delay(&self, source: Endpoint, destination: Endpoint) -> Duration {
+        self.delays[self.get_member(source)][self.get_member(destination)]
+    }
+
+    /// Returns how long `link` needs to transmit what is queued for it.
+    pub(super) fn get_backlog(&mut self, link: LinkId, now: Duration) -> Duration {
+        self.get_link(link).get_backlog(now)
+    }
+
+    pub(super) fn count_traffic(&mut self, kind: &'static str, count: usize, byte_count: usize) {
+        let [total_count, total_bytes] = self.traffic.entry(kind).or_default();
+        *total_count += count as u64;
+        *total_bytes += (count * byte_count) as u64;
+    }
+
+    pub(super) fn enter_link(&mut self, id: LinkId, frame: Frame, scheduler: &mut LoadScheduler) {
+        let now = scheduler.get_now();
+        let cost_ns = self.compute_wire_bytes(&frame) as f64 * self.byte_time_ns;
+        let (cost, validator_count) = (Duration::from_nanos(cost_ns as u64), self.links.len());
+        let link = self.get_link(id);
+        if cost.is_zero() {
+            return self.leave_link(id, frame, now, scheduler);
+        }
+        if matches!(frame.content, Content::Messages(_)) {
+            let buffer_delay = if id.is_uplink { Duration::ZERO } else { MAX_BUFFER_DELAY };
+            let buffered_until = now + link.get_backlog(now).min(buffer_delay);
+            let time = link.preempt_queues(cost, now).max(buffered_until);
+            return self.leave_link(id, frame, time, scheduler);
+        }
+        let queue_index = match if id.is_uplink { frame.destination } else { frame.source } {
+            Endpoint::Validator(peer) => {
+                2 * peer.as_usize() + usize::from(matches!(frame.content, Content::Batch(..)))
+            }
+            Endpoint::Client(client) => 2 * validator_count + client as usize,
+        };
+        link.push_item(queue_index, cost, frame, now);
+        self.schedule_wake_up(id, scheduler);
+    }
+
+    pub(super) fn poll_link(&mut self, id: LinkId, scheduler: &mut LoadScheduler) {
+        let now = scheduler.get_now();
+        while let Some(frame) = self.get_link(id).pop_finished(now, Frame::is_cancelled) {
+            self.leave_link(id, frame, now, scheduler);
+        }
+        self.schedule_wake_up(id, scheduler);
+    }
+
+    fn leave_link(
+        &mut self,
+        id: LinkId,
+        frame: Frame,
+        time: Duration,
+        scheduler: &mut LoadScheduler,
+    ) {
+        self.wire_bytes[id.validator.as_usize()][usize::from(id.is_uplink)] +=
+            self.compute_wire_bytes(&frame) as u64;
+        if id.is_uplink {
+            self.propagate_frame(frame, time, scheduler);
+        } else {
+            scheduler.schedule_at(time, Task::Deliver(frame));
+        }
+    }
+
+    /// Sends `frame` past any uplink.
+    pub(super) fn propagate_frame(
+        &mut self,
+        frame: Frame,
+        sent_at: Duration,
+        scheduler: &mut LoadScheduler,
+    ) {
+        let mut time = sent_at + self.get_delay(frame.source, frame.destination);
+        if let Endpoint::Validator(source) = frame.source {
+            time += self.added_delays[source.as_usize()];
+            if let Endpoint::Validator(destination) = frame.destination {
+                let last = &mut self.arrival_times[source.as_usize()][destination.as_usize()];
+                *last = (time + scheduler.draw_duration(self.max_jitter)).max(*last);
+                time = *last;
+            }
+        }
+        let Endpoint::Validator(validator) = frame.destination else {
+            return scheduler.schedule_at(time, Task::Deliver(frame));
+        };
+        let downlink = LinkId { validator, is_uplink: false };
+        if self.byte_time_ns == 0.0 {
+            self.leave_link(downlink, frame, time, scheduler);
+        } else {
+            scheduler.schedule_at(time, Task::EnterLink(downlink, frame));
+        }
+    }
+
+    fn compute_wire_bytes(&self, frame: &Frame) -> usize {
+        let packet_count = frame.byte_count.div_ceil(PACKET_PAYLOAD_BYTES).max(1);
+        let byte_count = frame.byte_count + packet_count * PACKET_HEADER_BYTES;
+        let is_datagram = matches!(frame.content, Content::Messages(_) | Content::Batch(..));
+        let parity_count =
+            usize::from(self.has_parity && is_datagram) * packet_count.div_ceil(PACKETS_PER_PARITY);
+        byte_count + byte_count * parity_count / packet_count
+    }
+
+    fn schedule_wake_up(&mut self, id: LinkId, scheduler: &mut LoadScheduler) {
+        if let Some(time) = self.get_link(id).take_wake_time() {
+            scheduler.schedule_at(time, Task::PollLink(id));
+        }
+    }
+
+    fn get_link(&mut self, id: LinkId) -> &mut SharedResource<Frame> {
+        &mut self.links[id.validator.as_usize()][usize::from(id.is_uplink)]
+    }
+
+    fn get_member(&self, endpoint: Endpoint) -> usize {
+        match endpoint {
+            Endpoint::Validator(validator) => validator.as_usize(),
+            Endpoint::Client(client) => client as usize % self.links.len(),
+        }
+    }
+}

@@ -1,0 +1,244 @@
+//! Runs a workload file on real consensus cores with finite processors, disks and links.
+//!
+//! [`crate::Cluster`] checks safety at every step, with unlimited resources. This simulation
+//! measures time instead: it builds each block and verifies each signature at most once, and
+//! charges every validator the cost of doing so. It checks only that all commits lie on one chain.
+
+mod api;
+mod clients;
+mod costs;
+mod faults;
+mod ledger;
+mod links;
+mod processors;
+mod recorder;
+mod report;
+mod requests;
+mod resource;
+mod settings;
+mod validator;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use kiravale_consensus::Phase;
+use kiravale_types::fixtures::TestConsortium;
+use kiravale_types::{Batch, Digest, Mode, ValidatorIndex, ValidatorSet};
+use kiravale_workload::{Arrival, Schedule, Workload};
+
+use self::clients::{Client, ClientTask};
+pub use self::costs::Processor;
+use self::faults::{FaultTask, Faults};
+use self::ledger::SharedLedger;
+use self::links::{ClientId, Content, Endpoint, Frame, LinkId, Links};
+pub use self::processors::Thread;
+use self::processors::{ProcessId, Processors};
+use self::recorder::Recorder;
+pub use self::report::{IntervalReport, Latencies, LoadReport, ModeSwitch, Table};
+use self::requests::RequestFactory;
+pub use self::settings::LoadSettings;
+use self::validator::{Process, Work};
+use crate::scheduler::Scheduler;
+use crate::world::{add_branch_counts, get_consortium};
+
+/// The longest time from the start of the validators to their normal mode.
+const START_TIMEOUT: Duration = Duration::from_secs(60);
+/// How often the start and the drain test whether they have ended.
+const CONDITION_INTERVAL: Duration = Duration::from_millis(100);
+
+type LoadScheduler = Scheduler<Task>;
+
+enum Task {
+    PollMachine(usize),
+    PollLink(LinkId),
+    EnterLink(LinkId, Frame),
+    Deliver(Frame),
+    Finish(ProcessId, Work),
+    Client(ClientId, ClientTask),
+    Fault(FaultTask),
+    TakeSample,
+}
+
+struct Simulation {
+    env: Environment,
+    /// By validator. `None` while it is down.
+    processes: Vec<Option<Process>>,
+    clients: Vec<Client>,
+    faults: Faults,
+}
+
+/// Everything outside the validators and the clients.
+struct Environment {
+    workload: Workload,
+    settings: LoadSettings,
+    arrivals: Vec<Arrival>,
+    consortium: Arc<TestConsortium>,
+    scheduler: LoadScheduler,
+    processors: Processors,
+    links: Links,
+    /// By validator: when its disk has written all queued bytes.
+    disk_idle_times: Vec<Duration>,
+    ledger: SharedLedger,
+    requests: RequestFactory,
+    recorder: Recorder,
+    /// The validators that are or were Byzantine.
+    byzantine: ValidatorSet,
+    /// Of their batches, by digest.
+    batch_validity: HashMap<Digest, bool>,
+}
+
+/// Runs `workload` from the time at which the cluster is in its normal mode until every request
+/// has a certificate, or the drain times out.
+pub fn run_workload(workload: &Workload, settings: &LoadSettings) -> Result<LoadReport> {
+    let mut simulation = Simulation::new(workload, settings)?;
+    let is_started = simulation.run_until(START_TIMEOUT, Simulation::is_in_normal_mode)?;
+    ensure!(is_started, "the validators did not reach their normal mode in {START_TIMEOUT:?}");
+    let Simulation { env, faults, .. } = &mut simulation;
+    let end = env.get_now() + env.workload.duration_s.0;
+    env.start_recording();
+    env.schedule_arrival(0);
+    faults.schedule_faults(env)?;
+    simulation.run_until(end, |_| false)?;
+    let deadline = end + Duration::from_secs(settings.drain_timeout_s.into());
+    simulation.run_until(deadline, |simulation| simulation.env.recorder.is_complete())?;
+    Ok(simulation.build_report())
+}
+
+impl Simulation {
+    fn new(workload: &Workload, settings: &LoadSettings) -> Result<Self> {
+        let workload = settings.truncate_workload(workload);
+        let validator_count = workload.topology.get_validator_count();
+        let consortium = get_consortium(validator_count, workload.clients.count);
+        let arrivals = Schedule::generate(&workload)?.arrivals;
+        let mut env = Environment {
+            scheduler: Scheduler::new(workload.seed),
+            processors: Processors::new(settings, validator_count),
+            links: Links::new(&workload.topology),
+            disk_idle_times: vec![Duration::ZERO; validator_count],
+            ledger: SharedLedger::new(consortium.committee.clone(), arrivals.len()),
+            requests: RequestFactory::new(consortium.clone()),
+            recorder: Recorder::new(arrivals.len()),
+            byzantine: ValidatorSet::default(),
+            batch_validity: HashMap::new(),
+            settings: settings.clone(),
+            workload,
+            arrivals,
+            consortium,
+        };
+        let mut simulation = Self {
+            processes: (0..validator_count).map(|_| None).collect(),
+            clients: (0..env.workload.clients.count as ClientId)
+                .map(|id| Client::new(id, &mut env))
+                .collect(),
+            faults: Faults::new(validator_count),
+            env,
+        };
+        for validator in simulation.env.workload.topology.iter_validators() {
+            simulation.start_validator(validator);
+        }
+        Ok(simulation)
+    }
+
+    /// Runs until `condition` holds or the time is `deadline`, and returns whether it holds.
+    fn run_until(&mut self, deadline: Duration, condition: impl Fn(&Self) -> bool) -> Result<bool> {
+        while !condition(self) && self.env.get_now() < deadline {
+            let time = deadline.min(self.env.get_now() + CONDITION_INTERVAL);
+            while let Some(task) = self.env.scheduler.pop_task(time) {
+                self.run_task(task)?;
+            }
+        }
+        Ok(condition(self))
+    }
+
+    fn is_in_normal_mode(&self) -> bool {
+        self.processes.iter().flatten().map(|process| &process.core.status).all(|status| {
+            status.phase == Phase::Voting
+                && (status.mode != Mode::Bft || self.env.settings.pin_bft_mode)
+        })
+    }
+
+    fn run_task(&mut self, task: Task) -> Result<()> {
+        let env = &mut self.env;
+        match task {
+            Task::PollMachine(index) => {
+                while let Some((id, work)) =
+                    self.env.processors.pop_finished(index, &mut self.env.scheduler)
+                {
+                    self.run_task(Task::Finish(id, work))?;
+                }
+            }
+            Task::PollLink(link) => env.links.poll_link(link, &mut env.scheduler),
+            Task::EnterLink(link, frame) => env.links.enter_link(link, frame, &mut env.scheduler),
+            Task::Deliver(frame) => self.deliver_frame(frame),
+            Task::Finish(id, work) => match &mut self.processes[id.validator.as_usize()] {
+                Some(Process { paused_tasks: Some(tasks), .. }) => {
+                    tasks.push(Task::Finish(id, work))
+                }
+                Some(process) if process.id == id => process.finish_work(work, env)?,
+                _ => {}
+            },
+            Task::Client(id, task) => self.run_client_task(id, task),
+            Task::Fault(task) => self.run_fault_task(task)?,
+            Task::TakeSample => env.take_sample(),
+        }
+        Ok(())
+    }
+
+    fn deliver_frame(&mut self, frame: Frame) {
+        let env = &mut self.env;
+        let Endpoint::Validator(receiver) = frame.destination else {
+            if let Content::ToClient(stream, message) = frame.content {
+                self.clients[stream.client as usize].receive_message(&stream, message, env);
+            }
+            return;
+        };
+        if let Some(Process { paused_tasks: Some(tasks), .. }) =
+            &mut self.processes[receiver.as_usize()]
+        {
+            return tasks.push(Task::Deliver(frame));
+        }
+        if let (Endpoint::Validator(sender), Content::Batch(..)) = (frame.source, &frame.content)
+            && let Some(sender) = &mut self.processes[sender.as_usize()]
+        {
+            sender.acknowledge_batch(receiver, frame.byte_count, env);
+        }
+        if let Some(process) = &mut self.processes[receiver.as_usize()] {
+            process.receive_frame(frame, env);
+        } else if let Content::FromClient(stream, _) = frame.content {
+            env.reset_stream(stream);
+        }
+    }
+
+    fn build_report(mut self) -> LoadReport {
+        for process in self.processes.iter().flatten() {
+            let counts = &process.core.validator.get_diagnostics().branch_counts;
+            add_branch_counts(&mut self.env.recorder.branch_counts, counts);
+        }
+        self.env.take_sample();
+        self.env.build_report()
+    }
+}
+
+impl Environment {
+    fn get_now(&self) -> Duration {
+        self.scheduler.get_now()
+    }
+
+    /// Queues `byte_count` bytes for the disk of `validator`, and returns when they are written.
+    fn write_to_disk(&mut self, validator: ValidatorIndex, byte_count: usize) -> Duration {
+        let (now, idle_at) = (self.get_now(), &mut self.disk_idle_times[validator.as_usize()]);
+        let duration_us = byte_count as u64 / u64::from(self.settings.disk_mb_s.get());
+        *idle_at = now.max(*idle_at) + Duration::from_micros(duration_us);
+        *idle_at
+    }
+
+    /// An honest validator's batch holds only requests that the simulator has signed.
+    fn verify_batch(&mut self, batch: &Batch) -> bool {
+        let verify =
+            || Batch::verify_each(std::slice::from_ref(batch), &self.consortium.committee)[0];
+        !self.byzantine.contains(batch.get_id().owner)
+            || *self.batch_validity.entry(batch.get_id().digest).or_insert_with(verify)
+    }
+}

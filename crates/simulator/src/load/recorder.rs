@@ -1,0 +1,221 @@
+//! Collects the times of certificates, the mode switches and samples of the counters.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use kiravale_consensus::Status;
+use kiravale_types::{Epoch, Mode};
+
+use super::links::LinkId;
+use super::processors::Thread;
+use super::report::{IntervalReport, Latencies, LoadReport, ModeSwitch};
+use super::requests::RequestIndex;
+use super::{Environment, Task};
+use crate::BranchCounts;
+
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Its times count from `origin`.
+#[derive(Default)]
+pub(super) struct Recorder {
+    /// Time 0 of the workload, once the validators have started.
+    pub(super) origin: Option<Duration>,
+    pub(super) branch_counts: BranchCounts,
+    /// By request. `Duration::MAX` until it has a certificate.
+    certificate_times: Vec<Duration>,
+    certified_count: usize,
+    /// The first request without a certificate.
+    oldest_pending: usize,
+    /// The highest block of a certificate, and the time of its first certificate.
+    progress: (usize, Duration),
+    /// By their end: the times with a pending request and no certificate of a new highest block.
+    commit_gaps: Vec<(Duration, Duration)>,
+    epoch: Epoch,
+    mode_switches: Vec<ModeSwitch>,
+    samples: BTreeMap<Duration, Sample>,
+}
+
+/// The counters at one time.
+struct Sample {
+    certified_count: usize,
+    height: usize,
+    traffic: BTreeMap<&'static str, [u64; 2]>,
+    wire_bytes: Vec<[u64; 2]>,
+    processor_times: Vec<[Duration; Thread::ALL.len()]>,
+    /// The longest of any downlink, and of any uplink.
+    link_backlogs: [Duration; 2],
+}
+
+impl Recorder {
+    pub(super) fn new(request_count: usize) -> Self {
+        Self { certificate_times: vec![Duration::MAX; request_count], ..Self::default() }
+    }
+
+    pub(super) fn is_complete(&self) -> bool {
+        self.certified_count == self.certificate_times.len()
+    }
+
+    pub(super) fn record_status(&mut self, status: &Status, time: Duration) {
+        if status.epoch > self.epoch {
+            self.epoch = status.epoch;
+            self.mode_switches.extend(self.origin.map(|origin| ModeSwitch {
+                at_s: (time - origin).as_secs_f64(),
+                to: status.mode,
+                cause: status.last_abort.filter(|_| status.mode == Mode::Bft),
+            }));
+        }
+    }
+}
+
+impl Environment {
+    /// Makes the present time 0 of the workload.
+    pub(super) fn start_recording(&mut self) {
+        let now = self.get_now();
+        self.recorder.origin = Some(now);
+        for interval in self.list_phase_intervals() {
+            self.scheduler.schedule_at(now + interval.end, Task::TakeSample);
+        }
+        self.take_sample();
+    }
+
+    /// Returns the time since time 0 of the workload.
+    pub(super) fn get_offset(&self) -> Duration {
+        self.recorder.origin.map_or(Duration::ZERO, |origin| self.get_now() - origin)
+    }
+
+    pub(super) fn record_certificate(&mut self, request: RequestIndex) {
+        let height = self.ledger.find_height(request).expect("a certified request is committed");
+        if height > self.recorder.progress.0 {
+            self.end_commit_gap(height);
+        }
+        let (offset, recorder) = (self.get_offset(), &mut self.recorder);
+        if recorder.certificate_times[request as usize] == Duration::MAX {
+            recorder.certificate_times[request as usize] = offset;
+            recorder.certified_count += 1;
+            let later_times = recorder.certificate_times[recorder.oldest_pending..].iter();
+            recorder.oldest_pending +=
+                later_times.take_while(|&&time| time < Duration::MAX).count();
+        }
+    }
+
+    pub(super) fn take_sample(&mut self) {
+        let (now, offset) = (self.get_now(), self.get_offset());
+        let link_backlogs = [false, true].map(|is_uplink| {
+            let validators = self.workload.topology.iter_validators();
+            let backlogs = validators
+                .map(|validator| self.links.get_backlog(LinkId { validator, is_uplink }, now));
+            backlogs.max().unwrap_or_default()
+        });
+        let sample = Sample {
+            certified_count: self.recorder.certified_count,
+            height: self.ledger.blocks.len(),
+            traffic: self.links.traffic.clone(),
+            wire_bytes: self.links.wire_bytes.clone(),
+            processor_times: self.processors.times.clone(),
+            link_backlogs,
+        };
+        if self.recorder.samples.insert(offset, sample).is_none() && offset.subsec_nanos() == 0 {
+            self.scheduler.schedule_at(now + SAMPLE_INTERVAL, Task::TakeSample);
+        }
+    }
+
+    pub(super) fn build_report(mut self) -> LoadReport {
+        self.end_commit_gap(usize::MAX);
+        let (end, mut phases) = (self.get_offset(), self.list_phase_intervals());
+        let load_end = phases.last().map_or(Duration::ZERO, |interval| interval.end);
+        phases.extend((load_end < end).then_some(load_end..end));
+        let seconds = (0..end.as_secs()).map(Duration::from_secs);
+        LoadReport {
+            offered_count: self.arrivals.len(),
+            certified_count: self.recorder.certified_count,
+            total: self.summarize_interval(Duration::ZERO..end),
+            phases: phases.into_iter().map(|phase| self.summarize_interval(phase)).collect(),
+            timeline: seconds
+                .map(|start| self.summarize_interval(start..start + SAMPLE_INTERVAL))
+                .collect(),
+            mode_switches: self.recorder.mode_switches,
+            branch_counts: self.recorder.branch_counts,
+        }
+    }
+
+    fn end_commit_gap(&mut self, height: usize) {
+        let (offset, recorder) = (self.get_offset(), &mut self.recorder);
+        if let Some(oldest) = self.arrivals.get(recorder.oldest_pending) {
+            let gap = offset.saturating_sub(oldest.offset.max(recorder.progress.1));
+            recorder.commit_gaps.push((offset, gap));
+        }
+        recorder.progress = (height, offset);
+    }
+
+    fn list_phase_intervals(&self) -> Vec<Range<Duration>> {
+        let mut end = Duration::ZERO;
+        let phases = self.workload.load.iter().map(|phase| {
+            end += phase.duration_s.0;
+            end - phase.duration_s.0..end
+        });
+        phases.collect()
+    }
+
+    fn summarize_interval(&self, interval: Range<Duration>) -> IntervalReport {
+        let (recorder, duration_s) =
+            (&self.recorder, (interval.end - interval.start).as_secs_f64());
+        let [first, last] = [interval.start, interval.end].map(|time| {
+            recorder.samples.range(time..).next().expect("the last sample is at the end").1
+        });
+        let [start_index, end_index] = [interval.start, interval.end]
+            .map(|time| self.arrivals.partition_point(|arrival| arrival.offset < time));
+        let validator_count = first.wire_bytes.len();
+        let mut by_member = vec![Vec::new(); validator_count];
+        for index in start_index..end_index {
+            let (arrival, time) = (&self.arrivals[index], recorder.certificate_times[index]);
+            let latency = if time == Duration::MAX { time } else { time - arrival.offset };
+            by_member[arrival.client as usize % validator_count].push(latency);
+        }
+        let compute_cores = |validator: usize, thread: Thread| {
+            let [before, after] =
+                [first, last].map(|sample| sample.processor_times[validator][thread as usize]);
+            (after - before).as_secs_f64() / duration_s
+        };
+        let compute_mbit_s = |byte_count: u64| byte_count as f64 * 8e-6 / duration_s;
+        let list_link_rates = |direction: usize| {
+            let pairs = first.wire_bytes.iter().zip(&last.wire_bytes);
+            pairs
+                .map(|(before, after)| compute_mbit_s(after[direction] - before[direction]))
+                .collect()
+        };
+        let traffic = last.traffic.iter().map(|(&kind, &[count, byte_count])| {
+            let [old_count, old_bytes] = first.traffic.get(kind).copied().unwrap_or_default();
+            (
+                kind,
+                [(count - old_count) as f64 / duration_s, compute_mbit_s(byte_count - old_bytes)],
+            )
+        });
+        let gaps = recorder.commit_gaps.iter();
+        let gaps = gaps.filter(|&&(end, gap)| end > interval.start && end - gap < interval.end);
+        let validator_threads =
+            Thread::ALL.into_iter().filter(|&thread| thread != Thread::Generator);
+        IntervalReport {
+            start_s: interval.start.as_secs_f64(),
+            end_s: interval.end.as_secs_f64(),
+            offered_tx_s: (end_index - start_index) as f64 / duration_s,
+            goodput_tx_s: (last.certified_count - first.certified_count) as f64 / duration_s,
+            blocks_per_s: (last.height - first.height) as f64 / duration_s,
+            latencies: Latencies::compute(by_member.concat()),
+            member_latencies: by_member.into_iter().map(Latencies::compute).collect(),
+            max_commit_gap_s: gaps.map(|&(_, gap)| gap).max().unwrap_or_default().as_secs_f64(),
+            thread_cores: Thread::ALL
+                .map(|thread| {
+                    (thread, (0..validator_count).map(|it| compute_cores(it, thread)).sum())
+                })
+                .into(),
+            validator_cores: (0..validator_count)
+                .map(|it| validator_threads.clone().map(|thread| compute_cores(it, thread)).sum())
+                .collect(),
+            downlink_mbit_s: list_link_rates(0),
+            uplink_mbit_s: list_link_rates(1),
+            link_backlogs_ms: last.link_backlogs.map(|backlog| 1e3 * backlog.as_secs_f64()),
+            traffic: traffic.collect(),
+        }
+    }
+}

@@ -1,0 +1,155 @@
+//! Processor sharing: the model of a machine's cores, of a disk and of one direction of a link.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::time::Duration;
+
+/// Serves the first item of each of its k non-empty queues, at `min(1, server_count / k)` of full
+/// speed. A queue is a thread or a connection.
+pub(super) struct SharedResource<T> {
+    server_count: f64,
+    /// The service that an always non-empty queue would have received by `updated_at`.
+    service_ns: f64,
+    /// In the future while preempting work occupies the resource.
+    updated_at: Duration,
+    queues: Vec<VecDeque<(Duration, T)>>,
+    /// For each non-empty queue, the `service_ns` at which its first item ends, and its index.
+    heads: BinaryHeap<Reverse<(u64, usize)>>,
+    /// The earliest time returned by [`SharedResource::take_wake_time`] that has not passed.
+    wake_at: Option<Duration>,
+    /// The service that the queued items still need.
+    remaining_ns: f64,
+}
+
+impl<T> SharedResource<T> {
+    pub(super) fn new(server_count: f64) -> Self {
+        Self {
+            server_count,
+            service_ns: 0.0,
+            updated_at: Duration::ZERO,
+            queues: Vec::new(),
+            heads: BinaryHeap::new(),
+            wake_at: None,
+            remaining_ns: 0.0,
+        }
+    }
+
+    /// Appends `item`, which takes `cost` at full speed, to the queue with `queue_index`.
+    pub(super) fn push_item(&mut self, queue_index: usize, cost: Duration, item: T, now: Duration) {
+        self.advance_time(now);
+        if self.queues.len() <= queue_index {
+            self.queues.resize_with(queue_index + 1, VecDeque::new);
+        }
+        if self.is_idle(queue_index) {
+            let end_ns = self.service_ns as u64 + cost.as_nanos() as u64;
+            self.heads.push(Reverse((end_ns, queue_index)));
+        }
+        self.queues[queue_index].push_back((cost, item));
+        self.remaining_ns += cost.as_nanos() as f64;
+    }
+
+    /// Suspends the queues for `cost`, after earlier preempting work, and returns when that ends.
+    pub(super) fn preempt_queues(&mut self, cost: Duration, now: Duration) -> Duration {
+        self.advance_time(now);
+        self.updated_at += cost;
+        self.updated_at
+    }
+
+    /// Removes an item whose service has ended. The next one of its queue needs no service if it
+    /// `is_cancelled`.
+    pub(super) fn pop_finished(
+        &mut self,
+        now: Duration,
+        is_cancelled: impl Fn(&T) -> bool,
+    ) -> Option<T> {
+        self.advance_time(now);
+        self.wake_at.take_if(|wake_at| *wake_at <= now);
+        let &Reverse((end_ns, queue_index)) = self.heads.peek()?;
+        if end_ns as f64 > self.service_ns {
+            return None;
+        }
+        self.heads.pop();
+        let queue = &mut self.queues[queue_index];
+        let (_, item) = queue.pop_front()?;
+        match queue.front() {
+            Some((cost, next)) if is_cancelled(next) => {
+                self.remaining_ns -= cost.as_nanos() as f64;
+                self.heads.push(Reverse((end_ns, queue_index)));
+            }
+            Some((cost, _)) => {
+                self.heads.push(Reverse((end_ns + cost.as_nanos() as u64, queue_index)))
+            }
+            None => self.remaining_ns += self.service_ns - end_ns as f64,
+        }
+        Some(item)
+    }
+
+    /// Returns when to call [`SharedResource::pop_finished`], unless an earlier result covers that.
+    pub(super) fn take_wake_time(&mut self) -> Option<Duration> {
+        let Reverse((end_ns, _)) = self.heads.peek()?;
+        let delay_ns = (*end_ns as f64 - self.service_ns) / self.get_speed();
+        let time = self.updated_at + Duration::from_nanos(delay_ns as u64 + 1);
+        self.wake_at.is_none_or(|wake_at| time < wake_at).then(|| *self.wake_at.insert(time))
+    }
+
+    pub(super) fn is_idle(&self, queue_index: usize) -> bool {
+        self.queues.get(queue_index).is_none_or(VecDeque::is_empty)
+    }
+
+    /// Returns the service that all unfinished work still needs.
+    pub(super) fn get_backlog(&mut self, now: Duration) -> Duration {
+        self.advance_time(now);
+        Duration::from_nanos(self.remaining_ns as u64) + (self.updated_at - now)
+    }
+
+    fn get_speed(&self) -> f64 {
+        (self.server_count / self.heads.len() as f64).min(1.0)
+    }
+
+    fn advance_time(&mut self, now: Duration) {
+        if now > self.updated_at {
+            let service_ns = (now - self.updated_at).as_nanos() as u64 as f64 * self.get_speed();
+            self.service_ns += service_ns;
+            self.remaining_ns -= service_ns * self.heads.len() as f64;
+            self.updated_at = now;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Queues `(queue_index, cost_ms)` at time 0, and returns the end of each in milliseconds.
+    fn list_end_times(server_count: f64, preempted_ms: u64, items: &[(usize, u64)]) -> Vec<u128> {
+        let mut resource = SharedResource::new(server_count);
+        for (index, &(queue_index, cost_ms)) in items.iter().enumerate() {
+            resource.push_item(queue_index, Duration::from_millis(cost_ms), index, Duration::ZERO);
+        }
+        resource.preempt_queues(Duration::from_millis(preempted_ms), Duration::ZERO);
+        let mut end_times = vec![0; items.len()];
+        while let Some(now) = resource.take_wake_time() {
+            while let Some(index) = resource.pop_finished(now, |_| false) {
+                end_times[index] = now.as_millis();
+            }
+        }
+        assert!(resource.get_backlog(Duration::from_secs(1)) < Duration::from_micros(1));
+        end_times
+    }
+
+    #[test]
+    fn queues_share_the_servers_equally() {
+        assert_eq!(list_end_times(1.0, 0, &[(0, 10), (1, 30)]), [20, 40]);
+        assert_eq!(list_end_times(2.0, 0, &[(0, 10), (1, 10), (2, 10), (3, 30)]), [20, 20, 20, 40]);
+    }
+
+    #[test]
+    fn a_queue_uses_at_most_one_server() {
+        assert_eq!(list_end_times(4.0, 0, &[(0, 10), (0, 10), (1, 5)]), [10, 20, 5]);
+    }
+
+    #[test]
+    fn preempting_work_delays_every_queue() {
+        assert_eq!(list_end_times(1.0, 7, &[(0, 10), (1, 30)]), [27, 47]);
+    }
+}

@@ -1,0 +1,69 @@
+//! The hardware of a simulated run, and what else the workload file leaves open.
+
+use std::num::{NonZeroU16, NonZeroU32};
+use std::time::Duration;
+
+use clap::Parser;
+use kiravale_workload::{NonNegative, Workload};
+
+use super::Processor;
+
+/// The arguments of [`super::run_workload`] besides the workload.
+#[derive(Debug, Clone, Parser)]
+pub struct LoadSettings {
+    /// The cores of each machine.
+    #[arg(long, default_value = "4")]
+    pub cores: NonZeroU16,
+    /// Runs all validators and the load generator on one machine, as `kiravale bench` does.
+    #[arg(long)]
+    pub shared_machine: bool,
+    /// Gives the load generator a machine of its own.
+    #[arg(long, requires = "shared_machine")]
+    pub separate_generator: bool,
+    /// The kind of processor.
+    #[arg(long, value_enum, default_value_t)]
+    pub processor: Processor,
+    /// Multiplies the processor time of every operation.
+    #[arg(long, default_value_t = 1.0, value_parser = parse_factor)]
+    pub cost_scale: f64,
+    /// The write rate of each validator's disk.
+    #[arg(long, default_value = "650")]
+    pub disk_mb_s: NonZeroU32,
+    /// Keeps the cluster in BFT mode.
+    #[arg(long)]
+    pub pin_bft_mode: bool,
+    /// Ends the load and the faults at this time, if the workload is longer.
+    #[arg(long)]
+    pub duration_s: Option<u32>,
+    /// How long the run may continue after the workload's end.
+    #[arg(long, default_value_t = 60)]
+    pub drain_timeout_s: u32,
+}
+
+impl Default for LoadSettings {
+    fn default() -> Self {
+        Self::parse_from([""])
+    }
+}
+
+impl LoadSettings {
+    /// Applies `duration_s`.
+    pub(super) fn truncate_workload(&self, workload: &Workload) -> Workload {
+        let mut workload = workload.clone();
+        let limit =
+            self.duration_s.map_or(Duration::MAX, |limit| Duration::from_secs(limit.into()));
+        workload.duration_s.0 = workload.duration_s.0.min(limit);
+        let mut remaining = limit;
+        workload.load.retain_mut(|phase| {
+            phase.duration_s.0 = phase.duration_s.0.min(remaining);
+            remaining -= phase.duration_s.0;
+            !phase.duration_s.0.is_zero()
+        });
+        workload.faults.retain(|fault| fault.at_s.0 < limit);
+        workload
+    }
+}
+
+fn parse_factor(text: &str) -> anyhow::Result<f64> {
+    Ok(NonNegative::try_from(text.parse::<f64>()?)?.0)
+}

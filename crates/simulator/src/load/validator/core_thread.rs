@@ -1,0 +1,203 @@
+//! The rounds of the consensus core, timed as in the validator process.
+
+use std::time::Duration;
+
+use kiravale_consensus::{
+    Action, Adversary, Config, Event, Message, Now, Recipient, Record, RecoveredState, Status,
+    Validator,
+};
+use kiravale_types::ValidatorIndex;
+
+use super::ledger_thread::LedgerWork;
+use super::{Process, Work};
+use crate::Violation;
+use crate::load::links::LinkId;
+use crate::load::processors::Thread;
+use crate::load::{Environment, costs};
+use crate::node::WALL_CLOCK_ORIGIN;
+
+/// The shortest time between the starts of two rounds, unless an event is on a vote's critical path.
+const ROUND_INTERVAL: Duration = Duration::from_millis(2);
+/// The shortest time between two `Event::Backlog`.
+const BACKLOG_INTERVAL: Duration = Duration::from_millis(20);
+
+pub(in crate::load) struct CoreThread {
+    pub(in crate::load) validator: Validator,
+    pub(in crate::load) adversary: Adversary,
+    /// As of the last round.
+    pub(in crate::load) status: Status,
+    /// The origin of the monotonic clock.
+    started_at: Duration,
+    /// With the arrival of each.
+    events: Vec<(Event, Duration)>,
+    /// The earliest start that the queued events ask for.
+    requested_at: Duration,
+    /// The time of the one `Work::StartRound` that is valid.
+    round_at: Option<Duration>,
+    last_round_at: Duration,
+    next_backlog_at: Duration,
+    /// The longest wait of a frame for the transport thread or the core since the last report.
+    pub(super) input_backlog: Duration,
+    /// `None` during a round.
+    idle_since: Option<Duration>,
+}
+
+impl CoreThread {
+    pub(super) fn new(config: Config, recovered: RecoveredState, time: Duration) -> Self {
+        let adversary = Adversary::new(&config);
+        let now = Now { monotonic: Duration::ZERO, wall: WALL_CLOCK_ORIGIN.saturating_add(time) };
+        let validator = Validator::new(config, recovered, now);
+        Self {
+            status: validator.get_status(),
+            validator,
+            adversary,
+            started_at: time,
+            events: Vec::new(),
+            requested_at: Duration::MAX,
+            round_at: None,
+            last_round_at: time,
+            next_backlog_at: time,
+            input_backlog: Duration::ZERO,
+            idle_since: Some(time),
+        }
+    }
+
+    fn read_clocks(&self, time: Duration) -> Now {
+        Now { monotonic: time - self.started_at, wall: WALL_CLOCK_ORIGIN.saturating_add(time) }
+    }
+}
+
+impl Process {
+    pub(in crate::load) fn push_event(&mut self, event: Event, env: &mut Environment) {
+        let now = env.get_now();
+        match event {
+            Event::Message(_, Message::Heartbeat(_)) => {}
+            Event::BlockBuilt(..)
+            | Event::Synced(_)
+            | Event::Message(_, Message::OptimisticProposal(_) | Message::BftProposal(_)) => {
+                self.schedule_round(now, env)
+            }
+            _ => self.schedule_round(self.core.last_round_at + ROUND_INTERVAL, env),
+        }
+        self.core.events.push((event, now));
+    }
+
+    /// Starts a round at `time`, or when the running one ends.
+    pub(in crate::load) fn schedule_round(&mut self, time: Duration, env: &mut Environment) {
+        let core = &mut self.core;
+        core.requested_at = core.requested_at.min(time);
+        let time = core.requested_at.max(env.get_now());
+        if core.idle_since.is_some() && core.round_at.is_none_or(|round_at| time < round_at) {
+            core.round_at = Some(time);
+            self.set_timer(time, Work::StartRound, env);
+        }
+    }
+
+    pub(super) fn start_round(&mut self, env: &mut Environment) {
+        let (core, time) = (&mut self.core, env.get_now());
+        if core.round_at.take_if(|round_at| *round_at <= time).is_none() {
+            return;
+        }
+        let mut event_time = core.idle_since.take().expect("no round is scheduled during one");
+        (core.last_round_at, core.requested_at) = (time, Duration::MAX);
+        let now = core.read_clocks(time);
+        if time >= core.next_backlog_at {
+            core.next_backlog_at = time + BACKLOG_INTERVAL;
+            let uplink = LinkId { validator: self.id.validator, is_uplink: true };
+            let backlog =
+                env.links.get_backlog(uplink, time).max(std::mem::take(&mut core.input_backlog));
+            core.events.push((Event::Backlog(backlog), time));
+        }
+        let mut cost = costs::CORE_ROUND.compute_time(core.events.len(), 0);
+        for (event, arrived_at) in std::mem::take(&mut core.events) {
+            if matches!(event, Event::Batch(..)) {
+                core.input_backlog = core.input_backlog.max(time - arrived_at);
+            }
+            cost += compute_verification_time(&event, env);
+            // Round trips include the wait for a busy core, but not that for an idle one.
+            let is_deferred = matches!(event, Event::Message(_, Message::Heartbeat(_)));
+            event_time = event_time.max(if is_deferred { arrived_at } else { time });
+            if let Some(event) = core.adversary.filter_event(event, now) {
+                core.validator.handle_event(event, core.read_clocks(event_time));
+            }
+        }
+        let actions = core.validator.poll_actions(now);
+        core.status = core.validator.get_status();
+        env.recorder.record_status(&core.status, time);
+        cost += actions.iter().map(|it| compute_signing_time(it, self.id.validator)).sum();
+        let actions = core.adversary.filter_actions(actions, &core.status, now);
+        self.push_work(Thread::Core, cost, Work::FinishRound(actions), env);
+    }
+
+    pub(super) fn finish_round(
+        &mut self,
+        actions: Vec<Action>,
+        env: &mut Environment,
+    ) -> Result<(), Violation> {
+        for action in actions {
+            match action {
+                Action::Send(recipient, message) => self.queue_message(recipient, message, env),
+                Action::SendBatch(recipient, batch, route) => {
+                    self.queue_batch(recipient, batch, route, env)
+                }
+                Action::Log(record) => self.log.append_record(record),
+                Action::Sync(ticket) => self.log.request_sync(ticket),
+                Action::RotateLog(records) => self.log.rotate_file(records),
+                Action::VerifyBatch { batch, is_urgent } => {
+                    self.verification.push_batch(batch, is_urgent)
+                }
+                Action::Build(id, draft) => {
+                    self.push_ledger_work(LedgerWork::Build(id, draft), env)
+                }
+                Action::Commit(head) => {
+                    env.ledger.commit_head(&head)?;
+                    self.push_ledger_work(LedgerWork::Commit(head.header.height.0 as usize), env);
+                }
+                Action::CheckLedger { .. } => self.push_ledger_work(LedgerWork::Check, env),
+                Action::CatchUp { target_height, sources } => {
+                    self.set_catch_up_goal(target_height, sources, env)
+                }
+                Action::Refuse(requests, _) => self.refuse_requests(&requests, env),
+            }
+        }
+        self.flush_outbox(env);
+        self.write_log(env);
+        self.start_verification(env);
+        let core = &mut self.core;
+        core.idle_since = Some(env.get_now());
+        let deadline = core.validator.get_deadline();
+        let deadline = deadline.min(core.adversary.get_deadline().unwrap_or(deadline));
+        let time = (core.started_at + deadline).max(core.last_round_at + ROUND_INTERVAL);
+        self.schedule_round(time, env);
+        Ok(())
+    }
+}
+
+fn compute_verification_time(event: &Event, env: &Environment) -> Duration {
+    let (sender, message) = match event {
+        Event::Message(sender, message) => (sender, message),
+        Event::Batch(sender, batch) if *sender != batch.get_id().owner => {
+            return costs::VERIFY_SINGLE;
+        }
+        _ => return Duration::ZERO,
+    };
+    // A relayed copy is in the cache of verified signatures.
+    let is_original = message.get_vote().is_some_and(|vote| vote.signer == *sender);
+    let cost = match message {
+        Message::BftProposal(proposal) if proposal.vrf_proof.is_some() => costs::VERIFY_VRF,
+        _ => env.settings.processor.get_vote_cost(),
+    };
+    cost.compute_time(is_original.into(), 0)
+}
+
+fn compute_signing_time(action: &Action, own_index: ValidatorIndex) -> Duration {
+    match action {
+        Action::Send(Recipient::All, message) if message.get_vote().is_some() => {
+            costs::SIGN.compute_time(1, 0)
+        }
+        Action::Log(Record::Batch(batch)) if batch.get_id().owner == own_index => {
+            costs::SIGN.compute_time(1, batch.as_bytes().len())
+        }
+        _ => Duration::ZERO,
+    }
+}

@@ -1,0 +1,156 @@
+//! The ledger's thread, and catch-up.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use kiravale_consensus::{BuildId, Event};
+use kiravale_types::{BlockDraft, Height, ValidatorIndex};
+
+use super::{Process, Work};
+use crate::load::links::Content;
+use crate::load::processors::Thread;
+use crate::load::{Environment, costs};
+
+/// A download ends at the first certificate after this many bytes.
+const DOWNLOAD_BYTES: usize = 8 << 20;
+/// The time after which a download is repeated from the next source.
+const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(in crate::load) struct LedgerThread {
+    /// The height of the last stored block.
+    pub(in crate::load) height: usize,
+    /// The height after the queued work.
+    queued_height: usize,
+    target_height: usize,
+    sources: Vec<ValidatorIndex>,
+    failure_count: usize,
+    /// No download starts before this time, unless the running one ends.
+    next_download_at: Duration,
+}
+
+pub(in crate::load) enum LedgerWork {
+    Build(BuildId, BlockDraft),
+    /// Stores the built blocks up to this height.
+    Commit(usize),
+    /// Stores the downloaded blocks up to this height.
+    Import(usize),
+    Check,
+}
+
+impl LedgerThread {
+    pub(super) fn new(height: usize) -> Self {
+        Self { height, queued_height: height, ..Self::default() }
+    }
+}
+
+impl Process {
+    pub(super) fn push_ledger_work(&mut self, work: LedgerWork, env: &mut Environment) {
+        let cost = match &work {
+            LedgerWork::Build(_, draft) => {
+                let counts = draft.batches.iter().map(|batch| batch.get_requests().len());
+                costs::BUILD.compute_time(counts.sum(), 0)
+            }
+            LedgerWork::Commit(height) => self.queue_append(costs::COMMIT, *height, env),
+            LedgerWork::Import(height) => self.queue_append(costs::IMPORT, *height, env),
+            LedgerWork::Check => Duration::ZERO,
+        };
+        self.push_work(Thread::Ledger, cost, Work::Ledger(Box::new(work)), env);
+    }
+
+    pub(super) fn finish_ledger_work(&mut self, work: LedgerWork, env: &mut Environment) {
+        match work {
+            LedgerWork::Build(id, draft) => {
+                self.push_event(Event::BlockBuilt(id, env.ledger.build_block(&draft)), env)
+            }
+            LedgerWork::Commit(height) => self.append_blocks(height, env),
+            LedgerWork::Import(height) => {
+                if height > self.ledger.height
+                    && let (state, Some(head)) = env.ledger.get_head(height)
+                {
+                    self.append_blocks(height, env);
+                    self.push_event(Event::CaughtUp(head, state), env);
+                }
+            }
+            LedgerWork::Check => {
+                let (state, _) = env.ledger.get_head(self.ledger.height);
+                let event = Event::LedgerChecked { height: state.header.height, head: state.head };
+                self.push_event(event, env);
+            }
+        }
+    }
+
+    pub(super) fn set_catch_up_goal(
+        &mut self,
+        target_height: Height,
+        sources: Vec<ValidatorIndex>,
+        env: &mut Environment,
+    ) {
+        (self.ledger.target_height, self.ledger.sources) = (target_height.0 as usize, sources);
+        self.request_download(env);
+    }
+
+    pub(super) fn serve_download(&self, peer: ValidatorIndex, start: usize, env: &mut Environment) {
+        let (mut end, mut byte_count) = (start, 0);
+        for block in env.ledger.blocks.get(start..self.ledger.height).unwrap_or_default() {
+            (end, byte_count) = (end + 1, byte_count + block.byte_count);
+            if byte_count >= DOWNLOAD_BYTES && block.head.is_some() {
+                break;
+            }
+        }
+        if end > start {
+            env.links.count_traffic("catch-up", 1, byte_count);
+            let frame = self.build_frame(peer, byte_count, Content::Blocks(start..end));
+            self.send_frames(vec![frame], env);
+        }
+    }
+
+    pub(super) fn import_blocks(&mut self, indexes: Range<usize>, env: &mut Environment) {
+        if indexes.contains(&self.ledger.queued_height) {
+            self.push_ledger_work(LedgerWork::Import(indexes.end), env);
+        }
+        self.ledger.next_download_at = Duration::ZERO;
+        self.request_download(env);
+    }
+
+    fn request_download(&mut self, env: &mut Environment) {
+        let (ledger, now) = (&mut self.ledger, env.get_now());
+        let height = ledger.queued_height;
+        if height < ledger.target_height
+            && now >= ledger.next_download_at
+            && !ledger.sources.is_empty()
+        {
+            // The previous download has timed out.
+            ledger.failure_count += usize::from(!ledger.next_download_at.is_zero());
+            ledger.next_download_at = now + DOWNLOAD_TIMEOUT;
+            let source = ledger.sources[ledger.failure_count % ledger.sources.len()];
+            self.send_frames(
+                vec![self.build_frame(source, 0, Content::DownloadRequest(height))],
+                env,
+            );
+        }
+    }
+
+    /// Queues the disk writes of the blocks up to `height`, and returns their processor time.
+    fn queue_append(
+        &mut self,
+        cost: costs::Cost,
+        height: usize,
+        env: &mut Environment,
+    ) -> Duration {
+        let blocks = env.ledger.blocks.get(self.ledger.queued_height..height).unwrap_or_default();
+        let request_count = blocks.iter().map(|block| block.requests.len()).sum();
+        let byte_count = blocks.iter().map(|block| block.byte_count).sum();
+        self.ledger.queued_height = self.ledger.queued_height.max(height);
+        env.write_to_disk(self.id.validator, byte_count);
+        cost.compute_time(request_count, byte_count)
+    }
+
+    fn append_blocks(&mut self, height: usize, env: &mut Environment) {
+        while self.ledger.height < height {
+            self.ledger.height += 1;
+            let requests = env.ledger.blocks[self.ledger.height - 1].requests.clone();
+            self.answer_committed(&requests, env);
+        }
+    }
+}

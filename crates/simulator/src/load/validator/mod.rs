@@ -1,0 +1,132 @@
+//! One lifetime of a validator: the real core, and a model of the threads around it.
+
+mod core_thread;
+mod ledger_thread;
+mod transport;
+mod verification;
+mod vote_log;
+
+use std::time::Duration;
+
+use kiravale_consensus::{Action, Config, Event, Parameters, Record, RecoveredState};
+use rand::RngExt;
+
+use self::core_thread::CoreThread;
+use self::ledger_thread::{LedgerThread, LedgerWork};
+use self::transport::Transport;
+use self::verification::{VerificationJob, VerificationPool};
+use self::vote_log::VoteLog;
+use super::api::{Api, ApiWork};
+use super::links::{Frame, LinkId};
+use super::processors::{ProcessId, Thread};
+use super::{Environment, Task};
+use crate::Violation;
+
+pub(super) struct Process {
+    pub(super) id: ProcessId,
+    pub(super) core: CoreThread,
+    pub(super) ledger: LedgerThread,
+    pub(super) api: Api,
+    pub(super) log: VoteLog,
+    pub(super) verification: VerificationPool,
+    transport: Transport,
+    /// While the process is paused, the tasks that wait for it.
+    pub(super) paused_tasks: Option<Vec<Task>>,
+}
+
+/// What happens when a thread has spent the cost of an operation, or a timer ends.
+pub(super) enum Work {
+    StartRound,
+    FinishRound(Vec<Action>),
+    Send(Vec<Frame>),
+    /// With the time of its arrival.
+    Receive(Frame, Duration),
+    StartVerification,
+    FinishVerification(usize, Vec<VerificationJob>),
+    StartSync,
+    FinishSync,
+    Ledger(Box<LedgerWork>),
+    Api(ApiWork),
+    Report(Box<Event>),
+}
+
+impl Process {
+    /// Starts from a ledger at `height` and a vote log with `records`.
+    pub(super) fn start(
+        id: ProcessId,
+        height: usize,
+        records: Vec<Record>,
+        env: &mut Environment,
+    ) -> Self {
+        let link_mbit_s = env.workload.topology.validator_mbit_s.map(|rate| rate.0 as u32);
+        let config = Config {
+            committee: env.consortium.committee.clone(),
+            own_index: id.validator,
+            key: env.consortium.validator_keys[id.validator.as_usize()].clone().into(),
+            lane_quota_bytes: kiravale_types::limits::DEFAULT_LANE_QUOTA_BYTES as usize,
+            start_nonce: env.scheduler.rng.random(),
+            parameters: Parameters {
+                pin_bft_mode: env.settings.pin_bft_mode,
+                uplink_mbit_s: link_mbit_s.unwrap_or(u32::MAX).try_into().ok(),
+                ..Parameters::default()
+            },
+        };
+        let (chain_state, head) = env.ledger.get_head(height);
+        let recovered = RecoveredState { chain_state, head, records: Some(records.clone()) };
+        let mut process = Self {
+            id,
+            transport: Transport::new(config.committee.get_size()),
+            api: Api::new(id.validator, env),
+            core: CoreThread::new(config, recovered, env.get_now()),
+            ledger: LedgerThread::new(height),
+            log: VoteLog::new(records),
+            verification: VerificationPool::new(env.settings.cores.get().into()),
+            paused_tasks: None,
+        };
+        process.schedule_round(env.get_now(), env);
+        process
+    }
+
+    pub(super) fn finish_work(
+        &mut self,
+        work: Work,
+        env: &mut Environment,
+    ) -> Result<(), Violation> {
+        match work {
+            Work::StartRound => self.start_round(env),
+            Work::FinishRound(actions) => self.finish_round(actions, env)?,
+            Work::Send(frames) => {
+                let uplink = LinkId { validator: self.id.validator, is_uplink: true };
+                frames
+                    .into_iter()
+                    .for_each(|frame| env.links.enter_link(uplink, frame, &mut env.scheduler))
+            }
+            Work::Receive(frame, arrived_at) => {
+                self.core.input_backlog = self.core.input_backlog.max(env.get_now() - arrived_at);
+                self.decode_frame(frame, env)
+            }
+            Work::StartVerification => self.handle_verification_timer(env),
+            Work::FinishVerification(worker, jobs) => self.finish_verification(worker, jobs, env),
+            Work::StartSync => self.start_sync(env),
+            Work::FinishSync => self.finish_sync(env),
+            Work::Ledger(work) => self.finish_ledger_work(*work, env),
+            Work::Api(work) => self.finish_api_work(work, env),
+            Work::Report(event) => self.push_event(*event, env),
+        }
+        Ok(())
+    }
+
+    pub(super) fn push_work(
+        &self,
+        thread: Thread,
+        cost: Duration,
+        work: Work,
+        env: &mut Environment,
+    ) {
+        env.processors.push_work(self.id, (thread, 0), cost, work, &mut env.scheduler);
+    }
+
+    pub(super) fn set_timer(&self, time: Duration, work: Work, env: &mut Environment) {
+        env.scheduler.schedule_at(time, Task::Finish(self.id, work));
+    }
+}

@@ -1,0 +1,141 @@
+//! The verification pool: rounds of client signatures, for admission and for peers' batches.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use kiravale_consensus::Event;
+use kiravale_types::Batch;
+
+use super::{Process, Work};
+use crate::load::Environment;
+use crate::load::api::Submission;
+use crate::load::processors::{MAX_VERIFIER_COUNT, Thread};
+
+/// A round takes jobs up to this many signatures.
+const ROUND_SIGNATURE_COUNT: usize = 384;
+/// The shortest time between two rounds that are neither full nor urgent.
+const ROUND_INTERVAL: Duration = Duration::from_millis(6);
+
+pub(in crate::load) struct VerificationPool {
+    jobs: VecDeque<VerificationJob>,
+    signature_count: usize,
+    is_urgent: bool,
+    idle_workers: Vec<usize>,
+    worker_count: usize,
+    next_round_at: Duration,
+    is_timer_set: bool,
+}
+
+pub(in crate::load) enum VerificationJob {
+    Batch { batch: Batch, is_urgent: bool },
+    Admission(Submission),
+}
+
+impl VerificationPool {
+    pub(super) fn new(core_count: usize) -> Self {
+        let worker_count = core_count.min(MAX_VERIFIER_COUNT);
+        Self {
+            jobs: VecDeque::new(),
+            signature_count: 0,
+            is_urgent: false,
+            idle_workers: (0..worker_count).collect(),
+            worker_count,
+            next_round_at: Duration::ZERO,
+            is_timer_set: false,
+        }
+    }
+
+    pub(super) fn push_batch(&mut self, batch: Batch, is_urgent: bool) {
+        self.is_urgent |= is_urgent;
+        self.push_job(VerificationJob::Batch { batch, is_urgent });
+    }
+
+    pub(in crate::load) fn push_submission(&mut self, submission: Submission) {
+        self.push_job(VerificationJob::Admission(submission));
+    }
+
+    fn push_job(&mut self, job: VerificationJob) {
+        self.signature_count += job.get_size().0;
+        self.jobs.push_back(job);
+    }
+}
+
+impl VerificationJob {
+    /// Returns the number of signatures and of bytes.
+    fn get_size(&self) -> (usize, usize) {
+        match self {
+            Self::Batch { batch, .. } => (1 + batch.get_requests().len(), batch.as_bytes().len()),
+            Self::Admission(submission) => (1, submission.request.byte_count),
+        }
+    }
+}
+
+impl Process {
+    pub(in crate::load) fn start_verification(&mut self, env: &mut Environment) {
+        let (pool, now) = (&mut self.verification, env.get_now());
+        while !pool.jobs.is_empty() {
+            if pool.signature_count < ROUND_SIGNATURE_COUNT {
+                if pool.idle_workers.len() < pool.worker_count {
+                    return;
+                }
+                if !pool.is_urgent && now < pool.next_round_at {
+                    if !std::mem::replace(&mut pool.is_timer_set, true) {
+                        self.set_timer(
+                            self.verification.next_round_at,
+                            Work::StartVerification,
+                            env,
+                        );
+                    }
+                    return;
+                }
+            }
+            let Some(worker) = pool.idle_workers.pop() else { return };
+            let (mut jobs, mut signature_count, mut byte_count) = (Vec::new(), 0, 0);
+            while signature_count < ROUND_SIGNATURE_COUNT
+                && let Some(job) = pool.jobs.pop_front()
+            {
+                signature_count += job.get_size().0;
+                byte_count += job.get_size().1;
+                jobs.push(job);
+            }
+            pool.signature_count -= signature_count;
+            pool.is_urgent &= !pool.jobs.is_empty();
+            pool.next_round_at = now + ROUND_INTERVAL;
+            let cost = env.settings.processor.get_verification_cost();
+            env.processors.push_work(
+                self.id,
+                (Thread::Verification, worker),
+                cost.compute_time(signature_count, byte_count),
+                Work::FinishVerification(worker, jobs),
+                &mut env.scheduler,
+            );
+        }
+    }
+
+    pub(super) fn handle_verification_timer(&mut self, env: &mut Environment) {
+        self.verification.is_timer_set = false;
+        self.start_verification(env);
+    }
+
+    pub(super) fn finish_verification(
+        &mut self,
+        worker: usize,
+        jobs: Vec<VerificationJob>,
+        env: &mut Environment,
+    ) {
+        self.verification.idle_workers.push(worker);
+        for job in jobs {
+            match job {
+                VerificationJob::Batch { batch, is_urgent } => {
+                    let (id, is_valid) = (*batch.get_id(), env.verify_batch(&batch));
+                    self.push_event(Event::BatchVerified { id, is_valid }, env);
+                    if is_urgent {
+                        self.schedule_round(env.get_now(), env);
+                    }
+                }
+                VerificationJob::Admission(submission) => self.forward_submission(submission, env),
+            }
+        }
+        self.start_verification(env);
+    }
+}
