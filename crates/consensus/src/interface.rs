@@ -137,8 +137,9 @@ pub enum Action {
     /// Re-read the stored ledger (S1), then report [`Event::LedgerChecked`] or
     /// [`Event::LedgerCheckFailed`].
     CheckLedger {
-        /// Whether to re-read all of it, or only the files that changed since their last check.
-        is_full: bool,
+        /// Every stored byte must have been read since the first request with this number. A later
+        /// request with the same number extends that read to the new blocks.
+        reread_number: u64,
     },
 }
 

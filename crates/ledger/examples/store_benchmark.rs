@@ -85,7 +85,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     }
 
     let check_start = read_clock(ClockId::ProcessCPUTime);
-    reader.check_ledger(true)?;
+    reader.check_ledger()?;
     print_cost("check", read_clock(ClockId::ProcessCPUTime) - check_start, entry_count);
 
     drop(ledger);

@@ -16,7 +16,7 @@ mod vote_log;
 
 pub use block::{LedgerBlock, SkipReason, SkippedRequest};
 pub use builder::{BlockBuilder, MemoryIndex, RequestIndex, UnknownBlock};
-pub use file_system::{AppendFile, Disk, DiskFile, FileSystem};
+pub use file_system::{AppendFile, Disk, DiskFile, FileSystem, read_from_device};
 #[cfg(feature = "fault-injection")]
 pub use file_system::{DiskFaults, MemoryFile, MemoryFileSystem, emulate_power_loss};
 pub use storage_key::{MAC_BYTES, StorageKey};

@@ -1,7 +1,8 @@
 //! Online backups, and restores that cannot cause a double vote (D3).
 //!
 //! A backup is a ledger of its own, with the genesis and the configuration. It holds neither the
-//! key nor the vote log: an old vote log looks valid, and would let its validator vote twice.
+//! key nor the vote log: an old vote log looks valid, and would let its validator vote twice. A
+//! restore takes only its certified blocks, so its indexes need no secret key.
 
 use std::fs::{self, DirBuilder, File};
 use std::ops::Range;
@@ -10,7 +11,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use kiravale_ledger::{Disk, Ledger, LedgerOptions, load_committee, store_committee};
+use kiravale_ledger::{Disk, Ledger, LedgerOptions, StorageKey, load_committee, store_committee};
 use kiravale_types::text_file::parse_text_file;
 use kiravale_types::{Committee, Genesis, Header, SecretKey, Timestamp};
 
@@ -48,7 +49,7 @@ pub fn create_backup(
     parse_text_file(&version_path, check_layout_version)?;
     let _lock = DirectoryLock::acquire(backup_path)?;
     // Opening the ledger refuses the backup of another one, before any file is replaced.
-    let ledger = open_ledger(backup_path, &genesis)?;
+    let ledger = open_ledger(backup_path, &genesis, StorageKey::PUBLIC)?;
     for name in [DataDirectory::GENESIS_FILE, DataDirectory::CONFIG_FILE] {
         let copy_file = || {
             Disk::default().replace_file(&backup_path.join(name), &fs::read(data_path.join(name))?)
@@ -56,7 +57,7 @@ pub fn create_backup(
         copy_file().with_context(|| format!("cannot copy {name} to {backup_path:?}"))?;
     }
     drop(ledger);
-    copy_ledger(data_path, backup_path, &genesis, handle_progress)
+    copy_ledger(data_path, backup_path, &genesis, StorageKey::PUBLIC, handle_progress)
 }
 
 /// Restores a backup to the stopped validator of `data_path` or, with `key`, to a new data
@@ -80,14 +81,15 @@ pub fn restore_backup(
     let directory = DataDirectory::open(data_path)?;
     let (found, expected) = (genesis.compute_ledger_id(), directory.genesis.compute_ledger_id());
     ensure!(found == expected, "{backup_path:?} holds ledger {found}, expected {expected}");
-    let own_key = directory.load_key(&directory.load_committee())?.get_public_key();
+    let own_key = directory.load_key(&directory.load_committee())?;
     ensure!(
-        key.is_none_or(|key| key.get_public_key() == own_key),
+        key.is_none_or(|key| key.get_public_key() == own_key.get_public_key()),
         "{data_path:?} has another key than --key"
     );
     let replaced_path = move_state_aside(data_path)
         .with_context(|| format!("cannot move the ledger and the vote log in {data_path:?}"))?;
-    let header = copy_ledger(backup_path, data_path, &genesis, handle_progress)?;
+    let storage_key = StorageKey::new(&own_key, &expected);
+    let header = copy_ledger(backup_path, data_path, &genesis, storage_key, handle_progress)?;
     Ok(RestoreReport { header, replaced_path })
 }
 
@@ -118,13 +120,14 @@ fn copy_ledger(
     source: &Path,
     destination: &Path,
     genesis: &Genesis,
+    destination_key: StorageKey,
     handle_progress: impl FnMut(Range<u64>),
 ) -> Result<Header> {
     let [source_ledger, destination_ledger] =
         [source, destination].map(|path| path.join(DataDirectory::LEDGER_DIRECTORY));
     let committee = load_committee(&source_ledger, Arc::new(Committee::new(genesis)));
     store_committee(&Disk::default(), &destination_ledger, committee)?;
-    let mut ledger = open_ledger(destination, genesis)?;
+    let mut ledger = open_ledger(destination, genesis, destination_key)?;
     let result = ledger.copy_blocks(&source_ledger, handle_progress);
     let header = ledger.get_chain_state().header;
     result.with_context(|| {
@@ -133,10 +136,14 @@ fn copy_ledger(
     Ok(header)
 }
 
-fn open_ledger(parent: &Path, genesis: &Genesis) -> Result<Ledger> {
+fn open_ledger(parent: &Path, genesis: &Genesis, key: StorageKey) -> Result<Ledger> {
     let path = parent.join(DataDirectory::LEDGER_DIRECTORY);
-    Ledger::open(&path, Arc::new(Committee::new(genesis)), LedgerOptions::default())
-        .with_context(|| format!("cannot open the ledger in {path:?}"))
+    Ledger::open(
+        &path,
+        Arc::new(Committee::new(genesis)),
+        LedgerOptions { key, ..Default::default() },
+    )
+    .with_context(|| format!("cannot open the ledger in {path:?}"))
 }
 
 fn is_empty(path: &Path) -> Result<bool> {

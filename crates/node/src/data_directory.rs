@@ -15,7 +15,7 @@ use kiravale_types::{Committee, Genesis, Role, SecretKey, ValidatorIndex};
 use crate::NodeConfig;
 use crate::directory_lock::{DirectoryLock, is_directory_locked};
 
-const LAYOUT_VERSION: &str = "1";
+pub(crate) const LAYOUT_VERSION: &str = "1";
 
 /// A data directory that this process has read and locked. Dropping it releases the lock.
 #[derive(Debug)]

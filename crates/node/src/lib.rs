@@ -14,6 +14,7 @@ mod doctor;
 mod driver;
 #[cfg(feature = "fault-injection")]
 mod faults;
+mod identity_files;
 mod instance;
 mod membership;
 mod monitoring;

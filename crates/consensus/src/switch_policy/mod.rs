@@ -1,6 +1,7 @@
 //! The return to optimistic mode.
 //!
-//! - Every validator has kept up for its observation window: re-read the ledger (S1).
+//! - A BFT epoch begins: re-read the whole ledger (S1).
+//! - Every validator has kept up for its observation window: extend that read to the head (S1).
 //! - The ledger is intact: sign Match, or Ready (S2).
 //! - A flag, damage or a failed challenge: sign no Ready until its range is served correctly (S2).
 //! - Every validator has a recent Match, and q of them are Ready: a seal is permitted (S3).
@@ -195,11 +196,8 @@ impl SwitchPolicy {
         let is_seal_possible = iter_unsuspended(committed).all(|validator| {
             !committed.validators[validator.as_usize()].conduct.is_rotation_required()
         });
-        // A whole re-read is slow, so it does not wait for the windows.
         let causes = get_reread_causes(&self.own_ledger, env, chain, voter);
-        if (is_check_useful && is_seal_possible) || self.own_ledger.is_reread_required(causes) {
-            self.own_ledger.poll_check(env, committed.epoch, causes);
-        }
+        self.own_ledger.poll_check(env, causes, is_check_useful && is_seal_possible);
     }
 
     /// Returns a seal for a block on `parent`, if S3 and S4 permit one.

@@ -25,19 +25,22 @@ pub(crate) struct OwnLedger {
     has_check_failed: bool,
     /// The causes that the last whole re-read has answered.
     reread_causes: RereadCauses,
+    /// Counts the whole re-reads that have begun.
+    reread_count: u64,
 }
 
-/// The events after which the whole ledger must be re-read. The default is that none has occurred.
+/// The events after which the whole ledger must be re-read. No check answers the default.
 #[derive(Default, Clone, Copy, PartialEq, Eq)]
 pub(super) struct RereadCauses {
+    epoch: Option<Epoch>,
     rejoin_epoch: Option<Epoch>,
     flag_position: Option<Position>,
     change_count: u64,
 }
 
 struct RunningCheck {
-    epoch: Epoch,
     started_at: Timestamp,
+    is_match_due: bool,
     causes: RereadCauses,
 }
 
@@ -102,12 +105,10 @@ impl OwnLedger {
         rejoin_epoch: Option<Epoch>,
     ) -> RereadCauses {
         let flag = committed.validators[env.config.own_index.as_usize()].conduct.flag;
-        let known = self.reread_causes;
         RereadCauses {
-            rejoin_epoch: rejoin_epoch
-                .filter(|&epoch| epoch == committed.epoch)
-                .or(known.rejoin_epoch),
-            flag_position: flag.map(|flag| flag.position).or(known.flag_position),
+            epoch: Some(committed.epoch),
+            rejoin_epoch,
+            flag_position: flag.map(|flag| flag.position),
             change_count: self.change_count,
         }
     }
@@ -116,16 +117,25 @@ impl OwnLedger {
         causes != self.reread_causes
     }
 
-    /// Starts a check if one is due and can succeed.
-    pub(super) fn poll_check(&mut self, env: &mut Environment, epoch: Epoch, causes: RereadCauses) {
+    /// Starts a check if one is due and can succeed. A whole re-read is slow, so it starts at once,
+    /// but a Match needs a check that began while `is_match_due`, shortly before a seal.
+    pub(super) fn poll_check(
+        &mut self,
+        env: &mut Environment,
+        causes: RereadCauses,
+        is_match_due: bool,
+    ) {
+        let is_reread = self.is_reread_required(causes);
         if self.running_check.is_none()
             && !self.is_damaged()
-            && env.is_interval_due(&mut self.check_at, CHECK_INTERVAL)
+            && (is_match_due && env.is_interval_due(&mut self.check_at, CHECK_INTERVAL)
+                || is_reread)
         {
-            self.running_check = Some(RunningCheck { epoch, started_at: env.now.wall, causes });
-            let is_full = self.is_reread_required(causes);
-            env.count_branch(if is_full { "ledger_reread" } else { "ledger_check" });
-            env.push_action(Action::CheckLedger { is_full });
+            self.running_check =
+                Some(RunningCheck { started_at: env.now.wall, is_match_due, causes });
+            self.reread_count += u64::from(is_reread || self.has_check_failed);
+            env.count_branch(if is_reread { "ledger_reread" } else { "ledger_check" });
+            env.push_action(Action::CheckLedger { reread_number: self.reread_count });
         }
     }
 
@@ -142,12 +152,12 @@ impl OwnLedger {
         // A block that the core has not committed yet could hold a flag.
         let is_known = height? <= committed.header.height;
         self.reread_causes = check.causes;
-        (is_known && check.causes == causes).then_some((check.epoch, check.started_at))
+        (is_known && check.is_match_due && check.causes == causes)
+            .then_some((committed.epoch, check.started_at))
     }
 
     fn record_change(&mut self) {
         self.change_count += 1;
         self.report_at = Duration::ZERO;
-        self.check_at = Duration::ZERO;
     }
 }

@@ -173,7 +173,7 @@ fn read_ledger(ledger: &Ledger) -> bool {
     for offset in (0..16).map(|index| index * 1000) {
         results.push(reader.export_range(offset, 2000).is_ok());
     }
-    results.push(reader.check_ledger(true).is_ok());
+    results.push(reader.check_ledger().is_ok());
     !results.contains(&false)
 }
 

@@ -2,7 +2,7 @@
 //!
 //! One ledger is built with the real store, from validly signed requests of the workload's clients.
 //! The other validators get hard links to its full segments and copies of its other files. Each
-//! copy is then checked, because a validator re-reads at start every file that it did not write.
+//! copy is then opened with its validator's key, which rebuilds the indexes before the run.
 
 use std::collections::HashMap;
 use std::fs;
@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use kiravale_consensus::{Record, StateRecord};
-use kiravale_ledger::{Disk, Ledger, LedgerOptions, VoteLog};
+use kiravale_ledger::{Disk, Ledger, LedgerOptions, StorageKey, VoteLog};
 use kiravale_node::DataDirectory;
 use kiravale_types::fixtures::DisposableSigner;
 use kiravale_types::limits::{MAX_BATCH_BYTES, MAX_REQUEST_BYTES};
@@ -39,7 +39,7 @@ const ENVELOPE_BYTES: usize = 256;
 /// The blocks that are signed at a time, in parallel.
 const SIGNING_BLOCK_COUNT: usize = 256;
 const BLOCKS_PER_COMMIT: usize = 4;
-/// A check does not record a file whose ctime is within the clock's resolution of the present.
+/// It exceeds the resolution of file times.
 const CTIME_MARGIN: Duration = Duration::from_millis(100);
 
 struct Preloader<'a> {
@@ -78,34 +78,33 @@ pub(super) fn preload_ledgers(directory: &ClusterDirectory, workload: &Workload)
         directory.iter_validators().map(|it| directory.get_data_directory(it)).collect();
     let ledger_paths: Vec<_> =
         paths.iter().map(|path| path.join(DataDirectory::LEDGER_DIRECTORY)).collect();
-    let ledger = preloader.open_ledger(&ledger_paths[0])?;
+    let ledger = preloader.open_ledger(&ledger_paths[0], 0)?;
     preloader.build_ledger(ledger, workload).context("cannot preload the ledger")?;
     // This commit writes any checkpoint that is due, so the last one writes no index file.
-    preloader.commit_empty_block(&mut preloader.open_ledger(&ledger_paths[0])?, None)?;
+    preloader.commit_empty_block(&mut preloader.open_ledger(&ledger_paths[0], 0)?, None)?;
     distribute_ledger(&ledger_paths).context("cannot copy the preloaded ledger")?;
-    let header = preloader.check_copies(&ledger_paths).context("cannot check the copies")?;
+    let header = preloader.index_copies(&ledger_paths).context("cannot index the copies")?;
     paths.iter().try_for_each(|path| raise_vote_marks(path, &header))?;
     Ok(header.entry_count)
 }
 
 impl Preloader<'_> {
-    fn open_ledger(&self, path: &Path) -> Result<Ledger> {
-        Ok(Ledger::open(path, self.committee.clone(), LedgerOptions::default())?)
+    fn open_ledger(&self, path: &Path, validator_index: usize) -> Result<Ledger> {
+        let key =
+            StorageKey::new(&self.validator_keys[validator_index], self.committee.get_ledger_id());
+        Ok(Ledger::open(path, self.committee.clone(), LedgerOptions { key, ..Default::default() })?)
     }
 
-    /// Re-reads every ledger, and appends one empty block to all. A validator trusts the result of
-    /// a check only for files that are older than its head. Returns that block's header.
-    fn check_copies(&self, paths: &[PathBuf]) -> Result<Header> {
+    /// Opens every ledger, and appends one empty block to all, because a validator re-reads at start
+    /// each segment that is newer than its head. Returns that block's header.
+    fn index_copies(&self, paths: &[PathBuf]) -> Result<Header> {
         std::thread::sleep(CTIME_MARGIN);
-        let check_copy = |path: &PathBuf| {
-            let ledger = self.open_ledger(path)?;
-            ledger.get_reader().check_ledger(true)?;
-            Ok(ledger)
-        };
-        // A check waits for a thread pool of its own, so it must not run on the global one.
+        // A rebuild waits for a thread pool of its own, so it must not run on the global one.
         let ledgers = std::thread::scope(|scope| {
-            let threads: Vec<_> = paths.iter().map(|it| scope.spawn(|| check_copy(it))).collect();
-            let results = threads.into_iter().map(|it| it.join().expect("a check does not panic"));
+            let spawn_open =
+                |index: usize| scope.spawn(move || self.open_ledger(&paths[index], index));
+            let threads: Vec<_> = (0..paths.len()).map(spawn_open).collect();
+            let results = threads.into_iter().map(|it| it.join().expect("opening does not panic"));
             results.collect::<Result<Vec<_>>>()
         })?;
         let timestamp = Some(Timestamp::read_system_clock());

@@ -59,6 +59,11 @@ impl Disk {
         file.write_at(content, 0)?;
         file.sync_data()?;
         fs::rename(&temporary_path, path)?;
+        self.sync_parent(path)
+    }
+
+    /// Makes the directory entry of `path` durable.
+    pub(crate) fn sync_parent(&self, path: &Path) -> io::Result<()> {
         self.sync_directory(get_parent(path))
     }
 
@@ -113,7 +118,7 @@ impl FileSystem for Disk {
 
     fn open_file(&self, path: &Path, length: u64) -> io::Result<DiskFile> {
         let file = self.open_random_access(path)?;
-        // Truncation changes the ctime even if it removes nothing, which S1 would notice.
+        // Truncation changes the ctime even if it removes nothing, which the scrubber would notice.
         if file.get_length()? != length {
             file.set_length(length)?;
         }
@@ -145,6 +150,12 @@ impl FileSystem for Disk {
 }
 
 impl DiskFile {
+    /// Replaces the descriptor of a random-access file with one of the file that `path` names now.
+    pub(crate) fn reopen_path(&mut self, path: &Path) -> io::Result<()> {
+        self.file = self.disk.open_random_access(path)?.file;
+        Ok(())
+    }
+
     pub(crate) fn get_length(&self) -> io::Result<u64> {
         Ok(self.file.metadata()?.len())
     }

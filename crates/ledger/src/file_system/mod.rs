@@ -1,5 +1,6 @@
 //! The file operations of the vote log, on the real disk or in memory.
 
+mod device;
 mod disk;
 #[cfg(feature = "fault-injection")]
 mod faults;
@@ -10,6 +11,8 @@ use std::io::{self, IoSlice};
 use std::path::Path;
 
 use bytes::Bytes;
+pub(crate) use device::has_content;
+pub use device::read_from_device;
 pub use disk::{Disk, DiskFile};
 pub(crate) use disk::{disable_read_ahead, ignore_not_found};
 #[cfg(feature = "fault-injection")]

@@ -285,10 +285,8 @@ impl PrefixReader<'_> {
                 let message = format!("the block at offset {} is malformed", self.offset);
                 return Err(new_damage_error(message));
             }
-            let mut bytes = Vec::new();
             let offsets = self.offset..self.offset.saturating_add(read_bytes);
-            self.segments.read_available(offsets, &mut bytes)?;
-            (self.buffer, read_bytes) = (bytes.into(), 4 * read_bytes);
+            (self.buffer, read_bytes) = (self.segments.read_available(offsets)?, 4 * read_bytes);
         }
     }
 }

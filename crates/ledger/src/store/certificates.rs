@@ -4,7 +4,7 @@
 
 use std::io;
 use std::ops::Range;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -14,7 +14,8 @@ use parking_lot::Mutex;
 use super::block_codec::HEADER_BYTES;
 use super::layout::{CERTIFICATE_FILE, HEAD_FILE, ignore_damage};
 use super::record_file::RecordFile;
-use crate::{FileSystem, LedgerOptions};
+use crate::file_system::has_content;
+use crate::{FileSystem, LedgerOptions, StorageKey};
 
 const HEAD_RECORD_COUNT: u64 = 2;
 
@@ -28,12 +29,17 @@ pub struct StoredHead {
 #[derive(Debug)]
 pub struct Certificates {
     pub sparse_file: SparseFile,
+    head_file: RecordFile,
     interval_bytes: u64,
+    /// Authenticates erased records, so that an editor cannot remove a certificate unnoticed.
+    erasure_key: StorageKey,
+    /// The number of sparse records that were durable at the checkpoint that recovery loaded.
+    checkpoint_count: u64,
     /// `None` until recovery ends.
     writer: Mutex<Option<Writer>>,
 }
 
-/// Heights increase. Power loss and repairs can leave invalid records, which readers skip.
+/// Heights increase. Power loss and repairs can leave erased records, which readers skip.
 #[derive(Debug, Clone)]
 pub struct SparseFile(Arc<RecordFile>);
 
@@ -44,9 +50,17 @@ pub struct LastHead {
     has_forged_successor: bool,
 }
 
+/// Sparse records of which at least one is malformed or out of order.
+pub struct InvalidRecords {
+    pub indexes: Range<u64>,
+    /// The `end_offset` of a certificate before them, or 0.
+    pub offset: u64,
+}
+
 #[derive(Debug)]
 struct Writer {
-    head_file: RecordFile,
+    /// The records of the head file.
+    heads: Vec<StoredHead>,
     next_head_index: u64,
     sparse_count: u64,
     sparse_end_offset: u64,
@@ -96,7 +110,7 @@ pub fn edit_heads(
         for index in 0..file.count_records()? {
             match ignore_damage(file.read_value(index))?.and_then(&edit) {
                 Some(stored) => file.write_values(index, &[stored])?,
-                None => file.erase_record(index)?,
+                None => file.write_record(index, &vec![0; file.get_record_bytes()])?,
             }
         }
     }
@@ -151,28 +165,38 @@ impl Certificates {
         directory: &Path,
         committee: &Committee,
         options: &LedgerOptions,
+        checkpoint_count: u64,
     ) -> io::Result<Self> {
-        let path = directory.join(CERTIFICATE_FILE);
-        let length = ignore_damage(path.metadata())?.map_or(0, |metadata| metadata.len());
-        let file = options.disk.open_file(&path, length)?;
+        let open_file = |name| {
+            let path = directory.join(name);
+            let length = ignore_damage(path.metadata())?.map_or(0, |metadata| metadata.len());
+            let file = options.disk.open_file(&path, length)?;
+            io::Result::Ok(RecordFile::new(file, &path, get_content_bytes(committee)))
+        };
         Ok(Self {
-            sparse_file: SparseFile(
-                RecordFile::new(file, &path, get_content_bytes(committee)).into(),
-            ),
+            sparse_file: SparseFile(open_file(CERTIFICATE_FILE)?.into()),
+            head_file: open_file(HEAD_FILE)?,
             interval_bytes: options.certificate_interval_bytes,
+            erasure_key: options.key.derive_key("kiravale/erased-certificate/v2", &()),
+            checkpoint_count,
             writer: Mutex::new(None),
         })
     }
 
+    pub fn list_files(&self) -> [&RecordFile; 2] {
+        [&self.sparse_file.0, &self.head_file]
+    }
+
     /// Ends recovery: durably makes `head` the last certificate.
-    pub fn reset_head(
-        &self,
-        head: Option<&StoredHead>,
-        committee: &Committee,
-        options: &LedgerOptions,
-    ) -> io::Result<()> {
+    pub fn reset_head(&self, head: Option<&StoredHead>, committee: &Committee) -> io::Result<()> {
         let sparse_end_offset = head.map_or(0, |head| head.end_offset);
-        let first_index = self.sparse_file.find_index(sparse_end_offset)?;
+        let first_index = head.map_or(Ok(0), |head| self.count_before(head.end_offset))?;
+        // A power loss may have torn the records after the checkpoint.
+        for index in self.checkpoint_count..first_index {
+            if !self.sparse_file.has_record(index)? {
+                self.erase_record(index)?;
+            }
+        }
         let sparse_count = first_index + u64::from(head.is_some());
         if let Some(head) = head {
             // An equal certificate that is already there is left alone: overwriting could tear it.
@@ -186,10 +210,9 @@ impl Certificates {
         }
         self.sparse_file.0.truncate_records(sparse_count)?;
         self.sparse_file.0.sync_data()?;
-        let path = self.sparse_file.0.get_path().with_file_name(HEAD_FILE);
-        let file = options.disk.open_file(&path, 0)?;
+        self.head_file.truncate_records(0)?;
         *self.writer.lock() = Some(Writer {
-            head_file: RecordFile::new(file, &path, get_content_bytes(committee)),
+            heads: Vec::new(),
             next_head_index: 0,
             sparse_count,
             sparse_end_offset,
@@ -205,7 +228,11 @@ impl Certificates {
         if head.end_offset - writer.sparse_end_offset >= self.interval_bytes {
             return self.append_sparse(writer, &head);
         }
-        writer.head_file.write_values(writer.next_head_index, &[&head])?;
+        self.head_file.write_values(writer.next_head_index, &[&head])?;
+        match writer.heads.get_mut(writer.next_head_index as usize) {
+            Some(overwritten) => *overwritten = head.clone(),
+            None => writer.heads.push(head.clone()),
+        }
         writer.next_head_index = (writer.next_head_index + 1) % HEAD_RECORD_COUNT;
         writer.unpinned_head = Some(head);
         Ok(())
@@ -235,20 +262,85 @@ impl Certificates {
         self.sparse_file.0.sync_data()
     }
 
+    /// Returns the number of sparse records before `offset`, which is the end of the stream.
+    pub fn count_before(&self, offset: u64) -> io::Result<u64> {
+        match &*self.writer.lock() {
+            Some(writer) => Ok(writer.sparse_count - u64::from(writer.sparse_end_offset == offset)),
+            None => Ok(self.sparse_file.find_index(offset)?.max(self.checkpoint_count)),
+        }
+    }
+
+    /// Returns the indexes of the sparse records from the first whose `end_offset` is at least
+    /// `offset`, or of all if that is 0.
+    pub fn find_indexes(&self, offset: u64) -> io::Result<Range<u64>> {
+        let first_index = if offset == 0 { 0 } else { self.sparse_file.find_index(offset)? };
+        Ok(first_index..self.get_sparse_end().0)
+    }
+
+    /// Returns the first of `indexes` that, on the device, is neither erased nor a certificate in
+    /// order. A check of the blocks then meets each certificate, and verifies its votes and offset.
+    pub fn find_invalid_records(&self, indexes: Range<u64>) -> io::Result<Option<InvalidRecords>> {
+        let (file, (_, max_offset)) = (&self.sparse_file.0, self.get_sparse_end());
+        let previous = self.sparse_file.iter_valid(0..indexes.start).next_back().transpose()?;
+        let mut previous = previous.map(|(index, stored)| (index, stored.end_offset));
+        let bytes = file.read_from_device(indexes.clone())?;
+        let mut records = bytes.chunks(file.get_record_bytes());
+        for index in indexes {
+            let record = records.next().unwrap_or_default();
+            let (previous_index, offset) = previous.unwrap_or((index, 0));
+            let stored = match ignore_damage(file.read_value::<StoredHead>(index))? {
+                None if record == self.build_erased_record(index) => continue,
+                Some(stored) if record == file.encode_values(index, &[&stored])? => Some(stored),
+                _ => None,
+            };
+            match stored.map(|stored| stored.end_offset).filter(|&end| end <= max_offset) {
+                Some(end_offset) if end_offset > offset => previous = Some((index, end_offset)),
+                Some(offset) => {
+                    return Ok(Some(InvalidRecords { indexes: previous_index..index + 1, offset }));
+                }
+                None => return Ok(Some(InvalidRecords { indexes: index..index + 1, offset })),
+            }
+        }
+        Ok(None)
+    }
+
+    /// Rewrites the head file, and returns its path, if it differs from what commits have written.
+    pub fn restore_head_file(&self) -> io::Result<Option<PathBuf>> {
+        let (file, path) = (&self.head_file, self.head_file.get_path());
+        let Some(heads) = self.writer.lock().as_ref().map(|writer| writer.heads.clone()) else {
+            return Ok(None);
+        };
+        let earlier = file.encode_values(0, &heads)?;
+        if has_content(path, &earlier)? {
+            return Ok(None);
+        }
+        let Some(writer) = &*self.writer.lock() else { return Ok(None) };
+        // Commits should not wait for the device, to which their dirty pages are written anyway.
+        let current = file.encode_values(0, &writer.heads)?;
+        if current != earlier && has_cached_content(path, &current) {
+            return Ok(None);
+        }
+        file.restore_values(&writer.heads)
+    }
+
+    /// Removes what follows the last sparse record, and returns the file's path if anything did.
+    pub fn remove_excess(&self) -> io::Result<Option<PathBuf>> {
+        let Some(writer) = &*self.writer.lock() else { return Ok(None) };
+        self.sparse_file.0.remove_excess(writer.sparse_count)
+    }
+
     /// Durably replaces the sparse certificates of the blocks at `offsets` with as many of `heads`
-    /// as fit. It first erases the record at `suspect_index`.
+    /// as fit. It first erases the records at `suspect_indexes`.
     pub fn replace_heads(
         &self,
         offsets: Range<u64>,
         heads: &[StoredHead],
-        suspect_index: Option<u64>,
+        mut suspect_indexes: Range<u64>,
     ) -> io::Result<()> {
         let (sparse_file, file) = (&self.sparse_file, &self.sparse_file.0);
         // Commits append later records meanwhile.
-        let count = self.writer.lock().as_ref().map_or(0, |writer| writer.sparse_count);
-        if let Some(index) = suspect_index {
-            file.erase_record(index)?;
-        }
+        let (count, last_offset) = self.get_sparse_end();
+        suspect_indexes.try_for_each(|index| self.erase_record(index))?;
         let end_index = sparse_file.find_index(offsets.end + 1)?;
         let end_index =
             if end_index < file.count_records()? { end_index.min(count) } else { count };
@@ -261,13 +353,35 @@ impl Certificates {
         let slot_count = indexes.clone().count();
         let stride = heads.len().div_ceil(slot_count.max(1)).max(1);
         let mut heads = heads.iter().rev().step_by(stride).rev();
+        // The missing records that the blocks after `offsets` need are left to their own repair.
+        let next = sparse_file.iter_valid(end_index..count).next().transpose()?;
+        let next_offset = next.map_or(last_offset, |(_, stored)| stored.end_offset);
+        let reserved_count = next_offset.saturating_sub(offsets.end) / self.interval_bytes;
         for index in indexes {
             match heads.next() {
                 Some(stored) => file.write_values(index, &[stored])?,
-                None => file.erase_record(index)?,
+                None if end_index - index <= reserved_count
+                    && !sparse_file.has_record(index)? => {}
+                None => self.erase_record(index)?,
             }
         }
         file.sync_data()
+    }
+
+    /// Returns the number of sparse records and the `end_offset` of the last.
+    fn get_sparse_end(&self) -> (u64, u64) {
+        self.writer.lock().as_ref().map_or((0, 0), |it| (it.sparse_count, it.sparse_end_offset))
+    }
+
+    fn erase_record(&self, index: u64) -> io::Result<()> {
+        self.sparse_file.0.write_record(index, &self.build_erased_record(index))
+    }
+
+    /// No [`StoredHead`] decodes from it.
+    fn build_erased_record(&self, index: u64) -> Vec<u8> {
+        let mut record = self.erasure_key.compute_mac(index, &[]).to_vec();
+        record.resize(self.sparse_file.0.get_record_bytes(), u8::MAX);
+        record
     }
 
     fn append_sparse(&self, writer: &mut Writer, head: &StoredHead) -> io::Result<()> {
@@ -309,6 +423,10 @@ impl SparseFile {
         Ok(found)
     }
 
+    fn has_record(&self, index: u64) -> io::Result<bool> {
+        Ok(ignore_damage(self.0.read_value::<StoredHead>(index))?.is_some())
+    }
+
     fn iter_valid(
         &self,
         indexes: Range<u64>,
@@ -318,6 +436,11 @@ impl SparseFile {
             ignore_damage(file.read_value(index).map(|stored| (index, stored))).transpose()
         })
     }
+}
+
+fn has_cached_content(path: &Path, content: &[u8]) -> bool {
+    path.metadata().is_ok_and(|metadata| metadata.len() == content.len() as u64)
+        && std::fs::read(path).is_ok_and(|bytes| bytes == content)
 }
 
 /// Returns the size of a [`StoredHead`] with the votes of the largest set that the ledger can have.

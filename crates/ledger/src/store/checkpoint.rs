@@ -1,21 +1,21 @@
 //! The background work: writing a frozen memtable with its checkpoint, and merging runs.
 
 use std::io;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kiravale_types::encoding::encode;
+use kiravale_types::encoding::{decode, encode};
 use kiravale_types::{ChainState, Committee};
 
-use super::index::{
-    ClientRecord, IndexAudit, KeyHasher, MERGE_STEP_KEY_COUNT, Memtable, Run, RunDescriptor,
-};
-use super::layout::{CHECKPOINT_FILE, read_checked_file, write_checked_file};
+use super::index::{ClientRecord, KeyHasher, MERGE_STEP_KEY_COUNT, Memtable, Run, RunDescriptor};
+use super::layout::{CHECKPOINT_FILE, new_damage_error, restore_file};
 use super::shared::Shared;
-use crate::FileSystem;
+use crate::file_system::read_from_device;
+use crate::{FileSystem, StorageKey};
 
 /// This many runs of one tier merge into a run of the next.
 pub const MERGE_WIDTH: usize = 8;
@@ -24,12 +24,20 @@ pub const MERGE_WIDTH: usize = 8;
 const MERGE_KEYS_PER_S: f64 = 60_000.0;
 /// With this many runs in its tier, a merge is behind and runs at full speed.
 const BACKLOG_RUN_COUNT: usize = MERGE_WIDTH * 7 / 4;
+const KEY_DOMAIN: &str = "kiravale/ledger-checkpoint/v2";
+/// Bounds the memory that an edited file takes. Ten million client keys fit.
+const MAX_FILE_BYTES: u64 = 2 << 30;
 
 /// States that the segments and the derived files are durable up to one block.
+///
+/// Its MAC shows that this validator computed it from the blocks that lead to its header. Opening
+/// links that header to a certificate, so an older copy is as true as the newest.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub struct Checkpoint {
     pub chain_state: Arc<ChainState>,
     pub end_offset: u64,
+    /// The number of sparse certificates before `end_offset`.
+    pub certificate_count: u64,
     pub hasher: KeyHasher,
     pub clients: Vec<ClientRecord>,
     pub runs: Vec<RunDescriptor>,
@@ -50,10 +58,31 @@ impl Checkpoint {
         Self {
             chain_state: Arc::new(ChainState::new_genesis(committee)),
             end_offset: 0,
+            certificate_count: 0,
             hasher: KeyHasher::generate(),
             clients: Vec::new(),
             runs: Vec::new(),
         }
+    }
+
+    /// Returns `None` if the ledger in `directory` has no checkpoint.
+    pub fn read_file(directory: &Path, key: &StorageKey) -> io::Result<Option<Self>> {
+        let bytes = read_from_device(&directory.join(CHECKPOINT_FILE), 0..MAX_FILE_BYTES)?;
+        match key.derive_key(KEY_DOMAIN, &()).verify_mac(&bytes, 0) {
+            Some(content) => Ok(Some(decode(content)?)),
+            None if bytes.is_empty() => Ok(None),
+            None => Err(new_damage_error("the checkpoint has no MAC of this key".to_owned())),
+        }
+    }
+
+    /// The file of the genesis checkpoint is absent or empty.
+    fn encode_file(&self, key: &StorageKey) -> Vec<u8> {
+        if self.end_offset == 0 {
+            return Vec::new();
+        }
+        let mut bytes = encode(self);
+        key.derive_key(KEY_DOMAIN, &()).append_mac(&mut bytes, 0, 0);
+        bytes
     }
 }
 
@@ -78,6 +107,7 @@ impl Shared {
         chain_state: Arc<ChainState>,
         clients: Vec<ClientRecord>,
     ) -> io::Result<JoinHandle<()>> {
+        let certificate_count = self.certificates.count_before(memtable.records.end_offset)?;
         self.spawn_task("ledger-flush", move |shared| {
             shared.sync_head()?;
             shared.tables.write_records(&memtable.records)?;
@@ -90,6 +120,7 @@ impl Shared {
             let runs = shared.state.read().runs.iter().cloned().chain(run).collect();
             catalog.checkpoint.chain_state = chain_state;
             catalog.checkpoint.end_offset = memtable.records.end_offset;
+            catalog.checkpoint.certificate_count = certificate_count;
             catalog.checkpoint.clients = clients;
             shared.store_checkpoint(&mut catalog, &runs)?;
             let mut state = shared.state.write();
@@ -99,23 +130,12 @@ impl Shared {
         })
     }
 
-    /// Returns an audit of the request index as of the last checkpoint.
-    pub fn start_index_audit(&self) -> IndexAudit {
-        let Checkpoint { chain_state, clients, .. } = &self.catalog.lock().checkpoint;
-        let runs = self.state.read().runs.to_vec();
-        IndexAudit::new(runs, clients.clone(), chain_state.header.entry_count)
-    }
-
-    /// Rewrites the checkpoint file if another program has changed it.
-    pub fn restore_checkpoint_file(&self) -> io::Result<()> {
-        let mut catalog = self.catalog.lock();
-        let stored = read_checked_file(&self.directory.join(CHECKPOINT_FILE))?;
-        if catalog.checkpoint.end_offset == 0 || stored == Some(encode(&catalog.checkpoint)) {
-            return Ok(());
-        }
-        tracing::warn!("another program changed the ledger's checkpoint");
-        let runs = self.state.read().runs.clone();
-        self.store_checkpoint(&mut catalog, &runs)
+    /// Rewrites the checkpoint file, and returns its path, if it differs from the catalog.
+    pub fn restore_checkpoint_file(&self) -> io::Result<Option<PathBuf>> {
+        let catalog = self.catalog.lock();
+        self.check_usable()?;
+        let content = catalog.checkpoint.encode_file(&self.options.key);
+        restore_file(&self.options.disk, self.directory.join(CHECKPOINT_FILE), &content)
     }
 
     /// Stops the writer and makes the next open rebuild the derived files.
@@ -152,7 +172,7 @@ impl Shared {
         self.check_usable()?;
         catalog.checkpoint.runs = runs.iter().map(|run| run.descriptor).collect();
         let path = self.directory.join(CHECKPOINT_FILE);
-        write_checked_file(&self.options.disk, &path, encode(&catalog.checkpoint))
+        self.options.disk.replace_file(&path, &catalog.checkpoint.encode_file(&self.options.key))
     }
 
     fn start_merges(self: &Arc<Self>, catalog: &mut Catalog) -> io::Result<()> {
@@ -186,7 +206,6 @@ impl Shared {
             self.check_usable()
         };
         let output = self.check_derived(self.run_directory.merge_runs(id, inputs, handle_step))?;
-        self.check_derived(inputs.iter().try_for_each(|run| self.accept_run_change(run)))?;
         let mut catalog = self.catalog.lock();
         let mut runs = self.state.read().runs.to_vec();
         runs.retain(|run| !inputs.iter().any(|input| Arc::ptr_eq(input, run)));

@@ -12,12 +12,11 @@ use kiravale_types::{Committee, Digest, Position, Request};
 use super::block_codec::{count_block_bytes, encode_block};
 use super::certificates::{self, StoredHead};
 use super::checkpoint::Checkpoint;
-use super::index::{RunDirectory, TableRecords, Tables};
+use super::index::{TableRecords, Tables, edit_runs};
 use super::layout::{self, CHECKPOINT_FILE, INDEX_DIRECTORY};
 use super::scan::ScanStart;
 use crate::block::TreeExtension;
-use crate::checksum::append_checksum;
-use crate::{Disk, LedgerBlock, LedgerScanner};
+use crate::{Disk, LedgerBlock, LedgerScanner, MAC_BYTES};
 
 /// The edited bytes that are written at a time.
 const WRITE_BYTES: usize = 8 << 20;
@@ -32,7 +31,7 @@ pub struct HistoryEdit {
     /// The position of the first record, as a fraction of the entry count. A truncation ignores it.
     pub index_fraction: f64,
     /// Whether payload digests, headers, tables, the request index, the checkpoint and the stored
-    /// certificates are rewritten to match. No signature can be.
+    /// certificates are rewritten to match. No signature or MAC can be.
     pub recomputes_hashes: bool,
 }
 
@@ -211,32 +210,21 @@ impl Editor<'_> {
 
     fn rewrite_checkpoint(&self, directory: &Path) -> io::Result<()> {
         let path = directory.join(CHECKPOINT_FILE);
-        let Some(bytes) = layout::read_checked_file(&path)? else { return Ok(()) };
-        let mut checkpoint: Checkpoint = decode(&bytes)?;
+        let Some(bytes) = layout::ignore_damage(std::fs::read(&path))? else { return Ok(()) };
+        let Some((content, mac)) = bytes.split_last_chunk::<MAC_BYTES>() else { return Ok(()) };
+        let mut checkpoint: Checkpoint = decode(content)?;
         let state = Arc::make_mut(&mut checkpoint.chain_state);
         if let Some(&(header, end_offset)) = self.boundaries.get(&state.head) {
             (state.header, state.head) = (header, header.compute_hash());
             checkpoint.end_offset = end_offset;
         }
-        let runs = RunDirectory {
-            disk: Disk::default(),
-            path: directory.join(INDEX_DIRECTORY),
-            hasher: checkpoint.hasher,
-            max_resident_filter_bytes: 0,
-        };
         let is_removed =
             matches!(self.edit.kind, EditKind::DeleteRecords | EditKind::TruncateSuffix);
         let edit_position = |Position(position)| {
             let is_kept = !(is_removed && self.positions.contains(&position));
             is_kept.then(|| Position(self.move_position(position)))
         };
-        for descriptor in &mut checkpoint.runs {
-            // A running validator may have merged the run meanwhile.
-            let edited = layout::ignore_damage(runs.edit_run(*descriptor, edit_position))?;
-            *descriptor = edited.unwrap_or(*descriptor);
-        }
-        let mut bytes = encode(&checkpoint);
-        append_checksum(&mut bytes, 0, 0);
-        std::fs::write(path, bytes)
+        edit_runs(&directory.join(INDEX_DIRECTORY), edit_position)?;
+        std::fs::write(path, encode(&(checkpoint, mac)))
     }
 }

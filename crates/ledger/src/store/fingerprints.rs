@@ -1,45 +1,45 @@
-//! File metadata that shows whether another program has changed a file (S1, T3).
+//! File metadata that hints that another program has changed a file (T3). An editor can keep all of
+//! it, so a hint only starts a check early, and never replaces one.
 
 use std::fs::Metadata;
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::time::{Duration, SystemTime};
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use kiravale_types::Timestamp;
 
-use super::layout::{FINGERPRINT_FILE, ignore_damage};
+use super::layout::ignore_damage;
 use super::record_file::RecordFile;
-use crate::Disk;
-
-/// The kernel may take file times from a coarse clock, so a second change this soon after the
-/// first may leave the ctime as it is.
-const CTIME_RESOLUTION: Duration = Duration::from_millis(50);
-const RECORD_BYTES: usize = 33;
 
 /// The default stands for a missing file.
-#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
 pub struct Fingerprint {
     pub length: u64,
     pub inode: u64,
     ctime_ns: i128,
 }
 
-/// The last known metadata of each segment.
+/// Each segment as this validator last wrote it, or as it was when its last check began.
 #[derive(Debug)]
 pub struct SegmentFingerprints {
-    /// Holds the records of full segments. It needs no fsync: a lost record costs a re-read.
-    file: RecordFile,
-    records: Vec<Option<SegmentRecord>>,
+    states: Vec<SegmentState>,
+    /// The timestamp of the head when the ledger was opened.
+    head_time: Timestamp,
 }
 
-/// A segment as this validator last wrote it, or as it was when its last check began.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct SegmentRecord {
-    pub fingerprint: Fingerprint,
-    /// Whether the segment is full, and has passed a check with this fingerprint.
-    pub is_verified: bool,
+#[derive(Debug, Clone, Copy)]
+enum SegmentState {
+    /// This process has neither written nor checked the segment.
+    Inherited,
+    Known(Fingerprint),
+    Suspect,
+}
+
+/// Returns the fingerprints of the files that the paths of `files` name now.
+pub fn read_fingerprints<'a>(
+    files: impl IntoIterator<Item = &'a RecordFile>,
+) -> io::Result<Vec<Fingerprint>> {
+    files.into_iter().map(|file| Fingerprint::read(file.get_path())).collect()
 }
 
 impl Fingerprint {
@@ -52,75 +52,28 @@ impl Fingerprint {
     pub fn read(path: &Path) -> io::Result<Self> {
         Ok(ignore_damage(path.metadata())?.as_ref().map(Self::new).unwrap_or_default())
     }
-
-    /// Returns whether the file last changed before `time`. An editor of a stopped validator can
-    /// rewrite stored fingerprints, but neither a ctime nor the timestamp of a certified header.
-    pub fn is_older_than(&self, time: Timestamp) -> bool {
-        self.ctime_ns < i128::from(time.0) * 1_000_000
-    }
-
-    /// Returns whether a change from now on will alter the ctime.
-    pub fn is_settled(&self) -> bool {
-        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        self.ctime_ns < now.saturating_sub(CTIME_RESOLUTION).as_nanos() as i128
-    }
 }
 
 impl SegmentFingerprints {
-    /// Loads the records of the first `segment_count` segments that are older than `head_time`,
-    /// and erases the others.
-    pub fn open(
-        disk: &Disk,
-        directory: &Path,
-        segment_count: u64,
-        head_time: Timestamp,
-    ) -> io::Result<Self> {
-        let file = RecordFile::open(disk, &directory.join(FINGERPRINT_FILE), RECORD_BYTES)?;
-        let record_count = segment_count.min(file.count_records()?);
-        file.truncate_records(record_count)?;
-        let mut records = Vec::new();
-        for index in 0..record_count {
-            let mut record = ignore_damage(file.read_value::<SegmentRecord>(index))?;
-            if record.take_if(|record| !record.fingerprint.is_older_than(head_time)).is_some() {
-                file.erase_record(index)?;
+    pub fn new(head_time: Timestamp) -> Self {
+        Self { states: Vec::new(), head_time }
+    }
+
+    /// Returns whether `current` shows no change to segment `index` by another program.
+    pub fn is_expected(&self, index: u64, current: Fingerprint) -> bool {
+        match self.states.get(index as usize) {
+            None | Some(SegmentState::Inherited) => {
+                current.length > 0 && current.ctime_ns < i128::from(self.head_time.0) * 1_000_000
             }
-            records.push(record);
-        }
-        Ok(Self { file, records })
-    }
-
-    pub fn get_record(&self, index: u64) -> Option<SegmentRecord> {
-        self.records.get(index as usize).copied().flatten()
-    }
-
-    pub fn get_fingerprint(&self, index: u64) -> Option<Fingerprint> {
-        self.get_record(index).map(|record| record.fingerprint)
-    }
-
-    /// Replaces a record in memory.
-    pub fn set_record(&mut self, index: u64, record: Option<SegmentRecord>) {
-        self.records.resize(self.records.len().max(index as usize + 1), None);
-        self.records[index as usize] = record;
-    }
-
-    /// Durably marks every segment as unverified.
-    pub fn forget_checks(&mut self) -> io::Result<()> {
-        self.records.iter_mut().flatten().for_each(|record| record.is_verified = false);
-        self.file.truncate_records(0)?;
-        self.file.sync_data()
-    }
-
-    /// Copies a record to the file.
-    pub fn store_record(&self, index: u64) -> io::Result<()> {
-        match self.get_record(index) {
-            Some(record) => self.file.write_values(index, &[record]),
-            None => self.file.erase_record(index),
+            Some(SegmentState::Known(known)) => *known == current,
+            Some(SegmentState::Suspect) => false,
         }
     }
-}
 
-impl SegmentRecord {
-    pub fn new_unverified(fingerprint: Fingerprint) -> Self {
-        Self { fingerprint, is_verified: false }
+    /// `None` makes every fingerprint of the segment unexpected.
+    pub fn set_fingerprint(&mut self, index: u64, fingerprint: Option<Fingerprint>) {
+        self.states.resize(self.states.len().max(index as usize + 1), SegmentState::Inherited);
+        self.states[index as usize] =
+            fingerprint.map_or(SegmentState::Suspect, SegmentState::Known);
     }
 }

@@ -1,14 +1,15 @@
-//! What is known about damage that no check has yet ruled out (T3).
+//! What is known about damage that no check has yet ruled out (T3), and the checks of the files
+//! whose content the validator has in memory.
 
 use std::io;
+use std::path::Path;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 
 use super::index::Run;
-use super::layout::{UNVERIFIED_FILE, is_damage};
+use super::layout::{self, is_damage};
 use super::shared::Shared;
-use crate::FileSystem;
 
 #[derive(Debug, Default)]
 pub struct Integrity(Mutex<IntegrityState>);
@@ -36,32 +37,20 @@ impl Integrity {
     pub fn take_suspect_offset(&self) -> Option<u64> {
         self.0.lock().suspect_offset.take()
     }
+
+    /// Voids every check that has begun.
+    pub fn request_full_check(&self) {
+        self.0.lock().generation += 1;
+    }
+
+    /// Records that a full check, which began at `generation`, has ended.
+    pub fn complete_full_check(&self, generation: u64) {
+        let mut state = self.0.lock();
+        state.verified_generation = generation.max(state.verified_generation);
+    }
 }
 
 impl Shared {
-    /// Distrusts the request index until a full check passes, even across a restart.
-    pub fn request_full_check(&self) {
-        let mut state = self.integrity.0.lock();
-        if state.generation == state.verified_generation && self.check_usable().is_ok() {
-            let path = self.directory.join(UNVERIFIED_FILE);
-            if let Err(error) = self.options.disk.replace_file(&path, &[]) {
-                tracing::error!(%error, ?path, "cannot record that the ledger needs a full check");
-            }
-        }
-        state.generation += 1;
-    }
-
-    /// Records that a full check, which began at `generation`, found nothing.
-    pub fn complete_full_check(&self, generation: u64) -> io::Result<()> {
-        let mut state = self.integrity.0.lock();
-        self.check_usable()?;
-        state.verified_generation = generation.max(state.verified_generation);
-        if state.verified_generation == state.generation {
-            self.options.disk.remove_file(&self.directory.join(UNVERIFIED_FILE))?;
-        }
-        Ok(())
-    }
-
     /// Passes on the result of a read. If it shows damage, the scrubber looks for that at
     /// `get_offset()` first, and then everywhere.
     pub fn watch_read<T>(
@@ -71,33 +60,87 @@ impl Shared {
     ) -> io::Result<T> {
         if result.as_ref().is_err_and(is_damage) {
             let offset = get_offset();
-            self.request_full_check();
+            self.integrity.request_full_check();
             self.integrity.0.lock().suspect_offset = offset;
         }
         result
     }
 
-    /// Requests a full check if another program has changed a run.
-    pub fn check_run_files(&self) -> io::Result<()> {
+    /// Requests a full check if the metadata of a table or a run shows a change by another program.
+    pub fn watch_index_files(&self) -> io::Result<()> {
+        let mut has_changed = self.tables.take_foreign_change()?;
         let runs = self.state.read().runs.clone();
         for run in runs.iter() {
-            if run.has_changed()? {
-                // A merge deletes its inputs under this lock.
-                let catalog = self.catalog.lock();
-                let is_current = self.state.read().runs.iter().any(|it| Arc::ptr_eq(it, run));
-                let result = if is_current { self.accept_run_change(run) } else { Ok(()) };
-                drop(catalog);
-                self.check_derived(result)?;
+            has_changed |= run.take_change()? && self.is_run_current(run);
+        }
+        if has_changed {
+            tracing::warn!("another program changed an index file");
+            self.integrity.request_full_check();
+        }
+        Ok(())
+    }
+
+    /// Verifies every MAC of the request index. Damage stops the ledger for a rebuild.
+    pub fn verify_runs(
+        &self,
+        mut handle_progress: impl FnMut(u64) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let runs = self.state.read().runs.clone();
+        for run in runs.iter() {
+            match run.verify_files(&mut handle_progress) {
+                Err(error) if is_damage(&error) && !self.is_run_current(run) => {}
+                result => self.check_derived(result)?,
             }
         }
         Ok(())
     }
 
-    /// The request precedes the update, so a concurrent look-up sees one or the other.
-    pub fn accept_run_change(&self, run: &Run) -> io::Result<()> {
-        run.update_fingerprints(|| {
-            tracing::warn!(run = run.descriptor.id, "another program changed the request index");
-            self.request_full_check();
-        })
+    /// Directs later writes to the files that a restart would open, if another program has replaced
+    /// or removed open ones. A full check then finds what they lack.
+    pub fn reopen_replaced_files(&self) -> io::Result<()> {
+        let _guard = self.repair_lock.lock();
+        self.check_usable()?;
+        let files = self.tables.iter_files().chain(self.certificates.list_files());
+        for file in files.chain([&self.durable_length]) {
+            if file.reopen_if_replaced()? {
+                tracing::warn!(path = ?file.get_path(), "another program replaced an open file");
+                self.options.disk.sync_parent(file.get_path())?;
+                self.integrity.request_full_check();
+            }
+        }
+        Ok(())
+    }
+
+    /// Rewrites each file that differs on the device from its content in memory, and removes what
+    /// another program has appended to the growing ones.
+    pub fn restore_known_files(&self) -> io::Result<()> {
+        self.reopen_replaced_files()?;
+        let _guard = self.repair_lock.lock();
+        self.check_usable()?;
+        let table_header = || self.state.read().active.records.parent;
+        let restore_durable_length =
+            || self.durable_length.restore_values(&[*self.sync_lock.lock()]);
+        let restored_paths = [
+            layout::restore_format(&self.directory, &self.committee, &self.options)?,
+            restore_durable_length()?,
+            self.restore_checkpoint_file()?,
+            self.restore_set_history()?,
+            self.certificates.restore_head_file()?,
+            self.certificates.remove_excess()?,
+            self.tables.remove_excess(table_header)?,
+            self.segment_writer.remove_excess()?,
+        ];
+        restored_paths.iter().flatten().for_each(|path| self.record_restored_file(path));
+        Ok(())
+    }
+
+    fn record_restored_file(&self, path: &Path) {
+        tracing::error!(?path, "restored a file that another program or the disk had changed");
+        self.integrity.request_full_check();
+    }
+
+    /// A merge retires its inputs before it deletes their files.
+    fn is_run_current(&self, run: &Arc<Run>) -> bool {
+        self.state.read().runs.iter().any(|current| Arc::ptr_eq(current, run))
     }
 }

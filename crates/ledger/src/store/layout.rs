@@ -1,14 +1,15 @@
 //! The names of the files in a ledger directory, and the file that identifies their format.
 
-use std::path::Path;
-use std::{fs, io};
+use std::io;
+use std::path::{Path, PathBuf};
 
 use kiravale_types::encoding::{decode, encode};
 use kiravale_types::{Committee, Digest};
 
 use super::record_file::RecordFile;
 use crate::checksum::{append_checksum, verify_checksum};
-use crate::{Disk, LedgerOptions};
+use crate::file_system::{has_content, read_from_device};
+use crate::{Disk, FileSystem, LedgerOptions};
 
 pub const SEGMENT_DIRECTORY: &str = "segments";
 pub const INDEX_DIRECTORY: &str = "index";
@@ -16,21 +17,23 @@ pub const DISCARDED_DIRECTORY: &str = "discarded";
 pub const CERTIFICATE_FILE: &str = "certificates";
 pub const HEAD_FILE: &str = "head";
 pub const CHECKPOINT_FILE: &str = "index/checkpoint";
-pub const FINGERPRINT_FILE: &str = "index/fingerprints";
-pub const UNVERIFIED_FILE: &str = "unverified";
+/// Files that only version 1 has.
+const OBSOLETE_FILES: [&str; 2] = ["index/fingerprints", "unverified"];
 const DURABLE_LENGTH_FILE: &str = "durable-length";
 const FORMAT_FILE: &str = "format";
+const MAX_CHECKED_FILE_BYTES: u64 = 4096;
 const MAGIC: [u8; 7] = *b"KVCHAIN";
-/// The version of every file in the directory.
-const VERSION: u8 = 1;
+/// The version of every file in the directory. Version 1 differs only in the checkpoint and the
+/// request index, which have no MACs and are therefore rebuilt.
+const VERSION: u8 = 2;
 
 /// Returns the segment length of an existing ledger, or `None` if its format file is missing or
 /// damaged. It fails for another version and for another ledger.
 pub fn read_segment_bytes(directory: &Path, committee: &Committee) -> io::Result<Option<u64>> {
     let Some(content) = read_checked_file(&directory.join(FORMAT_FILE))? else { return Ok(None) };
     let Some([version, fields @ ..]) = content.strip_prefix(&MAGIC) else { return Ok(None) };
-    if *version != VERSION {
-        let message = format!("ledger has format version {version}, expected {VERSION}");
+    if !(1..=VERSION).contains(version) {
+        let message = format!("ledger has format version {version}, expected 1 to {VERSION}");
         return Err(io::Error::new(io::ErrorKind::Unsupported, message));
     }
     let (ledger_id, segment_bytes): (Digest, std::num::NonZeroU64) = decode(fields)?;
@@ -42,14 +45,27 @@ pub fn read_segment_bytes(directory: &Path, committee: &Committee) -> io::Result
     Ok(Some(segment_bytes.get()))
 }
 
-/// Durably writes the format file.
-pub fn write_format(
+/// Durably writes the format file, and returns its path if it had another content.
+pub fn restore_format(
     directory: &Path,
     committee: &Committee,
-    options: &LedgerOptions,
-) -> io::Result<()> {
-    let content = encode(&(MAGIC, VERSION, committee.get_ledger_id(), options.segment_bytes));
-    write_checked_file(&options.disk, &directory.join(FORMAT_FILE), content)
+    LedgerOptions { disk, segment_bytes, .. }: &LedgerOptions,
+) -> io::Result<Option<PathBuf>> {
+    let mut content = encode(&(MAGIC, VERSION, committee.get_ledger_id(), segment_bytes));
+    append_checksum(&mut content, 0, 0);
+    restore_file(disk, directory.join(FORMAT_FILE), &content)
+}
+
+pub fn remove_obsolete_files(disk: &Disk, directory: &Path) -> io::Result<()> {
+    OBSOLETE_FILES.iter().try_for_each(|name| disk.remove_file(&directory.join(name)))
+}
+
+/// Atomically and durably replaces the file and returns `path`, unless the device holds `content`.
+pub fn restore_file(disk: &Disk, path: PathBuf, content: &[u8]) -> io::Result<Option<PathBuf>> {
+    if has_content(&path, content)? {
+        return Ok(None);
+    }
+    disk.replace_file(&path, content).map(|()| Some(path))
 }
 
 /// Opens the file whose one record is a length of the block stream that has been durable. A
@@ -65,17 +81,9 @@ pub fn read_durable_length(directory: &Path) -> io::Result<u64> {
 }
 
 /// Reads a file that ends in a checksum. It returns `None` if the file is missing or damaged.
-pub fn read_checked_file(path: &Path) -> io::Result<Option<Vec<u8>>> {
-    match fs::read(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        bytes => Ok(verify_checksum(&bytes?, 0).map(<[u8]>::to_vec)),
-    }
-}
-
-/// Atomically and durably replaces a file with `content` and its checksum.
-pub fn write_checked_file(disk: &Disk, path: &Path, mut content: Vec<u8>) -> io::Result<()> {
-    append_checksum(&mut content, 0, 0);
-    disk.replace_file(path, &content)
+fn read_checked_file(path: &Path) -> io::Result<Option<Vec<u8>>> {
+    let bytes = read_from_device(path, 0..MAX_CHECKED_FILE_BYTES)?;
+    Ok(verify_checksum(&bytes, 0).map(<[u8]>::to_vec))
 }
 
 /// Returns whether `error` means that a file is missing, short or invalid, as opposed to unreadable.

@@ -35,20 +35,24 @@ pub use catch_up::{ImportError, RangeHeader, VerifiedHeader, VerifiedRange};
 pub use check::{CheckHandler, CheckReport, Damage, LedgerChecker};
 #[cfg(feature = "fault-injection")]
 pub use editor::{EditKind, HistoryEdit, edit_history};
+pub(crate) use layout::is_damage;
 pub use ledger::{Ledger, LedgerSyncer};
 pub use reader::{EntryRange, LedgerReader};
 pub use scan::ScanError;
 pub use scanner::LedgerScanner;
 pub use set_history::{MissingSetChange, load_committee, store_committee};
 
-use crate::Disk;
+use crate::{Disk, StorageKey};
 
-/// The disk and the sizes of a [`Ledger`]. Only tests need other sizes than the defaults.
+/// The key, the disk and the sizes of a [`Ledger`]. Only tests need other sizes than the defaults.
 #[derive(Debug, Clone)]
 pub struct LedgerOptions {
+    /// Authenticates the checkpoint and the request index. Those of another key are rebuilt. A
+    /// validator or replica must replace the default, [`StorageKey::PUBLIC`].
+    pub key: StorageKey,
     /// The disk, through which faults are injected.
     pub disk: Disk,
-    /// The length of a full segment file. An existing ledger keeps its own.
+    /// The length of a full segment file. It must not change for an existing ledger.
     pub segment_bytes: u64,
     /// The block bytes between two stored certificates.
     pub certificate_interval_bytes: u64,
@@ -63,6 +67,7 @@ pub struct LedgerOptions {
 impl Default for LedgerOptions {
     fn default() -> Self {
         Self {
+            key: StorageKey::PUBLIC,
             disk: Disk::default(),
             segment_bytes: 64 << 20,
             certificate_interval_bytes: 1 << 20,

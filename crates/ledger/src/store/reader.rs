@@ -69,7 +69,7 @@ impl LedgerReader {
                 (head.header.entry_count, |it| self.0.get_subtree_hash(it));
             let path = merkle::build_inclusion_proof(position.0, leaf_count, get_hash)?;
             let certificate = CommitCertificate::new(entries.remove(0), path, head.clone());
-            if !is_cached {
+            if !is_cached || !self.0.state.read().has_proof_in_memory(position) {
                 let result = certificate.entry.request.verify_payload().map_err(Into::into);
                 let result = result.and_then(|()| certificate.verify_inclusion());
                 result.map_err(|error| report_damage(position.0, error))?;
@@ -120,9 +120,7 @@ impl LedgerReader {
         Ok(self.0.find_position(key)?.filter(|position| position.0 < head.entry_count))
     }
 
-    /// Returns the certificate of the request with `key`, or `None` if `head` covers none. Unlike
-    /// [`LedgerReader::find_request`] it trusts no file: it fails instead of reporting an absence
-    /// until a request index that may have been edited has passed a full check.
+    /// Returns the certificate of the request with `key`, or `None` if `head` covers none.
     pub fn read_outcome(
         &self,
         key: &RequestKey,
@@ -131,13 +129,6 @@ impl LedgerReader {
         let position = self.find_request(key, &head.header)?;
         let certificate = position.map(|position| self.read_certificate(position, head));
         let Some(certificate) = certificate.transpose()?.flatten() else {
-            self.0.check_run_files()?;
-            if self.0.integrity.is_full_check_due()
-                && self.0.state.read().get_table_header().entry_count > 0
-            {
-                let message = "the request index awaits a full check";
-                return Err(io::Error::new(io::ErrorKind::WouldBlock, message));
-            }
             return self.0.check_usable().map(|()| None);
         };
         if certificate.entry.request.get_key() != *key {

@@ -1,23 +1,30 @@
-//! Files of fixed-size records, each followed by a checksum of its content and its index.
+//! Files of fixed-size records, each followed by a checksum or a MAC of its content and its index.
 
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use parking_lot::RwLock;
 
+use super::fingerprints::Fingerprint;
 use super::layout::new_damage_error;
 use crate::checksum::{CHECKSUM_BYTES, append_checksum, verify_checksum};
-use crate::{AppendFile, Disk, DiskFile};
+use crate::file_system::{has_content, read_from_device};
+use crate::{AppendFile, Disk, DiskFile, MAC_BYTES, StorageKey};
 
 const WRITE_BUFFER_BYTES: usize = 256 << 10;
+const CHECK_READ_BYTES: usize = 1 << 20;
 
 #[derive(Debug)]
 pub struct RecordFile {
-    file: DiskFile,
+    file: RwLock<DiskFile>,
     path: PathBuf,
-    /// The size of a record with its checksum.
-    record_bytes: usize,
+    content_bytes: usize,
+    /// Without a key, records have a checksum. That reveals only a torn write, so the reader must
+    /// verify their content against a certificate.
+    key: Option<StorageKey>,
 }
 
 /// Writes consecutive records.
@@ -29,7 +36,12 @@ pub struct RecordWriter<'a> {
 
 impl RecordFile {
     pub fn new(file: DiskFile, path: &Path, content_bytes: usize) -> Self {
-        Self { file, path: path.to_owned(), record_bytes: content_bytes + CHECKSUM_BYTES }
+        Self { file: RwLock::new(file), path: path.to_owned(), content_bytes, key: None }
+    }
+
+    /// Makes each record end in a MAC under `key`, which must be this file's alone.
+    pub fn with_key(self, key: StorageKey) -> Self {
+        Self { key: Some(key), ..self }
     }
 
     /// Opens or creates a file for reading and writing.
@@ -45,8 +57,13 @@ impl RecordFile {
         &self.path
     }
 
+    /// Returns the size of a record with its checksum or MAC.
+    pub fn get_record_bytes(&self) -> usize {
+        self.content_bytes + if self.key.is_some() { MAC_BYTES } else { CHECKSUM_BYTES }
+    }
+
     pub fn count_records(&self) -> io::Result<u64> {
-        Ok(self.file.get_length()? / self.record_bytes as u64)
+        Ok(self.file.read().get_length()? / self.get_record_bytes() as u64)
     }
 
     /// Removes the records from index `count`. It fails if the file has fewer.
@@ -56,38 +73,113 @@ impl RecordFile {
             let path = self.path.display();
             return Err(new_damage_error(format!("{path} has {found} records, expected {count}")));
         }
-        self.file.set_length(count * self.record_bytes as u64)
+        self.file.read().set_length(self.get_offset(count))
     }
 
-    /// Reads the records at `indexes` with one system call, and passes each content to `visit`.
-    fn visit_records(
-        &self,
-        indexes: Range<u64>,
-        mut visit: impl FnMut(&[u8]) -> io::Result<()>,
-    ) -> io::Result<()> {
-        let mut bytes = vec![0; (indexes.end - indexes.start) as usize * self.record_bytes];
-        self.file.read_at(&mut bytes, indexes.start * self.record_bytes as u64)?;
-        for (index, record) in indexes.zip(bytes.chunks(self.record_bytes)) {
-            visit(verify_checksum(record, index).ok_or_else(|| {
-                new_damage_error(format!("record {index} of {} is corrupt", self.path.display()))
-            })?)?;
+    /// Removes the bytes after the first `count` records, and returns the path if there were any.
+    pub fn remove_excess(&self, count: u64) -> io::Result<Option<PathBuf>> {
+        let has_excess = self.file.read().get_length()? > self.get_offset(count);
+        has_excess.then(|| self.truncate_records(count).map(|()| self.path.clone())).transpose()
+    }
+
+    /// Opens or creates the file that the path names, unless it is open. Returns whether it did.
+    pub fn reopen_if_replaced(&self) -> io::Result<bool> {
+        let open_inode = Fingerprint::new(&self.file.read().get_metadata()?).inode;
+        let is_replaced = Fingerprint::read(&self.path)?.inode != open_inode;
+        if is_replaced {
+            self.file.write().reopen_path(&self.path)?;
         }
-        Ok(())
+        Ok(is_replaced)
     }
 
     /// Starts to read the records at `indexes` into the page cache, and does not wait.
     pub fn prefetch_records(&self, indexes: Range<u64>) {
-        let record_bytes = self.record_bytes as u64;
-        self.file.prefetch_bytes(indexes.start * record_bytes..indexes.end * record_bytes);
+        self.file.read().prefetch_bytes(self.get_offsets(&indexes));
     }
 
+    /// Reads the records at `indexes` with one system call.
     pub fn read_values<T: BorshDeserialize>(&self, indexes: Range<u64>) -> io::Result<Vec<T>> {
+        let mut bytes = vec![0; self.get_offset(indexes.end - indexes.start) as usize];
+        self.file.read().read_at(&mut bytes, self.get_offset(indexes.start))?;
         let mut values = Vec::with_capacity((indexes.end - indexes.start) as usize);
-        self.visit_records(indexes, |mut content| {
-            values.push(T::deserialize(&mut content)?);
-            Ok(())
-        })?;
+        for (index, record) in indexes.zip(bytes.chunks(self.get_record_bytes())) {
+            values.push(T::deserialize(&mut self.verify_record(index, record)?)?);
+        }
         Ok(values)
+    }
+
+    /// Returns the bytes of the records at `indexes` as a restart would read them, maybe too few.
+    pub fn read_from_device(&self, indexes: Range<u64>) -> io::Result<Bytes> {
+        read_from_device(&self.path, self.get_offsets(&indexes))
+    }
+
+    /// Returns the content of `record`, which is at `index`, if its checksum or MAC is valid.
+    pub fn verify_record<'a>(&self, index: u64, record: &'a [u8]) -> io::Result<&'a [u8]> {
+        let content = match &self.key {
+            Some(key) => key.verify_mac(record, index),
+            None => verify_checksum(record, index),
+        };
+        content.ok_or_else(|| {
+            new_damage_error(format!("record {index} of {} is corrupt", self.path.display()))
+        })
+    }
+
+    /// Fails unless the device holds exactly `count` valid records.
+    pub fn verify_records(
+        &self,
+        count: u64,
+        handle_progress: &mut impl FnMut(u64) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let (step, mut length) = (CHECK_READ_BYTES / self.get_record_bytes(), 0);
+        for start in (0..=count).step_by(step) {
+            let bytes = self.read_from_device(start..start + step as u64)?;
+            for (index, record) in (start..).zip(bytes.chunks(self.get_record_bytes())) {
+                self.verify_record(index, record)?;
+            }
+            length += bytes.len() as u64;
+            handle_progress(bytes.len() as u64)?;
+        }
+        let (path, expected) = (self.path.display(), self.get_offset(count));
+        match length == expected {
+            true => Ok(()),
+            false => {
+                Err(new_damage_error(format!("{path} has {length} bytes, expected {expected}")))
+            }
+        }
+    }
+
+    /// Returns whether the device holds `values` as the records from `first_index`.
+    pub fn contains_values(
+        &self,
+        first_index: u64,
+        values: &[impl BorshSerialize],
+    ) -> io::Result<bool> {
+        let indexes = first_index..first_index + values.len() as u64;
+        Ok(values.is_empty()
+            || self.read_from_device(indexes)? == self.encode_values(first_index, values)?)
+    }
+
+    /// Makes `values` the only records, and returns the path if the device held anything else.
+    pub fn restore_values(&self, values: &[impl BorshSerialize]) -> io::Result<Option<PathBuf>> {
+        if has_content(&self.path, &self.encode_values(0, values)?)? {
+            return Ok(None);
+        }
+        self.truncate_records(0)?;
+        self.write_values(0, values)?;
+        Ok(Some(self.path.clone()))
+    }
+
+    /// Returns the records that hold `values` from `first_index`.
+    pub fn encode_values(
+        &self,
+        first_index: u64,
+        values: &[impl BorshSerialize],
+    ) -> io::Result<Vec<u8>> {
+        let mut buffer = Vec::with_capacity(values.len() * self.get_record_bytes());
+        for (index, value) in (first_index..).zip(values) {
+            self.append_record(&mut buffer, index, value)?;
+        }
+        Ok(buffer)
     }
 
     pub fn read_value<T: BorshDeserialize>(&self, index: u64) -> io::Result<T> {
@@ -104,23 +196,46 @@ impl RecordFile {
         writer.write_buffer()
     }
 
-    /// Makes the record at `index` invalid.
-    pub fn erase_record(&self, index: u64) -> io::Result<()> {
-        let mut record = vec![0; self.record_bytes - CHECKSUM_BYTES];
-        append_checksum(&mut record, 0, !index);
-        self.file.write_at(&record, index * self.record_bytes as u64)
-    }
-
-    pub fn get_metadata(&self) -> io::Result<std::fs::Metadata> {
-        self.file.get_metadata()
-    }
-
     pub fn new_writer(&self, first_index: u64) -> RecordWriter<'_> {
         RecordWriter { file: self, buffer: Vec::new(), next_index: first_index }
     }
 
     pub fn sync_data(&self) -> io::Result<()> {
-        self.file.sync_data()
+        self.file.read().sync_data()
+    }
+
+    /// Overwrites the record at `index` with `record`, whose checksum need not be valid.
+    pub fn write_record(&self, index: u64, record: &[u8]) -> io::Result<()> {
+        self.file.read().write_at(record, self.get_offset(index))
+    }
+
+    /// Appends `value`, padded with zeros, and its checksum or MAC.
+    fn append_record(
+        &self,
+        buffer: &mut Vec<u8>,
+        index: u64,
+        value: &impl BorshSerialize,
+    ) -> io::Result<()> {
+        let start = buffer.len();
+        value.serialize(buffer)?;
+        if buffer.len() > start + self.content_bytes {
+            let message = format!("value exceeds a record of {}", self.path.display());
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
+        }
+        buffer.resize(start + self.content_bytes, 0);
+        match &self.key {
+            Some(key) => key.append_mac(buffer, start, index),
+            None => append_checksum(buffer, start, index),
+        }
+        Ok(())
+    }
+
+    fn get_offset(&self, index: u64) -> u64 {
+        index.saturating_mul(self.get_record_bytes() as u64)
+    }
+
+    fn get_offsets(&self, indexes: &Range<u64>) -> Range<u64> {
+        self.get_offset(indexes.start)..self.get_offset(indexes.end)
     }
 }
 
@@ -129,24 +244,15 @@ impl RecordWriter<'_> {
         self.next_index
     }
 
-    /// Adds `value`, padded with zeros.
     pub fn push_value(&mut self, value: &impl BorshSerialize) -> io::Result<()> {
-        let start = self.buffer.len();
-        let end = start + self.file.record_bytes - CHECKSUM_BYTES;
-        value.serialize(&mut self.buffer)?;
-        if self.buffer.len() > end {
-            let message = format!("value exceeds a record of {}", self.file.path.display());
-            return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
-        }
-        self.buffer.resize(end, 0);
-        append_checksum(&mut self.buffer, start, self.next_index);
+        self.file.append_record(&mut self.buffer, self.next_index, value)?;
         self.next_index += 1;
         if self.buffer.len() >= WRITE_BUFFER_BYTES { self.write_buffer() } else { Ok(()) }
     }
 
     pub fn write_buffer(&mut self) -> io::Result<()> {
-        let end_offset = self.next_index * self.file.record_bytes as u64;
-        self.file.file.write_at(&self.buffer, end_offset - self.buffer.len() as u64)?;
+        let end_offset = self.file.get_offset(self.next_index);
+        self.file.file.read().write_at(&self.buffer, end_offset - self.buffer.len() as u64)?;
         self.buffer.clear();
         Ok(())
     }

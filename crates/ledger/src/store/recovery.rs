@@ -5,18 +5,16 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-use kiravale_types::encoding::decode;
 use kiravale_types::merkle::Frontier;
 use kiravale_types::{Committee, Height, Position, Timestamp};
 use parking_lot::{Mutex, RwLock};
 
 use super::certificates::{Certificates, StoredHead, find_last_head};
 use super::checkpoint::{Catalog, Checkpoint, MERGE_WIDTH};
-use super::fingerprints::{Fingerprint, SegmentFingerprints};
+use super::fingerprints::SegmentFingerprints;
 use super::index::{ClientTable, Memtable, RunDirectory, Tables};
 use super::layout::{
-    self, CHECKPOINT_FILE, INDEX_DIRECTORY, SEGMENT_DIRECTORY, UNVERIFIED_FILE, is_damage,
-    new_damage_error,
+    self, CHECKPOINT_FILE, INDEX_DIRECTORY, SEGMENT_DIRECTORY, is_damage, new_damage_error,
 };
 use super::ledger::MAX_MEMTABLE_INTERVALS;
 use super::scan::{BlockScan, HeadCursor, ScanStart};
@@ -39,13 +37,11 @@ struct Recovery<'a> {
 pub fn recover_ledger(
     directory: &Path,
     committee: Arc<Committee>,
-    mut options: LedgerOptions,
+    options: LedgerOptions,
 ) -> io::Result<Ledger> {
     options.disk.create_directory(directory)?;
-    match layout::read_segment_bytes(directory, &committee)? {
-        Some(segment_bytes) => options.segment_bytes = segment_bytes,
-        None => layout::write_format(directory, &committee, &options)?,
-    }
+    layout::restore_format(directory, &committee, &options)?;
+    layout::remove_obsolete_files(&options.disk, directory)?;
     for name in [SEGMENT_DIRECTORY, INDEX_DIRECTORY] {
         options.disk.create_directory(&directory.join(name))?;
     }
@@ -63,8 +59,7 @@ pub fn recover_ledger(
                     let start = Position(ledger.get_chain_state().header.entry_count);
                     let end = Position(damaged_position.unwrap_or(start).0 + 1);
                     tracing::error!(%start, reason, "the stored ledger is damaged");
-                    ledger.shared.request_full_check();
-                    ledger.shared.segment_writer.forget_checks()?;
+                    ledger.shared.integrity.request_full_check();
                     ledger.lost_positions = Some(start..end);
                 }
                 return finish_recovery(ledger, target);
@@ -85,11 +80,11 @@ pub fn recover_ledger(
 }
 
 impl Recovery<'_> {
-    /// Uses the stored checkpoint if it is intact and not above `target`, and else the genesis.
+    /// Uses the stored checkpoint if it is authentic and not above `target`, and else the genesis.
     fn open_at_checkpoint(&self, target: Option<&StoredHead>) -> io::Result<(Ledger, ScanStart)> {
-        let path = self.directory.join(CHECKPOINT_FILE);
-        if let Some(bytes) = layout::read_checked_file(&path)? {
-            let checkpoint = decode(&bytes).map_err(io::Error::from);
+        if let Some(checkpoint) =
+            Checkpoint::read_file(self.directory, &self.options.key).transpose()
+        {
             match checkpoint.and_then(|checkpoint| self.load_checkpoint(checkpoint, target)) {
                 Err(error) if is_damage(&error) => {
                     tracing::warn!(%error, "rebuilding the ledger's derived files");
@@ -98,7 +93,7 @@ impl Recovery<'_> {
             }
         }
         // The old checkpoint must not outlive the files that it describes.
-        self.options.disk.remove_file(&path)?;
+        self.options.disk.remove_file(&self.directory.join(CHECKPOINT_FILE))?;
         self.options.disk.sync_directory(&self.directory.join(INDEX_DIRECTORY))?;
         self.load_checkpoint(Checkpoint::new_genesis(&self.committee), target)
     }
@@ -134,6 +129,7 @@ impl Recovery<'_> {
         let run_directory = RunDirectory {
             disk: options.disk.clone(),
             path: index_directory,
+            key: options.key.clone(),
             hasher: checkpoint.hasher,
             // Tiers shrink geometrically, so all runs up to one size total a few times that size.
             max_resident_filter_bytes: options.filter_cache_bytes / MERGE_WIDTH as u64,
@@ -142,13 +138,6 @@ impl Recovery<'_> {
         let runs = checkpoint.runs.iter().map(|&run| run_directory.open_run(run).map(Arc::new));
         let runs: Arc<[_]> = runs.collect::<io::Result<_>>()?;
         let head_time = target.map_or(Timestamp(0), |target| target.head.header.timestamp);
-        let checkpoint_fingerprint = Fingerprint::read(&directory.join(CHECKPOINT_FILE))?;
-        let is_trusted = !directory.join(UNVERIFIED_FILE).try_exists()?
-            && (header.height == Height(0) || checkpoint_fingerprint.is_older_than(head_time))
-            && runs.iter().all(|run| run.is_older_than(head_time));
-        let segment_count = target.map_or(0, |target| target.end_offset / options.segment_bytes);
-        let fingerprints =
-            SegmentFingerprints::open(&options.disk, directory, segment_count, head_time)?;
         let start = ScanStart { offset, parent: header, frontier };
         let state = State {
             head: None,
@@ -168,10 +157,15 @@ impl Recovery<'_> {
             segment_writer: SegmentWriter::new(
                 segments.clone(),
                 options.disk.clone(),
-                fingerprints,
+                SegmentFingerprints::new(head_time),
             ),
             segments,
-            certificates: Certificates::open(directory, committee, options)?,
+            certificates: Certificates::open(
+                directory,
+                committee,
+                options,
+                checkpoint.certificate_count,
+            )?,
             tables,
             run_directory,
             state: RwLock::new(state),
@@ -183,9 +177,6 @@ impl Recovery<'_> {
             failure: Default::default(),
             is_closed: Default::default(),
         };
-        if !is_trusted {
-            shared.request_full_check();
-        }
         Ok((Ledger::new(shared, builder), start))
     }
 }
@@ -235,10 +226,12 @@ fn finish_recovery(mut ledger: Ledger, head: Option<StoredHead>) -> io::Result<L
     drop(state);
     shared.segment_writer.mark_unsynced(offsets.clone())?;
     shared.sync_head()?;
-    shared.certificates.reset_head(head.as_ref(), &shared.committee, &shared.options)?;
+    shared.certificates.reset_head(head.as_ref(), &shared.committee)?;
     shared.options.disk.sync_directory(&shared.directory)?;
     shared.segment_writer.truncate_stream(offsets.end)?;
-    shared.durable_length.write_values(0, &[offsets.end])?;
+    shared.durable_length.restore_values(&[offsets.end])?;
+    *shared.sync_lock.lock() = offsets.end;
+    shared.restore_set_history()?;
     shared.state.write().head = head;
     Ok(ledger)
 }

@@ -12,9 +12,9 @@ impl Shared {
     /// Durably makes the segments, the tables and the certificates agree with the part of `range`
     /// that is not beyond the head. Segment bytes that differ are kept in `discarded/`.
     pub fn replace_range(&self, range: &VerifiedRange, damage: &Damage) -> io::Result<()> {
+        self.reopen_replaced_files()?;
         let _guard = self.repair_lock.lock();
         self.check_usable()?;
-        self.segment_writer.forget_checks()?;
         let state = self.state.read();
         let Some(head) = state.head.clone() else { return Ok(()) };
         let height = head.head.header.height;
@@ -36,11 +36,16 @@ impl Shared {
             }
         }
         let offsets = range.start.offset..range.start.offset + bytes.len() as u64;
-        self.segments.overwrite_bytes(&self.options.disk, offsets.start, &bytes, true)?;
+        self.segments.without_cache().overwrite_bytes(
+            &self.options.disk,
+            offsets.start,
+            &bytes,
+            true,
+        )?;
         if !self.tables.contains_records(&records)? {
             self.tables.write_records(&records)?;
         }
-        self.certificates.replace_heads(offsets, &heads, damage.certificate_index)?;
+        self.certificates.replace_heads(offsets, &heads, damage.certificate_indexes.clone())?;
         if self.certificates.sparse_file.iter_from(head.end_offset)?.next().is_none() {
             self.certificates.unpin_head(head);
         }

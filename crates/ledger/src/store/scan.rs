@@ -218,9 +218,7 @@ impl BatchReader {
     }
 
     fn read_bytes(&self, byte_count: u64) -> io::Result<Bytes> {
-        let mut bytes = Vec::new();
         let end_offset = self.end_offset.min(self.offset.saturating_add(byte_count));
-        self.segments.read_available(self.offset..end_offset, &mut bytes)?;
-        Ok(bytes.into())
+        self.segments.read_available(self.offset..end_offset)
     }
 }

@@ -3,11 +3,12 @@
 use std::fs;
 use std::io::{self, IoSlice};
 use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-use super::fingerprints::{Fingerprint, SegmentFingerprints, SegmentRecord};
+use super::fingerprints::{Fingerprint, SegmentFingerprints};
 use super::segments::Segments;
 use crate::{AppendFile, Disk, DiskFile, FileSystem};
 
@@ -18,13 +19,20 @@ pub struct SegmentWriter {
     disk: Disk,
     /// The files that may have unsynced bytes, by segment index in increasing order.
     unsynced: Mutex<Vec<(u64, Arc<DiskFile>)>>,
-    /// Held during an append, so that a file and its record agree outside the lock.
-    fingerprints: Mutex<SegmentFingerprints>,
+    /// Held during an append, so that it agrees with the files outside the lock.
+    written: Mutex<Written>,
+}
+
+#[derive(Debug)]
+struct Written {
+    fingerprints: SegmentFingerprints,
+    end_offset: u64,
 }
 
 impl SegmentWriter {
     pub fn new(segments: Segments, disk: Disk, fingerprints: SegmentFingerprints) -> Self {
-        Self { segments, disk, unsynced: Mutex::default(), fingerprints: Mutex::new(fingerprints) }
+        let written = Mutex::new(Written { fingerprints, end_offset: 0 });
+        Self { segments, disk, unsynced: Mutex::default(), written }
     }
 
     /// Appends `parts` to the stream, which has `offset` bytes.
@@ -76,6 +84,7 @@ impl SegmentWriter {
     /// has room.
     pub fn truncate_stream(&self, length: u64) -> io::Result<()> {
         let (last_index, last_length) = self.segments.split_offset(length);
+        self.written.lock().end_offset = length;
         self.unsynced.lock().clear();
         // Power loss can leave a gap in the names, so every name is examined.
         for name in self.disk.list_files(&self.segments.directory)? {
@@ -98,49 +107,41 @@ impl SegmentWriter {
         self.disk.sync_directory(&self.segments.directory)
     }
 
-    /// Returns whether segment `index` has passed a check and has not changed since.
-    pub fn is_verified(&self, index: u64) -> io::Result<bool> {
-        let current = Fingerprint::read(&self.segments.get_path(index))?;
-        let expected = SegmentRecord { fingerprint: current, is_verified: true };
-        Ok(self.fingerprints.lock().get_record(index) == Some(expected))
+    /// Removes the bytes that follow the stream in its last segment, and returns that segment's path
+    /// if there were any.
+    pub fn remove_excess(&self) -> io::Result<Option<PathBuf>> {
+        let written = self.written.lock();
+        let (index, length) = self.segments.split_offset(written.end_offset);
+        let path = self.segments.get_path(index);
+        if Fingerprint::read(&path)?.length <= length {
+            return Ok(None);
+        }
+        self.segments.keep_suffix(index, length);
+        self.segments.open_private_file(&self.disk, index)?.set_length(length)?;
+        Ok(Some(path))
     }
 
-    /// Returns whether segment `index` differs from what this validator last wrote or checked.
+    /// Returns whether the metadata of segment `index` shows a change by another program.
     pub fn has_foreign_change(&self, index: u64) -> io::Result<bool> {
-        let read_current = || Fingerprint::read(&self.segments.get_path(index)).map(Some);
-        let expected = self.fingerprints.lock().get_fingerprint(index);
-        if expected == read_current()? {
-            return Ok(false);
-        }
-        // Only the lock excludes an append, and appends should rarely wait for it.
-        let fingerprints = self.fingerprints.lock();
-        Ok(fingerprints.get_fingerprint(index) != read_current()?)
+        let read_current = || Fingerprint::read(&self.segments.get_path(index));
+        let current = read_current()?;
+        // Only the lock excludes an append, and appends should rarely wait for a system call.
+        let fingerprints = &self.written.lock().fingerprints;
+        Ok(!fingerprints.is_expected(index, current)
+            && !fingerprints.is_expected(index, read_current()?))
     }
 
-    /// Takes the fingerprint of a segment that is about to be read, so that any later change shows.
+    /// Takes the fingerprint of a segment that is about to be read, so that a later change shows.
     pub fn begin_check(&self, index: u64) -> io::Result<Fingerprint> {
-        let mut fingerprints = self.fingerprints.lock();
+        let mut written = self.written.lock();
         let current = Fingerprint::read(&self.segments.get_path(index))?;
-        if fingerprints.get_fingerprint(index) != Some(current) {
-            fingerprints.set_record(index, Some(SegmentRecord::new_unverified(current)));
-        }
+        written.fingerprints.set_fingerprint(index, Some(current));
         Ok(current)
     }
 
-    /// `record` has the result of [`SegmentWriter::begin_check`], or is `None` after a failure.
-    pub fn end_check(&self, index: u64, record: Option<SegmentRecord>) -> io::Result<()> {
-        let mut fingerprints = self.fingerprints.lock();
-        let current = fingerprints.get_fingerprint(index);
-        if record.is_none_or(|it| it.is_verified && Some(it.fingerprint) == current) {
-            fingerprints.set_record(index, record);
-            fingerprints.store_record(index)?;
-        }
-        Ok(())
-    }
-
-    /// Makes the next check of S1 re-read every segment, even after a restart.
-    pub fn forget_checks(&self) -> io::Result<()> {
-        self.fingerprints.lock().forget_checks()
+    /// Makes a segment whose check did not complete count as changed.
+    pub fn abandon_check(&self, index: u64) {
+        self.written.lock().fingerprints.set_fingerprint(index, None);
     }
 
     fn append_slices(&self, offset: u64, slices: &mut Vec<IoSlice<'_>>) -> io::Result<()> {
@@ -148,10 +149,11 @@ impl SegmentWriter {
             return Ok(());
         }
         let (index, length) = self.segments.split_offset(offset);
-        let mut fingerprints = self.fingerprints.lock();
+        let Written { fingerprints, end_offset } = &mut *self.written.lock();
+        *end_offset = offset + slices.iter().map(|slice| slice.len() as u64).sum::<u64>();
         let mut file = self.get_file(index, length)?;
         let before = Fingerprint::new(&file.get_metadata()?);
-        let is_known = length == 0 || fingerprints.get_fingerprint(index) == Some(before);
+        let is_known = length == 0 || fingerprints.is_expected(index, before);
         if !is_known {
             // The open file may have lost its name.
             self.unsynced.lock().pop();
@@ -160,10 +162,7 @@ impl SegmentWriter {
         file.append_slices(slices)?;
         slices.clear();
         let after = Fingerprint::new(&file.get_metadata()?);
-        fingerprints.set_record(index, is_known.then_some(SegmentRecord::new_unverified(after)));
-        if after.length == self.segments.get_segment_bytes() {
-            fingerprints.store_record(index)?;
-        }
+        fingerprints.set_fingerprint(index, is_known.then_some(after));
         Ok(())
     }
 

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use kiravale_types::Timestamp;
 
 use super::layout::{DISCARDED_DIRECTORY, SEGMENT_DIRECTORY, ignore_damage, new_damage_error};
-use crate::file_system::disable_read_ahead;
+use crate::file_system::{disable_read_ahead, read_from_device};
 use crate::{AppendFile, Disk, DiskFile, FileSystem};
 
 /// Discarded bytes are kept only if the disk has room for them this many times, so that keeping a
@@ -23,19 +23,31 @@ const MIN_FREE_FACTOR: u64 = 16;
 pub struct Segments {
     pub directory: PathBuf,
     segment_bytes: u64,
-    has_read_ahead: bool,
+    access: Access,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Access {
+    Random,
+    Sequential,
+    Device,
 }
 
 impl Segments {
     pub fn new(ledger_directory: &Path, segment_bytes: u64) -> Self {
         let directory = ledger_directory.join(SEGMENT_DIRECTORY);
-        Self { directory, segment_bytes, has_read_ahead: false }
+        Self { directory, segment_bytes, access: Access::Random }
     }
 
     /// Returns a reader for a scan at full speed. Other readers turn off the kernel's read-ahead,
     /// because look-ups would queue at the disk behind its megabytes.
     pub fn with_read_ahead(&self) -> Self {
-        Self { has_read_ahead: true, ..self.clone() }
+        Self { access: Access::Sequential, ..self.clone() }
+    }
+
+    /// Returns a reader for checks, which bypasses the page cache.
+    pub fn without_cache(&self) -> Self {
+        Self { access: Access::Device, ..self.clone() }
     }
 
     pub fn get_segment_bytes(&self) -> u64 {
@@ -46,35 +58,29 @@ impl Segments {
         self.directory.join(format!("{index:08}.segment"))
     }
 
-    /// Appends the bytes at `offsets` to `output`, up to the first one that is missing.
-    pub fn read_available(&self, mut offsets: Range<u64>, output: &mut Vec<u8>) -> io::Result<()> {
+    /// Returns the bytes at `offsets`, up to the first one that is missing.
+    pub fn read_available(&self, mut offsets: Range<u64>) -> io::Result<Bytes> {
+        let mut parts = Vec::new();
         while !offsets.is_empty() {
             let (index, start) = self.split_offset(offsets.start);
             let length = (offsets.end - offsets.start).min(self.segment_bytes - start);
-            let Some(mut file) = ignore_damage(File::open(self.get_path(index)))? else { break };
-            if !self.has_read_ahead {
-                disable_read_ahead(&file);
-            }
-            file.seek(SeekFrom::Start(start))?;
-            output.reserve(length as usize);
-            if (file.take(length).read_to_end(output)? as u64) < length {
-                break;
-            }
-            offsets.start += length;
+            let part = self.read_part(index, start, length)?;
+            offsets.start =
+                if part.len() as u64 == length { offsets.start + length } else { offsets.end };
+            parts.push(part);
         }
-        Ok(())
+        Ok(if parts.len() == 1 { parts.remove(0) } else { parts.concat().into() })
     }
 
     pub fn read_exact(&self, offsets: Range<u64>) -> io::Result<Bytes> {
-        let mut bytes = Vec::new();
-        self.read_available(offsets.clone(), &mut bytes)?;
+        let bytes = self.read_available(offsets.clone())?;
         let end = offsets.start + bytes.len() as u64;
         if end < offsets.end {
             let (index, length) = self.split_offset(end);
             let path = self.get_path(index);
             return Err(new_damage_error(format!("{} has no byte {length}", path.display())));
         }
-        Ok(bytes.into())
+        Ok(bytes)
     }
 
     /// Returns whether `offsets` has what a power loss leaves: missing bytes, or a sector of zeros.
@@ -107,8 +113,7 @@ impl Segments {
             let (index, start) = self.split_offset(offset);
             let length = (bytes.len() as u64).min(self.segment_bytes - start);
             let (expected, remainder) = bytes.split_at(length as usize);
-            let mut found = Vec::new();
-            self.read_available(offset..offset + length, &mut found)?;
+            let found = self.read_available(offset..offset + length)?;
             let differs = |&at: &usize| found.get(at) != Some(&expected[at]);
             if let Some(first) = (0..expected.len()).find(differs) {
                 let last = (first..expected.len()).rfind(differs).unwrap_or(first);
@@ -152,6 +157,21 @@ impl Segments {
 
     pub fn split_offset(&self, offset: u64) -> (u64, u64) {
         (offset / self.segment_bytes, offset % self.segment_bytes)
+    }
+
+    fn read_part(&self, index: u64, start: u64, length: u64) -> io::Result<Bytes> {
+        let path = self.get_path(index);
+        if self.access == Access::Device {
+            return read_from_device(&path, start..start + length);
+        }
+        let Some(mut file) = ignore_damage(File::open(path))? else { return Ok(Bytes::new()) };
+        if self.access == Access::Random {
+            disable_read_ahead(&file);
+        }
+        file.seek(SeekFrom::Start(start))?;
+        let mut bytes = Vec::with_capacity(length as usize);
+        file.take(length).read_to_end(&mut bytes)?;
+        Ok(bytes.into())
     }
 
     fn keep_bytes(&self, index: u64, start: u64, bytes: &[u8]) {

@@ -2,7 +2,7 @@
 //! after its seal and before a block of the set that it starts.
 
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use kiravale_types::encoding::format_json;
@@ -10,6 +10,7 @@ use kiravale_types::{CertificateError, Committee, Position, ValidatorSetHistory}
 
 use super::certificates::read_newest_heads;
 use super::layout;
+use super::shared::Shared;
 use crate::{Disk, FileSystem, Ledger};
 
 /// A ledger has blocks of a validator set that its history file lacks. Opening it would discard
@@ -32,8 +33,7 @@ pub fn load_committee(directory: &Path, known: Arc<Committee>) -> Arc<Committee>
 
 /// Durably adds the changes that led to `committee` to the history file in the ledger `directory`.
 pub fn store_committee(disk: &Disk, directory: &Path, committee: Arc<Committee>) -> io::Result<()> {
-    let text =
-        format_json(&ValidatorSetHistory::from_committee(&load_committee(directory, committee)));
+    let text = format_history(&load_committee(directory, committee));
     disk.create_directory(directory)?;
     disk.replace_file(&directory.join(ValidatorSetHistory::FILE_NAME), text.as_bytes())
 }
@@ -53,6 +53,23 @@ pub(super) fn load_complete_committee(
         }
     }
     Ok(committee)
+}
+
+fn format_history(committee: &Committee) -> String {
+    format_json(&ValidatorSetHistory::from_committee(committee))
+}
+
+impl Shared {
+    /// Rewrites the history file, and returns its path, unless it holds exactly the known changes
+    /// and later ones that verify. The caller holds `repair_lock`.
+    pub fn restore_set_history(&self) -> io::Result<Option<PathBuf>> {
+        let path = self.directory.join(ValidatorSetHistory::FILE_NAME);
+        if self.committee.get_number() == 0 && !path.try_exists()? {
+            return Ok(None);
+        }
+        let text = format_history(&load_committee(&self.directory, self.committee.clone()));
+        layout::restore_file(&self.options.disk, path, text.as_bytes())
+    }
 }
 
 impl Ledger {
@@ -81,6 +98,7 @@ impl Ledger {
         // A validator that knows the next set no longer replays its vote log, so if all lost the
         // seal in a power loss, none could restore it.
         self.get_syncer().sync()?;
+        let _guard = self.shared.repair_lock.lock();
         store_committee(&self.shared.options.disk, &self.shared.directory, next_set.clone())?;
         Ok(Some(next_set))
     }

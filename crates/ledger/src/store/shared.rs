@@ -39,8 +39,8 @@ pub struct Shared {
     pub catalog: Mutex<Catalog>,
     pub integrity: Integrity,
     pub durable_length: RecordFile,
-    /// Held for the whole of a sync.
-    pub sync_lock: Mutex<()>,
+    /// Held for the whole of a sync. It has the record of `durable_length`.
+    pub sync_lock: Mutex<u64>,
     /// Held while a repair writes.
     pub repair_lock: Mutex<()>,
     /// The first error after which the files may not match memory.
@@ -72,6 +72,13 @@ impl State {
         &self.frozen.as_deref().unwrap_or(&self.active).records.parent
     }
 
+    /// Returns whether the proofs of `position` need no record of the [`Tables`]. Once false, it
+    /// stays false.
+    pub fn has_proof_in_memory(&self, position: Position) -> bool {
+        let oldest = self.flushed.as_deref().or(self.frozen.as_deref()).unwrap_or(&self.active);
+        position.0 >= oldest.records.parent.entry_count
+    }
+
     /// Returns the first result of `find` for a memtable, the newest first.
     fn search_memtables<T>(&self, find: impl FnMut(&Memtable) -> Option<T>) -> Option<T> {
         std::iter::once(&self.active).chain(self.frozen.as_deref()).find_map(find)
@@ -97,13 +104,15 @@ impl Shared {
 
     /// Makes the head at the time of the call durable.
     pub fn sync_head(&self) -> io::Result<()> {
-        let _guard = self.sync_lock.lock();
+        let mut durable_bytes = self.sync_lock.lock();
         self.check_usable()?;
-        let sync_files = || {
+        let mut sync_files = || {
             let length = self.certificates.pin_head()?;
             self.segment_writer.sync_files()?;
             self.certificates.sync_data()?;
-            length.map_or(Ok(()), |length| self.durable_length.write_values(0, &[length]))
+            let Some(length) = length else { return Ok(()) };
+            *durable_bytes = length;
+            self.durable_length.write_values(0, &[length])
         };
         sync_files().inspect_err(|error| self.record_failure(error))
     }
@@ -190,7 +199,7 @@ impl Shared {
         self.check_derived(results.find_map(Result::transpose).transpose())
     }
 
-    fn get_block_offset(&self, height: Height) -> io::Result<u64> {
+    pub fn get_block_offset(&self, height: Height) -> io::Result<u64> {
         let offset =
             self.state.read().search_memtables(|table| table.records.get_block_offset(height));
         offset.map_or_else(|| self.tables.read_block_offset(height), Ok)

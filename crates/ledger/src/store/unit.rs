@@ -7,9 +7,8 @@ use std::ops::Range;
 use kiravale_types::{Header, Height, Position};
 
 use super::certificates::StoredHead;
-use super::index::{KeySum, TableRecords};
+use super::index::TableRecords;
 use super::scan::{BlockScan, HeadCursor, ScanStart};
-use super::segments::Segments;
 use super::shared::Shared;
 use super::workers::Workers;
 use crate::{Corruption, Damage, ScanError};
@@ -26,15 +25,13 @@ struct UnitHeads {
 }
 
 impl Shared {
-    /// Verifies the next unit of `offsets` from `start`, adds the blocks that begin in `offsets` to
-    /// `sum`, and returns the unit's end or its first damage.
+    /// Verifies the next unit of `offsets` from `start` as the device holds it, and returns the unit's
+    /// end or its first damage.
     pub fn verify_unit(
         &self,
-        segments: Segments,
         start: ScanStart,
         offsets: &Range<u64>,
         head: &StoredHead,
-        sum: &mut Option<KeySum>,
     ) -> io::Result<Result<ScanStart, Damage>> {
         let min_end = offsets.end.min(start.offset.max(offsets.start) + UNIT_BYTES);
         let UnitHeads { heads, is_last_valid } = self.list_heads(start.offset..min_end, head)?;
@@ -44,13 +41,11 @@ impl Shared {
         let mut records = TableRecords::new(&start, 0);
         let mut cursor = HeadCursor::new(start.clone(), valid_heads.iter().map(|it| it.1.clone()));
         let mut boundary = start.clone();
+        let segments = self.segments.without_cache();
         let mut scan =
             BlockScan::new(segments, &self.committee, start, end_offset, Workers::default());
         let result = scan.try_for_each(|block| {
             let block = block?;
-            if let Some(sum) = sum.as_mut().filter(|_| offsets.contains(&cursor.get_offset())) {
-                sum.add_block(&block);
-            }
             if block.get_header().height <= table_height {
                 records.append_block(&block);
             }
@@ -77,7 +72,7 @@ impl Shared {
             offsets: boundary.offset..cursor.get_offset().max(boundary.offset + 1),
             positions: clamp_positions(corruption.position..end_position, &head.head.header),
             corruption,
-            certificate_index: *certificate_index,
+            certificate_indexes: certificate_index.map_or(0..0, |index| index..index + 1),
         }))
     }
 
@@ -91,7 +86,7 @@ impl Shared {
             offsets: offset..offset + 1,
             positions: clamp_positions(position..position, &header),
             corruption: Corruption { height, position, reason: reason.to_owned() },
-            certificate_index: None,
+            certificate_indexes: 0..0,
         }
     }
 
@@ -101,7 +96,7 @@ impl Shared {
         let mut heads = Vec::new();
         for stored in self.certificates.sparse_file.iter_from(offsets.start + 1)? {
             let (index, stored) = stored?;
-            if stored.end_offset >= head.end_offset {
+            if stored.end_offset > head.end_offset {
                 break;
             }
             let (is_last_valid, end_offset) = (stored.is_valid(&self.committee), stored.end_offset);

@@ -19,9 +19,13 @@ impl Workers {
         Self::spawn(byte_count >> 26)
     }
 
-    pub fn spawn(max_count: u64) -> io::Result<Self> {
-        let cpu_count = std::thread::available_parallelism().map_or(1, usize::from);
-        let thread_count = cpu_count.min(MAX_THREAD_COUNT).min(max_count as usize);
+    /// Returns at most `max_count` threads, and leaves half of the processors to consensus.
+    pub fn spawn_for_check(max_count: u64) -> io::Result<Self> {
+        Self::spawn(max_count.min(count_cpus() as u64 / 2))
+    }
+
+    fn spawn(max_count: u64) -> io::Result<Self> {
+        let thread_count = count_cpus().min(MAX_THREAD_COUNT).min(max_count as usize);
         if thread_count <= 1 {
             return Ok(Self::default());
         }
@@ -54,4 +58,8 @@ impl Workers {
             None => (first(), second()),
         }
     }
+}
+
+fn count_cpus() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
 }

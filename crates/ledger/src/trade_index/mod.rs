@@ -17,10 +17,11 @@ use kiravale_types::{Digest, Entry, EntryKind, Position, Request, SecretKey};
 use parking_lot::{Mutex, RwLock};
 
 use self::run::{Record, Run};
+use crate::StorageKey;
+use crate::store::is_damage;
 
 /// The entries in memory are read again after a restart, so their bytes are bounded too.
 const MAX_RECENT_BYTES: u64 = 128 << 20;
-const SECRET_DOMAIN: &[u8] = b"kiravale/trade-index-secret/v1";
 const MERGE_RUN_COUNT: usize = 8;
 /// Queries for new entries wait during a merge. One of this size writes 1 GiB.
 const MAX_RUN_ENTRY_COUNT: u64 = 64 << 20;
@@ -29,7 +30,7 @@ const MAX_RUN_ENTRY_COUNT: u64 = 64 << 20;
 pub struct TradeIndex {
     directory: PathBuf,
     /// The source of the keys of the runs' MACs.
-    secret: Digest,
+    key: StorageKey,
     max_recent_count: usize,
     state: RwLock<State>,
     /// Held while the index is changed.
@@ -59,9 +60,7 @@ impl TradeIndex {
         key: &SecretKey,
         max_recent_count: usize,
     ) -> io::Result<Self> {
-        // Ed25519 signatures are deterministic, and this one is never stored or sent.
-        let signature = key.sign(&[SECRET_DOMAIN, &ledger_id.0].concat());
-        let secret = Digest::hash_bytes(&signature.0);
+        let key = StorageKey::new(key, ledger_id);
         fs::create_dir_all(directory)?;
         let mut files = Vec::new();
         for entry in fs::read_dir(directory)? {
@@ -74,7 +73,7 @@ impl TradeIndex {
         let mut state = State::default();
         for (positions, path) in files {
             let positions = positions.filter(|it| it.start == state.get_recent_start());
-            match positions.map(|positions| Run::open(&path, positions, &secret)) {
+            match positions.map(|positions| Run::open(&path, positions, &key)) {
                 Some(Ok(run)) => state.runs.push(Arc::new(run)),
                 Some(Err(error)) => {
                     tracing::warn!(%error, "rebuilding the trade index, which is damaged or has another key");
@@ -84,7 +83,7 @@ impl TradeIndex {
             }
         }
         let (directory, state) = (directory.to_owned(), RwLock::new(state));
-        Ok(Self { directory, secret, max_recent_count, state, write_lock: Mutex::default() })
+        Ok(Self { directory, key, max_recent_count, state, write_lock: Mutex::default() })
     }
 
     /// Returns the number of entries that the index covers. It does not block on the disk.
@@ -113,8 +112,7 @@ impl TradeIndex {
             state.recent_hashes.iter().copied().zip(positions.clone()).collect();
         drop(state);
         records.sort_unstable();
-        let run =
-            Run::create(&self.directory, positions, &self.secret, records.into_iter().map(Ok))?;
+        let run = Run::create(&self.directory, positions, &self.key, records.into_iter().map(Ok))?;
         let mut state = self.state.write();
         state.runs.push(Arc::new(run));
         (state.recent_hashes, state.recent_bytes) = (Vec::new(), 0);
@@ -160,6 +158,27 @@ impl TradeIndex {
         Ok(Some(found))
     }
 
+    /// S1: reads every run from the device. If one is damaged, it empties the index and returns `false`.
+    pub fn check_files(
+        &self,
+        mut handle_progress: impl FnMut(u64) -> io::Result<()>,
+    ) -> io::Result<bool> {
+        let runs = self.state.read().runs.clone();
+        for run in &runs {
+            let is_current = || self.state.read().runs.iter().any(|it| Arc::ptr_eq(it, run));
+            match run.verify_file(&mut handle_progress) {
+                Err(error) if !is_damage(&error) => return Err(error),
+                // A merge retires its inputs before it deletes their files.
+                Err(error) if is_current() => {
+                    tracing::error!(%error, "the trade index is damaged; rebuilding it");
+                    return self.clear_entries().map(|()| false);
+                }
+                _ => {}
+            }
+        }
+        Ok(true)
+    }
+
     /// Empties the index, so that it is built again.
     pub fn clear_entries(&self) -> io::Result<()> {
         let _guard = self.write_lock.lock();
@@ -181,7 +200,7 @@ impl TradeIndex {
         // An error sorts first, and ends the merge.
         let records =
             sources.into_iter().kmerge_by(|left, right| left.as_ref().ok() < right.as_ref().ok());
-        let run = Run::create(&self.directory, first.start..last.end, &self.secret, records)?;
+        let run = Run::create(&self.directory, first.start..last.end, &self.key, records)?;
         let mut state = self.state.write();
         let kept_count = state.runs.len() - MERGE_RUN_COUNT;
         state.runs.splice(kept_count.., [Arc::new(run)]);

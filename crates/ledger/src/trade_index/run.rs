@@ -4,19 +4,18 @@
 //! absence. So each page ends in a MAC, which an editor without the validator's key cannot recompute.
 
 use std::fs::{self, File};
-use std::hash::Hasher;
 use std::io::{self, BufWriter, Write};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use kiravale_types::Digest;
-use siphasher::sip::SipHasher24;
+use crate::file_system::read_from_device;
+use crate::{MAC_BYTES, StorageKey};
 
-const MAC_BYTES: usize = 8;
 const RECORD_BYTES: usize = 16;
 const PAGE_RECORD_COUNT: u64 = 255;
 const PAGE_BYTES: u64 = PAGE_RECORD_COUNT * RECORD_BYTES as u64 + MAC_BYTES as u64;
+const CHECK_READ_PAGE_COUNT: u64 = 256;
 /// It names the format version.
 const EXTENSION: &str = "trades1";
 
@@ -28,12 +27,8 @@ pub(super) struct Run {
     pub positions: Range<u64>,
     pub path: PathBuf,
     file: File,
-    authenticator: PageAuthenticator,
+    key: StorageKey,
 }
-
-/// Has the key of one run, so that a page of another run, ledger or validator is invalid.
-#[derive(Debug)]
-struct PageAuthenticator(SipHasher24);
 
 impl Run {
     /// Returns the positions that the name of `path` states, if it is a run of this version.
@@ -43,10 +38,10 @@ impl Run {
         Some(start.parse().ok()?..end.parse().ok()?).filter(|positions| !positions.is_empty())
     }
 
-    /// Fails unless the first page is valid, which it is not after a change of `secret`.
-    pub fn open(path: &Path, positions: Range<u64>, secret: &Digest) -> io::Result<Self> {
-        let authenticator = PageAuthenticator::new(&positions, secret);
-        let run = Self { file: File::open(path)?, positions, path: path.to_owned(), authenticator };
+    /// Fails unless the first page is valid, which it is not after a change of `storage_key`.
+    pub fn open(path: &Path, positions: Range<u64>, storage_key: &StorageKey) -> io::Result<Self> {
+        let key = derive_run_key(&positions, storage_key);
+        let run = Self { file: File::open(path)?, positions, path: path.to_owned(), key };
         run.read_page(0).map(|_| run)
     }
 
@@ -54,14 +49,14 @@ impl Run {
     pub fn create(
         directory: &Path,
         positions: Range<u64>,
-        secret: &Digest,
+        storage_key: &StorageKey,
         records: impl Iterator<Item = io::Result<Record>>,
     ) -> io::Result<Self> {
         let temporary_path = directory.join(format!("{:016x}.tmp", rand::random::<u64>()));
         let write_file = || {
             let mut writer = BufWriter::with_capacity(1 << 18, File::create(&temporary_path)?);
             let (mut records, mut page) = (records.peekable(), Vec::new());
-            let (authenticator, mut index) = (PageAuthenticator::new(&positions, secret), 0);
+            let (key, mut index) = (derive_run_key(&positions, storage_key), 0);
             while records.peek().is_some() {
                 page.clear();
                 for record in records.by_ref().take(PAGE_RECORD_COUNT as usize) {
@@ -70,7 +65,7 @@ impl Run {
                         [hash.to_le_bytes(), position.to_le_bytes()].as_flattened(),
                     );
                 }
-                page.extend(authenticator.compute_mac(index, &page));
+                key.append_mac(&mut page, 0, index);
                 writer.write_all(&page)?;
                 index += 1;
             }
@@ -79,7 +74,7 @@ impl Run {
         write_file().inspect_err(|_| drop(fs::remove_file(&temporary_path)))?;
         let path = directory.join(format!("{}-{}.{EXTENSION}", positions.start, positions.end));
         fs::rename(temporary_path, &path)?;
-        Self::open(&path, positions, secret)
+        Self::open(&path, positions, storage_key)
     }
 
     /// Iterates over the records from the first that is at least `first`.
@@ -103,17 +98,42 @@ impl Run {
         Ok(records.skip_while(move |record| record.as_ref().is_ok_and(|record| *record < first)))
     }
 
+    /// Fails unless the device holds the file as it was written.
+    pub fn verify_file(
+        &self,
+        handle_progress: &mut impl FnMut(u64) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let record_count = self.positions.end - self.positions.start;
+        let (page_count, mut length) = (record_count.div_ceil(PAGE_RECORD_COUNT), 0);
+        for start in (0..=page_count).step_by(CHECK_READ_PAGE_COUNT as usize) {
+            let offsets = start * PAGE_BYTES..(start + CHECK_READ_PAGE_COUNT) * PAGE_BYTES;
+            let bytes = read_from_device(&self.path, offsets)?;
+            for (index, page) in (start..).zip(bytes.chunks(PAGE_BYTES as usize)) {
+                length += self.verify_page(index, page)?.len() as u64;
+            }
+            handle_progress(bytes.len() as u64)?;
+        }
+        if length != record_count * RECORD_BYTES as u64 {
+            let message = format!("{} lacks pages", self.path.display());
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        }
+        Ok(())
+    }
+
+    fn verify_page<'a>(&self, index: u64, page: &'a [u8]) -> io::Result<&'a [u8]> {
+        self.key.verify_mac(page, index).ok_or_else(|| {
+            let message = format!("page {index} of {} has an invalid MAC", self.path.display());
+            io::Error::new(io::ErrorKind::InvalidData, message)
+        })
+    }
+
     fn read_page(&self, index: u64) -> io::Result<Vec<Record>> {
         let remaining_count = self.positions.end - self.positions.start - index * PAGE_RECORD_COUNT;
         let record_count = remaining_count.min(PAGE_RECORD_COUNT) as usize;
         let mut page = vec![0; record_count * RECORD_BYTES + MAC_BYTES];
         let offset = index.checked_mul(PAGE_BYTES).ok_or(io::ErrorKind::UnexpectedEof)?;
         self.file.read_exact_at(&mut page, offset)?;
-        let (content, mac) = page.split_at(record_count * RECORD_BYTES);
-        if self.authenticator.compute_mac(index, content) != mac {
-            let message = format!("page {index} of {} has an invalid MAC", self.path.display());
-            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
-        }
+        let content = self.verify_page(index, &page)?;
         let words = content.as_chunks().0.as_chunks().0.iter();
         Ok(words
             .map(|[hash, position]| (u64::from_le_bytes(*hash), u64::from_le_bytes(*position)))
@@ -121,19 +141,7 @@ impl Run {
     }
 }
 
-impl PageAuthenticator {
-    fn new(positions: &Range<u64>, secret: &Digest) -> Self {
-        let key = Digest::hash_value(
-            "kiravale/trade-index/v1",
-            &(secret, positions.start, positions.end),
-        );
-        Self(SipHasher24::new_with_key(key.0.first_chunk().expect("a digest has 32 bytes")))
-    }
-
-    fn compute_mac(&self, page_index: u64, content: &[u8]) -> [u8; MAC_BYTES] {
-        let mut hasher = self.0;
-        hasher.write(&page_index.to_le_bytes());
-        hasher.write(content);
-        hasher.finish().to_le_bytes()
-    }
+/// A page of another run, ledger or validator is invalid under this key.
+fn derive_run_key(positions: &Range<u64>, storage_key: &StorageKey) -> StorageKey {
+    storage_key.derive_key("kiravale/trade-index/v1", &(positions.start, positions.end))
 }

@@ -86,7 +86,7 @@ fn gap_at_every_byte_below_the_checkpoint_is_recovered_or_reported() {
         }
         reported_count += 1;
         let (reader, head) = (ledger.get_reader(), ledger.get_head().unwrap());
-        assert!(reader.check_ledger(false).is_err(), "length {length}");
+        assert!(reader.check_ledger().is_err(), "length {length}");
         for entry in blocks.iter().flat_map(|block| block.iter_entries()) {
             if let Ok(position) = reader.find_request(&entry.request.get_key(), &head.header) {
                 assert_eq!(position, Some(entry.position), "length {length}");
@@ -186,7 +186,7 @@ fn open_reads_no_segment_that_the_checkpoint_covers() {
     fs::remove_file(get_segment_path(directory.path(), 0)).unwrap();
     let ledger = open_ledger(directory.path(), build_options());
     assert_eq!(ledger.get_chain_state().head, blocks[59].hash);
-    assert!(ledger.get_reader().check_ledger(false).is_err());
+    assert!(ledger.get_reader().check_ledger().is_err());
 }
 
 #[test]
@@ -222,7 +222,7 @@ fn corrupt_derived_file_gives_errors_but_no_wrong_answer_and_is_rebuilt() {
         flip_byte(&copy.path().join(&path), length / 3);
         let ledger = open_ledger(copy.path(), build_options());
         let (reader, head) = (ledger.get_reader(), ledger.get_head().unwrap());
-        let mut has_failed = reader.check_ledger(true).is_err();
+        let mut has_failed = reader.check_ledger().is_err();
         has_failed |= (0..reader.get_byte_count())
             .step_by(200)
             .any(|offset| reader.export_range(offset, 1).is_err());
@@ -239,7 +239,7 @@ fn corrupt_derived_file_gives_errors_but_no_wrong_answer_and_is_rebuilt() {
         failure_count += usize::from(has_failed);
         // A damaged run stops the ledger for a rebuild. A damaged table is repaired in place.
         if has_failed && ledger.get_syncer().sync().is_ok() {
-            assert!(repair_ledger(&ledger, &source, true) > 0, "{path:?}");
+            assert!(repair_ledger(&ledger, &source) > 0, "{path:?}");
             assert_contents(&ledger, &blocks);
         }
         drop(ledger);

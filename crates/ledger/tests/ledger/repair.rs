@@ -31,9 +31,9 @@ impl CheckHandler for Peer<'_> {
 }
 
 /// Checks and repairs until a check finds nothing, and returns the number of bytes fetched.
-pub fn repair_ledger(ledger: &Ledger, source: &TestLedger, is_full: bool) -> u64 {
+pub fn repair_ledger(ledger: &Ledger, source: &TestLedger) -> u64 {
     let mut checker = ledger.get_reader().create_checker(Peer { source, fetched_bytes: 0 });
-    assert!((0..3).any(|_| checker.check_ledger(is_full).unwrap().is_some()));
+    assert!((0..3).any(|_| checker.check_ledger(None).unwrap().is_some()));
     checker.get_handler().fetched_bytes
 }
 
@@ -63,7 +63,7 @@ fn scan_directory(directory: &Path) -> Result<(), ScanError> {
 /// Returns a ledger with no checkpoint or merge in progress, that has passed a full check.
 fn create_settled_ledger() -> TestLedger {
     let test = TestLedger::new(BLOCK_COUNT).reopen_ledger();
-    test.ledger.get_reader().check_ledger(true).unwrap();
+    test.ledger.get_reader().check_ledger().unwrap();
     test
 }
 
@@ -94,9 +94,9 @@ fn assert_recovery(mut test: TestLedger, source: &TestLedger, edit: &HistoryEdit
         // A damaged request index fails the check, and the next open rebuilds it.
         let mut checker =
             test.ledger.get_reader().create_checker(Peer { source, fetched_bytes: 0 });
-        _ = checker.check_ledger(true).and_then(|_| checker.check_ledger(true));
+        _ = checker.check_ledger(None).and_then(|_| checker.check_ledger(None));
     }
-    assert_eq!(repair_ledger(&test.ledger, source, true), 0, "{edit:?}");
+    assert_eq!(repair_ledger(&test.ledger, source), 0, "{edit:?}");
     assert_contents(&test.ledger, &source.blocks);
     let (directory, _) = test.close_ledger();
     assert!(read_stream(directory.path()) == read_stream(source.directory.path()), "{edit:?}");
@@ -139,7 +139,7 @@ fn every_edit_of_a_stopped_ledger_is_reported_offline_and_recovered() {
         assert!(distance.is_some_and(|it| it <= max_distance), "{edit:?}: {corruption}");
         let ledger = open_ledger(directory.path(), build_options());
         let is_reported = ledger.get_lost_positions().is_some();
-        assert!(is_reported || ledger.get_reader().check_ledger(false).is_err(), "{edit:?}");
+        assert!(is_reported || ledger.get_reader().check_ledger().is_err(), "{edit:?}");
         assert_recovery(TestLedger { ledger, directory, blocks }, &source, &edit);
     }
 }
@@ -152,7 +152,7 @@ fn repair_fetches_only_the_damaged_range_and_keeps_the_damaged_bytes() {
     flip_stream_byte(directory, offset);
     fs::hard_link(get_segment_path(directory, 5), &snapshot).unwrap();
     let damaged_byte = read_stream(directory)[offset as usize];
-    assert!((1..2 * SEGMENT_BYTES).contains(&repair_ledger(&test.ledger, &source, false)));
+    assert!((1..2 * SEGMENT_BYTES).contains(&repair_ledger(&test.ledger, &source)));
     assert_contents(&test.ledger, &source.blocks);
     let kept_paths = list_files(&directory.join("discarded"));
     let [kept_path] = &kept_paths[..] else { panic!("expected one file: {kept_paths:?}") };
@@ -176,7 +176,7 @@ fn commits_continue_after_the_open_segment_is_deleted() {
     let index = test.ledger.get_reader().get_byte_count() / SEGMENT_BYTES;
     fs::remove_file(get_segment_path(test.directory.path(), index)).unwrap();
     test.commit_blocks(20);
-    assert!(repair_ledger(&test.ledger, &source, false) > 0);
+    assert!(repair_ledger(&test.ledger, &source) > 0);
     assert_eq!(read_stream(test.directory.path()), read_stream(source.directory.path()));
 }
 
@@ -192,7 +192,7 @@ fn own_appends_are_not_taken_for_changes() {
     assert!(!test.ledger.get_reader().is_full_check_due());
 }
 
-struct ProgressCounter(u64);
+pub struct ProgressCounter(pub u64);
 
 impl CheckHandler for ProgressCounter {
     fn handle_progress(&mut self, byte_count: u64) -> io::Result<()> {
@@ -210,22 +210,20 @@ impl CheckHandler for ProgressCounter {
 fn index_without_a_key_never_reports_it_absent() {
     let source = TestLedger::new(BLOCK_COUNT);
     for is_stopped in [false, true] {
-        let mut test = create_settled_ledger().reopen_after_current_block();
+        let mut test = create_settled_ledger();
         let (reader, head) = (test.ledger.get_reader(), test.ledger.get_head().unwrap());
         let absent_key = sign_request_at(u64::MAX).get_key();
         assert_eq!(reader.read_outcome(&absent_key, &head).unwrap(), None);
 
-        // File times come from a clock that may lag by one tick.
-        std::thread::sleep(std::time::Duration::from_millis(20));
         let key = sign_request_at(9).get_key();
         replace_index_key(test.directory.path(), &key.request_id.0);
         if is_stopped {
             test = test.reopen_ledger();
         }
         let reader = test.ledger.get_reader();
-        assert_eq!(reader.find_request(&key, &head.header).unwrap(), None);
+        assert!(reader.find_request(&key, &head.header).is_err());
         assert!(reader.read_outcome(&key, &head).is_err());
-        assert!(reader.check_ledger(true).is_err());
+        assert!(reader.check_ledger().is_err());
         test = test.reopen_ledger();
         let certificate = test.ledger.get_reader().read_outcome(&key, &head).unwrap();
         assert_eq!(certificate.unwrap().entry.position, Position(9));

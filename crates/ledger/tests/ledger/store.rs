@@ -107,7 +107,7 @@ fn reads_and_syncs_are_correct_during_commits_checkpoints_and_merges() {
                 assert_eq!(reader.find_request(&key, &head.header).unwrap(), Some(position));
                 if step % 64 == 0 {
                     syncer.sync().unwrap();
-                    reader.check_ledger(false).unwrap();
+                    reader.check_ledger().unwrap();
                 }
             }
         });

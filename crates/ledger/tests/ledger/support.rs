@@ -4,7 +4,9 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock};
 
-use kiravale_ledger::{Corruption, Ledger, LedgerBlock, LedgerOptions, RangeHeader, VerifiedRange};
+use kiravale_ledger::{
+    Corruption, Ledger, LedgerBlock, LedgerOptions, RangeHeader, StorageKey, VerifiedRange,
+};
 use kiravale_types::fixtures::{TestConsortium, verify_range_proof};
 use kiravale_types::{
     Batch, BatchHeader, BlockDraft, BlockInputs, CertifiedHead, ChainState, Digest, Entry, Epoch,
@@ -27,6 +29,7 @@ pub struct TestLedger {
 
 pub fn build_options() -> LedgerOptions {
     LedgerOptions {
+        key: StorageKey::new(&CONSORTIUM.validator_keys[0], CONSORTIUM.committee.get_ledger_id()),
         segment_bytes: SEGMENT_BYTES,
         certificate_interval_bytes: 2000,
         checkpoint_interval_bytes: 5000,
@@ -213,21 +216,6 @@ impl TestLedger {
     pub fn close_ledger(self) -> (TempDir, Vec<Arc<LedgerBlock>>) {
         drop(self.ledger);
         (self.directory, self.blocks)
-    }
-
-    /// Reopens with a head that is later than every file, so that the files are trusted.
-    pub fn reopen_after_current_block(mut self) -> Self {
-        let timestamp = Timestamp(Timestamp::read_system_clock().0 + 1);
-        let draft = BlockDraft { timestamp, ..build_draft(&self.ledger.get_chain_state(), &[]) };
-        let state = self.ledger.build(&draft).unwrap().unwrap();
-        self.ledger.commit(&certify_state(&state)).unwrap();
-        self = self.reopen_ledger();
-        if !self.ledger.get_reader().is_full_check_due() {
-            return self;
-        }
-        // The commit has caused a checkpoint or a merge.
-        self.ledger.get_reader().check_ledger(true).unwrap();
-        self.reopen_after_current_block()
     }
 
     pub fn reopen_ledger(self) -> Self {

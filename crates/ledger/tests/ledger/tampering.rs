@@ -2,11 +2,11 @@
 
 use std::fs;
 use std::path::Path;
-use std::time::Duration;
 
 use kiravale_ledger::{LedgerScanner, ScanError};
 use kiravale_types::{Digest, Position};
 
+use crate::repair::ProgressCounter;
 use crate::support::*;
 
 fn scan_hashes(directory: &Path) -> Result<Vec<Digest>, ScanError> {
@@ -22,34 +22,23 @@ fn find_entry_offset(directory: &Path, position: u64) -> u64 {
         as u64
 }
 
-/// Returns a ledger whose full segments all have a recorded fingerprint.
-fn create_checked_ledger() -> TestLedger {
-    let test = TestLedger::new(40);
-    // A fingerprint is recorded only once its ctime is in the past.
-    std::thread::sleep(Duration::from_millis(80));
-    let report = test.ledger.get_reader().check_ledger(false).unwrap();
-    assert_eq!((report.height.0, report.head), (40, test.blocks[39].hash));
-    assert!(report.read_bytes >= test.ledger.get_reader().get_byte_count());
-    test
+#[test]
+fn check_reads_every_block_and_its_continuation_reads_the_new_ones() {
+    let mut test = TestLedger::new(40);
+    let reader = test.ledger.get_reader();
+    let byte_count = reader.get_byte_count();
+    let reports = [(); 2].map(|()| reader.check_ledger().unwrap());
+    assert_eq!((reports[1].height.0, reports[1].head), (40, test.blocks[39].hash));
+    assert!(reports.iter().all(|report| report.read_bytes >= byte_count));
+    test.commit_blocks(5);
+    let mut checker = reader.create_checker(ProgressCounter(0));
+    let report = checker.check_ledger(Some(&reports[1])).unwrap().unwrap();
+    assert_eq!(report.height.0, 45);
+    assert!((reader.get_byte_count() - byte_count..byte_count / 2).contains(&report.read_bytes));
 }
 
 #[test]
-fn incremental_check_skips_unchanged_segments_that_are_older_than_the_head() {
-    let count_read_segments = |test: &TestLedger, is_full| {
-        test.ledger.get_reader().check_ledger(is_full).unwrap().read_bytes / SEGMENT_BYTES
-    };
-    let mut test = create_checked_ledger();
-    let segment_count = test.ledger.get_reader().get_byte_count() / SEGMENT_BYTES;
-    assert!(segment_count > 4 && count_read_segments(&test, false) <= 1);
-    test = test.reopen_ledger();
-    assert!(count_read_segments(&test, false) >= segment_count);
-    test = test.reopen_after_current_block();
-    assert!(count_read_segments(&test, false) <= 1);
-    assert!(count_read_segments(&test, true) >= segment_count);
-}
-
-#[test]
-fn incremental_check_finds_each_kind_of_edit_to_a_running_ledger() {
+fn continued_check_finds_each_kind_of_edit_that_changes_the_metadata() {
     let edits: [fn(&Path); 5] = [
         |path| flip_byte(path, 100),
         |path| fs::remove_file(path).unwrap(),
@@ -63,15 +52,19 @@ fn incremental_check_finds_each_kind_of_edit_to_a_running_ledger() {
         },
     ];
     for edit in edits {
-        let test = create_checked_ledger();
+        let test = TestLedger::new(40);
+        let report = test.ledger.get_reader().check_ledger().unwrap();
+        let mut checker = test.ledger.get_reader().create_checker(ProgressCounter(0));
+        // File times come from a clock that may lag by one tick.
+        std::thread::sleep(std::time::Duration::from_millis(20));
         let path = get_segment_path(test.directory.path(), 2);
         let original = fs::read(&path).unwrap();
         edit(&path);
         for _ in 0..2 {
-            assert!(test.ledger.get_reader().check_ledger(false).is_err());
+            assert!(checker.check_ledger(Some(&report)).is_err());
         }
         fs::write(&path, original).unwrap();
-        test.ledger.get_reader().check_ledger(false).unwrap();
+        test.ledger.get_reader().check_ledger().unwrap();
     }
 }
 
@@ -82,11 +75,11 @@ fn check_and_scanner_find_a_change_to_any_byte() {
     assert!(reader.get_byte_count() > SEGMENT_BYTES);
     for offset in 0..reader.get_byte_count() {
         flip_stream_byte(directory, offset);
-        assert!(reader.check_ledger(true).is_err(), "offset {offset}");
+        assert!(reader.check_ledger().is_err(), "offset {offset}");
         assert!(scan_hashes(directory).is_err(), "offset {offset}");
         flip_stream_byte(directory, offset);
     }
-    reader.check_ledger(true).unwrap();
+    reader.check_ledger().unwrap();
 }
 
 #[test]

@@ -178,8 +178,8 @@ impl Dispatcher {
                 }
                 Action::Build(id, draft) => ledger_commands.push(LedgerCommand::Build(id, draft)),
                 Action::Commit(head) => ledger_commands.push(LedgerCommand::Commit(head)),
-                Action::CheckLedger { is_full } => {
-                    ledger_commands.push(LedgerCommand::Check { is_full });
+                Action::CheckLedger { reread_number } => {
+                    ledger_commands.push(LedgerCommand::Check { reread_number });
                 }
                 Action::Refuse(requests, reason) => self.api.notify_refused(requests, reason),
                 Action::CatchUp { target_height, sources } => {

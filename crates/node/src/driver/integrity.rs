@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 
 use kiravale_consensus::Event;
 use kiravale_ledger::{
-    CheckHandler, CheckReport, Damage, LedgerChecker, LedgerReader, ScanError, VerifiedRange,
+    CheckHandler, CheckReport, Damage, LedgerChecker, LedgerReader, ScanError, TradeIndex,
+    VerifiedRange,
 };
 use kiravale_types::Position;
 use kiravale_types::status::Phase;
@@ -16,18 +17,13 @@ use parking_lot::Mutex;
 
 use crate::catch_up::RepairClient;
 use crate::core_handle::CoreHandle;
+use crate::identity_files::IdentityFiles;
 use crate::queue::WorkQueue;
 
 /// The time between two looks for failed reads and changed files.
 const WATCH_INTERVAL: Duration = Duration::from_millis(500);
 /// The rate at which changed files are read, and the whole ledger while it is under suspicion.
 const URGENT_BYTES_PER_S: f64 = 256e6;
-/// A check slows with the square of the queueing margin, down to this rate. On saturated processors
-/// it costs more latency than optimistic mode saves (`journal/check-pacing.md`).
-const CONGESTED_BYTES_PER_S: f64 = 12e6;
-/// The queueing margin at which a check reaches [`CONGESTED_BYTES_PER_S`]. A machine with spare
-/// processors has up to 8 ms at peak load, which allows 300 MB/s.
-const CONGESTED_MARGIN: Duration = Duration::from_millis(40);
 /// The time between two passes, so that a small ledger is not read in a loop.
 const PASS_INTERVAL: Duration = Duration::from_secs(30);
 const REPAIR_RETRY_INTERVAL: Duration = Duration::from_millis(500);
@@ -35,12 +31,15 @@ const REPAIR_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// What the two threads share.
 pub struct IntegrityContext {
     pub reader: LedgerReader,
+    pub trade_index: Arc<TradeIndex>,
+    pub identity_files: IdentityFiles,
+    pub validator_count: usize,
     pub core: CoreHandle,
     pub repair_client: RepairClient,
     pub runtime: tokio::runtime::Handle,
     pub scrub_bytes_per_s: f64,
-    /// The `is_full` of each requested check. Closing it stops both threads.
-    pub checks: Arc<WorkQueue<bool>>,
+    /// The `reread_number` of each requested check. Closing it stops both threads.
+    pub checks: Arc<WorkQueue<u64>>,
     pub state: IntegrityState,
 }
 
@@ -52,6 +51,15 @@ pub struct IntegrityState {
     /// The number of [`DamageReport`]s.
     open_report_count: Mutex<usize>,
     is_check_running: AtomicBool,
+}
+
+/// A whole re-read that passed, with the checks that have extended it.
+#[derive(Clone, Copy)]
+struct Reread {
+    number: u64,
+    report: CheckReport,
+    /// A later check reads everything again, so that a Match rests on as recent a read as is cheap.
+    expires_at: Instant,
 }
 
 /// Damage that the core knows of. Dropping the last one tells it that none is left.
@@ -84,17 +92,15 @@ impl IntegrityContext {
     /// Answers each `CheckLedger`. One check answers all the requests that precede its start.
     pub fn run_check_thread(&self) -> io::Result<()> {
         super::lower_thread_priority();
-        while let Some(requests) = self.checks.take_all(None) {
-            let (is_full, started_at) = (requests.contains(&true), Instant::now());
+        let mut last_reread = None;
+        while let Some(numbers) = self.checks.take_all(None) {
+            let Some(&number) = numbers.last() else { continue };
             self.state.is_check_running.store(true, Ordering::Relaxed);
-            let result = self.create_checker(f64::INFINITY).check_ledger(is_full);
+            let result = self.extend_reread(number, last_reread.take());
             self.state.is_check_running.store(false, Ordering::Relaxed);
             match result {
-                Ok(Some(CheckReport { height, head, read_bytes })) => {
-                    let duration = started_at.elapsed();
-                    if is_full || duration >= Duration::from_secs(5) {
-                        tracing::info!(%height, read_bytes, ?duration, "the stored ledger is intact");
-                    }
+                Ok(Some(reread)) => {
+                    let CheckReport { height, head, .. } = last_reread.insert(reread).report;
                     self.core.push_event(Event::LedgerChecked { height, head });
                 }
                 Ok(None) => self.core.push_event(Event::LedgerCheckFailed),
@@ -106,7 +112,7 @@ impl IntegrityContext {
 
     /// Re-reads the whole ledger on the calling thread. It returns `None` after a repair or a failure.
     pub fn check_whole_ledger(&self) -> Option<CheckReport> {
-        self.create_checker(URGENT_BYTES_PER_S).check_ledger(true).ok()?
+        self.check_all_files(URGENT_BYTES_PER_S).ok()?
     }
 
     /// Scrubs until the threads stop. `lost_positions` is what opening the ledger had to drop.
@@ -121,7 +127,8 @@ impl IntegrityContext {
         });
         let error = loop {
             let result = checker.get_handler().wait_for_pass().map_err(ScanError::Io);
-            let result = result.and_then(|()| checker.scrub_ledger());
+            let result = result.and_then(|()| Ok(self.check_other_files(checker.get_handler())?));
+            let result = result.and_then(|_| checker.scrub_ledger());
             checker.get_handler().repairer.report = None;
             match result {
                 Err(ScanError::Io(error)) if error.kind() == io::ErrorKind::Interrupted => {}
@@ -130,6 +137,44 @@ impl IntegrityContext {
             }
         };
         self.convert_failure(error)
+    }
+
+    /// Extends `last` to the head or, unless it has `number` and is recent, reads everything.
+    fn extend_reread(
+        &self,
+        number: u64,
+        last: Option<Reread>,
+    ) -> Result<Option<Reread>, ScanError> {
+        let started_at = Instant::now();
+        if let Some(last) =
+            last.filter(|last| last.number == number && started_at < last.expires_at)
+        {
+            let report = self.create_checker(f64::INFINITY).check_ledger(Some(&last.report))?;
+            return Ok(report.map(|report| Reread { report, ..last }));
+        }
+        let Some(report) = self.check_all_files(f64::INFINITY)? else { return Ok(None) };
+        let (CheckReport { height, read_bytes, .. }, duration) = (report, started_at.elapsed());
+        if last.is_none_or(|last| last.number != number) {
+            tracing::info!(%height, read_bytes, ?duration, "the stored ledger is intact");
+        }
+        // A seal needs a recent Match of all validators at once, so their repeated re-reads may
+        // together take only half of the time.
+        let expires_at = Instant::now() + 2 * self.validator_count as u32 * duration;
+        Ok(Some(Reread { number, report, expires_at }))
+    }
+
+    fn check_all_files(&self, bytes_per_s: f64) -> Result<Option<CheckReport>, ScanError> {
+        let mut checker = self.create_checker(bytes_per_s);
+        match self.check_other_files(checker.get_handler())? {
+            true => checker.check_ledger(None),
+            false => Ok(None),
+        }
+    }
+
+    /// Checks and repairs the files outside the ledger's directory. Returns whether they were intact.
+    fn check_other_files(&self, handler: &mut impl CheckHandler) -> io::Result<bool> {
+        Ok(self.identity_files.restore_files()?.is_empty()
+            & self.trade_index.check_files(|byte_count| handler.handle_progress(byte_count))?)
     }
 
     fn create_checker(&self, bytes_per_s: f64) -> LedgerChecker<Repairer<'_>> {
@@ -146,11 +191,6 @@ impl IntegrityContext {
     /// A failure restarts the validator, which rebuilds a damaged request index.
     fn convert_failure(&self, error: ScanError) -> io::Result<()> {
         if self.checks.is_closed() { Ok(()) } else { Err(io::Error::other(error)) }
-    }
-
-    fn compute_pause(&self, byte_count: u64, max_bytes_per_s: f64) -> Duration {
-        let rate = compute_check_rate(self.core.get_status().queueing_margin);
-        Duration::from_secs_f64(byte_count as f64 / rate.min(max_bytes_per_s))
     }
 
     fn sleep_until(&self, time: Instant) -> io::Result<()> {
@@ -172,7 +212,7 @@ impl Drop for DamageReport<'_> {
 
 impl CheckHandler for Repairer<'_> {
     fn handle_progress(&mut self, byte_count: u64) -> io::Result<()> {
-        let duration = self.context.compute_pause(byte_count, self.bytes_per_s);
+        let duration = compute_pause(byte_count, self.bytes_per_s);
         self.context.sleep_until(Instant::now() + duration)
     }
 
@@ -234,7 +274,7 @@ impl CheckHandler for Scrubber<'_> {
         }
         let bytes_per_s =
             if self.is_urgent { URGENT_BYTES_PER_S } else { context.scrub_bytes_per_s };
-        self.watch_until(Instant::now() + context.compute_pause(byte_count, bytes_per_s))
+        self.watch_until(Instant::now() + compute_pause(byte_count, bytes_per_s))
     }
 
     fn fetch_range(&mut self, damage: &Damage) -> Result<VerifiedRange, ScanError> {
@@ -242,19 +282,6 @@ impl CheckHandler for Scrubber<'_> {
     }
 }
 
-/// Returns the bytes per second that a check may read at `queueing_margin`.
-fn compute_check_rate(queueing_margin: Duration) -> f64 {
-    CONGESTED_BYTES_PER_S / queueing_margin.div_duration_f64(CONGESTED_MARGIN).min(1.0).powi(2)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn check_slows_with_congestion_but_never_stops() {
-        assert_eq!(compute_check_rate(Duration::ZERO), f64::INFINITY);
-        assert_eq!(compute_check_rate(CONGESTED_MARGIN / 4), 16.0 * CONGESTED_BYTES_PER_S);
-        assert_eq!(compute_check_rate(100 * CONGESTED_MARGIN), CONGESTED_BYTES_PER_S);
-    }
+fn compute_pause(byte_count: u64, bytes_per_s: f64) -> Duration {
+    Duration::from_secs_f64(byte_count as f64 / bytes_per_s)
 }

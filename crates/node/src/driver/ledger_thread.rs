@@ -28,7 +28,7 @@ pub enum LedgerCommand {
     /// Appends a downloaded range, and replies whether it connects to the head.
     Import(Box<VerifiedRange>, oneshot::Sender<bool>),
     Check {
-        is_full: bool,
+        reread_number: u64,
     },
     /// Deletes old vote log files once the earlier commits are durable.
     PruneLog(LogPruner),
@@ -40,8 +40,8 @@ pub struct LedgerThread {
     pub core: CoreHandle,
     pub api: Api,
     pub log_pruners: Arc<WorkQueue<LogPruner>>,
-    /// The `is_full` of each requested check.
-    pub checks: Arc<WorkQueue<bool>>,
+    /// The `reread_number` of each requested check.
+    pub checks: Arc<WorkQueue<u64>>,
 }
 
 impl LedgerThread {
@@ -91,7 +91,7 @@ impl LedgerThread {
                     imported_at.get_or_insert_with(Instant::now);
                 }
             }
-            LedgerCommand::Check { is_full } => self.checks.push(is_full),
+            LedgerCommand::Check { reread_number } => self.checks.push(reread_number),
             LedgerCommand::PruneLog(pruner) => self.log_pruners.push(pruner),
         }
         Ok(())

@@ -31,6 +31,7 @@ use crate::driver::integrity::IntegrityContext;
 use crate::driver::peer_input::PeerInput;
 #[cfg(feature = "fault-injection")]
 use crate::faults::{CoreFaults, FaultSettings, apply_fault_changes};
+use crate::identity_files::IdentityFiles;
 use crate::membership::{
     Follower, SetWatcher, build_follower_status, create_client, request_blocks, submit_matches,
 };
@@ -128,6 +129,7 @@ impl Instance {
             ..TransportConfig::from_committee(&committee, own_index, key.clone())
         });
         let reader = ledger.get_reader();
+        let trade_index = open_trade_index(directory, &committee, &key)?;
         let api = Api::new(ApiContext {
             initial_state: state,
             committee: committee.clone(),
@@ -138,7 +140,7 @@ impl Instance {
             verification: verification_pool.clone(),
             transport: (!is_follower).then(|| transport.clone()),
             read_limits: directory.config.get_read_limits(),
-            trade_index: open_trade_index(directory, &committee, &key)?,
+            trade_index: trade_index.clone(),
         });
         #[cfg(feature = "fault-injection")]
         runtime.spawn(apply_fault_changes(
@@ -191,6 +193,13 @@ impl Instance {
         api.set_catch_up_server(bulk_router.get_responder());
         let integrity = Arc::new(IntegrityContext {
             reader,
+            trade_index,
+            identity_files: IdentityFiles {
+                disk: disk.clone(),
+                data_directory: directory.path.clone(),
+                genesis: directory.genesis.clone(),
+            },
+            validator_count: committee.get_size(),
             core: core.clone(),
             repair_client: bulk_router.get_repair_client(),
             runtime: instance.runtime.handle().clone(),

@@ -8,7 +8,8 @@ use anyhow::{Context, Result};
 use kiravale_client::Consortium;
 use kiravale_consensus::{LogError, Record};
 use kiravale_ledger::{
-    Disk, FileSystem, Ledger, LedgerOptions, MissingSetChange, TradeIndex, VoteLog, store_committee,
+    Disk, FileSystem, Ledger, LedgerOptions, MissingSetChange, StorageKey, TradeIndex, VoteLog,
+    store_committee,
 };
 use kiravale_network::socket::bind_listener;
 use kiravale_types::{Committee, SecretKey};
@@ -27,9 +28,20 @@ pub(super) fn open_ledger(
 ) -> Result<Ledger> {
     let path = directory.path.join(DataDirectory::LEDGER_DIRECTORY);
     let committee = directory.load_committee();
-    let open = |committee: Arc<Committee>| {
-        let options = LedgerOptions { disk: disk.clone(), ..LedgerOptions::default() };
-        Ledger::open(&path, committee, options)
+    let load_key = |committee: &Committee| {
+        let key = directory.load_key(committee).map_err(io::Error::other)?;
+        io::Result::Ok(StorageKey::new(&key, committee.get_ledger_id()))
+    };
+    // Opening may find the seal of a later set, which rotates the key.
+    let open = |mut committee: Arc<Committee>| loop {
+        let key = load_key(&committee)?;
+        let options =
+            LedgerOptions { key: key.clone(), disk: disk.clone(), ..LedgerOptions::default() };
+        let ledger = Ledger::open(&path, committee, options)?;
+        committee = ledger.get_committee().clone();
+        if load_key(&committee)? == key {
+            return io::Result::Ok(ledger);
+        }
     };
     let result = match open(committee.clone()) {
         Err(error) if has_cause::<MissingSetChange>(&error) => {

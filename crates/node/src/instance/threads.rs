@@ -56,7 +56,7 @@ impl Instance {
         &mut self,
         ledger: Ledger,
         api: Api,
-        checks: Arc<WorkQueue<bool>>,
+        checks: Arc<WorkQueue<u64>>,
     ) -> io::Result<Arc<LedgerQueue>> {
         let (log_pruners, syncer) = (Arc::new(WorkQueue::new()), ledger.get_syncer());
         let queue = Arc::new(LedgerQueue::new());

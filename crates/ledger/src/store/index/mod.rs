@@ -1,19 +1,19 @@
 //! The derived indexes. The part for the blocks since the last checkpoint is a [`Memtable`]; the
 //! rest is in [`Tables`] and [`Run`]s on disk.
 
-mod audit;
 mod clients;
 mod memtable;
 mod records;
 mod run;
 mod tables;
 
-pub use audit::{IndexAudit, KeySum};
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use clients::{ClientRecord, ClientTable};
 use kiravale_types::{Height, RequestId, Timestamp};
 pub use memtable::Memtable;
 pub use records::TableRecords;
+#[cfg(feature = "fault-injection")]
+pub use run::edit_runs;
 pub use run::{KeyHasher, MERGE_STEP_KEY_COUNT, Run, RunDescriptor, RunDirectory};
 pub use tables::Tables;
 

@@ -3,6 +3,8 @@
 //! Records are sorted by a keyed hash, so runs merge sequentially, and a key's page and filter
 //! block follow from its hash without any index in memory. `journal/deduplication-index.md` has
 //! the alternatives.
+//!
+//! No proof covers an absence, so each page and filter block ends in a MAC.
 
 use std::collections::VecDeque;
 use std::io;
@@ -10,21 +12,21 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kiravale_types::{Position, Timestamp};
+use kiravale_types::Position;
 use parking_lot::Mutex;
 use siphasher::sip::SipHasher13;
 
 use super::{IndexKey, Memtable};
-use crate::store::fingerprints::Fingerprint;
+use crate::store::fingerprints::{Fingerprint, read_fingerprints};
 use crate::store::layout::new_damage_error;
 use crate::store::record_file::RecordFile;
-use crate::{Disk, FileSystem};
+use crate::{Disk, FileSystem, MAC_BYTES, StorageKey};
 
 /// The mean number of keys in a bucket. A bucket has one filter block and starts in one page.
 const BUCKET_SIZE: u64 = 32;
 /// A full page overflows into the next one.
 const PAGE_CAPACITY: usize = 36;
-const PAGE_BYTES: usize = 1020;
+const PAGE_BYTES: usize = 1024 - MAC_BYTES;
 const FILTER_BLOCK_BYTES: usize = 60;
 const FILTER_PROBE_COUNT: usize = 8;
 const PAGES_PER_READ: u64 = 128;
@@ -43,6 +45,8 @@ pub struct RunDescriptor {
     pub id: u64,
     pub key_count: u64,
     page_count: u64,
+    /// Part of the MAC keys. A crash or a rebuild reuses an id for a run with other records.
+    nonce: [u8; 16],
 }
 
 /// Creates, opens and deletes runs.
@@ -50,6 +54,7 @@ pub struct RunDescriptor {
 pub struct RunDirectory {
     pub disk: Disk,
     pub path: PathBuf,
+    pub key: StorageKey,
     pub hasher: KeyHasher,
     /// Filters up to this size stay in memory.
     pub max_resident_filter_bytes: u64,
@@ -62,7 +67,7 @@ pub struct Run {
     filter: RecordFile,
     resident_filter: Option<Vec<FilterBlock>>,
     /// Those of `pages` and `filter`, when they were opened or last seen to change.
-    fingerprints: Mutex<[Fingerprint; 2]>,
+    fingerprints: Mutex<Vec<Fingerprint>>,
 }
 
 /// One cache line.
@@ -96,10 +101,7 @@ impl KeyHasher {
 
 impl RunDirectory {
     pub fn open_run(&self, descriptor: RunDescriptor) -> io::Result<Run> {
-        let pages =
-            RecordFile::open_read_only(&self.get_path(descriptor.id, KEYS_EXTENSION), PAGE_BYTES)?;
-        let filter_path = self.get_path(descriptor.id, FILTER_EXTENSION);
-        let filter = RecordFile::open_read_only(&filter_path, FILTER_BLOCK_BYTES)?;
+        let [pages, filter] = self.open_files(&descriptor, RecordFile::open_read_only)?;
         let bucket_count = descriptor.get_bucket_count();
         if (pages.count_records()?, filter.count_records()?)
             != (descriptor.page_count, bucket_count)
@@ -107,8 +109,7 @@ impl RunDirectory {
             return Err(new_damage_error(format!("run {} has the wrong length", descriptor.id)));
         }
         let filter_bytes = bucket_count * size_of::<FilterBlock>() as u64;
-        let fingerprints = [pages.get_metadata()?, filter.get_metadata()?];
-        let fingerprints = Mutex::new(fingerprints.each_ref().map(Fingerprint::new));
+        let fingerprints = Mutex::new(read_fingerprints([&pages, &filter])?);
         let is_resident = filter_bytes <= self.max_resident_filter_bytes;
         let resident_filter =
             is_resident.then(|| filter.read_values(0..bucket_count)).transpose()?;
@@ -156,23 +157,6 @@ impl RunDirectory {
         self.write_run(id, inputs.iter().map(|run| run.descriptor.key_count).sum(), records)
     }
 
-    /// Rewrites a run in place with other positions, and without the keys that get none.
-    #[cfg(feature = "fault-injection")]
-    pub fn edit_run(
-        &self,
-        descriptor: RunDescriptor,
-        edit_position: impl Fn(Position) -> Option<Position>,
-    ) -> io::Result<RunDescriptor> {
-        let pages =
-            self.open_run(descriptor)?.pages.read_values::<Page>(0..descriptor.page_count)?;
-        let edit_record =
-            |(key, position)| Some((self.hasher.hash_key(&key), key, edit_position(position)?));
-        let records: Vec<_> = pages.into_iter().flatten().filter_map(edit_record).collect();
-        let run =
-            self.write_run(descriptor.id, records.len() as u64, records.into_iter().map(Ok))?;
-        Ok(run.descriptor)
-    }
-
     pub fn remove_run(&self, id: u64) -> io::Result<()> {
         self.disk.remove_file(&self.get_path(id, KEYS_EXTENSION))?;
         self.disk.remove_file(&self.get_path(id, FILTER_EXTENSION))
@@ -193,19 +177,33 @@ impl RunDirectory {
         self.path.join(format!("{id:08}.{extension}"))
     }
 
+    /// Returns the files of the pages and of the filter.
+    fn open_files(
+        &self,
+        RunDescriptor { id, nonce, .. }: &RunDescriptor,
+        open: impl Fn(&Path, usize) -> io::Result<RecordFile>,
+    ) -> io::Result<[RecordFile; 2]> {
+        let open_file = |extension, content_bytes| {
+            let key = self.key.derive_key("kiravale/request-index/v2", &(nonce, extension));
+            open(&self.get_path(*id, extension), content_bytes).map(|file| file.with_key(key))
+        };
+        Ok([
+            open_file(KEYS_EXTENSION, PAGE_BYTES)?,
+            open_file(FILTER_EXTENSION, FILTER_BLOCK_BYTES)?,
+        ])
+    }
+
     fn write_run(
         &self,
         id: u64,
         key_count: u64,
         records: impl Iterator<Item = io::Result<HashedRecord>>,
     ) -> io::Result<Run> {
-        let open_file =
-            |extension, size| RecordFile::open(&self.disk, &self.get_path(id, extension), size);
-        let page_file = open_file(KEYS_EXTENSION, PAGE_BYTES)?;
-        let filter_file = open_file(FILTER_EXTENSION, FILTER_BLOCK_BYTES)?;
+        let mut descriptor = RunDescriptor { id, key_count, page_count: 0, nonce: rand::random() };
+        let [page_file, filter_file] =
+            self.open_files(&descriptor, |path, size| RecordFile::open(&self.disk, path, size))?;
         let (mut pages, mut filter) = (page_file.new_writer(0), filter_file.new_writer(0));
         let (mut page, mut block) = (Page::new(), FilterBlock::EMPTY);
-        let mut descriptor = RunDescriptor { id, key_count, page_count: 0 };
         // Writes the blocks and pages before `bucket`, and a page that is full.
         let mut advance_to = |bucket: u64, page: &mut Page, block: &mut FilterBlock| {
             while filter.get_next_index() < bucket {
@@ -266,74 +264,19 @@ impl Run {
         Ok(None)
     }
 
-    /// Passes each record to `visit`, and fails unless a look-up would find it.
-    pub fn verify_records(
+    /// Fails unless the device holds both files as they were written.
+    pub fn verify_files(
         &self,
-        hasher: &KeyHasher,
         handle_progress: &mut impl FnMut(u64) -> io::Result<()>,
-        mut visit: impl FnMut(&IndexKey, Position) -> io::Result<()>,
     ) -> io::Result<()> {
-        let RunDescriptor { id, key_count, page_count } = self.descriptor;
-        let report_damage = || new_damage_error(format!("run {id} is not a valid hash table"));
-        let (mut record_count, mut last_hash) = (0, 0);
-        // The lowest bucket whose look-ups reach the current page.
-        let mut first_bucket = 0;
-        for start in (0..page_count).step_by(PAGES_PER_READ as usize) {
-            let end = page_count.min(start + PAGES_PER_READ);
-            let buckets =
-                first_bucket..end.min(self.descriptor.get_bucket_count()).max(first_bucket);
-            let blocks: Vec<FilterBlock> = self.filter.read_values(buckets.clone())?;
-            let resident = self.resident_filter.as_ref().filter(|_| !buckets.is_empty());
-            if resident.is_some_and(|it| it[buckets.start as usize..buckets.end as usize] != blocks)
-            {
-                return Err(report_damage());
-            }
-            for (index, page) in (start..).zip(self.pages.read_values::<Page>(start..end)?) {
-                for (key, position) in &page {
-                    let hash = hasher.hash_key(key);
-                    let bucket = self.descriptor.find_bucket(hash);
-                    if hash < std::mem::replace(&mut last_hash, hash)
-                        || !(first_bucket..=index).contains(&bucket)
-                        || !blocks[(bucket - buckets.start) as usize].may_contain(hash)
-                    {
-                        return Err(report_damage());
-                    }
-                    visit(key, *position)?;
-                }
-                record_count += page.len() as u64;
-                if page.len() < PAGE_CAPACITY {
-                    first_bucket = index + 1;
-                }
-            }
-            handle_progress((end - start) * PAGE_BYTES as u64)?;
-        }
-        if record_count == key_count { Ok(()) } else { Err(report_damage()) }
+        self.pages.verify_records(self.descriptor.page_count, handle_progress)?;
+        self.filter.verify_records(self.descriptor.get_bucket_count(), handle_progress)
     }
 
-    pub fn is_older_than(&self, time: Timestamp) -> bool {
-        self.fingerprints.lock().iter().all(|fingerprint| fingerprint.is_older_than(time))
-    }
-
-    pub fn has_changed(&self) -> io::Result<bool> {
-        Ok(self.read_fingerprints()? != *self.fingerprints.lock())
-    }
-
-    /// If the files have changed, calls `handle_change` and records their fingerprints. It fails
-    /// if a name no longer leads to the open file, whose content then proves nothing.
-    pub fn update_fingerprints(&self, handle_change: impl FnOnce()) -> io::Result<()> {
-        let (mut known, current) = (self.fingerprints.lock(), self.read_fingerprints()?);
-        if known.map(|fingerprint| fingerprint.inode) != current.map(|it| it.inode) {
-            return Err(new_damage_error(format!("run {} was replaced", self.descriptor.id)));
-        }
-        if *known != current {
-            handle_change();
-            *known = current;
-        }
-        Ok(())
-    }
-
-    fn read_fingerprints(&self) -> io::Result<[Fingerprint; 2]> {
-        Ok([Fingerprint::read(self.pages.get_path())?, Fingerprint::read(self.filter.get_path())?])
+    /// Returns whether the metadata of the files has changed since the last call.
+    pub fn take_change(&self) -> io::Result<bool> {
+        let current = read_fingerprints([&self.pages, &self.filter])?;
+        Ok(std::mem::replace(&mut *self.fingerprints.lock(), current.clone()) != current)
     }
 }
 
@@ -387,6 +330,27 @@ impl<'a> RunCursor<'a> {
         }
         Ok(())
     }
+}
+
+/// Rewrites the pages in `directory` with other positions, and without the keys that get none. The
+/// MACs stay as they are.
+#[cfg(feature = "fault-injection")]
+pub fn edit_runs(
+    directory: &Path,
+    edit_position: impl Fn(Position) -> Option<Position>,
+) -> io::Result<()> {
+    let disk = Disk::default();
+    for name in disk.list_files(directory)?.iter().filter(|name| name.ends_with(KEYS_EXTENSION)) {
+        // A running validator may have merged the run meanwhile.
+        let Ok(mut bytes) = std::fs::read(directory.join(name)) else { continue };
+        for record in bytes.as_chunks_mut::<{ PAGE_BYTES + MAC_BYTES }>().0 {
+            let page = Page::deserialize(&mut &record[..])?.into_iter();
+            let page: Page = page.filter_map(|(key, at)| Some((key, edit_position(at)?))).collect();
+            page.serialize(&mut &mut record[..])?;
+        }
+        disk.open_random_access(&directory.join(name))?.write_at(&bytes, 0)?;
+    }
+    Ok(())
 }
 
 /// Maps `hash` to `0..bound`, preserving order.

@@ -1,16 +1,18 @@
-//! The indexes on disk whose keys are consecutive: heights, positions and Merkle subtrees.
+//! The indexes on disk whose keys are consecutive: heights, positions and Merkle subtrees. Whatever
+//! is read through them is verified against a certified root.
 
 use std::io;
 use std::ops::Range;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::BorshSerialize;
 use kiravale_types::merkle::{Frontier, Subtree};
 use kiravale_types::{Digest, Header, Height};
+use parking_lot::Mutex;
 
 use super::{EntryLocation, TableRecords};
 use crate::Disk;
-use crate::store::layout::ignore_damage;
+use crate::store::fingerprints::{Fingerprint, read_fingerprints};
 use crate::store::record_file::RecordFile;
 
 /// Only every fourth level of the tree is stored. The others cost at most seven hashes to
@@ -26,6 +28,8 @@ pub struct Tables {
     blocks: RecordFile,
     entries: RecordFile,
     levels: Vec<RecordFile>,
+    /// Those of all files after this validator's last write. Held during a write.
+    fingerprints: Mutex<Vec<Fingerprint>>,
 }
 
 impl Tables {
@@ -37,34 +41,61 @@ impl Tables {
             blocks: open_file("blocks", size_of::<u64>())?,
             entries: open_file("entries", LOCATION_BYTES)?,
             levels: levels.collect::<io::Result<_>>()?,
+            fingerprints: Mutex::default(),
         })
     }
 
     /// Removes the records of the blocks after `header`. It fails if earlier ones are missing.
     pub fn truncate_after(&self, header: &Header) -> io::Result<()> {
-        self.blocks.truncate_records(header.height.0)?;
-        self.entries.truncate_records(header.entry_count)?;
-        let mut levels = iter_levels().zip(&self.levels);
-        levels.try_for_each(|(level, file)| file.truncate_records(header.entry_count >> level))
+        self.iter_counts(header).try_for_each(|(file, count)| file.truncate_records(count))?;
+        self.take_foreign_change().map(drop)
+    }
+
+    /// Removes the bytes after the records that `get_header()` covers, which are all that may have
+    /// been written. Returns the path of a file that had any.
+    pub fn remove_excess(
+        &self,
+        get_header: impl FnOnce() -> Header,
+    ) -> io::Result<Option<PathBuf>> {
+        let _guard = self.fingerprints.lock();
+        self.iter_counts(&get_header())
+            .try_fold(None, |path, (file, count)| Ok(path.or(file.remove_excess(count)?)))
+    }
+
+    /// Returns whether the metadata shows a change by another program since the last call.
+    pub fn take_foreign_change(&self) -> io::Result<bool> {
+        let mut known = self.fingerprints.lock();
+        Ok(std::mem::replace(&mut *known, read_fingerprints(self.iter_files())?) != *known)
+    }
+
+    pub fn iter_files(&self) -> impl Iterator<Item = &RecordFile> {
+        [&self.blocks, &self.entries].into_iter().chain(&self.levels)
     }
 
     /// Durably writes `records` at their indexes.
     pub fn write_records(&self, records: &TableRecords) -> io::Result<()> {
         let Header { height, entry_count, .. } = records.parent;
+        let mut known = self.fingerprints.lock();
+        let is_known = *known == read_fingerprints(self.iter_files())?;
         write_values(&self.blocks, height.0, &records.block_offsets)?;
         write_values(&self.entries, entry_count, &records.locations)?;
-        iter_levels().zip(&self.levels).try_for_each(|(level, file)| {
-            write_values(file, entry_count >> level, records.get_new_hashes(level))
-        })
+        for (level, file) in iter_levels().zip(&self.levels) {
+            write_values(file, entry_count >> level, records.get_new_hashes(level))?;
+        }
+        if is_known {
+            *known = read_fingerprints(self.iter_files())?;
+        }
+        Ok(())
     }
 
-    /// Returns whether the files hold `records` at their indexes.
+    /// Returns whether the device holds `records` at their indexes.
     pub fn contains_records(&self, records: &TableRecords) -> io::Result<bool> {
         let Header { height, entry_count, .. } = records.parent;
-        let mut is_match = contains_values(&self.blocks, height.0, &records.block_offsets)?
-            && contains_values(&self.entries, entry_count, &records.locations)?;
+        let mut is_match = self.blocks.contains_values(height.0, &records.block_offsets)?
+            && self.entries.contains_values(entry_count, &records.locations)?;
         for (level, file) in iter_levels().zip(&self.levels) {
-            is_match &= contains_values(file, entry_count >> level, records.get_new_hashes(level))?;
+            is_match &=
+                file.contains_values(entry_count >> level, records.get_new_hashes(level))?;
         }
         Ok(is_match)
     }
@@ -104,19 +135,16 @@ impl Tables {
         }
         Ok(subtree.compute_root())
     }
+
+    /// Iterates over the files, each with its number of records up to `header`.
+    fn iter_counts(&self, header: &Header) -> impl Iterator<Item = (&RecordFile, u64)> {
+        let level_counts = iter_levels().map(|level| header.entry_count >> level);
+        self.iter_files().zip([header.height.0, header.entry_count].into_iter().chain(level_counts))
+    }
 }
 
 fn iter_levels() -> impl Iterator<Item = u32> {
     (0..STORED_LEVEL_COUNT).map(|index| index * LEVEL_STRIDE)
-}
-
-fn contains_values<T: BorshDeserialize + PartialEq>(
-    file: &RecordFile,
-    index: u64,
-    values: &[T],
-) -> io::Result<bool> {
-    let read_values = || ignore_damage(file.read_values::<T>(index..index + values.len() as u64));
-    Ok(values.is_empty() || read_values()?.is_some_and(|found| found == values))
 }
 
 fn write_values(file: &RecordFile, index: u64, values: &[impl BorshSerialize]) -> io::Result<()> {

@@ -25,7 +25,38 @@ fn liar_stays_flagged_until_it_serves_the_disputed_range_and_rereads_its_ledger(
         require_bft_mode(script, a, BlockerReason::RangeUnserved, z)?;
         script.set_serving_false_history(z, false);
         wait_for_clearance(script, z)?;
-        assert_eq!(script.count_branch("ledger_reread"), 1);
+        assert!(script.count_branch("ledger_reread") >= 2 * 4);
+        Ok(())
+    });
+}
+
+/// S1: the observation windows last seconds longer.
+#[test]
+fn every_validator_starts_one_whole_reread_when_a_bft_epoch_begins() {
+    run_optimistic(|script| {
+        let [.., z] = script.assign_roles();
+        assert_eq!(script.count_branch("ledger_reread"), 4);
+        script.inject_abort(z);
+        script.wait_until("all are in epoch 2", |script| {
+            script.iter_nodes().all(|node| script.read_state(node).epoch == Epoch(2))
+        })?;
+        script.run_for_ms(50)?;
+        assert_eq!(script.count_branch("ledger_reread"), 2 * 4);
+        script.wait_for_optimistic_mode()?;
+        assert_eq!(script.count_branch("ledger_reread"), 2 * 4);
+        Ok(())
+    });
+}
+
+/// S1: the epoch's own re-read has ended before the flag.
+#[test]
+fn flag_within_a_bft_epoch_makes_its_validator_reread_again() {
+    run_with_ready_peers(|script, [_, _, z, _]| {
+        drop_matches(script, |_| true);
+        assert_eq!(script.count_branch("ledger_reread"), 4);
+        convict_of_double_vote(script, z)?;
+        script.run_for_ms(500)?;
+        assert_eq!(script.count_branch("ledger_reread"), 5);
         Ok(())
     });
 }
@@ -74,11 +105,12 @@ fn damage_aborts_optimistic_mode_until_it_is_repaired_served_and_reread() {
         require_bft_mode(script, b, BlockerReason::Damaged, a)?;
         assert_eq!(script.read_status(b).last_abort, Some(AbortCause::FaultReport(to_index(a))));
         script.set_serving_false_history(a, true);
+        let reread_count = script.count_branch("ledger_reread");
         script.repair_ledger(a);
         require_bft_mode(script, b, BlockerReason::RangeUnserved, a)?;
         script.set_serving_false_history(a, false);
         script.wait_for_optimistic_mode()?;
-        assert_eq!(script.count_branch("ledger_reread"), 1);
+        assert_eq!(script.count_branch("ledger_reread"), reread_count + 1);
         script.run_for(HOLD_DURATION)?;
         let status = script.read_status(b);
         assert_eq!((status.epoch, status.convictions.len()), (Epoch(3), 0));
