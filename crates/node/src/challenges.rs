@@ -86,7 +86,13 @@ impl Challenger {
         let count = (positions.end - positions.start).try_into().unwrap_or(u32::MAX);
         for attempt in 1..=MAX_REFUSAL_COUNT {
             let read = client.read_range(Position(positions.start), count);
-            match timeout(RESPONSE_TIMEOUT, read).await {
+            let result = timeout(RESPONSE_TIMEOUT, read).await;
+            let is_wrong = matches!(
+                result,
+                Ok(Err(Error::FalseResponse { .. } | Error::InvalidResponse { .. }))
+            );
+            self.core.set_api_reachable(peer, is_wrong || matches!(result, Ok(Ok(_))));
+            match result {
                 Ok(Ok(range)) if !range.entries.is_empty() => {
                     let end = positions.start + range.entries.len() as u64;
                     self.core.report_challenge(peer, positions.start..end, true);
@@ -94,7 +100,7 @@ impl Challenger {
                     sleep(RETRY_INTERVAL / 10).await;
                     break;
                 }
-                Ok(Err(error @ (Error::FalseResponse { .. } | Error::InvalidResponse { .. }))) => {
+                Ok(Err(error)) if is_wrong => {
                     tracing::warn!(%error, "a peer failed a challenge");
                     self.core.report_challenge(peer, positions.clone(), false);
                     sleep(RETRY_INTERVAL).await;

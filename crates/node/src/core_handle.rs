@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 
 use kiravale_consensus::{Event, Message, RefusalReason, Status};
 use kiravale_types::evidence::Evidence;
-use kiravale_types::status::CatchUpProgress;
-use kiravale_types::{Request, ValidatorIndex};
+use kiravale_types::status::{BlockerReason, CatchUpProgress};
+use kiravale_types::{Request, ValidatorIndex, ValidatorSet};
 use parking_lot::Mutex;
 
 use crate::driver::peer_input::InputPermit;
@@ -24,6 +24,8 @@ pub struct CoreHandle {
     pub(crate) input_backlog: Arc<Mutex<Duration>>,
     status: Arc<Mutex<Arc<Status>>>,
     is_stopping: Arc<AtomicBool>,
+    /// The peers whose API did not answer the last attempt of a challenge.
+    unreachable_peers: Arc<Mutex<ValidatorSet>>,
 }
 
 /// An event that waits for the core.
@@ -43,6 +45,7 @@ impl CoreHandle {
             metrics: Arc::default(),
             input_backlog: Arc::default(),
             is_stopping: Arc::default(),
+            unreachable_peers: Arc::default(),
             status: Arc::new(Mutex::new(Arc::new(status))),
         }
     }
@@ -108,6 +111,16 @@ impl CoreHandle {
         }
     }
 
+    /// Lets the status tell a peer that cannot be reached from one that serves wrong data.
+    pub(crate) fn set_api_reachable(&self, peer: ValidatorIndex, is_reachable: bool) {
+        let mut unreachable_peers = self.unreachable_peers.lock();
+        if is_reachable {
+            unreachable_peers.remove(peer);
+        } else {
+            unreachable_peers.insert(peer);
+        }
+    }
+
     pub(crate) fn publish_catch_up(&self, progress: Option<CatchUpProgress>) {
         Arc::make_mut(&mut self.status.lock()).catch_up = progress;
     }
@@ -125,6 +138,14 @@ impl CoreHandle {
         Arc::make_mut(&mut status).catch_up = published.catch_up;
         if self.is_stopping.load(Ordering::Relaxed) {
             Arc::make_mut(&mut status).refusal = Some(RefusalReason::NotReady);
+        }
+        let unreachable_peers = *self.unreachable_peers.lock();
+        for blocker in &mut Arc::make_mut(&mut status).blockers {
+            if blocker.reason == BlockerReason::RangeUnserved
+                && blocker.validator.is_some_and(|peer| unreachable_peers.contains(peer))
+            {
+                blocker.reason = BlockerReason::ApiUnreachable;
+            }
         }
         *published = status;
     }

@@ -79,6 +79,7 @@ map_enum!(
     CheckFailed,
     EvidencePending,
     RangeUnserved,
+    ApiUnreachable = Unavailable,
     Rereading,
     UnderObservation,
     MinimumDuration,
@@ -92,6 +93,7 @@ impl From<&Status> for v1::ValidatorStatus {
         let blockers = status.blockers.iter().map(|blocker| v1::Blocker {
             reason: v1::BlockerReason::from(blocker.reason).into(),
             validator: blocker.validator.map(|validator| validator.0.into()),
+            is_api_unreachable: blocker.reason == BlockerReason::ApiUnreachable,
         });
         Self {
             phase: v1::Phase::from(status.phase).into(),
@@ -125,7 +127,11 @@ impl TryFrom<&v1::ValidatorStatus> for Status {
         let convictions = message.convictions.iter().map(decode_conviction);
         let blockers = message.blockers.iter().map(|blocker| {
             let validator = blocker.validator.map(decode_validator_index).transpose()?;
-            Ok(Blocker { reason: blocker.reason().try_into()?, validator })
+            let reason = match blocker.is_api_unreachable {
+                true => BlockerReason::ApiUnreachable,
+                false => blocker.reason().try_into()?,
+            };
+            Ok(Blocker { reason, validator })
         });
         Ok(Self {
             phase: message.phase().try_into()?,

@@ -7,13 +7,10 @@ use std::sync::Arc;
 use hyper::header::HeaderValue;
 use kiravale_proto::{AccessClaims, TokenError};
 use kiravale_types::{PublicKey, Role, Timestamp};
-use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::Handlers;
+use super::limits::{Connection, LimitError};
 
-/// The most connections that one key may hold.
-pub(super) const MAX_KEY_CONNECTION_COUNT: usize = 32;
 /// After this many invalid signatures a connection's tokens are refused without verification.
 const MAX_FAILURE_COUNT: usize = 8;
 
@@ -24,16 +21,10 @@ pub(super) struct Caller {
     pub role: Role,
 }
 
-/// The connection limit of each key that has connected.
-#[derive(Default, Clone)]
-pub(super) struct KeyConnections(Arc<Mutex<HashMap<PublicKey, Arc<Semaphore>>>>);
-
 /// The authentication state of one connection.
 pub(super) struct Authenticator {
     handlers: Arc<Handlers>,
-    key_connections: KeyConnections,
-    /// A slot among the unauthenticated connections, then among those of the first caller's key.
-    slot: OwnedSemaphorePermit,
+    connection: Arc<Connection>,
     last_token: Option<(HeaderValue, AccessClaims)>,
     callers: HashMap<PublicKey, Caller>,
     failure_count: usize,
@@ -43,30 +34,13 @@ pub(super) struct Authenticator {
 pub(super) enum AuthenticationError {
     #[error(transparent)]
     Token(#[from] TokenError),
-    #[error("key {0} already has {MAX_KEY_CONNECTION_COUNT} connections")]
-    ConnectionLimit(PublicKey),
+    #[error(transparent)]
+    Limit(#[from] LimitError),
 }
 
 impl Authenticator {
-    pub fn new(
-        handlers: Arc<Handlers>,
-        key_connections: KeyConnections,
-        unauthenticated_slot: OwnedSemaphorePermit,
-    ) -> Self {
-        let slot = unauthenticated_slot;
-        Self {
-            handlers,
-            key_connections,
-            slot,
-            last_token: None,
-            callers: HashMap::new(),
-            failure_count: 0,
-        }
-    }
-
-    /// Returns whether any call on the connection had a valid token.
-    pub fn is_authenticated(&self) -> bool {
-        self.last_token.is_some()
+    pub fn new(handlers: Arc<Handlers>, connection: Arc<Connection>) -> Self {
+        Self { handlers, connection, last_token: None, callers: HashMap::new(), failure_count: 0 }
     }
 
     /// Returns the key that signed the token in `header`.
@@ -83,12 +57,8 @@ impl Authenticator {
             return Ok(self.find_caller(claims.caller)?);
         }
         let (claims, caller) = self.verify_token(header, now)?;
-        if !self.is_authenticated() {
-            let mut limits = self.key_connections.0.lock();
-            let limit = limits.entry(claims.caller);
-            let limit = limit.or_insert_with(|| Arc::new(Semaphore::new(MAX_KEY_CONNECTION_COUNT)));
-            let slot = limit.clone().try_acquire_owned();
-            self.slot = slot.map_err(|_| AuthenticationError::ConnectionLimit(claims.caller))?;
+        if self.last_token.is_none() {
+            self.connection.assign_caller(caller)?;
         }
         self.last_token = Some((header.clone(), claims));
         self.callers.insert(caller.key, caller);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::Either;
+use futures::TryFutureExt;
 use hyper::server::conn::{http1, http2};
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
@@ -15,25 +15,21 @@ use kiravale_types::Role;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
+use tokio_util::io::InspectReader;
 use tonic::{Code, Status};
 
 use super::Handlers;
-use super::authentication::{AuthenticationError, Authenticator, KeyConnections};
+use super::authentication::{AuthenticationError, Authenticator};
 use super::grpc::build_retry_status;
+use super::limits::{Call, Connection, ConnectionTable, LimitError};
 use super::routing::Services;
 
-/// Four connections for each of 2,000 member systems. Further ones are closed at once.
-const MAX_CONNECTION_COUNT: usize = 8192;
-/// Further connections wait in the kernel's backlog.
-const MAX_UNAUTHENTICATED_COUNT: usize = 1024;
-/// The time for the TLS handshake, and then again for the first valid token.
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
-const MAX_STREAM_COUNT: u32 = 64;
+/// Clients assume 100 until they have the server's settings.
+const MAX_STREAM_COUNT: u32 = 128;
 /// Four times the largest request, so that an oversized one is rejected without ending its stream.
 pub(super) const MAX_MESSAGE_BYTES: usize = 1 << 20;
 const MAX_HTTP1_HEADER_BYTES: usize = 64 << 10;
@@ -54,29 +50,36 @@ pub(super) async fn accept_connections<S: AsyncRead + AsyncWrite + Send + Unpin 
     let config = tls::Identity::new(&handlers.context.key).build_api_server_config();
     let acceptor = TlsAcceptor::from(config);
     let services = Arc::new(Services::new(handlers, service));
-    let unauthenticated = Arc::new(Semaphore::new(MAX_UNAUTHENTICATED_COUNT));
-    let key_connections = KeyConnections::default();
-    let mut connections = JoinSet::new();
-    while let Ok(slot) = unauthenticated.clone().acquire_owned().await {
+    let (table, mut tasks) = (Arc::<ConnectionTable>::default(), JoinSet::new());
+    let timed_table = table.clone();
+    tasks.spawn(async move { timed_table.enforce_timeouts().await });
+    loop {
         let stream = accept_stream(&listener).await;
-        while connections.try_join_next().is_some() {}
-        if connections.len() >= MAX_CONNECTION_COUNT || socket::configure_stream(&stream).is_err() {
+        while tasks.try_join_next().is_some() {}
+        let Ok(address) = socket::configure_stream(&stream).and_then(|()| stream.peer_addr())
+        else {
             continue;
-        }
-        let authenticator = Authenticator::new(handlers.clone(), key_connections.clone(), slot);
-        let handshake = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(wrap_stream(stream)));
+        };
+        let registration = table.add_connection(address.ip());
+        let handshake = acceptor.accept(wrap_stream(stream));
         let (services, handlers) = (services.clone(), handlers.clone());
-        connections.spawn(async move {
-            if let Ok(Ok(stream)) = handshake.await {
-                let authenticator = Arc::new(Mutex::new(authenticator));
-                let list_callers = || authenticator.lock().list_callers();
-                let uplink = handlers.context.transport.as_ref().map(|it| it.get_uplink().clone());
-                // Closing the connection ends its open streams.
-                tokio::select! {
-                    biased;
-                    () = handlers.authority.wait_for_revocation(list_callers) => {}
-                    () = serve_connection(stream, uplink, services, authenticator.clone()) => {}
+        tasks.spawn(async move {
+            let connection = &registration.0;
+            let authenticator =
+                Mutex::new(Authenticator::new(handlers.clone(), connection.clone()));
+            let list_callers = || authenticator.lock().list_callers();
+            let uplink = handlers.context.transport.as_ref().map(|it| it.get_uplink().clone());
+            let serve = async {
+                if let Ok(stream) = handshake.await {
+                    serve_connection(stream, connection, uplink, &services, &authenticator).await;
                 }
+            };
+            // Closing the connection ends its open streams.
+            tokio::select! {
+                biased;
+                () = connection.wait_until_closed() => {}
+                () = handlers.authority.wait_for_revocation(list_callers) => {}
+                () = serve => {}
             }
         });
     }
@@ -95,22 +98,26 @@ pub(crate) async fn accept_stream(listener: &TcpListener) -> TcpStream {
 
 async fn serve_connection(
     stream: TlsStream<impl AsyncRead + AsyncWrite + Send + Unpin + 'static>,
+    connection: &Arc<Connection>,
     uplink: Option<Uplink>,
-    services: Arc<Services<impl Ledger>>,
-    authenticator: Arc<Mutex<Authenticator>>,
+    services: &Services<impl Ledger>,
+    authenticator: &Mutex<Authenticator>,
 ) {
-    let call_authenticator = authenticator.clone();
-    let service =
-        service_fn(move |request| services.route_call(&mut call_authenticator.lock(), request));
+    let service = service_fn(|request| {
+        let call = Call::open(connection.clone());
+        let response = services.route_call(&mut authenticator.lock(), call.clone(), request);
+        response.map_ok(|response| response.map(|body| call.wrap_response(body)))
+    });
     let is_http2 = stream.get_ref().1.alpn_protocol() == Some(tls::HTTP2_PROTOCOL);
-    let get_class = || match authenticator.lock().list_callers().first().map(|it| it.role) {
+    let get_class = || match connection.get_role() {
         Some(Role::Validator(_)) => TrafficClass::CatchUp,
         Some(Role::Auditor) | None => TrafficClass::Read,
         Some(_) => TrafficClass::Reply,
     };
     let stream = PacedStream::new(stream, uplink, get_class);
-    let connection = if is_http2 {
-        let connection = http2::Builder::new(TokioExecutor::new())
+    let stream = InspectReader::new(stream, |bytes: &[u8]| connection.record_input(bytes.len()));
+    let result = if is_http2 {
+        http2::Builder::new(TokioExecutor::new())
             .timer(TokioTimer::new())
             .max_concurrent_streams(MAX_STREAM_COUNT)
             // With the default of 20, cancelling all calls at once could close the connection.
@@ -120,21 +127,17 @@ async fn serve_connection(
             .keep_alive_interval(KEEP_ALIVE_INTERVAL)
             .keep_alive_timeout(KEEP_ALIVE_INTERVAL)
             .auto_date_header(false)
-            .serve_connection(TokioIo::new(stream), service);
-        Either::Left(connection)
+            .serve_connection(TokioIo::new(stream), service)
+            .await
     } else {
-        let connection = http1::Builder::new()
+        http1::Builder::new()
             .timer(TokioTimer::new())
             .header_read_timeout(HTTP1_IDLE_TIMEOUT)
             .max_buf_size(MAX_HTTP1_HEADER_BYTES)
-            .serve_connection(TokioIo::new(stream), service);
-        Either::Right(connection)
+            .serve_connection(TokioIo::new(stream), service)
+            .await
     };
-    let mut connection = std::pin::pin!(connection);
-    if timeout(HANDSHAKE_TIMEOUT, &mut connection).await.is_err()
-        && authenticator.lock().is_authenticated()
-        && let Err(error) = connection.await
-    {
+    if let Err(error) = result {
         tracing::debug!(%error, "API connection failed");
     }
 }
@@ -143,9 +146,13 @@ impl From<AuthenticationError> for Status {
     fn from(error: AuthenticationError) -> Self {
         match error {
             AuthenticationError::Token(_) => Self::unauthenticated(error.to_string()),
-            AuthenticationError::ConnectionLimit(_) => {
-                build_retry_status(Code::ResourceExhausted, error)
-            }
+            AuthenticationError::Limit(error) => error.into(),
         }
+    }
+}
+
+impl From<LimitError> for Status {
+    fn from(error: LimitError) -> Self {
+        build_retry_status(Code::ResourceExhausted, error)
     }
 }

@@ -13,6 +13,7 @@ mod false_replies;
 mod governance;
 mod grpc;
 mod http;
+mod limits;
 mod listener;
 mod pending;
 mod reads;

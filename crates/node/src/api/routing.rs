@@ -19,6 +19,7 @@ use tonic::codegen::Service;
 
 use super::authentication::Authenticator;
 use super::grpc::GovernanceService;
+use super::limits::Call;
 use super::listener::MAX_MESSAGE_BYTES;
 use super::{Handlers, grpc, http};
 
@@ -51,17 +52,20 @@ impl<L: Ledger> Services<L> {
     pub fn route_call(
         &self,
         authenticator: &mut Authenticator,
+        call: Arc<Call>,
         mut request: Request<Incoming>,
     ) -> BoxFuture<'static, Result<Response<Body>, Infallible>> {
         let path = request.uri().path();
         let is_public = http::is_public_path(path) || grpc::is_health_path(path);
         match authenticator.authenticate_call(request.headers().get(AUTHORIZATION_HEADER)) {
             Ok(caller) => drop(request.extensions_mut().insert(caller)),
-            Err(_) if is_public => return self.dispatch_call(request),
-            Err(error) => return future::ok(refuse_call(&request, error.into())).boxed(),
+            Err(_) if is_public => return self.dispatch_call(call, request),
+            Err(error) => {
+                return future::ok(refuse_call(is_grpc_call(&request), error.into())).boxed();
+            }
         }
         let set_number = self.handlers.authority.get_set_number();
-        let call = self.dispatch_call(request);
+        let call = self.dispatch_call(call, request);
         if set_number == 0 {
             return call;
         }
@@ -74,15 +78,23 @@ impl<L: Ledger> Services<L> {
 
     fn dispatch_call(
         &self,
+        call: Arc<Call>,
         request: Request<Incoming>,
     ) -> BoxFuture<'static, Result<Response<Body>, Infallible>> {
-        let path = request.uri().path();
-        if path.starts_with(LEDGER_PATH_PREFIX) {
+        let (path, is_grpc) = (request.uri().path(), is_grpc_call(&request));
+        let is_ledger_service = path.starts_with(LEDGER_PATH_PREFIX);
+        let is_known_service = is_ledger_service
+            || path.starts_with("/grpc.")
+            || path.starts_with(GOVERNANCE_PATH_PREFIX);
+        let (head, body) = request.into_parts();
+        let request = match call.wrap_request(body, is_known_service) {
+            Ok(body) => Request::from_parts(head, body),
+            Err(error) => return future::ok(refuse_call(is_grpc, error.into())).boxed(),
+        };
+        if is_ledger_service {
             return self.ledger.clone().call(request);
         }
-        let is_known_service =
-            path.starts_with("/grpc.") || path.starts_with(GOVERNANCE_PATH_PREFIX);
-        if is_grpc_call(&request) && !is_known_service {
+        if is_grpc && !is_known_service {
             let status = Status::unimplemented("unknown service");
             return future::ok(status.into_http()).boxed();
         }
@@ -90,8 +102,8 @@ impl<L: Ledger> Services<L> {
     }
 }
 
-fn refuse_call(request: &Request<Incoming>, status: Status) -> Response<Body> {
-    if is_grpc_call(request) {
+fn refuse_call(is_grpc: bool, status: Status) -> Response<Body> {
+    if is_grpc {
         status.into_http()
     } else {
         http::HttpError::from(status).into_response().map(Body::new)

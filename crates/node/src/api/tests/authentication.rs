@@ -25,7 +25,7 @@ use tonic::Code;
 use tonic::body::Body;
 
 use super::cluster::{Cluster, build_config, wait_for, wait_until};
-use crate::api::authentication::MAX_KEY_CONNECTION_COUNT;
+use crate::api::limits::MAX_KEY_CONNECTION_COUNT;
 
 type Stub = LedgerClient<RawChannel>;
 
@@ -62,7 +62,7 @@ pub async fn open_channel(cluster: &Cluster) -> RawChannel {
     RawChannel(sender)
 }
 
-async fn open_stub(cluster: &Cluster) -> Stub {
+pub async fn open_stub(cluster: &Cluster) -> Stub {
     LedgerClient::with_origin(
         open_channel(cluster).await,
         hyper::Uri::from_static("https://kiravale"),
@@ -81,7 +81,7 @@ pub fn sign_token(claims: AccessClaims, key: &SecretKey, ledger_id: &Digest) -> 
     claims.encode_header(&key.sign(&claims.get_signing_message(ledger_id)))
 }
 
-fn build_call<T>(message: T, token: &str) -> tonic::Request<T> {
+pub fn build_call<T>(message: T, token: &str) -> tonic::Request<T> {
     let mut call = tonic::Request::new(message);
     call.metadata_mut().insert(AUTHORIZATION_HEADER, token.parse().unwrap());
     call

@@ -4,6 +4,9 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use kiravale_consensus::{Event, PeerStatus, Phase, Status};
+use kiravale_proto::v1;
+use kiravale_types::status::Blocker;
+use kiravale_types::status::BlockerReason::{ApiUnreachable, RangeUnserved};
 use kiravale_types::{Position, ValidatorIndex};
 
 use super::cluster::{Cluster, wait_for};
@@ -58,4 +61,11 @@ async fn only_wrong_bytes_and_repeated_refusal_fail_a_challenge() {
     assert!(results[&3] >= Duration::from_secs(3), "a refusal was not retried");
     accused.dedup();
     assert_eq!(accused, ["member-2"]);
+
+    let blockers =
+        [2, 3].map(|peer| Blocker { reason: RangeUnserved, validator: Some(ValidatorIndex(peer)) });
+    core.publish_status(Status { blockers: blockers.into(), ..Default::default() }.into());
+    let status = Status::try_from(&v1::ValidatorStatus::from(&*core.get_status())).unwrap();
+    let reasons: Vec<_> = status.blockers.iter().map(|blocker| blocker.reason).collect();
+    assert_eq!(reasons, [RangeUnserved, ApiUnreachable]);
 }

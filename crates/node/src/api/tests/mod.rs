@@ -8,6 +8,7 @@ mod drain;
 mod evidence;
 mod failover;
 mod http;
+mod limits;
 mod lying_server;
 mod reads;
 mod receipts;

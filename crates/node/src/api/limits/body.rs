@@ -1,0 +1,236 @@
+//! The bodies of a call, which report their buffered bytes and their waits to its connection.
+
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use bytes::{Buf, Bytes};
+use http_body_util::BodyExt;
+use hyper::body::{Body, Frame, Incoming, SizeHint};
+use tokio::time::Instant;
+use tonic::Status;
+
+use super::{CallState, Connection, LimitError};
+use crate::api::listener::MAX_MESSAGE_BYTES;
+
+/// About the task and the initial buffers of a call.
+const CALL_OVERHEAD_BYTES: usize = 16 << 10;
+/// A gRPC message starts with a flag and its length as a big-endian `u32`.
+const GRPC_PREFIX_BYTES: usize = 5;
+
+/// One open call. Its bodies and its unsent data keep it open.
+pub(in crate::api) struct Call {
+    connection: Arc<Connection>,
+    index: usize,
+}
+
+pub(in crate::api) struct RequestBody {
+    inner: Incoming,
+    call: Arc<Call>,
+    framing: Framing,
+    /// The largest message so far, because the decoder keeps its buffer.
+    reserved_bytes: usize,
+}
+
+enum Framing {
+    /// The body is one message.
+    Http { received_bytes: usize },
+    /// Both fields are empty between two messages.
+    Grpc { prefix: Vec<u8>, missing_bytes: usize },
+}
+
+/// A part of a response that the connection has not written yet.
+struct UnsentData {
+    bytes: Bytes,
+    call: Arc<Call>,
+    allocated_bytes: usize,
+}
+
+impl Call {
+    pub fn open(connection: Arc<Connection>) -> Arc<Self> {
+        let index = connection.update_state(|state| {
+            state.request_bytes += CALL_OVERHEAD_BYTES;
+            state.calls.insert(CallState::default())
+        });
+        Arc::new(Self { connection, index })
+    }
+
+    /// Reserves the declared length of `inner` at once, so that a refusal precedes the upload. An
+    /// owner at its limit is also refused a call with no body.
+    pub fn wrap_request(
+        self: Arc<Self>,
+        inner: Incoming,
+        is_grpc: bool,
+    ) -> Result<RequestBody, LimitError> {
+        let framing = match is_grpc {
+            true => Framing::Grpc { prefix: Vec::new(), missing_bytes: 0 },
+            false => Framing::Http { received_bytes: 0 },
+        };
+        let declared_bytes = inner.size_hint().lower().try_into().unwrap_or(usize::MAX);
+        let mut body = RequestBody { inner, call: self, framing, reserved_bytes: 0 };
+        body.reserve_message(declared_bytes.max(1))?;
+        Ok(body)
+    }
+
+    pub fn wrap_response(
+        self: Arc<Self>,
+        body: tonic::body::Body,
+    ) -> impl Body<Data = impl Buf + Send, Error = Status> + Send {
+        self.connection.update_state(|state| state.calls[self.index].has_response = true);
+        body.map_frame(move |frame| frame.map_data(|bytes| UnsentData::new(bytes, self.clone())))
+    }
+
+    /// Replaces `old_bytes` of the unsent response by `new_bytes`.
+    fn update_response(&self, old_bytes: usize, new_bytes: usize) {
+        self.connection.update_state(|state| {
+            let call = &mut state.calls[self.index];
+            state.unsent_bytes = state.unsent_bytes - old_bytes + new_bytes;
+            call.unsent_bytes = call.unsent_bytes - old_bytes + new_bytes;
+            call.response_waits_since = (call.unsent_bytes > 0).then(Instant::now);
+        });
+    }
+}
+
+impl Drop for Call {
+    fn drop(&mut self) {
+        self.connection.update_state(|state| {
+            state.calls.remove(self.index);
+            state.request_bytes -= CALL_OVERHEAD_BYTES;
+            if state.role.is_some() {
+                state.active_at = Instant::now();
+            }
+        });
+    }
+}
+
+impl RequestBody {
+    /// The handler refuses a message above [`MAX_MESSAGE_BYTES`] without buffering more.
+    fn reserve_message(&mut self, message_bytes: usize) -> Result<(), LimitError> {
+        let added_bytes = message_bytes.min(MAX_MESSAGE_BYTES).saturating_sub(self.reserved_bytes);
+        if added_bytes > 0 {
+            self.call.connection.update_state(|state| state.reserve_request_bytes(added_bytes))?;
+            self.reserved_bytes += added_bytes;
+        }
+        Ok(())
+    }
+
+    fn record_progress(&self, read_bytes: usize, has_ended_message: bool) {
+        self.call.connection.update_state(|state| {
+            state.unread_bytes = state.unread_bytes.saturating_sub(read_bytes);
+            state.calls[self.call.index].upload_waits_since.take_if(|_| has_ended_message);
+        });
+    }
+
+    /// Only a stream responds before its request has ended, and it may be idle between messages.
+    fn record_wait(&self) {
+        self.call.connection.update_state(|state| {
+            let call = &mut state.calls[self.call.index];
+            if !call.has_response || !self.framing.is_between_messages() {
+                call.upload_waits_since.get_or_insert_with(Instant::now);
+            }
+        });
+    }
+}
+
+impl Body for RequestBody {
+    type Data = Bytes;
+    type Error = axum::BoxError;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, Self::Error>>> {
+        let Poll::Ready(frame) = Pin::new(&mut self.inner).poll_frame(context)? else {
+            self.record_wait();
+            return Poll::Pending;
+        };
+        match frame.as_ref().and_then(Frame::data_ref) {
+            Some(data) => {
+                let (message_bytes, has_ended_message) = self.framing.scan_data(data);
+                self.record_progress(data.len(), has_ended_message);
+                self.reserve_message(message_bytes).map_err(Status::from)?;
+            }
+            None => self.record_progress(0, true),
+        }
+        Poll::Ready(frame.map(Ok))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.inner.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.inner.size_hint()
+    }
+}
+
+impl Drop for RequestBody {
+    fn drop(&mut self) {
+        self.record_progress(0, true);
+        self.call.connection.update_state(|state| state.request_bytes -= self.reserved_bytes);
+    }
+}
+
+impl Framing {
+    fn is_between_messages(&self) -> bool {
+        matches!(self, Self::Grpc { prefix, missing_bytes: 0 } if prefix.is_empty())
+    }
+
+    /// Returns the largest message length that `data` reveals, and whether it ends a message.
+    fn scan_data(&mut self, mut data: &[u8]) -> (usize, bool) {
+        let (prefix, missing_bytes) = match self {
+            Self::Grpc { prefix, missing_bytes } => (prefix, missing_bytes),
+            Self::Http { received_bytes } => {
+                *received_bytes += data.len();
+                return (*received_bytes, false);
+            }
+        };
+        let (mut message_bytes, mut has_ended_message) = (0, false);
+        while data.has_remaining() {
+            if *missing_bytes == 0 {
+                prefix.push(data.get_u8());
+                if prefix.len() < GRPC_PREFIX_BYTES {
+                    continue;
+                }
+                *missing_bytes = (&prefix[1..]).get_u32() as usize;
+                message_bytes = message_bytes.max(*missing_bytes);
+                prefix.clear();
+            }
+            let skipped_bytes = data.len().min(*missing_bytes);
+            data.advance(skipped_bytes);
+            *missing_bytes -= skipped_bytes;
+            has_ended_message |= *missing_bytes == 0;
+        }
+        (message_bytes, has_ended_message)
+    }
+}
+
+impl UnsentData {
+    fn new(bytes: Bytes, call: Arc<Call>) -> Self {
+        call.update_response(0, bytes.len());
+        Self { allocated_bytes: bytes.len(), bytes, call }
+    }
+}
+
+impl Buf for UnsentData {
+    fn remaining(&self) -> usize {
+        self.bytes.len()
+    }
+
+    fn chunk(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    fn advance(&mut self, byte_count: usize) {
+        self.bytes.advance(byte_count);
+        if !self.bytes.is_empty() {
+            self.call.update_response(0, 0);
+        }
+    }
+}
+
+impl Drop for UnsentData {
+    fn drop(&mut self) {
+        self.call.update_response(self.allocated_bytes, 0);
+    }
+}

@@ -1,0 +1,72 @@
+//! The choice of the connection to close, at the real limits and without sockets.
+
+use futures::FutureExt;
+use kiravale_types::ValidatorIndex;
+
+use super::*;
+
+fn open_connection(table: &Arc<ConnectionTable>, key_number: usize, role: Role) -> Registration {
+    let registration = table.add_connection([127, 0, 0, 1].into());
+    let mut key = PublicKey([0; 32]);
+    key.0[..size_of::<usize>()].copy_from_slice(&key_number.to_le_bytes());
+    registration.0.assign_caller(Caller { key, role }).unwrap();
+    registration
+}
+
+fn list_closed_indexes(connections: &[Registration]) -> Vec<usize> {
+    let is_closed =
+        |&index: &usize| connections[index].0.wait_until_closed().now_or_never().is_some();
+    (0..connections.len()).filter(is_closed).collect()
+}
+
+#[test]
+fn full_table_admits_a_validator_and_takes_a_slot_from_the_key_with_the_most() {
+    let table = Arc::default();
+    // Key 0 has the first 32 connections, and every other key has 16.
+    let open_numbered =
+        |index: usize| open_connection(&table, (index / 16).max(1) - 1, Role::Auditor);
+    let mut connections: Vec<_> = (0..MAX_AUTHENTICATED_COUNT).map(open_numbered).collect();
+    let _calls: Vec<_> = connections[..31].iter().map(|it| Call::open(it.0.clone())).collect();
+    connections.push(open_connection(&table, 1000, Role::Validator(ValidatorIndex(1))));
+    assert!(list_closed_indexes(&connections).is_empty());
+    connections.push(open_connection(&table, 1001, Role::Auditor));
+    assert_eq!(list_closed_indexes(&connections), [31]);
+}
+
+#[test]
+fn address_with_many_connections_displaces_only_its_own() {
+    let table = Arc::<ConnectionTable>::default();
+    let hosts = std::iter::once(1).chain([2; MAX_UNAUTHENTICATED_COUNT + 9]);
+    let connections: Vec<_> =
+        hosts.map(|it| table.add_connection([127, 0, 0, it].into())).collect();
+    let closed_indexes = list_closed_indexes(&connections);
+    assert!(closed_indexes.len() == 10 && !closed_indexes.contains(&0), "{closed_indexes:?}");
+}
+
+#[test]
+fn many_keys_together_stay_within_the_total_and_release_everything() {
+    let table = Arc::default();
+    let connections: Vec<_> =
+        (0..20).map(|it| open_connection(&table, it, Role::Auditor)).collect();
+    for (index, connection) in connections.iter().enumerate() {
+        let byte_count = if index == 0 { 1 << 20 } else { MAX_KEY_BYTES };
+        connection.0.update_state(|state| state.unsent_bytes += byte_count);
+        assert!(table.total_bytes.load(Relaxed) <= MAX_TOTAL_BYTES);
+    }
+    assert!(!list_closed_indexes(&connections).contains(&0));
+    drop(connections);
+    assert_eq!((table.total_bytes.load(Relaxed), table.state.lock().owners.len()), (0, 0));
+}
+
+#[test]
+fn input_counts_only_behind_an_unread_response() {
+    let table = Arc::default();
+    let connections: Vec<_> = (0..8).map(|_| open_connection(&table, 0, Role::Auditor)).collect();
+    connections.iter().for_each(|connection| connection.0.record_input(1 << 30));
+    assert_eq!(table.total_bytes.load(Relaxed), 0);
+    for connection in &connections {
+        connection.0.update_state(|state| state.unsent_bytes += 1);
+        connection.0.record_input(1 << 30);
+    }
+    assert_eq!(list_closed_indexes(&connections).len(), 3);
+}

@@ -1,0 +1,142 @@
+//! Callers that stall their uploads, leave responses unread or hold connections open.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt, stream};
+use http_body_util::{BodyExt, StreamBody};
+use hyper::body::{Frame, Incoming};
+use hyper::{Request, Response, StatusCode};
+use kiravale_proto::AUTHORIZATION_HEADER;
+use kiravale_proto::v1::{self, submit_response::Outcome};
+use kiravale_types::ValidatorIndex;
+use tokio::net::TcpStream;
+use tonic::body::Body;
+use tonic::codegen::Service;
+
+use super::authentication::{build_call, build_claims, open_channel, open_stub, sign_token};
+use super::cluster::{Cluster, build_config, wait_for};
+use crate::api::limits::{IDLE_TIMEOUT, MAX_KEY_BYTES, MAX_UNAUTHENTICATED_COUNT, STALL_TIMEOUT};
+
+const UPLOAD_BYTES: usize = 1_000_000;
+
+fn build_token(cluster: &Cluster) -> String {
+    let fixture = &cluster.fixture;
+    sign_token(build_claims(cluster), &fixture.client_keys[0], fixture.committee.get_ledger_id())
+}
+
+fn start_request(cluster: &Cluster, path: &str) -> hyper::http::request::Builder {
+    let builder = Request::builder().uri(format!("https://kiravale{path}"));
+    builder.header(AUTHORIZATION_HEADER, build_token(cluster))
+}
+
+fn is_refused(response: &Response<Incoming>) -> bool {
+    let grpc_code = tonic::Status::from_header_map(response.headers()).map(|it| it.code());
+    response.status() == StatusCode::TOO_MANY_REQUESTS
+        || grpc_code == Some(tonic::Code::ResourceExhausted)
+}
+
+/// Advances Tokio's clock in steps, between which the connections answer their pings.
+async fn skip_time(duration: Duration) {
+    tokio::time::pause();
+    for _ in 0..duration.as_secs() + 2 {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+    tokio::time::resume();
+}
+
+#[tokio::test]
+async fn stalled_uploads_are_limited_per_key_and_time_out() {
+    let cluster = Cluster::start().await;
+    let grpc_start = Bytes::from([&[0][..], &(UPLOAD_BYTES as u32).to_be_bytes(), b"x"].concat());
+    for is_grpc in [true, false] {
+        let mut calls = FuturesUnordered::new();
+        for _ in 0..4 {
+            let mut channel = open_channel(&cluster).await;
+            for _ in 0..50 {
+                let request = match is_grpc {
+                    true => start_request(&cluster, "/kiravale.v1.Ledger/Submit")
+                        .header("content-type", "application/grpc"),
+                    false => start_request(&cluster, "/v1/batches")
+                        .header("content-length", UPLOAD_BYTES),
+                };
+                let frames = stream::iter([Ok::<_, Infallible>(Frame::data(grpc_start.clone()))]);
+                let body = Body::new(StreamBody::new(frames.chain(stream::pending())));
+                calls.push(channel.call(request.method("POST").body(body).unwrap()));
+            }
+        }
+        while calls.len() > MAX_KEY_BYTES / UPLOAD_BYTES {
+            let response = wait_for(calls.next()).await.unwrap().unwrap();
+            assert!(is_refused(&response), "{response:?}");
+        }
+        cluster.create_client(1).select_validator(ValidatorIndex(0)).get_status().await.unwrap();
+        skip_time(STALL_TIMEOUT).await;
+        let results: Vec<_> = wait_for(calls.collect()).await;
+        assert!(results.iter().filter(|result| result.is_err()).count() >= 60);
+    }
+    cluster.create_client(0).connect().await.unwrap();
+}
+
+#[tokio::test]
+async fn unread_followers_are_limited_per_key_and_time_out() {
+    let cluster = Cluster::start().await;
+    let client = cluster.create_client_without_timeout(1);
+    let record = || kiravale_client::Record {
+        payload: vec![7; 250_000].into(),
+        ..super::cluster::build_record(0)
+    };
+    wait_for(futures::future::try_join_all((0..32).map(|_| client.submit(record()))))
+        .await
+        .unwrap();
+    let build_request =
+        || start_request(&cluster, "/v1/follow?start_position=0").body(Body::empty()).unwrap();
+
+    let unread = open_channel(&cluster).await.call(build_request()).await.unwrap();
+    let (mut channel, mut responses) = (open_channel(&cluster).await, Vec::new());
+    while let Ok(response) = wait_for(channel.call(build_request())).await
+        && !is_refused(&response)
+    {
+        responses.push(response);
+        assert!(responses.len() < MAX_KEY_BYTES >> 20);
+    }
+    assert!(responses.len() >= 16, "{} followers", responses.len());
+    skip_time(STALL_TIMEOUT).await;
+    assert!(wait_for(unread.into_body().collect()).await.is_err());
+    cluster.create_client(0).connect().await.unwrap();
+}
+
+#[tokio::test]
+async fn idle_connection_is_closed_and_idle_submission_stream_is_not() {
+    let cluster = Cluster::start().await;
+    let token = build_token(&cluster);
+    let mut idle_stub = open_stub(&cluster).await;
+    idle_stub.get_status(build_call(v1::GetStatusRequest {}, &token)).await.unwrap();
+    let (sender, requests) = futures::channel::mpsc::unbounded();
+    let call = open_stub(&cluster).await.submit_stream(build_call(requests, &token)).await;
+    let mut responses = call.unwrap().into_inner();
+    for tag in 0..2 {
+        skip_time(IDLE_TIMEOUT).await;
+        let request = cluster.sign_request(tag.into(), b"record").as_bytes().clone();
+        sender.unbounded_send(v1::SubmitRequest { tag, request }).unwrap();
+        let outcome = wait_for(responses.next()).await.unwrap().unwrap().outcome;
+        assert!(matches!(outcome, Some(Outcome::Committed(_))), "{outcome:?}");
+    }
+    assert!(idle_stub.get_status(build_call(v1::GetStatusRequest {}, &token)).await.is_err());
+}
+
+#[tokio::test]
+async fn validator_is_served_while_idle_connections_hold_every_slot() {
+    crate::raise_open_file_limit();
+    let cluster = Cluster::start().await;
+    let address = &cluster.fixture.genesis.members[0].validator.api_address;
+    let mut streams = Vec::new();
+    for _ in 0..MAX_UNAUTHENTICATED_COUNT + 100 {
+        streams.push(TcpStream::connect(address).await.unwrap());
+    }
+    let peer = cluster.create_configured_client(&cluster.fixture.validator_keys[1], build_config());
+    peer.select_validator(ValidatorIndex(0)).get_status().await.unwrap();
+    assert!(streams.last().unwrap().readable().now_or_never().is_none(), "it waited for a timeout");
+    wait_for(streams[0].readable()).await.unwrap();
+}
