@@ -34,7 +34,7 @@ pub struct Client(Arc<Shared>);
 /// What a member system records.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Record {
-    /// Unique among the key's records. Submitting it again returns the original position (R2).
+    /// Unique among the member's records. Submitting it again returns the original position (R2).
     pub request_id: RequestId,
     /// The kind of event.
     pub kind: EntryKind,

@@ -1,5 +1,6 @@
 //! What the clients of one process share: the genesis file, the validator sets and the heads verified so far.
 
+use std::collections::HashMap;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -7,10 +8,11 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use borsh::BorshDeserialize;
 use kiravale_types::encoding::{decode, format_json};
+use kiravale_types::governance::verify_member_proof;
 use kiravale_types::text_file::FileError;
 use kiravale_types::{
-    CertifiedHead, Committee, DecodeError, Digest, EntryKind, GenerationalCache, Genesis, Header,
-    PublicKey, Role, ValidatorSetHistory,
+    CertificateError, CertifiedHead, CommitCertificate, Committee, DecodeError, Digest, EntryKind,
+    GenerationalCache, Genesis, Header, PublicKey, Request, RequestKey, Role, ValidatorSetHistory,
 };
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::OnceCell;
@@ -32,6 +34,8 @@ pub struct Consortium {
     heads: Mutex<GenerationalCache<HeadCell>>,
     /// The highest of them, which dates read receipts (T1).
     newest_head: Mutex<Option<Arc<CertifiedHead>>>,
+    /// The member and its proof for keys that governance entries registered. The registry bounds it.
+    members: RwLock<HashMap<PublicKey, (String, Vec<CommitCertificate>)>>,
 }
 
 type HeadCell = Arc<OnceCell<Arc<CertifiedHead>>>;
@@ -77,6 +81,33 @@ impl Consortium {
         self.set_number.load(Ordering::Acquire)
     }
 
+    /// Returns the member of `key`, if the genesis file, a validator set or an added proof shows it.
+    pub fn find_member(&self, key: &PublicKey) -> Option<String> {
+        let proven = self.members.read().get(key).map(|(member, _)| member.clone());
+        proven.or_else(|| self.committee.read().find_member_name(key).map(str::to_owned))
+    }
+
+    /// Verifies `proof`, and returns and remembers the member that it shows for `key` (G6).
+    pub fn add_member_proof(
+        &self,
+        key: PublicKey,
+        proof: Vec<CommitCertificate>,
+    ) -> Result<Option<String>, CertificateError> {
+        let member = verify_member_proof(&self.get_committee(), &key, &proof)?;
+        self.members.write().extend(member.clone().map(|member| (key, (member, proof))));
+        Ok(member)
+    }
+
+    /// Returns whether `recorded` is known to have the id of `key`, and its signer or member (R2).
+    pub(crate) fn is_same_request(&self, key: &RequestKey, recorded: &Request) -> bool {
+        let RequestKey { client, request_id } = recorded.get_key();
+        let has_member = |member| self.find_member(&client) == Some(member);
+        key.request_id == request_id
+            && (key.client == client
+                || (!recorded.get_kind().is_system()
+                    && self.find_member(&key.client).is_some_and(has_member)))
+    }
+
     /// Makes `committee` the newest set, unless a later one is known.
     pub(crate) fn adopt_committee(&self, committee: Arc<Committee>) {
         let mut current = self.committee.write();
@@ -120,7 +151,16 @@ impl Consortium {
         let set_number = committee.get_number().into();
         let (committee, newest_head) = (committee.into(), Mutex::default());
         let heads = Mutex::new(GenerationalCache::new(CACHE_GENERATION_SIZE));
-        Self { genesis, first_set, committee, set_number, history_path, heads, newest_head }
+        Self {
+            genesis,
+            first_set,
+            committee,
+            set_number,
+            history_path,
+            heads,
+            newest_head,
+            members: RwLock::default(),
+        }
     }
 
     /// Returns a verified head with the header in `bytes`. If that header is cached, the votes in

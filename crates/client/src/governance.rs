@@ -108,7 +108,7 @@ impl ValidatorClient {
     }
 }
 
-fn build_stub(channel: Channel) -> GovernanceClient<Channel> {
+pub(crate) fn build_stub(channel: Channel) -> GovernanceClient<Channel> {
     GovernanceClient::with_origin(channel, get_origin())
         .max_decoding_message_size(MAX_RESPONSE_BYTES)
 }

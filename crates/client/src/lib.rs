@@ -29,6 +29,7 @@ mod evidence;
 mod false_reads;
 mod follower;
 mod governance;
+mod members;
 mod read_verifier;
 mod reads;
 pub mod record_file;

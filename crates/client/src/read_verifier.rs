@@ -89,7 +89,8 @@ impl ReadVerifier {
                 let receipt = self.verify_receipt(ServedContent::Entry(served), signature).await?;
                 let is_expected = match key {
                     LookupKey::Position(position) => entry.position == position,
-                    LookupKey::Request(key) => entry.request.get_key() == key,
+                    // The caller verifies the signer's member.
+                    LookupKey::Request(key) => entry.request.get_key().request_id == key.request_id,
                 };
                 let head = self.verified_head.clone().filter(|_| is_expected);
                 let head =

@@ -173,7 +173,11 @@ impl ValidatorClient {
             recent_head: verifier.encode_recent_head(),
         };
         let response = self.call(|mut stub| async move { stub.get_outcome(message).await }).await?;
-        verifier.verify_lookup(response, LookupKey::Request(key)).await
+        let (outcome, receipt) = verifier.verify_lookup(response, LookupKey::Request(key)).await?;
+        if let RequestOutcome::Committed(certificate) = &outcome {
+            self.verify_same_request(key, &certificate.entry.request).await?;
+        }
+        Ok((outcome, receipt))
     }
 
     pub(crate) async fn query_entry(&self, position: Position) -> Result<RequestOutcome, Error> {
@@ -289,7 +293,7 @@ impl ValidatorClient {
     }
 
     fn build_verifier(&self) -> ResponseVerifier {
-        ResponseVerifier::new(self.0.identity.consortium.clone(), self.get_validator())
+        ResponseVerifier::new(self.clone())
     }
 }
 

@@ -9,11 +9,11 @@ use kiravale_proto::v1::submit_response::Outcome;
 use kiravale_proto::{decode_digests, decode_validator_index, v1};
 use kiravale_types::receipt::ServedRange;
 use kiravale_types::{
-    CertifiedHead, CommitCertificate, DecodeError, Entry, Height, Position, Request, Timestamp,
-    ValidatorIndex,
+    CertifiedHead, CommitCertificate, DecodeError, Entry, Height, Position, PublicKey, Request,
+    Timestamp,
 };
 
-use crate::{Consortium, Error};
+use crate::{Error, ValidatorClient};
 
 const MAX_ALTERNATIVE_COUNT: usize = 8;
 
@@ -39,14 +39,13 @@ pub struct EntryRange {
 
 /// A stream sends each head once, so its verifier remembers the last one.
 pub(crate) struct ResponseVerifier {
-    consortium: Arc<Consortium>,
-    validator: ValidatorIndex,
+    client: ValidatorClient,
     head: Option<Arc<CertifiedHead>>,
 }
 
 /// The outcome of a submission with a verified head, not yet checked against its request.
 pub(crate) struct SubmitReply {
-    validator: ValidatorIndex,
+    client: ValidatorClient,
     outcome: Option<Outcome>,
     head: Option<Arc<CertifiedHead>>,
 }
@@ -62,8 +61,8 @@ impl RequestOutcome {
 }
 
 impl ResponseVerifier {
-    pub fn new(consortium: Arc<Consortium>, validator: ValidatorIndex) -> Self {
-        Self { consortium, validator, head: None }
+    pub fn new(client: ValidatorClient) -> Self {
+        Self { client, head: None }
     }
 
     pub async fn verify_submit_head(
@@ -72,9 +71,17 @@ impl ResponseVerifier {
     ) -> Result<SubmitReply, Error> {
         if let Some(Outcome::Committed(message) | Outcome::Conflict(message)) = &response.outcome {
             self.update_head(&message.head).await?;
+            if let Ok(retry_client) = message.retry_client[..].try_into()
+                && let Ok(recorded) = Request::parse(message.request.clone())
+            {
+                Box::pin(
+                    self.client.fetch_member_pair(PublicKey(retry_client), recorded.get_client()),
+                )
+                .await?;
+            }
         }
         Ok(SubmitReply {
-            validator: self.validator,
+            client: self.client.clone(),
             outcome: response.outcome,
             head: self.head.clone(),
         })
@@ -82,14 +89,14 @@ impl ResponseVerifier {
 
     async fn update_head(&mut self, bytes: &[u8]) -> Result<(), Error> {
         if !bytes.is_empty() {
-            let head = self.consortium.verify_head(bytes).await;
+            let head = self.client.0.identity.consortium.verify_head(bytes).await;
             self.head = Some(head.map_err(|cause| self.build_error(cause))?);
         }
         Ok(())
     }
 
     fn build_error(&self, cause: impl Display) -> Error {
-        Error::new_invalid_response(self.validator, cause)
+        Error::new_invalid_response(self.client.get_validator(), cause)
     }
 }
 
@@ -97,14 +104,15 @@ impl SubmitReply {
     /// Returns the certificate of `submitted`, which is `None` if the bytes sent were malformed.
     /// The certified content decides between a retry and a conflict, not the validator's label.
     pub fn verify_outcome(self, submitted: Option<&Request>) -> Result<CommitCertificate, Error> {
-        let validator = self.validator;
+        let validator = self.client.get_validator();
         let build_error = |cause: &dyn Display| Error::new_invalid_response(validator, cause);
         match self.outcome.ok_or_else(|| build_error(&"response has no outcome"))? {
             Outcome::Committed(message) | Outcome::Conflict(message) => {
                 let certificate = verify_certificate(message, submitted, self.head)
                     .map_err(|cause| build_error(&cause))?;
-                let recorded_key = certificate.entry.request.get_key();
-                match submitted.filter(|request| request.get_key() == recorded_key) {
+                let (consortium, recorded) =
+                    (&self.client.0.identity.consortium, &certificate.entry.request);
+                match submitted.filter(|it| consortium.is_same_request(&it.get_key(), recorded)) {
                     Some(request) => check_content(request, certificate),
                     None => Err(build_error(&"certificate is for another request")),
                 }
@@ -127,7 +135,7 @@ impl SubmitReply {
     }
 }
 
-/// Distinguishes a retry from a conflict (R2). `certificate` holds the key of `submitted`.
+/// Distinguishes a retry from a conflict (R2). `certificate` has the id of `submitted`.
 pub(crate) fn check_content(
     submitted: &Request,
     certificate: CommitCertificate,

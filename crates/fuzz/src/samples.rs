@@ -67,6 +67,7 @@ pub fn commit_blocks(ledger: &mut Ledger, block_count: usize) -> std::io::Result
             timestamp: Timestamp(height.0),
             inputs: BlockInputs { tips: vec![*batch.get_id()], ..BlockInputs::default() },
             batches: vec![batch],
+            voted_hash: None,
         };
         let state = ledger.build(&draft)?.expect("the draft extends the head");
         ledger.commit(&Arc::new(CONSORTIUM.certify_header(state.header)))?;

@@ -129,7 +129,14 @@ fn build_draft(consortium: &TestConsortium, parent: &ChainState, is_random: bool
     let batch = Batch::sign(header, &requests, &ledger_id, &consortium.validator_keys[0]);
     let inputs = BlockInputs { tips: vec![*batch.get_id()], ..BlockInputs::default() };
     let (epoch, timestamp) = (Epoch(0), Timestamp(0));
-    BlockDraft { parent: parent.head, epoch, timestamp, inputs, batches: vec![batch] }
+    BlockDraft {
+        parent: parent.head,
+        epoch,
+        timestamp,
+        inputs,
+        batches: vec![batch],
+        voted_hash: None,
+    }
 }
 
 fn evict_caches(buffer: &mut [u8]) {

@@ -15,7 +15,7 @@ mod trade_index;
 mod vote_log;
 
 pub use block::{LedgerBlock, SkipReason, SkippedRequest};
-pub use builder::{BlockBuilder, MemoryIndex, RequestIndex, UnknownBlock};
+pub use builder::{BlockBuilder, IdEntries, IdQuery, MemoryIndex, RequestIndex, UnknownBlock};
 pub use file_system::{AppendFile, Disk, DiskFile, FileSystem, read_from_device};
 #[cfg(feature = "fault-injection")]
 pub use file_system::{DiskFaults, MemoryFile, MemoryFileSystem, emulate_power_loss};

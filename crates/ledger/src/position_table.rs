@@ -50,10 +50,19 @@ impl PositionTable {
         start: Position,
         is_match: impl Fn(Position) -> bool,
     ) -> Option<Position> {
-        let get_position =
-            |slot: &Slot| Position(start.0 + u64::from(slot.position.wrapping_sub(start.0 as u32)));
-        let is_match = |slot: &Slot| slot.hash == hash && is_match(get_position(slot));
-        self.0.find(hash.widen(), is_match).map(get_position)
+        self.iter_positions(hash, start).find(|&position| is_match(position))
+    }
+
+    /// Iterates over the arguments that [`PositionTable::find_position`] passes to `is_match`.
+    pub fn iter_positions(
+        &self,
+        hash: ShortHash,
+        start: Position,
+    ) -> impl Iterator<Item = Position> {
+        let slots = self.0.iter_hash(hash.widen()).filter(move |slot| slot.hash == hash);
+        slots.map(move |slot| {
+            Position(start.0 + u64::from(slot.position.wrapping_sub(start.0 as u32)))
+        })
     }
 
     /// Loads the control bytes that a look-up or insertion of each of `hashes` reads first.

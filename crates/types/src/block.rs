@@ -66,6 +66,9 @@ pub struct BlockDraft {
     pub inputs: BlockInputs,
     /// The batches between the parent's cut and the new tips, in ledger order.
     pub batches: Vec<Batch>,
+    /// The hash of the block, if an honest validator has built it before. Only such a block may
+    /// follow the rules of release 0.1.0, whose vote logs outlive an upgrade (R2).
+    pub voted_hash: Option<Digest>,
 }
 
 /// The last ordered batch of each lane (L2).

@@ -55,6 +55,8 @@ pub enum CertificateError {
     VoteSignature,
     #[error("the Merkle proof does not prove the entry at position {0} under the header's root")]
     MerkleProof(Position),
+    #[error("the entry at position {0} does not continue the proof of the signer's member")]
+    MemberProof(Position),
     #[error(transparent)]
     Request(#[from] RequestError),
 }

@@ -133,6 +133,12 @@ impl Committee {
         self.iter_sets().find_map(|set| Some(&set.validators[set.find_validator(key)?.as_usize()]))
     }
 
+    /// Returns the member of `key`, if the genesis file or a known set has that key.
+    pub fn find_member_name(&self, key: &PublicKey) -> Option<&str> {
+        let initial = self.get_genesis_registry().find_member_name(key);
+        initial.or_else(|| Some(&self.find_member(key)?.name))
+    }
+
     /// Returns the known set with this number.
     pub fn get_set_by_number(&self, number: u64) -> Option<&Self> {
         self.iter_sets().find(|set| set.number == number)

@@ -66,7 +66,7 @@ define_integer!(
     u64
 );
 
-/// A UUID that identifies a request among those of one client.
+/// A UUID that identifies a request among those of one member.
 #[derive(
     Clone,
     Copy,

@@ -38,12 +38,20 @@ class Ledger:
     # Indexed by height. Height 0 is the genesis header.
     headers: list[Header]
     header_hashes: list[bytes]
+    # The member index of each client key.
+    client_members: dict[bytes, int]
     entries: list[Entry] = field(default_factory=list)
+    # By the result of `normalize_key`.
     positions: dict[bytes, int] = field(default_factory=dict)
     # The height and request of each system entry, by position.
     system_entries: dict[int, tuple[int, Request]] = field(default_factory=dict)
     # The length of each honest ledger that must hold every certified entry.
     current_entry_counts: dict[int, int] = field(default_factory=dict)
+
+    def normalize_key(self, key: bytes) -> bytes:
+        """All client keys of a member share their request ids (R2)."""
+        member = self.client_members.get(key[:32])
+        return key if member is None else member.to_bytes(2, "little") + key[32:]
 
     def has_header(self, height: int, header_hash: bytes) -> bool:
         return height < len(self.header_hashes) and self.header_hashes[height] == header_hash
@@ -94,7 +102,7 @@ def _read_honest_records(history: History) -> list[tuple[Path, Json]]:
 
 def _rebuild_ledger(history: History, directory: Path, record: Json, findings: Findings) -> Ledger:
     genesis_header = formats.build_genesis_header(history.genesis)
-    ledger = Ledger([genesis_header], [genesis_header.compute_hash()])
+    ledger = Ledger([genesis_header], [genesis_header.compute_hash()], history.genesis.client_keys)
     tree = formats.MerkleTree()
     # The file can belong to a faulty validator whose ledger is longer.
     scan = partial(_scan_blocks, history.set_history, len(record["header_hashes"]))
@@ -120,7 +128,7 @@ def _append_block(
         ledger.system_entries[len(ledger.entries) + index] = (len(ledger.headers), request)
     for position, entry in enumerate(block.entries, len(ledger.entries)):
         tree.append_leaf(entry.leaf_hash)
-        first_position = ledger.positions.setdefault(entry.key, position)
+        first_position = ledger.positions.setdefault(ledger.normalize_key(entry.key), position)
         if first_position != position:
             description = f"{format_key(entry.key)} is at {first_position} and at {position}"
             findings.add_violation(Promise.EXACTLY_ONCE, description)
@@ -209,6 +217,6 @@ def _check_after_fields(ledger: Ledger, findings: Findings) -> None:
             continue
         findings.statistics["entries with `after`"] += 1
         predecessor = entry.key[:32] + entry.after
-        if ledger.positions.get(predecessor, position) >= position:
+        if ledger.positions.get(ledger.normalize_key(predecessor), position) >= position:
             description = f"position {position} does not follow {format_key(predecessor)}"
             findings.add_violation(Promise.DEPENDENCY_ORDER, description)

@@ -72,7 +72,7 @@ class _SubmissionChecker:
         request = formats.parse_request(a2b_base64(submission["raw"]["signed_envelope"]))
         sent_at = submission["sent_at"]
         completed_at = submission["completed_at"] or self.history.ended_at
-        position = self.ledger.positions.get(request.key)
+        position = self.ledger.positions.get(self.ledger.normalize_key(request.key))
         # A replay copies an entry from the ledger, so it does not show that a client sent it.
         if purpose != "replay" and position is not None:
             envelope_digest = sha256(request.signed_envelope).digest()
@@ -86,7 +86,10 @@ class _SubmissionChecker:
             self.observations.new_requests.append(new_request)
         if purpose == "dependent" and position is not None:
             prerequisite_key = formats.parse_key(prerequisite)
-            if self.ledger.positions.get(prerequisite_key, position) >= position:
+            if (
+                self.ledger.positions.get(self.ledger.normalize_key(prerequisite_key), position)
+                >= position
+            ):
                 problem = f"does not follow {format_key(prerequisite_key)}"
                 self._add_violation(Promise.DEPENDENCY_ORDER, request, problem)
 
@@ -124,7 +127,7 @@ class _SubmissionChecker:
         is_identical = envelope == request.signed_envelope
         recorded = request if is_identical else formats.parse_request(envelope)
         has_same_content = recorded.compute_content_digest() == request.compute_content_digest()
-        if recorded.key != request.key:
+        if self.ledger.normalize_key(recorded.key) != self.ledger.normalize_key(request.key):
             problem = f"got the certificate of {format_key(recorded.key)}"
             self._add_violation(Promise.VALID_CERTIFICATE, request, problem)
         elif has_same_content != (outcome == "certified"):

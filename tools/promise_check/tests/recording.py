@@ -24,6 +24,7 @@ GOVERNANCE_KEYS = [SigningKey(bytes([16 + index]) * 32) for index in range(4)]
 CLIENT_KEY = SigningKey(b"c" * 32)
 # By member.
 CLIENT_KEYS = [CLIENT_KEY, *(SigningKey(bytes([64 + index]) * 32) for index in range(3))]
+SECOND_CLIENT_KEYS = [SigningKey(bytes([80 + index]) * 32) for index in range(4)]
 GENESIS_JSON: Json = {
     "version": 1,
     "name": "test",
@@ -33,7 +34,9 @@ GENESIS_JSON: Json = {
             "name": f"member-{index}",
             "governance_key": bytes(GOVERNANCE_KEYS[index].verify_key).hex(),
             "validator": {"public_key": bytes(key.verify_key).hex(), "vrf_key": "00" * 96},
-            "clients": [bytes(CLIENT_KEYS[index].verify_key).hex()],
+            "clients": [
+                bytes(keys[index].verify_key).hex() for keys in (CLIENT_KEYS, SECOND_CLIENT_KEYS)
+            ],
         }
         for index, key in enumerate(VALIDATOR_KEYS)
     ],

@@ -8,7 +8,15 @@ from nacl.signing import SigningKey
 from conftest import FindViolations
 from promise_check.findings import Promise
 from promise_check.formats import Request, parse_header
-from recording import VALIDATOR_KEYS, Recording, certify_header, get_ledger_time, sign_request
+from recording import (
+    CLIENT_KEY,
+    SECOND_CLIENT_KEYS,
+    VALIDATOR_KEYS,
+    Recording,
+    certify_header,
+    get_ledger_time,
+    sign_request,
+)
 
 
 def test_edited_payload_breaks_integrity(
@@ -106,10 +114,11 @@ def test_votes_for_another_header_are_no_certificate(
     assert find_violations() == {Promise.VALID_CERTIFICATE}
 
 
+@pytest.mark.parametrize("key", [CLIENT_KEY, SECOND_CLIENT_KEYS[0]])
 def test_request_that_is_recorded_twice_is_found(
-    recording: Recording, find_violations: FindViolations
+    recording: Recording, find_violations: FindViolations, key: SigningKey
 ) -> None:
-    recording.commit_request(sign_request(1), 3)
+    recording.commit_request(sign_request(1, key=key), 3)
     assert find_violations() == {Promise.EXACTLY_ONCE, Promise.NO_UNSENT_ENTRY}
 
 

@@ -92,7 +92,8 @@ class ResponseVerifier:
         certificate.verify_inclusion()
         if request is not submitted:
             envelope = submitted.envelope
-            check_request_key(certificate, RequestQuery(envelope.client, envelope.request_id))
+            query = RequestQuery(envelope.client, envelope.request_id)
+            await self._client.verify_same_request(query, request.envelope)
         return certificate
 
     async def verify_lookup(
@@ -181,12 +182,6 @@ def _hash_filtered_entry(message: ledger_pb2.Entry, entry_filter: EntryFilter) -
     if envelope.kind >= EntryKind.HANDOVER or entry_filter.is_match(envelope):
         raise VerificationError("the range lacks a payload that was requested")
     return hash_leaf(message.height, message.timestamp_ms, envelope, signature)
-
-
-def check_request_key(certificate: CommitCertificate, expected: RequestQuery) -> None:
-    envelope = certificate.entry.request.envelope
-    if RequestQuery(envelope.client, envelope.request_id) != expected:
-        raise VerificationError("the certificate is for another request")
 
 
 def covers_position(head: CertifiedHead | None, position: int) -> bool:

@@ -12,7 +12,6 @@ from kiravale._grpc import Call, Connection
 from kiravale._responses import (
     EntryRange,
     ResponseVerifier,
-    check_request_key,
     covers_position,
     get_height,
 )
@@ -30,7 +29,7 @@ from kiravale.errors import (
 )
 from kiravale.evidence import Evidence
 from kiravale.receipt import RequestQuery
-from kiravale.request import Request, read_clock_ms
+from kiravale.request import EntryKind, Envelope, Request, read_clock_ms
 from kiravale.signer import Signer
 from kiravale.v1 import governance_pb2, ledger_pb2, status_pb2
 
@@ -123,10 +122,31 @@ class ValidatorClient:
         certificate, head = await self._look_up_entry("Ledger/GetOutcome", message, query)
         with self.report_failures():
             if certificate:
-                check_request_key(certificate, query)
+                await self.verify_same_request(query, certificate.entry.request.envelope)
             elif expires_at and (not head or head.header.timestamp <= expires_at):
                 raise UnavailableError(f"the head is not later than expires_at {expires_at}")
         return certificate
+
+    async def find_member(self, key: bytes) -> str | None:
+        """`None` is only this validator's claim."""
+        if member := self.session.consortium.find_member(key):
+            return member
+        message = governance_pb2.GetMemberProofRequest(key=key)
+        with self.report_failures():
+            response_type = governance_pb2.MemberProof
+            response = await self.call_method("Governance/GetMemberProof", message, response_type)
+            proof = [decode_binary(CommitCertificate, entry) for entry in response.entries]
+            return self.session.consortium.add_member_proof(key, proof)
+
+    async def verify_same_request(self, expected: RequestQuery, recorded: Envelope) -> None:
+        """All client keys of a member share their request ids."""
+        is_same = expected.request_id == recorded.request_id
+        if is_same and expected.client != recorded.client:
+            is_record = recorded.kind < EntryKind.HANDOVER
+            member = await self.find_member(recorded.client) if is_record else None
+            is_same = member is not None and member == await self.find_member(expected.client)
+        if not is_same:
+            raise VerificationError("the certificate is for another request")
 
     async def get_entry(self, position: int) -> CommitCertificate | None:
         message = ledger_pb2.GetEntryRequest(position=position)

@@ -7,6 +7,7 @@ from hashlib import sha256
 from pathlib import Path
 from typing import Annotated, Self
 
+from kiravale._member_proof import MemberProofVerifier
 from kiravale.certificate import CommitCertificate
 from kiravale.committee import CertifiedHead, Committee, Header, Validator, ValidatorKeys
 from kiravale.encoding import U8, U64, FilePath, FixedBytesCodec, decode_binary, read_json_file
@@ -60,6 +61,13 @@ class Consortium:
         #: The validator sets by number.
         self.committees = [Committee(self.ledger_id, validators)]
         self._changes: list[CommitCertificate] = []
+        #: The members of the keys that need no proof.
+        self._initial_members = {
+            key: member.name
+            for member in genesis.members
+            for key in (member.validator.public_key, member.governance_key, *member.clients)
+        }
+        self._member_proofs: dict[bytes, tuple[str, tuple[CommitCertificate, ...]]] = {}
         self._lock = threading.Lock()
         if history and history.version != 1:
             raise FormatError(f"validator-set history version is {history.version}, expected 1")
@@ -94,11 +102,19 @@ class Consortium:
         return Header(0, self.ledger_id, 0, 0, bytes(32), 0, empty_root, set_hash)
 
     def find_member(self, key: bytes) -> str | None:
-        """Returns the member that has `key` in the genesis file."""
-        for member in self.genesis.members:
-            if key in (member.validator.public_key, member.governance_key, *member.clients):
-                return member.name
-        return None
+        """Returns the member of `key`, if the genesis file, a set or an added proof shows it."""
+        proven = self._member_proofs.get(key)
+        return proven[0] if proven else self._initial_members.get(key)
+
+    def add_member_proof(self, key: bytes, proof: Sequence[CommitCertificate]) -> str | None:
+        """Verifies `proof`, and returns and remembers the member that it shows for `key`."""
+        verifier = MemberProofVerifier(self._initial_members.get)
+        for certificate in proof:
+            self.verify_certificate(certificate)
+            verifier.apply_entry(certificate.entry, self.get_committee_at(certificate.entry.height))
+        if member := verifier.find_member(key):
+            self._member_proofs[key] = (member, tuple(proof))
+        return member
 
     def verify_head(self, head: CertifiedHead) -> None:
         header = head.header
@@ -123,6 +139,7 @@ class Consortium:
             for certificate in changes[len(self._changes) - known_number :]:
                 self.committees.append(self._build_next_committee(certificate))
                 self._changes.append(certificate)
+                self._initial_members.update((it.public_key, it.member) for it in self.validators)
 
     def _build_next_committee(self, certificate: CommitCertificate) -> Committee:
         self.verify_certificate(certificate)

@@ -44,11 +44,13 @@ enum Stage {
     Received,
     Building,
     Built(Arc<ChainState>),
+    /// Building gave another header. It is built again with `voted_hash` if it gets certified.
+    Mismatched,
     Invalid,
 }
 
 enum BuildTarget {
-    ReceivedBlock(Digest),
+    ReceivedBlock { hash: Digest, is_known_valid: bool },
     OwnProposal(BlockInputs),
 }
 
@@ -136,7 +138,8 @@ impl BlockTree {
             match node.stage {
                 Stage::Invalid => return Err(NotReady::Invalid),
                 Stage::Building | Stage::Built(_) => return Err(NotReady::Pending),
-                Stage::Received => {}
+                Stage::Mismatched if !is_certified => return Err(NotReady::Invalid),
+                Stage::Received | Stage::Mismatched => {}
             }
             let (block, is_known_valid) = (node.block.clone(), is_certified || node.is_logged);
             let Some(parent) = self.get_state(&block.header.parent).cloned() else {
@@ -159,8 +162,10 @@ impl BlockTree {
                 }
             })?;
             let inputs = block.inputs.clone();
-            let draft = BlockDraft { parent: parent.head, epoch, timestamp, inputs, batches };
-            self.start_build(env, draft, BuildTarget::ReceivedBlock(hash));
+            let voted_hash = is_known_valid.then_some(hash);
+            let draft =
+                BlockDraft { parent: parent.head, epoch, timestamp, inputs, batches, voted_hash };
+            self.start_build(env, draft, BuildTarget::ReceivedBlock { hash, is_known_valid });
             self.set_stage(&hash, Stage::Building);
             return Err(NotReady::Pending);
         }
@@ -177,8 +182,14 @@ impl BlockTree {
     ) -> Option<BuildId> {
         let batches = lanes.expand_tips(env, parent, &inputs.tips, ValidatorSet::default(), false);
         let target = BuildTarget::OwnProposal(inputs.clone());
-        let draft =
-            BlockDraft { parent: parent.head, epoch, timestamp, inputs, batches: batches.ok()? };
+        let draft = BlockDraft {
+            parent: parent.head,
+            epoch,
+            timestamp,
+            inputs,
+            batches: batches.ok()?,
+            voted_hash: None,
+        };
         let id = self.start_build(env, draft, target);
         self.own_build = Some((id, Err(NotReady::Pending)));
         Some(id)
@@ -198,10 +209,11 @@ impl BlockTree {
         // A commit since the build began may have discarded the parent.
         let state = state.filter(|state| self.get_state(&state.header.parent).is_some());
         match self.builds.remove(&id) {
-            Some(BuildTarget::ReceivedBlock(hash)) => {
+            Some(BuildTarget::ReceivedBlock { hash, is_known_valid }) => {
                 match state.filter(|state| state.head == hash) {
                     Some(state) => self.set_built(env, state),
-                    None => self.set_stage(&hash, Stage::Invalid),
+                    None if is_known_valid => self.set_stage(&hash, Stage::Invalid),
+                    None => self.set_stage(&hash, Stage::Mismatched),
                 }
             }
             Some(BuildTarget::OwnProposal(inputs)) => {

@@ -191,7 +191,7 @@ fn build_block(
     batches: Vec<Batch>,
 ) -> Result<Arc<ChainState>> {
     let (parent, epoch, inputs) = (parent.head, Epoch(0), BlockInputs::default());
-    let draft = BlockDraft { parent, epoch, timestamp, inputs, batches };
+    let draft = BlockDraft { parent, epoch, timestamp, inputs, batches, voted_hash: None };
     ledger.build(&draft)?.context("the builder refuses a block")
 }
 

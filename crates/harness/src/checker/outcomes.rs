@@ -117,9 +117,10 @@ fn check_inclusion(
     let (key, position) = (request.key, inclusion.position);
     let original_position = reference.find_entry(&key).map(|entry| entry.position);
     let entry = reference.get_entry(position);
-    let Some(entry) =
-        entry.filter(|entry| entry.key == key && entry.leaf_hash == inclusion.leaf_hash)
-    else {
+    let Some(entry) = entry.filter(|entry| {
+        reference.normalize_key(&entry.key) == reference.normalize_key(&key)
+            && entry.leaf_hash == inclusion.leaf_hash
+    }) else {
         report_violation!(
             log,
             CertifiedPosition,

@@ -24,8 +24,10 @@ pub struct ReferenceLedger {
     preloaded_count: u64,
     /// In order. A preloaded entry whose key no client sent has only a checksum.
     entries: Vec<IndexedEntry>,
-    /// The index in `entries` of the first entry with each key.
+    /// The index in `entries` of the first entry with each normalized key.
     indexes: HashMap<RequestKey, usize>,
+    /// For each client key, one key that stands for all client keys of its member.
+    member_keys: HashMap<PublicKey, PublicKey>,
     checksums: Vec<u32>,
 }
 
@@ -57,9 +59,16 @@ impl ReferenceLedger {
             preloaded_count,
             entries: Vec::new(),
             indexes: HashMap::new(),
+            member_keys: HashMap::new(),
             checksums: Vec::new(),
         };
         let mut roles: HashMap<_, _> = committee.get_genesis_registry().iter_roles().collect();
+        let mut first_keys = HashMap::new();
+        for (&key, &role) in &roles {
+            if let Role::Client { member } = role {
+                reference.member_keys.insert(key, *first_keys.entry(member).or_insert(key));
+            }
+        }
         for set in committee.iter_sets() {
             let validators = set.iter_validators().zip(set.get_validators());
             roles.extend(
@@ -101,14 +110,19 @@ impl ReferenceLedger {
         Some(&self.entries[index])
     }
 
-    /// Returns the first entry with `key`.
+    /// Returns the same key for one request id under every client key of a member (R2).
+    pub fn normalize_key(&self, key: &RequestKey) -> RequestKey {
+        RequestKey { client: *self.member_keys.get(&key.client).unwrap_or(&key.client), ..*key }
+    }
+
+    /// Returns the first entry with the id and the member of `key`.
     pub fn find_entry(&self, key: &RequestKey) -> Option<&IndexedEntry> {
-        self.indexes.get(key).map(|&index| &self.entries[index])
+        self.indexes.get(&self.normalize_key(key)).map(|&index| &self.entries[index])
     }
 
     /// Returns the index in [`Self::get_entries`] of the entry with the key and content of `request`.
     pub fn find_content_index(&self, request: &RequestSummary) -> Option<usize> {
-        let index = *self.indexes.get(&request.key)?;
+        let index = *self.indexes.get(&self.normalize_key(&request.key))?;
         (self.entries[index].content_digest == request.content_digest).then_some(index)
     }
 
@@ -144,7 +158,7 @@ impl ReferenceLedger {
     fn index_keys(&mut self, log: &mut ViolationLog) {
         self.indexes.reserve(self.entries.len());
         for (index, IndexedEntry { key, position, .. }) in self.entries.iter().enumerate() {
-            match self.indexes.entry(*key) {
+            match self.indexes.entry(self.normalize_key(key)) {
                 MapEntry::Vacant(vacant) => _ = vacant.insert(index),
                 MapEntry::Occupied(occupied) => {
                     let first = self.entries[*occupied.get()].position;

@@ -31,7 +31,7 @@ impl TestRun {
     /// Returns a run in which request `i`, for `i` below 3, is sent at second `i` and certified at
     /// position `i` half a second later.
     pub fn new() -> Self {
-        let consortium = TestConsortium::new(VALIDATOR_COUNT, 2);
+        let consortium = TestConsortium::new(VALIDATOR_COUNT, VALIDATOR_COUNT + 1);
         let mut history = History::new(consortium.genesis.clone(), Time(0));
         history.ended_at = convert_seconds(200.0);
         let directory = TempDir::new().unwrap();

@@ -328,3 +328,14 @@ fn refuses_a_run_without_the_ledger_of_an_honest_validator() {
     let error = check_histories(&[history]).unwrap_err();
     assert_eq!(error.to_string(), "no history holds the ledger of honest validator 1");
 }
+
+#[test]
+fn a_retry_with_another_key_of_the_member_must_not_be_recorded() {
+    let mut run = TestRun::new();
+    let retry = run.consortium.sign_request(4, &TestConsortium::build_content(1, b"record"));
+    let outcome = Outcome::Certified(run.get_inclusion(1));
+    run.add_submission(&retry, Purpose::Duplicate, (3.0, 3.1), outcome);
+    run.assert_violations(&[]);
+    run.append_entry(&retry);
+    run.assert_violations(&[ExactlyOnce]);
+}

@@ -53,6 +53,7 @@ fn record_run(
             timestamp: Timestamp(1000),
             inputs: BlockInputs { tips: vec![*batch.get_id()], ..BlockInputs::default() },
             batches: vec![batch],
+            voted_hash: None,
         };
         let head =
             Arc::new(consortium.certify_header(ledger.build(&draft).unwrap().unwrap().header));

@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use ahash::AHashMap;
 use bytes::Bytes;
-use kiravale_types::governance::{EntryLocation, GovernanceError};
+use kiravale_types::governance::{EntryLocation, GovernanceError, MemberId};
 use kiravale_types::{Position, PublicKey, Registry, Request, Role};
 
+use super::RuleVersion;
 use crate::SkipReason;
 use crate::key_table::KeyTable;
 
@@ -18,13 +19,22 @@ const MAX_EVALUATION_COUNT: usize = 32;
 #[derive(Debug)]
 pub struct RoleCache {
     registry: Arc<Registry>,
-    table: KeyTable<Role>,
+    table: KeyTable<Signer>,
+}
+
+/// What the registry says about the key that signed a request.
+#[derive(Debug, Clone, Copy)]
+pub struct Signer {
+    pub role: Option<Role>,
+    /// See [`crate::IdQuery::member`].
+    pub member: Option<MemberId>,
 }
 
 /// The registry at the next position of the block under construction.
 pub struct GovernanceFilter<'a> {
     cache: &'a RoleCache,
-    registry: Arc<Registry>,
+    rules: RuleVersion,
+    pub registry: Arc<Registry>,
     /// Its `position` is that of the last evaluated entry.
     location: EntryLocation,
     /// A faulty validator cannot exhaust a signer's limit with copies of one refused entry.
@@ -34,7 +44,8 @@ pub struct GovernanceFilter<'a> {
 
 impl RoleCache {
     pub fn new(registry: &Arc<Registry>) -> Self {
-        Self { table: KeyTable::new(registry.iter_roles()), registry: registry.clone() }
+        let signers = registry.iter_roles().map(|(key, _)| (key, Signer::new(&key, registry)));
+        Self { table: KeyTable::new(signers), registry: registry.clone() }
     }
 
     /// Rebuilds the table unless it has the roles of `registry`.
@@ -44,7 +55,7 @@ impl RoleCache {
         }
     }
 
-    /// Returns, for each of `keys`, the argument of [`GovernanceFilter::get_role`].
+    /// Returns, for each of `keys`, the argument of [`GovernanceFilter::get_signer`].
     pub fn find_numbers<'a>(
         &self,
         keys: impl Iterator<Item = &'a PublicKey> + Clone,
@@ -53,18 +64,31 @@ impl RoleCache {
     }
 }
 
+impl Signer {
+    fn new(key: &PublicKey, registry: &Registry) -> Self {
+        Self { role: registry.get_role(key), member: registry.find_client_member(key) }
+    }
+}
+
 impl<'a> GovernanceFilter<'a> {
-    pub fn new(cache: &'a RoleCache, registry: Arc<Registry>, location: EntryLocation) -> Self {
+    pub(super) fn new(
+        cache: &'a RoleCache,
+        registry: Arc<Registry>,
+        location: EntryLocation,
+        rules: RuleVersion,
+    ) -> Self {
         let (refused, evaluation_counts) = Default::default();
-        Self { cache, registry, location, refused, evaluation_counts }
+        Self { cache, rules, registry, location, refused, evaluation_counts }
     }
 
-    pub fn get_role(&self, key: &PublicKey, cached_number: Option<u32>) -> Option<Role> {
-        if self.registry.shares_roles(&self.cache.registry) {
-            cached_number.map(|number| *self.cache.table.get_value(number))
-        } else {
-            self.registry.get_role(key)
-        }
+    pub fn get_signer(&self, key: &PublicKey, cached_number: Option<u32>) -> Signer {
+        let signer = match cached_number {
+            Some(number) if self.registry.shares_roles(&self.cache.registry) => {
+                *self.cache.table.get_value(number)
+            }
+            _ => Signer::new(key, &self.registry),
+        };
+        Signer { member: signer.member.filter(|_| self.rules == RuleVersion::Current), ..signer }
     }
 
     /// Applies `entry`, a governance entry that no other rule of R1 skips, at `position`.
@@ -78,7 +102,12 @@ impl<'a> GovernanceFilter<'a> {
         }
         *count += 1;
         self.location.position = position;
-        Arc::make_mut(&mut self.registry).apply_entry(entry, &self.location).map_err(|error| {
+        let result = match self.rules {
+            RuleVersion::First => Ok(()),
+            RuleVersion::Current => self.registry.check_reservations(entry),
+        };
+        let registry = Arc::make_mut(&mut self.registry);
+        result.and_then(|()| registry.apply_entry(entry, &self.location)).map_err(|error| {
             self.refused.insert(entry.as_bytes().clone(), error);
             SkipReason::Governance(error)
         })

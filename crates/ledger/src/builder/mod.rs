@@ -3,6 +3,7 @@
 mod evidence;
 mod governance;
 mod pending;
+mod request_index;
 mod selection;
 
 use std::io;
@@ -13,10 +14,9 @@ use evidence::EvidenceFilter;
 use governance::{GovernanceFilter, RoleCache};
 use kiravale_types::governance::EntryLocation;
 use kiravale_types::merkle::Frontier;
-use kiravale_types::{
-    Block, BlockDraft, ChainState, Committee, Digest, Header, Height, Position, RequestKey,
-};
+use kiravale_types::{Block, BlockDraft, ChainState, Committee, Digest, Header, Height, Position};
 use pending::PendingIndex;
+pub use request_index::{IdEntries, IdQuery, MemoryIndex, RequestIndex};
 use selection::Selection;
 
 use crate::LedgerBlock;
@@ -34,21 +34,6 @@ pub struct BlockBuilder {
     pending: PendingIndex,
 }
 
-/// The requests in the committed ledger (R2).
-pub trait RequestIndex {
-    /// Returns the position of `key`. A failed look-up is an error, never `None`.
-    fn find_position(&self, key: &RequestKey) -> io::Result<Option<Position>>;
-
-    /// Returns the result of [`RequestIndex::find_position`] for each of `keys`.
-    fn find_positions(&self, keys: &[RequestKey]) -> io::Result<Vec<Option<Position>>> {
-        keys.iter().map(|key| self.find_position(key)).collect()
-    }
-}
-
-/// A [`RequestIndex`] in memory.
-#[derive(Debug, Default, Clone)]
-pub struct MemoryIndex(AHashMap<RequestKey, Position>);
-
 /// A block that is neither in the ledger nor a known descendant of its head.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 #[error("block {hash} at height {height} is not a known descendant of the committed head")]
@@ -57,6 +42,14 @@ pub struct UnknownBlock {
     pub height: Height,
     /// The hash of its header.
     pub hash: Digest,
+}
+
+/// The rules by which a block's entries are chosen.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum RuleVersion {
+    /// Release 0.1.0: an id is unique per key, and no key is reserved (G6).
+    First,
+    Current,
 }
 
 #[derive(Debug)]
@@ -98,6 +91,20 @@ impl BlockBuilder {
         draft: &BlockDraft,
         index: &impl RequestIndex,
     ) -> io::Result<Option<Arc<ChainState>>> {
+        let mut built = self.build_block(draft, index, RuleVersion::Current)?;
+        if draft.voted_hash.is_some() && draft.voted_hash != built.as_ref().map(|it| it.block.hash)
+        {
+            built = self.build_block(draft, index, RuleVersion::First)?;
+        }
+        Ok(built.map(|built| self.built.entry(built.block.hash).or_insert(built).state.clone()))
+    }
+
+    fn build_block(
+        &mut self,
+        draft: &BlockDraft,
+        index: &impl RequestIndex,
+        rules: RuleVersion,
+    ) -> io::Result<Option<BuiltBlock>> {
         let (parent, frontier) = match self.built.get(&draft.parent) {
             Some(parent) => (parent.state.clone(), parent.block.tree.frontier.clone()),
             None if draft.parent == self.head.head => (self.head.clone(), self.frontier.clone()),
@@ -113,7 +120,12 @@ impl BlockBuilder {
         let location = EntryLocation { ledger_id, position: first_position, height, timestamp };
         self.roles.refresh_roles(&self.head.registry);
         let mut selection = Selection {
-            governance: GovernanceFilter::new(&self.roles, parent.registry.clone(), location),
+            governance: GovernanceFilter::new(
+                &self.roles,
+                parent.registry.clone(),
+                location,
+                rules,
+            ),
             roles: &self.roles,
             evidence: EvidenceFilter::new(committee, &parent, draft.epoch),
             index,
@@ -143,14 +155,10 @@ impl BlockBuilder {
         };
         let block = Block { header, inputs: draft.inputs.clone() };
         let state = parent.apply_block(&self.committee, &block, &entries).map(Arc::new);
-        if let Some(state) = &state {
-            let hash = state.head;
-            self.built.entry(hash).or_insert_with(|| BuiltBlock {
-                block: Arc::new(LedgerBlock { block, hash, entries, skipped, tree }),
-                state: state.clone(),
-            });
-        }
-        Ok(state)
+        Ok(state.map(|state| BuiltBlock {
+            block: Arc::new(LedgerBlock { block, hash: state.head, entries, skipped, tree }),
+            state,
+        }))
     }
 
     /// Makes the built block with `header` the committed head, and returns the newly committed
@@ -206,19 +214,6 @@ impl BlockBuilder {
             }
         }
         self.pending.release_positions(self.head.header.entry_count);
-    }
-}
-
-impl MemoryIndex {
-    /// Adds the entries of a committed block.
-    pub fn insert_block(&mut self, block: &LedgerBlock) {
-        self.0.extend(block.iter_entries().map(|entry| (entry.request.get_key(), entry.position)));
-    }
-}
-
-impl RequestIndex for MemoryIndex {
-    fn find_position(&self, key: &RequestKey) -> io::Result<Option<Position>> {
-        Ok(self.0.get(key).copied())
     }
 }
 

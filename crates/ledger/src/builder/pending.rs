@@ -1,6 +1,6 @@
 //! The index of the entries of uncommitted blocks.
 
-use kiravale_types::{Position, RequestKey};
+use kiravale_types::{Position, RequestId};
 
 use crate::position_table::{PositionTable, ShortHash, ShortHasher};
 
@@ -26,8 +26,8 @@ struct Generation {
 }
 
 impl PendingIndex {
-    pub fn hash_key(&self, key: &RequestKey) -> ShortHash {
-        self.hasher.hash_key(key)
+    pub fn hash_id(&self, id: &RequestId) -> ShortHash {
+        self.hasher.hash_key(id)
     }
 
     pub fn insert_position(&mut self, hash: ShortHash, position: Position) {

@@ -4,10 +4,10 @@ use std::io;
 
 use kiravale_types::{BlockDraft, EntryKind, Position, Request, RequestKey, Role};
 
-use super::RequestIndex;
 use super::evidence::EvidenceFilter;
-use super::governance::{GovernanceFilter, RoleCache};
+use super::governance::{GovernanceFilter, RoleCache, Signer};
 use super::pending::PendingIndex;
+use super::{IdQuery, RequestIndex};
 use crate::position_table::ShortHash;
 use crate::prefetch::{CHUNK_LENGTH, prefetch_slices};
 use crate::{LedgerBlock, SkipReason, SkippedRequest};
@@ -53,9 +53,9 @@ impl<'a, Index: RequestIndex> Selection<'a, Index> {
     /// Returns `false` if `entry` is a duplicate.
     fn record_system_entry(&mut self, entry: Option<&'a Request>) -> io::Result<bool> {
         let Some(entry) = entry else { return Ok(true) };
-        let is_new = self.find_position(&entry.get_key())?.is_none();
+        let is_new = self.find_position(IdQuery { key: entry.get_key(), member: None })?.is_none();
         if is_new {
-            self.record_entry(entry, self.pending.hash_key(&entry.get_key()));
+            self.record_entry(entry, self.pending.hash_id(&entry.get_key().request_id));
         }
         Ok(is_new)
     }
@@ -63,14 +63,23 @@ impl<'a, Index: RequestIndex> Selection<'a, Index> {
     fn select_requests(&mut self, requests: &[&'a Request], draft: &BlockDraft) -> io::Result<()> {
         prefetch_slices(requests.iter().map(|request| request.get_signed_envelope()));
         let keys: Vec<_> = requests.iter().map(|request| request.get_key()).collect();
-        let hashes: Vec<_> = keys.iter().map(|key| self.pending.hash_key(key)).collect();
+        let hashes: Vec<_> = keys.iter().map(|key| self.pending.hash_id(&key.request_id)).collect();
         let signer_numbers = self.roles.find_numbers(keys.iter().map(|key| &key.client));
         self.pending.prefetch_slots(&hashes);
-        let committed_positions = self.index.find_positions(&keys)?;
+        let queries = keys.iter().zip(&signer_numbers).map(|(&key, &number)| IdQuery {
+            key,
+            member: self.governance.get_signer(&key.client, number).member,
+        });
+        let committed_entries = self.index.find_entries(&queries.collect::<Vec<_>>())?;
         for (index, &request) in requests.iter().enumerate() {
-            let (key, hash) = (&keys[index], hashes[index]);
-            let position = committed_positions[index].or_else(|| self.find_pending(key, hash));
-            let role = self.governance.get_role(&key.client, signer_numbers[index]);
+            let (key, hash) = (keys[index], hashes[index]);
+            // An earlier request of the chunk may have registered or revoked the key.
+            let Signer { role, member } =
+                self.governance.get_signer(&key.client, signer_numbers[index]);
+            let query = IdQuery { key, member };
+            let position =
+                query.choose_position(&committed_entries[index], &self.governance.registry);
+            let position = position.or_else(|| self.find_pending(query, hash));
             let reason = if let Some(position) = position {
                 SkipReason::Duplicate(position)
             } else if !is_authorized(role, request) {
@@ -78,7 +87,9 @@ impl<'a, Index: RequestIndex> Selection<'a, Index> {
             } else if request.get_expires_at() < draft.timestamp {
                 SkipReason::Expired
             } else if let Some(request_id) = request.get_after()
-                && self.find_position(&RequestKey { request_id, ..*key })?.is_none()
+                && self
+                    .find_position(IdQuery { key: RequestKey { request_id, ..key }, member })?
+                    .is_none()
             {
                 SkipReason::AfterMissing
             } else if request.get_kind() == EntryKind::Evidence
@@ -98,18 +109,21 @@ impl<'a, Index: RequestIndex> Selection<'a, Index> {
         Ok(())
     }
 
-    /// Looks `key` up in the whole chain, this block included.
-    fn find_position(&self, key: &RequestKey) -> io::Result<Option<Position>> {
-        match self.find_pending(key, self.pending.hash_key(key)) {
-            None => self.index.find_position(key),
+    /// Looks `query` up in the whole chain, this block included.
+    fn find_position(&self, query: IdQuery) -> io::Result<Option<Position>> {
+        match self.find_pending(query, self.pending.hash_id(&query.key.request_id)) {
+            None => self.index.find_position(query, &self.governance.registry),
             position => Ok(position),
         }
     }
 
-    /// Looks `key` up in the uncommitted ancestors and this block.
-    fn find_pending(&self, key: &RequestKey, hash: ShortHash) -> Option<Position> {
+    /// Looks `query` up in the uncommitted ancestors and this block.
+    fn find_pending(&self, query: IdQuery, hash: ShortHash) -> Option<Position> {
         self.pending.find_position(hash, self.first_uncommitted_position, |position| {
-            self.get_entry(position).is_some_and(|entry| entry.get_key() == *key)
+            self.get_entry(position).map(Request::get_key).is_some_and(|key| {
+                key.request_id == query.key.request_id
+                    && query.matches_signer(&key.client, &self.governance.registry)
+            })
         })
     }
 

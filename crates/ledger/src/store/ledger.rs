@@ -11,7 +11,7 @@ use kiravale_types::{BlockDraft, CertifiedHead, ChainState, Committee, Position}
 use super::block_codec::{count_block_bytes, encode_prefix};
 use super::catch_up::Commit;
 use super::certificates::StoredHead;
-use super::index::Memtable;
+use super::index::{MemberBounds, Memtable};
 use super::reader::LedgerReader;
 use super::recovery::recover_ledger;
 use super::scan::ScanStart;
@@ -149,7 +149,9 @@ impl Ledger {
         drop(state);
         let start = ScanStart::new_after(last_block, offset);
         let active = Memtable::new(&start, entry_count + entry_count / 8);
+        let member_bounds = MemberBounds::new(&clients, &self.get_chain_state().registry);
         let mut state = self.shared.state.write();
+        state.member_bounds = member_bounds;
         let frozen = Arc::new(std::mem::replace(&mut state.active, active));
         state.frozen = Some(frozen.clone());
         let flushed = state.flushed.take();
@@ -190,6 +192,7 @@ impl Ledger {
             state.active.append_block(block, &mut state.clients);
         }
         state.head = Some(head);
+        state.chain_state = self.builder.get_chain_state().clone();
         state.cache.extend(blocks.iter().map(|block| (block.clone(), end_offset)));
         let evicted_count = (state.cache)
             .partition_point(|(_, offset)| end_offset - offset >= shared.options.cache_bytes);

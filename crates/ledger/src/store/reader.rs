@@ -6,13 +6,14 @@ use std::sync::Arc;
 
 use kiravale_types::receipt::hash_served_entries;
 use kiravale_types::{
-    CertifiedHead, CommitCertificate, Digest, Entry, Header, Position, Request, RequestKey, merkle,
+    CertifiedHead, ChainState, CommitCertificate, Digest, Entry, Header, Position, Request,
+    RequestKey, merkle,
 };
 
 use super::index::EntryLocation;
 use super::layout::new_damage_error;
 use super::shared::Shared;
-use crate::RequestIndex;
+use crate::{IdQuery, RequestIndex};
 
 /// The size of a request with no `after`, `trade_id` or payload.
 pub const MIN_ENTRY_BYTES: u64 = 192;
@@ -48,6 +49,11 @@ impl LedgerReader {
     /// Returns the certificate of the last block, or `None` at height 0.
     pub fn get_head(&self) -> Option<Arc<CertifiedHead>> {
         self.0.state.read().head.as_ref().map(|stored| stored.head.clone())
+    }
+
+    /// Returns the state after the last block. It is at least as recent as any head read before.
+    pub fn get_chain_state(&self) -> Arc<ChainState> {
+        self.0.state.read().chain_state.clone()
     }
 
     /// Returns the length of the block stream, which is the same on every validator at one height.
@@ -115,9 +121,12 @@ impl LedgerReader {
     }
 
     /// Returns the position of `key` among the entries that `head` covers, as the index states it.
+    /// Another client key of the same member may have signed that entry (R2).
     pub fn find_request(&self, key: &RequestKey, head: &Header) -> io::Result<Option<Position>> {
         self.check_reached(head)?;
-        Ok(self.0.find_position(key)?.filter(|position| position.0 < head.entry_count))
+        let registry = &self.get_chain_state().registry;
+        let position = self.0.find_position(IdQuery::new(*key, registry), registry)?;
+        Ok(position.filter(|position| position.0 < head.entry_count))
     }
 
     /// Returns the certificate of the request with `key`, or `None` if `head` covers none.
@@ -131,7 +140,11 @@ impl LedgerReader {
         let Some(certificate) = certificate.transpose()?.flatten() else {
             return self.0.check_usable().map(|()| None);
         };
-        if certificate.entry.request.get_key() != *key {
+        if !self
+            .get_chain_state()
+            .registry
+            .is_same_request(key, &certificate.entry.request.get_key())
+        {
             let error = report_damage(certificate.entry.position.0, "it has another request id");
             return self.0.check_derived(Err(error));
         }

@@ -12,7 +12,7 @@ use parking_lot::{Mutex, RwLock};
 use super::certificates::{Certificates, StoredHead, find_last_head};
 use super::checkpoint::{Catalog, Checkpoint, MERGE_WIDTH};
 use super::fingerprints::SegmentFingerprints;
-use super::index::{ClientTable, Memtable, RunDirectory, Tables};
+use super::index::{ClientTable, MemberBounds, Memtable, RunDirectory, Tables};
 use super::layout::{
     self, CHECKPOINT_FILE, INDEX_DIRECTORY, SEGMENT_DIRECTORY, is_damage, new_damage_error,
 };
@@ -142,6 +142,8 @@ impl Recovery<'_> {
         let state = State {
             head: None,
             clients: ClientTable::new(checkpoint.clients.clone()),
+            chain_state: checkpoint.chain_state.clone(),
+            member_bounds: MemberBounds::new(&checkpoint.clients, &checkpoint.chain_state.registry),
             active: Memtable::new(&start, 0),
             frozen: None,
             flushed: None,
@@ -232,6 +234,7 @@ fn finish_recovery(mut ledger: Ledger, head: Option<StoredHead>) -> io::Result<L
     shared.durable_length.restore_values(&[offsets.end])?;
     *shared.sync_lock.lock() = offsets.end;
     shared.restore_set_history()?;
+    shared.state.write().chain_state = ledger.get_chain_state();
     shared.state.write().head = head;
     Ok(ledger)
 }

@@ -10,20 +10,20 @@ use std::sync::{Arc, OnceLock};
 
 use kiravale_types::encoding::decode;
 use kiravale_types::merkle::{Frontier, Subtree};
-use kiravale_types::{Committee, Digest, Header, Height, Position, RequestKey};
+use kiravale_types::{ChainState, Committee, Digest, Header, Height, Position, RequestId};
 use parking_lot::{Mutex, RwLock};
 
 use super::block_codec::{HEADER_BYTES, LENGTH_BYTES};
 use super::certificates::{Certificates, StoredHead};
 use super::checkpoint::Catalog;
-use super::index::{ClientTable, EntryLocation, IndexKey, Memtable, Run, RunDirectory, Tables};
+use super::index::{ClientTable, EntryLocation, MemberBounds, Memtable, Run, RunDirectory, Tables};
 use super::integrity::Integrity;
 use super::layout::{is_damage, new_damage_error};
 use super::record_file::RecordFile;
 use super::scan::ScanStart;
 use super::segment_writer::SegmentWriter;
 use super::segments::Segments;
-use crate::{LedgerBlock, LedgerOptions, RequestIndex};
+use crate::{IdEntries, IdQuery, LedgerBlock, LedgerOptions, RequestIndex};
 
 #[derive(Debug)]
 pub struct Shared {
@@ -53,7 +53,12 @@ pub struct Shared {
 #[derive(Debug)]
 pub struct State {
     pub head: Option<StoredHead>,
+    /// The state after `head`.
+    pub chain_state: Arc<ChainState>,
     pub clients: ClientTable,
+    /// The bounds of the ids before `active`. A new UUIDv7 is above them, and is looked up only in
+    /// `active`.
+    pub member_bounds: MemberBounds,
     pub active: Memtable,
     /// The predecessor of `active`, until its checkpoint is written.
     pub frozen: Option<Arc<Memtable>>,
@@ -186,17 +191,17 @@ impl Shared {
         })
     }
 
-    fn find_index_key(&self, key: &IndexKey) -> io::Result<Option<Position>> {
-        let state = self.state.read();
-        if let Some(position) = state.search_memtables(|table| table.find_position(key)) {
-            return Ok(Some(position));
-        }
-        let runs = state.runs.clone();
-        drop(state);
+    fn search_runs(
+        &self,
+        runs: &[Arc<Run>],
+        id: &RequestId,
+        output: &mut Vec<(u32, Position)>,
+    ) -> io::Result<()> {
         let hasher = &self.run_directory.hasher;
-        let hash = hasher.hash_key(key);
-        let mut results = runs.iter().rev().map(|run| run.find_position(key, hash, hasher));
-        self.check_derived(results.find_map(Result::transpose).transpose())
+        let hash = hasher.hash_id(id);
+        self.check_derived(
+            runs.iter().try_for_each(|run| run.find_records(id, hash, hasher, output)),
+        )
     }
 
     pub fn get_block_offset(&self, height: Height) -> io::Result<u64> {
@@ -207,18 +212,30 @@ impl Shared {
 }
 
 impl RequestIndex for Shared {
-    fn find_position(&self, key: &RequestKey) -> io::Result<Option<Position>> {
-        let candidate = self.state.read().clients.find_candidate(key);
-        candidate.map_or(Ok(None), |key| self.find_index_key(&key))
-    }
-
-    fn find_positions(&self, keys: &[RequestKey]) -> io::Result<Vec<Option<Position>>> {
-        let candidates = self.state.read().clients.find_candidates(keys);
-        let mut positions = Vec::with_capacity(keys.len());
-        for candidate in candidates {
-            positions.push(candidate.map_or(Ok(None), |key| self.find_index_key(&key))?);
+    fn find_entries(&self, queries: &[IdQuery]) -> io::Result<Vec<IdEntries>> {
+        let ids: Vec<_> = queries.iter().map(|query| query.key.request_id).collect();
+        let state = self.state.read();
+        let mut records = state.active.find_records(&ids);
+        let is_old = |&index: &usize| state.member_bounds.may_contain(&queries[index]);
+        let old_indexes: Vec<_> = (0..queries.len()).filter(is_old).collect();
+        let (frozen, runs) = (state.frozen.clone(), state.runs.clone());
+        drop(state);
+        for index in old_indexes {
+            if let Some(frozen) = &frozen {
+                records[index].append(&mut frozen.find_records(&ids[index..=index])[0]);
+            }
+            self.search_runs(&runs, &ids[index], &mut records[index])?;
         }
-        Ok(positions)
+        let state = self.state.read();
+        let get_entry = |(number, position): (u32, Position)| {
+            let record = state.clients.get_records().get(number as usize);
+            let build_error = || new_damage_error(format!("the index has no client {number}"));
+            Ok((record.ok_or_else(build_error)?.0, position))
+        };
+        let entries =
+            records.into_iter().map(|it| it.into_iter().map(get_entry).collect()).collect();
+        drop(state);
+        self.check_derived(entries)
     }
 }
 

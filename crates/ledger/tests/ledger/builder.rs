@@ -3,13 +3,15 @@
 use std::io;
 use std::sync::Arc;
 
-use kiravale_ledger::{BlockBuilder, LedgerBlock, MemoryIndex, RequestIndex, SkipReason};
+use kiravale_ledger::{
+    BlockBuilder, IdEntries, IdQuery, LedgerBlock, MemoryIndex, RequestIndex, SkipReason,
+};
 use kiravale_types::encoding::encode;
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::{
     AbortCertificate, Auditor, BlockDraft, ChainState, Committee, Digest, EntryKind, Epoch,
-    FaultReport, Handover, Mode, Position, Request, RequestContent, RequestId, RequestKey, Seal,
-    SecretKey, Timestamp, ValidatorIndex, VrfProof,
+    FaultReport, Handover, Mode, Position, Request, RequestContent, RequestId, Seal, SecretKey,
+    Timestamp, ValidatorIndex, VrfProof,
 };
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -260,7 +262,7 @@ fn unknown_parent_yields_no_block() {
 fn index_error_is_not_absence() {
     struct FailingIndex;
     impl RequestIndex for FailingIndex {
-        fn find_position(&self, _: &RequestKey) -> io::Result<Option<Position>> {
+        fn find_entries(&self, _: &[IdQuery]) -> io::Result<Vec<IdEntries>> {
             Err(io::Error::other("unreadable"))
         }
     }

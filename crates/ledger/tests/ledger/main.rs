@@ -2,6 +2,7 @@
 
 mod builder;
 mod catch_up;
+mod member_ids;
 mod recovery;
 mod repair;
 mod store;

@@ -75,6 +75,7 @@ pub fn build_draft(parent: &ChainState, requests: &[Request]) -> BlockDraft {
         timestamp: Timestamp(1000 + parent.header.height.0),
         inputs: BlockInputs { tips: vec![*batch.get_id()], ..BlockInputs::default() },
         batches: vec![batch],
+        voted_hash: None,
     }
 }
 

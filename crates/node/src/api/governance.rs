@@ -16,6 +16,7 @@ pub(super) const MAX_CHANGE_COUNT: usize = 16;
 /// What a call costs of the read budget. Listing clients visits every registered key.
 const REGISTRY_COST_BYTES: u64 = 1 << 20;
 const CHANGE_COST_BYTES: u64 = 64 << 10;
+const PROOF_ENTRY_COST_BYTES: u64 = 8 << 10;
 /// A governance key can revoke itself, and must still receive that entry's certificate.
 const GOVERNANCE_GRACE_PERIOD: Duration = Duration::from_secs(1);
 
@@ -86,6 +87,23 @@ impl Handlers {
             Timestamp::read_system_clock(),
             clients_of,
         ))
+    }
+
+    /// Returns the certificates that prove the member of `key` (G6).
+    pub(super) async fn get_member_proof(
+        &self,
+        caller: Caller,
+        key: PublicKey,
+    ) -> Result<Vec<CommitCertificate>, ReadError> {
+        let ledger = &self.context.ledger;
+        let positions = ledger.get_chain_state().registry.list_proof_positions(&key);
+        let Some(head) = ledger.get_head() else { return Ok(Vec::new()) };
+        self.charge_call(caller, positions.len() as u64 * PROOF_ENTRY_COST_BYTES).await?;
+        let mut proof = Vec::new();
+        for position in positions {
+            proof.extend(self.read_certificate(position, head.clone(), false).await?);
+        }
+        Ok(proof)
     }
 
     /// Returns the certificates of the changes after set `number`.

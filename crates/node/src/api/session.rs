@@ -69,12 +69,11 @@ pub(super) enum Decision {
 
 /// The answer to a submission.
 pub(super) enum Outcome {
-    /// `is_verbatim` tells whether the recorded bytes are the submitted ones.
-    Committed {
+    /// The ledger holds the id of `submitted`, with the same content or with other content.
+    Recorded {
+        submitted: Request,
         certificate: CommitCertificate,
-        is_verbatim: bool,
     },
-    Conflict(CommitCertificate),
     Refused {
         cause: RefusalCause,
         retry_after: Duration,
@@ -137,17 +136,14 @@ impl Session {
                 let is_cached = newer_count <= CACHED_ENTRY_COUNT;
                 let read = self.handlers.read_certificate(position, head, is_cached);
                 // Only the index vouches for `position`.
-                let has_key =
-                    |it: &CommitCertificate| it.entry.request.get_key() == submitted.get_key();
+                let has_key = |it: &CommitCertificate| {
+                    let registry = &self.handlers.context.ledger.get_chain_state().registry;
+                    registry.is_same_request(&submitted.get_key(), &it.entry.request.get_key())
+                };
                 let Some(certificate) = read.await.ok().flatten().filter(has_key) else {
                     return self.build_refusal(RefusalCause::NotReady);
                 };
-                let recorded = &certificate.entry.request;
-                if recorded.has_same_content(&submitted) {
-                    Outcome::Committed { is_verbatim: *recorded == submitted, certificate }
-                } else {
-                    Outcome::Conflict(certificate)
-                }
+                Outcome::Recorded { submitted, certificate }
             }
             Decision::Refused(cause) => self.build_refusal(cause),
             Decision::Rejected(rejection) => Outcome::Rejected(rejection),

@@ -87,6 +87,7 @@ fn commit_block(
         timestamp: Timestamp(1000 + parent.header.height.0),
         inputs: BlockInputs { tips, ..BlockInputs::default() },
         batches,
+        voted_hash: None,
     };
     let state = ledger.build(&draft).unwrap().unwrap();
     ledger.commit(&Arc::new(fixture.certify_header(state.header))).unwrap();

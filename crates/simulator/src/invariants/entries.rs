@@ -2,7 +2,8 @@
 
 use std::collections::{HashMap, HashSet};
 
-use kiravale_types::{Position, Request, RequestKey};
+use kiravale_types::governance::MemberId;
+use kiravale_types::{Position, PublicKey, Registry, Request, RequestId, RequestKey};
 
 use super::Violation;
 
@@ -10,8 +11,15 @@ use super::Violation;
 #[derive(Default)]
 pub(crate) struct EntryLog {
     entries: Vec<Request>,
-    positions: HashMap<RequestKey, Position>,
+    positions: HashMap<(IdOwner, RequestId), Position>,
     submitted: HashSet<RequestKey>,
+}
+
+/// The signers among which a request id is unique (R2).
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum IdOwner {
+    Member(MemberId),
+    SystemKey(PublicKey),
 }
 
 impl EntryLog {
@@ -24,18 +32,22 @@ impl EntryLog {
         &mut self,
         position: Position,
         request: &Request,
+        registry: &Registry,
     ) -> Result<(), Violation> {
         let key = request.get_key();
         if let Some(known) = self.entries.get(position.0 as usize) {
             return if known == request { Ok(()) } else { Err(Violation::MovedEntry(position)) };
         }
-        if let Some(first) = self.positions.insert(key, position) {
+        let owner = registry
+            .find_client_member(&key.client)
+            .map_or(IdOwner::SystemKey(key.client), IdOwner::Member);
+        if let Some(first) = self.positions.insert((owner, key.request_id), position) {
             return Err(Violation::DuplicateEntry { first, second: position });
         }
         if !request.get_kind().is_system() && !self.submitted.contains(&key) {
             return Err(Violation::ForgedEntry(position));
         }
-        let predecessor = request.get_after().map(|request_id| RequestKey { request_id, ..key });
+        let predecessor = request.get_after().map(|request_id| (owner, request_id));
         if predecessor.is_some_and(|predecessor| !self.positions.contains_key(&predecessor)) {
             return Err(Violation::ClientOrder(position));
         }

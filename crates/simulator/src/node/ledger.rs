@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kiravale_consensus::{BuildId, Event};
-use kiravale_ledger::{BlockBuilder, LedgerBlock, MemoryIndex, RequestIndex};
+use kiravale_ledger::{BlockBuilder, IdQuery, LedgerBlock, MemoryIndex, RequestIndex};
 use kiravale_types::{BlockDraft, CertifiedHead, ChainState, Position, RequestKey};
 
 use super::disk::{Disk, StoredBlock};
@@ -44,7 +44,9 @@ impl Ledger {
     }
 
     pub(super) fn find_position(&self, key: &RequestKey) -> Option<Position> {
-        self.index.find_position(key).expect("an index in memory cannot fail")
+        let registry = &self.get_chain_state().registry;
+        let position = self.index.find_position(IdQuery::new(*key, registry), registry);
+        position.expect("an index in memory cannot fail")
     }
 
     pub(super) fn build_block(
@@ -106,7 +108,11 @@ impl Ledger {
         invariants: &mut Invariants,
     ) -> Result<(), Violation> {
         for entry in block.iter_entries() {
-            invariants.entries.check_entry(entry.position, &entry.request)?;
+            invariants.entries.check_entry(
+                entry.position,
+                &entry.request,
+                &self.get_chain_state().registry,
+            )?;
         }
         invariants.check_convictions(self.get_chain_state())?;
         if let Some(head) = head.as_ref().filter(|_| self.get_chain_state().is_set_retired) {

@@ -6,7 +6,9 @@ use kiravale_consensus::{Message, Phase};
 use kiravale_simulator::{Disk, NodeId};
 use kiravale_types::encoding::encode;
 use kiravale_types::governance::{GovernanceAction, GovernanceEntry, SetChange};
-use kiravale_types::{BlockDraft, BlockInputs, EntryKind, Mode, Request, View, VoteKind, VrfInput};
+use kiravale_types::{
+    BlockDraft, BlockInputs, EntryKind, Envelope, Mode, Request, View, VoteKind, VrfInput,
+};
 
 use crate::script::{
     Outcome, Script, has_kind, is_protocol_packet_from, run_bft, run_optimistic, run_with_settings,
@@ -50,6 +52,7 @@ fn is_seal_buildable(script: &mut Script, z: NodeId, seal: Request) -> bool {
         timestamp,
         inputs,
         batches: Vec::new(),
+        voted_hash: None,
     };
     script.build_block(z, &draft).is_some()
 }
@@ -244,6 +247,28 @@ fn revoked_key_records_nothing_after_the_position_of_its_revocation() {
             [before, revocation, after, later].map(|it| script.find_position(2, &it.get_key()));
         let first = positions[0].expect("the request precedes the revocation");
         assert_eq!(positions, [Some(first), Some(first.next()), None, None]);
+        Ok(())
+    });
+}
+
+/// Clients 0 and 4 belong to one member.
+#[test]
+fn one_id_from_two_keys_of_a_member_in_two_lanes_is_one_record() {
+    run_optimistic(|script| {
+        let original = script.create_request();
+        let consortium = script.get_consortium();
+        let key = &consortium.client_keys[0];
+        let envelope = Envelope { client: key.get_public_key(), ..original.to_envelope() };
+        let signature = key.sign(&envelope.get_signing_message());
+        let retry = Request::assemble(&envelope, &signature, original.get_payload()).unwrap();
+        script.submit_request(0, &original);
+        script.submit_request(0, &retry);
+        script.run_for_ms(500)?;
+        script.inject_abort(3);
+        script.submit_request(1, &retry);
+        script.run_for_ms(3000)?;
+        let [first, second] = [original, retry].map(|it| script.find_position(2, &it.get_key()));
+        assert!(first.is_some() && first == second);
         Ok(())
     });
 }

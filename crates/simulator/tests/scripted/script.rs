@@ -263,7 +263,7 @@ impl Script {
         let ChainState { head: mut parent, epoch, .. } = *self.read_state(builder);
         let build_next = |_| {
             let (inputs, batches) = (BlockInputs::default(), Vec::new());
-            let draft = BlockDraft { parent, epoch, timestamp, inputs, batches };
+            let draft = BlockDraft { parent, epoch, timestamp, inputs, batches, voted_hash: None };
             let block = self.build_block(builder, &draft).expect("the parent is built");
             parent = block.header.compute_hash();
             block
@@ -343,7 +343,8 @@ impl Script {
         inputs: BlockInputs,
     ) -> Arc<Block> {
         let ChainState { head: parent, epoch, .. } = *self.read_state(leader);
-        let draft = BlockDraft { parent, epoch, timestamp, inputs, batches: Vec::new() };
+        let draft =
+            BlockDraft { parent, epoch, timestamp, inputs, batches: Vec::new(), voted_hash: None };
         let block = self.build_block(leader, &draft).expect("the inputs decode");
         let head = block.header.compute_hash();
         let digest = BftProposal::compute_digest(parent_view, head, true, None);

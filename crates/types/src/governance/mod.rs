@@ -2,6 +2,7 @@
 //! they produce.
 
 mod entry;
+mod member_proof;
 mod proposals;
 mod registry;
 mod rules;
@@ -9,8 +10,11 @@ mod set_change;
 mod view;
 
 pub use entry::{Addresses, GovernanceAction, GovernanceEntry, ProvenKey, ValidatorKeys};
+pub use member_proof::verify_member_proof;
 pub use proposals::Proposal;
-pub use registry::{AuditorRecord, MemberRecord, MemberStatus, Registry, Role, Suspension};
+pub use registry::{
+    AuditorRecord, MemberId, MemberRecord, MemberStatus, Registry, Role, Suspension,
+};
 pub(crate) use rules::is_name_valid;
 pub use rules::{EntryLocation, GovernanceError};
 pub use set_change::{SetChange, SetChangeError, SetMember, ValidatorSetHistory};

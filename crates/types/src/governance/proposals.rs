@@ -58,7 +58,7 @@ impl Registry {
         proposer: String,
         action: GovernanceAction,
         location: &EntryLocation,
-    ) -> Result<(), GovernanceError> {
+    ) -> Result<Proposal, GovernanceError> {
         let open_proposals = || self.iter_proposals(location.timestamp);
         if open_proposals().filter(|open| open.proposer == proposer).count()
             >= MAX_OPEN_PROPOSAL_COUNT
@@ -67,31 +67,33 @@ impl Registry {
         }
         self.check_action(&action, location)?;
         self.proposals.retain(|proposal| location.timestamp <= proposal.expires_at);
-        self.proposals.push(Proposal {
+        let proposal = Proposal {
             position: location.position,
             action,
             approvals: vec![proposer.clone()],
             proposer,
             expires_at: location.timestamp.saturating_add(PROPOSAL_LIFETIME),
-        });
-        Ok(())
+        };
+        self.proposals.push(proposal.clone());
+        Ok(proposal)
     }
 
     /// The approval that completes the quorum executes the action, and is refused if the action is
-    /// no longer possible.
+    /// no longer possible. It returns the proposal as it was before.
     pub(super) fn approve_proposal(
         &mut self,
         member: String,
         id: &Digest,
         location: &EntryLocation,
-    ) -> Result<(), GovernanceError> {
+    ) -> Result<Proposal, GovernanceError> {
         let index = self.find_proposal(id, location.timestamp)?;
-        let approvals = &self.proposals[index].approvals;
+        let proposal = self.proposals[index].clone();
+        let approvals = &proposal.approvals;
         let is_new = !approvals.contains(&member);
         // A removal can lower the quorum to the approvals that a proposal has. A repeated approval
         // then executes it.
         if approvals.len() + usize::from(is_new) >= self.get_approval_quorum() {
-            self.check_action(&self.proposals[index].action, location)?;
+            self.check_action(&proposal.action, location)?;
             let action = self.proposals.remove(index).action;
             self.execute_action(action, location);
         } else if is_new {
@@ -99,7 +101,7 @@ impl Registry {
         } else {
             return Err(GovernanceError::AlreadyApproved);
         }
-        Ok(())
+        Ok(proposal)
     }
 
     /// The proposer's withdrawal closes the proposal.

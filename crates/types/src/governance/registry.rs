@@ -7,9 +7,10 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
+use super::member_proof::ProofIndex;
 use super::{Proposal, SetMember, ValidatorKeys};
 use crate::limits::{MAX_VALIDATOR_COUNT, MIN_VALIDATOR_CAPACITY};
-use crate::{Genesis, Height, PublicKey, Timestamp, ValidatorIndex, ValidatorSet};
+use crate::{Genesis, Height, PublicKey, RequestKey, Timestamp, ValidatorIndex, ValidatorSet};
 
 /// The state of governance. It is a pure function of the genesis file and the ledger.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -22,7 +23,13 @@ pub struct Registry {
     /// Every key that was ever registered. It is shared until an entry changes it.
     pub(super) keys: Arc<BTreeMap<PublicKey, KeyRecord>>,
     pub(super) proposals: Vec<Proposal>,
+    pub(super) proof_index: ProofIndex,
 }
+
+/// A member's permanent number: the first index of its name in [`Registry::get_members`]. A member
+/// that is removed and added again keeps it, and with it its request ids (R2).
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub struct MemberId(pub u32);
 
 /// What the registry records about one member.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
@@ -114,7 +121,10 @@ pub(super) enum KeyRecord {
         is_suspended: bool,
     },
     /// It can never be registered again.
-    Revoked,
+    Revoked {
+        member: Option<u32>,
+        is_client: bool,
+    },
 }
 
 impl Registry {
@@ -149,6 +159,7 @@ impl Registry {
             auditors,
             keys: Arc::new(keys),
             proposals: Vec::new(),
+            proof_index: ProofIndex::default(),
         }
     }
 
@@ -176,6 +187,26 @@ impl Registry {
     /// Returns the role of `key`, or `None` if it is unknown, revoked or suspended.
     pub fn get_role(&self, key: &PublicKey) -> Option<Role> {
         self.resolve_role(key, *self.keys.get(key)?)
+    }
+
+    /// Returns the member of `key` if that is or was a client key. It never changes.
+    pub fn find_client_member(&self, key: &PublicKey) -> Option<MemberId> {
+        let number = self.keys.get(key).filter(|record| record.is_client())?.get_member()?;
+        let name = &self.members[number as usize].validator.name;
+        Some(MemberId(self.members.iter().position(|it| it.validator.name == *name)? as u32))
+    }
+
+    /// Returns the name of the member that holds or held `key`. It never changes.
+    pub fn find_member_name(&self, key: &PublicKey) -> Option<&str> {
+        Some(&self.members[self.keys.get(key)?.get_member()? as usize].validator.name)
+    }
+
+    /// Returns whether `first` and `second` identify one request (R2).
+    pub fn is_same_request(&self, first: &RequestKey, second: &RequestKey) -> bool {
+        let is_second_member = |member| self.find_client_member(&second.client) == Some(member);
+        first == second
+            || (first.request_id == second.request_id
+                && self.find_client_member(&first.client).is_some_and(is_second_member))
     }
 
     /// Iterates over the keys that have a role.
@@ -225,6 +256,7 @@ impl Registry {
     /// previous index, or `None` if its key is new.
     pub fn start_next_set(&mut self) -> Vec<Option<ValidatorIndex>> {
         self.set_number += 1;
+        self.proof_index.removals.clear();
         let mut previous_indexes = Vec::new();
         for number in 0..self.members.len() {
             let member = &mut self.members[number];
@@ -240,7 +272,7 @@ impl Registry {
                 previous_indexes.push(member.index.replace(index).filter(|_| !is_rotated));
                 member.status = MemberStatus::Active;
                 if is_rotated {
-                    self.set_key(old_key, KeyRecord::Revoked);
+                    self.revoke_key(&old_key);
                 }
             }
         }
@@ -253,18 +285,18 @@ impl Registry {
         (member.status, member.index) = (MemberStatus::Removed, None);
         (member.next_validator, member.suspension) = (None, None);
         for record in Arc::make_mut(&mut self.keys).values_mut() {
-            if let KeyRecord::Validator(owner)
-            | KeyRecord::Governance(owner)
-            | KeyRecord::Client(owner) = *record
-                && owner as usize == number
-            {
-                *record = KeyRecord::Revoked;
+            if record.get_member() == Some(number as u32) {
+                record.mark_revoked();
             }
         }
     }
 
     pub(super) fn set_key(&mut self, key: PublicKey, record: KeyRecord) {
         Arc::make_mut(&mut self.keys).insert(key, record);
+    }
+
+    pub(super) fn revoke_key(&mut self, key: &PublicKey) {
+        Arc::make_mut(&mut self.keys).get_mut(key).expect("the key is registered").mark_revoked();
     }
 
     fn resolve_role(&self, key: &PublicKey, record: KeyRecord) -> Option<Role> {
@@ -280,8 +312,28 @@ impl Registry {
             }
             KeyRecord::Client(number) => Some(Role::Client { member: get_member(number).index? }),
             KeyRecord::Auditor { is_suspended } => (!is_suspended).then_some(Role::Auditor),
-            KeyRecord::Revoked => None,
+            KeyRecord::Revoked { .. } => None,
         }
+    }
+}
+
+impl KeyRecord {
+    fn get_member(self) -> Option<u32> {
+        match self {
+            Self::Validator(member) | Self::Governance(member) | Self::Client(member) => {
+                Some(member)
+            }
+            Self::Auditor { .. } => None,
+            Self::Revoked { member, .. } => member,
+        }
+    }
+
+    fn is_client(self) -> bool {
+        matches!(self, Self::Client(_) | Self::Revoked { is_client: true, .. })
+    }
+
+    fn mark_revoked(&mut self) {
+        *self = Self::Revoked { member: self.get_member(), is_client: self.is_client() };
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::member_proof::Authorization;
 use super::registry::KeyRecord;
 use super::{
     AuditorRecord, GovernanceAction, GovernanceEntry, MemberRecord, MemberStatus, ProvenKey,
@@ -56,7 +57,9 @@ pub enum GovernanceError {
     InvalidName,
     #[error("an address is not HOST:PORT or [IPV6]:PORT")]
     InvalidAddress,
-    #[error("a key is registered already, was revoked, or has small order")]
+    #[error(
+        "a key is registered already, was revoked, is reserved for another member, or has small order"
+    )]
     InvalidKey,
     #[error("the proof of possession is not the key's signature for this member and ledger")]
     InvalidProof,
@@ -83,21 +86,27 @@ impl Registry {
     ) -> Result<(), GovernanceError> {
         let entry = GovernanceEntry::decode(request.get_payload());
         let signer = request.get_client();
+        let authorization = Authorization { position: location.position, signer };
         match entry.map_err(|_| GovernanceError::Malformed)? {
             GovernanceEntry::Match { height, .. } => self.apply_match(&signer, height, location),
             GovernanceEntry::Propose(action) => {
                 let member = self.find_governing_member(&signer)?;
                 let name = member.validator.name.clone();
                 if !is_own_action(member, &action, location.timestamp) {
-                    return self.open_proposal(name, action, location);
+                    let proposal = self.open_proposal(name.clone(), action, location)?;
+                    self.index_approval(&proposal, name, authorization);
+                    return Ok(());
                 }
                 self.check_action(&action, location)?;
+                self.proof_index.record_action(&action, vec![authorization]);
                 self.execute_action(action, location);
                 Ok(())
             }
             GovernanceEntry::Approve(id) => {
                 let name = self.find_governing_member(&signer)?.validator.name.clone();
-                self.approve_proposal(name, &id, location)
+                let proposal = self.approve_proposal(name.clone(), &id, location)?;
+                self.index_approval(&proposal, name, authorization);
+                Ok(())
             }
             GovernanceEntry::Withdraw(id) => {
                 let name = self.find_governing_member(&signer)?.validator.name.clone();
@@ -219,12 +228,12 @@ impl Registry {
                 record.registration_count += 1;
                 self.set_key(key.public_key, KeyRecord::Client(number));
             }
-            Action::RevokeClient { public_key, .. } => self.set_key(public_key, KeyRecord::Revoked),
+            Action::RevokeClient { public_key, .. } => self.revoke_key(&public_key),
             Action::ReplaceGovernanceKey { member, key } => {
                 let (number, record) = self.get_checked_member(&member);
                 record.registration_count += 1;
                 let old_key = std::mem::replace(&mut record.governance_key, key.public_key);
-                self.set_key(old_key, KeyRecord::Revoked);
+                self.revoke_key(&old_key);
                 self.set_key(key.public_key, KeyRecord::Governance(number));
                 self.discard_approvals(&member);
             }
@@ -263,7 +272,7 @@ impl Registry {
                     .filter(|key| *key != record.validator.keys.public_key);
                 record.next_validator = Some(SetMember { keys, ..validator });
                 if let Some(key) = superseded_key {
-                    self.set_key(key, KeyRecord::Revoked);
+                    self.revoke_key(&key);
                 }
                 self.set_key(keys.public_key, KeyRecord::Validator(number));
             }
@@ -275,7 +284,7 @@ impl Registry {
             Action::RemoveAuditor { auditor } => {
                 let public_key = self.get_checked_auditor(&auditor).public_key;
                 self.auditors.retain(|record| record.public_key != public_key);
-                self.set_key(public_key, KeyRecord::Revoked);
+                self.revoke_key(&public_key);
             }
             Action::SuspendAuditor { auditor } => self.set_auditor_suspension(&auditor, true),
             Action::ReinstateAuditor { auditor } => self.set_auditor_suspension(&auditor, false),

@@ -55,7 +55,7 @@ pub struct Request {
     kind: EntryKind,
 }
 
-/// The deduplication key (R2).
+/// A request id and its signer. All client keys of a member share their ids (R2).
 #[derive(
     Debug,
     Clone,
@@ -241,11 +241,10 @@ impl Request {
             .position(|(request, digest)| request.get_payload_digest() != digest)
     }
 
-    /// Returns whether `other` records the same thing, so that it is a retry and not a conflict
+    /// Returns whether `other`, which has the same id and member, is a retry and not a conflict
     /// (R2). `expires_at` and `after` only say when a request may commit, and may differ.
     pub fn has_same_content(&self, other: &Self) -> bool {
-        self.get_key() == other.get_key()
-            && self.kind == other.kind
+        self.kind == other.kind
             && self.get_trade_id() == other.get_trade_id()
             && self.get_payload_digest() == other.get_payload_digest()
     }

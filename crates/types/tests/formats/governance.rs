@@ -1,5 +1,7 @@
 //! The rules of governance entries, and verification across validator-set changes.
 
+mod member_proof;
+
 use std::sync::Arc;
 
 use kiravale_types::encoding::{format_json, parse_json};
@@ -20,6 +22,8 @@ struct Ledger {
     consortium: TestConsortium,
     registry: Registry,
     location: EntryLocation,
+    /// Every entry, refused ones included, by position.
+    entries: Vec<kiravale_types::Entry>,
 }
 
 impl Ledger {
@@ -31,13 +35,21 @@ impl Ledger {
             height: Height(1),
             timestamp: Timestamp(DAY_MS),
         };
-        Self { registry: Registry::new(&consortium.genesis), consortium, location }
+        Self {
+            registry: Registry::new(&consortium.genesis),
+            consortium,
+            location,
+            entries: Vec::new(),
+        }
     }
 
     fn apply_signed(&mut self, key: &SecretKey, entry: Entry) -> Result<(), Error> {
         let request = self.consortium.sign_governance_entry(key, 0, &entry);
         let before = self.registry.clone();
-        let result = self.registry.apply_entry(&request, &self.location);
+        let result = self.registry.check_reservations(&request);
+        let result = result.and_then(|()| self.registry.apply_entry(&request, &self.location));
+        let EntryLocation { position, height, timestamp, .. } = self.location;
+        self.entries.push(kiravale_types::Entry { position, height, timestamp, request });
         assert!(result.is_ok() || self.registry == before, "a refused entry changed the registry");
         self.location.position = self.location.position.next();
         self.location.height = self.location.height.next();

@@ -29,7 +29,7 @@ pub struct Arguments {
     trade_id: Option<String>,
     #[command(flatten)]
     payload: PayloadArguments,
-    /// A UUID that is unique for this key, such as a payment's UETR. Submitting the same record
+    /// A UUID that is unique for the member, such as a payment's UETR. Submitting the same record
     /// with the same id again returns the original position [default: a new UUIDv7]
     #[arg(long, value_name = "UUID")]
     request_id: Option<RequestId>,

@@ -1,16 +1,27 @@
-//! The clients that have entries, each with its highest request id (R2).
+//! The clients that have entries, and the highest request ids of each client and member (R2).
 
-use kiravale_types::{PublicKey, RequestId, RequestKey};
+use borsh::{BorshDeserialize, BorshSerialize};
+use kiravale_types::{PublicKey, Registry, RequestId, RequestKey};
 
 use super::IndexKey;
+use crate::IdQuery;
 use crate::key_table::KeyTable;
 
-/// A client and its highest request id.
-pub type ClientRecord = (PublicKey, RequestId);
+/// A client and its highest request ids.
+pub type ClientRecord = (PublicKey, IdBounds);
 
 /// Numbers clients in the order of their first entries.
 #[derive(Debug)]
-pub struct ClientTable(KeyTable<RequestId>);
+pub struct ClientTable(KeyTable<IdBounds>);
+
+/// The highest UUIDv7 and the highest other id of a set. They are separate so that one system's
+/// random ids do not raise the bound for the UUIDv7 of its member's other systems.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct IdBounds([u128; 2]);
+
+/// The bounds of each member's ids in a prefix of the ledger, by member id.
+#[derive(Debug)]
+pub struct MemberBounds(Vec<IdBounds>);
 
 impl ClientTable {
     pub fn new(records: Vec<ClientRecord>) -> Self {
@@ -21,33 +32,50 @@ impl ClientTable {
         self.0.get_records()
     }
 
-    /// Returns the key to look up, or `None` if `key` is certainly not in the ledger.
-    pub fn find_candidate(&self, key: &RequestKey) -> Option<IndexKey> {
-        self.build_candidate(self.0.find_number(&key.client)?, key.request_id)
-    }
-
-    /// Returns the result of [`ClientTable::find_candidate`] for each of `keys`.
-    pub fn find_candidates(&self, keys: &[RequestKey]) -> Vec<Option<IndexKey>> {
-        let numbers = self.0.find_numbers(keys.iter().map(|key| &key.client));
-        let pairs = numbers.into_iter().zip(keys);
-        pairs.map(|(number, key)| self.build_candidate(number?, key.request_id)).collect()
-    }
-
     /// Inserts `keys` in order, and appends their index keys to `output`.
     pub fn insert_keys(&mut self, keys: &[RequestKey], output: &mut Vec<IndexKey>) {
         let numbers = self.0.find_numbers(keys.iter().map(|key| &key.client));
         for (number, &RequestKey { client, request_id }) in numbers.into_iter().zip(keys) {
             // An earlier element of `keys` may have added the client.
             let client_number = (number.or_else(|| self.0.find_number(&client)))
-                .unwrap_or_else(|| self.0.append_record(client, request_id));
-            let highest_id = self.0.get_value_mut(client_number);
-            *highest_id = request_id.max(*highest_id);
+                .unwrap_or_else(|| self.0.append_record(client, IdBounds::default()));
+            let (class, value) = classify_id(request_id);
+            let bound = &mut self.0.get_value_mut(client_number).0[class];
+            *bound = value.max(*bound);
             output.push(IndexKey { client_number, request_id });
         }
     }
+}
 
-    fn build_candidate(&self, client_number: u32, request_id: RequestId) -> Option<IndexKey> {
-        (request_id <= *self.0.get_value(client_number))
-            .then_some(IndexKey { client_number, request_id })
+impl IdBounds {
+    pub fn may_contain(&self, id: RequestId) -> bool {
+        let (class, value) = classify_id(id);
+        value <= self.0[class]
     }
+}
+
+impl MemberBounds {
+    /// `registry` must be at least as recent as `clients`.
+    pub fn new(clients: &[ClientRecord], registry: &Registry) -> Self {
+        let mut members = vec![IdBounds::default(); registry.get_members().len()];
+        for (client, bounds) in clients {
+            if let Some(member) = registry.find_client_member(client) {
+                let highest = &mut members[member.0 as usize].0;
+                *highest = [0, 1].map(|class| highest[class].max(bounds.0[class]));
+            }
+        }
+        Self(members)
+    }
+
+    /// Returns `false` only if no entry of the prefix answers `query`.
+    pub fn may_contain(&self, query: &IdQuery) -> bool {
+        query.member.is_none_or(|member| {
+            self.0.get(member.0 as usize).is_some_and(|it| it.may_contain(query.key.request_id))
+        })
+    }
+}
+
+/// Returns the index of the bound for `id`, and its value.
+fn classify_id(id: RequestId) -> (usize, u128) {
+    (usize::from(id.0[6] >> 4 == 7), u128::from_be_bytes(id.0))
 }

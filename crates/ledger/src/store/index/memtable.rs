@@ -1,6 +1,6 @@
 //! The indexes of consecutive recent blocks.
 
-use kiravale_types::{Position, Request};
+use kiravale_types::{Position, Request, RequestId};
 
 use super::{ClientTable, IndexKey, TableRecords};
 use crate::LedgerBlock;
@@ -35,8 +35,10 @@ impl Memtable {
             let request_keys: Vec<_> = entries.iter().map(Request::get_key).collect();
             let first_index = self.keys.len();
             clients.insert_keys(&request_keys, &mut self.keys);
-            let hashes: Vec<_> =
-                self.keys[first_index..].iter().map(|key| self.hasher.hash_key(key)).collect();
+            let hashes: Vec<_> = self.keys[first_index..]
+                .iter()
+                .map(|key| self.hasher.hash_key(&key.request_id))
+                .collect();
             self.positions.prefetch_slots(&hashes);
             for hash in hashes {
                 self.positions.insert_position(hash, Position(position));
@@ -45,10 +47,19 @@ impl Memtable {
         }
     }
 
-    pub fn find_position(&self, key: &IndexKey) -> Option<Position> {
+    /// Returns, for each of `ids`, the client number and the position of every entry with it.
+    pub fn find_records(&self, ids: &[RequestId]) -> Vec<Vec<(u32, Position)>> {
         let start = self.records.parent.entry_count;
-        self.positions.find_position(self.hasher.hash_key(key), Position(start), |position| {
-            self.keys.get((position.0 - start) as usize) == Some(key)
-        })
+        let hashes: Vec<_> = ids.iter().map(|id| self.hasher.hash_key(id)).collect();
+        self.positions.prefetch_slots(&hashes);
+        let find_records = |(id, hash): (&RequestId, _)| {
+            let positions = self.positions.iter_positions(hash, Position(start));
+            let records = positions.filter_map(|position| {
+                let key = self.keys.get((position.0 - start) as usize)?;
+                (key.request_id == *id).then_some((key.client_number, position))
+            });
+            records.collect()
+        };
+        ids.iter().zip(hashes).map(find_records).collect()
     }
 }

@@ -8,7 +8,7 @@ mod run;
 mod tables;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-pub use clients::{ClientRecord, ClientTable};
+pub use clients::{ClientRecord, ClientTable, MemberBounds};
 use kiravale_types::{Height, RequestId, Timestamp};
 pub use memtable::Memtable;
 pub use records::TableRecords;

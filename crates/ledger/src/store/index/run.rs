@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kiravale_types::Position;
+use kiravale_types::{Position, RequestId};
 use parking_lot::Mutex;
 use siphasher::sip::SipHasher13;
 
@@ -92,10 +92,12 @@ impl KeyHasher {
     }
 
     pub fn hash_key(&self, key: &IndexKey) -> u64 {
-        let mut bytes = [0; 20];
-        bytes[..16].copy_from_slice(&key.request_id.0);
-        bytes[16..].copy_from_slice(&key.client_number.to_le_bytes());
-        SipHasher13::new_with_key(&self.0).hash(&bytes)
+        self.hash_id(&key.request_id)
+    }
+
+    /// The records of one id have one hash, whichever keys signed them (R2).
+    pub fn hash_id(&self, id: &RequestId) -> u64 {
+        SipHasher13::new_with_key(&self.0).hash(&id.0)
     }
 }
 
@@ -237,31 +239,32 @@ impl RunDirectory {
 }
 
 impl Run {
-    /// `hash` is the hash of `key` under `hasher`.
-    pub fn find_position(
+    /// Appends the client number and the position of every entry with `id` to `output`. `hash` is
+    /// the hash of `id` under `hasher`.
+    pub fn find_records(
         &self,
-        key: &IndexKey,
+        id: &RequestId,
         hash: u64,
         hasher: &KeyHasher,
-    ) -> io::Result<Option<Position>> {
+        output: &mut Vec<(u32, Position)>,
+    ) -> io::Result<()> {
         let bucket = self.descriptor.find_bucket(hash);
         let may_contain = match &self.resident_filter {
             Some(blocks) => blocks[bucket as usize].may_contain(hash),
             None => self.filter.read_value::<FilterBlock>(bucket)?.may_contain(hash),
         };
         if !may_contain {
-            return Ok(None);
+            return Ok(());
         }
         for index in bucket..self.descriptor.page_count {
             let page: Page = self.pages.read_value(index)?;
-            if let Some(&(_, position)) = page.iter().find(|record| record.0 == *key) {
-                return Ok(Some(position));
-            }
+            let matches = page.iter().filter(|(key, _)| key.request_id == *id);
+            output.extend(matches.map(|&(key, position)| (key.client_number, position)));
             if page.get(PAGE_CAPACITY - 1).is_none_or(|last| hasher.hash_key(&last.0) > hash) {
                 break;
             }
         }
-        Ok(None)
+        Ok(())
     }
 
     /// Fails unless the device holds both files as they were written.

@@ -24,15 +24,19 @@ pub(super) struct ResponseEncoder {
 impl ResponseEncoder {
     pub fn encode_outcome(&mut self, tag: u64, outcome: Outcome) -> v1::SubmitResponse {
         let outcome = match outcome {
-            Outcome::Committed { certificate, is_verbatim } => {
+            Outcome::Recorded { submitted, certificate } => {
                 let mut message = self.encode_certificate(&certificate);
-                if is_verbatim {
+                let recorded = &certificate.entry.request;
+                if *recorded == submitted {
                     message.request.clear();
+                } else if recorded.get_client() != submitted.get_client() {
+                    message.retry_client = Bytes::copy_from_slice(&submitted.get_client().0);
                 }
-                submit_response::Outcome::Committed(message)
-            }
-            Outcome::Conflict(certificate) => {
-                submit_response::Outcome::Conflict(self.encode_certificate(&certificate))
+                if recorded.has_same_content(&submitted) {
+                    submit_response::Outcome::Committed(message)
+                } else {
+                    submit_response::Outcome::Conflict(message)
+                }
             }
             Outcome::Refused { cause, retry_after, alternatives } => {
                 submit_response::Outcome::Refused(v1::Refusal {
@@ -121,7 +125,7 @@ fn encode_entry(entry: &Entry, merkle_path: &[Digest]) -> v1::Certificate {
         timestamp_ms: entry.timestamp.0,
         request: entry.request.as_bytes().clone(),
         merkle_path: encode_digests(merkle_path),
-        head: Bytes::new(),
+        ..Default::default()
     }
 }
 

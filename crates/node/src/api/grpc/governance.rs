@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use futures::TryFutureExt;
 use kiravale_proto::v1::{self, governance_server::Governance};
-use kiravale_types::Role;
 use kiravale_types::encoding::encode;
+use kiravale_types::{PublicKey, Role};
 use tonic::{Request, Response, Result, Status};
 
-use super::get_caller;
+use super::{decode_array, get_caller};
 use crate::api::Handlers;
 use crate::api::governance::MAX_CHANGE_COUNT;
 
@@ -33,6 +33,16 @@ impl Governance for GovernanceService {
         let view =
             self.0.get_registry(get_caller(&call)?, call.get_ref().clients_of.as_deref()).await?;
         Ok(Response::new(v1::RegistryResponse { view: encode(&view).into() }))
+    }
+
+    async fn get_member_proof(
+        &self,
+        call: Request<v1::GetMemberProofRequest>,
+    ) -> Result<Response<v1::MemberProof>> {
+        let key = PublicKey(decode_array("key", &call.get_ref().key)?);
+        let proof = self.0.get_member_proof(get_caller(&call)?, key).await?;
+        let entries = proof.iter().map(|certificate| encode(certificate).into());
+        Ok(Response::new(v1::MemberProof { entries: entries.collect() }))
     }
 
     async fn exchange_catch_up(

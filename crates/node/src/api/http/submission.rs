@@ -95,8 +95,13 @@ async fn submit_in_order(mut session: Session, requests: &[Request]) -> Vec<Outc
 impl From<Outcome> for OutcomeJson {
     fn from(outcome: Outcome) -> Self {
         match outcome {
-            Outcome::Committed { certificate, .. } => Self::Committed(certificate),
-            Outcome::Conflict(certificate) => Self::Conflict(certificate),
+            Outcome::Recorded { submitted, certificate } => {
+                if submitted.has_same_content(&certificate.entry.request) {
+                    Self::Committed(certificate)
+                } else {
+                    Self::Conflict(certificate)
+                }
+            }
             Outcome::Refused { cause, retry_after, alternatives } => Self::Refused {
                 reason: encode_refusal(cause),
                 retry_after_ms: retry_after.as_millis() as u64,

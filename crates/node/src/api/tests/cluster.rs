@@ -302,6 +302,7 @@ impl FakeConsensus {
             timestamp: Timestamp::read_system_clock(),
             inputs: BlockInputs::default(),
             batches: chunks.map(|chunk| Batch::sign(header, chunk, ledger_id, key)).collect(),
+            voted_hash: None,
         };
         let state = ledger.build(&draft).unwrap().unwrap();
         let head = Arc::new(self.fixture.certify_header(state.header));

@@ -1,0 +1,75 @@
+//! The look-up of request ids among the committed entries (R2).
+
+use std::io;
+
+use ahash::AHashMap;
+use kiravale_types::governance::MemberId;
+use kiravale_types::{Position, PublicKey, Registry, RequestId, RequestKey};
+
+use crate::LedgerBlock;
+
+/// The requests in the committed ledger (R2).
+pub trait RequestIndex {
+    /// Returns, for each of `queries`, the entries with its request id. If a query names a member,
+    /// those of other members may be missing. A failed look-up is an error, never an empty list.
+    fn find_entries(&self, queries: &[IdQuery]) -> io::Result<Vec<IdEntries>>;
+
+    /// Returns the result of [`IdQuery::choose_position`] for one query.
+    fn find_position(&self, query: IdQuery, registry: &Registry) -> io::Result<Option<Position>> {
+        Ok(query.choose_position(&self.find_entries(&[query])?[0], registry))
+    }
+}
+
+/// The signer and the position of entries that have one request id.
+pub type IdEntries = Vec<(PublicKey, Position)>;
+
+/// A request id, and the signers among which it is unique.
+#[derive(Debug, Clone, Copy)]
+pub struct IdQuery {
+    /// The id and one signer.
+    pub key: RequestKey,
+    /// The member whose client keys share the id, or `None` if it is that signer's alone.
+    pub member: Option<MemberId>,
+}
+
+/// A [`RequestIndex`] in memory.
+#[derive(Debug, Default, Clone)]
+pub struct MemoryIndex(AHashMap<RequestId, IdEntries>);
+
+impl IdQuery {
+    /// Returns the query that R2 defines for `key`.
+    pub fn new(key: RequestKey, registry: &Registry) -> Self {
+        Self { key, member: registry.find_client_member(&key.client) }
+    }
+
+    /// Returns whether an entry of `signer` with the same id answers the query.
+    pub fn matches_signer(&self, signer: &PublicKey, registry: &Registry) -> bool {
+        *signer == self.key.client
+            || (self.member.is_some() && self.member == registry.find_client_member(signer))
+    }
+
+    /// Returns the position of the key's own entry, or else of its member's first. Release 0.1.0
+    /// recorded an id once per key, so a member may have several.
+    pub fn choose_position(&self, entries: &IdEntries, registry: &Registry) -> Option<Position> {
+        let matches = entries.iter().filter(|(signer, _)| self.matches_signer(signer, registry));
+        Some(matches.map(|&(signer, position)| (signer != self.key.client, position)).min()?.1)
+    }
+}
+
+impl MemoryIndex {
+    /// Adds the entries of a committed block.
+    pub fn insert_block(&mut self, block: &LedgerBlock) {
+        for entry in block.iter_entries() {
+            let RequestKey { client, request_id } = entry.request.get_key();
+            let entries = self.0.entry(request_id).or_insert_with(|| Vec::with_capacity(1));
+            entries.push((client, entry.position));
+        }
+    }
+}
+
+impl RequestIndex for MemoryIndex {
+    fn find_entries(&self, queries: &[IdQuery]) -> io::Result<Vec<IdEntries>> {
+        let entries = queries.iter().map(|query| self.0.get(&query.key.request_id));
+        Ok(entries.map(|entries| entries.cloned().unwrap_or_default()).collect())
+    }
+}

@@ -1,0 +1,184 @@
+//! The offline proof that a key belongs to a member (G6).
+//!
+//! A recorded registration alone proves nothing: it may be another member's proposal that was
+//! never approved. So a proof holds the entries that authorized the key, and those that authorized
+//! their signers, back to the genesis file.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::{GovernanceAction, GovernanceEntry, GovernanceError, Proposal, Registry};
+use crate::committee::compute_quorum;
+use crate::{
+    CertificateError, CommitCertificate, Committee, Digest, Entry, EntryKind, Position, PublicKey,
+    Request,
+};
+
+/// What a registry keeps to find the entries of each proof.
+#[derive(Debug, Default, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct ProofIndex {
+    /// The entries that authorized each client and governance key that is not in the genesis file.
+    keys: Arc<BTreeMap<PublicKey, Vec<Authorization>>>,
+    /// By position, each open proposal's own entry and every member's last approval of it, even if
+    /// that is withdrawn.
+    proposals: BTreeMap<Position, (Authorization, BTreeMap<String, Authorization>)>,
+    /// The entries that removed members of the current set, and so lowered the quorum.
+    pub(super) removals: Vec<Authorization>,
+    /// The keys that a quorum has approved for a member, counting withdrawn approvals.
+    reservations: Arc<BTreeMap<PublicKey, String>>,
+}
+
+/// A governance entry that proposes or approves an action.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Authorization {
+    pub position: Position,
+    pub signer: PublicKey,
+}
+
+/// What the entries of a proof establish, in ledger order.
+struct ProofState<'a> {
+    committee: &'a Committee,
+    members: BTreeMap<PublicKey, String>,
+    proposals: BTreeMap<Digest, (GovernanceAction, BTreeSet<String>)>,
+    /// Each removed member, with the number of the set at its removal.
+    removals: BTreeSet<(u64, String)>,
+}
+
+/// Returns the member that `proof`, governance entries in ledger order, shows `key` to belong to.
+/// A key of the genesis file or of a validator set needs no entry.
+pub fn verify_member_proof(
+    committee: &Committee,
+    key: &PublicKey,
+    proof: &[CommitCertificate],
+) -> Result<Option<String>, CertificateError> {
+    let (members, proposals, removals) = Default::default();
+    let mut state = ProofState { committee, members, proposals, removals };
+    for certificate in proof {
+        certificate.verify(committee)?;
+        let error = CertificateError::MemberProof(certificate.entry.position);
+        state.apply_entry(&certificate.entry).ok_or(error)?;
+    }
+    match proof.windows(2).find(|pair| pair[0].entry.position >= pair[1].entry.position) {
+        Some(pair) => Err(CertificateError::MemberProof(pair[1].entry.position)),
+        None => Ok(state.find_member(key)),
+    }
+}
+
+impl Registry {
+    /// Returns the positions of the entries that [`verify_member_proof`] needs for `key`.
+    pub fn list_proof_positions(&self, key: &PublicKey) -> BTreeSet<Position> {
+        let (mut positions, mut unproven_keys) = (BTreeSet::new(), vec![*key]);
+        while let Some(key) = unproven_keys.pop() {
+            let entries = self.proof_index.keys.get(&key).into_iter().flatten();
+            let new_entries = entries.filter(|entry| positions.insert(entry.position));
+            unproven_keys.extend(new_entries.map(|entry| entry.signer));
+        }
+        positions
+    }
+
+    /// Refuses an entry that would give one key proofs for two members. A proof cannot show that no
+    /// approval was withdrawn, so a key that a quorum has ever approved for a member is reserved.
+    pub fn check_reservations(&self, request: &Request) -> Result<(), GovernanceError> {
+        let entry = GovernanceEntry::decode(request.get_payload());
+        let action = match &entry {
+            Ok(GovernanceEntry::Propose(action)) => Some(action),
+            Ok(GovernanceEntry::Approve(id)) => {
+                self.proposals.iter().find(|open| open.get_id() == *id).map(|open| &open.action)
+            }
+            _ => None,
+        };
+        let is_taken = action.and_then(get_granted_key).is_some_and(|(key, member)| {
+            self.proof_index.reservations.get(&key).is_some_and(|holder| holder != member)
+                || (matches!(entry, Ok(GovernanceEntry::Approve(_)))
+                    && self.keys.contains_key(&key))
+        });
+        if is_taken { Err(GovernanceError::InvalidKey) } else { Ok(()) }
+    }
+
+    /// Records `entry`, with which `member` has opened or approved `proposal`.
+    pub(super) fn index_approval(
+        &mut self,
+        proposal: &Proposal,
+        member: String,
+        entry: Authorization,
+    ) {
+        let quorum = self.get_approval_quorum();
+        let is_open = |position| self.proposals.iter().any(|open| open.position == position);
+        let index = &mut self.proof_index;
+        let (opening, approvals) =
+            index.proposals.entry(proposal.position).or_insert((entry, BTreeMap::new()));
+        approvals.insert(member, entry);
+        if !is_open(proposal.position) {
+            let entries =
+                approvals.values().chain([&*opening]).chain(&index.removals).copied().collect();
+            index.record_action(&proposal.action, entries);
+        } else if approvals.len() >= quorum
+            && let Some((key, member)) = get_granted_key(&proposal.action)
+        {
+            Arc::make_mut(&mut index.reservations).insert(key, member.clone());
+        }
+        index.proposals.retain(|&position, _| is_open(position));
+    }
+}
+
+impl ProofIndex {
+    /// Records that `entries` executed `action`. For a proposal they include `removals`.
+    pub(super) fn record_action(&mut self, action: &GovernanceAction, entries: Vec<Authorization>) {
+        if let Some((key, _)) = get_granted_key(action) {
+            Arc::make_mut(&mut self.keys).insert(key, entries);
+        } else if matches!(action, GovernanceAction::RemoveValidator { .. }) {
+            self.removals = entries;
+        }
+    }
+}
+
+impl ProofState<'_> {
+    fn find_member(&self, key: &PublicKey) -> Option<String> {
+        let initial = self.committee.find_member_name(key).map(str::to_owned);
+        initial.or_else(|| self.members.get(key).cloned())
+    }
+
+    /// A recorded proposal or approval was signed by an active member's governance key (R1).
+    fn apply_entry(&mut self, entry: &Entry) -> Option<()> {
+        let request = Some(&entry.request).filter(|it| it.get_kind() == EntryKind::Governance)?;
+        let signer = self.find_member(&request.get_client())?;
+        let set = self.committee.get_set_at_height(entry.height);
+        let action = match GovernanceEntry::decode(request.get_payload()).ok()? {
+            GovernanceEntry::Propose(action) => {
+                let is_own_action = action.get_self_governing_member() == Some(&signer);
+                let id = Proposal::compute_id(entry.position, &action);
+                self.proposals.insert(id, (action.clone(), [signer].into()));
+                is_own_action.then_some(action)
+            }
+            GovernanceEntry::Approve(id) => {
+                let (action, approvals) = self.proposals.get_mut(&id)?;
+                approvals.insert(signer);
+                let names =
+                    set.get_validators().iter().map(|it| (set.get_number(), it.name.clone()));
+                let active_count = names.filter(|name| !self.removals.contains(name)).count();
+                (approvals.len() >= compute_quorum(active_count.max(1))).then(|| action.clone())
+            }
+            _ => return None,
+        };
+        if let Some((key, member)) = action.as_ref().and_then(get_granted_key) {
+            self.members.insert(key, member.clone());
+        } else if let Some(GovernanceAction::RemoveValidator { member }) = action {
+            self.removals.insert((set.get_number(), member));
+        }
+        Some(())
+    }
+}
+
+/// Returns the client or governance key that `action` registers, with its member.
+fn get_granted_key(action: &GovernanceAction) -> Option<(PublicKey, &String)> {
+    match action {
+        GovernanceAction::RegisterClient { member, key }
+        | GovernanceAction::ReplaceGovernanceKey { member, key } => Some((key.public_key, member)),
+        GovernanceAction::AddValidator { member, governance_key, .. } => {
+            Some((*governance_key, member))
+        }
+        _ => None,
+    }
+}

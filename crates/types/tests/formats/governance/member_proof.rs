@@ -1,0 +1,108 @@
+//! Proofs of a key's member (G6).
+
+use kiravale_types::Header;
+use kiravale_types::governance::verify_member_proof;
+use kiravale_types::merkle::{Frontier, Subtree, build_inclusion_proof};
+
+use super::*;
+
+impl Ledger {
+    fn certify_entry(&self, position: Position) -> CommitCertificate {
+        let mut tree = Frontier::default();
+        let levels = tree.append_leaves(kiravale_types::Entry::compute_leaf_hashes(&self.entries));
+        let (entry_count, tree_root) = (tree.get_leaf_count(), tree.compute_root());
+        let genesis = Header::new_genesis(&self.consortium.committee);
+        let header = Header { height: self.location.height, entry_count, tree_root, ..genesis };
+        let get_hash = |it: Subtree| Ok::<_, ()>(levels[it.level as usize][it.index as usize]);
+        let path = build_inclusion_proof(position.0, entry_count, get_hash).unwrap();
+        let head = Arc::new(self.consortium.certify_header(header));
+        CommitCertificate::new(self.entries[position.0 as usize].clone(), path, head)
+    }
+
+    fn verify_positions(
+        &self,
+        key: &SecretKey,
+        positions: impl IntoIterator<Item = Position>,
+    ) -> Option<String> {
+        let proof: Vec<_> = positions.into_iter().map(|it| self.certify_entry(it)).collect();
+        verify_member_proof(&self.consortium.committee, &key.get_public_key(), &proof).ok()?
+    }
+
+    /// The registry's proof must name `member`, and need each of its entries.
+    fn assert_minimal_proof(&self, key: &SecretKey, member: usize, entry_count: usize) {
+        let positions = self.registry.list_proof_positions(&key.get_public_key());
+        assert_eq!(positions.len(), entry_count);
+        assert_eq!(self.verify_positions(key, positions.clone()), Some(format_name(member)));
+        for omitted in &positions {
+            let rest = positions.iter().copied().filter(|position| position != omitted);
+            assert_eq!(self.verify_positions(key, rest), None);
+        }
+    }
+
+    fn build_registration(&self, key: &SecretKey, member: usize) -> Action {
+        Action::RegisterClient { member: format_name(member), key: self.prove_key(key, member) }
+    }
+}
+
+#[test]
+fn a_proof_follows_replaced_governance_keys_and_outlives_the_revocation() {
+    let mut ledger = Ledger::new(4);
+    let [first, second, client] = [1, 2, 3].map(derive_key);
+    let [by_quorum, by_member] = [&first, &second].map(|key| Action::ReplaceGovernanceKey {
+        member: format_name(3),
+        key: ledger.prove_key(key, 3),
+    });
+    ledger.pass_action(by_quorum).unwrap();
+    ledger.apply_signed(&first, Entry::Propose(by_member)).unwrap();
+    let revocation =
+        Action::RevokeClient { member: format_name(3), public_key: client.get_public_key() };
+    for action in [ledger.build_registration(&client, 3), revocation] {
+        ledger.apply_signed(&second, Entry::Propose(action)).unwrap();
+    }
+    ledger.assert_minimal_proof(&client, 3, 5);
+    ledger.assert_minimal_proof(&ledger.consortium.client_keys[1], 1, 0);
+}
+
+#[test]
+fn a_proposal_without_a_quorum_proves_no_member() {
+    let (mut ledger, client) = (Ledger::new(4), derive_key(1));
+    let id = ledger.propose_action(0, ledger.build_registration(&client, 3)).unwrap();
+    ledger.apply_entry(1, Entry::Approve(id)).unwrap();
+    ledger.propose_action(0, ledger.build_registration(&client, 0)).unwrap();
+    assert_eq!(ledger.verify_positions(&client, [0, 1].map(Position)), None);
+    ledger.assert_minimal_proof(&client, 0, 1);
+    ledger.apply_entry(1, Entry::Withdraw(id)).unwrap();
+    assert_eq!(ledger.apply_entry(2, Entry::Approve(id)), Err(Error::InvalidKey));
+
+    let mut forged = ledger.certify_entry(Position(2));
+    forged.entry.position = Position(1);
+    assert!(
+        verify_member_proof(&ledger.consortium.committee, &client.get_public_key(), &[forged])
+            .is_err()
+    );
+}
+
+#[test]
+fn a_quorum_that_counts_a_withdrawn_approval_reserves_the_key() {
+    let (mut ledger, client) = (Ledger::new(4), derive_key(1));
+    let id = ledger.propose_action(0, ledger.build_registration(&client, 3)).unwrap();
+    for (member, entry) in
+        [(1, Entry::Approve(id)), (1, Entry::Withdraw(id)), (2, Entry::Approve(id))]
+    {
+        ledger.apply_entry(member, entry).unwrap();
+    }
+    assert_eq!(ledger.get_role(&client), None);
+    assert_eq!(
+        ledger.propose_action(0, ledger.build_registration(&client, 0)),
+        Err(Error::InvalidKey)
+    );
+    ledger.propose_action(3, ledger.build_registration(&client, 3)).unwrap();
+}
+
+#[test]
+fn a_proof_holds_the_removal_that_lowered_its_quorum() {
+    let (mut ledger, client) = (Ledger::new(5), derive_key(1));
+    ledger.pass_action(Action::RemoveValidator { member: format_name(4) }).unwrap();
+    ledger.pass_action(ledger.build_registration(&client, 3)).unwrap();
+    ledger.assert_minimal_proof(&client, 3, 4 + 3);
+}
