@@ -2,16 +2,18 @@
 
 use std::fs;
 use std::num::NonZeroUsize;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
 use clap::builder::RangedU64ValueParser;
-use clap::{Parser, Subcommand};
+use clap::{Args, Parser, Subcommand};
+use kiravale_simulator::load::coalition::{Finding, SearchSettings, Strategy, search_strategies};
 use kiravale_simulator::load::{LoadSettings, Table, run_workload};
 use kiravale_simulator::{CampaignReport, run_campaign, run_seed};
 use kiravale_types::limits::{MAX_VALIDATOR_COUNT, MIN_VALIDATOR_COUNT};
+use kiravale_types::text_file::parse_text_file;
 use kiravale_workload::Workload;
 use serde::Serialize;
 
@@ -53,22 +55,33 @@ enum Command {
     },
     /// Runs a workload file on finite processors, disks and links.
     Load {
-        /// The workload file.
-        workload: PathBuf,
         #[command(flatten)]
-        settings: LoadSettings,
-        /// Multiplies the rate of every load phase.
-        #[arg(long, default_value_t = 1.0)]
-        load_scale: f64,
-        /// Replaces the workload's seed.
+        run: RunArguments,
+        /// The file of a strategy that f validators follow.
         #[arg(long)]
-        seed: Option<u64>,
+        strategy: Option<PathBuf>,
         /// Further tables to print.
         #[arg(long, value_delimiter = ',')]
         show: Vec<Table>,
         /// Also writes the report to this file, as JSON.
         #[arg(long)]
         report: Option<PathBuf>,
+    },
+    /// Searches for the strategy with which f colluding validators do a workload the most harm.
+    Search {
+        #[command(flatten)]
+        run: RunArguments,
+        #[command(flatten)]
+        search: SearchSettings,
+        /// The files of strategies to start from.
+        #[arg(long, num_args = 1..)]
+        initial: Vec<PathBuf>,
+        /// Keeps the best strategy so far in this file.
+        #[arg(long)]
+        output: Option<PathBuf>,
+        /// The number of threads [default: the number of cores]
+        #[arg(long)]
+        threads: Option<NonZeroUsize>,
     },
     /// Runs one seed and prints the end of its trace.
     Replay {
@@ -78,6 +91,29 @@ enum Command {
         #[arg(long, default_value_t = 1000)]
         lines: usize,
     },
+}
+
+#[derive(Args)]
+struct RunArguments {
+    /// The workload file.
+    workload: PathBuf,
+    #[command(flatten)]
+    settings: LoadSettings,
+    /// Multiplies the rate of every load phase.
+    #[arg(long, default_value_t = 1.0)]
+    load_scale: f64,
+    /// Replaces the workload's seed, which also determines the leaders and their draws.
+    #[arg(long)]
+    seed: Option<u64>,
+}
+
+impl RunArguments {
+    fn read_workload(&self) -> Result<Workload> {
+        let mut workload = Workload::read_file(&self.workload)?;
+        workload.scale_load(self.load_scale)?;
+        workload.apply_seed(self.seed.unwrap_or(workload.seed))?;
+        Ok(workload)
+    }
 }
 
 fn main() -> Result<ExitCode> {
@@ -101,12 +137,18 @@ fn main() -> Result<ExitCode> {
             }
             print_report(&sum)
         }
-        Command::Load { workload, settings, load_scale, seed, show, report: report_path } => {
-            let mut workload = Workload::read_file(&workload)?;
-            workload.scale_load(load_scale)?;
-            workload.apply_seed(seed.unwrap_or(workload.seed))?;
-            let started_at = Instant::now();
-            let report = run_workload(&workload, &settings)?;
+        Command::Search { run, search, initial, output, threads } => {
+            rayon::ThreadPoolBuilder::new()
+                .num_threads(threads.map_or(0, NonZeroUsize::get))
+                .build_global()?;
+            let initial = initial.iter().map(|path| read_strategy(path)).collect::<Result<_>>()?;
+            run_search(&run, &search, initial, output.as_deref())?;
+            false
+        }
+        Command::Load { run, strategy, show, report: report_path } => {
+            let (strategy, started_at) =
+                (strategy.as_deref().map(read_strategy).transpose()?, Instant::now());
+            let report = run_workload(&run.read_workload()?, &run.settings, strategy.as_ref())?;
             println!("{}wall time: {:.1?}", report.format_tables(&show), started_at.elapsed());
             write_report(report_path, &report)?;
             report.certified_count < report.offered_count
@@ -120,9 +162,42 @@ fn main() -> Result<ExitCode> {
     Ok(ExitCode::from(u8::from(has_failed)))
 }
 
+fn run_search(
+    run: &RunArguments,
+    search: &SearchSettings,
+    initial: Vec<Strategy>,
+    output: Option<&Path>,
+) -> Result<()> {
+    let write_finding = |finding: &Finding| {
+        output.map_or(Ok(()), |path| write_file(path, finding.to_string().as_bytes()))
+    };
+    let report_progress = |run_count: usize, finding: &Finding| {
+        eprintln!(
+            "run {run_count}: score {:.2}, {} lost draws",
+            finding.score, finding.lost_draw_count
+        );
+        write_finding(finding)
+    };
+    let findings = search_strategies(
+        &run.read_workload()?,
+        (&run.settings, search),
+        initial,
+        report_progress,
+    )?;
+    findings.iter().for_each(|finding| println!("{finding}"));
+    findings.first().map_or(Ok(()), write_finding)
+}
+
+fn read_strategy(path: &Path) -> Result<Strategy> {
+    Ok(parse_text_file(path, |text| toml::from_str(text))?)
+}
+
+fn write_file(path: &Path, bytes: &[u8]) -> Result<()> {
+    fs::write(path, bytes).with_context(|| format!("cannot write {path:?}"))
+}
+
 fn write_report(path: Option<PathBuf>, report: &impl Serialize) -> Result<()> {
-    let Some(path) = path else { return Ok(()) };
-    fs::write(&path, serde_json::to_vec(report)?).with_context(|| format!("cannot write {path:?}"))
+    path.map_or(Ok(()), |path| write_file(&path, &serde_json::to_vec(report)?))
 }
 
 /// Returns whether a run failed.

@@ -156,7 +156,6 @@ impl Simulation {
                 process.log.fsync_delay = select_delay(fsync_delay_ms.as_milliseconds());
             }
             (FaultKind::Byzantine(keys), Some(process)) => {
-                env.byzantine.insert(validator);
                 process
                     .core
                     .adversary

@@ -6,8 +6,10 @@
 
 mod api;
 mod clients;
+pub mod coalition;
 mod costs;
 mod faults;
+mod item;
 mod ledger;
 mod links;
 mod processors;
@@ -25,18 +27,20 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use kiravale_consensus::Phase;
 use kiravale_types::fixtures::TestConsortium;
-use kiravale_types::{Batch, Digest, Mode, ValidatorIndex, ValidatorSet};
+use kiravale_types::{Batch, Committee, Digest, Mode, ValidatorIndex, ValidatorSet};
 use kiravale_workload::{Arrival, Schedule, Workload};
 
 use self::clients::{Client, ClientTask};
+use self::coalition::{Coalition, Strategy};
 pub use self::costs::Processor;
 use self::faults::{FaultTask, Faults};
+pub use self::item::Kind;
 use self::ledger::SharedLedger;
 use self::links::{ClientId, Content, Endpoint, Frame, LinkId, Links};
 pub use self::processors::Thread;
 use self::processors::{ProcessId, Processors};
 use self::recorder::Recorder;
-pub use self::report::{IntervalReport, Latencies, LoadReport, ModeSwitch, Table};
+pub use self::report::{Draw, IntervalReport, Latencies, LoadReport, ModeSwitch, Table};
 use self::requests::RequestFactory;
 pub use self::settings::LoadSettings;
 use self::validator::{Process, Work};
@@ -83,18 +87,33 @@ struct Environment {
     ledger: SharedLedger,
     requests: RequestFactory,
     recorder: Recorder,
-    /// The validators that are or were Byzantine.
-    byzantine: ValidatorSet,
+    coalition: Coalition,
+    /// The colluders that fill the pipeline.
+    eager_proposers: Vec<ValidatorIndex>,
+    /// The validators that may sign invalid batches.
+    forgers: ValidatorSet,
     /// Of their batches, by digest.
     batch_validity: HashMap<Digest, bool>,
 }
 
 /// Runs `workload` from the time at which the cluster is in its normal mode until every request
-/// has a certificate, or the drain times out.
-pub fn run_workload(workload: &Workload, settings: &LoadSettings) -> Result<LoadReport> {
-    let mut simulation = Simulation::new(workload, settings)?;
-    let is_started = simulation.run_until(START_TIMEOUT, Simulation::is_in_normal_mode)?;
-    ensure!(is_started, "the validators did not reach their normal mode in {START_TIMEOUT:?}");
+/// has a certificate, or the drain times out. With a `strategy`, f validators collude throughout.
+pub fn run_workload(
+    workload: &Workload,
+    settings: &LoadSettings,
+    strategy: Option<&Strategy>,
+) -> Result<LoadReport> {
+    let mut simulation = Simulation::start(workload, settings, Vec::new())?;
+    if let Some(strategy) = strategy {
+        let status = &simulation.processes[0].as_ref().expect("all validators run").core.status;
+        let members =
+            strategy.members.select_validators(&simulation.env.consortium.committee, status);
+        // A core's parameters are fixed at its start, when the sequencer is not yet known.
+        if strategy.fills_pipeline {
+            simulation = Simulation::start(workload, settings, members.clone())?;
+        }
+        simulation.start_coalition(strategy, members);
+    }
     let Simulation { env, faults, .. } = &mut simulation;
     let end = env.get_now() + env.workload.duration_s.0;
     env.start_recording();
@@ -107,10 +126,20 @@ pub fn run_workload(workload: &Workload, settings: &LoadSettings) -> Result<Load
 }
 
 impl Simulation {
-    fn new(workload: &Workload, settings: &LoadSettings) -> Result<Self> {
+    /// Runs the validators until they are in their normal mode.
+    fn start(
+        workload: &Workload,
+        settings: &LoadSettings,
+        eager_proposers: Vec<ValidatorIndex>,
+    ) -> Result<Self> {
         let workload = settings.truncate_workload(workload);
         let validator_count = workload.topology.get_validator_count();
-        let consortium = get_consortium(validator_count, workload.clients.count);
+        let mut consortium =
+            Arc::unwrap_or_clone(get_consortium(validator_count, workload.clients.count));
+        // The ledger id determines the leaders and the draws.
+        consortium.genesis.name = format!("seed {}", workload.seed);
+        consortium.committee = Arc::new(Committee::new(&consortium.genesis));
+        let consortium = Arc::new(consortium);
         let arrivals = Schedule::generate(&workload)?.arrivals;
         let mut env = Environment {
             scheduler: Scheduler::new(workload.seed),
@@ -119,8 +148,10 @@ impl Simulation {
             disk_idle_times: vec![Duration::ZERO; validator_count],
             ledger: SharedLedger::new(consortium.committee.clone(), arrivals.len()),
             requests: RequestFactory::new(consortium.clone()),
-            recorder: Recorder::new(arrivals.len()),
-            byzantine: ValidatorSet::default(),
+            recorder: Recorder::default(),
+            coalition: Coalition::default(),
+            eager_proposers,
+            forgers: ValidatorSet::default(),
             batch_validity: HashMap::new(),
             settings: settings.clone(),
             workload,
@@ -138,6 +169,8 @@ impl Simulation {
         for validator in simulation.env.workload.topology.iter_validators() {
             simulation.start_validator(validator);
         }
+        let is_started = simulation.run_until(START_TIMEOUT, Self::is_in_normal_mode)?;
+        ensure!(is_started, "the validators did not reach their normal mode in {START_TIMEOUT:?}");
         Ok(simulation)
     }
 
@@ -212,7 +245,8 @@ impl Simulation {
     }
 
     fn build_report(mut self) -> LoadReport {
-        for process in self.processes.iter().flatten() {
+        let processes = self.processes.iter().flatten();
+        for process in processes.filter(|it| !self.env.coalition.contains(it.id.validator)) {
             let counts = &process.core.validator.get_diagnostics().branch_counts;
             add_branch_counts(&mut self.env.recorder.branch_counts, counts);
         }
@@ -234,11 +268,11 @@ impl Environment {
         *idle_at
     }
 
-    /// An honest validator's batch holds only requests that the simulator has signed.
+    /// Any other batch than a forger's holds only requests that the simulator has signed.
     fn verify_batch(&mut self, batch: &Batch) -> bool {
         let verify =
             || Batch::verify_each(std::slice::from_ref(batch), &self.consortium.committee)[0];
-        !self.byzantine.contains(batch.get_id().owner)
+        !self.forgers.contains(batch.get_id().owner)
             || *self.batch_validity.entry(batch.get_id().digest).or_insert_with(verify)
     }
 }

@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use kiravale_consensus::Status;
-use kiravale_types::{Epoch, Mode};
+use kiravale_consensus::{Action, Message, Status};
+use kiravale_types::{Digest, Epoch, Mode, ValidatorIndex};
 
 use super::links::LinkId;
 use super::processors::Thread;
-use super::report::{IntervalReport, Latencies, LoadReport, ModeSwitch};
+use super::report::{Draw, IntervalReport, Latencies, LoadReport, ModeSwitch};
 use super::requests::RequestIndex;
 use super::{Environment, Task};
 use crate::BranchCounts;
@@ -33,7 +33,16 @@ pub(super) struct Recorder {
     commit_gaps: Vec<(Duration, Duration)>,
     epoch: Epoch,
     mode_switches: Vec<ModeSwitch>,
+    draws: BTreeMap<(Epoch, u64), OpenView>,
     samples: BTreeMap<Duration, Sample>,
+}
+
+#[derive(Default)]
+struct OpenView {
+    /// The time of the first honest proposal.
+    at_s: Option<f64>,
+    /// By VRF output: whether its proposer is a colluder.
+    outputs: BTreeMap<Digest, bool>,
 }
 
 /// The counters at one time.
@@ -48,23 +57,8 @@ struct Sample {
 }
 
 impl Recorder {
-    pub(super) fn new(request_count: usize) -> Self {
-        Self { certificate_times: vec![Duration::MAX; request_count], ..Self::default() }
-    }
-
     pub(super) fn is_complete(&self) -> bool {
         self.certified_count == self.certificate_times.len()
-    }
-
-    pub(super) fn record_status(&mut self, status: &Status, time: Duration) {
-        if status.epoch > self.epoch {
-            self.epoch = status.epoch;
-            self.mode_switches.extend(self.origin.map(|origin| ModeSwitch {
-                at_s: (time - origin).as_secs_f64(),
-                to: status.mode,
-                cause: status.last_abort.filter(|_| status.mode == Mode::Bft),
-            }));
-        }
     }
 }
 
@@ -73,6 +67,7 @@ impl Environment {
     pub(super) fn start_recording(&mut self) {
         let now = self.get_now();
         self.recorder.origin = Some(now);
+        self.recorder.certificate_times = vec![Duration::MAX; self.arrivals.len()];
         for interval in self.list_phase_intervals() {
             self.scheduler.schedule_at(now + interval.end, Task::TakeSample);
         }
@@ -82,6 +77,34 @@ impl Environment {
     /// Returns the time since time 0 of the workload.
     pub(super) fn get_offset(&self) -> Duration {
         self.recorder.origin.map_or(Duration::ZERO, |origin| self.get_now() - origin)
+    }
+
+    /// Records the new epoch and the VRF proofs, if any, in a round of the core of `validator`.
+    pub(super) fn record_round(
+        &mut self,
+        validator: ValidatorIndex,
+        status: &Status,
+        actions: &[Action],
+    ) {
+        let (at_s, is_faulty) =
+            (self.get_offset().as_secs_f64(), self.coalition.contains(validator));
+        let recorder = &mut self.recorder;
+        if status.epoch > recorder.epoch {
+            recorder.epoch = status.epoch;
+            let cause = status.last_abort.filter(|_| status.mode == Mode::Bft);
+            let switch = ModeSwitch { at_s, to: status.mode, cause };
+            recorder.mode_switches.extend(recorder.origin.and(Some(switch)));
+        }
+        for action in actions.iter().filter(|_| status.mode == Mode::Bft) {
+            if let Action::Send(_, Message::BftProposal(proposal)) = action
+                && let Some(proof) = proposal.vrf_proof
+                && proposal.vote.signer == validator
+            {
+                let draw = recorder.draws.entry(proposal.vote.body.get_slot()).or_default();
+                draw.outputs.insert(proof.get_output(), is_faulty);
+                draw.at_s = draw.at_s.or((!is_faulty).then_some(at_s));
+            }
+        }
     }
 
     pub(super) fn record_certificate(&mut self, request: RequestIndex) {
@@ -126,7 +149,16 @@ impl Environment {
         let load_end = phases.last().map_or(Duration::ZERO, |interval| interval.end);
         phases.extend((load_end < end).then_some(load_end..end));
         let seconds = (0..end.as_secs()).map(Duration::from_secs);
+        let waits = self.arrivals.iter().zip(&self.recorder.certificate_times);
+        let waits = waits.map(|(arrival, &time)| arrival.offset..time.min(end));
+        let longest_wait = waits.max_by_key(|wait| wait.end - wait.start).unwrap_or_default();
+        let draws = self.recorder.draws.values().filter_map(|view| {
+            Some(Draw { at_s: view.at_s?, is_lost: *view.outputs.values().next()? })
+        });
         LoadReport {
+            colluders: self.coalition.members.clone(),
+            longest_wait_s: longest_wait.start.as_secs_f64()..longest_wait.end.as_secs_f64(),
+            draws: draws.collect(),
             offered_count: self.arrivals.len(),
             certified_count: self.recorder.certified_count,
             total: self.summarize_interval(Duration::ZERO..end),

@@ -1,9 +1,10 @@
 //! The result of a simulated workload, and its tables.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
-use kiravale_types::{AbortCause, Mode};
+use kiravale_types::{AbortCause, Mode, ValidatorIndex};
 use serde::Serialize;
 
 use super::Thread;
@@ -24,8 +25,23 @@ pub struct LoadReport {
     pub timeline: Vec<IntervalReport>,
     /// Each new epoch, when the first validator entered it.
     pub mode_switches: Vec<ModeSwitch>,
-    /// The counters of all cores.
+    /// The counters of the honest cores.
     pub branch_counts: BranchCounts,
+    /// The members of the coalition. No other field counts their requests.
+    pub colluders: Vec<ValidatorIndex>,
+    /// From the arrival of the slowest request to its certificate, or to the end of the run.
+    pub longest_wait_s: Range<f64>,
+    /// The open views in which an honest validator proposed (B6).
+    pub draws: Vec<Draw>,
+}
+
+/// The leader draw of one open view.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize)]
+pub struct Draw {
+    /// The time of the first honest proposal.
+    pub at_s: f64,
+    /// Whether a colluder had the lowest VRF output.
+    pub is_lost: bool,
 }
 
 /// The measurements of one period.
@@ -108,6 +124,14 @@ impl Latencies {
 }
 
 impl LoadReport {
+    /// Counts the draws that colluders won during the longest wait.
+    pub fn count_lost_draws(&self) -> usize {
+        self.draws
+            .iter()
+            .filter(|draw| draw.is_lost && self.longest_wait_s.contains(&draw.at_s))
+            .count()
+    }
+
     /// Formats the phases, `tables`, the mode switches and the totals.
     pub fn format_tables(&self, tables: &[Table]) -> String {
         let mut text = format_intervals(&self.phases);
@@ -115,6 +139,17 @@ impl LoadReport {
         for ModeSwitch { at_s, to, cause } in &self.mode_switches {
             let cause = cause.map(|cause| format!(" after {cause:?}")).unwrap_or_default();
             text += &format!("at {at_s:.2} s: switch to {to:?}{cause}\n");
+        }
+        if !self.colluders.is_empty() {
+            let colluders: Vec<_> = self.colluders.iter().map(|validator| validator.0).collect();
+            let format_draw = |draw: &Draw| {
+                format!(" {:.1} s {};", draw.at_s, if draw.is_lost { "lost" } else { "won" })
+            };
+            let draws: String = self.draws.iter().map(format_draw).collect();
+            text += &format!(
+                "colluders {colluders:?}; draws:{draws} longest wait {:.2?} s\n",
+                self.longest_wait_s
+            );
         }
         text + &format!(
             "certified {} of {} by {:.1} s; {} mode switches; longest commit gap {:.2} s\n",

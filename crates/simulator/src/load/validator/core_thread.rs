@@ -6,11 +6,12 @@ use kiravale_consensus::{
     Action, Adversary, Config, Event, Message, Now, Recipient, Record, RecoveredState, Status,
     Validator,
 };
-use kiravale_types::ValidatorIndex;
+use kiravale_types::{Timestamp, ValidatorIndex};
 
 use super::ledger_thread::LedgerWork;
 use super::{Process, Work};
 use crate::Violation;
+use crate::load::item::Item;
 use crate::load::links::LinkId;
 use crate::load::processors::Thread;
 use crate::load::{Environment, costs};
@@ -26,6 +27,7 @@ pub(in crate::load) struct CoreThread {
     pub(in crate::load) adversary: Adversary,
     /// As of the last round.
     pub(in crate::load) status: Status,
+    pub(in crate::load) clock_offset_ms: i64,
     /// The origin of the monotonic clock.
     started_at: Duration,
     /// With the arrival of each.
@@ -51,6 +53,7 @@ impl CoreThread {
             status: validator.get_status(),
             validator,
             adversary,
+            clock_offset_ms: 0,
             started_at: time,
             events: Vec::new(),
             requested_at: Duration::MAX,
@@ -63,7 +66,8 @@ impl CoreThread {
     }
 
     fn read_clocks(&self, time: Duration) -> Now {
-        Now { monotonic: time - self.started_at, wall: WALL_CLOCK_ORIGIN.saturating_add(time) }
+        let origin = Timestamp(WALL_CLOCK_ORIGIN.0.saturating_add_signed(self.clock_offset_ms));
+        Now { monotonic: time - self.started_at, wall: origin.saturating_add(time) }
     }
 }
 
@@ -123,7 +127,7 @@ impl Process {
         }
         let actions = core.validator.poll_actions(now);
         core.status = core.validator.get_status();
-        env.recorder.record_status(&core.status, time);
+        env.record_round(self.id.validator, &core.status, &actions);
         cost += actions.iter().map(|it| compute_signing_time(it, self.id.validator)).sum();
         let actions = core.adversary.filter_actions(actions, &core.status, now);
         self.push_work(Thread::Core, cost, Work::FinishRound(actions), env);
@@ -136,9 +140,11 @@ impl Process {
     ) -> Result<(), Violation> {
         for action in actions {
             match action {
-                Action::Send(recipient, message) => self.queue_message(recipient, message, env),
+                Action::Send(recipient, message) => {
+                    self.send_item(recipient, Item::Message(message.into()), env)
+                }
                 Action::SendBatch(recipient, batch, route) => {
-                    self.queue_batch(recipient, batch, route, env)
+                    self.send_item(recipient, Item::Batch(batch, route), env)
                 }
                 Action::Log(record) => self.log.append_record(record),
                 Action::Sync(ticket) => self.log.request_sync(ticket),

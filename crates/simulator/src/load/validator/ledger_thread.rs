@@ -9,7 +9,7 @@ use kiravale_types::{BlockDraft, Height, ValidatorIndex};
 use super::{Process, Work};
 use crate::load::links::Content;
 use crate::load::processors::Thread;
-use crate::load::{Environment, costs};
+use crate::load::{Environment, Kind, costs};
 
 /// A download ends at the first certificate after this many bytes.
 const DOWNLOAD_BYTES: usize = 8 << 20;
@@ -98,10 +98,17 @@ impl Process {
                 break;
             }
         }
-        if end > start {
-            env.links.count_traffic("catch-up", 1, byte_count);
+        let actor = self.get_actor(env);
+        if end > start
+            && let Some(time) = env.coalition.schedule_output(actor, peer, Kind::CatchUp, None)
+        {
+            env.links.count_traffic(Kind::CatchUp.into(), 1, byte_count);
             let frame = self.build_frame(peer, byte_count, Content::Blocks(start..end));
-            self.send_frames(vec![frame], env);
+            if time > actor.now {
+                self.set_timer(time, Work::Send(vec![frame]), env);
+            } else {
+                self.send_frames(vec![frame], env);
+            }
         }
     }
 

@@ -9,6 +9,7 @@ mod vote_log;
 use std::time::Duration;
 
 use kiravale_consensus::{Action, Config, Event, Parameters, Record, RecoveredState};
+use kiravale_types::ValidatorIndex;
 use rand::RngExt;
 
 use self::core_thread::CoreThread;
@@ -17,10 +18,15 @@ use self::transport::Transport;
 use self::verification::{VerificationJob, VerificationPool};
 use self::vote_log::VoteLog;
 use super::api::{Api, ApiWork};
+use super::coalition::Repetition;
+use super::item::Item;
 use super::links::{Frame, LinkId};
 use super::processors::{ProcessId, Thread};
 use super::{Environment, Task};
 use crate::Violation;
+
+/// Of a colluder that fills the pipeline.
+const EAGER_PACING_INTERVAL: Duration = Duration::from_millis(2);
 
 pub(super) struct Process {
     pub(super) id: ProcessId,
@@ -48,6 +54,10 @@ pub(super) enum Work {
     Ledger(Box<LedgerWork>),
     Api(ApiWork),
     Report(Box<Event>),
+    /// The remaining variants are those of a colluder.
+    ReleaseOutput(ValidatorIndex, Item),
+    SendChain(Repetition),
+    AdmitOwnRequests,
 }
 
 impl Process {
@@ -59,7 +69,7 @@ impl Process {
         env: &mut Environment,
     ) -> Self {
         let link_mbit_s = env.workload.topology.validator_mbit_s.map(|rate| rate.0 as u32);
-        let config = Config {
+        let mut config = Config {
             committee: env.consortium.committee.clone(),
             own_index: id.validator,
             key: env.consortium.validator_keys[id.validator.as_usize()].clone().into(),
@@ -71,6 +81,10 @@ impl Process {
                 ..Parameters::default()
             },
         };
+        if env.eager_proposers.contains(&id.validator) {
+            config.parameters.min_pacing_interval = EAGER_PACING_INTERVAL;
+            config.parameters.proposal_window = Parameters::ACCEPT_WINDOW;
+        }
         let (chain_state, head) = env.ledger.get_head(height);
         let recovered = RecoveredState { chain_state, head, records: Some(records.clone()) };
         let mut process = Self {
@@ -111,6 +125,12 @@ impl Process {
             Work::FinishSync => self.finish_sync(env),
             Work::Ledger(work) => self.finish_ledger_work(*work, env),
             Work::Api(work) => self.finish_api_work(work, env),
+            Work::ReleaseOutput(peer, item) => {
+                self.queue_item([peer], &item, env);
+                self.flush_outbox(env);
+            }
+            Work::SendChain(repetition) => self.send_chain(repetition, env),
+            Work::AdmitOwnRequests => self.admit_own_requests(env),
             Work::Report(event) => self.push_event(*event, env),
         }
         Ok(())

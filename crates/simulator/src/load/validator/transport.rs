@@ -2,10 +2,11 @@
 
 use std::rc::Rc;
 
-use kiravale_consensus::{Event, Message, Recipient, Route};
-use kiravale_types::{Batch, ValidatorIndex};
+use kiravale_consensus::{Event, Message, Recipient};
+use kiravale_types::ValidatorIndex;
 
 use super::{Process, Work};
+use crate::load::item::Item;
 use crate::load::links::{Content, Endpoint, Frame};
 use crate::load::processors::Thread;
 use crate::load::{Environment, costs};
@@ -35,50 +36,53 @@ impl Transport {
 }
 
 impl Process {
-    pub(super) fn queue_message(
-        &mut self,
-        recipient: Recipient,
-        message: Message,
-        env: &mut Environment,
-    ) {
-        let byte_count = borsh::object_length(&message).expect("a message has a length");
-        let (message, peers) = (Rc::new(message), self.iter_recipients(recipient));
-        env.links.count_traffic(get_kind_name(&message), peers.clone().count(), byte_count);
-        for peer in peers {
-            let (messages, total_bytes) = &mut self.transport.peers[peer.as_usize()].messages;
-            messages.push(message.clone());
-            *total_bytes += byte_count;
+    pub(super) fn send_item(&mut self, recipient: Recipient, item: Item, env: &mut Environment) {
+        let peers = self.iter_recipients(recipient);
+        if env.coalition.contains(self.id.validator) {
+            self.filter_output(peers.collect(), &item, env);
+        } else {
+            self.queue_item(peers, &item, env);
         }
     }
 
-    pub(super) fn queue_batch(
+    /// Adds `item` to the outbox of each of `peers`.
+    pub(in crate::load) fn queue_item(
         &mut self,
-        recipient: Recipient,
-        batch: Batch,
-        route: Route,
+        peers: impl IntoIterator<Item = ValidatorIndex>,
+        item: &Item,
         env: &mut Environment,
     ) {
-        let byte_count = batch.as_bytes().len();
-        let kind = match route {
-            Route::Answer => "fetched batch",
-            _ if batch.get_id().owner == self.id.validator => "own batch",
-            _ => "relayed batch",
-        };
-        for peer in self.iter_recipients(recipient) {
-            let queue = &mut self.transport.peers[peer.as_usize()];
-            queue.is_overflowed |= queue.undelivered_bytes >= MAX_UNDELIVERED_BYTES;
-            if queue.is_overflowed {
-                env.links.count_traffic("dropped batch", 1, byte_count);
-                continue;
+        let byte_count = match item {
+            Item::Message(message) => {
+                borsh::object_length(message).expect("a message has a length")
             }
-            queue.undelivered_bytes += byte_count;
-            env.links.count_traffic(kind, 1, byte_count);
-            let frame = self.build_frame(peer, byte_count, Content::Batch(batch.clone(), route));
-            self.transport.batch_frames.push(frame);
+            Item::Batch(batch, _) => batch.as_bytes().len(),
+        };
+        let mut sent_count = 0;
+        for peer in peers {
+            let queue = &mut self.transport.peers[peer.as_usize()];
+            match item.clone() {
+                Item::Message(message) => {
+                    queue.messages.0.push(message);
+                    queue.messages.1 += byte_count;
+                }
+                _ if queue.is_overflowed || queue.undelivered_bytes >= MAX_UNDELIVERED_BYTES => {
+                    queue.is_overflowed = true;
+                    env.links.count_traffic("dropped_batch", 1, byte_count);
+                    continue;
+                }
+                Item::Batch(batch, route) => {
+                    queue.undelivered_bytes += byte_count;
+                    let frame = self.build_frame(peer, byte_count, Content::Batch(batch, route));
+                    self.transport.batch_frames.push(frame);
+                }
+            }
+            sent_count += 1;
         }
+        env.links.count_traffic(item.get_kind(self.id.validator).into(), sent_count, byte_count);
     }
 
-    pub(super) fn flush_outbox(&mut self, env: &mut Environment) {
+    pub(in crate::load) fn flush_outbox(&mut self, env: &mut Environment) {
         let mut frames = Vec::new();
         for peer in self.iter_recipients(Recipient::All) {
             let queued = &mut self.transport.peers[peer.as_usize()].messages;
@@ -137,16 +141,21 @@ impl Process {
         match frame.content {
             Content::Messages(messages) => {
                 for message in messages {
-                    self.push_event(Event::Message(peer, Rc::unwrap_or_clone(message)), env);
+                    self.receive_item(peer, Item::Message(message), env);
                 }
             }
-            Content::Batch(batch, Route::Relay(recipients)) => {
-                self.push_event(Event::RelayRequest(peer, batch, recipients), env)
-            }
-            Content::Batch(batch, _) => self.push_event(Event::Batch(peer, batch), env),
+            Content::Batch(batch, route) => self.receive_item(peer, Item::Batch(batch, route), env),
             Content::DownloadRequest(height) => self.serve_download(peer, height, env),
             Content::Blocks(indexes) => self.import_blocks(indexes, env),
             Content::FromClient(..) | Content::ToClient(..) => {}
+        }
+    }
+
+    fn receive_item(&mut self, peer: ValidatorIndex, item: Item, env: &mut Environment) {
+        if env.coalition.contains(self.id.validator) {
+            self.filter_input(peer, item, env);
+        } else {
+            self.push_event(item.into_event(peer), env);
         }
     }
 
@@ -160,18 +169,5 @@ impl Process {
             Recipient::One(peer) => peer.0..peer.0 + 1,
         };
         indexes.map(ValidatorIndex).filter(move |&peer| peer != own_index)
-    }
-}
-
-fn get_kind_name(message: &Message) -> &'static str {
-    match message {
-        Message::Heartbeat(_) => "heartbeat",
-        Message::Announcements(_) => "announcements",
-        Message::Fetch(_) => "fetch",
-        Message::Vote(_) => "vote",
-        Message::Certificate(_) | Message::Head(_) => "certificate",
-        Message::OptimisticProposal(_) | Message::BftProposal(_) | Message::Block(_) => "proposal",
-        Message::Complaint(_) => "complaint",
-        _ => "other control",
     }
 }

@@ -1,0 +1,213 @@
+//! Up to f colluding validators that follow a [`Strategy`], and the search for the worst one.
+
+mod chains;
+mod colluder;
+mod mutation;
+mod search;
+mod strategy;
+
+use std::collections::{HashMap, VecDeque};
+use std::rc::Rc;
+use std::time::Duration;
+
+use kiravale_consensus::{Heartbeat, Message, Status, TermLength, get_leader_order};
+use kiravale_types::{Committee, Epoch, Mode, ValidatorIndex, ValidatorSet};
+use kiravale_workload::Arrival;
+
+use self::chains::Chains;
+pub(super) use self::chains::Repetition;
+pub use self::search::{Finding, Objective, SearchSettings, search_strategies};
+pub use self::strategy::*;
+use super::item::{Item, Kind};
+
+/// The state of a strategy in one run. The default has no member.
+#[derive(Default)]
+pub(super) struct Coalition {
+    pub(super) members: Vec<ValidatorIndex>,
+    honest: Vec<ValidatorIndex>,
+    moves: Rc<[Move]>,
+    /// The time of the first request.
+    origin: Duration,
+    /// For [`Effect::Pace`], by actor, target and kind.
+    paced_flows: HashMap<(ValidatorIndex, ValidatorIndex, Kind), PacedFlow>,
+    chains: Chains,
+    /// The future requests of each colluder's own member.
+    own_arrivals: HashMap<ValidatorIndex, VecDeque<Arrival>>,
+}
+
+#[derive(Default)]
+struct PacedFlow {
+    next_at: Duration,
+    /// That of the last vote. A retransmission is dropped, so that it takes no interval.
+    slot: Option<(Epoch, u64)>,
+}
+
+/// A validator at the moment at which it sends or receives.
+#[derive(Clone, Copy)]
+pub(super) struct Actor {
+    pub(super) validator: ValidatorIndex,
+    pub(super) leader: Option<ValidatorIndex>,
+    pub(super) now: Duration,
+}
+
+impl Members {
+    /// Returns the f colluders. `status` is that of any validator at time 0.
+    pub(super) fn select_validators(
+        self,
+        committee: &Committee,
+        status: &Status,
+    ) -> Vec<ValidatorIndex> {
+        let Self { includes_leader, order, start_percent } = self;
+        let mut candidates: Vec<_> = committee.iter_validators().collect();
+        candidates.rotate_left(scale_percent(start_percent.into(), committee.get_size()));
+        match order {
+            MemberOrder::Adjacent => {}
+            MemberOrder::Spread => candidates.sort_by_key(|validator| validator.0 % 3),
+            MemberOrder::NextLeaders if status.mode == Mode::Bft => {
+                candidates = get_leader_order(committee, status.epoch);
+                let term = TermLength::DEFAULT.get_term(status.view) as usize;
+                candidates.rotate_left(term % committee.get_size());
+            }
+            MemberOrder::NextLeaders => {
+                candidates = get_leader_order(committee, status.epoch.next())
+            }
+        }
+        candidates.retain(|&validator| Some(validator) != status.leader);
+        let members = status.leader.filter(|_| includes_leader).into_iter().chain(candidates);
+        members.take(committee.get_fault_limit()).collect()
+    }
+}
+
+impl Coalition {
+    pub(super) fn contains(&self, validator: ValidatorIndex) -> bool {
+        self.members.contains(&validator)
+    }
+
+    /// Returns when `actor` sends something of `kind` to `peer`, or `None` if it never does.
+    pub(super) fn schedule_output(
+        &mut self,
+        actor: Actor,
+        peer: ValidatorIndex,
+        kind: Kind,
+        slot: Option<(Epoch, u64)>,
+    ) -> Option<Duration> {
+        let (mut time, mut interval) = (actor.now, Duration::ZERO);
+        for effect in self.iter_effects(actor, peer) {
+            match effect {
+                Effect::Withhold { kinds } if kinds.contains(&kind) => return None,
+                Effect::Delay { kinds, delay_ms } if kinds.contains(&kind) => {
+                    time += convert_ms(*delay_ms)
+                }
+                Effect::Pace { kinds, interval_ms } if kinds.contains(&kind) => {
+                    interval = convert_ms(*interval_ms)
+                }
+                _ => {}
+            }
+        }
+        if !interval.is_zero() {
+            let flow = self.paced_flows.entry((actor.validator, peer, kind)).or_default();
+            if slot.is_some() && slot <= flow.slot {
+                return None;
+            }
+            time = time.max(flow.next_at);
+            *flow = PacedFlow { next_at: time + interval, slot: slot.or(flow.slot) };
+        }
+        Some(time)
+    }
+
+    /// Returns when the core of `actor` gets something of `kind` from `peer`, if it ever does.
+    pub(super) fn schedule_input(
+        &self,
+        actor: Actor,
+        peer: ValidatorIndex,
+        kind: Kind,
+    ) -> Option<Duration> {
+        self.iter_effects(actor, peer).try_fold(actor.now, |time, effect| match effect {
+            Effect::Ignore { kinds, delay_ms } if kinds.contains(&kind) => {
+                Some(time + convert_ms((*delay_ms)?))
+            }
+            _ => Some(time),
+        })
+    }
+
+    /// Applies the claims of `actor` to `item`, which it sends to `peer`.
+    pub(super) fn falsify_item(&self, actor: Actor, peer: ValidatorIndex, item: &mut Item) {
+        for effect in self.iter_effects(actor, peer) {
+            if let (Effect::Claim(claim), Item::Message(message)) = (effect, &mut *item)
+                && let Message::Heartbeat(heartbeat) = Rc::make_mut(message)
+            {
+                claim.falsify_heartbeat(heartbeat);
+            }
+        }
+    }
+
+    fn iter_effects(&self, actor: Actor, peer: ValidatorIndex) -> impl Iterator<Item = &Effect> {
+        let is_applicable = move |it: &&Move| {
+            self.is_acting(it, actor) && self.select_targets(it.targets, actor, 0).contains(peer)
+        };
+        self.moves.iter().filter(is_applicable).map(|it| &it.effect)
+    }
+
+    fn is_acting(&self, Move { actors, start_ms, duration_ms, .. }: &Move, actor: Actor) -> bool {
+        let (offset, start) = (actor.now.saturating_sub(self.origin), convert_ms(*start_ms));
+        let is_leader = actor.leader == Some(actor.validator);
+        let is_last = self.members.last() == Some(&actor.validator);
+        self.contains(actor.validator)
+            && offset >= start
+            && duration_ms.is_none_or(|duration_ms| offset < start + convert_ms(duration_ms))
+            && match actors {
+                Actors::All => true,
+                Actors::Leader => is_leader,
+                Actors::Followers => !is_leader,
+                Actors::Last => is_last,
+                Actors::AllButLast => !is_last,
+            }
+    }
+
+    fn select_targets(&self, targets: Targets, actor: Actor, repetition: usize) -> ValidatorSet {
+        let (honest_count, fault_limit) = (self.honest.len(), self.members.len());
+        let rank = self.members.iter().position(|&member| member == actor.validator).unwrap_or(0);
+        let percent = usize::from(targets.start_percent)
+            + (rank + repetition) * usize::from(targets.step_percent);
+        let leader = actor.leader.filter(|_| targets.follows_leader);
+        let origin = self.honest.partition_point(|&validator| Some(validator) < leader);
+        let count = match targets.size {
+            TargetSize::Zero => 0,
+            TargetSize::One => 1,
+            TargetSize::FaultLimit => fault_limit,
+            TargetSize::WeakQuorum => fault_limit + 1,
+            TargetSize::AllButOne => honest_count - 1,
+            TargetSize::All => honest_count,
+        };
+        let start = origin + scale_percent(percent, honest_count);
+        (start..start + count).map(|index| self.honest[index % honest_count]).collect()
+    }
+}
+
+impl Claim {
+    fn falsify_heartbeat(self, heartbeat: &mut Heartbeat) {
+        match self {
+            Self::AddedRoundTripMs(added_ms) => {
+                let added_us = added_ms.saturating_mul(1000);
+                heartbeat.echo_us = heartbeat.echo_us.map(|it| it.saturating_sub_signed(added_us));
+            }
+            Self::ReportedRoundTripMs(round_trip_ms) => {
+                heartbeat.quorum_round_trip_us = round_trip_ms.saturating_mul(1000);
+                heartbeat.verifier_round_trip_us = heartbeat.quorum_round_trip_us;
+            }
+            Self::AddedHeight(added) => {
+                heartbeat.height.0 = heartbeat.height.0.saturating_add_signed(added)
+            }
+            Self::NotVoting => heartbeat.is_voting = false,
+        }
+    }
+}
+
+fn convert_ms(milliseconds: u32) -> Duration {
+    Duration::from_millis(milliseconds.into())
+}
+
+/// Returns the nearest index at `percent` of a cycle of `length`.
+fn scale_percent(percent: usize, length: usize) -> usize {
+    (percent * length + 50) / 100 % length
+}
