@@ -11,7 +11,7 @@ use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 use kiravale_flow::{
-    Action, ClientMessage, PendingRequest, RefusalCause, Reply, StatusReport, Submitter,
+    Action, ClientMessage, Demand, PendingRequest, RefusalCause, Reply, StatusReport, Submitter,
     SubmitterConfig,
 };
 use kiravale_proto::v1;
@@ -57,11 +57,11 @@ type Queries = FuturesUnordered<BoxFuture<'static, Event>>;
 struct SubmitStream {
     /// The submitter bounds this queue.
     requests: mpsc::UnboundedSender<v1::SubmitRequest>,
-    replies: BoxStream<'static, Result<(u64, SubmitReply), Error>>,
+    replies: BoxStream<'static, Result<SubmitReply, Error>>,
 }
 
 enum Event {
-    Reply(ValidatorIndex, Result<(u64, SubmitReply), Error>),
+    Reply(ValidatorIndex, Result<SubmitReply, Error>),
     ExpiryResolved(u64, Result<CommitCertificate, Error>),
     Status(ValidatorIndex, Option<StatusReport>),
 }
@@ -171,9 +171,9 @@ impl SubmissionTask {
     fn handle_event(&mut self, event: Event) {
         let now = self.clock_origin.elapsed();
         match event {
-            Event::Reply(validator, Ok((tag, reply))) => {
+            Event::Reply(validator, Ok(reply)) => {
                 self.token_refusals.clear();
-                self.handle_reply(validator, tag, reply, now);
+                self.handle_reply(validator, reply, now);
             }
             Event::Reply(validator, Err(error)) => self.handle_failure(validator, &error, now),
             Event::ExpiryResolved(tag, outcome) => {
@@ -187,13 +187,14 @@ impl SubmissionTask {
         }
     }
 
-    fn handle_reply(
-        &mut self,
-        validator: ValidatorIndex,
-        tag: u64,
-        reply: SubmitReply,
-        now: Duration,
-    ) {
+    fn handle_reply(&mut self, validator: ValidatorIndex, mut reply: SubmitReply, now: Duration) {
+        if let Some(credit) = reply.credit.take() {
+            self.submitter.handle_credit(validator, credit, now);
+            if !reply.has_outcome() {
+                return;
+            }
+        }
+        let tag = reply.tag;
         let Some(Job { request, .. }) = self.submitter.get_request(tag) else {
             self.submitter.handle_reply(validator, tag, Reply::Recorded, now);
             return;
@@ -205,6 +206,7 @@ impl SubmissionTask {
                 let (cause, alternatives) = (decode_refusal(reason), alternatives.clone());
                 Reply::Refused { cause, retry_after, alternatives }
             }
+            Err(Error::Rejected { reason: RejectionReason::Absent, .. }) => Reply::Rejected,
             &Err(Error::Rejected { reason, .. }) => {
                 let ledger_id = self.reader.pool.identity.consortium.get_ledger_id();
                 let is_expired = request.get_expires_at() < Timestamp::read_system_clock();
@@ -269,8 +271,27 @@ impl SubmissionTask {
     }
 
     fn encode_message(&self, message: ClientMessage) -> v1::SubmitRequest {
-        let ClientMessage::Request { tag } = message;
-        v1::SubmitRequest { tag, request: self.get_request(tag).as_bytes().clone() }
+        let empty = v1::SubmitRequest::default();
+        match message {
+            ClientMessage::Request { tag } => v1::SubmitRequest {
+                tag,
+                request: self.get_request(tag).as_bytes().clone(),
+                ..empty
+            },
+            ClientMessage::Lookup { tag } => {
+                let request = self.get_request(tag);
+                let lookup = v1::RequestLookup {
+                    client: request.get_client().0.to_vec().into(),
+                    request_id: request.get_key().request_id.0.to_vec().into(),
+                    signature: request.get_signature().0.to_vec().into(),
+                };
+                v1::SubmitRequest { tag, lookup: Some(lookup), ..empty }
+            }
+            ClientMessage::Demand(Demand { backlog_bytes, next_request_bytes, is_ping }) => {
+                let demand = v1::Demand { backlog_bytes, next_request_bytes, is_ping };
+                v1::SubmitRequest { demand: Some(demand), ..empty }
+            }
+        }
     }
 
     fn perform_action(&mut self, action: Action) {
@@ -324,9 +345,9 @@ fn decode_refusal(reason: RefusalReason) -> RefusalCause {
 
 async fn query_status(client: ValidatorClient) -> Option<StatusReport> {
     let status = client.get_status().await.ok()?;
-    let is_ready = status.phase == Phase::Voting && status.refusal.is_none();
-    let own_report = status.peers.get(client.get_validator().as_usize());
-    Some(StatusReport { is_ready, is_overloaded: own_report.is_some_and(|it| it.is_busy) })
+    let is_admitting = status.refusal.is_none_or(|it| RefusalReason::Overloaded == it.into());
+    let is_ready = status.phase == Phase::Voting && is_admitting;
+    Some(StatusReport { is_ready, is_overloaded: status.is_overloaded })
 }
 
 /// Waits for a certificate, or for f + 1 reports of absence after `expires_at` (R3).

@@ -9,7 +9,7 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt, TryFutureExt};
 use kiravale_proto::v1::get_timeline_request::Query;
 use kiravale_proto::v1::{self, ledger_client::LedgerClient};
-use kiravale_proto::{PayloadFilter, VALIDATOR_SET_HEADER};
+use kiravale_proto::{FLOW_CONTROL_HEADER, PayloadFilter, VALIDATOR_SET_HEADER};
 use kiravale_types::encoding::encode;
 use kiravale_types::evidence::{Evidence, Standing};
 use kiravale_types::receipt::SearchQuery;
@@ -65,7 +65,7 @@ impl ValidatorClient {
     /// Submits an encoded request, well formed or not, and waits for this validator's answer.
     pub async fn submit_bytes(&self, request: Bytes) -> Result<CommitCertificate, Error> {
         let submitted = Request::parse(request.clone()).ok();
-        let message = v1::SubmitRequest { tag: 0, request };
+        let message = v1::SubmitRequest { request, ..Default::default() };
         let response = self.call(|mut stub| async move { stub.submit(message).await }).await?;
         self.build_verifier().verify_submit_head(response).await?.verify_outcome(submitted.as_ref())
     }
@@ -222,19 +222,21 @@ impl ValidatorClient {
         ReadVerifier::new(self.0.clone())
     }
 
-    /// Sends `requests` on one stream, and yields each reply with its tag until the first error.
+    /// Sends `requests` on one stream with credit, and yields each reply until the first error.
     pub(crate) fn open_submit_stream(
         &self,
         requests: impl Stream<Item = v1::SubmitRequest> + Send + 'static,
-    ) -> BoxStream<'static, Result<(u64, SubmitReply), Error>> {
+    ) -> BoxStream<'static, Result<SubmitReply, Error>> {
         let client = self.clone();
+        let mut requests = tonic::Request::new(requests);
+        requests.metadata_mut().insert(FLOW_CONTROL_HEADER, 1.into());
         let opening = async move {
             let call = client.call(|mut stub| async move { stub.submit_stream(requests).await });
             let responses = call.await?;
             let state = (client.build_verifier(), client, responses);
             Ok(stream::try_unfold(state, |(mut verifier, client, mut responses)| async move {
                 let response: v1::SubmitResponse = client.receive_message(&mut responses).await?;
-                let reply = (response.tag, verifier.verify_submit_head(response).await?);
+                let reply = verifier.verify_submit_head(response).await?;
                 Ok(Some((reply, (verifier, client, responses))))
             }))
         };

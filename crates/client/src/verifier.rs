@@ -5,12 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use kiravale_flow::Credit;
 use kiravale_proto::v1::submit_response::Outcome;
 use kiravale_proto::{decode_digests, decode_validator_index, v1};
 use kiravale_types::receipt::ServedRange;
 use kiravale_types::{
     CertifiedHead, CommitCertificate, DecodeError, Entry, Height, Position, PublicKey, Request,
-    Timestamp,
+    Timestamp, ValidatorIndex,
 };
 
 use crate::{Error, ValidatorClient};
@@ -45,6 +46,8 @@ pub(crate) struct ResponseVerifier {
 
 /// The outcome of a submission with a verified head, not yet checked against its request.
 pub(crate) struct SubmitReply {
+    pub tag: u64,
+    pub credit: Option<Credit>,
     client: ValidatorClient,
     outcome: Option<Outcome>,
     head: Option<Arc<CertifiedHead>>,
@@ -80,7 +83,15 @@ impl ResponseVerifier {
                 .await?;
             }
         }
+        let credit =
+            response.credit.map(|v1::Credit { limit_bytes, is_congested, alternatives }| Credit {
+                limit_bytes,
+                is_congested,
+                alternatives: decode_alternatives(&alternatives),
+            });
         Ok(SubmitReply {
+            tag: response.tag,
+            credit,
             client: self.client.clone(),
             outcome: response.outcome,
             head: self.head.clone(),
@@ -101,6 +112,10 @@ impl ResponseVerifier {
 }
 
 impl SubmitReply {
+    pub fn has_outcome(&self) -> bool {
+        self.outcome.is_some()
+    }
+
     /// Returns the certificate of `submitted`, which is `None` if the bytes sent were malformed.
     /// The certified content decides between a retry and a conflict, not the validator's label.
     pub fn verify_outcome(self, submitted: Option<&Request>) -> Result<CommitCertificate, Error> {
@@ -117,15 +132,12 @@ impl SubmitReply {
                     None => Err(build_error(&"certificate is for another request")),
                 }
             }
-            Outcome::Refused(refusal) => {
-                let alternatives = refusal.alternatives.iter().copied().map(decode_validator_index);
-                Err(Error::Refused {
-                    validator,
-                    reason: refusal.reason(),
-                    retry_after: Duration::from_millis(refusal.retry_after_ms.into()),
-                    alternatives: alternatives.flatten().take(MAX_ALTERNATIVE_COUNT).collect(),
-                })
-            }
+            Outcome::Refused(refusal) => Err(Error::Refused {
+                validator,
+                reason: refusal.reason(),
+                retry_after: Duration::from_millis(refusal.retry_after_ms.into()),
+                alternatives: decode_alternatives(&refusal.alternatives),
+            }),
             Outcome::Rejected(rejection) => Err(Error::Rejected {
                 validator,
                 reason: rejection.reason(),
@@ -145,6 +157,10 @@ pub(crate) fn check_content(
     } else {
         Err(Error::Conflict(Box::new(certificate)))
     }
+}
+
+fn decode_alternatives(indexes: &[u32]) -> Vec<ValidatorIndex> {
+    indexes.iter().copied().flat_map(decode_validator_index).take(MAX_ALTERNATIVE_COUNT).collect()
 }
 
 type Cause = Box<dyn std::error::Error>;

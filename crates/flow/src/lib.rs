@@ -1,10 +1,18 @@
-//! Flow control between clients and validators, as state machines with no I/O and no clock.
+//! Flow control between clients and validators (F1, F2), as state machines with no I/O and no clock.
 //!
-//! The SDK and the simulator drive [`Submitter`]. Each `now` is the time since an origin that the
-//! driver chooses.
+//! The SDK drives [`Submitter`], a validator's API drives [`Admission`], and the simulator drives
+//! both. Each `now` is the time since an origin that the driver chooses.
 
+mod admission;
 mod messages;
 mod submitter;
 
-pub use messages::{ClientMessage, MAX_STREAM_REQUEST_COUNT, RefusalCause, Reply, StatusReport};
+pub use admission::{
+    Admission, AdmissionOutput, AdmissionStatistics, Lane, MAX_TRANSIT_BYTES, Source, StreamId,
+    choose_alternatives, find_failure,
+};
+pub use messages::{
+    ClientMessage, Credit, Demand, INITIAL_CREDIT_BYTES, MAX_STREAM_REQUEST_COUNT, RefusalCause,
+    Reply, StatusReport,
+};
 pub use submitter::{Action, PendingRequest, Submitter, SubmitterConfig};

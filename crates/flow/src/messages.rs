@@ -3,17 +3,50 @@
 use std::time::Duration;
 
 use kiravale_types::ValidatorIndex;
+use kiravale_types::status::RefusalReason;
 
 /// The most requests of one stream that a validator holds unanswered. It reads no further request
 /// until it has answered one.
 pub const MAX_STREAM_REQUEST_COUNT: usize = 4096;
+
+/// What a stream may upload before its first [`Credit`].
+pub const INITIAL_CREDIT_BYTES: u64 = 64 << 10;
 
 /// A message from a client.
 #[derive(Debug, Clone, PartialEq, Eq)]
 #[allow(missing_docs)]
 pub enum ClientMessage {
     /// The request of [`crate::Submitter::get_request`]. It gets exactly one [`Reply`] with `tag`.
-    Request { tag: u64 },
+    Request {
+        tag: u64,
+    },
+    /// Only that request's key. It needs no credit, and gets a certificate or a rejection.
+    Lookup {
+        tag: u64,
+    },
+    Demand(Demand),
+}
+
+/// The requests that wait at a client for credit.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
+pub struct Demand {
+    /// Their total size. 0 withdraws the last demand, and returns what is left of its grant.
+    pub backlog_bytes: u64,
+    /// The size of the first.
+    pub next_request_bytes: u64,
+    /// Whether the validator must answer at once with a [`Credit`], even an unchanged one.
+    pub is_ping: bool,
+}
+
+/// What a stream may upload. It replaces the previous credit, and may be lower.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Credit {
+    /// A request may start while the stream's earlier requests total less than this.
+    pub limit_bytes: u64,
+    /// Whether the member's streams get credit only on [`Demand`].
+    pub is_congested: bool,
+    /// In the first credit, validators nearby for the case that this one fails.
+    pub alternatives: Vec<ValidatorIndex>,
 }
 
 /// A validator's answer to one request, after the client's driver has verified it.
@@ -56,6 +89,11 @@ pub struct StatusReport {
 }
 
 impl RefusalCause {
+    /// Returns whether another validator may do better. Only such a refusal names alternatives.
+    pub fn is_failure(self) -> bool {
+        !matches!(self, Self::Overloaded | Self::PredecessorMissing)
+    }
+
     /// Returns the `retry_after` that a validator sends with this cause.
     pub fn get_retry_delay(self) -> Duration {
         Duration::from_millis(match self {
@@ -63,5 +101,15 @@ impl RefusalCause {
             Self::Overloaded => 1000,
             Self::NotReady | Self::NoQuorum | Self::Timeout => 2000,
         })
+    }
+}
+
+impl From<RefusalReason> for RefusalCause {
+    fn from(reason: RefusalReason) -> Self {
+        match reason {
+            RefusalReason::NotReady => Self::NotReady,
+            RefusalReason::NoQuorum => Self::NoQuorum,
+            RefusalReason::WindowFull => Self::Overloaded,
+        }
     }
 }

@@ -113,7 +113,8 @@ impl Connection {
             let certificate = self.call_http("POST", "/v1/requests", serde_json::to_vec(request)?);
             return Ok(certificate.await?.entry.position.0);
         }
-        let message = v1::SubmitRequest { tag: 0, request: request.as_bytes().clone() };
+        let message =
+            v1::SubmitRequest { tag: 0, request: request.as_bytes().clone(), ..Default::default() };
         let response: v1::SubmitResponse = self.call_grpc("Submit", &message).await?;
         let Some(submit_response::Outcome::Committed(certificate)) = response.outcome else {
             bail!("unexpected response {response:?}");

@@ -10,6 +10,7 @@ use kiravale_types::evidence::Evidence;
 use kiravale_types::status::{BlockerReason, CatchUpProgress};
 use kiravale_types::{Request, ValidatorIndex, ValidatorSet};
 use parking_lot::Mutex;
+use tokio::sync::{Notify, OwnedSemaphorePermit};
 
 use crate::driver::peer_input::InputPermit;
 use crate::monitoring::EventMetrics;
@@ -23,6 +24,7 @@ pub struct CoreHandle {
     /// See [`CoreHandle::take_input_backlog`].
     pub(crate) input_backlog: Arc<Mutex<Duration>>,
     status: Arc<Mutex<Arc<Status>>>,
+    status_signal: Arc<Notify>,
     is_stopping: Arc<AtomicBool>,
     /// The peers whose API did not answer the last attempt of a challenge.
     unreachable_peers: Arc<Mutex<ValidatorSet>>,
@@ -46,13 +48,25 @@ impl CoreHandle {
             input_backlog: Arc::default(),
             is_stopping: Arc::default(),
             unreachable_peers: Arc::default(),
+            status_signal: Arc::default(),
             status: Arc::new(Mutex::new(Arc::new(status))),
         }
     }
 
-    /// Offers verified requests to this validator's lane. The caller bounds the bytes in flight.
-    pub fn submit_requests(&self, requests: Vec<Request>) {
-        self.push_event(Event::Requests(requests));
+    /// Offers verified requests to this validator's lane. `permit` bounds the bytes in flight, and
+    /// is held until the core takes them.
+    pub fn submit_requests(&self, requests: Vec<Request>, permit: OwnedSemaphorePermit) {
+        self.queue_event(Event::Requests(requests), Some(permit.into()));
+    }
+
+    /// Reports the rate that this validator's clients would send, their backlog included (F3).
+    pub fn declare_demand(&self, bytes_per_s: u64) {
+        self.push_event(Event::Demand(bytes_per_s));
+    }
+
+    /// Waits until a status is published after the last such wait. It serves one task.
+    pub(crate) async fn wait_for_status(&self) {
+        self.status_signal.notified().await;
     }
 
     /// Asks for a certified head with a current timestamp (R3).
@@ -148,5 +162,7 @@ impl CoreHandle {
             }
         }
         *published = status;
+        drop(published);
+        self.status_signal.notify_one();
     }
 }

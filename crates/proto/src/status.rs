@@ -148,7 +148,7 @@ impl TryFrom<&v1::ValidatorStatus> for Status {
             read_barrier: Default::default(),
             lane_rate_bytes_s: 0,
             reserved_rate_bytes_s: 0,
-            is_overloaded: false,
+            is_overloaded: message.is_overloaded,
             uplink_backlog: Duration::ZERO,
             queueing_margin: Duration::ZERO,
             peers: message.peers.iter().map(decode_peer).collect(),

@@ -1,35 +1,38 @@
-//! The delivery of one client's requests (L6).
+//! The delivery of one client's requests (L6). Waiting is not failure (F2).
 //!
 //! | Event | Reaction |
 //! |---|---|
 //! | A certificate or conflict verifies | The request is complete. |
-//! | Refusal for overload, with no alternative | Sending pauses, and the window halves. |
+//! | The credit is used up | Requests wait here, and the validator is told their size (F1). |
+//! | Refusal for overload or a missing predecessor | It is resent to the same validator, after a pause. |
 //! | Any other refusal | It and all new requests go to another validator. The admitted ones stay. |
 //! | Disconnection, or a reply that is wrong | All of that validator's requests are resent. |
-//! | Silence | A probe sends only the oldest request to another validator. |
-//! | A probe commits and the silence lasts | All of the silent validator's requests are resent. |
+//! | Silence | A ping. If that stays unanswered, all of that validator's requests are resent. |
+//! | A request is late | A hedge, and perhaps a change of validator: see `hedges`. |
 //! | `expires_at` passes | f + 1 validators are asked for the outcome (R3). |
 //! | The validator set changes | All requests are resent, first to the home validator. |
-//! | The home validator is no longer avoided | If it is ready and not busy, new requests go there. |
+//! | The home validator is no longer avoided | If it is ready, new requests go there. |
 
-mod probes;
+mod hedges;
 mod queue;
 mod router;
-mod window;
+mod stream;
+mod survey;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use kiravale_types::{Timestamp, ValidatorIndex};
 
-use self::probes::Probes;
-use self::queue::{PendingQueue, Transmission, get_sequence};
+use self::hedges::Hedges;
+use self::queue::{PendingQueue, get_sequence};
 use self::router::Router;
-use self::window::Window;
-use crate::{ClientMessage, RefusalCause, Reply, StatusReport};
+use self::stream::{SilenceAction, Stream};
+use crate::{ClientMessage, Credit, Demand, Reply, StatusReport};
 
-/// The pause after a refusal by a validator that names no alternative.
-const OVERLOAD_PAUSE: Duration = Duration::from_millis(150);
+/// A shorter response timeout only hedges sooner: leaving sooner would follow every lost packet.
+const MIN_SILENCE_TIMEOUT: Duration = Duration::from_millis(1200);
+const MAX_TIMEOUT_EXPONENT: u32 = 3;
 /// The most expired requests whose outcomes are queried at once.
 const MAX_EXPIRY_QUERY_COUNT: usize = 32;
 
@@ -79,16 +82,16 @@ pub struct Submitter<T> {
     config: SubmitterConfig,
     queue: PendingQueue<T>,
     router: Router,
-    /// The replies that each open stream still owes. It cannot occupy the client with further ones.
-    streams: BTreeMap<ValidatorIndex, usize>,
+    streams: BTreeMap<ValidatorIndex, Stream>,
     /// The validator that gets new requests. It has a stream.
     current: Option<ValidatorIndex>,
-    /// The limit of unanswered requests at the current validator.
-    window: Window,
-    probes: Probes,
+    hedges: Hedges,
+    /// The changes of validator that timeouts have caused since the last timely certificate. From
+    /// the third on each doubles the timeouts, because the cause may be the client's own link.
+    timeout_count: u32,
     expiry_query_count: usize,
     is_checking_home: bool,
-    /// When to look for silence and expiry next. `None` only while no request is pending.
+    /// When to look for late and expired requests next. `None` only while no request is pending.
     next_check_at: Option<Duration>,
     actions: Vec<Action>,
 }
@@ -98,12 +101,12 @@ impl<T: PendingRequest> Submitter<T> {
     pub fn new(config: SubmitterConfig) -> Self {
         Self {
             config,
-            queue: PendingQueue::default(),
+            queue: PendingQueue::new(),
             router: Router::new(&config),
             streams: BTreeMap::new(),
             current: None,
-            window: Window::default(),
-            probes: Probes::default(),
+            hedges: Hedges::default(),
+            timeout_count: 0,
             expiry_query_count: 0,
             is_checking_home: false,
             next_check_at: None,
@@ -140,54 +143,49 @@ impl<T: PendingRequest> Submitter<T> {
         reply: Reply,
         now: Duration,
     ) -> Option<T> {
-        match self.streams.get_mut(&validator)? {
-            0 => {
-                self.handle_failure(validator, now);
-                return None;
-            }
-            expected_reply_count => *expected_reply_count -= 1,
+        if !self.streams.get_mut(&validator)?.record_reply(tag, now) {
+            self.handle_failure(validator, now);
+            return None;
         }
         let sequence = get_sequence(tag);
-        self.handle_probe_reply(validator, sequence, &reply, now);
-        match reply {
-            Reply::Recorded => return self.complete_recorded_request(sequence, now),
-            _ if !self.queue.is_current_attempt(tag, validator) => {}
-            Reply::Invalid => return self.queue.remove_request(sequence),
-            Reply::Expired => self.queue.mark_expired(sequence),
-            Reply::Rejected => self.handle_failure(validator, now),
-            Reply::Refused { cause, retry_after, alternatives } => {
-                self.queue.requeue_request(sequence);
-                if self.current != Some(validator) {
-                    return None;
+        match (reply, self.queue.find_attempt(tag, validator)) {
+            (Reply::Recorded, _) => return self.complete_recorded_request(sequence, now),
+            (reply, None) => self.handle_hedge_reply(validator, sequence, &reply, now),
+            (_, Some(true)) => self.queue.mark_absent(sequence),
+            (Reply::Invalid, _) => return self.queue.remove_request(sequence),
+            (Reply::Expired, _) => self.queue.mark_expired(sequence),
+            (Reply::Rejected, _) => self.handle_failure(validator, now),
+            (Reply::Refused { cause, retry_after, alternatives }, _) => {
+                let is_current = self.current == Some(validator);
+                self.queue.requeue_request(sequence, is_current && !cause.is_failure());
+                if is_current && cause.is_failure() {
+                    self.router.record_refusal(validator, retry_after, alternatives, now);
+                    self.leave_current_validator(now);
+                } else if is_current {
+                    self.router.pause_sending(now);
                 }
-                if cause == RefusalCause::Overloaded && alternatives.is_empty() {
-                    if !self.window.record_overload(self.queue.get_sent_count(validator), now) {
-                        self.router.pause_sending(OVERLOAD_PAUSE, now);
-                        return None;
-                    }
-                } else {
-                    self.window.reset_limit();
-                    if cause == RefusalCause::Overloaded {
-                        self.router.record_full_lane();
-                    }
-                }
-                self.router.record_refusal(validator, retry_after, alternatives, now);
-                self.leave_current_validator(now);
             }
         }
         None
+    }
+
+    /// Handles a credit. One that arrives with a reply is reported before it.
+    pub fn handle_credit(&mut self, validator: ValidatorIndex, credit: Credit, now: Duration) {
+        let Some(stream) = self.streams.get_mut(&validator) else { return };
+        if !stream.record_credit(&credit, now) {
+            return self.handle_failure(validator, now);
+        }
+        // Others could pass a client from one accomplice to the next.
+        if validator == self.config.home && !credit.alternatives.is_empty() {
+            self.router.set_hints(credit.alternatives);
+        }
     }
 
     /// Reports that the stream to `validator` has ended, or carried a reply that does not verify.
     pub fn handle_failure(&mut self, validator: ValidatorIndex, now: Duration) {
         if self.streams.remove(&validator).is_some() {
             self.actions.push(Action::CloseStream(validator));
-        }
-        self.handle_probe_failure(validator, now);
-        self.queue.requeue_validator(validator);
-        self.router.record_fault(validator, now);
-        if self.current == Some(validator) {
-            self.leave_current_validator(now);
+            self.abandon_validator(validator, now);
         }
     }
 
@@ -198,11 +196,13 @@ impl<T: PendingRequest> Submitter<T> {
         report: Option<StatusReport>,
         now: Duration,
     ) {
-        self.is_checking_home = false;
-        if report.is_some_and(|report| report.is_ready && !report.is_overloaded) {
-            self.set_current_validator(validator);
-        } else {
-            self.router.record_fault(validator, now);
+        self.hedges.record_status(validator, report);
+        if validator == self.config.home && std::mem::take(&mut self.is_checking_home) {
+            if report.is_some_and(|report| report.is_ready) {
+                self.set_current_validator(validator, now);
+            } else {
+                self.router.record_fault(validator, now);
+            }
         }
     }
 
@@ -217,102 +217,194 @@ impl<T: PendingRequest> Submitter<T> {
     pub fn handle_set_change(&mut self, config: SubmitterConfig) {
         let Self { mut queue, streams, expiry_query_count, mut actions, .. } =
             std::mem::replace(self, Self::new(config));
-        for validator in streams.into_keys() {
-            queue.requeue_validator(validator);
-            actions.push(Action::CloseStream(validator));
-        }
+        let holders: BTreeSet<_> = queue.iter_held().map(|(_, it)| it.validator).collect();
+        holders.into_iter().for_each(|validator| queue.requeue_validator(validator));
+        actions.extend(streams.into_keys().map(Action::CloseStream));
         (self.queue, self.expiry_query_count, self.actions) = (queue, expiry_query_count, actions);
     }
 
     /// Applies every rule, and returns what the driver must do, in order.
     pub fn poll_actions(&mut self, now: Duration, wall_time: Timestamp) -> Vec<Action> {
-        self.handle_deadlines(now, wall_time);
+        self.check_suspicion(now);
+        if self.queue.get_first_sequence().is_none() {
+            self.next_check_at = None;
+        } else if *self.next_check_at.get_or_insert(now + self.config.response_timeout) <= now {
+            self.queue.mark_all_expired(wall_time);
+            self.next_check_at = Some(self.check_late_requests(now));
+        }
         while self.expiry_query_count < MAX_EXPIRY_QUERY_COUNT
             && let Some(tag) = self.queue.take_expired()
         {
             self.expiry_query_count += 1;
             self.actions.push(Action::QueryOutcome { tag });
         }
+        self.send_hedges(now);
         self.send_requests(now);
+        while let Some(validator) = self.find_silent_validator(now) {
+            self.timeout_count += 1;
+            // An established stream stays open, because it may still deliver its certificates.
+            if self.streams[&validator].is_opening() {
+                self.handle_failure(validator, now);
+            } else {
+                self.abandon_validator(validator, now);
+            }
+            self.send_requests(now);
+        }
+        self.close_unused_streams();
         std::mem::take(&mut self.actions)
     }
 
     /// Returns when to poll again if nothing else happens. `now` is the time of the last poll.
     pub fn get_deadline(&self, now: Duration) -> Option<Duration> {
         let resume_at = Some(self.router.get_resume_time()).filter(|&time| time > now);
-        [resume_at, self.probes.get_deadline(), self.next_check_at].into_iter().flatten().min()
+        let timeout = self.get_silence_timeout();
+        let deadlines = self.streams.values().map(|stream| stream.get_deadline(timeout));
+        deadlines.chain([resume_at, self.hedges.get_deadline(), self.next_check_at]).flatten().min()
     }
 
     fn complete_recorded_request(&mut self, sequence: u64, now: Duration) -> Option<T> {
-        if let Some(sent) = self.queue.get_transmission(sequence) {
-            self.probes.record_certificate(now - sent.sent_at, self.config.response_timeout, now);
-        }
+        let holder = self.queue.get_holder(sequence);
         let request = self.queue.remove_request(sequence)?;
-        self.window.record_certificate();
+        let is_timely = holder.is_some_and(|it| now < it.since + self.config.response_timeout);
+        if is_timely {
+            self.timeout_count = 0;
+        }
+        self.hedges.record_certificate(sequence, is_timely, now);
         self.router.record_certificate();
         Some(request)
     }
 
-    fn handle_deadlines(&mut self, now: Duration, wall_time: Timestamp) {
-        self.check_committed_probe(now);
-        let first_check_at = now + self.get_response_timeout(now);
-        if self.queue.is_empty() {
-            self.next_check_at = None;
-            self.probes.cancel_all();
-        } else if *self.next_check_at.get_or_insert(first_check_at) <= now {
-            self.queue.mark_all_expired(wall_time);
-            self.next_check_at = Some(self.check_silence(now));
-        }
+    fn scale_timeout(&self, timeout: Duration) -> Duration {
+        timeout * (1 << self.timeout_count.saturating_sub(2).min(MAX_TIMEOUT_EXPONENT))
     }
 
-    fn get_response_timeout(&self, now: Duration) -> Duration {
-        self.probes.get_response_timeout(self.config.response_timeout, now)
+    fn get_silence_timeout(&self) -> Duration {
+        self.scale_timeout(self.config.response_timeout.max(MIN_SILENCE_TIMEOUT))
     }
 
     fn send_requests(&mut self, now: Duration) {
-        if self.queue.has_unsent() && self.router.get_resume_time() <= now {
-            let chosen = self.current.or_else(|| self.router.choose_validator(|_| true, now));
-            let validator = chosen.expect("every validator is eligible");
-            self.set_current_validator(validator);
-            while self.queue.get_sent_count(validator) < self.window.get_limit()
-                && let Some(message) =
-                    self.queue.send_next(Transmission { validator, sent_at: now })
-            {
-                self.send_message(validator, message);
+        let has_work = self.queue.get_first_unsent().or(self.queue.get_first_unqueried()).is_some();
+        let mut blocked_validator = None;
+        if has_work && self.router.get_resume_time() <= now {
+            let validator = self.current.unwrap_or_else(|| self.router.choose_validator(now));
+            self.set_current_validator(validator, now);
+            if let Some(byte_count) = self.fill_stream(validator, now) {
+                blocked_validator = Some(validator);
+                self.declare_demand(validator, self.queue.get_unsent_bytes(), byte_count, now);
             }
             let home = self.config.home;
             if validator != home && !self.router.is_avoided(home, now) && !self.is_checking_home {
                 self.is_checking_home = true;
                 self.actions.push(Action::QueryStatus(home));
             }
+        } else if has_work {
+            // The pause is the validator's doing, like a lack of credit.
+            blocked_validator = self.current;
         }
-        let unused = self.streams.extract_if(.., |&validator, _| {
+        for (&validator, stream) in &mut self.streams {
+            let is_blocked = blocked_validator == Some(validator);
+            // A grant for requests that have gone elsewhere would hold the member's window.
+            if stream.blocked_since.is_some() && !is_blocked {
+                stream.is_demand_declared = false;
+                self.actions
+                    .push(Action::Send(validator, ClientMessage::Demand(Demand::default())));
+            }
+            stream.blocked_since = is_blocked.then(|| stream.blocked_since.unwrap_or(now));
+        }
+    }
+
+    /// Sends what the stream allows. If the next request lacks only credit, it returns its size.
+    fn fill_stream(&mut self, validator: ValidatorIndex, now: Duration) -> Option<u64> {
+        let stream = self.streams.get_mut(&validator)?;
+        while stream.has_capacity() {
+            let message = if let Some(sequence) = self.queue.get_first_unqueried() {
+                stream.record_transmission(sequence, 0);
+                ClientMessage::Lookup { tag: self.queue.mark_sent(sequence, validator, true, now) }
+            } else {
+                let (sequence, byte_count) = self.queue.get_next_upload(validator)?;
+                if !stream.has_credit(byte_count) {
+                    return Some(byte_count);
+                }
+                stream.record_transmission(sequence, byte_count);
+                ClientMessage::Request {
+                    tag: self.queue.mark_sent(sequence, validator, false, now),
+                }
+            };
+            self.actions.push(Action::Send(validator, message));
+        }
+        None
+    }
+
+    fn declare_demand(
+        &mut self,
+        validator: ValidatorIndex,
+        backlog_bytes: u64,
+        next_request_bytes: u64,
+        now: Duration,
+    ) {
+        if !std::mem::replace(&mut self.open_stream(validator, now).is_demand_declared, true) {
+            let demand = Demand { backlog_bytes, next_request_bytes, is_ping: false };
+            self.actions.push(Action::Send(validator, ClientMessage::Demand(demand)));
+        }
+    }
+
+    /// Sends the pings that are due, and returns a validator that has not answered one.
+    fn find_silent_validator(&mut self, now: Duration) -> Option<ValidatorIndex> {
+        let timeout = self.get_silence_timeout();
+        for (&validator, stream) in &mut self.streams {
+            let is_blocked = stream.blocked_since.is_some();
+            let is_awaited = is_blocked || self.queue.has_sent_requests(validator);
+            match stream.check_silence(is_awaited, timeout, now) {
+                Some(SilenceAction::Leave) => return Some(validator),
+                Some(SilenceAction::Ping) => {
+                    let mut demand = Demand { is_ping: true, ..Demand::default() };
+                    if is_blocked
+                        && let Some((_, byte_count)) = self.queue.get_next_upload(validator)
+                    {
+                        demand.backlog_bytes = self.queue.get_unsent_bytes();
+                        demand.next_request_bytes = byte_count;
+                    }
+                    self.actions.push(Action::Send(validator, ClientMessage::Demand(demand)));
+                }
+                None => {}
+            }
+        }
+        None
+    }
+
+    fn close_unused_streams(&mut self) {
+        let first_sequence = self.queue.get_first_sequence().unwrap_or(u64::MAX);
+        let unused = self.streams.extract_if(.., |&validator, stream| {
             self.current != Some(validator)
-                && self.queue.get_sent_count(validator) == 0
-                && !self.probes.uses_validator(validator)
+                && (stream.expected_reply_count == 0 || stream.last_sequence < first_sequence)
+                && !self.queue.has_sent_requests(validator)
+                && !self.hedges.uses_validator(validator)
         });
         self.actions.extend(unused.map(|(validator, _)| Action::CloseStream(validator)));
     }
 
-    fn send_message(&mut self, validator: ValidatorIndex, message: ClientMessage) {
-        *self.open_stream(validator) += 1;
-        self.actions.push(Action::Send(validator, message));
-    }
-
-    fn open_stream(&mut self, validator: ValidatorIndex) -> &mut usize {
+    fn open_stream(&mut self, validator: ValidatorIndex, now: Duration) -> &mut Stream {
         self.streams.entry(validator).or_insert_with(|| {
             self.actions.push(Action::OpenStream(validator));
-            0
+            Stream::new(now)
         })
     }
 
-    fn set_current_validator(&mut self, validator: ValidatorIndex) {
+    fn set_current_validator(&mut self, validator: ValidatorIndex, now: Duration) {
         self.current = Some(validator);
-        self.open_stream(validator);
+        self.open_stream(validator, now);
     }
 
     fn leave_current_validator(&mut self, now: Duration) {
         self.current = None;
         self.router.start_backoff(now);
+    }
+
+    fn abandon_validator(&mut self, validator: ValidatorIndex, now: Duration) {
+        self.queue.requeue_validator(validator);
+        self.record_fault(validator, now);
+        if self.current == Some(validator) {
+            self.leave_current_validator(now);
+        }
     }
 }

@@ -5,43 +5,60 @@ use std::time::Duration;
 
 use kiravale_types::{Timestamp, ValidatorIndex};
 
-use crate::{ClientMessage, PendingRequest};
+use crate::PendingRequest;
 
 /// The low bits of a tag count the attempts, so that a late refusal of one does not undo the next.
 const ATTEMPT_BITS: u32 = u16::BITS;
+/// A smaller request is resent without a lookup, which would cost it a round trip to save a few
+/// packets.
+const MIN_LOOKUP_BYTES: u64 = 16 << 10;
 
-/// Keyed by sequence number, which increases in the order of submission.
+/// Keyed by sequence number, which increases from 1 in the order of submission.
 pub(super) struct PendingQueue<T> {
     requests: BTreeMap<u64, Pending<T>>,
-    /// The requests in [`State::Unsent`].
-    unsent: BTreeSet<u64>,
-    /// The requests in [`State::Expired`].
-    expired: BTreeSet<u64>,
-    /// The number of requests in [`State::Sent`] per validator, if it is not zero.
-    sent_counts: BTreeMap<ValidatorIndex, usize>,
-    next_sequence: u64,
+    index: StateIndex,
+    last_sequence: u64,
 }
 
-/// The last transmission of a request that is not answered yet.
+/// The validator that a request waits for. A refusal that is no failure does not change it.
 #[derive(Clone, Copy)]
-pub(super) struct Transmission {
+pub(super) struct Holder {
     pub validator: ValidatorIndex,
-    pub sent_at: Duration,
+    pub since: Duration,
+}
+
+/// The requests by their [`State`].
+#[derive(Default)]
+struct StateIndex {
+    unsent: BTreeSet<u64>,
+    unsent_bytes: u64,
+    unqueried: BTreeSet<u64>,
+    expired: BTreeSet<u64>,
+    /// It has no element that is zero.
+    sent_counts: BTreeMap<ValidatorIndex, usize>,
+    lookup_count: usize,
 }
 
 struct Pending<T> {
     request: T,
     state: State,
+    /// Always present in [`State::Sent`].
+    holder: Option<Holder>,
     attempt: u16,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 enum State {
     Unsent,
-    Sent(Transmission),
+    /// It may have committed through a validator that failed, so a lookup precedes its upload.
+    Unqueried,
+    Sent {
+        validator: ValidatorIndex,
+        is_lookup: bool,
+    },
     /// It is past `expires_at`, so it is not sent again, and waits for its outcome query (R3).
     Expired,
-    /// Its outcome is being queried, or it is being removed.
+    /// Its outcome is being queried, or it is being inserted or removed.
     Withdrawn,
 }
 
@@ -54,25 +71,9 @@ pub(super) fn build_tag(sequence: u64, attempt: u16) -> u64 {
     sequence << ATTEMPT_BITS | u64::from(attempt)
 }
 
-impl<T> Default for PendingQueue<T> {
-    fn default() -> Self {
-        let (requests, unsent, expired, sent_counts) = Default::default();
-        Self { requests, unsent, expired, sent_counts, next_sequence: 0 }
-    }
-}
-
-impl<T> Pending<T> {
-    fn get_transmission(&self) -> Option<Transmission> {
-        match self.state {
-            State::Sent(transmission) => Some(transmission),
-            State::Unsent | State::Expired | State::Withdrawn => None,
-        }
-    }
-}
-
 impl<T: PendingRequest> PendingQueue<T> {
-    pub fn is_empty(&self) -> bool {
-        self.requests.is_empty()
+    pub fn new() -> Self {
+        Self { requests: BTreeMap::new(), index: StateIndex::default(), last_sequence: 0 }
     }
 
     pub fn iter_requests(&self) -> impl ExactSizeIterator<Item = &T> {
@@ -80,86 +81,118 @@ impl<T: PendingRequest> PendingQueue<T> {
     }
 
     pub fn push_request(&mut self, request: T) {
-        let pending = Pending { request, state: State::Unsent, attempt: 0 };
-        self.requests.insert(self.next_sequence, pending);
-        self.unsent.insert(self.next_sequence);
-        self.next_sequence += 1;
+        self.last_sequence += 1;
+        let pending = Pending { request, state: State::Withdrawn, holder: None, attempt: 0 };
+        self.requests.insert(self.last_sequence, pending);
+        self.set_state(self.last_sequence, State::Unsent);
     }
 
     pub fn get_request(&self, sequence: u64) -> Option<&T> {
         Some(&self.requests.get(&sequence)?.request)
     }
 
-    pub fn get_transmission(&self, sequence: u64) -> Option<Transmission> {
-        self.requests.get(&sequence)?.get_transmission()
+    pub fn get_holder(&self, sequence: u64) -> Option<Holder> {
+        self.requests.get(&sequence)?.holder
     }
 
-    /// Returns whether `tag` names the unanswered transmission of its request to `validator`.
-    pub fn is_current_attempt(&self, tag: u64, validator: ValidatorIndex) -> bool {
-        self.requests.get(&get_sequence(tag)).is_some_and(|pending| {
-            pending.attempt == tag as u16
-                && matches!(pending.state, State::Sent(sent) if sent.validator == validator)
-        })
+    pub fn get_first_sequence(&self) -> Option<u64> {
+        Some(*self.requests.first_key_value()?.0)
     }
 
-    pub fn has_unsent(&self) -> bool {
-        !self.unsent.is_empty()
+    pub fn get_first_unsent(&self) -> Option<u64> {
+        self.index.unsent.first().copied()
     }
 
-    pub fn get_sent_count(&self, validator: ValidatorIndex) -> usize {
-        self.sent_counts.get(&validator).copied().unwrap_or(0)
+    pub fn get_first_unqueried(&self) -> Option<u64> {
+        self.index.unqueried.first().copied()
     }
 
-    /// Iterates over the unanswered transmissions in the order of submission.
-    pub fn iter_sent(&self) -> impl Iterator<Item = (u64, Transmission)> {
-        let requests = self.requests.iter();
-        requests.filter_map(|(&sequence, pending)| Some((sequence, pending.get_transmission()?)))
+    pub fn get_unsent_bytes(&self) -> u64 {
+        self.index.unsent_bytes
     }
 
-    /// Marks the first unsent request as sent and returns its message. A request with `after`
-    /// waits while another validator holds requests, because it could overtake its predecessor.
-    pub fn send_next(&mut self, transmission: Transmission) -> Option<ClientMessage> {
-        let sequence = *self.unsent.first()?;
-        let pending = self.requests.get_mut(&sequence)?;
-        if pending.request.has_predecessor()
-            && self.sent_counts.keys().any(|&validator| validator != transmission.validator)
-        {
-            return None;
-        }
+    pub fn has_sent_requests(&self, validator: ValidatorIndex) -> bool {
+        self.index.sent_counts.contains_key(&validator)
+    }
+
+    /// If `tag` names the unanswered transmission of its request to `validator`, returns whether
+    /// that is a lookup.
+    pub fn find_attempt(&self, tag: u64, validator: ValidatorIndex) -> Option<bool> {
+        let pending = self.requests.get(&get_sequence(tag))?;
+        let State::Sent { validator: recipient, is_lookup } = pending.state else { return None };
+        (pending.attempt == tag as u16 && recipient == validator).then_some(is_lookup)
+    }
+
+    /// Iterates over the requests that wait for a validator, in the order of submission.
+    pub fn iter_held(&self) -> impl Iterator<Item = (u64, Holder)> {
+        self.requests.iter().filter_map(|(&sequence, pending)| Some((sequence, pending.holder?)))
+    }
+
+    /// Returns the sequence number and the size of the next request to upload to `validator`. One
+    /// with `after` waits while it could overtake its predecessor.
+    pub fn get_next_upload(&self, validator: ValidatorIndex) -> Option<(u64, u64)> {
+        let sequence = self.get_first_unsent()?;
+        let request = self.get_request(sequence)?;
+        let may_overtake =
+            self.index.lookup_count > 0 || self.index.sent_counts.keys().any(|&it| it != validator);
+        (!may_overtake || !request.has_predecessor()).then(|| (sequence, request.get_byte_count()))
+    }
+
+    /// Marks a pending request as sent, and returns the tag of this attempt.
+    pub fn mark_sent(
+        &mut self,
+        sequence: u64,
+        validator: ValidatorIndex,
+        is_lookup: bool,
+        now: Duration,
+    ) -> u64 {
+        self.set_state(sequence, State::Sent { validator, is_lookup });
+        let pending = self.requests.get_mut(&sequence).expect("the request is pending");
+        pending.holder.take_if(|holder| holder.validator != validator);
+        pending.holder.get_or_insert(Holder { validator, since: now });
         pending.attempt = pending.attempt.wrapping_add(1).max(1);
-        let tag = build_tag(sequence, pending.attempt);
-        self.set_state(sequence, State::Sent(transmission));
-        Some(ClientMessage::Request { tag })
+        build_tag(sequence, pending.attempt)
     }
 
-    /// Marks a request as unsent. Later requests of an ordered sequence would be skipped without
-    /// it, so they are resent behind it.
-    pub fn requeue_request(&mut self, sequence: u64) {
+    /// Marks a request as unsent after a lookup that found nothing.
+    pub fn mark_absent(&mut self, sequence: u64) {
+        self.release_request(sequence, State::Unsent);
+    }
+
+    /// Marks a refused request as unsent. Later requests of an ordered sequence would be skipped
+    /// without it, so they are resent behind it.
+    pub fn requeue_request(&mut self, sequence: u64, keeps_holder: bool) {
         let later = self.requests.range(sequence + 1..).take_while(|(_, pending)| {
-            matches!(pending.state, State::Sent(_)) && pending.request.has_predecessor()
+            matches!(pending.state, State::Sent { .. }) && pending.request.has_predecessor()
         });
         let dependents: Vec<_> = later.map(|(&sequence, _)| sequence).collect();
-        for sequence in [sequence].into_iter().chain(dependents) {
+        for dependent in dependents {
+            self.release_request(dependent, State::Unsent);
+        }
+        if keeps_holder {
             self.set_state(sequence, State::Unsent);
+        } else {
+            self.release_request(sequence, State::Unsent);
         }
     }
 
     pub fn requeue_validator(&mut self, validator: ValidatorIndex) {
-        let sent = self.iter_sent().filter(|(_, sent)| sent.validator == validator);
-        for sequence in sent.map(|(sequence, _)| sequence).collect::<Vec<_>>() {
-            self.set_state(sequence, State::Unsent);
+        let held = self.iter_held().filter(|(_, holder)| holder.validator == validator);
+        for sequence in held.map(|(sequence, _)| sequence).collect::<Vec<_>>() {
+            let is_large = self.requests[&sequence].request.get_byte_count() >= MIN_LOOKUP_BYTES;
+            self.release_request(sequence, if is_large { State::Unqueried } else { State::Unsent });
         }
     }
 
-    /// Stops sending a request, and frees its part of the window for those that can still commit.
+    /// Stops sending a request.
     pub fn mark_expired(&mut self, sequence: u64) {
-        self.set_state(sequence, State::Expired);
+        self.release_request(sequence, State::Expired);
     }
 
     /// Marks every request that is expired at `now`.
     pub fn mark_all_expired(&mut self, now: Timestamp) {
         let expired = self.requests.iter().filter(|(_, pending)| {
-            matches!(pending.state, State::Unsent | State::Sent(_))
+            !matches!(pending.state, State::Expired | State::Withdrawn)
                 && pending.request.get_expires_at() < now
         });
         for sequence in expired.map(|(&sequence, _)| sequence).collect::<Vec<_>>() {
@@ -169,7 +202,7 @@ impl<T: PendingRequest> PendingQueue<T> {
 
     /// Returns a tag of the oldest expired request whose outcome has not been queried.
     pub fn take_expired(&mut self) -> Option<u64> {
-        let sequence = *self.expired.first()?;
+        let sequence = *self.index.expired.first()?;
         self.set_state(sequence, State::Withdrawn);
         Some(build_tag(sequence, 0))
     }
@@ -190,22 +223,40 @@ impl<T: PendingRequest> PendingQueue<T> {
         sequences.into_iter().filter_map(|sequence| self.remove_request(sequence)).collect()
     }
 
-    /// Keeps `unsent`, `expired` and `sent_counts` consistent.
+    fn release_request(&mut self, sequence: u64, state: State) {
+        self.set_state(sequence, state);
+        self.requests.entry(sequence).and_modify(|pending| pending.holder = None);
+    }
+
+    /// Keeps `index` consistent.
     fn set_state(&mut self, sequence: u64, state: State) {
         let Some(pending) = self.requests.get_mut(&sequence) else { return };
+        let (index, byte_count) = (&mut self.index, pending.request.get_byte_count());
         match std::mem::replace(&mut pending.state, state) {
-            State::Unsent => _ = self.unsent.remove(&sequence),
-            State::Expired => _ = self.expired.remove(&sequence),
-            State::Sent(Transmission { validator, .. }) => match self.get_sent_count(validator) {
-                1 => _ = self.sent_counts.remove(&validator),
-                count => _ = self.sent_counts.insert(validator, count - 1),
-            },
+            State::Unsent => {
+                index.unsent.remove(&sequence);
+                index.unsent_bytes -= byte_count;
+            }
+            State::Unqueried => _ = index.unqueried.remove(&sequence),
+            State::Expired => _ = index.expired.remove(&sequence),
+            State::Sent { validator, is_lookup } => {
+                index.lookup_count -= usize::from(is_lookup);
+                index.sent_counts.entry(validator).and_modify(|count| *count -= 1);
+                index.sent_counts.retain(|_, count| *count > 0);
+            }
             State::Withdrawn => {}
         }
         match state {
-            State::Unsent => _ = self.unsent.insert(sequence),
-            State::Expired => _ = self.expired.insert(sequence),
-            State::Sent(sent) => *self.sent_counts.entry(sent.validator).or_default() += 1,
+            State::Unsent => {
+                index.unsent.insert(sequence);
+                index.unsent_bytes += byte_count;
+            }
+            State::Unqueried => _ = index.unqueried.insert(sequence),
+            State::Expired => _ = index.expired.insert(sequence),
+            State::Sent { validator, is_lookup } => {
+                index.lookup_count += usize::from(is_lookup);
+                *index.sent_counts.entry(validator).or_default() += 1;
+            }
             State::Withdrawn => {}
         }
     }

@@ -1,4 +1,4 @@
-//! The choice of validators after refusals and failures. It does no I/O.
+//! The choice of validators after refusals and failures.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use kiravale_types::ValidatorIndex;
 use rand::rngs::Xoshiro256PlusPlus;
-use rand::seq::IteratorRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 
 use super::SubmitterConfig;
@@ -17,7 +17,9 @@ const MAX_BACKOFF: Duration = Duration::from_secs(1);
 /// Changes of validator further apart than this are not consecutive.
 const BACKOFF_RESET_INTERVAL: Duration = Duration::from_secs(3);
 /// Hints can name accomplices, so only this many consecutive changes follow them.
-const MAX_HINTED_CHANGE_COUNT: u32 = 2;
+const MAX_HINTED_CHANGE_COUNT: u32 = 1;
+/// The first pause after a refusal that is no failure of the validator.
+const MIN_PAUSE: Duration = Duration::from_millis(150);
 /// How long a validator is avoided after a fault. The duration doubles with each repetition.
 const FAULT_AVOIDANCE: RangeInclusive<Duration> = Duration::from_secs(4)..=Duration::from_secs(64);
 /// The same after a refusal. It bounds the effect of a hint's delay.
@@ -27,12 +29,12 @@ pub(super) struct Router {
     home: ValidatorIndex,
     validator_count: u16,
     avoided: BTreeMap<ValidatorIndex, Avoidance>,
-    /// The alternatives of the last refusal.
+    /// The alternatives that the current or the last validator named.
     hints: Vec<ValidatorIndex>,
     /// The number of consecutive changes of validator.
     change_count: u32,
-    /// Whether a certificate has arrived since the last change of validator.
-    has_progress: bool,
+    /// The number of pauses since the last certificate.
+    pause_count: u32,
     /// No request is sent before this time.
     resume_at: Duration,
     rng: Xoshiro256PlusPlus,
@@ -53,7 +55,7 @@ impl Router {
             avoided: BTreeMap::new(),
             hints: Vec::new(),
             change_count: 0,
-            has_progress: false,
+            pause_count: 0,
             resume_at: Duration::ZERO,
             rng: Xoshiro256PlusPlus::seed_from_u64(config.seed),
         }
@@ -85,18 +87,20 @@ impl Router {
     }
 
     pub fn record_certificate(&mut self) {
-        self.has_progress = true;
+        self.pause_count = 0;
     }
 
-    /// A client that is faster than one lane fills each in turn, which is no reason to back off.
-    pub fn record_full_lane(&mut self) {
-        if self.has_progress {
-            self.change_count = 0;
+    pub fn set_hints(&mut self, alternatives: Vec<ValidatorIndex>) {
+        self.hints = alternatives;
+    }
+
+    /// Delays sending, exponentially longer while no certificate arrives.
+    pub fn pause_sending(&mut self, now: Duration) {
+        if self.resume_at <= now {
+            let duration = (MIN_PAUSE * (1 << self.pause_count.min(8))).min(MAX_BACKOFF);
+            self.pause_count += 1;
+            self.resume_at = now + self.add_jitter(duration);
         }
-    }
-
-    pub fn pause_sending(&mut self, duration: Duration, now: Duration) {
-        self.resume_at = self.resume_at.max(now + self.add_jitter(duration));
     }
 
     /// Delays sending, exponentially longer while changes of validator follow one another.
@@ -109,28 +113,45 @@ impl Router {
             None => Duration::ZERO,
         };
         self.change_count = self.change_count.saturating_add(1);
-        self.has_progress = false;
         self.resume_at = now + self.add_jitter(backoff);
     }
 
-    /// Returns a validator that `is_eligible`: the home validator, a hinted one or a random one,
-    /// and one that is avoided only if all are.
-    pub fn choose_validator(
+    /// Returns the home validator, a hinted one or a random one, and one that is avoided only if
+    /// all are.
+    pub fn choose_validator(&mut self, now: Duration) -> ValidatorIndex {
+        let hints = std::mem::take(&mut self.hints);
+        let hints = if self.change_count <= MAX_HINTED_CHANGE_COUNT { &hints[..] } else { &[] };
+        self.choose_eligible(|_| true, hints, now).expect("every validator is eligible")
+    }
+
+    /// Chooses likewise among those that are eligible, without the hints of the suspect.
+    pub fn choose_hedge_target(
         &mut self,
         is_eligible: impl Fn(ValidatorIndex) -> bool,
         now: Duration,
     ) -> Option<ValidatorIndex> {
-        let hints = std::mem::take(&mut self.hints);
-        let eligible = (0..self.validator_count).map(ValidatorIndex).filter(|&v| is_eligible(v));
+        self.choose_eligible(is_eligible, &[], now)
+    }
+
+    pub fn shuffle_validators(&mut self) -> Vec<ValidatorIndex> {
+        let mut validators: Vec<_> = (0..self.validator_count).map(ValidatorIndex).collect();
+        validators.shuffle(&mut self.rng);
+        validators
+    }
+
+    fn choose_eligible(
+        &mut self,
+        is_eligible: impl Fn(ValidatorIndex) -> bool,
+        hints: &[ValidatorIndex],
+        now: Duration,
+    ) -> Option<ValidatorIndex> {
+        let eligible = (0..self.validator_count).map(ValidatorIndex).filter(|&it| is_eligible(it));
         let usable: Vec<_> = eligible.clone().filter(|&it| !self.is_avoided(it, now)).collect();
-        let usable = usable.iter().copied();
-        let follows_hints = self.change_count <= MAX_HINTED_CHANGE_COUNT;
-        let hinted = usable.clone().filter(|validator| follows_hints && hints.contains(validator));
-        let random = &mut self.rng;
+        let (usable, rng) = (usable.iter().copied(), &mut self.rng);
         (usable.clone().find(|&validator| validator == self.home))
-            .or_else(|| hinted.choose(random))
-            .or_else(|| usable.choose(random))
-            .or_else(|| eligible.choose(random))
+            .or_else(|| usable.clone().filter(|validator| hints.contains(validator)).choose(rng))
+            .or_else(|| usable.choose(rng))
+            .or_else(|| eligible.choose(rng))
     }
 
     /// A failure is a repetition if it comes within the longest duration after the last avoidance.
@@ -150,29 +171,5 @@ impl Router {
     /// Returns 1 to 1.25 times `duration`, so that clients that failed together do not retry together.
     pub fn add_jitter(&mut self, duration: Duration) -> Duration {
         duration.mul_f64(self.rng.random_range(1.0..1.25))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn full_lanes_cause_a_backoff_only_without_certificates() {
-        let now = Duration::ZERO;
-        let mut router = Router::new(&SubmitterConfig {
-            home: ValidatorIndex(0),
-            validator_count: 4,
-            response_timeout: MAX_BACKOFF,
-            seed: 0,
-        });
-        for (has_certificate, is_delayed) in [(false, false), (true, false), (false, true)] {
-            if has_certificate {
-                router.record_certificate();
-            }
-            router.record_full_lane();
-            router.start_backoff(now);
-            assert_eq!(router.get_resume_time() > now, is_delayed);
-        }
     }
 }

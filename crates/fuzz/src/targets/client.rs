@@ -184,8 +184,9 @@ impl Target for ResponseTarget {
             peers: vec![v1::PeerStatus { round_trip_ms: Some(1.0), ..Default::default() }],
             ..Default::default()
         };
-        let encode_outcome =
-            |outcome| encode_grpc_frame(&v1::SubmitResponse { tag: 0, outcome: Some(outcome) });
+        let encode_outcome = |outcome| {
+            encode_grpc_frame(&v1::SubmitResponse { tag: 0, outcome: Some(outcome), credit: None })
+        };
         let encode_lookup = |result, content| {
             let receipt_signature = sign_receipt(content);
             encode_grpc_frame(&v1::LookupResponse { result: Some(result), receipt_signature })

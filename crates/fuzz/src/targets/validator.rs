@@ -145,7 +145,8 @@ impl ApiTarget {
 impl Target for ApiTarget {
     fn build_seeds(&self) -> Vec<Vec<u8>> {
         let request = samples::sign_request(0);
-        let submission = v1::SubmitRequest { tag: 1, request: request.as_bytes().clone() };
+        let submission =
+            v1::SubmitRequest { tag: 1, request: request.as_bytes().clone(), ..Default::default() };
         let outcome = v1::GetOutcomeRequest {
             recent_head: Default::default(),
             client: request.get_client().0.to_vec().into(),

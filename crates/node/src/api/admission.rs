@@ -6,13 +6,16 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use kiravale_consensus::Phase;
-use kiravale_types::{EntryKind, Request, RequestError, RequestKey, Role, Timestamp};
+use kiravale_flow::{Source, find_failure};
+use kiravale_types::{
+    CertifiedHead, EntryKind, Position, Request, RequestError, RequestKey, Role, Timestamp,
+};
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{sleep, timeout};
 
 use super::Handlers;
-use super::session::{Decision, RefusalCause, Rejection, Ticket, has_spare_lanes};
-use super::window::Reservation;
+use super::session::{Decision, RefusalCause, Rejection, Ticket};
+use crate::monitoring::AdmissionOutcome;
 
 /// An admitted request is answered after this long at the latest. It is twice the time within
 /// which commits resume, and it covers requests that a block received by catch-up has skipped.
@@ -22,9 +25,21 @@ const SUPERVISION_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_SEARCH_INTERVAL: Duration = Duration::from_millis(50);
 
 impl Handlers {
-    /// Starts the admission of `bytes`, which ends in exactly one decision on `ticket`.
-    pub(super) fn admit_request(self: &Arc<Self>, caller: Role, bytes: Bytes, ticket: Ticket) {
-        let (request, reservation) = match self.screen_request(caller, bytes) {
+    /// Starts the admission of `bytes`, which ends in exactly one decision on `ticket`. `source` is
+    /// `None` for a caller that belongs to no member.
+    pub(super) fn admit_request(
+        &self,
+        caller: Role,
+        source: Option<Source>,
+        bytes: Bytes,
+        ticket: Ticket,
+    ) {
+        let metrics = &self.context.core.metrics.admission;
+        if source.is_some_and(|source| !self.flow_control.record_upload(source, bytes.len())) {
+            metrics.count_outcome(AdmissionOutcome::OverCredit);
+            return ticket.send_decision(Decision::Refused(RefusalCause::Overloaded));
+        }
+        let (request, source) = match self.screen_request(caller, source, bytes) {
             Ok(screened) => screened,
             Err(decision) => return ticket.send_decision(decision),
         };
@@ -32,14 +47,50 @@ impl Handlers {
         if let Some(decision) = self.false_replies.forge_decision(&request, &self.context.ledger) {
             return ticket.send_decision(decision);
         }
-        let handlers = self.clone();
-        let handle_result =
-            move |mut requests: Vec<Request>, mut results: Vec<_>| match results.remove(0) {
-                Ok(()) => handlers.forward_request(requests.remove(0), ticket, reservation),
-                Err(error) => ticket.send_decision(Decision::Rejected(Rejection::Invalid(error))),
+        // After a failed look-up, the one that follows verification decides.
+        if let Ok(Some((position, head))) = self.find_recorded(&request.get_key()) {
+            metrics.count_outcome(AdmissionOutcome::RecordedDuplicate);
+            ticket.send_decision(Decision::Recorded { submitted: request, position, head });
+        } else if !self.flow_control.push_request(source, request, ticket) {
+            metrics.count_outcome(AdmissionOutcome::QueueFull);
+        }
+    }
+
+    /// Verifies the requests that have left the queue, and passes them to the lane in order. A copy
+    /// of a pending request is not verified again.
+    pub(super) fn verify_admitted(
+        self: &Arc<Self>,
+        admitted: Vec<(Request, Ticket)>,
+        permits: OwnedSemaphorePermit,
+    ) {
+        let mut unverified = Vec::with_capacity(admitted.len());
+        let check_copy = |(request, _): &(Request, Ticket)| {
+            let is_copy = self.pending.contains_copy(request);
+            unverified.extend((!is_copy).then(|| request.clone()));
+            let outcome = if is_copy {
+                AdmissionOutcome::PendingDuplicate
+            } else {
+                AdmissionOutcome::Verified
             };
-        // A full pool drops the callback, and with it the ticket, which then sends a refusal.
-        let _ = self.context.verification.verify_requests(vec![request], handle_result);
+            self.context.core.metrics.admission.count_outcome(outcome);
+            is_copy
+        };
+        let copy_flags: Vec<_> = admitted.iter().map(check_copy).collect();
+        let handlers = self.clone();
+        let handle_results = move |_, results: Vec<Result<(), RequestError>>| {
+            let (mut results, mut requests) = (results.into_iter(), Vec::new());
+            for ((request, ticket), is_copy) in admitted.into_iter().zip(copy_flags) {
+                match if is_copy { Ok(()) } else { results.next().expect("one per request") } {
+                    Ok(()) => requests.extend(handlers.register_request(request, ticket)),
+                    Err(error) => {
+                        ticket.send_decision(Decision::Rejected(Rejection::Invalid(error)))
+                    }
+                }
+            }
+            handlers.context.core.submit_requests(requests, permits);
+        };
+        // A full pool drops the callback, and with it the tickets, which then send refusals.
+        let _ = self.context.verification.verify_requests(unverified, handle_results);
     }
 
     /// Answers the requests that arrive by catch-up, and those that time out. It never returns.
@@ -65,16 +116,13 @@ impl Handlers {
     fn screen_request(
         &self,
         caller: Role,
+        source: Option<Source>,
         bytes: Bytes,
-    ) -> Result<(Request, Reservation), Decision> {
+    ) -> Result<(Request, Source), Decision> {
         let reject_invalid = |error| Decision::Rejected(Rejection::Invalid(error));
-        let member = match caller {
-            Role::Client { member } | Role::Governance { member } | Role::Validator(member) => {
-                member
-            }
-            Role::Candidate => self.context.own_index,
-            Role::Auditor => return Err(Decision::Rejected(Rejection::UnauthorizedCaller)),
-        };
+        if caller == Role::Auditor {
+            return Err(Decision::Rejected(Rejection::UnauthorizedCaller));
+        }
         let request = Request::parse(bytes).map_err(reject_invalid)?;
         if request.get_ledger_id() != *self.context.committee.get_ledger_id() {
             return Err(reject_invalid(RequestError::OtherLedger(request.get_ledger_id())));
@@ -84,42 +132,23 @@ impl Handlers {
             Role::Client { .. } => !kind.is_system(),
             _ => kind == EntryKind::Governance && role.may_sign_governance(),
         };
-        // A follower's registry may name members that its validator set lacks.
-        let is_member = self.context.committee.contains(member);
-        if !is_member
-            || !may_submit(caller)
-            || !self.authority.get_role(&request.get_client()).is_some_and(may_submit)
-        {
+        let is_authorized = may_submit(caller)
+            && self.authority.get_role(&request.get_client()).is_some_and(may_submit);
+        let Some(source) = source.filter(|_| is_authorized) else {
             return Err(Decision::Rejected(Rejection::UnauthorizedAuthor));
-        }
-        let (status, is_ordered) = (self.context.core.get_status(), request.get_after().is_some());
-        match (status.phase, status.refusal.map(super::session::convert_refusal)) {
-            (Phase::Starting, _) => Err(Decision::Refused(RefusalCause::NotReady)),
-            (_, None)
-                if self.window.should_refuse_early(member, status.uplink_backlog, is_ordered)
-                    && has_spare_lanes(&status) =>
-            {
-                Err(Decision::Refused(RefusalCause::Overloaded))
-            }
-            // A member must count as active even while the window is full, to be given a share.
-            (_, refusal @ (None | Some(RefusalCause::Overloaded))) => {
-                let free_bytes = if refusal.is_some() { 0 } else { status.free_window_bytes };
-                let byte_count = request.as_bytes().len();
-                match self.window.reserve_bytes(member, byte_count, free_bytes, Instant::now()) {
-                    Some(reservation) => Ok((request, reservation)),
-                    None => Err(Decision::Refused(RefusalCause::Overloaded)),
-                }
-            }
-            (_, Some(cause)) => Err(Decision::Refused(cause)),
+        };
+        match find_failure(&self.context.core.get_status()) {
+            Some(cause) => Err(Decision::Refused(cause)),
+            None => Ok((request, source)),
         }
     }
 
     /// The request becomes pending before the look-up, so either the look-up or the notification
     /// of a concurrent commit finds it. Expiry and `trade_id` are checked last: a recorded request
     /// stays so (R2).
-    fn forward_request(&self, request: Request, ticket: Ticket, mut reservation: Reservation) {
-        reservation.mark_in_lane();
-        self.pending.insert_request(request.clone(), ticket, reservation);
+    /// It returns the request if that must enter the lane.
+    fn register_request(&self, request: Request, ticket: Ticket) -> Option<Request> {
+        self.pending.insert_request(request.clone(), ticket);
         match self.resolve_if_recorded(&request.get_key()) {
             Ok(true) => {}
             Ok(false) if request.get_expires_at() < Timestamp::read_system_clock() => {
@@ -130,20 +159,28 @@ impl Handlers {
             {
                 self.pending.resolve_copy(&request, Decision::Rejected(Rejection::Invalid(error)));
             }
-            Ok(false) => self.context.core.submit_requests(vec![request]),
+            Ok(false) => return Some(request),
             Err(error) => {
                 tracing::error!(%error, "cannot look up a submitted request");
                 self.pending.resolve_copy(&request, Decision::Refused(RefusalCause::NotReady));
             }
         }
+        None
     }
 
     /// Returns whether the ledger holds `key`.
     fn resolve_if_recorded(&self, key: &RequestKey) -> io::Result<bool> {
-        let ledger = &self.context.ledger;
-        let Some(head) = ledger.get_head() else { return Ok(false) };
-        let Some(position) = ledger.find_request(key, &head.header)? else { return Ok(false) };
+        let Some((position, head)) = self.find_recorded(key)? else { return Ok(false) };
         self.pending.resolve_key(key, position, &head);
         Ok(true)
+    }
+
+    pub(super) fn find_recorded(
+        &self,
+        key: &RequestKey,
+    ) -> io::Result<Option<(Position, Arc<CertifiedHead>)>> {
+        let ledger = &self.context.ledger;
+        let Some(head) = ledger.get_head() else { return Ok(None) };
+        Ok(ledger.find_request(key, &head.header)?.map(|position| (position, head)))
     }
 }

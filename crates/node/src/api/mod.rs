@@ -10,6 +10,7 @@ mod authentication;
 mod drain;
 #[cfg(any(test, feature = "fault-injection"))]
 mod false_replies;
+mod flow_control;
 mod governance;
 mod grpc;
 mod http;
@@ -21,7 +22,6 @@ mod routing;
 mod session;
 #[cfg(test)]
 mod tests;
-mod window;
 
 use std::sync::{Arc, OnceLock};
 
@@ -32,7 +32,9 @@ use kiravale_types::{CertifiedHead, ChainState, Committee, Request, SecretKey, V
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, watch};
+use tokio::task::JoinSet;
 
+use self::flow_control::FlowControl;
 use self::governance::Authority;
 pub(crate) use self::listener::accept_stream;
 use self::pending::PendingTable;
@@ -40,7 +42,6 @@ pub use self::reads::ReadLimits;
 use self::reads::ReadResources;
 #[cfg(any(test, feature = "fault-injection"))]
 pub use self::reads::false_history::FalseHistorySettings;
-use self::window::SharedWindow;
 use crate::catch_up::Responder;
 use crate::core_handle::CoreHandle;
 use crate::verification::VerificationPool;
@@ -77,7 +78,7 @@ struct Handlers {
     context: ApiContext,
     authority: Authority,
     catch_up_server: OnceLock<Arc<Responder>>,
-    window: SharedWindow,
+    flow_control: FlowControl,
     pending: PendingTable,
     reads: ReadResources,
     head_changes: watch::Sender<()>,
@@ -92,7 +93,7 @@ impl Api {
         Self(Arc::new(Handlers {
             authority: Authority::new(context.initial_state.clone(), context.committee.clone()),
             catch_up_server: OnceLock::new(),
-            window: SharedWindow::new(context.own_index, context.committee.get_size()),
+            flow_control: FlowControl::new(context.own_index, context.committee.get_size()),
             pending: PendingTable::default(),
             reads: ReadResources::new(context.read_limits, context.trade_index.clone()),
             head_changes: watch::Sender::new(()),
@@ -117,7 +118,12 @@ impl Api {
     ) {
         let service = grpc::GrpcService(self.0.clone());
         let connections = listener::accept_connections(&self.0, service, listener, wrap_stream);
-        tokio::join!(connections, self.0.supervise_pending_requests(), self.0.build_trade_index());
+        tokio::join!(connections, self.0.run_tasks());
+    }
+
+    /// Returns the state of the admission queue and of the clients' credit.
+    pub fn get_admission_statistics(&self) -> kiravale_flow::AdmissionStatistics {
+        self.0.flow_control.get_statistics()
     }
 
     /// Applies the registry of `state`, the new head's, and closes the connections of revoked keys.
@@ -161,10 +167,7 @@ impl Api {
     /// Answers requests that the lane did not admit (L5).
     pub fn notify_refused(&self, requests: Vec<Request>, reason: RefusalReason) {
         for request in requests {
-            self.0.pending.resolve_copy(
-                &request,
-                session::Decision::Refused(session::convert_refusal(reason)),
-            );
+            self.0.pending.resolve_copy(&request, session::Decision::Refused(reason.into()));
         }
     }
 
@@ -178,5 +181,15 @@ impl Api {
     #[cfg(any(test, feature = "fault-injection"))]
     pub fn set_false_history(&self, settings: Option<FalseHistorySettings>) {
         self.0.reads.false_history.set_settings(settings);
+    }
+}
+
+impl Handlers {
+    /// Runs the work that belongs to no connection. It never returns.
+    async fn run_tasks(self: &Arc<Self>) {
+        // It wakes for most requests, so it does not share a task.
+        let (handlers, mut task) = (self.clone(), JoinSet::new());
+        task.spawn(async move { handlers.run_flow_control().await });
+        tokio::join!(task.join_all(), self.supervise_pending_requests(), self.build_trade_index());
     }
 }

@@ -10,10 +10,9 @@ use kiravale_types::{CertifiedHead, Position, Request, RequestKey};
 use parking_lot::Mutex;
 
 use super::session::{Decision, RefusalCause, Rejection, Ticket};
-use super::window::Reservation;
 use crate::monitoring::EventMetrics;
 
-/// The reservations bound its size. A key has several waiters if it was submitted several times;
+/// The lane's window bounds its size. A key has several waiters if it was submitted several times;
 /// each of them has its own copy in the lane.
 #[derive(Default)]
 pub(super) struct PendingTable(Mutex<AHashMap<RequestKey, Vec<Waiter>>>);
@@ -22,16 +21,20 @@ struct Waiter {
     request: Request,
     ticket: Ticket,
     admitted_at: Instant,
-    _reservation: Reservation,
 }
 
 impl PendingTable {
     /// `request` must be verified, or a forgery could take the outcome of the genuine request.
-    pub fn insert_request(&self, request: Request, ticket: Ticket, reservation: Reservation) {
+    pub fn insert_request(&self, request: Request, ticket: Ticket) {
         let key = request.get_key();
-        let waiter =
-            Waiter { request, ticket, admitted_at: Instant::now(), _reservation: reservation };
+        let waiter = Waiter { request, ticket, admitted_at: Instant::now() };
         self.0.lock().entry(key).or_insert_with(|| Vec::with_capacity(1)).push(waiter);
+    }
+
+    /// Returns whether a request with exactly these bytes is pending, and therefore verified.
+    pub fn contains_copy(&self, request: &Request) -> bool {
+        let table = self.0.lock();
+        table.get(&request.get_key()).into_iter().flatten().any(|it| it.request == *request)
     }
 
     pub fn get_key_count(&self) -> usize {

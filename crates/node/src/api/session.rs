@@ -4,15 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kiravale_consensus::{RefusalReason, Status};
-use kiravale_flow::MAX_STREAM_REQUEST_COUNT;
 pub(super) use kiravale_flow::RefusalCause;
+use kiravale_flow::{Credit, Demand, MAX_STREAM_REQUEST_COUNT, Source, choose_alternatives};
 use kiravale_types::governance::GovernanceError;
-use kiravale_types::status::PeerStatus;
 use kiravale_types::{
-    CertifiedHead, CommitCertificate, Position, Request, RequestError, Role, ValidatorIndex,
+    CertifiedHead, CommitCertificate, Position, Request, RequestError, RequestKey, Role, Signature,
+    ValidatorIndex,
 };
-use rand::seq::SliceRandom;
 use tokio::sync::mpsc;
 
 use super::Handlers;
@@ -24,20 +22,27 @@ const MAX_SESSION_BYTES: usize = 16 << 20;
 /// and are read without a change of thread. The backlog of a mode switch and its duplicates must
 /// not take the slower path (`journal/client-failover.md`).
 const CACHED_ENTRY_COUNT: u64 = 1 << 20;
-/// A hint names this many validators, drawn from the nearest ones.
-const ALTERNATIVE_COUNT: usize = 3;
-/// A peer that lags more than this is not named in a hint.
-const MAX_ALTERNATIVE_LAG: Duration = Duration::from_secs(1);
 
 /// Passes requests to the lane in the order of submission. Each gets exactly one outcome.
 pub(super) struct Session {
     handlers: Arc<Handlers>,
     role: Role,
-    /// `open_count` bounds this queue.
-    sender: mpsc::UnboundedSender<Decided>,
-    receiver: mpsc::UnboundedReceiver<Decided>,
+    /// `None` if the caller belongs to no member.
+    source: Option<Source>,
+    is_credit_sent: bool,
+    /// It holds at most `open_count` decisions, and a credit before each.
+    sender: NoticeSender,
+    receiver: mpsc::UnboundedReceiver<Notice>,
     open_count: usize,
     open_bytes: usize,
+}
+
+pub(super) type NoticeSender = mpsc::UnboundedSender<Notice>;
+
+/// A reason for a session to send a response.
+pub(super) enum Notice {
+    Decided(Decided),
+    CreditDue,
 }
 
 /// The obligation to answer one submission. Dropping it sends [`RefusalCause::Overloaded`].
@@ -45,7 +50,7 @@ pub(super) struct Ticket {
     tag: u64,
     byte_count: usize,
     /// `None` once the decision is sent.
-    sender: Option<mpsc::UnboundedSender<Decided>>,
+    sender: Option<NoticeSender>,
 }
 
 /// A submission whose outcome is known but not built yet.
@@ -57,9 +62,15 @@ pub(super) struct Decided {
 
 /// What became of a submission. It is cheap to produce: it holds no proof and no hint.
 pub(super) enum Decision {
-    /// The ledger holds the key of `submitted`.
+    /// The ledger holds the key of `submitted`, which may be unverified.
     Recorded {
         submitted: Request,
+        position: Position,
+        head: Arc<CertifiedHead>,
+    },
+    /// The ledger holds the key of a lookup.
+    Found {
+        signature: Signature,
         position: Position,
         head: Arc<CertifiedHead>,
     },
@@ -95,12 +106,57 @@ pub(super) enum Rejection {
     Governance(GovernanceError),
     #[error("expires_at has passed")]
     Expired,
+    #[error("the request was not found")]
+    Absent,
 }
 
 impl Session {
     pub fn new(handlers: Arc<Handlers>, role: Role) -> Self {
         let (sender, receiver) = mpsc::unbounded_channel();
-        Self { handlers, role, sender, receiver, open_count: 0, open_bytes: 0 }
+        let member = match role {
+            Role::Client { member } | Role::Governance { member } | Role::Validator(member) => {
+                Some(member)
+            }
+            Role::Candidate => Some(handlers.context.own_index),
+            Role::Auditor => None,
+        };
+        // A follower's registry may name members that its validator set lacks.
+        let source =
+            member.filter(|&it| handlers.context.committee.contains(it)).map(Source::Uncredited);
+        Self {
+            handlers,
+            role,
+            source,
+            is_credit_sent: false,
+            sender,
+            receiver,
+            open_count: 0,
+            open_bytes: 0,
+        }
+    }
+
+    /// Makes the session a stream with credit (F1). Call it before the first request.
+    pub fn enable_credit(&mut self) {
+        if let Some(Source::Uncredited(member)) = self.source {
+            let stream = self.handlers.flow_control.open_stream(member, self.sender.clone());
+            self.source = Some(Source::Stream(stream));
+        }
+    }
+
+    pub fn handle_demand(&self, demand: Demand) {
+        if let Some(Source::Stream(stream)) = self.source {
+            self.handlers.flow_control.handle_demand(stream, demand);
+        }
+    }
+
+    /// Returns the credit that the next response must carry, if any.
+    pub fn take_credit(&mut self) -> Option<Credit> {
+        let Some(Source::Stream(stream)) = self.source else { return None };
+        let mut credit = self.handlers.flow_control.take_credit(stream)?;
+        if !std::mem::replace(&mut self.is_credit_sent, true) {
+            credit.alternatives = self.choose_alternatives();
+        }
+        Some(credit)
     }
 
     /// Returns whether the caller may submit before it takes another outcome.
@@ -113,77 +169,115 @@ impl Session {
     }
 
     pub fn submit_request(&mut self, tag: u64, bytes: Bytes) {
-        self.open_count += 1;
-        self.open_bytes += bytes.len();
-        let ticket = Ticket { tag, byte_count: bytes.len(), sender: Some(self.sender.clone()) };
-        self.handlers.admit_request(self.role, bytes, ticket);
+        let ticket = self.create_ticket(tag, bytes.len());
+        self.handlers.admit_request(self.role, self.source, bytes, ticket);
     }
 
-    /// Waits for the next decision. It is cancel safe.
+    /// Answers with the certificate of `key`, or with [`Rejection::Absent`].
+    pub fn look_up_request(&mut self, tag: u64, key: &RequestKey, signature: Signature) {
+        // Other members' entries are read through the read budget.
+        let is_own_key = self.source.is_some()
+            && self.handlers.authority.get_role(&key.client) == Some(self.role);
+        let recorded = is_own_key.then(|| self.handlers.find_recorded(key).ok()?).flatten();
+        self.create_ticket(tag, 0).send_decision(match recorded {
+            Some((position, head)) => Decision::Found { signature, position, head },
+            None => Decision::Rejected(Rejection::Absent),
+        });
+    }
+
+    /// Waits for the next notice. It is cancel safe.
+    pub async fn receive_notice(&mut self) -> Notice {
+        let notice = self.receiver.recv().await.expect("the session holds a sender");
+        if let Notice::Decided(decided) = &notice {
+            self.open_count -= 1;
+            self.open_bytes -= decided.byte_count;
+        }
+        notice
+    }
+
+    /// Waits for the next decision of a session without credit.
     pub async fn receive_decision(&mut self) -> Decided {
-        let decided = self.receiver.recv().await.expect("the session holds a sender");
-        self.open_count -= 1;
-        self.open_bytes -= decided.byte_count;
-        decided
+        loop {
+            if let Notice::Decided(decided) = self.receive_notice().await {
+                return decided;
+            }
+        }
     }
 
     pub async fn build_outcome(&self, decided: Decided) -> Outcome {
         match decided.decision {
             Decision::Recorded { submitted, position, head } => {
-                let entry_count = self.handlers.context.core.get_status().entry_count;
-                let newer_count =
-                    entry_count.max(head.header.entry_count).saturating_sub(position.0);
-                let is_cached = newer_count <= CACHED_ENTRY_COUNT;
-                let read = self.handlers.read_certificate(position, head, is_cached);
+                let read = self.read_certificate(position, head);
                 // Only the index vouches for `position`.
                 let has_key = |it: &CommitCertificate| {
                     let registry = &self.handlers.context.ledger.get_chain_state().registry;
                     registry.is_same_request(&submitted.get_key(), &it.entry.request.get_key())
                 };
-                let Some(certificate) = read.await.ok().flatten().filter(has_key) else {
+                let Some(certificate) = read.await.filter(has_key) else {
                     return self.build_refusal(RefusalCause::NotReady);
                 };
+                let recorded = &certificate.entry.request;
+                // A retry needs no signature check, because all that it says is certified.
+                let is_retry = recorded.has_same_content(&submitted)
+                    && recorded.get_payload() == submitted.get_payload();
+                if !is_retry
+                    && let Err(error) =
+                        submitted.verify(self.handlers.context.committee.get_ledger_id())
+                {
+                    return Outcome::Rejected(Rejection::Invalid(error));
+                }
                 Outcome::Recorded { submitted, certificate }
+            }
+            Decision::Found { signature, position, head } => {
+                let certificate = self.read_certificate(position, head).await;
+                match certificate.filter(|it| it.entry.request.get_signature() == signature) {
+                    Some(certificate) => Outcome::Recorded {
+                        submitted: certificate.entry.request.clone(),
+                        certificate,
+                    },
+                    None => Outcome::Rejected(Rejection::Absent),
+                }
             }
             Decision::Refused(cause) => self.build_refusal(cause),
             Decision::Rejected(rejection) => Outcome::Rejected(rejection),
         }
     }
 
-    /// Draws the alternatives from the nearer half of the live peers, so that refused clients
-    /// spread out without crossing the world.
+    fn create_ticket(&mut self, tag: u64, byte_count: usize) -> Ticket {
+        self.open_count += 1;
+        self.open_bytes += byte_count;
+        Ticket { tag, byte_count, sender: Some(self.sender.clone()) }
+    }
+
+    async fn read_certificate(
+        &self,
+        position: Position,
+        head: Arc<CertifiedHead>,
+    ) -> Option<CommitCertificate> {
+        let entry_count = self.handlers.context.core.get_status().entry_count;
+        let newer_count = entry_count.max(head.header.entry_count).saturating_sub(position.0);
+        let is_cached = newer_count <= CACHED_ENTRY_COUNT;
+        self.handlers.read_certificate(position, head, is_cached).await.ok()?
+    }
+
     fn build_refusal(&self, cause: RefusalCause) -> Outcome {
-        let context = &self.handlers.context;
-        context.core.metrics.count_refusal(encode_refusal(cause));
-        let status = context.core.get_status();
-        let peers = context.committee.iter_validators().zip(&status.peers);
-        let mut peers: Vec<_> = peers
-            .filter(|&(index, _)| index != context.own_index)
-            .filter(|(_, peer)| is_alternative(peer, cause))
-            .map(|(index, peer)| (peer.round_trip.unwrap_or(Duration::MAX), index))
-            .collect();
-        if cause == RefusalCause::Overloaded && !has_spare_lanes(&status) {
-            peers.clear();
-        }
-        peers.sort_unstable();
-        peers.truncate((peers.len() / 2).max(ALTERNATIVE_COUNT));
-        let (chosen, _) = peers.partial_shuffle(&mut rand::rng(), ALTERNATIVE_COUNT);
-        let alternatives = chosen.iter().map(|&(_, index)| index).collect();
+        self.handlers.context.core.metrics.count_refusal(encode_refusal(cause));
+        let alternatives = if cause.is_failure() { self.choose_alternatives() } else { Vec::new() };
         Outcome::Refused { cause, retry_after: cause.get_retry_delay(), alternatives }
+    }
+
+    fn choose_alternatives(&self) -> Vec<ValidatorIndex> {
+        let context = &self.handlers.context;
+        choose_alternatives(&context.core.get_status(), context.own_index, &mut rand::rng())
     }
 }
 
-/// Returns whether `peer` can take requests that this validator refuses for `cause`.
-fn is_alternative(peer: &PeerStatus, cause: RefusalCause) -> bool {
-    let has_capacity = !peer.is_busy || cause != RefusalCause::Overloaded;
-    peer.is_alive && peer.lag <= MAX_ALTERNATIVE_LAG && has_capacity
-}
-
-/// If most lanes are busy the whole ledger is, and a change of validator only adds load.
-pub(super) fn has_spare_lanes(status: &Status) -> bool {
-    let live_peers = status.peers.iter().filter(|peer| peer.is_alive);
-    let spare_peers = live_peers.clone().filter(|it| is_alternative(it, RefusalCause::Overloaded));
-    2 * (1 + spare_peers.count()) >= live_peers.count()
+impl Drop for Session {
+    fn drop(&mut self) {
+        if let Some(Source::Stream(stream)) = self.source {
+            self.handlers.flow_control.close_stream(stream);
+        }
+    }
 }
 
 impl Ticket {
@@ -194,7 +288,11 @@ impl Ticket {
     /// A session that has ended needs no answer.
     fn send_once(&mut self, decision: Decision) {
         if let Some(sender) = self.sender.take() {
-            let _ = sender.send(Decided { tag: self.tag, byte_count: self.byte_count, decision });
+            let _ = sender.send(Notice::Decided(Decided {
+                tag: self.tag,
+                byte_count: self.byte_count,
+                decision,
+            }));
         }
     }
 }
@@ -202,13 +300,5 @@ impl Ticket {
 impl Drop for Ticket {
     fn drop(&mut self) {
         self.send_once(Decision::Refused(RefusalCause::Overloaded));
-    }
-}
-
-pub(super) fn convert_refusal(reason: RefusalReason) -> RefusalCause {
-    match reason {
-        RefusalReason::NotReady => RefusalCause::NotReady,
-        RefusalReason::NoQuorum => RefusalCause::NoQuorum,
-        RefusalReason::WindowFull => RefusalCause::Overloaded,
     }
 }

@@ -105,6 +105,12 @@ impl FrameHandler for PeerInput {
     }
 }
 
+impl From<OwnedSemaphorePermit> for InputPermit {
+    fn from(permit: OwnedSemaphorePermit) -> Self {
+        Self { _permit: permit, measurement: None }
+    }
+}
+
 impl Drop for InputPermit {
     fn drop(&mut self) {
         if let Some((received_at, backlog)) = &self.measurement {

@@ -7,12 +7,15 @@ use kiravale_proto::v1::RefusalReason;
 use prometheus::core::Metric;
 use prometheus::{Histogram, IntCounter, IntCounterVec, Registry, histogram_opts, opts};
 
+use super::admission_metrics::AdmissionMetrics;
+
 const SYNC_BOUNDS_MS: [u32; 11] = [1, 2, 5, 10, 20, 50, 100, 200, 500, 1000, 5000];
 /// The cost of the latency histogram grows with blocks, not with requests.
 const MAX_BLOCK_SAMPLE_COUNT: usize = 4;
 
 /// They restart from zero with each instance.
 pub(crate) struct EventMetrics {
+    pub admission: AdmissionMetrics,
     commit_latency: Histogram,
     vote_log_sync: Histogram,
     refusals: IntCounterVec,
@@ -34,6 +37,7 @@ impl Default for EventMetrics {
             (reason, refusals.with_label_values(&[label]))
         });
         Self {
+            admission: AdmissionMetrics::default(),
             commit_latency: create_histogram(
                 "commit_latency_seconds",
                 "From admission at this validator to commit, for up to 4 requests per block.",

@@ -3,6 +3,7 @@
 //! Gauges are read from the published status when they are scraped. Only [`EventMetrics`] are
 //! updated by the validator's threads.
 
+mod admission_metrics;
 mod event_metrics;
 mod http_server;
 mod scrape;
@@ -23,6 +24,7 @@ use kiravale_consensus::{Phase, RefusalReason, Status};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
+pub(crate) use self::admission_metrics::AdmissionOutcome;
 pub(crate) use self::event_metrics::EventMetrics;
 pub use self::http_server::serve_plain_http;
 use crate::api::Api;

@@ -82,6 +82,7 @@ impl Scrape {
         let help = "The age of the oldest job that waits for signature verification.";
         let backlog = context.verification.get_backlog();
         self.add_gauge("verification_backlog_seconds", help, backlog.as_secs_f64())?;
+        context.core.metrics.admission.register_metrics(api.get_admission_statistics(), &self.0)?;
         context.core.metrics.register_metrics(&self.0)
     }
 

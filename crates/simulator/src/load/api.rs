@@ -1,14 +1,16 @@
-//! The API thread: admission (L5) and replies.
+//! The API thread: admission (F1) and replies.
 
 use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
 use ahash::AHashMap;
-use kiravale_consensus::{Event, Phase, RefusalReason};
-use kiravale_flow::{RefusalCause, Reply, StatusReport};
+use kiravale_consensus::{Event, Phase};
+use kiravale_flow::{
+    Admission, Credit, Demand, Lane, RefusalCause, Reply, Source, StatusReport,
+    choose_alternatives, find_failure,
+};
 use kiravale_types::{Request, ValidatorIndex};
-use rand::seq::IndexedRandom;
 
 use super::clients::{ScheduledRequest, Stream};
 use super::links::{Content, Endpoint, Frame};
@@ -17,16 +19,27 @@ use super::requests::{RequestIndex, find_request_index};
 use super::validator::{Process, Work};
 use super::{Environment, costs};
 
-const MAX_UNVERIFIED_COUNT: usize = 4096;
+/// The size of a message with neither a request nor a certificate.
+const CONTROL_MESSAGE_BYTES: usize = 60;
 
-pub(super) struct Upload {
-    pub(super) tag: u64,
-    pub(super) request: ScheduledRequest,
+pub(super) enum Upload {
+    /// It negotiates credit.
+    Open,
+    Request {
+        tag: u64,
+        request: ScheduledRequest,
+    },
+    Lookup {
+        tag: u64,
+        request: ScheduledRequest,
+    },
+    Demand(Demand),
+    Close,
 }
 
 pub(super) struct ServerMessage {
-    pub(super) tag: u64,
-    pub(super) reply: Reply,
+    pub(super) credit: Option<Credit>,
+    pub(super) outcome: Option<(u64, Reply)>,
 }
 
 pub(super) struct Submission {
@@ -37,32 +50,49 @@ pub(super) struct Submission {
 
 pub(super) enum ApiWork {
     Read,
+    Poll,
     Idle,
 }
 
-#[derive(Default)]
 pub(super) struct Api {
     /// The streams with unread messages. The thread reads one of each in turn, between its replies.
     readable: VecDeque<Rc<Stream>>,
     pending: AHashMap<RequestIndex, Vec<Submission>>,
-    unverified_count: usize,
+    admission: Admission<Submission, Rc<Stream>>,
     unverified_bytes: usize,
-    refusal_credit: Duration,
-    /// The time of the last `Event::Demand`, and the bytes since.
-    demand: (Duration, usize),
+    /// The bytes that wait for the core's next round.
+    submitted_bytes: usize,
+    /// The time of the earliest `ApiWork::Poll`.
+    poll_at: Option<Duration>,
+}
+
+impl Upload {
+    pub(super) fn get_byte_count(&self) -> usize {
+        match self {
+            Self::Request { request, .. } => request.byte_count,
+            _ => CONTROL_MESSAGE_BYTES,
+        }
+    }
 }
 
 impl Api {
-    pub(super) fn new(_: ValidatorIndex, _: &Environment) -> Self {
-        Self::default()
+    pub(super) fn new(own_index: ValidatorIndex, env: &Environment) -> Self {
+        Self {
+            readable: VecDeque::new(),
+            pending: AHashMap::new(),
+            admission: Admission::new(own_index, env.workload.topology.get_validator_count()),
+            unverified_bytes: 0,
+            submitted_bytes: 0,
+            poll_at: None,
+        }
     }
 }
 
 impl Process {
-    pub(super) fn report_status(&self) -> StatusReport {
+    pub(super) fn report_status(&self, now: Duration) -> StatusReport {
         let status = &self.core.status;
-        let is_ready = status.phase == Phase::Voting && status.refusal.is_none();
-        StatusReport { is_ready, is_overloaded: status.peers[self.id.validator.as_usize()].is_busy }
+        let is_ready = status.phase == Phase::Voting && find_failure(status).is_none();
+        StatusReport { is_ready, is_overloaded: self.api.admission.is_overloaded(status, now) }
     }
 
     pub(super) fn receive_upload(
@@ -81,58 +111,106 @@ impl Process {
     }
 
     fn start_read(&mut self, env: &mut Environment) {
-        while self.api.readable.pop_front_if(|stream| stream.is_closed.get()).is_some() {}
         let Some(stream) = self.api.readable.front() else { return };
-        let cost = costs::API_MESSAGE.compute_time(1, stream.unread.borrow()[0].request.byte_count)
+        let cost = costs::API_MESSAGE.compute_time(1, stream.unread.borrow()[0].get_byte_count())
             + costs::HANDSHAKE.compute_time(stream.needs_handshake.take().into(), 0);
         self.push_work(Thread::Api, cost, Work::Api(ApiWork::Read), env);
     }
 
     pub(super) fn finish_api_work(&mut self, work: ApiWork, env: &mut Environment) {
-        let ApiWork::Read = work else { return };
-        let Some(stream) = self.api.readable.pop_front() else { return };
-        let Some(Upload { tag, request }) = stream.unread.borrow_mut().pop_front() else { return };
-        if !stream.unread.borrow().is_empty() {
-            self.api.readable.push_back(stream.clone());
-        }
-        let submission = Submission { stream, tag, request };
-        self.api.demand.1 += request.byte_count;
-        let elapsed = env.get_now() - self.api.demand.0;
-        if elapsed.as_millis() >= 50 {
-            let (_, byte_count) = std::mem::replace(&mut self.api.demand, (env.get_now(), 0));
-            self.push_event(Event::Demand((byte_count as f64 / elapsed.as_secs_f64()) as u64), env);
-        }
-        let status = &self.core.status;
-        self.api.refusal_credit += status.uplink_backlog;
-        let is_early_refusal =
-            self.api.refusal_credit.as_secs() >= 2 && !self.list_alternatives().is_empty();
-        if is_early_refusal {
-            self.api.refusal_credit = Default::default();
-        }
-        if is_early_refusal
-            || status.phase == Phase::Starting
-            || status.refusal.is_some()
-            || self.api.unverified_count >= MAX_UNVERIFIED_COUNT
-            || self.api.unverified_bytes + submission.request.byte_count > status.free_window_bytes
+        if matches!(work, ApiWork::Read)
+            && let Some(stream) = self.api.readable.pop_front()
         {
-            self.refuse_submission(submission, env);
-        } else {
-            self.api.unverified_count += 1;
+            let upload = stream.unread.borrow_mut().pop_front().expect("the stream is readable");
+            if !stream.unread.borrow().is_empty() {
+                self.api.readable.push_back(stream.clone());
+            }
+            self.handle_upload(stream, upload, env);
+            self.start_read(env);
+        }
+        self.poll_admission(env);
+    }
+
+    pub(super) fn handle_new_status(&mut self, env: &mut Environment) {
+        self.api.submitted_bytes = 0;
+        if self.api.admission.has_queued_requests() {
+            self.poll_admission(env);
+        }
+    }
+
+    fn handle_upload(&mut self, stream: Rc<Stream>, upload: Upload, env: &mut Environment) {
+        let admission = &mut self.api.admission;
+        let stream_id = match stream.credit_id.get() {
+            Some((process, _)) if process != self.id => return env.reset_stream(stream),
+            credit_id => credit_id.map(|(_, id)| id),
+        };
+        match upload {
+            Upload::Open => stream
+                .credit_id
+                .set(Some((self.id, admission.open_stream(stream.member, stream.clone())))),
+            Upload::Close => stream_id.into_iter().for_each(|id| admission.close_stream(id)),
+            _ if stream.is_closed.get() => {}
+            Upload::Demand(demand) => {
+                stream_id.into_iter().for_each(|id| admission.handle_demand(id, demand))
+            }
+            Upload::Lookup { tag, request } => {
+                let reply =
+                    if self.is_recorded(request, env) { Reply::Recorded } else { Reply::Rejected };
+                self.send_response(stream, Some((tag, reply)), env);
+            }
+            Upload::Request { tag, request } => {
+                let source = stream_id.map_or(Source::Uncredited(stream.member), Source::Stream);
+                let (submission, byte_count) =
+                    (Submission { stream, tag, request }, request.byte_count as u64);
+                assert!(
+                    admission.record_upload(source, byte_count),
+                    "an upload exceeds its credit"
+                );
+                if self.is_recorded(request, env) {
+                    self.send_outcome(submission, Reply::Recorded, env);
+                } else if let Err(submission) =
+                    self.api.admission.push_request(source, byte_count, submission, env.get_now())
+                {
+                    self.refuse_submission(submission, env);
+                }
+            }
+        }
+    }
+
+    fn poll_admission(&mut self, env: &mut Environment) {
+        let (api, now) = (&mut self.api, env.get_now());
+        let failed = find_failure(&self.core.status).map(|_| api.admission.take_requests());
+        let lane = Lane::from_status(&self.core.status, api.unverified_bytes + api.submitted_bytes);
+        let output = api.admission.poll_output(lane, now);
+        api.poll_at.take_if(|time| *time <= now);
+        if let Some(time) =
+            api.admission.get_deadline().filter(|&it| api.poll_at.is_none_or(|at| it < at))
+        {
+            api.poll_at = Some(time);
+            self.set_timer(time, Work::Api(ApiWork::Poll), env);
+        }
+        for submission in output.admitted {
             self.api.unverified_bytes += submission.request.byte_count;
             self.verification.push_submission(submission);
-            self.start_verification(env);
         }
-        self.start_read(env);
+        self.start_verification(env);
+        for submission in failed.into_iter().flatten().chain(output.refused) {
+            self.refuse_submission(submission, env);
+        }
+        output.notified_streams.into_iter().for_each(|it| self.send_response(it, None, env));
+        if let Some(demand_bytes_s) = output.demand_bytes_s {
+            self.push_event(Event::Demand(demand_bytes_s), env);
+        }
+    }
+
+    fn is_recorded(&self, request: ScheduledRequest, env: &Environment) -> bool {
+        env.ledger.find_height(request.index).is_some_and(|height| height <= self.ledger.height)
     }
 
     pub(super) fn forward_submission(&mut self, submission: Submission, env: &mut Environment) {
-        self.api.unverified_count -= 1;
         self.api.unverified_bytes -= submission.request.byte_count;
-        if env
-            .ledger
-            .find_height(submission.request.index)
-            .is_some_and(|height| height <= self.ledger.height)
-        {
+        self.api.submitted_bytes += submission.request.byte_count;
+        if self.is_recorded(submission.request, env) {
             return self.send_outcome(submission, Reply::Recorded, env);
         }
         let index = submission.request.index;
@@ -159,35 +237,14 @@ impl Process {
         }
     }
 
-    fn list_alternatives(&self) -> Vec<ValidatorIndex> {
-        let status = &self.core.status;
-        let is_overloaded = status.refusal.is_none_or(|reason| reason == RefusalReason::WindowFull);
-        let peers = (0..).map(ValidatorIndex).zip(&status.peers);
-        let mut spare: Vec<_> = peers
-            .filter(|(index, peer)| {
-                *index != self.id.validator
-                    && peer.is_alive
-                    && peer.lag.as_secs() < 1
-                    && !(peer.is_busy && is_overloaded)
-            })
-            .map(|(index, peer)| (peer.round_trip, index))
-            .collect();
-        if is_overloaded
-            && 2 * (1 + spare.len()) < status.peers.iter().filter(|peer| peer.is_alive).count()
-        {
-            spare.clear();
-        }
-        spare.sort_unstable();
-        spare.iter().take((spare.len() / 2).max(3)).map(|&(_, index)| index).collect()
+    fn choose_alternatives(&self, env: &mut Environment) -> Vec<ValidatorIndex> {
+        choose_alternatives(&self.core.status, self.id.validator, &mut env.scheduler.rng)
     }
 
     fn refuse_submission(&mut self, submission: Submission, env: &mut Environment) {
-        let alternatives =
-            self.list_alternatives().sample(&mut env.scheduler.rng, 3).copied().collect();
-        let cause = match self.core.status.refusal {
-            Some(RefusalReason::NotReady) => RefusalCause::NotReady,
-            Some(RefusalReason::NoQuorum) => RefusalCause::NoQuorum,
-            _ => RefusalCause::Overloaded,
+        let (cause, alternatives) = match find_failure(&self.core.status) {
+            Some(cause) => (cause, self.choose_alternatives(env)),
+            None => (RefusalCause::Overloaded, Vec::new()),
         };
         self.send_outcome(
             submission,
@@ -202,17 +259,34 @@ impl Process {
         reply: Reply,
         env: &mut Environment,
     ) {
+        self.send_response(stream, Some((tag, reply)), env);
+    }
+
+    fn send_response(
+        &mut self,
+        stream: Rc<Stream>,
+        outcome: Option<(u64, Reply)>,
+        env: &mut Environment,
+    ) {
         if stream.is_closed.get() {
             return;
         }
-        let (kind, byte_count) = match reply {
-            Reply::Recorded => ("client certificate", 650 + 66 * self.core.status.peers.len()),
-            _ => ("client refusal", 40),
+        let mut credit =
+            stream.credit_id.get().and_then(|(_, id)| self.api.admission.take_credit(id));
+        if let Some(credit) = credit.as_mut().filter(|_| !stream.has_responded.replace(true)) {
+            credit.alternatives = self.choose_alternatives(env);
+        }
+        let (kind, byte_count) = match outcome {
+            Some((_, Reply::Recorded)) => {
+                ("client certificate", 650 + 66 * self.core.status.peers.len())
+            }
+            Some(_) => ("client refusal", CONTROL_MESSAGE_BYTES),
+            None => ("client credit", CONTROL_MESSAGE_BYTES),
         };
         env.links.count_traffic(kind, 1, byte_count);
         let (source, destination) =
             (Endpoint::Validator(self.id.validator), Endpoint::Client(stream.client));
-        let content = Content::ToClient(stream, ServerMessage { tag, reply });
+        let content = Content::ToClient(stream, ServerMessage { credit, outcome });
         let work = Work::Send(vec![Frame { source, destination, byte_count, content }]);
         self.push_work(Thread::Api, costs::API_MESSAGE.compute_time(1, byte_count), work, env);
         if env.settings.shared_machine && !env.settings.separate_generator {

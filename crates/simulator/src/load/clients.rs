@@ -6,13 +6,14 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use kiravale_flow::{
-    Action, ClientMessage, PendingRequest, StatusReport, Submitter, SubmitterConfig,
+    Action, ClientMessage, PendingRequest, StatusReport, StreamId, Submitter, SubmitterConfig,
 };
 use kiravale_types::{Timestamp, ValidatorIndex};
 use rand::RngExt;
 
 use super::api::{ServerMessage, Upload};
 use super::links::{ClientId, Content, Endpoint, Frame};
+use super::processors::ProcessId;
 use super::requests::{ENVELOPE_BYTES, RequestIndex};
 use super::{Environment, Simulation, Task};
 use crate::node::WALL_CLOCK_ORIGIN;
@@ -34,8 +35,12 @@ pub(super) struct Client {
 /// A stream of submissions. Both of its ends share it.
 pub(super) struct Stream {
     pub(super) client: ClientId,
+    pub(super) member: ValidatorIndex,
+    /// Present once that process has given it credit.
+    pub(super) credit_id: Cell<Option<(ProcessId, StreamId)>>,
+    pub(super) has_responded: Cell<bool>,
     pub(super) validator: ValidatorIndex,
-    /// What is queued for a closed stream costs neither end anything.
+    /// What is queued for a closed stream is discarded.
     pub(super) is_closed: Cell<bool>,
     /// Whether the validator has yet to pay for a handshake. A client keeps only the connection to
     /// its member's validator between streams.
@@ -117,7 +122,11 @@ impl Simulation {
                 let count = self.processes.len() as u16;
                 let other = (client.home.0 + env.scheduler.rng.random_range(1..count)) % count;
                 let stream = client.open_stream(ValidatorIndex(other), env);
-                send_upload(stream, Upload { tag: 0, request: env.get_request(index) }, env);
+                send_upload(
+                    stream,
+                    Upload::Request { tag: 0, request: env.get_request(index) },
+                    env,
+                );
             }
             ClientTask::Poll => {}
             ClientTask::Reset(stream) if client.is_current(&stream) => {
@@ -128,9 +137,10 @@ impl Simulation {
                 let process = self.processes[validator.as_usize()].as_ref();
                 let (delay, report) = match process {
                     Some(process) if process.paused_tasks.is_some() => (2 * RESPONSE_TIMEOUT, None),
-                    _ => {
-                        (env.get_client_delay(id, validator), process.map(|it| it.report_status()))
-                    }
+                    _ => (
+                        env.get_client_delay(id, validator),
+                        process.map(|it| it.report_status(now)),
+                    ),
                 };
                 let task = ClientTask::ReportStatus(validator, report);
                 env.scheduler.schedule_at(now + delay, Task::Client(id, task));
@@ -172,9 +182,12 @@ impl Client {
         if !self.is_current(stream) {
             return stream.is_closed.set(true);
         }
-        let ServerMessage { tag, reply } = message;
-        if let Some(request) =
-            self.submitter.handle_reply(stream.validator, tag, reply, env.get_now())
+        if let Some(credit) = message.credit {
+            self.submitter.handle_credit(stream.validator, credit, env.get_now());
+        }
+        if let Some((tag, reply)) = message.outcome
+            && let Some(request) =
+                self.submitter.handle_reply(stream.validator, tag, reply, env.get_now())
         {
             env.record_certificate(request.index);
         }
@@ -190,14 +203,28 @@ impl Client {
         for action in self.submitter.poll_actions(now, WALL_CLOCK_ORIGIN.saturating_add(now)) {
             match action {
                 Action::OpenStream(validator) => {
-                    self.streams.insert(validator, self.open_stream(validator, env));
+                    let stream = self.open_stream(validator, env);
+                    self.streams.insert(validator, stream.clone());
+                    send_upload(stream, Upload::Open, env);
                 }
-                Action::Send(validator, ClientMessage::Request { tag }) => {
-                    let request = *self.submitter.get_request(tag).expect("the request is pending");
-                    send_upload(self.streams[&validator].clone(), Upload { tag, request }, env);
+                Action::Send(validator, message) => {
+                    let get_request =
+                        |tag| *self.submitter.get_request(tag).expect("it is pending");
+                    let upload = match message {
+                        ClientMessage::Request { tag } => {
+                            Upload::Request { tag, request: get_request(tag) }
+                        }
+                        ClientMessage::Lookup { tag } => {
+                            Upload::Lookup { tag, request: get_request(tag) }
+                        }
+                        ClientMessage::Demand(demand) => Upload::Demand(demand),
+                    };
+                    send_upload(self.streams[&validator].clone(), upload, env);
                 }
                 Action::CloseStream(validator) => {
-                    self.streams.remove(&validator).inspect(|stream| stream.is_closed.set(true));
+                    let stream = self.streams.remove(&validator).expect("the stream is open");
+                    stream.is_closed.set(true);
+                    send_upload(stream, Upload::Close, env);
                 }
                 Action::QueryStatus(validator) => {
                     let time = now + env.get_client_delay(self.id, validator);
@@ -221,6 +248,9 @@ impl Client {
     fn open_stream(&self, validator: ValidatorIndex, env: &Environment) -> Rc<Stream> {
         Rc::new(Stream {
             client: self.id,
+            member: self.home,
+            credit_id: Cell::new(None),
+            has_responded: Cell::new(false),
             validator,
             is_closed: Cell::new(false),
             needs_handshake: Cell::new(validator != self.home),
@@ -232,8 +262,10 @@ impl Client {
 }
 
 fn send_upload(stream: Rc<Stream>, upload: Upload, env: &mut Environment) {
-    let (byte_count, time) = (upload.request.byte_count, env.get_now().max(stream.connected_at));
-    env.links.count_traffic("client request", 1, byte_count);
+    let (byte_count, time) = (upload.get_byte_count(), env.get_now().max(stream.connected_at));
+    let kind =
+        if matches!(upload, Upload::Request { .. }) { "client request" } else { "client control" };
+    env.links.count_traffic(kind, 1, byte_count);
     let (source, destination) =
         (Endpoint::Client(stream.client), Endpoint::Validator(stream.validator));
     let frame =

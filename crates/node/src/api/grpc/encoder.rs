@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kiravale_consensus::Status;
+use kiravale_flow::Credit;
 use kiravale_proto::v1::{self, lookup_response, submit_response};
 use kiravale_proto::{PayloadFilter, encode_digests};
 use kiravale_types::encoding::encode;
@@ -50,7 +51,7 @@ impl ResponseEncoder {
                 message: rejection.to_string(),
             }),
         };
-        v1::SubmitResponse { tag, outcome: Some(outcome) }
+        v1::SubmitResponse { tag, outcome: Some(outcome), credit: None }
     }
 
     pub fn encode_lookup(&mut self, response: &ReadResponse) -> v1::LookupResponse {
@@ -118,6 +119,12 @@ impl ResponseEncoder {
     }
 }
 
+pub(super) fn encode_credit(credit: Credit) -> v1::Credit {
+    let Credit { limit_bytes, is_congested, alternatives } = credit;
+    let alternatives = alternatives.iter().map(|index| index.0.into()).collect();
+    v1::Credit { limit_bytes, is_congested, alternatives }
+}
+
 fn encode_entry(entry: &Entry, merkle_path: &[Digest]) -> v1::Certificate {
     v1::Certificate {
         position: entry.position.0,
@@ -153,6 +160,7 @@ pub(in crate::api) fn encode_rejection(rejection: &Rejection) -> v1::RejectionRe
             v1::RejectionReason::Unauthorized
         }
         Rejection::Governance(_) => v1::RejectionReason::Governance,
+        Rejection::Absent => v1::RejectionReason::Absent,
         Rejection::Expired => v1::RejectionReason::Expired,
         Rejection::Invalid(error) => match error {
             RequestError::Truncated

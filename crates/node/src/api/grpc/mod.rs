@@ -4,11 +4,13 @@ mod encoder;
 mod governance;
 mod retry;
 mod standard_services;
+mod submit_stream;
 
 use std::sync::Arc;
 
-use futures::stream::{self, BoxStream};
+use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
+use kiravale_proto::FLOW_CONTROL_HEADER;
 use kiravale_proto::v1::get_timeline_request::Query;
 use kiravale_proto::v1::{self, ledger_server::Ledger};
 use kiravale_types::receipt::SearchQuery;
@@ -20,22 +22,13 @@ pub(super) use self::encoder::{encode_refusal, encode_rejection};
 pub(super) use self::governance::GovernanceService;
 pub(super) use self::retry::build_retry_status;
 pub(super) use self::standard_services::{build_standard_router, is_health_path};
+use self::submit_stream::serve_submit_stream;
 use super::Handlers;
 use super::authentication::Caller;
 use super::reads::{EvidenceRefusal, ReadCall, ReadError, TimelineQuery};
 use super::session::Session;
 
 pub(super) struct GrpcService(pub Arc<Handlers>);
-
-/// Requests are read only while responses are, so a caller that does not read stops being served.
-struct SubmitStream {
-    /// `None` after the caller's last request.
-    requests: Option<Streaming<v1::SubmitRequest>>,
-    /// Why `requests` ended early. It is reported after the outcomes of the requests before it.
-    error: Option<Status>,
-    session: Session,
-    encoder: ResponseEncoder,
-}
 
 #[tonic::async_trait]
 impl Ledger for GrpcService {
@@ -47,7 +40,7 @@ impl Ledger for GrpcService {
         call: Request<v1::SubmitRequest>,
     ) -> Result<Response<v1::SubmitResponse>> {
         let mut session = self.open_session(&call)?;
-        let v1::SubmitRequest { tag, request } = call.into_inner();
+        let v1::SubmitRequest { tag, request, .. } = call.into_inner();
         session.submit_request(tag, request);
         let decided = session.receive_decision().await;
         let outcome = session.build_outcome(decided).await;
@@ -58,17 +51,11 @@ impl Ledger for GrpcService {
         &self,
         call: Request<Streaming<v1::SubmitRequest>>,
     ) -> Result<Response<Self::SubmitStreamStream>> {
-        let state = SubmitStream {
-            session: self.open_session(&call)?,
-            requests: Some(call.into_inner()),
-            error: None,
-            encoder: ResponseEncoder::default(),
-        };
-        // The state is boxed because each step moves it.
-        let responses = stream::unfold(Box::new(state), |mut state| async move {
-            Some((state.produce_response().await?, state))
-        });
-        Ok(Response::new(responses.boxed()))
+        let mut session = self.open_session(&call)?;
+        if call.metadata().get(FLOW_CONTROL_HEADER).is_some_and(|version| version == "1") {
+            session.enable_credit();
+        }
+        Ok(Response::new(serve_submit_stream(session, call.into_inner())))
     }
 
     async fn get_outcome(
@@ -76,10 +63,7 @@ impl Ledger for GrpcService {
         call: Request<v1::GetOutcomeRequest>,
     ) -> Result<Response<v1::LookupResponse>> {
         let message = call.get_ref();
-        let key = RequestKey {
-            client: PublicKey(decode_array("client", &message.client)?),
-            request_id: RequestId(decode_array("request_id", &message.request_id)?),
-        };
+        let key = decode_request_key(&message.client, &message.request_id)?;
         let read = decode_read_call(&call, &message.recent_head)?;
         let lookup = self.0.get_outcome(read, key, message.expires_at_ms.map(Timestamp)).await?;
         Ok(Response::new(ResponseEncoder::default().encode_lookup(&lookup)))
@@ -192,10 +176,12 @@ impl Ledger for GrpcService {
 impl Handlers {
     pub(super) fn build_status_message(&self) -> v1::ValidatorStatus {
         let core = &self.context.core;
+        let status = core.get_status();
         v1::ValidatorStatus {
+            is_overloaded: self.flow_control.is_overloaded(&status),
             wall_clock_ms: Timestamp::read_system_clock().0,
             commit_latency_counts: core.metrics.get_commit_latency_counts(),
-            ..encode_status(&core.get_status(), self.context.ledger.get_byte_count())
+            ..encode_status(&status, self.context.ledger.get_byte_count())
         }
     }
 }
@@ -203,28 +189,6 @@ impl Handlers {
 impl GrpcService {
     fn open_session<T>(&self, call: &Request<T>) -> Result<Session> {
         Ok(Session::new(self.0.clone(), get_caller(call)?.role))
-    }
-}
-
-impl SubmitStream {
-    async fn produce_response(&mut self) -> Option<Result<v1::SubmitResponse>> {
-        let decided = loop {
-            let has_capacity = self.session.has_capacity();
-            match &mut self.requests {
-                None if self.session.is_idle() => return self.error.take().map(Err),
-                Some(requests) if has_capacity => tokio::select! {
-                    biased;
-                    decided = self.session.receive_decision() => break decided,
-                    message = requests.next() => match message {
-                        Some(Ok(message)) => self.session.submit_request(message.tag, message.request),
-                        end => (self.requests, self.error) = (None, end.and_then(Result::err)),
-                    },
-                },
-                _ => break self.session.receive_decision().await,
-            }
-        };
-        let tag = decided.tag;
-        Some(Ok(self.encoder.encode_outcome(tag, self.session.build_outcome(decided).await)))
     }
 }
 
@@ -262,6 +226,11 @@ fn decode_read_call<T>(call: &Request<T>, recent_head: &[u8]) -> Result<ReadCall
         bytes => Digest(decode_array("recent_head", bytes)?),
     };
     Ok(ReadCall { caller: get_caller(call)?, recent_head })
+}
+
+fn decode_request_key(client: &[u8], request_id: &[u8]) -> Result<RequestKey> {
+    let client = PublicKey(decode_array("client", client)?);
+    Ok(RequestKey { client, request_id: RequestId(decode_array("request_id", request_id)?) })
 }
 
 fn decode_array<const LENGTH: usize>(field: &str, bytes: &[u8]) -> Result<[u8; LENGTH]> {

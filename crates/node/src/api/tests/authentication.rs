@@ -91,7 +91,11 @@ pub fn build_call<T>(message: T, token: &str) -> tonic::Request<T> {
 async fn submit_on_stream(cluster: &Cluster, requests: Vec<Bytes>) -> Vec<Outcome> {
     let TestConsortium { client_keys, committee, .. } = &cluster.fixture;
     let token = sign_token(build_claims(cluster), &client_keys[0], committee.get_ledger_id());
-    let messages = (0..).zip(requests).map(|(tag, request)| v1::SubmitRequest { tag, request });
+    let messages = (0..).zip(requests).map(|(tag, request)| v1::SubmitRequest {
+        tag,
+        request,
+        ..Default::default()
+    });
     let call = build_call(stream::iter(messages), &token);
     let responses = open_stub(cluster).await.submit_stream(call).await.unwrap().into_inner();
     let mut responses: Vec<_> = wait_for(responses.try_collect()).await.unwrap();

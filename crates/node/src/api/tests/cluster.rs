@@ -51,6 +51,7 @@ pub struct FakeValidator {
     pub tampering: Arc<Mutex<Option<Tampering>>>,
     /// The number of requests that admission has passed to the core.
     lane_request_count: Mutex<usize>,
+    status_lock: Mutex<()>,
     /// What the API has handed to the core.
     pub evidence: Mutex<Vec<Arc<Evidence>>>,
 }
@@ -98,11 +99,7 @@ impl Cluster {
             tokio::spawn(async move {
                 let connections =
                     listener::accept_connections(&handlers, service, listener, |it| it);
-                tokio::join!(
-                    connections,
-                    handlers.supervise_pending_requests(),
-                    handlers.build_trade_index()
-                );
+                tokio::join!(connections, handlers.run_tasks());
             })
         });
         let (is_stalled, is_stopped) = <(Arc<AtomicBool>, Arc<AtomicBool>)>::default();
@@ -223,12 +220,13 @@ impl FakeValidator {
             behavior,
             tampering: Arc::default(),
             lane_request_count: Mutex::new(0),
+            status_lock: Mutex::default(),
             evidence: Mutex::default(),
         }
     }
 
     pub fn update_status(&self, update: impl FnOnce(&mut Status)) {
-        let core = &self.api.0.context.core;
+        let (core, _guard) = (&self.api.0.context.core, self.status_lock.lock());
         let mut status = Status::clone(&core.get_status());
         update(&mut status);
         core.publish_status(Arc::new(status));
@@ -242,6 +240,7 @@ impl FakeValidator {
             let Event::Requests(requests) = queued.event else {
                 match queued.event {
                     Event::Evidence(evidence) => self.evidence.lock().push(evidence),
+                    Event::Demand(_) => {}
                     _ => is_head_requested = true,
                 }
                 continue;
@@ -255,6 +254,7 @@ impl FakeValidator {
                 LaneBehavior::Drop => {}
             }
         }
+        self.update_status(|_| {});
         is_head_requested
     }
 }
@@ -345,6 +345,7 @@ fn build_status(validator_count: usize) -> Status {
         phase: Phase::Voting,
         view: View(1),
         free_window_bytes: 64 << 20,
+        lane_rate_bytes_s: 1 << 20,
         peers: vec![peer; validator_count],
         ..Status::default()
     }

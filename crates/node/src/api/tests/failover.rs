@@ -100,7 +100,7 @@ async fn refused_client_follows_the_hint_and_returns_home() {
     let cluster = Cluster::start().await;
     let client = cluster.create_client_without_timeout(0);
     cluster.validators[0].update_status(|status| {
-        status.refusal = Some(kiravale_consensus::RefusalReason::WindowFull);
+        status.refusal = Some(kiravale_consensus::RefusalReason::NoQuorum);
         status.peers[1].is_alive = false;
         status.peers[3].is_alive = false;
     });
@@ -122,7 +122,9 @@ async fn refusal_leaves_admitted_requests_where_they_are() {
     cluster.is_stalled.store(true, Ordering::Relaxed);
     let submit_more = async {
         wait_until(|| cluster.get_lane_request_counts()[0] == 10).await;
-        cluster.validators[0].update_status(|status| status.free_window_bytes = 0);
+        cluster.validators[0].update_status(|status| {
+            status.refusal = Some(kiravale_consensus::RefusalReason::NoQuorum)
+        });
         cluster.submit_records(&client, 5).await
     };
     let resume = async {

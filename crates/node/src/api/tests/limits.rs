@@ -119,7 +119,7 @@ async fn idle_connection_is_closed_and_idle_submission_stream_is_not() {
     for tag in 0..2 {
         skip_time(IDLE_TIMEOUT).await;
         let request = cluster.sign_request(tag.into(), b"record").as_bytes().clone();
-        sender.unbounded_send(v1::SubmitRequest { tag, request }).unwrap();
+        sender.unbounded_send(v1::SubmitRequest { tag, request, ..Default::default() }).unwrap();
         let outcome = wait_for(responses.next()).await.unwrap().unwrap().outcome;
         assert!(matches!(outcome, Some(Outcome::Committed(_))), "{outcome:?}");
     }

@@ -113,7 +113,6 @@ async fn refusal_names_live_alternatives_and_precedes_signature_verification() {
             1 << 20,
             RefusalReason::NoQuorum,
         ),
-        (Phase::Voting, None, 10, RefusalReason::Overloaded),
     ];
     for (phase, refusal, free_window_bytes, expected) in cases {
         cluster.validators[0].update_status(|status| {

@@ -131,6 +131,7 @@ impl Process {
         cost += actions.iter().map(|it| compute_signing_time(it, self.id.validator)).sum();
         let actions = core.adversary.filter_actions(actions, &core.status, now);
         self.push_work(Thread::Core, cost, Work::FinishRound(actions), env);
+        self.handle_new_status(env);
     }
 
     pub(super) fn finish_round(

@@ -1,0 +1,221 @@
+//! The credit of one member's streams.
+//!
+//! While the member's queue is shorter than its window, each stream has a standing allowance beyond
+//! what it has uploaded, whether or not it was active. A full window makes the member *congested*:
+//! the allowances are revoked, and streams get grants in the order in which they ask, as the queue
+//! drains. So an overload uploads one round trip of excess, however many streams there are.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use kiravale_types::limits::MAX_REQUEST_BYTES;
+
+use super::{AdmissionStatistics, MAX_WINDOW_BYTES};
+use crate::{Credit, Demand, INITIAL_CREDIT_BYTES};
+
+/// Smaller grants would cost a message in each direction for every few requests.
+const MIN_GRANT_BYTES: u64 = 8 << 10;
+/// An unused grant is revoked after once to twice this time, so a paused client holds no window.
+const GRANT_TIMEOUT: Duration = Duration::from_millis(500);
+
+pub(super) struct MemberCredits<S> {
+    streams: BTreeMap<u64, Stream<S>>,
+    /// Exactly the streams that have a `demand`, oldest first. It is empty unless congested.
+    waiting_streams: VecDeque<u64>,
+    /// The sums over `streams`.
+    backlog_bytes: u64,
+    granted_bytes: u64,
+    /// When to look for unused grants. It is present exactly while the member is congested.
+    expiry_check_at: Option<Duration>,
+}
+
+/// All limits count the bytes of requests since the stream opened.
+struct Stream<S> {
+    handle: S,
+    received_bytes: u64,
+    /// The limit that the client was last sent.
+    sent_limit_bytes: u64,
+    /// The highest such limit. A revocation does not reach the uploads that are on their way.
+    max_limit_bytes: u64,
+    /// The unused part of its grant.
+    granted_bytes: u64,
+    granted_at: Duration,
+    demand: Option<Demand>,
+    /// Whether the driver was told to send it a credit, and has not taken that yet.
+    is_notified: bool,
+}
+
+impl<S> Default for MemberCredits<S> {
+    fn default() -> Self {
+        let (streams, waiting_streams) = Default::default();
+        Self { streams, waiting_streams, backlog_bytes: 0, granted_bytes: 0, expiry_check_at: None }
+    }
+}
+
+impl<S: Clone> MemberCredits<S> {
+    pub fn open_stream(&mut self, number: u64, handle: S, notified: &mut Vec<S>) {
+        let mut stream = Stream {
+            handle,
+            received_bytes: 0,
+            sent_limit_bytes: INITIAL_CREDIT_BYTES,
+            max_limit_bytes: INITIAL_CREDIT_BYTES,
+            granted_bytes: 0,
+            granted_at: Duration::ZERO,
+            demand: None,
+            is_notified: false,
+        };
+        stream.notify_driver(notified);
+        self.streams.insert(number, stream);
+    }
+
+    pub fn close_stream(&mut self, number: u64) {
+        self.withdraw_demand(number);
+        self.streams.remove(&number);
+    }
+
+    fn withdraw_demand(&mut self, number: u64) {
+        let Some(stream) = self.streams.get_mut(&number) else { return };
+        self.granted_bytes -= std::mem::take(&mut stream.granted_bytes);
+        if let Some(demand) = stream.demand.take() {
+            self.backlog_bytes -= demand.backlog_bytes;
+            self.waiting_streams.retain(|&other| other != number);
+        }
+    }
+
+    pub fn record_upload(
+        &mut self,
+        number: u64,
+        byte_count: u64,
+        window_bytes: u64,
+        notified: &mut Vec<S>,
+    ) -> bool {
+        let allowance_bytes = self.get_allowance_bytes(window_bytes);
+        let Some(stream) = self.streams.get_mut(&number) else { return false };
+        let is_covered = stream.received_bytes < stream.max_limit_bytes;
+        stream.received_bytes += byte_count;
+        let used_bytes = byte_count.min(stream.granted_bytes);
+        stream.granted_bytes -= used_bytes;
+        self.granted_bytes -= used_bytes;
+        if stream.sent_limit_bytes.saturating_sub(stream.received_bytes) < allowance_bytes / 2 {
+            stream.notify_driver(notified);
+        }
+        is_covered
+    }
+
+    pub fn handle_demand(&mut self, number: u64, mut demand: Demand, notified: &mut Vec<S>) {
+        let is_congested = self.is_congested();
+        let Some(stream) = self.streams.get_mut(&number) else { return };
+        if demand.is_ping {
+            stream.notify_driver(notified);
+        }
+        if demand.backlog_bytes == 0 {
+            return self.withdraw_demand(number);
+        }
+        // Otherwise an allowance or a grant is on its way.
+        if is_congested && stream.granted_bytes == 0 {
+            demand.backlog_bytes = demand.backlog_bytes.min(MAX_WINDOW_BYTES);
+            self.backlog_bytes += demand.backlog_bytes;
+            match stream.demand.replace(demand) {
+                Some(previous) => self.backlog_bytes -= previous.backlog_bytes,
+                None => self.waiting_streams.push_back(number),
+            }
+        }
+    }
+
+    pub fn take_credit(&mut self, number: u64, window_bytes: u64) -> Option<Credit> {
+        let (allowance_bytes, is_congested) =
+            (self.get_allowance_bytes(window_bytes), self.is_congested());
+        let stream = self.streams.get_mut(&number)?;
+        let limit_bytes = stream.received_bytes + stream.granted_bytes + allowance_bytes;
+        let is_changed =
+            std::mem::replace(&mut stream.sent_limit_bytes, limit_bytes) != limit_bytes;
+        stream.max_limit_bytes = stream.max_limit_bytes.max(limit_bytes);
+        let is_due = std::mem::take(&mut stream.is_notified) || is_changed;
+        is_due.then(|| Credit { limit_bytes, is_congested, alternatives: Vec::new() })
+    }
+
+    /// `queued_bytes` are those of this member's streams.
+    pub fn issue_credit(
+        &mut self,
+        queued_bytes: u64,
+        window_bytes: u64,
+        now: Duration,
+        notified: &mut Vec<S>,
+    ) {
+        let Some(expiry_check_at) = self.expiry_check_at else {
+            if queued_bytes >= window_bytes {
+                self.set_congestion(Some(now + GRANT_TIMEOUT), notified);
+            }
+            return;
+        };
+        if expiry_check_at <= now {
+            self.expiry_check_at = Some(now + GRANT_TIMEOUT);
+            for stream in self.streams.values_mut() {
+                if stream.granted_bytes > 0 && stream.granted_at + GRANT_TIMEOUT <= now {
+                    self.granted_bytes -= std::mem::take(&mut stream.granted_bytes);
+                    stream.notify_driver(notified);
+                }
+            }
+        }
+        while let free_bytes @ 1.. = window_bytes.saturating_sub(queued_bytes + self.granted_bytes)
+            && let Some(number) = self.waiting_streams.pop_front()
+        {
+            let stream = self.streams.get_mut(&number).expect("a waiting stream is open");
+            let demand = stream.demand.take().expect("a waiting stream has a demand");
+            let share_bytes = free_bytes / (self.waiting_streams.len() as u64 + 1);
+            // The next request is uploaded whole, however small the grant.
+            let min_bytes = demand.next_request_bytes.min(MAX_REQUEST_BYTES as u64);
+            stream.granted_bytes =
+                demand.backlog_bytes.min(share_bytes.max(MIN_GRANT_BYTES)).max(min_bytes);
+            stream.granted_at = now;
+            stream.notify_driver(notified);
+            self.granted_bytes += stream.granted_bytes;
+            self.backlog_bytes -= demand.backlog_bytes;
+        }
+        if queued_bytes + self.granted_bytes < window_bytes / 2 {
+            self.set_congestion(None, notified);
+        }
+    }
+
+    pub fn get_backlog_bytes(&self) -> u64 {
+        self.backlog_bytes + self.granted_bytes
+    }
+
+    pub fn get_deadline(&self) -> Option<Duration> {
+        self.expiry_check_at
+    }
+
+    pub fn add_statistics(&self, statistics: &mut AdmissionStatistics) {
+        statistics.stream_count += self.streams.len();
+        statistics.waiting_stream_count += self.waiting_streams.len();
+        statistics.client_backlog_bytes += self.backlog_bytes;
+        statistics.granted_bytes += self.granted_bytes;
+        statistics.congested_member_count += usize::from(self.is_congested());
+    }
+
+    pub fn is_congested(&self) -> bool {
+        self.expiry_check_at.is_some()
+    }
+
+    fn get_allowance_bytes(&self, window_bytes: u64) -> u64 {
+        let share_bytes = window_bytes / self.streams.len().max(1) as u64;
+        if self.is_congested() { 0 } else { share_bytes.max(INITIAL_CREDIT_BYTES) }
+    }
+
+    /// No stream may be waiting.
+    fn set_congestion(&mut self, expiry_check_at: Option<Duration>, notified: &mut Vec<S>) {
+        (self.expiry_check_at, self.granted_bytes) = (expiry_check_at, 0);
+        for stream in self.streams.values_mut() {
+            stream.granted_bytes = 0;
+            stream.notify_driver(notified);
+        }
+    }
+}
+
+impl<S: Clone> Stream<S> {
+    fn notify_driver(&mut self, notified: &mut Vec<S>) {
+        if !std::mem::replace(&mut self.is_notified, true) {
+            notified.push(self.handle.clone());
+        }
+    }
+}

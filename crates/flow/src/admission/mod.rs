@@ -1,0 +1,232 @@
+//! F1: which requests enter a validator's lane, and how much each client may upload.
+//!
+//! Requests wait, unverified, in a short queue that members share by deficit round robin. Credit
+//! keeps that queue short for the clients that negotiate it. The requests of other clients are
+//! refused once they have waited for [`MAX_UNCREDITED_DELAY`].
+
+mod credits;
+mod demand;
+mod fair_queue;
+mod status;
+
+use std::time::Duration;
+
+use kiravale_types::ValidatorIndex;
+use kiravale_types::limits::MAX_REQUEST_BYTES;
+use kiravale_types::status::Status;
+
+use self::credits::MemberCredits;
+use self::demand::DemandEstimator;
+use self::fair_queue::{Class, FairQueue};
+pub use self::status::{Lane, MAX_TRANSIT_BYTES, choose_alternatives, find_failure};
+use crate::{Credit, Demand};
+
+/// A member's queued and granted bytes are at most what its share of the lane sends in this time.
+/// It covers the round trip of a grant to most clients.
+const WINDOW_DURATION: Duration = Duration::from_millis(250);
+const MIN_WINDOW_BYTES: u64 = MAX_REQUEST_BYTES as u64;
+const MAX_WINDOW_BYTES: u64 = 8 << 20;
+/// With the time to answer, a retry hint leaves within 400 ms. An earlier one would only make the
+/// client upload its request more often.
+const MAX_UNCREDITED_DELAY: Duration = Duration::from_millis(350);
+/// A validator reports overload while a request has waited for this long.
+const OVERLOAD_DELAY: Duration = Duration::from_millis(100);
+/// It goes on reporting that for this long, in which the requests that have waited commit.
+const OVERLOAD_HOLD_DURATION: Duration = Duration::from_secs(1);
+
+/// The queue and the credits of one validator. `T` is a request, and `S` is the driver's handle of
+/// a stream. The driver calls [`Admission::poll_output`] after any other call that takes an input,
+/// when the lane has room again, and at [`Admission::get_deadline`].
+pub struct Admission<T, S> {
+    queue: FairQueue<T>,
+    /// By member.
+    credits: Vec<MemberCredits<S>>,
+    demand: DemandEstimator,
+    window_bytes: u64,
+    overloaded_until: Duration,
+    next_stream_number: u64,
+    notified_streams: Vec<S>,
+}
+
+/// A stream that has negotiated credit.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct StreamId {
+    member: ValidatorIndex,
+    number: u64,
+}
+
+/// Where a request comes from.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Source {
+    /// An open stream.
+    Stream(StreamId),
+    /// A client of this member that knows no credit.
+    Uncredited(ValidatorIndex),
+}
+
+/// What the driver of an [`Admission`] must do.
+pub struct AdmissionOutput<T, S> {
+    /// Verify these, and pass them to the lane in this order.
+    pub admitted: Vec<T>,
+    /// Refuse these with [`crate::RefusalCause::Overloaded`] and no alternatives.
+    pub refused: Vec<T>,
+    /// Call [`Admission::take_credit`] for each of these, and send the result.
+    pub notified_streams: Vec<S>,
+    /// Declare this demand to the core.
+    pub demand_bytes_s: Option<u64>,
+}
+
+/// The values of the metrics.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
+pub struct AdmissionStatistics {
+    /// The bytes of the queued requests.
+    pub queued_bytes: u64,
+    /// How long the oldest of them has waited.
+    pub queue_delay: Duration,
+    /// The streams that have negotiated credit.
+    pub stream_count: usize,
+    /// Those of them that wait for a grant.
+    pub waiting_stream_count: usize,
+    /// The bytes that those declare.
+    pub client_backlog_bytes: u64,
+    /// The bytes that were granted on demand and have not arrived.
+    pub granted_bytes: u64,
+    /// The members whose streams have no standing allowance.
+    pub congested_member_count: usize,
+    /// The last demand that was declared to the core.
+    pub demand_bytes_s: u64,
+}
+
+impl<T, S: Clone> Admission<T, S> {
+    /// Returns the state of the validator of `own_member`.
+    pub fn new(own_member: ValidatorIndex, member_count: usize) -> Self {
+        Self {
+            queue: FairQueue::new(own_member, member_count),
+            credits: (0..member_count).map(|_| MemberCredits::default()).collect(),
+            demand: DemandEstimator::default(),
+            window_bytes: MIN_WINDOW_BYTES,
+            overloaded_until: Duration::ZERO,
+            next_stream_number: 0,
+            notified_streams: Vec::new(),
+        }
+    }
+
+    /// Registers a stream of `member`, which must be below the member count.
+    pub fn open_stream(&mut self, member: ValidatorIndex, handle: S) -> StreamId {
+        let number = self.next_stream_number;
+        self.next_stream_number += 1;
+        self.credits[member.as_usize()].open_stream(number, handle, &mut self.notified_streams);
+        StreamId { member, number }
+    }
+
+    /// Releases the credit of `stream`. Its queued requests stay.
+    pub fn close_stream(&mut self, stream: StreamId) {
+        self.credits[stream.member.as_usize()].close_stream(stream.number);
+    }
+
+    /// Counts an upload against its credit, and returns whether the credit covers it. Call it for
+    /// every request, also for one that is not queued, and refuse those that it does not cover.
+    pub fn record_upload(&mut self, source: Source, byte_count: u64) -> bool {
+        let Source::Stream(StreamId { member, number }) = source else { return true };
+        let credits = &mut self.credits[member.as_usize()];
+        credits.record_upload(number, byte_count, self.window_bytes, &mut self.notified_streams)
+    }
+
+    /// Queues `request`, or returns it if the queue is at its limit.
+    pub fn push_request(
+        &mut self,
+        source: Source,
+        byte_count: u64,
+        request: T,
+        now: Duration,
+    ) -> Result<(), T> {
+        self.demand.record_arrival(byte_count, now);
+        let (member, class) = match source {
+            Source::Stream(stream) => (stream.member, Class::Credited),
+            Source::Uncredited(member) => (member, Class::Uncredited),
+        };
+        self.queue.push_request(member, class, byte_count, request, now)
+    }
+
+    /// Handles a [`crate::ClientMessage::Demand`].
+    pub fn handle_demand(&mut self, stream: StreamId, demand: Demand) {
+        let credits = &mut self.credits[stream.member.as_usize()];
+        credits.handle_demand(stream.number, demand, &mut self.notified_streams);
+    }
+
+    /// Returns the credit that `stream` must be sent, if any. Call it for each reply too: credit
+    /// that travels with replies costs no packets.
+    pub fn take_credit(&mut self, stream: StreamId) -> Option<Credit> {
+        self.credits[stream.member.as_usize()].take_credit(stream.number, self.window_bytes)
+    }
+
+    /// Empties the queue, for a validator that can take no request.
+    pub fn take_requests(&mut self) -> Vec<T> {
+        self.queue.pop_requests(u64::MAX)
+    }
+
+    /// Applies every rule.
+    pub fn poll_output(&mut self, lane: Lane, now: Duration) -> AdmissionOutput<T, S> {
+        let window_bytes = (lane.rate_bytes_s as f64 * WINDOW_DURATION.as_secs_f64()) as u64;
+        self.window_bytes = window_bytes.clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+        if self.get_queue_delay(now) >= OVERLOAD_DELAY {
+            self.overloaded_until = now + OVERLOAD_HOLD_DURATION;
+        }
+        let admitted = self.queue.pop_requests(lane.free_bytes);
+        let cutoff = now.checked_sub(MAX_UNCREDITED_DELAY);
+        let refused = cutoff.map_or_else(Vec::new, |cutoff| self.queue.pop_uncredited(cutoff));
+        let mut backlog_bytes = self.queue.get_byte_count();
+        for (member, credits) in (0..).map(ValidatorIndex).zip(&mut self.credits) {
+            let queued_bytes = self.queue.get_credited_bytes(member);
+            let window_bytes = self.window_bytes / self.queue.get_share_divisor(member);
+            credits.issue_credit(queued_bytes, window_bytes, now, &mut self.notified_streams);
+            backlog_bytes += credits.get_backlog_bytes();
+        }
+        AdmissionOutput {
+            admitted,
+            refused,
+            notified_streams: std::mem::take(&mut self.notified_streams),
+            demand_bytes_s: self.demand.poll_declaration(backlog_bytes, now),
+        }
+    }
+
+    /// Returns when to poll again if nothing else happens.
+    pub fn get_deadline(&self) -> Option<Duration> {
+        let refusal_at = self.queue.get_oldest_arrival(Class::Uncredited);
+        let deadlines =
+            [refusal_at.map(|it| it + MAX_UNCREDITED_DELAY), self.demand.get_deadline()];
+        self.credits.iter().map(MemberCredits::get_deadline).chain(deadlines).flatten().min()
+    }
+
+    /// Returns whether a request waits for room in the lane.
+    pub fn has_queued_requests(&self) -> bool {
+        self.queue.get_byte_count() > 0
+    }
+
+    /// Returns [`crate::StatusReport::is_overloaded`]: whether the cluster is overloaded or stalled
+    /// according to `status`, or clients have just waited for this lane.
+    pub fn is_overloaded(&self, status: &Status, now: Duration) -> bool {
+        status.is_overloaded
+            || status.free_window_bytes == 0
+            || now < self.overloaded_until
+            || self.credits.iter().any(MemberCredits::is_congested)
+    }
+
+    /// Returns the values of the metrics.
+    pub fn get_statistics(&self, now: Duration) -> AdmissionStatistics {
+        let mut statistics = AdmissionStatistics {
+            queued_bytes: self.queue.get_byte_count(),
+            queue_delay: self.get_queue_delay(now),
+            demand_bytes_s: self.demand.get_declared_rate(),
+            ..AdmissionStatistics::default()
+        };
+        self.credits.iter().for_each(|credits| credits.add_statistics(&mut statistics));
+        statistics
+    }
+
+    fn get_queue_delay(&self, now: Duration) -> Duration {
+        let arrivals =
+            [Class::Credited, Class::Uncredited].map(|it| self.queue.get_oldest_arrival(it));
+        now.saturating_sub(arrivals.into_iter().flatten().min().unwrap_or(now))
+    }
+}

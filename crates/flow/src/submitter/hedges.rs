@@ -1,0 +1,256 @@
+//! F2: the detection of a validator that answers pings, but holds requests while others commit.
+//!
+//! A late request does not distinguish a faulty validator from a mode switch or an overload. So the
+//! client first *hedges*: it sends one request to another validator as well. Once that commits, the
+//! ledger works. If older requests are still late after a grace period, a *survey* asks other
+//! validators whether the cluster is overloaded, and the client leaves only if f + 1 deny it.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use kiravale_types::ValidatorIndex;
+
+use super::queue::build_tag;
+use super::survey::{Survey, Verdict};
+use super::{Action, PendingRequest, Submitter};
+use crate::{ClientMessage, Reply, StatusReport};
+
+/// How much later than a hedge's target an honest validator may answer: a long round trip.
+const GRACE_PERIOD: Duration = Duration::from_millis(300);
+/// The most hedges in flight. A further one replaces the oldest.
+const MAX_HEDGE_COUNT: usize = 4;
+/// A hedge costs this many units of the budget, and each new request adds one.
+const HEDGE_COST: u32 = 10;
+const MAX_BUDGET: u32 = 8 * HEDGE_COST;
+/// What a timeout adds to an exhausted budget, so that a client with no new requests still hedges.
+const TIMEOUT_REFILL: u32 = 4;
+/// How long an overload stays confirmed. The duration doubles with each repetition.
+const OVERLOAD_VALIDITY: RangeInclusive<Duration> =
+    Duration::from_secs(2)..=Duration::from_secs(16);
+/// A check visits every pending request.
+const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+
+#[derive(Default)]
+pub(super) struct Hedges {
+    running: Vec<Hedge>,
+    /// A hedge that has committed.
+    suspicion: Option<(Hedge, Stage)>,
+    /// The units that the budget lacks of [`MAX_BUDGET`].
+    spent_budget: u32,
+    /// The hedges that committed since the last timely certificate. A validator that drops
+    /// requests, and answers them once a hedge commits them, shows only in this count.
+    committed_count: u32,
+    /// Until when the cluster counts as overloaded, and the duration without jitter.
+    overload: Option<(Duration, Duration)>,
+}
+
+/// A request that goes to `target` too, because `suspect` was late at `started_at`.
+#[derive(Clone, Copy)]
+struct Hedge {
+    sequence: u64,
+    suspect: ValidatorIndex,
+    target: ValidatorIndex,
+    started_at: Duration,
+    /// It needs credit like any upload.
+    is_sent: bool,
+    /// Whether its cause is a wait for credit. It then takes whichever request waits next.
+    is_for_credit: bool,
+}
+
+enum Stage {
+    GracePeriod { ends_at: Duration },
+    Survey(Survey),
+}
+
+impl Hedges {
+    pub fn get_deadline(&self) -> Option<Duration> {
+        match &self.suspicion.as_ref()?.1 {
+            Stage::GracePeriod { ends_at } => Some(*ends_at),
+            Stage::Survey(survey) => survey.get_deadline(),
+        }
+    }
+
+    pub fn uses_validator(&self, validator: ValidatorIndex) -> bool {
+        let committed = self.suspicion.iter().map(|(hedge, _)| hedge);
+        self.running.iter().chain(committed).any(|hedge| hedge.target == validator)
+    }
+
+    pub fn record_status(&mut self, validator: ValidatorIndex, report: Option<StatusReport>) {
+        if let Some((_, Stage::Survey(survey))) = &mut self.suspicion {
+            survey.record_report(validator, report);
+        }
+    }
+
+    /// Either validator may deliver the certificate of a hedged request.
+    pub fn record_certificate(&mut self, sequence: u64, is_timely: bool, now: Duration) {
+        if let Some(&hedge) = self.running.iter().rfind(|hedge| hedge.sequence == sequence) {
+            self.running.clear();
+            self.committed_count += 1;
+            self.suspicion = Some((hedge, Stage::GracePeriod { ends_at: now + GRACE_PERIOD }));
+        } else if is_timely {
+            self.committed_count = 0;
+        }
+    }
+
+    fn is_overloaded(&self, now: Duration) -> bool {
+        self.overload.is_some_and(|(until, _)| now < until)
+    }
+
+    fn spend_budget(&mut self) -> bool {
+        let is_available = self.spent_budget + HEDGE_COST <= MAX_BUDGET;
+        if is_available {
+            self.spent_budget += HEDGE_COST;
+        } else {
+            self.refill_budget(TIMEOUT_REFILL);
+        }
+        is_available
+    }
+
+    pub fn refill_budget(&mut self, unit_count: u32) {
+        self.spent_budget = self.spent_budget.saturating_sub(unit_count);
+    }
+}
+
+impl<T: PendingRequest> Submitter<T> {
+    /// Hedges the request that has waited longest, if it is late, and returns when to check again.
+    pub(super) fn check_late_requests(&mut self, now: Duration) -> Duration {
+        let timeout = self.scale_timeout(self.config.response_timeout);
+        let held = self.queue.iter_held().map(|(sequence, it)| (it.since, sequence, it.validator));
+        // In a confirmed overload, a wait for credit is expected.
+        let blocked = self.current.filter(|_| !self.hedges.is_overloaded(now)).and_then(|it| {
+            Some((self.streams[&it].blocked_since?, self.queue.get_first_unsent()?, it))
+        });
+        let Some((since, sequence, suspect)) = held.chain(blocked).min() else {
+            return now + timeout;
+        };
+        if now < since + timeout {
+            return (since + timeout).max(now + MIN_CHECK_INTERVAL);
+        }
+        if self.hedges.suspicion.is_none() && self.hedges.spend_budget() {
+            let running = &mut self.hedges.running;
+            if running.len() >= MAX_HEDGE_COUNT.min(self.config.validator_count - 1).max(1) {
+                running.remove(0);
+            }
+            let is_eligible = |it| it != suspect && running.iter().all(|hedge| hedge.target != it);
+            if let Some(target) = self.router.choose_hedge_target(is_eligible, now) {
+                running.push(Hedge {
+                    sequence,
+                    suspect,
+                    target,
+                    started_at: now,
+                    is_sent: false,
+                    is_for_credit: self.queue.get_holder(sequence).is_none(),
+                });
+            }
+        }
+        now + self.router.add_jitter(timeout)
+    }
+
+    pub(super) fn send_hedges(&mut self, now: Duration) {
+        let mut running = std::mem::take(&mut self.hedges.running);
+        running.retain_mut(|hedge| self.send_hedge(hedge, now).is_some());
+        self.hedges.running = running;
+    }
+
+    /// Returns `None` if the hedge has no request any more.
+    fn send_hedge(&mut self, hedge: &mut Hedge, now: Duration) -> Option<()> {
+        if hedge.is_for_credit && !hedge.is_sent {
+            hedge.sequence = self.queue.get_first_unsent()?;
+        }
+        let Hedge { sequence, target, .. } = *hedge;
+        let request = self.queue.get_request(sequence)?;
+        // A request that the suspect has not seen is moved, which costs the cluster no duplicate.
+        let is_moved = hedge.is_for_credit && !request.has_predecessor();
+        let byte_count = request.get_byte_count();
+        let stream = self.open_stream(target, now);
+        if !hedge.is_sent && stream.has_credit(byte_count) {
+            hedge.is_sent = true;
+            stream.record_transmission(sequence, byte_count);
+            let tag = match is_moved {
+                true => self.queue.mark_sent(sequence, target, false, now),
+                false => build_tag(sequence, 0),
+            };
+            self.actions.push(Action::Send(target, ClientMessage::Request { tag }));
+        } else if !hedge.is_sent {
+            self.declare_demand(target, byte_count, byte_count, now);
+        }
+        Some(())
+    }
+
+    /// `reply` is not a certificate.
+    pub(super) fn handle_hedge_reply(
+        &mut self,
+        target: ValidatorIndex,
+        sequence: u64,
+        reply: &Reply,
+        now: Duration,
+    ) {
+        let is_answered = |hedge: &Hedge| (hedge.target, hedge.sequence) == (target, sequence);
+        let Some(index) = self.hedges.running.iter().position(is_answered) else { return };
+        match reply {
+            Reply::Refused { cause, .. } if !cause.is_failure() => {
+                _ = self.hedges.running.remove(index)
+            }
+            _ => self.record_fault(target, now),
+        }
+    }
+
+    /// Only a new fault of a hedge's target repeats the hedge at once, which bounds their rate.
+    pub(super) fn record_fault(&mut self, validator: ValidatorIndex, now: Duration) {
+        let failed_count = self.hedges.running.extract_if(.., |it| it.target == validator).count();
+        if failed_count > 0 && !self.router.is_avoided(validator, now) {
+            self.next_check_at = Some(now);
+        }
+        self.hedges.running.retain(|hedge| hedge.suspect != validator);
+        self.hedges.suspicion.take_if(|(hedge, _)| hedge.suspect == validator);
+        self.router.record_fault(validator, now);
+    }
+
+    pub(super) fn check_suspicion(&mut self, now: Duration) {
+        let Some((hedge, stage)) = self.hedges.suspicion.take() else { return };
+        let mut survey = match stage {
+            Stage::Survey(survey) => survey,
+            Stage::GracePeriod { ends_at } if now < ends_at => {
+                self.hedges.suspicion = Some((hedge, stage));
+                return;
+            }
+            _ if self.hedges.is_overloaded(now) || !self.is_suspect_late(&hedge) => return,
+            _ => Survey::new(self.router.shuffle_validators(), hedge.suspect, hedge.target, now),
+        };
+        match survey.poll_verdict(&mut self.actions, now) {
+            None => self.hedges.suspicion = Some((hedge, Stage::Survey(survey))),
+            Some(Verdict::Overloaded) => {
+                let (shortest, longest) = OVERLOAD_VALIDITY.into_inner();
+                let last = self.hedges.overload.filter(|&(until, _)| now < until + longest);
+                let duration = last.map_or(shortest, |(_, duration)| (2 * duration).min(longest));
+                self.hedges.overload = Some((now + self.router.add_jitter(duration), duration));
+            }
+            Some(Verdict::NotOverloaded) if self.is_suspect_late(&hedge) => {
+                // A lane that is merely too slow for this client keeps what it has admitted.
+                if self.holds_older_request(&hedge) {
+                    self.queue.requeue_validator(hedge.suspect);
+                }
+                self.hedges.committed_count = 0;
+                self.timeout_count += 1;
+                self.record_fault(hedge.suspect, now);
+                if self.current == Some(hedge.suspect) {
+                    self.set_current_validator(hedge.target, now);
+                }
+            }
+            Some(Verdict::NotOverloaded) => {}
+        }
+    }
+
+    fn is_suspect_late(&self, hedge: &Hedge) -> bool {
+        let blocked_since = self.streams.get(&hedge.suspect).and_then(|it| it.blocked_since);
+        self.hedges.committed_count > 1
+            || blocked_since.is_some_and(|time| time < hedge.started_at)
+            || self.holds_older_request(hedge)
+    }
+
+    fn holds_older_request(&self, hedge: &Hedge) -> bool {
+        self.queue
+            .iter_held()
+            .any(|(_, it)| it.validator == hedge.suspect && it.since < hedge.started_at)
+    }
+}

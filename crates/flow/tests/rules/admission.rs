@@ -1,0 +1,128 @@
+//! F1 inside one validator.
+
+use std::time::Duration;
+
+use kiravale_flow::{Admission, AdmissionOutput, Demand, INITIAL_CREDIT_BYTES, Lane, Source};
+use kiravale_types::ValidatorIndex;
+
+const REQUEST_BYTES: u64 = 512;
+const OWN_MEMBER: ValidatorIndex = ValidatorIndex(0);
+
+/// A request is its source, and a stream's handle is a number.
+type TestAdmission = Admission<Source, u32>;
+
+fn push_requests(
+    admission: &mut TestAdmission,
+    source: Source,
+    count: usize,
+    byte_count: u64,
+) -> usize {
+    (0..count)
+        .filter(|_| admission.push_request(source, byte_count, source, Duration::ZERO).is_ok())
+        .count()
+}
+
+fn poll_at(
+    admission: &mut TestAdmission,
+    free_bytes: u64,
+    time_ms: u64,
+) -> AdmissionOutput<Source, u32> {
+    admission
+        .poll_output(Lane { rate_bytes_s: 1 << 20, free_bytes }, Duration::from_millis(time_ms))
+}
+
+fn count_admitted<const COUNT: usize>(
+    admission: &mut TestAdmission,
+    sources: [Source; COUNT],
+    free_bytes: u64,
+) -> [usize; COUNT] {
+    let admitted = poll_at(admission, free_bytes, 0).admitted;
+    sources.map(|source| admitted.iter().filter(|&&it| it == source).count())
+}
+
+#[test]
+fn flooding_member_gets_only_its_share() {
+    let mut admission = Admission::new(OWN_MEMBER, 4);
+    let sources = [1, 2, 3, 0].map(|member| Source::Uncredited(ValidatorIndex(member)));
+    for (source, count) in sources.into_iter().zip([5000, 100, 100, 200]) {
+        push_requests(&mut admission, source, count, REQUEST_BYTES);
+    }
+    assert_eq!(count_admitted(&mut admission, sources, 240 * REQUEST_BYTES), [40, 40, 40, 120]);
+    assert_eq!(count_admitted(&mut admission, sources, 1000 * REQUEST_BYTES), [800, 60, 60, 80]);
+}
+
+#[test]
+fn shares_count_bytes_and_not_requests() {
+    let mut admission = Admission::new(OWN_MEMBER, 4);
+    let sources = [1, 2].map(|member| Source::Uncredited(ValidatorIndex(member)));
+    push_requests(&mut admission, sources[0], 100, 512 * REQUEST_BYTES);
+    push_requests(&mut admission, sources[1], 5000, REQUEST_BYTES);
+    assert_eq!(count_admitted(&mut admission, sources, 4096 * REQUEST_BYTES), [4, 2048]);
+}
+
+#[test]
+fn clients_with_and_without_credit_share_their_member_equally() {
+    let mut admission = Admission::new(OWN_MEMBER, 4);
+    let sources =
+        [Source::Uncredited(OWN_MEMBER), Source::Stream(admission.open_stream(OWN_MEMBER, 0))];
+    sources
+        .iter()
+        .for_each(|&source| _ = push_requests(&mut admission, source, 100, REQUEST_BYTES));
+    assert_eq!(count_admitted(&mut admission, sources, 60 * REQUEST_BYTES), [30, 30]);
+}
+
+#[test]
+fn only_requests_without_credit_are_refused_for_waiting() {
+    let mut admission = Admission::new(OWN_MEMBER, 4);
+    let sources =
+        [Source::Uncredited(OWN_MEMBER), Source::Stream(admission.open_stream(OWN_MEMBER, 0))];
+    sources.iter().for_each(|&source| _ = push_requests(&mut admission, source, 1, REQUEST_BYTES));
+    assert_eq!(poll_at(&mut admission, 0, 300).refused, []);
+    let deadline_ms = admission.get_deadline().unwrap().as_millis() as u64;
+    assert!(deadline_ms < 400);
+    assert_eq!(poll_at(&mut admission, 0, deadline_ms).refused, sources[..1]);
+    assert_eq!(poll_at(&mut admission, 1, 60_000).admitted, sources[1..]);
+}
+
+#[test]
+fn full_queue_keeps_room_for_other_members() {
+    let mut admission = Admission::new(OWN_MEMBER, 4);
+    let counts = [1, 2].map(|it| {
+        push_requests(&mut admission, Source::Uncredited(ValidatorIndex(it)), 1000, 256 << 10)
+    });
+    assert_eq!(counts, [256, 64]);
+}
+
+#[test]
+fn upload_beyond_the_credit_is_not_covered() {
+    let mut admission = TestAdmission::new(OWN_MEMBER, 4);
+    let source = Source::Stream(admission.open_stream(OWN_MEMBER, 0));
+    let sizes = [INITIAL_CREDIT_BYTES - 1, REQUEST_BYTES, 1];
+    assert_eq!(sizes.map(|it| admission.record_upload(source, it)), [true, true, false]);
+}
+
+#[test]
+fn unused_grant_passes_to_the_next_stream() {
+    let mut admission = Admission::new(OWN_MEMBER, 4);
+    let streams = [0, 1].map(|handle| admission.open_stream(OWN_MEMBER, handle));
+    push_requests(&mut admission, Source::Stream(streams[0]), 2, 256 << 10);
+    poll_at(&mut admission, 0, 0);
+    let demand = Demand { backlog_bytes: u64::MAX, next_request_bytes: u64::MAX, is_ping: false };
+    streams.iter().for_each(|&stream| admission.handle_demand(stream, demand));
+    for (time_ms, expected) in [(0, [true, false]), (1000, [false, true])] {
+        poll_at(&mut admission, 1 << 20, time_ms);
+        assert_eq!(streams.map(|it| admission.take_credit(it).unwrap().limit_bytes > 0), expected);
+    }
+}
+
+#[test]
+fn demand_counts_the_backlog_and_returns_to_zero() {
+    let mut admission = Admission::new(OWN_MEMBER, 4);
+    push_requests(&mut admission, Source::Uncredited(OWN_MEMBER), 100, 1000);
+    assert_eq!(poll_at(&mut admission, 0, 100).demand_bytes_s, Some(1_000_000 + 400_000));
+    let mut demand = None;
+    while let Some(deadline) = admission.get_deadline() {
+        demand = poll_at(&mut admission, 1 << 20, deadline.as_millis() as u64).demand_bytes_s;
+    }
+    assert_eq!(demand, Some(0));
+}

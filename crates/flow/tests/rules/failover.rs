@@ -1,0 +1,123 @@
+//! F2: when a client stays with its validator, and when it leaves.
+
+use std::time::Duration;
+
+use kiravale_flow::{Action, ClientMessage, Credit, Reply, Submitter};
+use kiravale_types::{Timestamp, ValidatorIndex};
+
+use crate::model::{Behavior, Model, Request, create_submitter};
+
+const LANE_RATE: u64 = 20_000_000;
+const HOME: ValidatorIndex = ValidatorIndex(0);
+const CREDIT: Credit =
+    Credit { limit_bytes: 1 << 20, is_congested: false, alternatives: Vec::new() };
+
+/// Returns a submitter that has sent one request at time 0, and its tag.
+fn send_first_request() -> (Submitter<Request>, u64) {
+    let mut submitter = create_submitter(0, 4, 0);
+    submitter.push_request(Request { index: 0, byte_count: 700 });
+    let [Action::OpenStream(HOME), Action::Send(HOME, ClientMessage::Request { tag })] =
+        poll_at(&mut submitter, 0)[..]
+    else {
+        panic!("expected an upload to the home validator")
+    };
+    (submitter, tag)
+}
+
+fn poll_at(submitter: &mut Submitter<Request>, time_ms: u64) -> Vec<Action> {
+    submitter.poll_actions(Duration::from_millis(time_ms), Timestamp(0))
+}
+
+#[test]
+fn silent_validator_is_left_within_a_second() {
+    for rate in [20, 5000] {
+        let mut model = Model::new(31, LANE_RATE, vec![0; 20]);
+        model.run_load(2000, rate, 700);
+        model.validators[0].behavior = Behavior::Silent;
+        model.run_load(8000, rate, 700);
+        let latency_ms = model.drain_requests();
+        assert!(latency_ms < 1200, "{latency_ms} ms");
+    }
+}
+
+#[test]
+fn censoring_validator_that_claims_overload_holds_no_request_for_three_seconds() {
+    for behavior in [Behavior::DropRequests, Behavior::WithholdCredit] {
+        for rate in [5, 1000] {
+            let mut model = Model::new(31, LANE_RATE, vec![0; 20]);
+            model.one_way_delay = Duration::from_millis(50);
+            model.run_load(5000, rate, 700);
+            model.validators[0].behavior = behavior;
+            model.run_load(15_000, rate, 700);
+            let latency_ms = model.drain_requests();
+            assert!(latency_ms < 3000, "{behavior:?}: {latency_ms} ms");
+        }
+    }
+}
+
+/// Each hedge goes to another censor with a probability of 0.3, and costs a further timeout.
+#[test]
+fn accomplices_that_confirm_an_overload_do_not_keep_a_client_at_a_censor() {
+    for behavior in [Behavior::DropRequests, Behavior::Silent] {
+        let mut model = Model::new(31, LANE_RATE, vec![0; 200]);
+        model.validators[..10].iter_mut().for_each(|it| it.behavior = Behavior::DropRequests);
+        model.validators[0].behavior = behavior;
+        model.run_load(4000, 1000, 700);
+        model.drain_requests();
+        let limit = Some(Duration::from_secs(5));
+        let late_count = model.requests.iter().filter(|request| request.latency > limit).count();
+        assert!(late_count < model.requests.len() / 20, "{behavior:?}: {late_count} requests");
+    }
+}
+
+#[test]
+fn stall_moves_no_client_and_its_hedges_stay_within_the_budget() {
+    let mut model = Model::new(4, LANE_RATE, vec![0; 10]);
+    model.run_load(1000, 1000, 700);
+    model.is_stalled = true;
+    model.run_load(2000, 1000, 700);
+    model.run_load(60_000, 0, 0);
+    model.is_stalled = false;
+    model.run_load(3000, 1000, 700);
+    model.drain_requests();
+    // Each client had 45 timeouts.
+    let hedge_count = model.get_upload_count() - model.validators[0].upload_count;
+    assert!((80..=220).contains(&hedge_count), "{hedge_count} uploads to other validators");
+}
+
+#[test]
+fn stream_of_a_silent_validator_still_delivers_its_certificates() {
+    let (mut submitter, tag) = send_first_request();
+    submitter.handle_credit(HOME, CREDIT, Duration::ZERO);
+    let actions = [0, 400, 800].map(|time_ms| poll_at(&mut submitter, time_ms)).concat();
+    assert!(matches!(
+        actions[..],
+        [Action::Send(HOME, _), Action::OpenStream(_), Action::Send(..)]
+    ));
+    assert!(submitter.handle_reply(HOME, tag, Reply::Recorded, Duration::from_secs(1)).is_some());
+    assert_eq!(poll_at(&mut submitter, 1000), [Action::CloseStream(HOME)]);
+}
+
+#[test]
+fn pause_of_the_client_is_not_silence() {
+    let (mut submitter, _) = send_first_request();
+    submitter.handle_credit(HOME, CREDIT, Duration::ZERO);
+    let actions = [0, 1100].map(|time_ms| poll_at(&mut submitter, time_ms)).concat();
+    assert!(matches!(actions[..], [Action::Send(HOME, ClientMessage::Demand(it))] if it.is_ping));
+}
+
+#[test]
+fn flood_of_credits_is_a_fault() {
+    let (mut submitter, _) = send_first_request();
+    (0..1000).for_each(|_| submitter.handle_credit(HOME, CREDIT, Duration::ZERO));
+    assert_eq!(poll_at(&mut submitter, 0)[0], Action::CloseStream(HOME));
+}
+
+#[test]
+fn validator_that_declines_credit_sets_no_limit() {
+    let (mut submitter, tag) = send_first_request();
+    submitter.handle_reply(HOME, tag, Reply::Recorded, Duration::ZERO).unwrap();
+    (1..=10).for_each(|index| submitter.push_request(Request { index, byte_count: 256 << 10 }));
+    assert_eq!(poll_at(&mut submitter, 0).len(), 10);
+    assert_eq!(poll_at(&mut submitter, 1100), []);
+}

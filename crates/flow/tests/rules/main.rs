@@ -1,0 +1,6 @@
+//! Rules F1 and F2, on a model of lanes and links in simulated time.
+
+mod admission;
+mod credit;
+mod failover;
+mod model;

@@ -1,0 +1,342 @@
+//! Real submitters and admission, over lanes with a fixed rate and commit delay.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use kiravale_flow::{
+    Action, Admission, ClientMessage, Credit, Lane, PendingRequest, Reply, Source, StatusReport,
+    StreamId, Submitter, SubmitterConfig,
+};
+use kiravale_types::status::Status;
+use kiravale_types::{Timestamp, TokenBucket, ValidatorIndex};
+
+const STEP: Duration = Duration::from_millis(10);
+const COMMIT_DELAY: Duration = Duration::from_millis(300);
+
+pub struct Model {
+    pub now: Duration,
+    pub one_way_delay: Duration,
+    pub validators: Vec<Validator>,
+    pub requests: Vec<RequestState>,
+    /// While set, no lane sends or commits.
+    pub is_stalled: bool,
+    pub status_query_count: usize,
+    clients: Vec<Client>,
+    /// Each with its arrival time and client index.
+    messages: VecDeque<(Duration, usize, ValidatorIndex, Message)>,
+}
+
+pub struct Validator {
+    pub behavior: Behavior,
+    pub upload_count: usize,
+    pub max_queued_bytes: u64,
+    admission: Admission<Upload, usize>,
+    lane: TokenBucket,
+    uncommitted: VecDeque<(Duration, Upload)>,
+    /// It answers them if they commit through another validator.
+    unqueued: Vec<Upload>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum Behavior {
+    Honest,
+    /// Its lane still commits what it has sent.
+    Silent,
+    /// The next two also claim an overload.
+    DropRequests,
+    WithholdCredit,
+}
+
+pub struct RequestState {
+    pub client: usize,
+    pub submitted_at: Duration,
+    pub first_sent_at: Option<Duration>,
+    pub latency: Option<Duration>,
+    is_committed: bool,
+}
+
+struct Client {
+    member: ValidatorIndex,
+    submitter: Submitter<Request>,
+    streams: BTreeMap<ValidatorIndex, StreamId>,
+    poll_at: Option<Duration>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Request {
+    pub index: usize,
+    pub byte_count: u64,
+}
+
+#[derive(Clone, Copy)]
+struct Upload {
+    client: usize,
+    stream: StreamId,
+    tag: u64,
+    request: Request,
+}
+
+enum Message {
+    Client(StreamId, ClientMessage, Option<Upload>),
+    Validator(StreamId, Option<Credit>, Option<(u64, Reply)>),
+    StatusQuery,
+    Status(Option<StatusReport>),
+}
+
+impl PendingRequest for Request {
+    fn get_byte_count(&self) -> u64 {
+        self.byte_count
+    }
+
+    fn has_predecessor(&self) -> bool {
+        false
+    }
+
+    fn get_expires_at(&self) -> Timestamp {
+        Timestamp(u64::MAX)
+    }
+}
+
+pub fn create_submitter(home: u16, validator_count: usize, seed: u64) -> Submitter<Request> {
+    let (home, response_timeout) = (ValidatorIndex(home), Duration::from_millis(1200));
+    Submitter::new(SubmitterConfig { home, validator_count, response_timeout, seed })
+}
+
+impl Model {
+    /// There is one client for each element of `homes`, which is also its member.
+    pub fn new(
+        validator_count: usize,
+        lane_rate_bytes_s: u64,
+        homes: impl IntoIterator<Item = u16>,
+    ) -> Self {
+        let validators = (0..validator_count).map(|index| Validator {
+            behavior: Behavior::Honest,
+            upload_count: 0,
+            max_queued_bytes: 0,
+            admission: Admission::new(ValidatorIndex(index as u16), validator_count),
+            lane: TokenBucket::new(lane_rate_bytes_s, 2 * STEP),
+            uncommitted: VecDeque::new(),
+            unqueued: Vec::new(),
+        });
+        let clients = (0..).zip(homes).map(|(seed, home)| Client {
+            member: ValidatorIndex(home),
+            submitter: create_submitter(home, validator_count, seed),
+            streams: BTreeMap::new(),
+            poll_at: None,
+        });
+        Self {
+            now: Duration::ZERO,
+            one_way_delay: STEP,
+            validators: validators.collect(),
+            requests: Vec::new(),
+            is_stalled: false,
+            status_query_count: 0,
+            clients: clients.collect(),
+            messages: VecDeque::new(),
+        }
+    }
+
+    pub fn submit_request(&mut self, client: usize, byte_count: u64) {
+        self.clients[client]
+            .submitter
+            .push_request(Request { index: self.requests.len(), byte_count });
+        self.clients[client].poll_at = Some(self.now);
+        self.requests.push(RequestState {
+            client,
+            submitted_at: self.now,
+            first_sent_at: None,
+            latency: None,
+            is_committed: false,
+        });
+    }
+
+    /// Submits `rate` requests per second through all clients in turn.
+    pub fn run_load(&mut self, duration_ms: u64, rate: u64, byte_count: u64) {
+        let first_count = self.requests.len() as u64;
+        for elapsed_ms in (0..duration_ms).step_by(STEP.as_millis() as usize) {
+            while (self.requests.len() as u64) < first_count + rate * elapsed_ms / 1000 {
+                self.submit_request(self.requests.len() % self.clients.len(), byte_count);
+            }
+            self.run_step();
+        }
+    }
+
+    /// Runs until every request is certified, and returns the highest latency in milliseconds.
+    pub fn drain_requests(&mut self) -> u128 {
+        while self.requests.iter().rev().any(|request| request.latency.is_none()) {
+            assert!(self.now < Duration::from_secs(120), "requests are not certified");
+            self.run_step();
+        }
+        self.requests.iter().filter_map(|request| request.latency).max().unwrap().as_millis()
+    }
+
+    pub fn get_upload_count(&self) -> usize {
+        self.validators.iter().map(|validator| validator.upload_count).sum()
+    }
+
+    fn run_step(&mut self) {
+        while let Some((_, client, validator, message)) =
+            self.messages.pop_front_if(|it| it.0 <= self.now)
+        {
+            self.deliver_message(client, validator, message);
+        }
+        (0..self.clients.len()).for_each(|client| self.poll_client(client));
+        (0..self.validators.len() as u16).for_each(|it| self.poll_validator(ValidatorIndex(it)));
+        self.now += STEP;
+    }
+
+    fn send_message(&mut self, client: usize, validator: ValidatorIndex, message: Message) {
+        self.messages.push_back((self.now + self.one_way_delay, client, validator, message));
+    }
+
+    fn deliver_message(&mut self, client_index: usize, index: ValidatorIndex, message: Message) {
+        let (client, validator, now) =
+            (&mut self.clients[client_index], &mut self.validators[index.as_usize()], self.now);
+        match message {
+            Message::Client(stream, ClientMessage::Demand(demand), _) => {
+                validator.admission.handle_demand(stream, demand)
+            }
+            Message::Client(stream, ClientMessage::Lookup { tag }, upload) => {
+                let is_committed = self.requests[upload.unwrap().request.index].is_committed;
+                let reply = if is_committed { Reply::Recorded } else { Reply::Rejected };
+                self.send_response(client_index, index, stream, Some((tag, reply)));
+            }
+            Message::Client(stream, ClientMessage::Request { .. }, upload) => {
+                let (source, upload) = (Source::Stream(stream), upload.unwrap());
+                let is_covered =
+                    validator.admission.record_upload(source, upload.request.byte_count);
+                assert!(is_covered || client.streams.get(&index) != Some(&stream));
+                validator.upload_count += 1;
+                match validator.behavior {
+                    Behavior::Honest if !self.requests[upload.request.index].is_committed => {
+                        assert!(
+                            validator
+                                .admission
+                                .push_request(source, upload.request.byte_count, upload, now)
+                                .is_ok()
+                        )
+                    }
+                    _ => validator.unqueued.push(upload),
+                }
+            }
+            Message::Validator(stream, ..) if client.streams.get(&index) != Some(&stream) => {}
+            Message::Validator(_, credit, reply) => {
+                client.poll_at = Some(now);
+                credit.into_iter().for_each(|it| client.submitter.handle_credit(index, it, now));
+                if let Some(request) =
+                    reply.and_then(|(tag, it)| client.submitter.handle_reply(index, tag, it, now))
+                {
+                    let state = &mut self.requests[request.index];
+                    state.latency = Some(now - state.submitted_at);
+                }
+            }
+            Message::StatusQuery => {
+                let status = Status {
+                    free_window_bytes: usize::from(!self.is_stalled),
+                    ..Status::default()
+                };
+                let is_overloaded = validator.behavior != Behavior::Honest
+                    || validator.admission.is_overloaded(&status, now);
+                let report = (validator.behavior != Behavior::Silent)
+                    .then_some(StatusReport { is_ready: true, is_overloaded });
+                self.send_message(client_index, index, Message::Status(report));
+            }
+            Message::Status(report) => {
+                client.poll_at = Some(now);
+                client.submitter.handle_status(index, report, now);
+            }
+        }
+    }
+
+    fn poll_client(&mut self, index: usize) {
+        let client = &mut self.clients[index];
+        if client.poll_at.is_none_or(|time| self.now < time) {
+            return;
+        }
+        let actions = client.submitter.poll_actions(self.now, Timestamp(0));
+        client.poll_at = client.submitter.get_deadline(self.now);
+        assert!(client.poll_at.is_none_or(|time| time > self.now), "the deadline has passed");
+        actions.into_iter().for_each(|action| self.perform_action(index, action));
+    }
+
+    fn perform_action(&mut self, index: usize, action: Action) {
+        let client = &mut self.clients[index];
+        match action {
+            Action::OpenStream(validator) => {
+                let admission = &mut self.validators[validator.as_usize()].admission;
+                let stream = admission.open_stream(client.member, index);
+                assert_eq!(client.streams.insert(validator, stream), None);
+            }
+            Action::CloseStream(validator) => {
+                let stream = client.streams.remove(&validator).unwrap();
+                self.validators[validator.as_usize()].admission.close_stream(stream);
+            }
+            Action::Send(validator, message) => {
+                let stream = client.streams[&validator];
+                let upload = match message {
+                    ClientMessage::Request { tag } | ClientMessage::Lookup { tag } => {
+                        let request = *client.submitter.get_request(tag).unwrap();
+                        self.requests[request.index].first_sent_at.get_or_insert(self.now);
+                        Some(Upload { client: index, stream, tag, request })
+                    }
+                    ClientMessage::Demand(_) => None,
+                };
+                self.send_message(index, validator, Message::Client(stream, message, upload));
+            }
+            Action::QueryStatus(validator) => {
+                self.status_query_count += 1;
+                self.send_message(index, validator, Message::StatusQuery);
+            }
+            Action::QueryOutcome { .. } => panic!("no request expires"),
+        }
+    }
+
+    fn poll_validator(&mut self, index: ValidatorIndex) {
+        let (validator, now) = (&mut self.validators[index.as_usize()], self.now);
+        let free_bytes = if self.is_stalled { 0 } else { validator.lane.get_balance(now) as u64 };
+        let lane = Lane { rate_bytes_s: validator.lane.get_rate(), free_bytes };
+        let output = validator.admission.poll_output(lane, now);
+        assert!(output.refused.is_empty());
+        let queued_bytes = validator.admission.get_statistics(now).queued_bytes;
+        validator.max_queued_bytes = validator.max_queued_bytes.max(queued_bytes);
+        for upload in output.admitted {
+            validator.lane.take_tokens(upload.request.byte_count as usize, now);
+            validator.uncommitted.push_back((now + COMMIT_DELAY, upload));
+        }
+        let mut committed: Vec<_> = validator
+            .unqueued
+            .extract_if(.., |it| self.requests[it.request.index].is_committed)
+            .collect();
+        while let Some((_, upload)) =
+            validator.uncommitted.pop_front_if(|it| it.0 <= now && !self.is_stalled)
+        {
+            committed.push(upload);
+        }
+        for Upload { client, stream, tag, request } in committed {
+            self.requests[request.index].is_committed = true;
+            self.send_response(client, index, stream, Some((tag, Reply::Recorded)));
+        }
+        for client in output.notified_streams {
+            if let Some(&stream) = self.clients[client].streams.get(&index) {
+                self.send_response(client, index, stream, None);
+            }
+        }
+    }
+
+    fn send_response(
+        &mut self,
+        client: usize,
+        index: ValidatorIndex,
+        stream: StreamId,
+        reply: Option<(u64, Reply)>,
+    ) {
+        let validator = &mut self.validators[index.as_usize()];
+        let mut credit = validator.admission.take_credit(stream);
+        if validator.behavior == Behavior::WithholdCredit {
+            credit = credit.map(|it| Credit { limit_bytes: 0, is_congested: true, ..it });
+        }
+        if validator.behavior != Behavior::Silent {
+            self.send_message(client, index, Message::Validator(stream, credit, reply));
+        }
+    }
+}

@@ -1,0 +1,122 @@
+//! Credit and duplicates, through the real SDK and API (F1, F2).
+
+use std::sync::atomic::Ordering;
+
+use futures::future::join_all;
+use kiravale_client::{Error, Record, RefusalReason, RejectionReason};
+use kiravale_types::limits::MAX_PAYLOAD_BYTES;
+use kiravale_types::{EntryKind, Request, Signature, ValidatorIndex};
+
+use super::cluster::{Cluster, wait_for, wait_until};
+use crate::monitoring::AdmissionOutcome;
+
+fn get_count(cluster: &Cluster, outcome: AdmissionOutcome) -> u64 {
+    let contexts = cluster.validators.iter().map(|validator| validator.api.get_context());
+    contexts.map(|context| context.core.metrics.admission.get_count(outcome)).sum()
+}
+
+fn assert_bad_signature<T>(outcome: Result<T, Error>) {
+    assert!(matches!(outcome, Err(Error::Rejected { reason: RejectionReason::BadSignature, .. })));
+}
+
+#[tokio::test]
+async fn requests_wait_at_the_client_while_the_lane_is_full() {
+    let cluster = Cluster::start().await;
+    let (client, home) = (cluster.create_client_without_timeout(0), &cluster.validators[0]);
+    home.update_status(|status| status.free_window_bytes = 0);
+    let mut submissions = Vec::new();
+    for _ in 0..20 {
+        let record = Record::new(EntryKind::ShipmentHandoff, "BL-1", vec![1; MAX_PAYLOAD_BYTES]);
+        submissions.push(client.start_submission(record).await.unwrap());
+    }
+    wait_until(|| home.api.get_admission_statistics().waiting_stream_count == 1).await;
+    let statistics = home.api.get_admission_statistics();
+    assert!(statistics.queued_bytes < 1 << 20 && statistics.client_backlog_bytes > 4 << 20);
+    assert_eq!(get_count(&cluster, AdmissionOutcome::Verified), 0);
+    assert!(client.get_status().await.unwrap().is_overloaded);
+
+    home.update_status(|status| status.free_window_bytes = 1);
+    let outcomes = wait_for(join_all(submissions)).await;
+    assert!(outcomes.into_iter().map(|it| it.unwrap().entry.position.0).eq(0..20));
+    assert_eq!(cluster.get_lane_request_counts(), [20, 0, 0, 0]);
+}
+
+/// The bodies exceed the connection's receive window, so each answer shows that they are read.
+#[tokio::test]
+async fn requests_without_credit_are_drained_unverified_and_get_no_alternatives() {
+    let cluster = Cluster::start().await;
+    cluster.validators[0].update_status(|status| status.free_window_bytes = 0);
+    let validator = cluster.create_client(0).select_validator(ValidatorIndex(0));
+    let request = cluster.sign_request(1, &vec![1; MAX_PAYLOAD_BYTES]);
+    for outcome in wait_for(join_all((0..80).map(|_| validator.submit_signed(&request)))).await {
+        let Err(Error::Refused { reason, alternatives, .. }) = outcome else {
+            panic!("{outcome:?}")
+        };
+        assert_eq!((reason, alternatives), (RefusalReason::Overloaded, vec![]));
+    }
+    assert_eq!(get_count(&cluster, AdmissionOutcome::Verified), 0);
+}
+
+#[tokio::test]
+async fn duplicate_of_a_pending_or_recorded_request_costs_no_signature_check() {
+    let cluster = Cluster::start().await;
+    let (client, request) =
+        (cluster.create_client_without_timeout(0), cluster.sign_request(1, b"a"));
+    cluster.is_stalled.store(true, Ordering::Relaxed);
+    let mut submissions = Vec::new();
+    for count in 1..=2 {
+        submissions.push(client.submit_signed(request.clone()));
+        wait_until(|| cluster.get_lane_request_counts()[0] == count).await;
+    }
+    cluster.is_stalled.store(false, Ordering::Relaxed);
+    assert!(wait_for(join_all(submissions)).await.iter().all(Result::is_ok));
+    wait_for(client.submit_signed(request)).await.unwrap();
+    let outcomes = [
+        AdmissionOutcome::Verified,
+        AdmissionOutcome::PendingDuplicate,
+        AdmissionOutcome::RecordedDuplicate,
+    ];
+    assert_eq!(outcomes.map(|outcome| get_count(&cluster, outcome)), [1, 1, 1]);
+}
+
+#[tokio::test]
+async fn forgery_neither_shares_nor_takes_the_outcome_of_the_genuine_request() {
+    let cluster = Cluster::start().await;
+    let (home, genuine) = (&cluster.validators[0], cluster.sign_request(1, b"a"));
+    let validator = cluster.create_client(0).select_validator(ValidatorIndex(0));
+    let forged = Request::assemble(&genuine.to_envelope(), &Signature([1; 64]), b"a").unwrap();
+    let altered = Request::parse([genuine.get_signed_envelope(), b"b"].concat().into()).unwrap();
+    let client = cluster.create_client_without_timeout(0);
+    home.update_status(|status| status.free_window_bytes = 0);
+    cluster.is_stalled.store(true, Ordering::Relaxed);
+    let [first, second, third] =
+        [&forged, &genuine, &forged].map(|it| client.submit_signed(it.clone()));
+    let byte_count = 3 * genuine.as_bytes().len() as u64;
+    wait_until(|| home.api.get_admission_statistics().queued_bytes == byte_count).await;
+    home.update_status(|status| status.free_window_bytes = 1 << 20);
+    assert!(matches!(tokio::join!(first, third), (Err(Error::Invalid(_)), Err(Error::Invalid(_)))));
+    assert_bad_signature(validator.submit_signed(&forged).await);
+    assert_bad_signature(validator.submit_signed(&altered).await);
+
+    cluster.is_stalled.store(false, Ordering::Relaxed);
+    assert_eq!(wait_for(second).await.unwrap().entry.request, genuine);
+    assert_bad_signature(validator.submit_signed(&altered).await);
+    assert_eq!(cluster.get_lane_request_counts(), [1, 0, 0, 0]);
+}
+
+#[tokio::test]
+async fn failover_uploads_only_the_documents_that_have_not_committed() {
+    let cluster = Cluster::start().await;
+    let client = cluster.create_client_without_timeout(0);
+    let requests = [1, 2].map(|number| cluster.sign_request(number, &vec![1; MAX_PAYLOAD_BYTES]));
+    cluster.validators[0].update_status(|status| status.free_window_bytes = 0);
+    let submissions = requests.clone().map(|request| client.submit_signed(request));
+    let api = &cluster.validators[0].api;
+    wait_until(|| api.get_admission_statistics().queued_bytes > 2 * MAX_PAYLOAD_BYTES as u64).await;
+    client.select_validator(ValidatorIndex(1)).submit_signed(&requests[0]).await.unwrap();
+    cluster.crash_validator(0).await;
+    let outcomes = wait_for(join_all(submissions)).await;
+    assert!(outcomes.into_iter().map(|outcome| outcome.unwrap().entry.request).eq(requests));
+    let outcomes = [AdmissionOutcome::Verified, AdmissionOutcome::RecordedDuplicate];
+    assert_eq!(outcomes.map(|outcome| get_count(&cluster, outcome)), [2, 0]);
+}
