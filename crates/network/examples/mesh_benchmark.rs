@@ -2,40 +2,78 @@
 //! its own Tokio runtime and a sending thread, as in a node.
 //!
 //! `cargo run --release -p kiravale-network --features fault-injection --example mesh_benchmark --
-//! VALIDATOR_COUNT WRITES_PER_S FRAMES_PER_WRITE FRAME_BYTES DELAY_MS`
+//! --help`
 
+use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use clap::Parser;
 use kiravale_network::emulation::{LinkConditions, NetworkConditions};
+use kiravale_network::uplink::TrafficClass;
 use kiravale_network::{Channel, FrameHandler, Transport, TransportConfig, socket};
 use kiravale_types::ValidatorIndex;
 use kiravale_types::fixtures::TestConsortium;
 use parking_lot::Mutex;
 
-const DURATION_S: usize = 4;
+/// The time for every link to connect and to change to datagrams.
+const START_DELAY: Duration = Duration::from_millis(2500);
+
+#[derive(Parser)]
+struct Arguments {
+    #[arg(long, default_value_t = 31)]
+    validator_count: usize,
+    #[arg(long, default_value_t = 4)]
+    duration_s: usize,
+    /// The control frames that each validator broadcasts
+    #[arg(long, default_value_t = 130)]
+    messages_per_s: usize,
+    #[arg(long, default_value_t = 200)]
+    message_bytes: usize,
+    /// The validators that broadcast batches [default: all]
+    #[arg(long)]
+    lane_count: Option<usize>,
+    #[arg(long, default_value_t = 100)]
+    batches_per_s: usize,
+    /// The mean; sizes are uniform from a quarter of it to seven quarters
+    #[arg(long, default_value_t = 8700)]
+    batch_bytes: usize,
+    /// The pace of each validator
+    #[arg(long, default_value_t = NonZeroU32::MAX)]
+    uplink_mbit_s: NonZeroU32,
+    /// The emulated one-way delay
+    #[arg(long, default_value_t = 0.0)]
+    delay_ms: f64,
+    #[arg(long, default_value_t = 0.0)]
+    loss_percent: f64,
+    #[arg(long, default_value_t = 1.0)]
+    loss_burst_length: f64,
+}
 
 #[derive(Clone)]
 struct LatencyRecorder {
     origin: Instant,
-    latencies_us: Arc<Mutex<Vec<u64>>>,
+    /// Of the control and of the lane channel.
+    latencies_us: Arc<Mutex<[Vec<u64>; 2]>>,
 }
 
 impl FrameHandler for LatencyRecorder {
-    async fn handle_frames(&self, _: ValidatorIndex, _: Channel, frames: Vec<Bytes>) {
+    async fn handle_frames(&self, _: ValidatorIndex, channel: Channel, frames: Vec<Bytes>) {
         let now_us = self.origin.elapsed().as_micros() as u64;
         let send_times_us = frames.iter().filter_map(|frame| frame.first_chunk().copied());
-        self.latencies_us.lock().extend(send_times_us.map(|us| now_us - u64::from_le_bytes(us)));
+        let latencies_us = send_times_us.map(|us| now_us - u64::from_le_bytes(us));
+        self.latencies_us.lock()[channel as usize].extend(latencies_us);
     }
 
     fn handle_connected(&self, _: ValidatorIndex, _: Channel) {}
 }
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
-    let arguments: Result<Vec<usize>, _> = std::env::args().skip(1).map(|a| a.parse()).collect();
-    let [validator_count, writes_per_s, frames_per_write, frame_bytes, delay_ms] =
-        arguments?.try_into().map_err(|_| "expected 5 integer arguments")?;
+    let arguments = &Arguments::parse();
+    let Arguments {
+        validator_count, uplink_mbit_s, delay_ms, loss_percent, loss_burst_length, ..
+    } = *arguments;
     let mut consortium = TestConsortium::new(validator_count, 0);
     let mut runtimes = Vec::new();
     let mut listeners = Vec::new();
@@ -49,7 +87,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     }
 
     let origin = Instant::now();
-    let link = LinkConditions { delay_ms: delay_ms as f64, ..Default::default() };
+    let link = LinkConditions { delay_ms, loss_percent, loss_burst_length, ..Default::default() };
     let links = consortium.committee.iter_validators().map(|peer| (peer, link)).collect();
     let conditions = NetworkConditions { links, bandwidth_mbit_s: None };
     let (mut transports, mut recorders) = (Vec::new(), Vec::new());
@@ -60,49 +98,74 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             index,
             key,
         );
-        let transport = Transport::new(config);
+        let transport = Transport::new(TransportConfig { uplink_mbit_s, ..config });
         transport.get_emulator().set_conditions(&conditions);
         let recorder = LatencyRecorder { origin, latencies_us: Arc::default() };
         runtimes[index.as_usize()].spawn(transport.clone().run(listener, recorder.clone()));
         transports.push(transport);
         recorders.push(recorder);
     }
-    std::thread::sleep(Duration::from_secs(1));
+    std::thread::sleep(START_DELAY);
 
-    let (start_time, start_cpu_s) = (Instant::now(), read_cpu_seconds()?);
+    let start_cpu_s = read_cpu_seconds()?;
     std::thread::scope(|scope| {
         for (index, transport) in transports.iter().enumerate() {
-            scope.spawn(move || {
-                let phase = index as f64 / validator_count as f64;
-                for write_index in 0..writes_per_s * DURATION_S {
-                    let offset_s = (write_index as f64 + phase) / writes_per_s as f64;
-                    let send_time = start_time + Duration::from_secs_f64(offset_s);
-                    std::thread::sleep(send_time.saturating_duration_since(Instant::now()));
-                    let mut frame = (origin.elapsed().as_micros() as u64).to_le_bytes().to_vec();
-                    frame.resize(frame_bytes.max(frame.len()), 0);
-                    let mut outbox = transport.create_outbox();
-                    for frame in std::iter::repeat_n(Bytes::from(frame), frames_per_write) {
-                        outbox.broadcast(Channel::Control, frame);
-                    }
-                }
-            });
+            scope.spawn(move || broadcast_frames(arguments, index, transport, origin));
         }
-        std::thread::sleep(Duration::from_millis((DURATION_S * 1000 + delay_ms + 50) as u64));
     });
+    std::thread::sleep(Duration::from_secs(1));
     let cpu_s = read_cpu_seconds()? - start_cpu_s;
 
-    let mut latencies_us: Vec<_> =
-        recorders.iter().flat_map(|recorder| recorder.latencies_us.lock().clone()).collect();
-    latencies_us.sort_unstable();
-    let frame_count = latencies_us.len();
-    let [p1, p50, p99] =
-        [1, 50, 99].map(|percent| *latencies_us.get(frame_count * percent / 100).unwrap_or(&0));
-    println!(
-        "{frame_count} frames, {:.2} cores, {:.1} us CPU per frame, latency p1 {p1} p50 {p50} p99 {p99} us",
-        cpu_s / DURATION_S as f64,
-        cpu_s * 1e6 / frame_count as f64,
+    let compute_rate = |count: fn(&Transport) -> u64| {
+        transports.iter().map(count).sum::<u64>() as f64
+            / (validator_count * arguments.duration_s) as f64
+    };
+    print!(
+        "{:.2} cores; per validator {:.0} datagrams/s, {:.1} Mbit/s",
+        cpu_s / arguments.duration_s as f64,
+        compute_rate(Transport::get_sent_datagram_count),
+        compute_rate(|it| TrafficClass::ALL
+            .map(|class| it.get_uplink().get_sent_bytes(class))
+            .iter()
+            .sum())
+            * 8e-6,
     );
+    for channel in [Channel::Control, Channel::Lane] {
+        let samples = recorders.iter().map(|it| it.latencies_us.lock()[channel as usize].clone());
+        let mut latencies_ms: Vec<_> =
+            samples.flatten().map(|us| us as f64 / 1e3 - delay_ms).collect();
+        latencies_ms.sort_by(f64::total_cmp);
+        let count = latencies_ms.len();
+        let [p50, p99, p999] =
+            [500, 990, 999].map(|rank| latencies_ms.get(count * rank / 1000).unwrap_or(&f64::NAN));
+        print!("; {channel:?}: {count} frames, {p50:.1} / {p99:.1} / {p999:.1} ms");
+    }
+    println!(" (p50 / p99 / p99.9 above the delay)");
     Ok(())
+}
+
+fn broadcast_frames(arguments: &Arguments, index: usize, transport: &Transport, origin: Instant) {
+    let has_lane = arguments.lane_count.is_none_or(|lane_count| index < lane_count);
+    let batches_per_s = if has_lane { arguments.batches_per_s } else { 0 };
+    let (start_time, mut schedule) = (Instant::now(), Vec::new());
+    for (channel, rate) in
+        [(Channel::Control, arguments.messages_per_s), (Channel::Lane, batches_per_s)]
+    {
+        let phase: f64 = rand::random();
+        let offsets = (0..rate * arguments.duration_s).map(|it| (it as f64 + phase) / rate as f64);
+        schedule.extend(offsets.map(|offset_s| (Duration::from_secs_f64(offset_s), channel)));
+    }
+    schedule.sort_by_key(|&(offset, _)| offset);
+    for (offset, channel) in schedule {
+        std::thread::sleep(offset.saturating_sub(start_time.elapsed()));
+        let frame_bytes = match channel {
+            Channel::Control => arguments.message_bytes,
+            _ => rand::random_range(arguments.batch_bytes / 4..=arguments.batch_bytes * 7 / 4),
+        };
+        let mut frame = (origin.elapsed().as_micros() as u64).to_le_bytes().to_vec();
+        frame.resize(frame_bytes.max(frame.len()), 0);
+        transport.broadcast(channel, frame.into());
+    }
 }
 
 /// Returns the user and system time of this process.

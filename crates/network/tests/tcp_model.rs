@@ -8,6 +8,7 @@ const LINK: LinkConditions = LinkConditions {
     delay_ms: 100.0,
     jitter_ms: 0.0,
     loss_percent: 0.0,
+    loss_burst_length: 0.0,
     is_blocked: false,
     is_udp_blocked: false,
 };

@@ -1,4 +1,4 @@
-//! Delay, jitter, independent loss and the bandwidth limit for outgoing datagrams.
+//! Delay, jitter, loss and the bandwidth limit for outgoing datagrams.
 
 use std::collections::{BTreeMap, HashMap};
 use std::future::poll_fn;
@@ -15,9 +15,16 @@ use super::delay_line::{TIMER_LEAD, Timer};
 use super::tcp_model::Path;
 use crate::session::{Datagrams, Packets};
 
-/// By destination, its generator and its last arrival time. Jitter does not reorder a link.
+/// The state of the path to each destination.
 #[derive(Default)]
-pub(crate) struct DatagramPaths(Mutex<HashMap<SocketAddr, (SmallRng, Instant)>>);
+pub(crate) struct DatagramPaths(Mutex<HashMap<SocketAddr, PathState>>);
+
+struct PathState {
+    random: SmallRng,
+    /// That of the last datagram, because jitter does not reorder a link.
+    arrival_time: Instant,
+    was_last_lost: bool,
+}
 
 /// What a link does to consecutive datagrams.
 pub(crate) struct Passage {
@@ -66,10 +73,22 @@ impl DatagramPaths {
         }
         let departure_time = link.bandwidth.queue_datagrams(now, packets.get_wire_bytes())?;
         let mut destinations = self.0.lock();
-        let create_destination = || (SmallRng::seed_from_u64(link.draw_seed()), now);
-        let (random, arrival_time) =
+        let create_destination = || PathState {
+            random: SmallRng::seed_from_u64(link.draw_seed()),
+            arrival_time: now,
+            was_last_lost: false,
+        };
+        let PathState { random, arrival_time, was_last_lost } =
             destinations.entry(destination).or_insert_with(create_destination);
-        let is_lost = |_: &usize| random.random_bool(path.loss_probability);
+        // The Gilbert model, with `loss_probability` as its stationary probability.
+        let loss = path.loss_probability;
+        let after_loss = (1.0 - 1.0 / conditions.loss_burst_length.max(1.0)).max(loss);
+        let after_arrival = loss * (1.0 - after_loss) / (1.0 - loss);
+        let is_lost = |_: &usize| {
+            *was_last_lost =
+                random.random_bool(if *was_last_lost { after_loss } else { after_arrival });
+            *was_last_lost
+        };
         let lost_indexes = (0..packets.get_count()).filter(is_lost).collect();
         let delay = path.delay + path.jitter.mul_f64(random.random());
         *arrival_time = (departure_time + delay - TIMER_LEAD).max(*arrival_time);

@@ -38,6 +38,8 @@ pub struct LinkConditions {
     pub jitter_ms: f64,
     /// Probability that a datagram, or a TCP packet of up to 1,448 bytes, is lost.
     pub loss_percent: f64,
+    /// The mean number of consecutive datagrams that one loss takes. Up to 1, losses are independent.
+    pub loss_burst_length: f64,
     /// Nothing arrives. Data is retransmitted after the partition, if the connection survives.
     pub is_blocked: bool,
     /// No datagram arrives, as behind a firewall that admits only TCP.

@@ -275,6 +275,11 @@ impl Transport {
         self.0.endpoint.get_datagram_peers(channel)
     }
 
+    /// Returns the number of datagrams that all links have sent.
+    pub fn get_sent_datagram_count(&self) -> u64 {
+        self.0.endpoint.get_sent_datagram_count()
+    }
+
     /// Returns the scheduler of the uplink, which the validator's other connections must share.
     pub fn get_uplink(&self) -> &Uplink {
         &self.0.uplink

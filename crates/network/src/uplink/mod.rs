@@ -26,8 +26,8 @@ const LINK_UTILIZATION: f64 = 0.95;
 const SEND_LEAD: Duration = Duration::from_millis(3);
 /// Control frames wait only if they exceed the pace by themselves.
 const CONTROL_SEND_LEAD: Duration = Duration::from_millis(50);
-/// The transmission time of one turn, within [`QUANTUM_BYTES`].
-const QUANTUM_DURATION: Duration = Duration::from_millis(1);
+/// The transmission time of one turn, within [`QUANTUM_BYTES`]. Shorter chunks need more parity.
+const QUANTUM_DURATION: Duration = Duration::from_millis(3);
 const QUANTUM_BYTES: std::ops::RangeInclusive<usize> = 4 << 10..=64 << 10;
 /// The payload and the headers of a TCP packet, at an MTU of 1,500.
 pub(crate) const TCP_PAYLOAD_BYTES: usize = 1448;

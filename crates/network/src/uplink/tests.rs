@@ -56,7 +56,7 @@ async fn control_frame_leaves_at_once_and_finds_a_short_queue_on_a_full_uplink()
     for _ in 0..100 {
         sleep(Duration::from_millis(7)).await;
         let queueing_delay = uplink.0.state.lock().drained_at - Instant::now();
-        assert!(queueing_delay < Duration::from_millis(5), "{queueing_delay:?}");
+        assert!(queueing_delay < Duration::from_millis(7), "{queueing_delay:?}");
         assert!(uplink.wait_for_turn(Control, 300).now_or_never().is_some());
     }
 }

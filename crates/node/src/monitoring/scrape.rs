@@ -130,6 +130,10 @@ impl Scrape {
         let help = "How late the transport thread is.";
         let backlog = transport.get_thread_backlog();
         self.add_gauge("transport_backlog_seconds", help, backlog.as_secs_f64())?;
+        let datagram_count =
+            IntCounter::new("sent_datagrams_total", "The datagrams to validators.")?;
+        datagram_count.inc_by(transport.get_sent_datagram_count());
+        self.0.register(Box::new(datagram_count))?;
         let help = "The bytes that it has sent, with parity and packet headers.";
         let sent_bytes = IntCounterVec::new(opts!("uplink_sent_bytes_total", help), &["class"])?;
         for class in TrafficClass::ALL {

@@ -6,6 +6,7 @@ mod emulated;
 use std::collections::HashMap;
 use std::io::{self, IoSliceMut};
 use std::net::SocketAddr;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -36,6 +37,7 @@ pub(super) struct Endpoint {
     sessions: Mutex<HashMap<SessionId, Arc<SharedSession>>>,
     /// The buffer of the last transmission, for the next.
     send_buffer: Mutex<Datagrams>,
+    sent_datagram_count: AtomicU64,
     tick_lateness: Mutex<Duration>,
     #[cfg(feature = "fault-injection")]
     delay_queues: emulated::DelayQueues,
@@ -61,6 +63,10 @@ impl Endpoint {
         let sessions = self.sessions.lock();
         let matching = sessions.values().filter(|it| it.channel == channel);
         matching.filter(|it| it.is_using_datagrams()).map(|session| session.peer).collect()
+    }
+
+    pub fn get_sent_datagram_count(&self) -> u64 {
+        self.sent_datagram_count.load(Ordering::Relaxed)
     }
 
     pub fn get_tick_lateness(&self) -> Duration {
@@ -127,7 +133,8 @@ impl Transport {
         peer: ValidatorIndex,
         transmission: Transmission,
     ) {
-        let endpoint = &self.0.endpoint;
+        let (endpoint, packet_count) = (&self.0.endpoint, transmission.packets.get_count());
+        endpoint.sent_datagram_count.fetch_add(packet_count as u64, Ordering::Relaxed);
         #[cfg(feature = "fault-injection")]
         if let link = self.get_emulator().get_peer_link(peer)
             && !link.is_perfect()
