@@ -59,7 +59,7 @@ def test_records_are_recorded_once_and_in_order_when_the_home_validator_fails(
 
 
 def test_records_that_exceed_the_rate_of_one_lane_are_recorded_once(tmp_path: Path) -> None:
-    """A lane takes 0.5 MB/s and queues 0.5 MiB, so most of the records are refused at first."""
+    """A lane takes about 0.5 MB/s, so most of the records wait for credit."""
     configure_uplinks(tmp_path, validator_count=4, uplink_mbit_s=20)
     records = [Record(EntryKind.SHIPMENT_HANDOFF, "LC-1", bytes(2000)) for _ in range(800)]
     with Devnet(tmp_path) as devnet, devnet.open_client() as client:
@@ -102,7 +102,8 @@ def alter_submit_response(
 ) -> Callable[[bytes], bytes]:
     def alter_message(data: bytes) -> bytes:
         response = ledger_pb2.SubmitResponse.FromString(data)
-        alter(response)
+        if response.tag:
+            alter(response)
         return response.SerializeToString()
 
     return alter_message
@@ -153,6 +154,34 @@ def test_wrong_submit_responses_cause_a_failover(
     for record, certificate in zip(records, certificates, strict=True):
         consortium.verify_certificate(certificate)
         assert certificate.entry.request.envelope.request_id == record.request_id
+
+
+def withhold_credit(data: bytes) -> bytes:
+    response = ledger_pb2.SubmitResponse.FromString(data)
+    response.credit.limit_bytes, response.credit.is_congested = 0, True
+    return response.SerializeToString()
+
+
+def withhold_outcomes(data: bytes) -> bytes:
+    credit = ledger_pb2.SubmitResponse.FromString(data).credit
+    credit.limit_bytes = 1 << 30
+    return ledger_pb2.SubmitResponse(credit=credit).SerializeToString()
+
+
+@pytest.mark.parametrize("alter", [withhold_credit, withhold_outcomes])
+def test_a_validator_that_answers_pings_and_holds_requests_is_left(
+    devnet: Devnet, monkeypatch: pytest.MonkeyPatch, alter: Callable[[bytes], bytes]
+) -> None:
+    """Hedges alone would take several times the timeout. Those that committed are looked up."""
+    records = [Record(EntryKind.SHIPMENT_HANDOFF, "LC-1", bytes(20_000)) for _ in range(100)]
+    changed_messages = alter_responses(
+        monkeypatch, devnet.read_consortium().validators[0].public_key, alter
+    )
+    with devnet.open_client() as client:
+        certificates = client.submit_many(records, TIMEOUT_S)
+    assert changed_messages
+    recorded_ids = [it.entry.request.envelope.request_id for it in certificates]
+    assert recorded_ids == [record.request_id for record in records]
 
 
 @pytest.mark.parametrize(

@@ -125,6 +125,7 @@ class Connection(asyncio.Protocol):
             ":path": f"/kiravale.v1.{method}",
             "content-type": "application/grpc",
             "te": "trailers",
+            "kiravale-flow-control": "1",
             "authorization": f"Bearer {token}",
         }
         try:

@@ -14,7 +14,9 @@ _MIN_BACKOFF_S, _MAX_BACKOFF_S = 0.02, 1.0
 #: Changes of validator further apart than this are not consecutive.
 _BACKOFF_RESET_INTERVAL_S = 3.0
 #: Hints can name accomplices, so only this many consecutive changes follow them.
-_MAX_HINTED_CHANGE_COUNT = 2
+_MAX_HINTED_CHANGE_COUNT = 1
+#: The first pause after a refusal that is no failure of the validator.
+_MIN_PAUSE_S = 0.15
 
 
 class Router:
@@ -25,6 +27,8 @@ class Router:
         self._avoidances: dict[Validator, tuple[float, float]] = {}
         self.hints: Sequence[int] = ()
         self._change_count = 0
+        #: The number of pauses since the last certificate.
+        self.pause_count = 0
         #: No request is sent before this monotonic time.
         self.resume_at = 0.0
 
@@ -37,14 +41,18 @@ class Router:
         duration = min(max(2 * duration, shortest), longest) if now < end + longest else shortest
         self._avoidances[validator] = (max(end, now + add_jitter(duration)), duration)
 
-    def reset_backoff(self) -> None:
-        self._change_count = 0
+    def pause_sending(self) -> None:
+        """Delays sending, exponentially longer while no certificate arrives."""
+        if (now := time.monotonic()) >= self.resume_at:
+            pause_s = min(_MIN_PAUSE_S * 2.0 ** min(self.pause_count, 8), _MAX_BACKOFF_S)
+            self.pause_count += 1
+            self.resume_at = now + add_jitter(pause_s)
 
     def start_backoff(self) -> None:
         """Delays sending, exponentially longer while changes of validator follow one another."""
         now = time.monotonic()
         if now > self.resume_at + _BACKOFF_RESET_INTERVAL_S:
-            self.reset_backoff()
+            self._change_count = 0
         exponent = min(self._change_count - 1, 8)
         backoff = min(_MIN_BACKOFF_S * 2.0**exponent, _MAX_BACKOFF_S) if exponent >= 0 else 0
         self._change_count += 1
@@ -52,8 +60,9 @@ class Router:
 
     def choose_validator(self, excluded: Validator | None = None) -> Validator:
         """Prefers the home validator, then a hinted one; an avoided one only if all are."""
-        hints = self.hints if self._change_count <= _MAX_HINTED_CHANGE_COUNT else ()
-        self.hints = ()
+        hints: Sequence[int] = ()
+        if not excluded and self._change_count <= _MAX_HINTED_CHANGE_COUNT:
+            hints, self.hints = self.hints, ()
         ranks = {
             it: (self.is_avoided(it), not self._is_usable_home(it), index not in hints)
             for index, it in enumerate(self._consortium.validators)

@@ -1,19 +1,20 @@
 """Delivers one client's requests exactly once. docs/python.md has the table of reactions."""
 
 import asyncio
-import contextlib
 import heapq
 import itertools
 import logging
+import math
 import time
 from collections.abc import Coroutine
 from dataclasses import dataclass
 from typing import Any
 
-from kiravale._grpc import Call
+from kiravale._hedger import Hedger
 from kiravale._reader import Reader, cancel_tasks
 from kiravale._responses import ResponseVerifier
 from kiravale._router import FAULT_AVOIDANCE_S, REFUSAL_AVOIDANCE_S, Router, add_jitter
+from kiravale._stream import Stream
 from kiravale._validator import CALL_TIMEOUT_S, get_certificate_message
 from kiravale.certificate import CommitCertificate
 from kiravale.committee import Validator
@@ -34,10 +35,19 @@ from kiravale.v1 import ledger_pb2, status_pb2
 
 #: The most unanswered requests that a validator reads from one stream.
 _MAX_WINDOW = 4096
-#: The window after an overload refusal that names no alternative. Each certificate adds one.
-_OVERLOAD_WINDOW = 32
-#: The least window after one that names alternatives, whose lanes have room.
-_SPILL_WINDOW = 256
+#: A smaller request is resent without a lookup, which would cost it a round trip.
+_MIN_LOOKUP_BYTES = 16 << 10
+#: A shorter response timeout only hedges sooner: leaving sooner would follow every lost packet.
+_MIN_SILENCE_TIMEOUT_S = 1.2
+_MAX_TIMEOUT_EXPONENT = 3
+#: How much later than a hedge's target an honest validator may answer: a long round trip.
+_GRACE_PERIOD_S = 0.3
+_WATCH_INTERVAL_S = 0.05
+#: After these refusals no other validator would do better.
+_PAUSING_REFUSALS = (
+    status_pb2.REFUSAL_REASON_OVERLOADED,
+    status_pb2.REFUSAL_REASON_PREDECESSOR_MISSING,
+)
 _MAX_EXPIRY_QUERY_COUNT = 32
 _EXPIRY_RETRY_DELAY_S = 1.0
 
@@ -49,22 +59,8 @@ class _Job:
     request: Request
     outcome: "asyncio.Future[CommitCertificate]"
     is_expired: bool = False
-
-
-class _Stream:
-    def __init__(self, validator: Validator) -> None:
-        self.validator = validator
-        self.call: Call | None = None
-        self.task: asyncio.Task[None] | None = None
-        #: The sending time of each unanswered request by its sequence number, oldest first.
-        self.sending_times: dict[int, float] = {}
-        self.unsent_messages: list[bytes] = []
-        self.probed_at = 0.0
-
-    def flush_messages(self) -> None:
-        if self.call:
-            self.call.send_messages(self.unsent_messages)
-            self.unsent_messages.clear()
+    #: It may have committed through a validator that failed, so a lookup precedes its upload.
+    needs_lookup: bool = False
 
 
 class Submitter:
@@ -73,15 +69,19 @@ class Submitter:
         self._response_timeout_s = response_timeout_s
         #: The pending requests by sequence number, which is also their tag.
         self._jobs: dict[int, _Job] = {}
-        self._sequence_numbers = itertools.count()
+        self._sequence_numbers = itertools.count(1)
         #: A heap of the sequence numbers that are on no stream.
         self._unsent: list[int] = []
         #: All streams but the current one only await replies.
-        self._streams: dict[Validator, _Stream] = {}
-        self._current: _Stream | None = None
-        self._window = _MAX_WINDOW
-        #: Whether a certificate has arrived since the last refusal by the current validator.
-        self._has_new_certificate = False
+        self._streams: dict[Validator, Stream] = {}
+        self._current: Stream | None = None
+        self._hedger = Hedger(self._session, response_timeout_s)
+        #: The changes of validator that timeouts have caused since the last timely certificate.
+        #: From the third on each doubles the timeouts: the cause may be the client's own link.
+        self._timeout_count = 0
+        #: The pending requests that the current validator has refused without failing.
+        self._refused: set[int] = set()
+        self._home_check: asyncio.Task[None] | None = None
         self._send_timer: asyncio.Handle | None = None
         self._tasks: set[asyncio.Task[None]] = set()
         self._is_watching = False
@@ -95,6 +95,7 @@ class Submitter:
         sequence, outcome = next(self._sequence_numbers), asyncio.get_running_loop().create_future()
         self._jobs[sequence] = _Job(request, outcome)
         self.last_request = request
+        self._hedger.refill_budget()
         self._requeue_request(sequence)
         if not self._is_watching:
             self._is_watching = True
@@ -118,46 +119,77 @@ class Submitter:
 
     def _send_requests(self) -> None:
         self._send_timer, now = None, time.monotonic()
-        if now < self._router.resume_at or not self._unsent:
+        if now < self._router.resume_at:
             self._schedule_sending()
-            return
-        stream = self._current or self._switch_to(self._router.choose_validator())
-        while self._unsent and len(stream.sending_times) < self._window:
-            sequence = heapq.heappop(self._unsent)
-            if (job := self._jobs.get(sequence)) and not job.is_expired:
-                message = ledger_pb2.SubmitRequest(tag=sequence, request=job.request.encode_bytes())
-                stream.unsent_messages.append(message.SerializeToString())
-                stream.sending_times[sequence] = now
-        stream.flush_messages()
+        elif self._unsent or self._current:
+            stream = self._current or self._switch_to(self._router.choose_validator())
+            byte_count = self._fill_stream(stream)
+            self._refused = set(filter(self._jobs.__contains__, self._refused))
+            is_blocked = byte_count or self._refused
+            stream.blocked_since = min(stream.blocked_since, now) if is_blocked else math.inf
+            stream.declare_demand(byte_count * len(self._unsent), byte_count)
+            stream.flush_messages()
 
-    def _switch_to(self, validator: Validator) -> _Stream:
+    def _fill_stream(self, stream: Stream) -> int:
+        """Returns the size of the next request if that lacks only credit, and else 0."""
+        stream.has_gap &= bool(stream.sending_times)
+        while self._unsent and len(stream.sending_times) < _MAX_WINDOW:
+            sequence = self._unsent[0]
+            if not (job := self._jobs.get(sequence)) or job.is_expired:
+                pass
+            elif job.needs_lookup:
+                job.needs_lookup = False
+                stream.send_lookup(sequence, job.request)
+            elif job.request.envelope.after and (stream.has_gap or stream.lookups):
+                break
+            elif stream.has_credit(len(data := job.request.encode_bytes())):
+                stream.send_request(sequence, data)
+            else:
+                return len(data)
+            heapq.heappop(self._unsent)
+        return 0
+
+    def _switch_to(self, validator: Validator) -> Stream:
         if validator not in self._streams:
-            stream = self._streams[validator] = _Stream(validator)
+            stream = self._streams[validator] = Stream(validator)
             stream.task = self._start_task(self._run_stream(stream))
-        self._current = self._streams[validator]
-        return self._current
+        self._set_current(self._streams[validator])
+        return self._streams[validator]
 
-    def _leave_stream(self, stream: _Stream, avoidance: tuple[float, float]) -> None:
+    def _set_current(self, stream: Stream | None) -> None:
+        previous, self._current = self._current, stream
+        if previous and previous is not stream:
+            self._refused.clear()
+            previous.blocked_since = math.inf
+            previous.declare_demand(0, 0)
+            previous.flush_messages()
+            if not previous.sending_times:
+                self._close_stream(previous)
+            self._schedule_sending()
+
+    def _leave_stream(self, stream: Stream, avoidance: tuple[float, float]) -> None:
         self._router.avoid_validator(stream.validator, avoidance)
         if self._current is stream:
-            self._current = None
             self._router.start_backoff()
-            self._schedule_sending()
+            self._set_current(None)
 
-    def _close_stream(self, stream: _Stream) -> None:
+    def _close_stream(self, stream: Stream) -> None:
         """Resends all of its requests."""
         if self._streams.get(stream.validator) is stream and stream.task:
             del self._streams[stream.validator]
             stream.task.cancel()
             while stream.sending_times:
-                self._requeue_request(stream.sending_times.popitem()[0])
+                sequence, _ = stream.sending_times.popitem()
+                if job := self._jobs.get(sequence):
+                    job.needs_lookup = len(job.request.payload) >= _MIN_LOOKUP_BYTES
+                    self._requeue_request(sequence)
 
-    def _abandon_stream(self, stream: _Stream, reason: object) -> None:
+    def _abandon_stream(self, stream: Stream, reason: object) -> None:
         logger.info("changing validators: %s", reason)
         self._leave_stream(stream, FAULT_AVOIDANCE_S)
         self._close_stream(stream)
 
-    async def _run_stream(self, stream: _Stream) -> None:
+    async def _run_stream(self, stream: Stream) -> None:
         client = self._session.select_validator(stream.validator)
         verifier = ResponseVerifier(client)
         try:
@@ -166,9 +198,14 @@ class Submitter:
                     stream.flush_messages()
                     await client.check_set_number(stream.call)
                     while stream is self._current or stream.sending_times:
-                        data = await stream.call.receive_message()
-                        response = ledger_pb2.SubmitResponse.FromString(data)
-                        await self._handle_response(stream, response, verifier)
+                        response = stream.decode_response(await stream.call.receive_message())
+                        # Others could pass a client from one accomplice to the next.
+                        is_home = stream.validator.member == self._router.home_member
+                        if is_home and response.credit.alternatives:
+                            self._router.hints = response.credit.alternatives
+                        if response.tag:
+                            await self._handle_response(stream, response, verifier)
+                        self._schedule_sending()
             self._close_stream(stream)
         except (UnavailableError, SignerError) as error:
             self._abandon_stream(stream, error)
@@ -178,7 +215,7 @@ class Submitter:
                     self._fail_all_requests(error)
 
     async def _handle_response(
-        self, stream: _Stream, response: ledger_pb2.SubmitResponse, verifier: ResponseVerifier
+        self, stream: Stream, response: ledger_pb2.SubmitResponse, verifier: ResponseVerifier
     ) -> None:
         """If it raises an error, the request is still on `stream`, and is resent with the rest."""
         sequence = response.tag
@@ -191,28 +228,27 @@ class Submitter:
                 self._complete_request(sequence, certificate)
             else:
                 await verifier.update_head(message.head)
-            self._window, self._has_new_certificate = min(self._window + 1, _MAX_WINDOW), True
         elif not job:
             pass
+        elif sequence in stream.lookups:
+            self._requeue_request(sequence)
         elif response.HasField("refused"):
             if stream is self._current:
-                self._handle_refusal(stream, response.refused)
+                self._handle_refusal(stream, sequence, response.refused)
             self._requeue_request(sequence)
         else:
             self._handle_rejection(sequence, job, response.rejected)
-        del stream.sending_times[sequence]
-        self._schedule_sending()
+        stream.lookups.discard(sequence)
+        latency_s = time.monotonic() - stream.sending_times.pop(sequence)
+        if message and latency_s < self._response_timeout_s:
+            self._timeout_count = self._hedger.committed_count = self._router.pause_count = 0
 
-    def _handle_refusal(self, stream: _Stream, refusal: ledger_pb2.Refusal) -> None:
-        if refusal.reason == status_pb2.REFUSAL_REASON_OVERLOADED and refusal.alternatives:
-            self._window = max(len(stream.sending_times) // 2, _SPILL_WINDOW)
-            # A client that is faster than one lane changes validators all the time, which spreads
-            # its requests. Only changes without any certificate between them call for a delay.
-            if self._has_new_certificate:
-                self._router.reset_backoff()
-        elif refusal.reason == status_pb2.REFUSAL_REASON_OVERLOADED:
-            self._window = _OVERLOAD_WINDOW
-        self._has_new_certificate = False
+    def _handle_refusal(self, stream: Stream, sequence: int, refusal: ledger_pb2.Refusal) -> None:
+        if refusal.reason in _PAUSING_REFUSALS:
+            stream.has_gap = True
+            self._refused.add(sequence)
+            self._router.pause_sending()
+            return
         shortest, longest = REFUSAL_AVOIDANCE_S
         shortest = min(max(refusal.retry_after_ms / 1000, shortest), longest)
         self._router.hints = refusal.alternatives
@@ -262,73 +298,100 @@ class Submitter:
         self.last_request = None
 
     async def _watch_requests(self) -> None:
-        """Looks for silence and expiry, only while requests are pending."""
+        """Looks for silence, late requests and expiry, only while requests are pending."""
         while self._jobs:
-            await asyncio.sleep(self._response_timeout_s / 4)
+            await asyncio.sleep(_WATCH_INTERVAL_S)
             now = read_clock_ms()
             for sequence, job in self._jobs.items():
                 if job.request.envelope.expires_at >= now:
                     break
                 self._expire_request(sequence, job)
+            factor = 1 << min(max(self._timeout_count - 2, 0), _MAX_TIMEOUT_EXPONENT)
             for stream in list(self._streams.values()):
-                self._check_silence(stream)
-            await self._check_home()
+                if stream.check_silence(
+                    factor * max(self._response_timeout_s, _MIN_SILENCE_TIMEOUT_S)
+                ):
+                    self._timeout_count += 1
+                    self._abandon_stream(stream, f"{stream.validator.member!r} is silent")
+                else:
+                    self._check_late_requests(stream, factor * self._response_timeout_s)
+            home = self._router.get_usable_home()
+            is_away = self._current and self._current.validator != home
+            if home and is_away and (not self._home_check or self._home_check.done()):
+                self._home_check = self._start_task(self._check_home(home))
         self._is_watching = False
 
-    def _check_silence(self, stream: _Stream) -> None:
-        """Starts at most one probe per timeout and stream."""
+    def _check_late_requests(self, stream: Stream, timeout_s: float) -> None:
+        """Starts at most one hedge per timeout and stream."""
         now = time.monotonic()
-        sequence = self._find_oldest_request(stream)
-        if sequence is None:
-            # Requests that need no answer any more would still fill the window.
-            if now - next(iter(stream.sending_times.values()), now) > CALL_TIMEOUT_S:
-                self._abandon_stream(stream, f"{stream.validator.member!r} is silent")
-        elif (
-            now - max(stream.sending_times[sequence], stream.probed_at) >= self._response_timeout_s
-        ):
-            stream.probed_at = now
-            self._start_task(self._probe_request(stream, sequence))
-
-    def _find_oldest_request(self, stream: _Stream) -> int | None:
-        sequences = (it for it in stream.sending_times if it in self._jobs)
-        return next((it for it in sequences if not self._jobs[it].is_expired), None)
-
-    async def _probe_request(self, stream: _Stream, sequence: int) -> None:
-        """Sends one request elsewhere. Resending all would multiply the load of a slow cluster."""
-        if not (job := self._jobs.get(sequence)):
+        if now < stream.hedged_at + timeout_s:
             return
-        validator, started_at = self._router.choose_validator(stream.validator), time.monotonic()
+        since, sequence = self._find_oldest_request(stream)
+        if not sequence and now - next(iter(stream.sending_times.values()), now) > CALL_TIMEOUT_S:
+            # Requests that need no answer any more would still fill the window.
+            self._abandon_stream(stream, f"{stream.validator.member!r} leaves requests unanswered")
+            return
+        # In a confirmed overload, a wait for credit is expected.
+        if stream.blocked_since < since and self._unsent and not self._hedger.is_overloaded():
+            since, sequence = stream.blocked_since, self._unsent[0]
+        if now < since + timeout_s or not (job := self._jobs.get(sequence)):
+            return
+        stream.hedged_at = now
+        if not self._hedger.spend_budget():
+            return
+        self._start_task(self._hedge_request(stream, sequence, job.request))
+        if sequence not in stream.sending_times and not job.request.envelope.after:
+            # It stays out of the queue meanwhile, which spares the cluster a duplicate.
+            heapq.heappop(self._unsent)
+            asyncio.get_running_loop().call_later(timeout_s, self._requeue_hedged_request, sequence)
+
+    def _requeue_hedged_request(self, sequence: int) -> None:
+        if sequence in self._jobs:
+            self._requeue_request(sequence)
+
+    def _find_oldest_request(self, stream: Stream) -> tuple[float, int]:
+        """Returns its sending time and sequence number, or infinity and 0."""
+        for sequence, sent_at in stream.sending_times.items():
+            if (job := self._jobs.get(sequence)) and not job.is_expired:
+                return sent_at, sequence
+        return math.inf, 0
+
+    async def _hedge_request(self, stream: Stream, sequence: int, request: Request) -> None:
+        """Sends one request elsewhere. Resending all would multiply the load of a slow cluster."""
+        target, started_at = self._router.choose_validator(stream.validator), time.monotonic()
         try:
-            certificate = await self._session.select_validator(validator).submit_request(
-                job.request
-            )
+            certificate = await self._session.select_validator(target).submit_request(request)
         except (UnavailableError, SignerError):
-            self._router.avoid_validator(validator, REFUSAL_AVOIDANCE_S)
+            self._router.avoid_validator(target, REFUSAL_AVOIDANCE_S)
             return
         self._complete_request(sequence, certificate)
-        await asyncio.sleep(min(max(time.monotonic() - started_at, 0.4), 1.5))
-        # An honest validator answers for the probed request too, once any copy of it commits.
-        if next(iter(stream.sending_times.values()), started_at) < started_at:
-            self._abandon_stream(stream, f"{stream.validator.member!r} is silent")
-
-    async def _check_home(self) -> None:
-        """Returns to the home validator once it is no longer avoided and admits requests."""
-        home = self._router.get_usable_home()
-        if not home or not self._current or self._current.validator == home:
+        if not self._send_timer:
+            self._send_requests()
+        if stream.hedged_at > started_at:
             return
-        with contextlib.suppress(UnavailableError, SignerError, TimeoutError):
-            async with asyncio.timeout(self._response_timeout_s):
-                status = await self._session.select_validator(home).get_status()
-            if status.phase == status_pb2.PHASE_VOTING and not status.HasField("refusal"):
-                previous = self._current
-                if (
-                    self._switch_to(home) is not previous
-                    and previous
-                    and not previous.sending_times
-                ):
-                    self._close_stream(previous)
-                return
-        self._router.avoid_validator(home, FAULT_AVOIDANCE_S)
+        self._hedger.committed_count += 1
+
+        def is_late() -> bool:
+            since = min(stream.blocked_since, self._find_oldest_request(stream)[0])
+            return since < started_at or self._hedger.committed_count > 1
+
+        await asyncio.sleep(_GRACE_PERIOD_S)
+        if is_late() and not await self._hedger.survey_overload(stream.validator) and is_late():
+            logger.info("changing validators: %r holds requests", stream.validator.member)
+            self._timeout_count, self._hedger.committed_count = self._timeout_count + 1, 0
+            self._router.avoid_validator(stream.validator, FAULT_AVOIDANCE_S)
+            if self._current is stream:
+                self._switch_to(target)
+            # A lane that is merely too slow for this client keeps what it has admitted.
+            if self._find_oldest_request(stream)[0] < started_at:
+                self._close_stream(stream)
+
+    async def _check_home(self, home: Validator) -> None:
+        """Returns to the home validator if it admits requests."""
+        if await self._hedger.query_overload(home) is None:
+            self._router.avoid_validator(home, FAULT_AVOIDANCE_S)
+        else:
+            self._switch_to(home)
 
     def _expire_request(self, sequence: int, job: _Job) -> None:
         if not job.is_expired:

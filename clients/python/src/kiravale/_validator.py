@@ -15,6 +15,7 @@ from kiravale._responses import (
     covers_position,
     get_height,
 )
+from kiravale._stream import Stream
 from kiravale.certificate import CommitCertificate
 from kiravale.committee import CertifiedHead, Header, Validator
 from kiravale.consortium import Consortium
@@ -105,9 +106,20 @@ class ValidatorClient:
 
     async def submit_request(self, request: Request) -> CommitCertificate:
         """Returns the certificate of the request's id, which may hold other content."""
-        message = ledger_pb2.SubmitRequest(request=request.encode_bytes())
+        stream, data = Stream(self.validator), request.encode_bytes()
+        response = ledger_pb2.SubmitResponse()
         with self.report_failures():
-            response = await self.call_method("Ledger/Submit", message, ledger_pb2.SubmitResponse)
+            async with (
+                asyncio.timeout(CALL_TIMEOUT_S),
+                self.open_call("Ledger/SubmitStream") as stream.call,
+            ):
+                while not response.tag:
+                    if not stream.sending_times and stream.has_credit(len(data)):
+                        stream.send_request(1, data)
+                    stream.declare_demand(0 if stream.sending_times else len(data), len(data))
+                    stream.flush_messages()
+                    await self.check_set_number(stream.call)
+                    response = stream.decode_response(await stream.call.receive_message())
             if not (certificate := get_certificate_message(response)):
                 raise UnavailableError("the request was refused or rejected")
             return await ResponseVerifier(self).verify_submission(certificate, request)

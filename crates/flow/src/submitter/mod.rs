@@ -117,6 +117,7 @@ impl<T: PendingRequest> Submitter<T> {
     /// Queues `request` behind all earlier ones.
     pub fn push_request(&mut self, request: T) {
         self.queue.push_request(request);
+        self.hedges.refill_budget(1);
     }
 
     /// Returns the request that was sent with `tag`, if it is still pending.
