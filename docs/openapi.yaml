@@ -67,7 +67,7 @@ paths:
   /v1/requests/{client}/{request_id}:
     get:
       operationId: GetOutcome
-      summary: Look up a request by its signer and id
+      summary: Look up a request by its id, among the records of the client's member
       parameters:
         - { name: client, in: path, required: true, schema: { $ref: "#/components/schemas/Hex32" } }
         - { name: request_id, in: path, required: true, schema: { type: string, format: uuid } }
@@ -76,6 +76,7 @@ paths:
           description: If the request is absent and this time has passed, wait up to 3 s for a later head.
           schema: { $ref: "#/components/schemas/U64" }
         - $ref: "#/components/parameters/RecentHead"
+        - $ref: "#/components/parameters/CertificateVersion"
       responses:
         "200": { $ref: "#/components/responses/Certificate" }
         "404": { $ref: "#/components/responses/Absent" }
@@ -114,6 +115,7 @@ paths:
       parameters:
         - { name: position, in: path, required: true, schema: { $ref: "#/components/schemas/U64" } }
         - $ref: "#/components/parameters/RecentHead"
+        - $ref: "#/components/parameters/CertificateVersion"
       responses:
         "200": { $ref: "#/components/responses/Certificate" }
         "404": { $ref: "#/components/responses/Absent" }
@@ -191,6 +193,7 @@ paths:
                 properties:
                   head: { $ref: "#/components/schemas/OptionalHead" }
                   end_position: { $ref: "#/components/schemas/U64" }
+                  members: { $ref: "#/components/schemas/Members" }
                   entries:
                     type: array
                     items:
@@ -272,6 +275,24 @@ paths:
                   version: { const: 1 }
                   changes: { type: array, items: { $ref: "#/components/schemas/Certificate" } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/member-proofs/{key}:
+    get:
+      operationId: GetMemberProof
+      summary: Get the member that holds or held a key, and the governance entries that prove it
+      parameters:
+        - { name: key, in: path, required: true, schema: { $ref: "#/components/schemas/Hex32" } }
+      responses:
+        "200":
+          description: The fields of these names in a certificate of version 2.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [member, member_proof]
+                properties:
+                  member: { type: [string, "null"] }
+                  member_proof: { type: array, items: { $ref: "#/components/schemas/Certificate" } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/registry:
     get:
       operationId: GetRegistry
@@ -313,6 +334,11 @@ components:
       scheme: bearer
       description: A signed token for this one validator. `kiravale token` prints one.
   parameters:
+    CertificateVersion:
+      name: version
+      in: query
+      description: Version 2 also proves the signer's member and the validator set.
+      schema: { enum: [1, 2], default: 1 }
     RecentHead:
       name: Kiravale-Recent-Head
       in: header
@@ -459,16 +485,24 @@ components:
       type: object
       required: [version, entry, merkle_path, head]
       properties:
-        version: { const: 1 }
+        version: { enum: [1, 2] }
+        member: { type: string }
+        member_proof: { type: array, items: { $ref: "#/components/schemas/Certificate" } }
+        set_changes: { type: array, items: { $ref: "#/components/schemas/Certificate" } }
         entry: { $ref: "#/components/schemas/Entry" }
         merkle_path: { $ref: "#/components/schemas/Proof" }
         head: { $ref: "#/components/schemas/Head" }
+    Members:
+      description: The member of each entry's signer, by key. `/v1/member-proofs/{key}` proves it.
+      type: object
+      additionalProperties: { type: string }
     Range:
       type: object
       required: [head, entries, range_proof, receipt_signature]
       properties:
         head: { $ref: "#/components/schemas/OptionalHead" }
         entries: { type: array, items: { $ref: "#/components/schemas/Entry" } }
+        members: { $ref: "#/components/schemas/Members" }
         range_proof: { $ref: "#/components/schemas/Proof" }
         receipt_signature: { $ref: "#/components/schemas/Signature" }
     Committed:

@@ -73,6 +73,24 @@ class Devnet:
         key_path = self.get_key_path(f"governance-{member_index}")
         return self.run_command("governance", "--key", key_path, *arguments)
 
+    def register_key(self, path: Path, member_index: int = 0) -> Signer:
+        self.run_command("keygen", path)
+        self.run_governance(member_index, "register-client", path)
+        return Signer.read_key_file(path)
+
+    def pass_proposal(self, *arguments: object) -> None:
+        """Needs five members. Member 1 does not approve."""
+        proposal_id = json.loads(self.run_governance(0, *arguments, "--json"))["proposal"]
+        for member_index in [2, 3, 4]:
+            self.run_governance(member_index, "approve", proposal_id)
+
+    def build_curl_command(self, route: str, key_path: Path) -> list[str]:
+        config_path = key_path.with_suffix(".curlrc")
+        config_path.write_text(
+            self.run_command("token", "--key", key_path, "--validator", 0, "--curl-config")
+        )
+        return ["curl", "-sNf", f"-m{TIMEOUT_S}", f"-K{config_path}", f"https://validator{route}"]
+
     def send_signal(self, validator_index: int, signal_number: int) -> None:
         data_directory = bytes(self.directory / f"validator-{validator_index}")
         children = Path(f"/proc/{self._process.pid}/task").glob("*/children")

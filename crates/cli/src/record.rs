@@ -6,12 +6,14 @@ use std::path::PathBuf;
 use anyhow::Result;
 use kiravale_client::Consortium;
 use kiravale_types::encoding::format_json;
-use kiravale_types::{CommitCertificate, EntryKind, Genesis, PublicKey, Timestamp};
+use kiravale_types::{CommitCertificate, Committee, EntryKind, Timestamp};
 
 use crate::output::{OutputFile, escape_text, print_json, print_line};
 
 /// The text form shows this much of a payload.
 pub const MAX_PAYLOAD_PREVIEW_BYTES: usize = 2_048;
+/// Stands for the member of a key that is not in the genesis file and has no proof.
+pub const UNPROVEN_MEMBER: &str = "(not proven)";
 
 /// The arguments that select where a record goes.
 #[derive(clap::Args)]
@@ -36,7 +38,7 @@ pub struct RecordOutput {
 
 struct RecordText<'a> {
     certificate: &'a CommitCertificate,
-    consortium: &'a Consortium,
+    committee: &'a Committee,
 }
 
 impl RecordArguments {
@@ -63,8 +65,9 @@ impl RecordOutput {
         certificate: &CommitCertificate,
         consortium: &Consortium,
     ) -> Result<()> {
+        let certificate = &consortium.attribute_certificate(certificate.clone());
         if let Some(file) = self.certificate_file {
-            file.write_content(format_json(certificate))?;
+            file.write_content(format_json(&certificate.clone().into_lowest_version()))?;
         }
         if let Some(file) = self.payload_file {
             file.write_content(certificate.entry.request.get_payload())?;
@@ -72,7 +75,8 @@ impl RecordOutput {
         if self.is_json {
             print_json(certificate)
         } else {
-            print_line(RecordText { certificate, consortium })
+            let committee = &certificate.extend_committee(consortium.get_committee())?;
+            print_line(RecordText { certificate, committee })
         }
     }
 }
@@ -84,13 +88,13 @@ pub fn format_kind(kind: EntryKind) -> String {
 
 impl fmt::Display for RecordText<'_> {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let CommitCertificate { entry, head, .. } = self.certificate;
+        let CommitCertificate { entry, head, member, .. } = self.certificate;
         let envelope = entry.request.to_envelope();
         let votes = format!(
             "{} {:?} votes of {} validators, at height {} in epoch {}",
             head.votes.signatures.len(),
             head.votes.body.kind,
-            self.consortium.get_committee().get_set_at_height(head.header.height).get_size(),
+            self.committee.get_set_at_height(head.header.height).get_size(),
             head.header.height,
             head.votes.body.epoch,
         );
@@ -103,7 +107,7 @@ impl fmt::Display for RecordText<'_> {
             ("request_id", Some(envelope.request_id.to_string())),
             ("after", envelope.after.map(|request_id| request_id.to_string())),
             ("client", Some(envelope.client.to_string())),
-            ("member", find_member_name(self.consortium.get_genesis(), &envelope.client)),
+            ("member", Some(member.as_deref().unwrap_or(UNPROVEN_MEMBER).to_owned())),
             ("ledger_id", Some(envelope.ledger_id.to_string())),
             ("certified_by", Some(votes)),
         ];
@@ -133,16 +137,6 @@ fn write_payload_preview(formatter: &mut fmt::Formatter<'_>, payload: &[u8]) -> 
             write!(formatter, "\n  ({byte_count} more bytes; --payload-output saves all)")
         }
     }
-}
-
-/// Returns the member whose validator or client has `key`.
-pub fn find_member_name(genesis: &Genesis, key: &PublicKey) -> Option<String> {
-    let mut members = genesis.members.iter();
-    let member = members.find(|member| {
-        [member.validator.public_key, member.governance_key].contains(key)
-            || member.clients.contains(key)
-    });
-    member.map(|member| member.name.clone())
 }
 
 /// Returns `timestamp` in the form of RFC 3339.

@@ -36,6 +36,8 @@ pub struct Consortium {
     newest_head: Mutex<Option<Arc<CertifiedHead>>>,
     /// The member and its proof for keys that governance entries registered. The registry bounds it.
     members: RwLock<HashMap<PublicKey, (String, Vec<CommitCertificate>)>>,
+    /// Held while many proofs are fetched, so that concurrent readers fetch each once.
+    pub(crate) member_fetch_lock: tokio::sync::Mutex<()>,
 }
 
 type HeadCell = Arc<OnceCell<Arc<CertifiedHead>>>;
@@ -96,6 +98,17 @@ impl Consortium {
         let member = verify_member_proof(&self.get_committee(), &key, &proof)?;
         self.members.write().extend(member.clone().map(|member| (key, (member, proof))));
         Ok(member)
+    }
+
+    /// Returns `certificate` in version 2, with the result of [`Consortium::find_member`].
+    pub fn attribute_certificate(&self, certificate: CommitCertificate) -> CommitCertificate {
+        if certificate.version == CommitCertificate::ATTRIBUTED_VERSION {
+            return certificate;
+        }
+        let (key, committee) = (certificate.entry.request.get_client(), self.get_committee());
+        let (member, proof) = self.members.read().get(&key).cloned().unzip();
+        let member = member.or_else(|| committee.find_member_name(&key).map(str::to_owned));
+        certificate.with_member(member, proof.unwrap_or_default(), &self.get_committee())
     }
 
     /// Returns whether `recorded` is known to have the id of `key`, and its signer or member (R2).
@@ -160,6 +173,7 @@ impl Consortium {
             heads,
             newest_head,
             members: RwLock::default(),
+            member_fetch_lock: Default::default(),
         }
     }
 

@@ -1,18 +1,21 @@
 //! The member of a key. One validator's proof suffices, and the answer never changes (G6).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::future::BoxFuture;
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use kiravale_proto::v1;
 use kiravale_types::encoding::decode;
-use kiravale_types::{CommitCertificate, PublicKey, Request, RequestKey};
+use kiravale_types::{
+    CommitCertificate, Entry, EntryKind, PublicKey, Request, RequestId, RequestKey,
+};
 
 use crate::governance::build_stub;
-use crate::{Client, Error, ValidatorClient};
+use crate::{Client, Error, RequestOutcome, ValidatorClient};
 
-/// The most proofs that one call requests at once.
-const MAX_CONCURRENT_PROOF_COUNT: usize = 16;
+/// Below a validator's limit of calls per connection.
+const MAX_CONCURRENT_READ_COUNT: usize = 32;
 
 impl Client {
     /// Returns the member that holds or held `key`, or `None` if f + 1 validators know none.
@@ -24,11 +27,88 @@ impl Client {
         self.get_reader().read_until_proven(read, Option::is_some).await
     }
 
-    /// Calls [`Client::find_member`] for each of `keys`, so that [`crate::Consortium::find_member`]
-    /// knows their members.
-    pub async fn fetch_members(&self, keys: BTreeSet<PublicKey>) -> Result<(), Error> {
-        let fetch = |key| async move { self.find_member(key).await.map(drop) };
-        stream::iter(keys).map(Ok).try_for_each_concurrent(MAX_CONCURRENT_PROOF_COUNT, fetch).await
+    /// Fetches the proofs that [`crate::Consortium::find_member`] needs for the signers of `entries`.
+    pub fn fetch_members<'a>(
+        &self,
+        entries: impl IntoIterator<Item = &'a Entry>,
+    ) -> BoxFuture<'_, Result<(), Error>> {
+        let consortium = self.get_consortium();
+        let signers =
+            entries.into_iter().map(|it| (it.request.get_client(), it.request.get_kind()));
+        let mut keys: BTreeMap<_, _> = signers.collect();
+        keys.retain(|key, _| consortium.find_member(key).is_none());
+        Box::pin(async move {
+            if keys.is_empty() {
+                return Ok(());
+            }
+            let _guard = consortium.member_fetch_lock.lock().await;
+            read_concurrently(keys, |(key, kind)| self.fetch_signer(key, kind)).await.map(drop)
+        })
+    }
+
+    /// Returns `certificate` in version 2, which proves the entry, its member and the validator set
+    /// from the genesis file alone.
+    pub async fn attribute_certificate(
+        &self,
+        certificate: CommitCertificate,
+    ) -> Result<CommitCertificate, Error> {
+        self.fetch_members([&certificate.entry]).await?;
+        Ok(self.get_consortium().attribute_certificate(certificate))
+    }
+
+    /// Returns the records of all members that have `request_id`, in ledger order. The lists of
+    /// client keys come from one validator.
+    pub async fn search_request_id(
+        &self,
+        request_id: RequestId,
+    ) -> Result<Vec<CommitCertificate>, Error> {
+        // The response reveals any later validator set, and with it further members.
+        self.get_head().await?;
+        let committee = self.get_consortium().get_committee();
+        let names: BTreeSet<_> = committee
+            .iter_sets()
+            .flat_map(|set| set.get_validators())
+            .map(|it| it.name.clone())
+            .collect();
+        let records = read_concurrently(names, |name| self.search_member(name, request_id)).await?;
+        let mut records = records.concat();
+        records.sort_by_key(|record| record.entry.position);
+        records.dedup_by_key(|record| record.entry.position);
+        Ok(records)
+    }
+
+    /// The signer of a record has a member, so a validator that knows none is behind or faulty.
+    async fn fetch_signer(&self, key: PublicKey, kind: EntryKind) -> Result<(), Error> {
+        if kind.is_system() {
+            return self.find_member(key).await.map(drop);
+        }
+        let read = |client: ValidatorClient| async move {
+            let cause = format!("it knows no member of key {key}");
+            client
+                .find_member(key)
+                .await?
+                .ok_or(Error::new_unavailable(client.get_validator(), cause))
+        };
+        self.get_reader().read_any(read).await.map(drop)
+    }
+
+    async fn search_member(
+        &self,
+        name: String,
+        request_id: RequestId,
+    ) -> Result<Vec<CommitCertificate>, Error> {
+        let name = &name;
+        let read = |client: ValidatorClient| async move { client.list_all_clients(name).await };
+        let clients = self.get_reader().read_any(read).await?;
+        let look_up = |client| {
+            self.get_outcome(RequestKey { client, request_id })
+                .map_ok(RequestOutcome::into_certificate)
+        };
+        if clients.is_empty() || look_up(clients[0]).await?.is_none() {
+            return Ok(Vec::new());
+        }
+        // Release 0.1.0 may have recorded the id under each key.
+        Ok(read_concurrently(clients, look_up).await?.into_iter().flatten().collect())
     }
 }
 
@@ -47,6 +127,21 @@ impl ValidatorClient {
         let proof = proof.map_err(|cause| Error::new_invalid_response(validator, cause))?;
         let member = consortium.add_member_proof(key, proof);
         member.map_err(|cause| Error::new_invalid_response(validator, cause))
+    }
+
+    async fn list_all_clients(&self, member: &str) -> Result<Vec<PublicKey>, Error> {
+        let message = v1::GetRegistryRequest { clients_of: Some(member.to_owned()) };
+        let call = |channel| async move { build_stub(channel).get_registry(message).await };
+        Ok(self
+            .call_channel(call)
+            .await?
+            .all_clients
+            .as_chunks()
+            .0
+            .iter()
+            .copied()
+            .map(PublicKey)
+            .collect())
     }
 
     /// Fetches the proofs that show whether `first` and `second` are keys of one member.
@@ -73,4 +168,12 @@ impl ValidatorClient {
             .then_some(())
             .ok_or_else(|| Error::new_invalid_response(self.get_validator(), cause))
     }
+}
+
+/// Returns the results of `read` for each of `inputs`, in any order.
+async fn read_concurrently<Input, Output, Read: Future<Output = Result<Output, Error>>>(
+    inputs: impl IntoIterator<Item = Input>,
+    read: impl FnMut(Input) -> Read,
+) -> Result<Vec<Output>, Error> {
+    stream::iter(inputs).map(read).buffer_unordered(MAX_CONCURRENT_READ_COUNT).try_collect().await
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use crate::governance::verify_member_proof;
 use crate::{
     Committee, Digest, Entry, Header, Height, Position, RequestError, VoteCertificate, VoteKind,
     merkle,
@@ -21,11 +22,12 @@ pub struct CertifiedHead {
 }
 
 /// The proof that an entry is committed at its position. It verifies from the genesis file and the
-/// validator-set changes before it.
+/// validator-set changes before it. Version 2, which exists only as JSON, holds those changes and
+/// also proves the signer's member.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct CommitCertificate {
-    /// The format version, [`CommitCertificate::VERSION`].
+    /// The format version, [`CommitCertificate::VERSION`] or [`CommitCertificate::ATTRIBUTED_VERSION`].
     pub version: u8,
     /// The entry.
     pub entry: Entry,
@@ -33,13 +35,27 @@ pub struct CommitCertificate {
     pub merkle_path: Vec<Digest>,
     /// A head that covers the entry.
     pub head: Arc<CertifiedHead>,
+    /// In version 2, the member whose key signed the entry.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub member: Option<String>,
+    /// In version 2, the governance entries that prove `member` (G6).
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub member_proof: Vec<CommitCertificate>,
+    /// In version 2, the validator-set changes before its heads.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub set_changes: Vec<CommitCertificate>,
 }
 
 /// Why certified data does not verify.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs)]
 pub enum CertificateError {
-    #[error("unsupported certificate version {0}, expected {expected}", expected = CommitCertificate::VERSION)]
+    #[error(
+        "unsupported certificate version {0}, expected 1 without member, member_proof and set_changes, or 2"
+    )]
     Version(u8),
     #[error(
         "header names validator set {0}, which is not the newest set of the genesis file and the known validator-set changes"
@@ -57,6 +73,10 @@ pub enum CertificateError {
     MerkleProof(Position),
     #[error("the entry at position {0} does not continue the proof of the signer's member")]
     MemberProof(Position),
+    #[error("the member that the certificate names is not the one that it proves")]
+    Member,
+    #[error("item {0} of set_changes does not prove the next validator set")]
+    SetChange(u64),
     #[error(transparent)]
     Request(#[from] RequestError),
 }
@@ -90,17 +110,72 @@ impl CertifiedHead {
 }
 
 impl CommitCertificate {
-    /// The current format version.
+    /// The version that validators send.
     pub const VERSION: u8 = 1;
+    /// The version that names the member.
+    pub const ATTRIBUTED_VERSION: u8 = 2;
 
     /// Assembles a certificate without verifying it.
     pub fn new(entry: Entry, merkle_path: Vec<Digest>, head: Arc<CertifiedHead>) -> Self {
-        Self { version: Self::VERSION, entry, merkle_path, head }
+        let (member, member_proof, set_changes) = Default::default();
+        Self { version: Self::VERSION, entry, merkle_path, head, member, member_proof, set_changes }
     }
 
-    /// Verifies the votes, the Merkle path, the payload and the client's signature.
+    /// Returns the certificate in version 2, without verifying it. `committee` must know its heads.
+    pub fn with_member(
+        self,
+        member: Option<String>,
+        member_proof: Vec<Self>,
+        committee: &Committee,
+    ) -> Self {
+        let heights = member_proof.iter().map(|it| it.head.header.height);
+        let newest_set =
+            committee.get_set_at_height(heights.fold(self.head.header.height, Height::max));
+        let set_changes = newest_set.get_changes_after(0);
+        Self { version: Self::ATTRIBUTED_VERSION, member, member_proof, set_changes, ..self }
+    }
+
+    /// Returns the certificate in version 1 if that proves as much, so that every release reads it.
+    pub fn into_lowest_version(self) -> Self {
+        let has_proofs = !self.member_proof.is_empty() || !self.set_changes.is_empty();
+        if has_proofs { self } else { Self::new(self.entry, self.merkle_path, self.head) }
+    }
+
+    /// Verifies `set_changes`, and returns the newest of their sets and `known`.
+    pub fn extend_committee(
+        &self,
+        known: Arc<Committee>,
+    ) -> Result<Arc<Committee>, CertificateError> {
+        (0..).zip(&self.set_changes).try_fold(known, |committee, (index, change)| {
+            let next = match index < committee.get_number() {
+                true => change.verify_entry(&committee).ok().map(|()| committee),
+                false => committee.apply_change(change).ok(),
+            };
+            next.ok_or(CertificateError::SetChange(index))
+        })
+    }
+
+    /// Verifies the votes, the Merkle path, the payload and the client's signature, and in version 2
+    /// the validator-set changes and the member.
     pub fn verify(&self, committee: &Committee) -> Result<(), CertificateError> {
-        if self.version != Self::VERSION {
+        if self.version != Self::ATTRIBUTED_VERSION {
+            return self.verify_entry(committee);
+        }
+        let committee = self.extend_committee(Arc::new(committee.clone()))?;
+        Self::new(self.entry.clone(), self.merkle_path.clone(), self.head.clone())
+            .verify_entry(&committee)?;
+        let member =
+            verify_member_proof(&committee, &self.entry.request.get_client(), &self.member_proof)?;
+        if member == self.member { Ok(()) } else { Err(CertificateError::Member) }
+    }
+
+    /// Like [`CommitCertificate::verify`], but only for version 1.
+    pub(crate) fn verify_entry(&self, committee: &Committee) -> Result<(), CertificateError> {
+        if self.version != Self::VERSION
+            || self.member.is_some()
+            || !self.member_proof.is_empty()
+            || !self.set_changes.is_empty()
+        {
             return Err(CertificateError::Version(self.version));
         }
         self.entry.request.verify(committee.get_ledger_id())?;

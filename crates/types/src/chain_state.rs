@@ -12,8 +12,8 @@ use crate::evidence::Evidence;
 use crate::governance::{EntryLocation, SetChange};
 use crate::{
     AbortCause, Block, Committee, ComplaintCause, ConductRecord, Conviction, Cut, Digest,
-    EntryKind, Epoch, Handover, Header, Height, Position, Registry, Request, RequestId, Seal,
-    Timestamp, ValidatorIndex, ValidatorSet,
+    EntryKind, Epoch, Handover, Header, Height, Position, PublicKey, Registry, Request, RequestId,
+    Role, Seal, Timestamp, ValidatorIndex, ValidatorSet,
 };
 
 /// The time without a fault after which a [`Backoff`] halves (S4).
@@ -211,6 +211,12 @@ impl ChainState {
             is_set_retired: false,
             ..self.clone()
         }
+    }
+
+    /// Returns the role of `key` after this block. A seal revokes keys before the next set starts.
+    pub fn get_role(&self, key: &PublicKey) -> Option<Role> {
+        let is_revoked = self.is_set_retired && self.registry.is_revoked_in_next_set(key);
+        self.registry.get_role(key).filter(|_| !is_revoked)
     }
 
     /// Returns the validators that the current optimistic epoch ignores (S6).

@@ -20,7 +20,7 @@ const CACHE_GENERATION_SIZE: usize = 8192;
 ///
 /// It caches the signatures already verified: one vote arrives alone, in certificates and in abort
 /// histories.
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub struct Committee {
     ledger_id: Digest,
     genesis_registry: Arc<Registry>,
@@ -30,7 +30,7 @@ pub struct Committee {
     /// The previous set and its certificate for the seal that retired it.
     origin: Option<(Arc<Committee>, CommitCertificate)>,
     /// By the digest of (key, signature, message).
-    verified: Mutex<GenerationalCache<()>>,
+    verified: Arc<Mutex<GenerationalCache<()>>>,
 }
 
 /// One validator of a [`Committee`].
@@ -57,7 +57,7 @@ impl Committee {
             hash: compute_set_hash(&validators),
             validators,
             origin: None,
-            verified: Mutex::new(GenerationalCache::new(CACHE_GENERATION_SIZE)),
+            verified: Arc::new(Mutex::new(GenerationalCache::new(CACHE_GENERATION_SIZE))),
         }
     }
 
@@ -84,7 +84,7 @@ impl Committee {
             hash: compute_set_hash(&validators),
             validators,
             origin: Some((self.clone(), certificate.clone())),
-            verified: Mutex::new(GenerationalCache::new(CACHE_GENERATION_SIZE)),
+            verified: Arc::new(Mutex::new(GenerationalCache::new(CACHE_GENERATION_SIZE))),
         }))
     }
 

@@ -26,6 +26,8 @@ pub const MAX_NAME_BYTES: usize = 128;
 pub const MAX_ADDRESS_BYTES: usize = 260;
 /// The keys that one member may register by governance entries, revoked ones included.
 pub const MAX_REGISTRATION_COUNT: u32 = 10_000;
+/// How often in a row a member may replace its governance key alone. Each lengthens its proofs (G6).
+pub const MAX_KEY_REPLACEMENT_COUNT: usize = 100;
 /// The proposals that one member may have open.
 pub const MAX_OPEN_PROPOSAL_COUNT: usize = 16;
 /// Largest encoded read receipt. With it, evidence has room for two more heads and an envelope.

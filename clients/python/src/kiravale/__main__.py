@@ -97,8 +97,11 @@ def _verify_certificate(
             f'certificate "{arguments.file}" is not valid for ledger '
             f"{consortium.ledger_id.hex()}: {error}"
         ) from None
+    certificate = consortium.attribute_certificate(certificate)
+    has_proofs = certificate.member_proof or certificate.set_changes
+    lowest_version = certificate if has_proofs else certificate.remove_attribution()
     for path, content in [
-        (arguments.certificate_output, format_json(certificate).encode() + b"\n"),
+        (arguments.certificate_output, format_json(lowest_version).encode() + b"\n"),
         (arguments.payload_output, certificate.entry.request.payload),
     ]:
         if path:

@@ -26,6 +26,10 @@ class Reader:
         """Returns the first verified answer."""
         return await self.read_until_proven(read, lambda _: True)
 
+    async def find_member(self, key: bytes) -> str | None:
+        member = self.session.consortium.find_member(key)
+        return member or await self.read_until_proven(lambda it: it.find_member(key), bool)
+
     async def read_until_proven(self, read: Read[T], is_proven: Callable[[T], bool]) -> T:
         """Returns the first answer that `is_proven`, or else the last of f + 1 validators'."""
         if replica := self.session.replica:

@@ -27,6 +27,7 @@ _ESCAPE_SEQUENCES = {"\\": "\\\\", "\0": "\\0", "\t": "\\t", "\r": "\\r", "\n": 
 def format_record(certificate: CommitCertificate, consortium: Consortium) -> str:
     entry, head = certificate.entry, certificate.head
     envelope, votes = entry.request.envelope, head.votes
+    consortium = consortium.copy_with_changes(certificate.set_changes)
     validator_count = len(consortium.get_committee_at(head.header.height).validators)
     fields = {
         "position": entry.position,
@@ -37,7 +38,7 @@ def format_record(certificate: CommitCertificate, consortium: Consortium) -> str
         "request_id": envelope.request_id,
         "after": envelope.after,
         "client": envelope.client.hex(),
-        "member": consortium.find_member(envelope.client),
+        "member": certificate.member or "(not proven)",
         "ledger_id": envelope.ledger_id.hex(),
         "certified_by": f"{len(votes.signatures)} {votes.body.kind.name.title()} votes of "
         f"{validator_count} validators, at height {head.header.height} in epoch {votes.body.epoch}",

@@ -4,20 +4,20 @@ The entries that do not match arrive without their payloads under the same proof
 suffices and cannot leave out a match.
 """
 
+import asyncio
 import contextlib
 from collections.abc import AsyncGenerator, Collection
 from dataclasses import dataclass
 
 from kiravale._follower import follow_ranges
+from kiravale._member_proof import decode_client_registration
 from kiravale._reader import Reader
 from kiravale._responses import EntryFilter
 from kiravale._timeline import search_ledger
-from kiravale.crypto import build_key_consent, is_valid_signature
-from kiravale.encoding import PublicKey, Signature, decode_binary
+from kiravale.errors import UnauthorizedError, UnavailableError
 from kiravale.request import Entry, EntryKind
 
-#: The version, and the variant indexes of `propose` and of `register client`.
-_REGISTRATION_PREFIX = bytes([1, 0, 0])
+_RETRY_DELAY_S = 0.25
 
 
 @dataclass(frozen=True)
@@ -28,13 +28,6 @@ class SubscriptionUpdate:
     next_position: int
 
 
-@dataclass(frozen=True)
-class _Registration:
-    member: str
-    public_key: PublicKey
-    proof: Signature
-
-
 async def subscribe_entries(
     reader: Reader, start: int, kinds: Collection[EntryKind], members: Collection[str]
 ) -> AsyncGenerator[SubscriptionUpdate]:
@@ -42,21 +35,12 @@ async def subscribe_entries(
     keys = {key for it in consortium.genesis.members if it.name in members for key in it.clients}
 
     def add_key(entry: Entry) -> bool:
-        """Returns whether `entry` registers a further key for one of `members`."""
-        payload, kind = entry.request.payload, entry.request.envelope.kind
-        if kind != EntryKind.GOVERNANCE or not payload.startswith(_REGISTRATION_PREFIX):
+        """Returns whether `entry` registers or proposes a further key for one of `members`."""
+        registration = decode_client_registration(entry)
+        if not registration or registration[0] not in members or registration[1] in keys:
             return False
-        registration = decode_binary(_Registration, payload[len(_REGISTRATION_PREFIX) :])
-        member, key = registration.member, registration.public_key
-        consent = build_key_consent(consortium.ledger_id, member)
-        is_new = (
-            member in members
-            and key not in keys
-            and is_valid_signature(key, consent, registration.proof)
-        )
-        if is_new:
-            keys.add(key)
-        return is_new
+        keys.add(registration[1])
+        return True
 
     if members:
         async for page in search_ledger(reader, None, 0):
@@ -74,12 +58,27 @@ async def subscribe_entries(
                 # After a registration, the rest of the range lacks the payloads of the new key.
                 registration = next(filter(add_key, entries), None) if members else None
                 position = registration.position + 1 if registration else end
-                matches = (
+                matches = [
                     it
                     for it in entries
                     if start <= it.position < position
                     and entry_filter.is_match(it.request.envelope)
-                )
+                    and (not members or await _is_member_record(reader, it, members))
+                ]
                 yield SubscriptionUpdate(tuple(matches), max(start, position))
                 if registration:
                     break
+
+
+async def _is_member_record(reader: Reader, entry: Entry, members: Collection[str]) -> bool:
+    """A proposal can name another member's key, so only the signer's proof decides."""
+    while entry.request.envelope.kind < EntryKind.HANDOVER:
+        try:
+            if member := await reader.find_member(entry.request.envelope.client):
+                return member in members
+        except UnauthorizedError:
+            raise
+        except UnavailableError:
+            pass
+        await asyncio.sleep(_RETRY_DELAY_S)
+    return False

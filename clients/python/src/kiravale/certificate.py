@@ -1,9 +1,10 @@
 """Commit certificates."""
 
 from dataclasses import dataclass
+from typing import Annotated
 
 from kiravale.committee import CertifiedHead
-from kiravale.encoding import U8, Digest
+from kiravale.encoding import OPTIONAL_JSON, U8, Digest
 from kiravale.errors import VerificationError
 from kiravale.merkle import compute_inclusion_root
 from kiravale.request import Entry
@@ -17,6 +18,15 @@ class CommitCertificate:
     entry: Entry
     merkle_path: tuple[Digest, ...]
     head: CertifiedHead
+    #: In version 2, the member whose key signed the entry, the governance entries that prove it,
+    #: and the validator-set changes before their heads.
+    member: Annotated[str | None, OPTIONAL_JSON] = None
+    member_proof: Annotated[tuple["CommitCertificate", ...], OPTIONAL_JSON] = ()
+    set_changes: Annotated[tuple["CommitCertificate", ...], OPTIONAL_JSON] = ()
+
+    def remove_attribution(self) -> "CommitCertificate":
+        """Returns the certificate in version 1."""
+        return CommitCertificate(1, self.entry, self.merkle_path, self.head)
 
     def verify_inclusion(self) -> None:
         entry, header = self.entry, self.head.header

@@ -158,10 +158,19 @@ class AsyncClient:
     ) -> CommitCertificate | None:
         """Returns `None` if f + 1 validators lack the request so far. It may commit later.
 
-        `client` is the public key that signed it, by default this client's.
+        `client` is any client key of the member that signed it, by default this client's.
         """
         query = RequestQuery(client or self._session.signer.public_key, request_id)
         return await self._reader.read_until_proven(lambda it: it.get_outcome(query), bool)
+
+    async def find_member(self, key: bytes) -> str | None:
+        """Returns the member that holds or held `key`, or `None` if f + 1 validators know none."""
+        return await self._reader.find_member(key)
+
+    async def attribute_certificate(self, certificate: CommitCertificate) -> CommitCertificate:
+        """Returns version 2, which also proves `member` and needs only the genesis file."""
+        await self.find_member(certificate.entry.request.envelope.client)
+        return self._session.consortium.attribute_certificate(certificate)
 
     async def get_entry(self, position: int) -> CommitCertificate | None:
         """Returns `None` if f + 1 validators lack the entry."""

@@ -1,8 +1,9 @@
 """The root of trust of a client or an offline verifier: the genesis file and the set changes."""
 
+import copy
 import threading
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from hashlib import sha256
 from pathlib import Path
 from typing import Annotated, Self
@@ -110,7 +111,7 @@ class Consortium:
         """Verifies `proof`, and returns and remembers the member that it shows for `key`."""
         verifier = MemberProofVerifier(self._initial_members.get)
         for certificate in proof:
-            self.verify_certificate(certificate)
+            self._verify_entry(certificate)
             verifier.apply_entry(certificate.entry, self.get_committee_at(certificate.entry.height))
         if member := verifier.find_member(key):
             self._member_proofs[key] = (member, tuple(proof))
@@ -126,9 +127,47 @@ class Consortium:
         committee.verify_votes(head)
 
     def verify_certificate(self, certificate: CommitCertificate) -> None:
-        """Raises `VerificationError` unless `certificate` proves its entry."""
-        if certificate.version != 1:
-            raise VerificationError(f"certificate version is {certificate.version}, expected 1")
+        """Raises `VerificationError` unless `certificate` proves its entry, and any `member`."""
+        if certificate.version != 2:
+            self._verify_entry(certificate)
+            return
+        entry, consortium = certificate.entry, self.copy_with_changes(certificate.set_changes)
+        consortium._verify_entry(certificate.remove_attribution())
+        key = entry.request.envelope.client
+        if consortium.add_member_proof(key, certificate.member_proof) != certificate.member:
+            raise VerificationError(
+                "the member that the certificate names is not the one that it proves"
+            )
+
+    def attribute_certificate(self, certificate: CommitCertificate) -> CommitCertificate:
+        """Returns `certificate` in version 2, with the result of `find_member`."""
+        if certificate.version == 2:
+            return certificate
+        key = certificate.entry.request.envelope.client
+        member, proof = self._member_proofs.get(key, (self._initial_members.get(key), ()))
+        height = max(it.head.header.height for it in (certificate, *proof))
+        changes = tuple(it for it in self._changes if it.entry.height < height)
+        return replace(
+            certificate, version=2, member=member, member_proof=proof, set_changes=changes
+        )
+
+    def copy_with_changes(self, changes: Sequence[CommitCertificate]) -> Self:
+        """Verifies `changes`, which start at the first set, and returns a copy that has them."""
+        for change in changes[: len(self._changes)]:
+            self._verify_entry(change)
+        other = copy.copy(self)
+        with self._lock:
+            other.committees, other._changes = list(self.committees), list(self._changes)
+            other._initial_members, other._member_proofs = dict(self._initial_members), {}
+        other.add_changes(0, changes)
+        return other
+
+    def _verify_entry(self, certificate: CommitCertificate) -> None:
+        if certificate != certificate.remove_attribution():
+            raise VerificationError(
+                f"certificate version is {certificate.version}, expected 1 without member, "
+                "member_proof and set_changes, or 2"
+            )
         certificate.entry.request.verify(self.ledger_id)
         self.verify_head(certificate.head)
         certificate.verify_inclusion()
@@ -142,7 +181,7 @@ class Consortium:
                 self._initial_members.update((it.public_key, it.member) for it in self.validators)
 
     def _build_next_committee(self, certificate: CommitCertificate) -> Committee:
-        self.verify_certificate(certificate)
+        self._verify_entry(certificate)
         entry, header = certificate.entry, certificate.head.header
         if entry.request.envelope.kind != EntryKind.SET_CHANGE or entry.height != header.height:
             raise VerificationError("expected a set_change entry, certified by its own block")

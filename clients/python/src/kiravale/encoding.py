@@ -26,6 +26,8 @@ _MAX_U64 = (1 << 64) - 1
 _ROUNDED_MAX_U64 = (1 << 64, 18446744073709552000)
 #: Marks a field that is only in JSON: `Annotated[str, JSON_ONLY]`. It needs a default.
 JSON_ONLY = object()
+#: Like `JSON_ONLY`, for a field that is omitted while it has its default.
+OPTIONAL_JSON = object()
 
 
 class ByteReader:
@@ -290,13 +292,21 @@ class _TupleCodec(Codec):
 class _StructureCodec(Codec):
     def __init__(self, structure_type: Any) -> None:
         self.structure_type = structure_type
-        fields = [field for field in dataclasses.fields(structure_type) if field.init]
-        self.codecs = {field.name: get_codec(field.type) for field in fields}
-        self.binary_codecs = {
-            field.name: self.codecs[field.name]
-            for field in fields
-            if JSON_ONLY not in typing.get_args(field.type)
+        self.fields = [field for field in dataclasses.fields(structure_type) if field.init]
+        self.defaults = {
+            it.name: it.default for it in self.fields if OPTIONAL_JSON in typing.get_args(it.type)
         }
+        self.binary_codecs = {
+            field.name: get_codec(field.type)
+            for field in self.fields
+            if JSON_ONLY not in typing.get_args(field.type) and field.name not in self.defaults
+        }
+
+    @functools.cached_property
+    def codecs(self) -> dict[str, Codec]:
+        """It is lazy because a field that is only in JSON may refer to its own structure."""
+        hints = typing.get_type_hints(self.structure_type, include_extras=True)
+        return {field.name: get_codec(hints[field.name]) for field in self.fields}
 
     def read_value(self, reader: ByteReader) -> Any:
         values = {name: codec.read_value(reader) for name, codec in self.binary_codecs.items()}
@@ -311,6 +321,8 @@ class _StructureCodec(Codec):
         if unknown_names := items.keys() - self.codecs.keys():
             raise FormatError(f"unknown field {min(unknown_names)!r:.100}")
         for name, codec in self.codecs.items():
+            if name not in items and name in self.defaults:
+                continue
             if name not in items and not isinstance(codec, _OptionCodec):
                 raise FormatError(f"missing field {name!r}")
             try:
@@ -320,7 +332,11 @@ class _StructureCodec(Codec):
         return self.structure_type(**values)
 
     def export_json(self, value: Any) -> dict[str, object]:
-        return {name: it.export_json(getattr(value, name)) for name, it in self.codecs.items()}
+        return {
+            name: codec.export_json(getattr(value, name))
+            for name, codec in self.codecs.items()
+            if name not in self.defaults or getattr(value, name) != self.defaults[name]
+        }
 
 
 class VariantCodec(Codec):

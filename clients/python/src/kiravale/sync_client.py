@@ -74,6 +74,14 @@ class Client:
     ) -> CommitCertificate | None:
         return self._run_call(lambda: self._client.get_outcome(request_id, client), timeout_s)
 
+    def find_member(self, key: bytes, timeout_s: float | None = 30) -> str | None:
+        return self._run_call(lambda: self._client.find_member(key), timeout_s)
+
+    def attribute_certificate(
+        self, certificate: CommitCertificate, timeout_s: float | None = 30
+    ) -> CommitCertificate:
+        return self._run_call(lambda: self._client.attribute_certificate(certificate), timeout_s)
+
     def get_entry(self, position: int, timeout_s: float | None = 30) -> CommitCertificate | None:
         return self._run_call(lambda: self._client.get_entry(position), timeout_s)
 

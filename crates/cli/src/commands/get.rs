@@ -45,6 +45,7 @@ pub async fn get_record(arguments: &Arguments) -> Result<()> {
         }
         (None, None) => unreachable!("the selector group is required"),
     };
+    connection.wait_for_response(connection.client.fetch_members([&certificate.entry])).await??;
     output.write_record(&certificate, connection.get_consortium())
 }
 

@@ -26,7 +26,7 @@ pub struct Arguments {
     /// The file that holds the payload, at most 256 KiB, or `-` for standard input
     #[arg(long, value_name = "FILE", group = "payload_source")]
     payload_file: Option<PathBuf>,
-    /// A UUID that is unique for this key [default: a new UUIDv7]
+    /// A UUID that is unique for the member [default: a new UUIDv7]
     #[arg(long, value_name = "UUID")]
     request_id: Option<RequestId>,
     /// How long the request can be recorded

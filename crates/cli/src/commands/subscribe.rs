@@ -1,14 +1,18 @@
 //! `kiravale subscribe`.
 
-use anyhow::Result;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
 use futures::TryStreamExt;
-use kiravale_client::SubscriptionFilter;
 use kiravale_client::record_file::parse_kind;
-use kiravale_types::{EntryKind, Position};
+use kiravale_client::{Error, SubscriptionFilter};
+use kiravale_types::{Entry, EntryKind, Position};
 
 use super::connection::ConnectionArguments;
 use crate::output::print_json_lines;
 use crate::signals::StopSignals;
+
+const RETRY_DELAY: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -25,6 +29,13 @@ pub struct Arguments {
     connection: ConnectionArguments,
 }
 
+#[derive(serde::Serialize)]
+struct AttributedEntry {
+    #[serde(flatten)]
+    entry: Entry,
+    member: Option<String>,
+}
+
 pub async fn print_entries(arguments: &Arguments) -> Result<()> {
     let connection = arguments.connection.open_connection()?;
     // A subscription waits for validators without a timeout, so an unreachable ledger must show here.
@@ -34,7 +45,15 @@ pub async fn print_entries(arguments: &Arguments) -> Result<()> {
     let mut updates = connection.client.subscribe(Position(arguments.start_position), filter);
     let print_updates = async {
         while let Some(update) = updates.try_next().await? {
-            if !print_json_lines(&update.entries)? {
+            while let Err(error) = connection.client.fetch_members(&update.entries).await {
+                ensure!(!matches!(error, Error::Unauthenticated { .. }), error);
+                tokio::time::sleep(RETRY_DELAY).await;
+            }
+            let entries = update.entries.into_iter().map(|entry| AttributedEntry {
+                member: connection.get_consortium().find_member(&entry.request.get_client()),
+                entry,
+            });
+            if !print_json_lines(&entries.collect::<Vec<_>>())? {
                 break;
             }
         }

@@ -2,11 +2,11 @@
 
 use anyhow::{Context, Result};
 use futures::TryStreamExt;
-use kiravale_types::{Entry, Position, check_trade_id};
+use kiravale_types::{CommitCertificate, Entry, Position, check_trade_id};
 
 use super::connection::ConnectionArguments;
 use crate::output::{escape_text, print_json_lines, print_line};
-use crate::record::{format_kind, format_timestamp};
+use crate::record::{UNPROVEN_MEMBER, format_kind, format_timestamp};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -35,9 +35,15 @@ pub async fn print_timeline(arguments: &Arguments) -> Result<()> {
     let (mut entry_count, mut end) = (0, start);
     while let Some(page) = connection.limit_wait(pages.try_next()).await?? {
         (entry_count, end) = (entry_count + page.entries.len(), page.end);
+        connection
+            .limit_wait(connection.client.fetch_members(page.entries.iter().map(|it| &it.entry)))
+            .await??;
+        let attribute =
+            |certificate| connection.get_consortium().attribute_certificate(certificate);
+        let certificates: Vec<_> = page.entries.into_iter().map(attribute).collect();
         if !arguments.json {
-            page.entries.iter().try_for_each(|it| print_line(format_entry(&it.entry)))?;
-        } else if !print_json_lines(&page.entries)? {
+            certificates.iter().try_for_each(|it| print_line(format_entry(it)))?;
+        } else if !print_json_lines(&certificates)? {
             break;
         }
     }
@@ -53,8 +59,10 @@ pub async fn print_timeline(arguments: &Arguments) -> Result<()> {
     print_line(format_args!("{entry_count} entries of trade {trade_id} before position {end}"))
 }
 
-fn format_entry(Entry { position, timestamp, request, .. }: &Entry) -> String {
+fn format_entry(certificate: &CommitCertificate) -> String {
+    let Entry { position, timestamp, request, .. } = &certificate.entry;
+    let member = escape_text(certificate.member.as_deref().unwrap_or(UNPROVEN_MEMBER));
     let (time, kind) = (format_timestamp(*timestamp), format_kind(request.get_kind()));
     let (request_id, length) = (request.get_key().request_id, request.get_payload().len());
-    format!("{:>10}  {time}  {kind:<16}  {request_id}  {length} bytes", position.0)
+    format!("{:>10}  {time}  {kind:<16}  {request_id}  {length} bytes  {member}", position.0)
 }

@@ -46,7 +46,9 @@ async fn an_auditor_reads_from_validators_and_from_a_replica() -> Result<()> {
     let mut delivered = parse_lines(&subscription.read_output());
     assert!(delivered.iter().all(|it| it["request"]["envelope"]["kind"] == "shipment_handoff"));
     delivered.retain(|entry| entry["request"]["envelope"]["trade_id"] == "T-9");
-    assert_eq!(delivered, entries[1..]);
+    let mut expected = entries[1].clone();
+    expected["member"] = member.as_str().into();
+    assert_eq!(delivered, [expected]);
 
     // The audit resumes from its state file, and notices a root that is not the ledger's.
     let audit = format!("audit follow --once {AUDITOR}");

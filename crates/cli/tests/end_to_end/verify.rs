@@ -70,6 +70,12 @@ fn build_mutations(value: &Value) -> Vec<(String, Value)> {
     mutations
 }
 
+fn assert_json_output(workspace: &Workspace) {
+    let mut expected = read_certificate_json(workspace);
+    (expected["version"], expected["member"]) = (2.into(), "member-0".into());
+    assert_eq!(workspace.run_json_command(VERIFY), expected);
+}
+
 #[test]
 fn a_valid_certificate_prints_its_record_and_position() {
     let workspace = create_certificate("LC-7", b"{\"amount\": 5}\n");
@@ -85,7 +91,7 @@ fn a_valid_certificate_prints_its_record_and_position() {
         assert_contains(&output, line);
     }
     assert_eq!(workspace.read_file("payload.json"), "{\"amount\": 5}\n");
-    assert_eq!(workspace.run_json_command(VERIFY), read_certificate_json(&workspace));
+    assert_json_output(&workspace);
 }
 
 #[test]
@@ -149,7 +155,7 @@ fn record_text_cannot_control_the_terminal_or_imitate_a_field() {
         assert!(output.chars().all(|c| c == '\n' || matches!(c, ' '..='~')), "{output:?}");
         assert!(!output.contains("\nposition      9"));
     }
-    assert_eq!(workspace.run_json_command(VERIFY), read_certificate_json(&workspace));
+    assert_json_output(&workspace);
 }
 
 #[test]

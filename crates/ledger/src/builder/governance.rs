@@ -104,7 +104,7 @@ impl<'a> GovernanceFilter<'a> {
         self.location.position = position;
         let result = match self.rules {
             RuleVersion::First => Ok(()),
-            RuleVersion::Current => self.registry.check_reservations(entry),
+            RuleVersion::Current => self.registry.check_provability(entry),
         };
         let registry = Arc::make_mut(&mut self.registry);
         result.and_then(|()| registry.apply_entry(entry, &self.location)).map_err(|error| {

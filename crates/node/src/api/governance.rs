@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use kiravale_ledger::LedgerReader;
 use kiravale_types::governance::RegistryView;
 use kiravale_types::{ChainState, CommitCertificate, Committee, PublicKey, Role, Timestamp};
 use tokio::sync::watch;
@@ -22,6 +23,8 @@ const GOVERNANCE_GRACE_PERIOD: Duration = Duration::from_secs(1);
 
 /// What the ledger says about keys, as of its head.
 pub(super) struct Authority {
+    /// Roles come from its state, which advances together with the head that reads use.
+    ledger: LedgerReader,
     /// Receivers are woken only when a role may have changed.
     state: watch::Sender<Arc<ChainState>>,
     /// It is newer than the committee of the context from the seal that retires that one.
@@ -29,13 +32,14 @@ pub(super) struct Authority {
 }
 
 impl Authority {
-    pub fn new(state: Arc<ChainState>, committee: Arc<Committee>) -> Self {
-        Self { state: watch::Sender::new(state), newest_set: watch::Sender::new(committee) }
+    pub fn new(ledger: LedgerReader, state: Arc<ChainState>, committee: Arc<Committee>) -> Self {
+        Self { ledger, state: watch::Sender::new(state), newest_set: watch::Sender::new(committee) }
     }
 
     pub fn set_state(&self, state: Arc<ChainState>) {
         self.state.send_if_modified(|current| {
             !std::mem::replace(current, state).registry.shares_roles(&current.registry)
+                || current.is_set_retired
         });
     }
 
@@ -56,7 +60,13 @@ impl Authority {
     }
 
     pub fn get_role(&self, key: &PublicKey) -> Option<Role> {
-        self.state.borrow().registry.get_role(key)
+        self.ledger.get_chain_state().get_role(key)
+    }
+
+    /// Fails if `caller` has lost its role. Called after a read, it ensures that no response holds
+    /// a head at or above the revocation, however long the call has been open.
+    pub fn check_access(&self, caller: Caller) -> Result<(), ReadError> {
+        self.get_role(&caller.key).map(drop).ok_or(ReadError::Revoked(caller.key))
     }
 
     /// Waits until one of the callers that `list_callers` returns has lost its role.
@@ -103,7 +113,25 @@ impl Handlers {
         for position in positions {
             proof.extend(self.read_certificate(position, head.clone(), false).await?);
         }
+        self.authority.check_access(caller)?;
         Ok(proof)
+    }
+
+    pub(super) fn find_member(&self, key: &PublicKey) -> Option<String> {
+        self.context.ledger.get_chain_state().registry.find_member_name(key).map(str::to_owned)
+    }
+
+    /// Returns `certificate` in version 2.
+    pub(super) async fn attribute_certificate(
+        &self,
+        caller: Caller,
+        certificate: CommitCertificate,
+    ) -> Result<CommitCertificate, ReadError> {
+        let key = certificate.entry.request.get_client();
+        let proof = self.get_member_proof(caller, key).await?;
+        let committee = &self.context.committee;
+        let is_proven = !proof.is_empty() || committee.find_member_name(&key).is_some();
+        Ok(certificate.with_member(self.find_member(&key).filter(|_| is_proven), proof, committee))
     }
 
     /// Returns the certificates of the changes after set `number`.

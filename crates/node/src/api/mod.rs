@@ -91,7 +91,11 @@ impl Api {
     /// Returns a server that is not listening yet.
     pub fn new(context: ApiContext) -> Self {
         Self(Arc::new(Handlers {
-            authority: Authority::new(context.initial_state.clone(), context.committee.clone()),
+            authority: Authority::new(
+                context.ledger.clone(),
+                context.initial_state.clone(),
+                context.committee.clone(),
+            ),
             catch_up_server: OnceLock::new(),
             flow_control: FlowControl::new(context.own_index, context.committee.get_size()),
             pending: PendingTable::default(),

@@ -89,6 +89,8 @@ impl LedgerThread {
                 let _ = reply.send(blocks.is_some());
                 if blocks.is_some_and(|blocks| !blocks.is_empty()) {
                     imported_at.get_or_insert_with(Instant::now);
+                    // Readers see the blocks already, so revocations must not wait for the sync.
+                    self.api.notify_state(self.ledger.get_chain_state());
                 }
             }
             LedgerCommand::Check { reread_number } => self.checks.push(reread_number),

@@ -11,6 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{GovernanceAction, GovernanceEntry, GovernanceError, Proposal, Registry};
 use crate::committee::compute_quorum;
+use crate::limits::MAX_KEY_REPLACEMENT_COUNT;
 use crate::{
     CertificateError, CommitCertificate, Committee, Digest, Entry, EntryKind, Position, PublicKey,
     Request,
@@ -56,7 +57,7 @@ pub fn verify_member_proof(
     let (members, proposals, removals) = Default::default();
     let mut state = ProofState { committee, members, proposals, removals };
     for certificate in proof {
-        certificate.verify(committee)?;
+        certificate.verify_entry(committee)?;
         let error = CertificateError::MemberProof(certificate.entry.position);
         state.apply_entry(&certificate.entry).ok_or(error)?;
     }
@@ -78,10 +79,20 @@ impl Registry {
         positions
     }
 
-    /// Refuses an entry that would give one key proofs for two members. A proof cannot show that no
-    /// approval was withdrawn, so a key that a quorum has ever approved for a member is reserved.
-    pub fn check_reservations(&self, request: &Request) -> Result<(), GovernanceError> {
+    /// Refuses an entry that would make a proof too long, or give one key proofs for two members. A
+    /// proof cannot show that no approval was withdrawn, so a key that a quorum has ever approved
+    /// for a member is reserved.
+    pub fn check_provability(&self, request: &Request) -> Result<(), GovernanceError> {
         let entry = GovernanceEntry::decode(request.get_payload());
+        let signer = request.get_client();
+        if let Ok(GovernanceEntry::Propose(GovernanceAction::ReplaceGovernanceKey {
+            member, ..
+        })) = &entry
+            && self.find_member_name(&signer) == Some(member)
+            && self.proof_index.count_replacements(signer) >= MAX_KEY_REPLACEMENT_COUNT
+        {
+            return Err(GovernanceError::ReplacementLimit);
+        }
         let action = match &entry {
             Ok(GovernanceEntry::Propose(action)) => Some(action),
             Ok(GovernanceEntry::Approve(id)) => {
@@ -124,6 +135,15 @@ impl Registry {
 }
 
 impl ProofIndex {
+    /// Counts the replacements without a quorum that led to the governance key `key`.
+    fn count_replacements(&self, key: PublicKey) -> usize {
+        let get_previous = |key: &PublicKey| match self.keys.get(key)?[..] {
+            [entry] => Some(entry.signer),
+            _ => None,
+        };
+        std::iter::successors(get_previous(&key), get_previous).count()
+    }
+
     /// Records that `entries` executed `action`. For a proposal they include `removals`.
     pub(super) fn record_action(&mut self, action: &GovernanceAction, entries: Vec<Authorization>) {
         if let Some((key, _)) = get_granted_key(action) {

@@ -201,6 +201,23 @@ impl Registry {
         Some(&self.members[self.keys.get(key)?.get_member()? as usize].validator.name)
     }
 
+    /// Iterates over every client key that the member `name` holds or held.
+    pub fn iter_member_clients(&self, name: &str) -> impl Iterator<Item = PublicKey> {
+        let clients =
+            self.keys.iter().filter(|(_, record)| record.is_client()).map(|(&key, _)| key);
+        clients.filter(move |key| self.find_member_name(key) == Some(name))
+    }
+
+    /// Returns whether [`Registry::start_next_set`] will revoke `key`.
+    pub(crate) fn is_revoked_in_next_set(&self, key: &PublicKey) -> bool {
+        self.keys.get(key).and_then(|record| record.get_member()).is_some_and(|number| {
+            let member = &self.members[number as usize];
+            member.status == MemberStatus::Leaving
+                || (member.validator.keys.public_key == *key
+                    && member.get_next_validator().keys.public_key != *key)
+        })
+    }
+
     /// Returns whether `first` and `second` identify one request (R2).
     pub fn is_same_request(&self, first: &RequestKey, second: &RequestKey) -> bool {
         let is_second_member = |member| self.find_client_member(&second.client) == Some(member);

@@ -10,7 +10,8 @@ use super::{
 };
 use crate::committee::compute_quorum;
 use crate::limits::{
-    MAX_NAME_BYTES, MAX_OPEN_PROPOSAL_COUNT, MAX_REGISTRATION_COUNT, MIN_VALIDATOR_COUNT,
+    MAX_KEY_REPLACEMENT_COUNT, MAX_NAME_BYTES, MAX_OPEN_PROPOSAL_COUNT, MAX_REGISTRATION_COUNT,
+    MIN_VALIDATOR_COUNT,
 };
 use crate::{Digest, Height, Position, PublicKey, Request, Timestamp};
 
@@ -65,6 +66,10 @@ pub enum GovernanceError {
     InvalidProof,
     #[error("the member has registered {MAX_REGISTRATION_COUNT} keys")]
     RegistrationLimit,
+    #[error(
+        "the member has replaced its governance key {MAX_KEY_REPLACEMENT_COUNT} times; another member must propose the next key"
+    )]
+    ReplacementLimit,
     #[error(
         "the validator count would be below {MIN_VALIDATOR_COUNT} or above the capacity of this ledger"
     )]

@@ -69,7 +69,9 @@ impl SetChange {
         certificate: &CommitCertificate,
     ) -> Result<Self, SetChangeError> {
         let number = outgoing.get_number() + 1;
-        certificate.verify(outgoing).map_err(|error| SetChangeError::Certificate(number, error))?;
+        certificate
+            .verify_entry(outgoing)
+            .map_err(|error| SetChangeError::Certificate(number, error))?;
         let (entry, header) = (&certificate.entry, &certificate.head.header);
         let is_seal = entry.request.get_kind() == EntryKind::SetChange
             && entry.height == header.height

@@ -46,7 +46,7 @@ impl Ledger {
     fn apply_signed(&mut self, key: &SecretKey, entry: Entry) -> Result<(), Error> {
         let request = self.consortium.sign_governance_entry(key, 0, &entry);
         let before = self.registry.clone();
-        let result = self.registry.check_reservations(&request);
+        let result = self.registry.check_provability(&request);
         let result = result.and_then(|()| self.registry.apply_entry(&request, &self.location));
         let EntryLocation { position, height, timestamp, .. } = self.location;
         self.entries.push(kiravale_types::Entry { position, height, timestamp, request });

@@ -1,29 +1,24 @@
 //! Searches and downloads. The SDK has verified everything that they return.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use axum::routing::get;
 use axum::{Json, Router};
-use futures::future::try_join_all;
-use futures::{StreamExt, TryStreamExt, stream};
-use kiravale_client::{RequestOutcome, Timeline};
+use futures::TryStreamExt;
+use kiravale_client::Timeline;
 use kiravale_types::encoding::format_json;
 use kiravale_types::{
     CommitCertificate, Digest, Entry, EntryKind, Position, PublicKey, RequestId, RequestKey,
-    ValidatorIndex,
 };
 use serde::{Deserialize, Serialize};
 
 use super::{Console, ConsoleError};
 use crate::commands::evidence::extract_evidence;
-use crate::record::{MAX_PAYLOAD_PREVIEW_BYTES, find_member_name, format_timestamp};
+use crate::record::{MAX_PAYLOAD_PREVIEW_BYTES, format_timestamp};
 
 const LATEST_ENTRY_COUNT: u32 = 8;
-/// Below a validator's limit of calls per connection.
-const MAX_CONCURRENT_LOOKUP_COUNT: usize = 48;
 
 type ConsoleState = State<Arc<Console>>;
 
@@ -87,7 +82,8 @@ async fn list_entries_before(
         position += range.entries.len() as u64;
         entries.extend(range.entries);
     }
-    Ok(console.build_page(entries.iter().rev()))
+    entries.reverse();
+    console.build_page(entries).await
 }
 
 /// Returns the first page that has entries, or the last one.
@@ -103,7 +99,9 @@ async fn search_trade(
     {
         timeline = page;
     }
-    let mut page = console.build_page(timeline.entries.iter().map(|found| &found.entry));
+    let mut page = console
+        .build_page(timeline.entries.iter().map(|found| found.entry.clone()).collect())
+        .await?;
     // Only a full page ends directly after its last entry while the ledger continues.
     page.next_start = timeline.entries.last().and_then(|last| {
         let is_full = timeline.end == last.entry.position.next();
@@ -119,11 +117,13 @@ async fn search_position(
     let position = parameters.text.trim().replace(',', "").parse();
     let position = position.map_err(|_| build_input_error("a position, such as 1204"))?;
     let read = console.connection.client.get_entry(Position(position));
-    Ok(console.build_page(console.wait_for_read(read).await?.iter().map(|found| &found.entry)))
+    console
+        .build_page(Vec::from_iter(console.wait_for_read(read).await?.map(|found| found.entry)))
+        .await
 }
 
 /// The text is a request id, optionally followed by its client's key. Ids are unique only per
-/// client, so without a key the id is looked up under each client key, at one validator.
+/// member, so without a key there may be several results.
 async fn search_request(
     State(console): ConsoleState,
     Query(parameters): Query<SearchParameters>,
@@ -131,24 +131,24 @@ async fn search_request(
     let build_error = || build_input_error("a UUID, optionally followed by a client's public key");
     let mut words = parameters.text.split_whitespace();
     let request_id = words.next().and_then(|word| word.parse().ok()).ok_or_else(build_error)?;
-    let outcomes = match words.next() {
+    let client = &console.connection.client;
+    let records = match words.next() {
         Some(word) => {
             let key = RequestKey { client: word.parse().map_err(|_| build_error())?, request_id };
-            vec![console.wait_for_read(console.connection.client.get_outcome(key)).await?]
+            Vec::from_iter(console.wait_for_read(client.get_outcome(key)).await?.into_certificate())
         }
-        None => console.look_up_under_all_clients(request_id).await?,
+        None => console.wait_for_read(client.search_request_id(request_id)).await?,
     };
-    Ok(console.build_page(outcomes.iter().filter_map(|outcome| match outcome {
-        RequestOutcome::Committed(certificate) => Some(&certificate.entry),
-        RequestOutcome::Absent(_) => None,
-    })))
+    console.build_page(records.into_iter().map(|found| found.entry).collect()).await
 }
 
 async fn download_certificate(
     State(console): ConsoleState,
     Path(position): Path<u64>,
 ) -> Result<String, ConsoleError> {
-    Ok(format_json(&console.read_certificate(position).await?))
+    let read =
+        console.connection.client.attribute_certificate(console.read_certificate(position).await?);
+    Ok(format_json(&console.wait_for_read(read).await?.into_lowest_version()))
 }
 
 async fn download_payload(
@@ -181,34 +181,10 @@ impl Console {
         certificate.ok_or((StatusCode::NOT_FOUND, format!("There is no entry {position}.")))
     }
 
-    async fn look_up_under_all_clients(
-        &self,
-        request_id: RequestId,
-    ) -> Result<Vec<RequestOutcome>, ConsoleError> {
-        let client = &self.connection.client;
-        let validator: ValidatorIndex = self.wait_for_read(client.get_status()).await?.validator;
-        let validator = &client.select_validator(validator);
-        let consortium = self.connection.get_consortium();
-        let committee = consortium.get_committee();
-        let reads = committee
-            .get_validators()
-            .iter()
-            .map(|member| self.wait_for_read(validator.get_registry(Some(&member.name))));
-        let mut clients: HashSet<_> =
-            try_join_all(reads).await?.into_iter().flat_map(|view| view.clients).collect();
-        // The registry omits revoked keys.
-        clients.extend(consortium.get_genesis().members.iter().flat_map(|member| &member.clients));
-        let keys: Vec<_> =
-            clients.into_iter().map(|client| RequestKey { client, request_id }).collect();
-        let lookups = stream::iter(keys).map(|key| self.wait_for_read(validator.get_outcome(key)));
-        lookups.buffer_unordered(MAX_CONCURRENT_LOOKUP_COUNT).try_collect().await
-    }
-
-    fn build_page<'a>(&self, entries: impl Iterator<Item = &'a Entry>) -> Json<EntryPage> {
-        Json(EntryPage {
-            entries: entries.map(|entry| self.build_row(entry)).collect(),
-            next_start: None,
-        })
+    async fn build_page(&self, entries: Vec<Entry>) -> Result<Json<EntryPage>, ConsoleError> {
+        self.wait_for_read(self.connection.client.fetch_members(&entries)).await?;
+        let entries = entries.iter().map(|entry| self.build_row(entry)).collect();
+        Ok(Json(EntryPage { entries, next_start: None }))
     }
 
     fn build_row(&self, entry: &Entry) -> EntryRow {
@@ -221,10 +197,7 @@ impl Console {
             height: entry.height.0,
             time: format_timestamp(entry.timestamp),
             kind: envelope.kind,
-            member: find_member_name(
-                self.connection.get_consortium().get_genesis(),
-                &envelope.client,
-            ),
+            member: self.connection.get_consortium().find_member(&envelope.client),
             trade_id: envelope.trade_id,
             request_id: envelope.request_id,
             client: envelope.client,

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use kiravale_client::{Client, Replica, ValidatorClient};
+use kiravale_client::{Client, Consortium, Replica, ValidatorClient};
 use kiravale_types::{Entry, Position};
 use tokio::task::JoinHandle;
 
@@ -19,7 +19,7 @@ const TARGET_CHUNK_BYTES: u64 = 768 << 10;
 const SOURCE_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// Appends an entry in the output format.
-pub type AppendEntry = fn(&Entry, &mut Vec<u8>);
+pub type AppendEntry = fn(&Entry, &Consortium, &mut Vec<u8>);
 
 /// Yields the formatted entries in order. Each read is verified and formatted on its own task.
 pub struct Download {
@@ -128,7 +128,8 @@ async fn read_chunk(
     // An honest response ends early only when the next entry would exceed its size.
     has_source_failed |=
         entries.len() < max_count as usize && request_bytes < TARGET_CHUNK_BYTES / 2;
+    client.fetch_members(&entries).await?;
     let mut output = Vec::with_capacity(2 * request_bytes as usize);
-    entries.iter().for_each(|entry| append_entry(entry, &mut output));
+    entries.iter().for_each(|entry| append_entry(entry, client.get_consortium(), &mut output));
     Ok(Chunk { output, entry_count: entries.len() as u64, request_bytes, has_source_failed })
 }

@@ -8,8 +8,9 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use kiravale_types::Position;
+use kiravale_client::Consortium;
 use kiravale_types::archive::{self, ArchiveHeader};
+use kiravale_types::{Entry, Position};
 
 use self::download::Download;
 use super::connection::{Connection, ConnectionArguments};
@@ -97,7 +98,9 @@ async fn write_entries(
             let header =
                 connection.limit_wait(build_archive_header(connection, &positions)).await??;
             output.write_all(&header.encode_file_start())?;
-            archive::append_entry
+            |entry: &Entry, _: &Consortium, output: &mut Vec<u8>| {
+                archive::append_entry(entry, output)
+            }
         }
     };
     let progress_bar = create_progress_bar(end - positions.start);

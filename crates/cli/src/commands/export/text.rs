@@ -4,12 +4,13 @@ use std::io::Write;
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
+use kiravale_client::Consortium;
 use kiravale_types::{Entry, EntryKind, Height, Position, PublicKey, RequestId};
 
 use crate::record::{format_kind, format_timestamp};
 
 pub const CSV_HEADER: &str =
-    "position,height,timestamp,kind,trade_id,request_id,client,payload,payload_base64\r\n";
+    "position,height,timestamp,kind,trade_id,request_id,client,payload,payload_base64,member\r\n";
 /// A spreadsheet evaluates a cell that starts with one of these. The apostrophe is escaped as well,
 /// so that the escaping is reversible.
 const FORMULA_STARTS: [char; 9] = ['=', '+', '-', '@', '＝', '＋', '－', '＠', '\''];
@@ -25,19 +26,21 @@ struct Row<'a> {
     trade_id: &'a str,
     request_id: RequestId,
     client: PublicKey,
+    member: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     payload: Option<&'a str>,
     #[serde(skip_serializing_if = "Option::is_none")]
     payload_base64: Option<String>,
 }
 
-pub fn append_json_line(entry: &Entry, output: &mut Vec<u8>) {
-    serde_json::to_writer(&mut *output, &Row::new(entry)).expect("a row always serializes");
+pub fn append_json_line(entry: &Entry, consortium: &Consortium, output: &mut Vec<u8>) {
+    serde_json::to_writer(&mut *output, &Row::new(entry, consortium))
+        .expect("a row always serializes");
     output.push(b'\n');
 }
 
-pub fn append_csv_row(entry: &Entry, output: &mut Vec<u8>) {
-    let row = Row::new(entry);
+pub fn append_csv_row(entry: &Entry, consortium: &Consortium, output: &mut Vec<u8>) {
+    let row = Row::new(entry, consortium);
     let Row { position, height, timestamp, request_id, client, .. } = &row;
     let _ = write!(output, "{position},{height},{timestamp},{},", format_kind(row.kind));
     append_text_cell(row.trade_id, output);
@@ -45,11 +48,13 @@ pub fn append_csv_row(entry: &Entry, output: &mut Vec<u8>) {
     append_text_cell(row.payload.unwrap_or_default(), output);
     output.push(b',');
     append_text_cell(&row.payload_base64.unwrap_or_default(), output);
+    output.push(b',');
+    append_text_cell(&row.member.unwrap_or_default(), output);
     output.extend_from_slice(b"\r\n");
 }
 
 impl<'a> Row<'a> {
-    fn new(entry: &'a Entry) -> Self {
+    fn new(entry: &'a Entry, consortium: &Consortium) -> Self {
         let (request, key) = (&entry.request, entry.request.get_key());
         let is_binary = |&byte: &u8| byte < b' ' && !matches!(byte, b'\t' | b'\r' | b'\n');
         let payload = str::from_utf8(request.get_payload()).ok();
@@ -64,6 +69,7 @@ impl<'a> Row<'a> {
             trade_id: request.get_trade_id(),
             request_id: key.request_id,
             client: key.client,
+            member: consortium.find_member(&key.client),
             payload,
             payload_base64: payload
                 .is_none()

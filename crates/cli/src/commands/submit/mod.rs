@@ -95,6 +95,9 @@ pub async fn submit_record(arguments: &Arguments) -> Result<()> {
         Err(error) => return Err(error).context(format!("request {request_id} failed")),
     };
     let position = certificate.entry.position;
+    // The record is committed, so its certificate is written even without the member's proof.
+    let _ =
+        connection.wait_for_response(connection.client.fetch_members([&certificate.entry])).await;
     output
         .write_record(&certificate, connection.get_consortium())
         .with_context(|| format!("request {request_id} is committed at position {position}"))

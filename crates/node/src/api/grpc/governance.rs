@@ -32,7 +32,11 @@ impl Governance for GovernanceService {
     ) -> Result<Response<v1::RegistryResponse>> {
         let view =
             self.0.get_registry(get_caller(&call)?, call.get_ref().clients_of.as_deref()).await?;
-        Ok(Response::new(v1::RegistryResponse { view: encode(&view).into() }))
+        let registry = &self.0.authority.get_state().registry;
+        let clients =
+            call.get_ref().clients_of.iter().flat_map(|name| registry.iter_member_clients(name));
+        let all_clients = clients.flat_map(|key| key.0).collect();
+        Ok(Response::new(v1::RegistryResponse { view: encode(&view).into(), all_clients }))
     }
 
     async fn get_member_proof(
@@ -62,6 +66,7 @@ impl Governance for GovernanceService {
             Role::Auditor => self.0.serve_replica(caller, answer).await?,
             _ => answer.await?,
         };
+        self.0.authority.check_access(caller)?;
         Ok(Response::new(v1::CatchUpFrame { frame }))
     }
 }

@@ -205,6 +205,7 @@ impl From<ReadError> for Status {
     fn from(error: ReadError) -> Self {
         match error {
             ReadError::QueryTooLarge | ReadError::TooManyIds(_) => build_argument_status(error),
+            ReadError::Revoked(_) => Self::unauthenticated(error.to_string()),
             ReadError::OverBudget => build_retry_status(Code::ResourceExhausted, error),
             _ => build_retry_status(Code::Unavailable, error),
         }

@@ -47,6 +47,7 @@ pub(super) fn build_router(handlers: Arc<Handlers>) -> Router {
         .route("/v1/latest-head", get(reads::get_latest_head))
         .route("/v1/evidence", post(submission::submit_evidence))
         .route("/v1/validator-sets", get(governance::get_validator_sets))
+        .route("/v1/member-proofs/{key}", get(governance::get_member_proof))
         .route("/v1/registry", get(governance::get_registry))
         .route("/v1/status", get(reads::get_status))
         .route(OPENAPI_PATH, get(([(CONTENT_TYPE, "application/yaml")], OPENAPI_DOCUMENT)))

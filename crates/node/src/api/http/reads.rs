@@ -1,5 +1,6 @@
 //! The routes that read the ledger and the status.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::num::NonZeroU64;
 use std::sync::Arc;
@@ -24,8 +25,10 @@ use serde::de::{DeserializeOwned, IntoDeserializer};
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::{Value, json};
 
+use super::governance::{CertificateParameters, CertificateVersion};
 use super::submission::parse_body;
 use super::{HandlersState, HttpError};
+use crate::api::Handlers;
 use crate::api::reads::{ReadCall, ReadResponse, TimelineQuery};
 
 const RECENT_HEAD_HEADER: &str = "kiravale-recent-head";
@@ -36,6 +39,8 @@ const RECEIPT_SIGNATURE_HEADER: &str = "kiravale-receipt-signature";
 #[serde(deny_unknown_fields)]
 pub(super) struct OutcomeParameters {
     expires_at_ms: Option<Timestamp>,
+    #[serde(default)]
+    version: CertificateVersion,
 }
 
 #[derive(Deserialize)]
@@ -77,6 +82,7 @@ struct LookupBody {
 pub(super) struct RangeJson {
     head: Option<Arc<CertifiedHead>>,
     entries: Vec<EntryJson>,
+    members: BTreeMap<PublicKey, String>,
     range_proof: Vec<Digest>,
     receipt_signature: Signature,
 }
@@ -105,6 +111,7 @@ struct TimelineJson {
     head: Option<Arc<CertifiedHead>>,
     end_position: Position,
     entries: Vec<ProvenEntry>,
+    members: BTreeMap<PublicKey, String>,
     receipt_signature: Signature,
 }
 
@@ -114,15 +121,15 @@ struct ProvenEntry {
     merkle_path: Vec<Digest>,
 }
 
-pub(super) struct Lookup(ReadResponse);
-
 pub(super) async fn get_outcome(
     State(handlers): HandlersState,
     call: ReadCall,
     key: Result<Path<RequestKey>, PathRejection>,
     parameters: Result<Query<OutcomeParameters>, QueryRejection>,
-) -> Result<Lookup, HttpError> {
-    Ok(Lookup(handlers.get_outcome(call, key?.0, parameters?.expires_at_ms).await?))
+) -> Result<Response, HttpError> {
+    let OutcomeParameters { expires_at_ms, version } = parameters?.0;
+    let lookup = handlers.get_outcome(call, key?.0, expires_at_ms).await?;
+    build_lookup_response(&handlers, call, lookup, version).await
 }
 
 pub(super) async fn find_requests(
@@ -140,8 +147,10 @@ pub(super) async fn get_entry(
     State(handlers): HandlersState,
     call: ReadCall,
     position: Result<Path<u64>, PathRejection>,
-) -> Result<Lookup, HttpError> {
-    Ok(Lookup(handlers.get_entry(call, Position(position?.0)).await?))
+    parameters: Result<Query<CertificateParameters>, QueryRejection>,
+) -> Result<Response, HttpError> {
+    let lookup = handlers.get_entry(call, Position(position?.0)).await?;
+    build_lookup_response(&handlers, call, lookup, parameters?.version).await
 }
 
 pub(super) async fn read_range(
@@ -151,7 +160,7 @@ pub(super) async fn read_range(
 ) -> Result<Response, HttpError> {
     let RangeParameters { start_position, max_count } = parameters?.0;
     let range = handlers.read_range(call, start_position, max_count.into()).await?;
-    Ok(build_large_response(RangeJson::new(range, &PayloadFilter::default())).await)
+    Ok(build_large_response(RangeJson::new(&handlers, range, &PayloadFilter::default())).await)
 }
 
 pub(super) async fn get_timeline(
@@ -179,6 +188,7 @@ pub(super) async fn get_timeline(
     let timeline = TimelineJson {
         head: response.get_head().cloned(),
         end_position: search.end,
+        members: list_members(&handlers, &response),
         entries: entries.collect(),
         receipt_signature: response.receipt.signature,
     };
@@ -196,8 +206,8 @@ pub(super) async fn follow_ledger(
         kinds: kinds.unwrap_or_default(),
         clients: clients.map(FromIterator::from_iter),
     };
-    let ranges = handlers.follow_ledger(call, start_position);
-    let mut ranges = ranges.map_ok(move |range| RangeJson::new(range, &filter)).boxed();
+    let ranges = handlers.clone().follow_ledger(call, start_position);
+    let mut ranges = ranges.map_ok(move |range| RangeJson::new(&handlers, range, &filter)).boxed();
     let first_range = ranges.next().await.transpose()?;
     let lines = stream::iter(first_range.map(Ok)).chain(ranges).then(async |range| {
         Ok::<_, Infallible>(match range {
@@ -212,7 +222,11 @@ pub(super) async fn get_latest_head(
     State(handlers): HandlersState,
     call: ReadCall,
 ) -> Result<Json<RangeJson>, HttpError> {
-    Ok(Json(RangeJson::new(handlers.get_latest_head(call).await?, &PayloadFilter::default())))
+    Ok(Json(RangeJson::new(
+        &handlers,
+        handlers.get_latest_head(call).await?,
+        &PayloadFilter::default(),
+    )))
 }
 
 pub(super) async fn sign_checkpoint(
@@ -273,7 +287,7 @@ impl<S: Sync> FromRequestParts<S> for ReadCall {
 }
 
 impl RangeJson {
-    fn new(response: ReadResponse, filter: &PayloadFilter) -> Self {
+    fn new(handlers: &Handlers, response: ReadResponse, filter: &PayloadFilter) -> Self {
         let apply_filter = |entry: Entry| {
             if filter.needs_payload(entry.request.get_kind(), &entry.request.get_client()) {
                 return EntryJson::Whole(entry);
@@ -287,6 +301,7 @@ impl RangeJson {
         };
         Self {
             head: response.get_head().cloned(),
+            members: list_members(handlers, &response),
             range_proof: response.get_range_proof().to_vec(),
             receipt_signature: response.receipt.signature,
             entries: response.entries.into_iter().map(apply_filter).collect(),
@@ -294,15 +309,24 @@ impl RangeJson {
     }
 }
 
-impl IntoResponse for Lookup {
-    fn into_response(self) -> Response {
-        let headers = [(RECEIPT_SIGNATURE_HEADER, self.0.receipt.signature.to_string())];
-        match self.0.build_certificate() {
-            Some(certificate) => (headers, Json(certificate)).into_response(),
-            None => {
-                let body = Json(json!({ "absent_at_head": self.0.get_head() }));
-                (StatusCode::NOT_FOUND, headers, body).into_response()
-            }
-        }
-    }
+/// Returns the member of each key that signed an entry of `response`.
+fn list_members(handlers: &Handlers, response: &ReadResponse) -> BTreeMap<PublicKey, String> {
+    let registry = &handlers.context.ledger.get_chain_state().registry;
+    let keys = response.entries.iter().map(|entry| entry.request.get_client());
+    keys.filter_map(|key| Some((key, registry.find_member_name(&key)?.to_owned()))).collect()
+}
+
+async fn build_lookup_response(
+    handlers: &Handlers,
+    call: ReadCall,
+    lookup: ReadResponse,
+    version: CertificateVersion,
+) -> Result<Response, HttpError> {
+    let headers = [(RECEIPT_SIGNATURE_HEADER, lookup.receipt.signature.to_string())];
+    let Some(mut certificate) = lookup.build_certificate() else {
+        let body = Json(json!({ "absent_at_head": lookup.get_head() }));
+        return Ok((StatusCode::NOT_FOUND, headers, body).into_response());
+    };
+    version.convert_certificate(handlers, call.caller, &mut certificate).await?;
+    Ok((headers, Json(certificate)).into_response())
 }

@@ -25,7 +25,8 @@ use kiravale_types::receipt::{
     ReadReceipt, SearchQuery, ServedContent, ServedEntry, ServedRange, ServedSearch, SignedReceipt,
 };
 use kiravale_types::{
-    CertifiedHead, CommitCertificate, Digest, Entry, Position, RequestKey, Role, Timestamp,
+    CertifiedHead, CommitCertificate, Digest, Entry, Position, PublicKey, RequestKey, Role,
+    Timestamp,
 };
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -78,6 +79,8 @@ pub(super) struct ReadResponse {
 pub(super) enum ReadError {
     #[error("validator is starting")]
     Starting,
+    #[error("key {0} is revoked or suspended")]
+    Revoked(PublicKey),
     #[error("validator cannot read its ledger")]
     Storage,
     #[error("validator has lost state, or its last vote is not committed yet")]
@@ -316,7 +319,9 @@ impl Handlers {
     ) -> Result<Reservation, ReadError> {
         let byte_count = RESPONSE_COST_BYTES + max_bytes;
         let reservation = self.reads.budget.reserve_bytes(call.caller.key, class, byte_count);
-        timeout(BUDGET_TIMEOUT, reservation).await.map_err(|_| ReadError::OverBudget)
+        let reservation = timeout(BUDGET_TIMEOUT, reservation).await;
+        self.authority.check_access(call.caller)?;
+        reservation.map_err(|_| ReadError::OverBudget)
     }
 
     /// Runs `read` under the served head, unless the ledger is empty.
@@ -341,6 +346,7 @@ impl Handlers {
     /// Verifies the proofs once more, so that no defect of the ledger makes this validator sign
     /// evidence against itself (T3).
     fn sign_reading(&self, call: ReadCall, reading: Reading) -> Result<ReadResponse, ReadError> {
+        self.authority.check_access(call.caller)?;
         let Reading { head, entries, content } = reading;
         let receipt = ReadReceipt { recent_head: call.recent_head, head, content };
         receipt.verify_content().map_err(io::Error::other)?;

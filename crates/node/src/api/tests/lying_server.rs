@@ -8,8 +8,9 @@ use futures::{StreamExt, TryStreamExt};
 use kiravale_client::{Client, Consortium, Error, Record, RequestOutcome};
 use kiravale_proto::v1::ledger_server::Ledger;
 use kiravale_proto::v1::{self, lookup_response, submit_response};
+use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::limits::MAX_PAYLOAD_BYTES;
-use kiravale_types::{EntryKind, Position, RequestId, ValidatorIndex};
+use kiravale_types::{EntryKind, Position, PublicKey, RequestId, ValidatorIndex};
 use parking_lot::Mutex;
 use tonic::{Request, Response, Result, Streaming};
 
@@ -36,6 +37,8 @@ pub enum Tampering {
     Filter,
     /// Ends a timeline that has no requested end at position 1, under a later head.
     EarlyEnd,
+    /// Answers a look-up with the record that the member of this key has for the id.
+    OtherClient(PublicKey),
 }
 
 impl Tampering {
@@ -45,7 +48,11 @@ impl Tampering {
             Self::Proof => proof,
             Self::Payload => request,
             Self::Timestamp => return *timestamp_ms += 1,
-            Self::Offset | Self::Withholding | Self::Filter | Self::EarlyEnd => return,
+            Self::Offset
+            | Self::Withholding
+            | Self::Filter
+            | Self::EarlyEnd
+            | Self::OtherClient(_) => return,
         };
         let mut bytes = field.to_vec();
         match bytes.last_mut() {
@@ -113,8 +120,11 @@ impl Ledger for LyingService {
 
     async fn get_outcome(
         &self,
-        call: Request<v1::GetOutcomeRequest>,
+        mut call: Request<v1::GetOutcomeRequest>,
     ) -> Result<Response<v1::LookupResponse>> {
+        if let Some(Tampering::OtherClient(key)) = self.get_tampering() {
+            call.get_mut().client = Bytes::copy_from_slice(&key.0);
+        }
         self.honest.get_outcome(call).await
     }
 
@@ -305,4 +315,23 @@ async fn a_bulk_look_up_outvotes_a_false_response_and_continues_a_full_one() {
         let client = create_isolated_client(&cluster);
         assert_eq!(wait_for(client.find_requests(&request_ids, end)).await.unwrap(), expected);
     }
+}
+
+/// Clients 0 and 4 belong to one member, and client 1 to another.
+#[tokio::test]
+async fn a_record_of_another_key_is_accepted_only_for_the_same_member() {
+    let cluster = Cluster::start_sized(4, 5).await;
+    let content = TestConsortium::build_content(1, b"paid");
+    let [original, foreign, retry] = [0, 1, 4].map(|it| cluster.fixture.sign_request(it, &content));
+    let client = create_isolated_client(&cluster);
+    for (request, expected) in [(&original, &original), (&foreign, &foreign), (&retry, &original)] {
+        let certificate = wait_for(client.submit_signed(request.clone())).await.unwrap();
+        assert_eq!(certificate.entry.request, *expected);
+    }
+    *cluster.validators[0].tampering.lock() = Some(Tampering::OtherClient(foreign.get_client()));
+    let outcome = client.select_validator(ValidatorIndex(0)).get_outcome(retry.get_key()).await;
+    assert!(matches!(outcome, Err(Error::InvalidResponse { .. })), "{outcome:?}");
+    let records = client.search_request_id(content.request_id).await.unwrap();
+    assert_eq!(Vec::from_iter(records.into_iter().map(|it| it.entry.request)), [original, foreign]);
+    assert!(cluster.validators.iter().all(|it| it.evidence.lock().is_empty()));
 }

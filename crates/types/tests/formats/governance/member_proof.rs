@@ -106,3 +106,18 @@ fn a_proof_holds_the_removal_that_lowered_its_quorum() {
     ledger.pass_action(ledger.build_registration(&client, 3)).unwrap();
     ledger.assert_minimal_proof(&client, 3, 4 + 3);
 }
+
+#[test]
+fn a_member_cannot_lengthen_its_proofs_without_bound() {
+    let mut ledger = Ledger::new(4);
+    for seed in 1..=101 {
+        let key = ledger.prove_key(&derive_key(seed), 3);
+        let action = Action::ReplaceGovernanceKey { member: format_name(3), key };
+        let result = ledger.propose_action(3, action.clone());
+        assert_eq!(result.err(), (seed > 100).then_some(Error::ReplacementLimit));
+        if result.is_err() {
+            ledger.pass_action(action).unwrap();
+        }
+        ledger.consortium.governance_keys[3] = derive_key(seed);
+    }
+}
