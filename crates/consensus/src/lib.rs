@@ -45,6 +45,6 @@ pub use kiravale_kernel::{
 pub use kiravale_types::status::{PeerStatus, Phase, RefusalReason, Status};
 pub use message::{Announcement, DamageReport, FetchItem, Heartbeat, Message};
 pub use record::{LogError, Record, StateRecord, decode_log};
-pub use recovery::{ReconstructionError, is_state_lost, reconstruct_log};
+pub use recovery::{ReconstructionError, is_state_lost, reconstruct_log, verify_logged_message};
 pub use route::{Route, decode_lane_frame};
 pub use validator::Validator;

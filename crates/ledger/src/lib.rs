@@ -28,4 +28,4 @@ pub use store::{
 #[cfg(feature = "fault-injection")]
 pub use store::{EditKind, HistoryEdit, edit_history};
 pub use trade_index::TradeIndex;
-pub use vote_log::{LogPruner, Recovery, VoteLog};
+pub use vote_log::{LogPruner, Recovery, UnauthenticatedLog, VoteLog};

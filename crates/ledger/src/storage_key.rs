@@ -33,6 +33,11 @@ impl StorageKey {
         Self(Digest::hash_value(domain, &(self.0, file_identity)))
     }
 
+    /// Returns the secret of a derived key, for use with another MAC algorithm only.
+    pub(crate) fn get_secret(&self) -> &[u8; 32] {
+        &self.0.0
+    }
+
     /// Returns the MAC of the concatenation of `parts`, a record at `address`.
     pub fn compute_mac(&self, address: u64, parts: &[&[u8]]) -> [u8; MAC_BYTES] {
         let address = address.to_le_bytes();

@@ -7,13 +7,14 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use kiravale_ledger::{Disk, VoteLog, load_committee};
+use kiravale_ledger::load_committee;
 use kiravale_types::key_file::{read_key_file, write_key_file};
 use kiravale_types::text_file::parse_text_file;
 use kiravale_types::{Committee, Genesis, Role, SecretKey, ValidatorIndex};
 
 use crate::NodeConfig;
 use crate::directory_lock::{DirectoryLock, is_directory_locked};
+use crate::log_recovery::{create_log, replace_log_key};
 
 pub(crate) const LAYOUT_VERSION: &str = "1";
 
@@ -80,7 +81,7 @@ pub(crate) fn create_data_directory(
         write_new_file(&path.join(DataDirectory::GENESIS_FILE), &genesis.to_json())?;
         write_new_file(&path.join(DataDirectory::CONFIG_FILE), &config.to_toml())?;
         if has_vote_log {
-            VoteLog::create(Disk::default(), &path.join(DataDirectory::VOTE_LOG_DIRECTORY))?;
+            create_log(path, key, committee.get_ledger_id())?;
         }
         // The version file is last, so a directory that has it is complete.
         File::open(path)?.sync_all()?;
@@ -154,7 +155,11 @@ impl DataDirectory {
             None
         });
         let key_path = self.path.join(Self::KEY_FILE);
-        if next_key.is_some_and(|key| committee.find_validator(&key.get_public_key()).is_some()) {
+        if let Some(next_key) = next_key
+            && committee.find_validator(&next_key.get_public_key()).is_some()
+        {
+            let keys = (&read_key_file(&key_path)?, &next_key);
+            replace_log_key(&self.path, keys, committee.get_ledger_id())?;
             fs::rename(self.path.join(Self::NEXT_KEY_FILE), &key_path)?;
             File::open(&self.path)?.sync_all()?;
             tracing::info!("rotated the validator key");

@@ -16,6 +16,7 @@ mod driver;
 mod faults;
 mod identity_files;
 mod instance;
+mod log_recovery;
 mod membership;
 mod monitoring;
 mod node;

@@ -2,29 +2,26 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
-use kiravale_consensus::{Record, is_state_lost, reconstruct_log};
-use kiravale_ledger::Disk;
+use anyhow::{Context, Error, Result, ensure};
+use kiravale_consensus::{Record, decode_log, is_state_lost, reconstruct_log};
+use kiravale_ledger::{Disk, UnauthenticatedLog};
 
 use crate::DataDirectory;
 use crate::data_directory::find_own_index;
 use crate::directory_lock::is_directory_locked;
-use crate::driver::log_thread::recover_log;
+use crate::log_recovery::recover_log;
 
 /// Replaces the lost vote log in `data_directory` with one derived from the vote log directories
-/// `donor_paths`. `docs/runbooks.md` states when that is safe. It truncates a donor's torn tail.
+/// `donor_paths`. `docs/runbooks.md` states when that is safe.
 pub fn reconstruct_vote_log(data_directory: &Path, donor_paths: &[PathBuf]) -> Result<()> {
     let directory = DataDirectory::open(data_directory)?;
     let committee = directory.load_committee();
     let key = directory.load_key(&committee)?;
     let own_index =
         find_own_index(&committee, &key)?.context("the key is not in the validator set")?;
-    let open_log = |path: &Path| {
-        recover_log(Disk::default(), path, &committee)
-            .with_context(|| format!("cannot open the vote log in {}", path.display()))
-    };
     let log_path = data_directory.join(DataDirectory::VOTE_LOG_DIRECTORY);
-    let (mut log, own_records) = open_log(&log_path)?;
+    let (mut log, own_records) = recover_log(&Disk::default(), data_directory, &committee, &key)
+        .with_context(|| format!("cannot open the vote log in {}", log_path.display()))?;
     ensure!(
         own_records.is_none_or(|records| is_state_lost(&records)),
         "{} records no state loss; if it is from a backup, move it away first",
@@ -32,7 +29,12 @@ pub fn reconstruct_vote_log(data_directory: &Path, donor_paths: &[PathBuf]) -> R
     );
     let read_donor_log = |path: &PathBuf| {
         ensure!(!is_directory_locked(path)?, "{} is locked by another process", path.display());
-        open_log(path)?.1.with_context(|| format!("{} holds no intact vote log", path.display()))
+        // A donor's MACs need its key. `reconstruct_log` verifies the signatures instead.
+        let read_records = || {
+            let log = UnauthenticatedLog::read(Disk::default(), path)?.map_err(Error::msg)?;
+            anyhow::Ok(decode_log(log.records, &committee)?)
+        };
+        read_records().with_context(|| format!("{} holds no intact vote log", path.display()))
     };
     let donor_logs = donor_paths.iter().map(read_donor_log).collect::<Result<Vec<_>>>()?;
     let records = reconstruct_log(&committee, (own_index, &key), &donor_logs)

@@ -9,7 +9,7 @@ use kiravale_consensus::{Record, StateRecord};
 use kiravale_harness::cluster::{ClusterDirectory, LocalCluster, ModeKind};
 use kiravale_ledger::LedgerScanner;
 use kiravale_node::DataDirectory;
-use kiravale_types::{CommitCertificate, VoteKind};
+use kiravale_types::{CommitCertificate, ValidatorIndex, VoteKind};
 
 use crate::loaded_cluster::{AFFECTED, VALIDATORS};
 use crate::state_loss::read_records;
@@ -154,5 +154,36 @@ async fn released_backup_restores_and_can_be_extended() -> Result<()> {
     let earlier_output = verify_backup();
     workspace.run_command("backup --data-directory cluster/validator-0 --output backup");
     assert_ne!(verify_backup(), earlier_output);
+    Ok(())
+}
+
+/// Starts and kills `validator`, and returns whether it reported a lost vote log.
+fn reports_lost_log(workspace: &Workspace, validator: ValidatorIndex) -> bool {
+    let mut process =
+        workspace.start_command(&format!("run --data-directory cluster/validator-{validator}"));
+    process.wait_for_output("validator started");
+    process.read_output().contains("the vote log is lost")
+}
+
+#[test]
+fn released_vote_log_is_accepted_only_once_and_only_with_its_validators_votes() -> Result<()> {
+    let workspace = Workspace::new();
+    let _cluster = open_cluster(&workspace)?;
+    let get_log_path = |index| workspace.get_path(&format!("cluster/validator-{index}/vote-log"));
+    assert!(!reports_lost_log(&workspace, VALIDATORS[0]));
+    fs::remove_dir_all(get_log_path(0))?;
+    extract_fixture(&workspace, &["cluster/validator-0/vote-log"]);
+    assert!(reports_lost_log(&workspace, VALIDATORS[0]));
+
+    fs::remove_dir_all(get_log_path(1))?;
+    fs::rename(get_log_path(2), get_log_path(1))?;
+    assert!(reports_lost_log(&workspace, VALIDATORS[1]));
+
+    extract_fixture(&workspace, &["cluster/validator-2/vote-log"]);
+    workspace.run_command(
+        "reconstruct-log --all-validators-stopped --data-directory cluster/validator-0 \
+         --donor-logs cluster/validator-2/vote-log cluster/validator-3/vote-log",
+    );
+    assert!(!reports_lost_log(&workspace, VALIDATORS[0]));
     Ok(())
 }

@@ -3,10 +3,10 @@
 use std::fs;
 use std::path::Path;
 
-use anyhow::{Result, bail};
+use anyhow::{Error, Result};
 use kiravale_consensus::{Record, StateRecord};
 use kiravale_harness::cluster::ModeKind;
-use kiravale_ledger::{Disk, Recovery, VoteLog};
+use kiravale_ledger::{Disk, UnauthenticatedLog};
 use kiravale_node::DataDirectory;
 use kiravale_types::{Committee, Epoch, ValidatorIndex};
 
@@ -150,12 +150,8 @@ fn iter_vote_slots(records: &[Record]) -> impl Iterator<Item = (Epoch, u64)> {
 }
 
 pub fn read_records(log_path: &Path, committee: &Committee) -> Result<Vec<Record>> {
-    match VoteLog::open(Disk::default(), log_path)?.1 {
-        Recovery::Lost(reason) => bail!(reason),
-        Recovery::Records(records) => {
-            records.into_iter().map(|bytes| Ok(Record::decode(bytes, committee)?)).collect()
-        }
-    }
+    let log = UnauthenticatedLog::read(Disk::default(), log_path)?.map_err(Error::msg)?;
+    log.records.into_iter().map(|bytes| Ok(Record::decode(bytes, committee)?)).collect()
 }
 
 fn copy_directory(source: &Path, destination: &Path) -> Result<()> {

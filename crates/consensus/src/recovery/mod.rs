@@ -16,7 +16,9 @@ use kiravale_types::{
     View, Vote, VoteKind,
 };
 
-pub use self::reconstruction::{ReconstructionError, is_state_lost, reconstruct_log};
+pub use self::reconstruction::{
+    ReconstructionError, is_state_lost, reconstruct_log, verify_logged_message,
+};
 pub(crate) use self::witness::Witness;
 use crate::environment::Environment;
 use crate::instance::Context;

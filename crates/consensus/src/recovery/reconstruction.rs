@@ -79,6 +79,17 @@ pub fn reconstruct_log(
     Ok(records)
 }
 
+/// Returns whether `message` is a certificate or carries a vote, with valid signatures.
+pub fn verify_logged_message(message: &Message, committee: &Committee) -> bool {
+    match message {
+        Message::Certificate(certificate) => {
+            committee.verify_threshold(certificate, committee.get_quorum())
+        }
+        Message::Abort(abort) => abort.verify(committee),
+        _ => message.get_vote().is_some_and(|vote| committee.verify(vote)),
+    }
+}
+
 #[derive(Default)]
 struct MergedLog {
     donors: ValidatorSet,
@@ -98,7 +109,8 @@ impl MergedLog {
             Record::Batch(batch) => batch.get_id().digest,
             Record::State(StateRecord::Block(block)) => block.header.compute_hash(),
             Record::State(StateRecord::Message(message)) => {
-                return self.insert_message(committee, message);
+                self.insert_message(message);
+                return verify_logged_message(message, committee);
             }
             Record::State(StateRecord::Reconstructed { accepted, .. }) => {
                 self.accepted = self.accepted.max(*accepted);
@@ -112,23 +124,18 @@ impl MergedLog {
         true
     }
 
-    fn insert_message(&mut self, committee: &Committee, message: &Message) -> bool {
-        match message {
-            Message::Certificate(certificate) => {
+    fn insert_message(&mut self, message: &Message) {
+        match (message, message.get_vote()) {
+            (Message::Certificate(certificate), _) => {
                 self.certificates.insert(certificate.body, message.clone().into());
-                committee.verify_threshold(certificate, committee.get_quorum())
             }
-            Message::Abort(abort) => {
-                self.records.push(message.clone().into());
-                abort.verify(committee)
-            }
-            _ => message.get_vote().is_some_and(|vote| {
+            (_, Some(vote)) => {
                 self.donors.insert(vote.signer);
                 if vote.body.kind == VoteKind::Accept {
                     self.accepted = self.accepted.max(Some(vote.body));
                 }
-                committee.verify(vote)
-            }),
+            }
+            (abort, None) => self.records.push(abort.clone().into()),
         }
     }
 }

@@ -9,7 +9,9 @@ use bytes::Bytes;
 use kiravale_consensus::{
     Action, Config, Event, Message, Now, Parameters, Record, RecoveredState, StateRecord, Validator,
 };
-use kiravale_ledger::{FileSystem, MemoryFileSystem, Recovery, VoteLog};
+use kiravale_ledger::{
+    FileSystem, MemoryFileSystem, Recovery, StorageKey, UnauthenticatedLog, VoteLog,
+};
 use kiravale_types::{ChainState, Epoch, Mode, Timestamp, ValidatorIndex, View};
 
 use super::ledger::repair_checksum;
@@ -21,6 +23,7 @@ const DIRECTORY: &str = "vote-log";
 const FILE_NAMES: [&str; 2] = ["vote-log/000000000001.log", "vote-log/000000000002.log"];
 const FILE_HEADER_BYTES: usize = 44;
 const RECORD_HEADER_BYTES: usize = 28;
+const MARKER_OFFSETS: std::ops::Range<usize> = 16..24;
 const PAYLOAD: &[u8] = b"vote";
 
 /// The input is the two files of a log. The checksums of their headers are repaired.
@@ -39,7 +42,9 @@ struct RecordChoice {
 impl LogFileTarget {
     pub fn new() -> Self {
         let file_system = MemoryFileSystem::default();
-        let mut log = VoteLog::create(file_system.clone(), Path::new(DIRECTORY)).unwrap();
+        let mut log =
+            VoteLog::create(file_system.clone(), Path::new(DIRECTORY), &StorageKey::PUBLIC)
+                .unwrap();
         let record = [Bytes::from_static(PAYLOAD)];
         log.append(&record).unwrap();
         log.rotate([&record]).unwrap();
@@ -58,10 +63,10 @@ impl Target for LogFileTarget {
     fn process_input(&mut self, input: &[u8]) -> bool {
         let file_system = MemoryFileSystem::default();
         let files = <[_; 2]>::from(input.split_at(input.len().min(self.0[0].len())));
-        for (name, file) in FILE_NAMES.into_iter().zip(files) {
+        for ((name, file), original) in FILE_NAMES.into_iter().zip(files).zip(&self.0) {
             let mut file = file.to_vec();
-            let record_offsets =
-                (FILE_HEADER_BYTES..file.len()).step_by(RECORD_HEADER_BYTES + PAYLOAD.len());
+            let record_offsets = (FILE_HEADER_BYTES..original.len())
+                .filter(|&offset| original[offset..].starts_with(&original[MARKER_OFFSETS]));
             let record_headers = record_offsets.map(|offset| offset..offset + RECORD_HEADER_BYTES);
             for range in std::iter::once(0..FILE_HEADER_BYTES).chain(record_headers) {
                 if let Some(header) = file.get_mut(range.clone()) {
@@ -70,7 +75,9 @@ impl Target for LogFileTarget {
             }
             file_system.write_file(Path::new(name), &file);
         }
-        let open_log = || VoteLog::open(file_system.clone(), Path::new(DIRECTORY));
+        _ = UnauthenticatedLog::read(file_system.clone(), Path::new(DIRECTORY));
+        let open_log =
+            || VoteLog::open(file_system.clone(), Path::new(DIRECTORY), &StorageKey::PUBLIC);
         let Ok((mut log, recovery)) = open_log() else { return false };
         let is_intact = matches!(recovery, Recovery::Records(_));
         let mut expected = match recovery {

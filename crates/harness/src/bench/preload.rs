@@ -84,7 +84,9 @@ pub(super) fn preload_ledgers(directory: &ClusterDirectory, workload: &Workload)
     preloader.commit_empty_block(&mut preloader.open_ledger(&ledger_paths[0], 0)?, None)?;
     distribute_ledger(&ledger_paths).context("cannot copy the preloaded ledger")?;
     let header = preloader.index_copies(&ledger_paths).context("cannot index the copies")?;
-    paths.iter().try_for_each(|path| raise_vote_marks(path, &header))?;
+    for (path, key) in paths.iter().zip(&preloader.validator_keys) {
+        raise_vote_marks(path, &StorageKey::new(key, committee.get_ledger_id()), &header)?;
+    }
     Ok(header.entry_count)
 }
 
@@ -261,10 +263,10 @@ fn copy_tree(source: &Path, destination: &Path, links_segments: bool) -> Result<
 
 /// Makes a vote log cover the votes in the preloaded certificates, which would otherwise show that
 /// it has lost state (D4).
-fn raise_vote_marks(data_directory: &Path, header: &Header) -> Result<()> {
+fn raise_vote_marks(data_directory: &Path, key: &StorageKey, header: &Header) -> Result<()> {
     let path = data_directory.join(DataDirectory::VOTE_LOG_DIRECTORY);
     let slot = (header.epoch, header.height.0);
     let record = Record::State(StateRecord::Reconstructed { slot, accepted: None });
-    VoteLog::open(Disk::default(), &path)?.0.rotate([record.encode()])?.prune()?;
+    VoteLog::open(Disk::default(), &path, key)?.0.rotate([record.encode()])?.prune()?;
     Ok(())
 }

@@ -229,6 +229,10 @@ impl AppendFile for DiskFile {
         Ok(())
     }
 
+    fn overwrite_start(&self, bytes: &[u8]) -> io::Result<()> {
+        self.write_at(bytes, 0)
+    }
+
     fn sync_data(&self) -> io::Result<()> {
         self.disk.check_sync()?;
         #[cfg(feature = "fault-injection")]

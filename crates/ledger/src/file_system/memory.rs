@@ -147,9 +147,7 @@ impl FileSystem for MemoryFileSystem {
 
     fn overwrite_file(&self, path: &Path, max_length: u64) -> io::Result<MemoryFile> {
         let file = self.open_inode(path)?;
-        let mut overwritten = file.inode.lock().read_bytes();
-        overwritten.truncate(max_length as usize);
-        *file.inode.lock() = Content { overwritten, ..Content::default() };
+        file.inode.lock().start_overwriting(max_length as usize);
         Ok(file)
     }
 
@@ -191,6 +189,11 @@ impl AppendFile for MemoryFile {
         result
     }
 
+    fn overwrite_start(&self, bytes: &[u8]) -> io::Result<()> {
+        self.inode.lock().start_overwriting(usize::MAX);
+        self.append_slices(&mut [IoSlice::new(bytes)])
+    }
+
     fn sync_data(&self) -> io::Result<()> {
         self.file_system.0.lock().count_operation()?.check_sync()?;
         self.inode.lock().mark_synced();
@@ -225,6 +228,12 @@ impl Operation {
 impl Content {
     fn read_bytes(&self) -> Vec<u8> {
         [&self.bytes, self.overwritten.get(self.bytes.len()..).unwrap_or_default()].concat()
+    }
+
+    fn start_overwriting(&mut self, max_length: usize) {
+        let mut overwritten = self.read_bytes();
+        overwritten.truncate(max_length);
+        *self = Self { overwritten, ..Self::default() };
     }
 
     fn truncate_bytes(&mut self, length: usize) {

@@ -49,6 +49,8 @@ pub trait FileSystem: Clone {
 pub trait AppendFile {
     /// Appends all of `slices`. After an error any prefix of them may have been written.
     fn append_slices(&self, slices: &mut [IoSlice<'_>]) -> io::Result<()>;
+    /// Overwrites the start of a file that [`FileSystem::overwrite_file`] opened.
+    fn overwrite_start(&self, bytes: &[u8]) -> io::Result<()>;
     /// Makes the content and the length durable.
     fn sync_data(&self) -> io::Result<()>;
 }

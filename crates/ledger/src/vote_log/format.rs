@@ -9,14 +9,17 @@ use kiravale_types::encoding::{decode, encode};
 use crate::checksum::{CHECKSUM_BYTES, append_checksum, verify_checksum};
 
 const MAGIC: [u8; 7] = *b"KVVOTES";
-const VERSION: u8 = 1;
+/// Version 1 has the same framing, but neither MACs nor padding. It is only read.
+pub const VERSION: u8 = 2;
 pub const FILE_HEADER_BYTES: usize = 40 + CHECKSUM_BYTES;
 pub const RECORD_HEADER_BYTES: usize = 24 + CHECKSUM_BYTES;
+pub const SYNC_MARK_BYTES: u64 = 16 + CHECKSUM_BYTES as u64;
 /// The `length` of the record that ends a file which has a successor. It has no payload.
 pub const END_OF_FILE: u32 = u32::MAX;
 
 #[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub struct FileHeader {
+    pub version: u8,
     /// The number in the file name.
     pub sequence: u64,
     /// Starts every record. It is random, so a client cannot forge a record inside a payload.
@@ -36,29 +39,37 @@ pub struct RecordHeader {
     pub payload_checksum: u32,
 }
 
+/// States that `synced_length` bytes of the file with `marker` were durable.
+#[derive(Debug, Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct SyncMark {
+    pub marker: [u8; 8],
+    pub synced_length: u64,
+}
+
 /// The valid prefix of a file.
 pub struct ParsedFile {
     pub header: FileHeader,
-    pub records: Vec<Bytes>,
-    /// The offset after the last of `records`.
+    /// Each with the offset of its record.
+    pub payloads: Vec<(u64, Bytes)>,
+    /// The offset after the last of `payloads`.
     pub length: u64,
     /// Whether an end-of-file record follows.
     pub has_successor: bool,
 }
 
 impl FileHeader {
-    pub fn encode(&self) -> Bytes {
-        let mut bytes = encode(&(MAGIC, VERSION, self));
+    pub fn encode(&self) -> Vec<u8> {
+        let mut bytes = encode(&(MAGIC, self));
         append_checksum(&mut bytes, 0, 0);
-        bytes.into()
+        bytes
     }
 
     /// Returns `None` for a damaged header, and an error for an intact one of another version.
     fn decode(file: &[u8]) -> io::Result<Option<Self>> {
         let content = file.get(..FILE_HEADER_BYTES).and_then(|bytes| verify_checksum(bytes, 0));
-        match content.and_then(|content| decode::<([u8; 7], u8, Self)>(content).ok()) {
-            Some((MAGIC, VERSION, header)) => Ok(Some(header)),
-            Some((MAGIC, version, _)) => {
+        match content.and_then(|content| decode::<([u8; 7], Self)>(content).ok()) {
+            Some((MAGIC, header @ Self { version: 1..=VERSION, .. })) => Ok(Some(header)),
+            Some((MAGIC, Self { version, .. })) => {
                 let message = format!("vote log has version {version}, expected {VERSION}");
                 Err(io::Error::new(io::ErrorKind::Unsupported, message))
             }
@@ -69,11 +80,11 @@ impl FileHeader {
 
 impl RecordHeader {
     /// Encodes the header of a record that starts at `offset`.
-    pub fn encode(&self, offset: u64) -> Bytes {
+    pub fn encode(&self, offset: u64) -> Vec<u8> {
         let mut bytes = Vec::with_capacity(RECORD_HEADER_BYTES);
         self.serialize(&mut bytes).expect("writing to a Vec cannot fail");
         append_checksum(&mut bytes, 0, offset);
-        bytes.into()
+        bytes
     }
 
     fn decode(file: &[u8], offset: usize, marker: &[u8; 8]) -> Option<Self> {
@@ -82,12 +93,27 @@ impl RecordHeader {
     }
 }
 
+impl SyncMark {
+    pub fn encode(&self) -> Vec<u8> {
+        let mut bytes = encode(self);
+        append_checksum(&mut bytes, 0, 0);
+        bytes
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        decode(verify_checksum(bytes, 0)?).ok()
+    }
+}
+
 /// Parses a file. The inner error says why it is corrupt.
-pub fn parse_file(file: &Bytes) -> io::Result<Result<ParsedFile, String>> {
+pub fn parse_file(
+    file: &Bytes,
+    sync_mark: Option<SyncMark>,
+) -> io::Result<Result<ParsedFile, String>> {
     let Some(header) = FileHeader::decode(file)? else {
         return Ok(Err("its header is invalid".to_owned()));
     };
-    let mut records = Vec::new();
+    let mut payloads = Vec::new();
     let mut offset = FILE_HEADER_BYTES;
     let mut has_successor = false;
     while let Some(record) = RecordHeader::decode(file, offset, &header.marker) {
@@ -95,7 +121,7 @@ pub fn parse_file(file: &Bytes) -> io::Result<Result<ParsedFile, String>> {
         let start = offset + RECORD_HEADER_BYTES;
         match file[start..].get(..record.length as usize) {
             Some(payload) if crc32fast::hash(payload) == record.payload_checksum => {
-                records.push(file.slice_ref(payload));
+                payloads.push((offset as u64, file.slice_ref(payload)));
                 offset = start + payload.len();
             }
             _ => break,
@@ -104,12 +130,14 @@ pub fn parse_file(file: &Bytes) -> io::Result<Result<ParsedFile, String>> {
     let synced_offset = memchr::memmem::find_iter(&file[offset..], &header.marker)
         .filter_map(|distance| RecordHeader::decode(file, offset + distance, &header.marker))
         .fold(header.initial_length, |maximum, record| maximum.max(record.synced_offset));
+    let sync_mark = sync_mark.filter(|mark| mark.marker == header.marker);
+    let synced_offset = synced_offset.max(sync_mark.map_or(0, |mark| mark.synced_length));
     let length = offset as u64;
     Ok(if synced_offset > length {
         Err(format!(
             "the record at offset {length} is invalid, but {synced_offset} bytes were synced"
         ))
     } else {
-        Ok(ParsedFile { header, records, length, has_successor })
+        Ok(ParsedFile { header, payloads, length, has_successor })
     })
 }

@@ -3,22 +3,24 @@
 //! A new file overwrites a pruned one, which spares the allocation of pages and disk blocks. The old
 //! records have another marker, so recovery takes them for a torn tail.
 
+mod authentication;
 mod format;
+mod writer;
 
-use std::io::{self, IoSlice};
+use std::io;
 use std::path::{Path, PathBuf};
 
+use authentication::{FileKey, Tag, extract_data};
 use bytes::Bytes;
-use format::{
-    END_OF_FILE, FILE_HEADER_BYTES, FileHeader, ParsedFile, RECORD_HEADER_BYTES, RecordHeader,
-};
+use format::{FileHeader, ParsedFile, SYNC_MARK_BYTES, SyncMark, VERSION};
+use writer::{FileWriter, compute_initial_length};
 
 use crate::file_system::ignore_not_found;
-use crate::{AppendFile, Disk, FileSystem};
+use crate::{AppendFile, Disk, FileSystem, StorageKey};
 
-/// Appends are written without waiting for a sync once this many bytes are buffered.
-const MAX_BUFFERED_BYTES: u64 = 1 << 20;
-const MAX_RECORD_BYTES: usize = 64 << 20;
+/// Holds the [`SyncMark`] of the last sync, the only evidence that the last group was not torn. It
+/// is never synced itself: an older or invalid mark only makes recovery detect less.
+const SYNC_MARK_FILE: &str = "sync-mark";
 /// The last pruned file, until a rotation reuses it.
 const SPARE_FILE: &str = "spare.tmp";
 /// Recovery reads the unused part of a reused file too.
@@ -28,10 +30,12 @@ const MAX_REUSED_BYTES: u64 = 96 << 20;
 /// [`VoteLog::open`] recovers it.
 pub struct VoteLog<F: FileSystem = Disk> {
     directory: LogDirectory<F>,
+    key: StorageKey,
     /// The sequence number of the newest file, or 0.
     sequence: u64,
     /// `None` while the log is lost.
     writer: Option<FileWriter<F::File>>,
+    sync_mark_file: Option<F::File>,
     is_poisoned: bool,
 }
 
@@ -40,9 +44,17 @@ pub struct VoteLog<F: FileSystem = Disk> {
 pub enum Recovery {
     /// The records of all files in order, each with its parts concatenated. All are durable.
     Records(Vec<Bytes>),
-    /// The log is missing or corrupt (D4), for this reason. It stays lost, and refuses appends,
+    /// The log is missing, corrupt or not authentic (D4), for this reason. It refuses appends
     /// until [`VoteLog::rotate`] starts a new one and renames the old files to `*.damaged`.
     Lost(String),
+}
+
+/// A log that was read without its key, so anybody may have written it.
+pub struct UnauthenticatedLog {
+    /// The records of all files in order.
+    pub records: Vec<Bytes>,
+    /// The highest format version of its files. Version 1 has no MACs.
+    pub version: u8,
 }
 
 /// Deletes the files that precede one rotation. It may run on another thread.
@@ -57,20 +69,10 @@ struct LogDirectory<F> {
     path: PathBuf,
 }
 
-struct FileWriter<A> {
-    file: A,
-    marker: [u8; 8],
-    buffer: Vec<Bytes>,
-    /// The length of the file with `buffer`.
-    length: u64,
-    written_length: u64,
-    synced_length: u64,
-}
-
 impl<F: FileSystem> VoteLog<F> {
     /// Durably creates an empty log, for `init` (D4). It fails if `directory` holds a log.
-    pub fn create(file_system: F, directory: &Path) -> io::Result<Self> {
-        let mut log = Self::new_lost(file_system, directory)?;
+    pub fn create(file_system: F, directory: &Path, key: &StorageKey) -> io::Result<Self> {
+        let mut log = Self::new_lost(file_system, directory, key)?;
         if log.sequence != 0 {
             let message = format!("{} already holds a vote log", directory.display());
             return Err(io::Error::new(io::ErrorKind::AlreadyExists, message));
@@ -79,33 +81,39 @@ impl<F: FileSystem> VoteLog<F> {
         Ok(log)
     }
 
-    /// Recovers the log: it truncates a torn tail and syncs what it keeps.
-    pub fn open(file_system: F, directory: &Path) -> io::Result<(Self, Recovery)> {
-        let mut log = Self::new_lost(file_system, directory)?;
-        let files = match log.directory.read_files()? {
-            Ok(files) => files,
+    /// Recovers the log that `key` authenticates: it truncates a torn tail and syncs what it keeps.
+    pub fn open(
+        file_system: F,
+        directory: &Path,
+        key: &StorageKey,
+    ) -> io::Result<(Self, Recovery)> {
+        let mut log = Self::new_lost(file_system, directory, key)?;
+        let files = log.directory.read_files()?;
+        let (last_tag, files) = match files.and_then(|it| Ok((log.authenticate_files(&it)?, it))) {
+            Ok(result) => result,
             Err(reason) => return Ok((log, Recovery::Lost(reason))),
         };
         // A file's name must be durable before its predecessor says that it exists.
         log.directory.sync_names()?;
         log.directory.rename_damaged_files(files[0].header.sequence)?;
-        let mut records = Vec::new();
-        for mut file in files {
-            records.append(&mut file.records);
-            if !file.has_successor {
-                let writer = log.directory.resume_file(&file)?;
-                if file.header.sequence == log.sequence {
-                    log.writer = Some(writer);
-                } else {
-                    writer.end_file()?;
-                }
+        for ParsedFile { header, length, .. } in files.iter().filter(|file| !file.has_successor) {
+            let path = log.directory.get_path(header.sequence);
+            let file = log.directory.file_system.open_file(&path, *length)?;
+            // The truncation must be durable before new records replace the torn ones.
+            file.sync_data()?;
+            let writer = FileWriter::new(file, key, header, *length, last_tag);
+            if header.sequence == log.sequence {
+                log.writer = Some(writer);
+            } else {
+                writer.end_file()?;
             }
         }
-        Ok((log, Recovery::Records(records)))
+        log.sync()?;
+        Ok((log, Recovery::Records(collect_records(&files))))
     }
 
-    /// Appends one record, the concatenation of `parts`, without copying them. It may stay in
-    /// memory until [`VoteLog::flush`] or [`VoteLog::sync`].
+    /// Appends one record, the concatenation of `parts`. It may stay in memory until
+    /// [`VoteLog::flush`] or [`VoteLog::sync`].
     pub fn append(&mut self, parts: impl AsRef<[Bytes]>) -> io::Result<()> {
         self.run_or_poison(|log| match &mut log.writer {
             Some(writer) => writer.append_record(parts.as_ref()),
@@ -120,7 +128,15 @@ impl<F: FileSystem> VoteLog<F> {
 
     /// Makes every appended record durable.
     pub fn sync(&mut self) -> io::Result<()> {
-        self.run_or_poison(|log| log.writer.as_mut().map_or(Ok(()), FileWriter::sync_file))
+        self.run_or_poison(|log| {
+            let Some(writer) = &mut log.writer else { return Ok(()) };
+            writer.sync_file()?;
+            let file = match &mut log.sync_mark_file {
+                Some(file) => file,
+                absent => absent.insert(log.directory.open_sync_mark()?),
+            };
+            file.overwrite_start(&writer.get_sync_mark().encode())
+        })
     }
 
     /// Syncs the log, then atomically and durably starts a new file with `records`. This also
@@ -131,19 +147,20 @@ impl<F: FileSystem> VoteLog<F> {
     ) -> io::Result<LogPruner<F>> {
         self.sync()?;
         let records: Vec<R> = records.into_iter().collect();
-        self.run_or_poison(|log| {
-            let previous_length = log.writer.as_ref().map_or(0, |writer| writer.length);
-            if log.writer.is_none() {
-                log.directory.file_system.create_directory(&log.directory.path)?;
-            }
-            log.sequence += 1;
-            let writer = log.directory.create_file(log.sequence, previous_length, &records)?;
-            match log.writer.replace(writer) {
-                Some(previous) => previous.end_file(),
-                None => log.directory.rename_damaged_files(log.sequence),
-            }
+        self.run_or_poison(|log| match log.start_file(&records)? {
+            Some(previous) => previous.end_file(),
+            None => log.directory.rename_damaged_files(log.sequence),
         })?;
-        Ok(LogPruner { directory: self.directory.clone(), first_kept_sequence: self.sequence })
+        Ok(self.create_pruner())
+    }
+
+    /// Atomically and durably replaces the log with one of `records` that `key` authenticates.
+    pub fn rewrite_records(&mut self, key: &StorageKey, records: Vec<Bytes>) -> io::Result<()> {
+        (self.key, self.writer) = (key.clone(), None);
+        self.run_or_poison(|log| {
+            log.start_file(records.as_chunks::<1>().0)?;
+            log.create_pruner().prune()
+        })
     }
 
     /// Treats the log as [`Recovery::Lost`], for a caller that cannot decode a recovered record.
@@ -153,13 +170,82 @@ impl<F: FileSystem> VoteLog<F> {
 
     /// Returns the length of the newest file, from which the caller decides when to rotate.
     pub fn get_file_bytes(&self) -> u64 {
-        self.writer.as_ref().map_or(0, |writer| writer.length)
+        self.writer.as_ref().map_or(0, FileWriter::get_length)
     }
 
-    fn new_lost(file_system: F, directory: &Path) -> io::Result<Self> {
+    fn new_lost(file_system: F, directory: &Path, key: &StorageKey) -> io::Result<Self> {
         let directory = LogDirectory { file_system, path: directory.to_owned() };
         let sequence = directory.list_sequences()?.pop().unwrap_or(0);
-        Ok(Self { directory, sequence, writer: None, is_poisoned: false })
+        Ok(Self {
+            directory,
+            key: key.clone(),
+            sequence,
+            writer: None,
+            sync_mark_file: None,
+            is_poisoned: false,
+        })
+    }
+
+    /// Returns the tag of the last record, or why the log is not authentic.
+    fn authenticate_files(&self, files: &[ParsedFile]) -> Result<Tag, String> {
+        let mut last_tag = None;
+        for ParsedFile { header, payloads, .. } in files {
+            let path = self.directory.get_path(header.sequence);
+            if header.version != VERSION || payloads.is_empty() {
+                return Err(format!(
+                    "{}: it has version {} and no MAC",
+                    path.display(),
+                    header.version
+                ));
+            }
+            let key = FileKey::new(&self.key, header);
+            for (offset, payload) in payloads {
+                match key.verify_payload(*offset, payload) {
+                    Some((previous_tag, tag)) if last_tag.is_none_or(|it| it == previous_tag) => {
+                        last_tag = Some(tag);
+                    }
+                    _ => return Err(format!("{}: wrong MAC at offset {offset}", path.display())),
+                }
+            }
+        }
+        Ok(last_tag.unwrap_or_default())
+    }
+
+    /// Atomically creates the next file, and returns the writer of the previous one.
+    fn start_file(
+        &mut self,
+        records: &[impl AsRef<[Bytes]>],
+    ) -> io::Result<Option<FileWriter<F::File>>> {
+        let LogDirectory { file_system, path } = &self.directory;
+        if self.writer.is_none() {
+            file_system.create_directory(path)?;
+        }
+        self.sequence += 1;
+        let header = FileHeader {
+            version: VERSION,
+            sequence: self.sequence,
+            marker: rand::random(),
+            initial_length: compute_initial_length(records),
+            previous_length: self.get_file_bytes(),
+        };
+        let temporary_path = path.join("next.tmp");
+        let rename = file_system.rename_file(&path.join(SPARE_FILE), &temporary_path);
+        // The spare file's old name must be durably removed before its content changes.
+        ignore_not_found(rename.and_then(|()| self.directory.sync_names()))?;
+        let file = file_system.overwrite_file(&temporary_path, MAX_REUSED_BYTES)?;
+        let last_tag = self.writer.as_ref().map(|writer| writer.last_tag).unwrap_or_default();
+        let mut writer = FileWriter::new(file, &self.key, &header, 0, last_tag);
+        for parts in records {
+            writer.append_record(parts.as_ref())?;
+        }
+        writer.sync_file()?;
+        file_system.rename_file(&temporary_path, &self.directory.get_path(self.sequence))?;
+        self.directory.sync_names()?;
+        Ok(self.writer.replace(writer))
+    }
+
+    fn create_pruner(&self) -> LogPruner<F> {
+        LogPruner { directory: self.directory.clone(), first_kept_sequence: self.sequence }
     }
 
     fn run_or_poison(&mut self, run: impl FnOnce(&mut Self) -> io::Result<()>) -> io::Result<()> {
@@ -167,6 +253,20 @@ impl<F: FileSystem> VoteLog<F> {
             return Err(io::Error::other("vote log is unusable after a failed write or fsync"));
         }
         run(self).inspect_err(|_| self.is_poisoned = true)
+    }
+}
+
+impl UnauthenticatedLog {
+    /// Reads the log in `directory`, and changes nothing. The inner error says why it is lost.
+    pub fn read(
+        file_system: impl FileSystem,
+        directory: &Path,
+    ) -> io::Result<Result<Self, String>> {
+        let files = LogDirectory { file_system, path: directory.to_owned() }.read_files()?;
+        Ok(files.map(|files| Self {
+            records: collect_records(&files),
+            version: files.iter().map(|file| file.header.version).fold(0, u8::max),
+        }))
     }
 }
 
@@ -206,6 +306,10 @@ impl<F: FileSystem> LogDirectory<F> {
 
     /// Returns the files of the newest log, oldest first and at least one, or why it is lost.
     fn read_files(&self) -> io::Result<Result<Vec<ParsedFile>, String>> {
+        let sync_mark = match self.file_system.read_file(&self.path.join(SYNC_MARK_FILE)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+            bytes => SyncMark::decode(&bytes?),
+        };
         let mut files: Vec<ParsedFile> = Vec::new();
         for sequence in self.list_sequences()?.into_iter().rev() {
             let successor = files.last().map(|file| file.header);
@@ -213,7 +317,7 @@ impl<F: FileSystem> LogDirectory<F> {
                 break;
             }
             let path = self.get_path(sequence);
-            let file = format::parse_file(&self.file_system.read_file(&path)?)?;
+            let file = format::parse_file(&self.file_system.read_file(&path)?, sync_mark)?;
             match file.and_then(|file| check_links(file, sequence, successor)) {
                 Ok(file) => files.push(file),
                 Err(reason) => return Ok(Err(format!("{}: {reason}", path.display()))),
@@ -226,39 +330,8 @@ impl<F: FileSystem> LogDirectory<F> {
         Ok(Ok(files))
     }
 
-    fn resume_file(&self, parsed: &ParsedFile) -> io::Result<FileWriter<F::File>> {
-        let path = self.get_path(parsed.header.sequence);
-        let file = self.file_system.open_file(&path, parsed.length)?;
-        file.sync_data()?;
-        Ok(FileWriter::new(file, parsed.header.marker, parsed.length))
-    }
-
-    fn create_file(
-        &self,
-        sequence: u64,
-        previous_length: u64,
-        records: &[impl AsRef<[Bytes]>],
-    ) -> io::Result<FileWriter<F::File>> {
-        let record_bytes = records.iter().map(|parts| count_bytes(parts.as_ref()));
-        let record_bytes: usize = record_bytes.map(|length| RECORD_HEADER_BYTES + length).sum();
-        let initial_length = (FILE_HEADER_BYTES + record_bytes) as u64;
-        let header =
-            FileHeader { sequence, marker: rand::random(), initial_length, previous_length };
-        let temporary_path = self.path.join("next.tmp");
-        let spare_path = self.path.join(SPARE_FILE);
-        let rename = self.file_system.rename_file(&spare_path, &temporary_path);
-        // The spare file's old name must be durably removed before its content changes.
-        ignore_not_found(rename.and_then(|()| self.sync_names()))?;
-        let file = self.file_system.overwrite_file(&temporary_path, MAX_REUSED_BYTES)?;
-        let mut writer = FileWriter::new(file, header.marker, 0);
-        writer.push_bytes(header.encode());
-        for parts in records {
-            writer.append_record(parts.as_ref())?;
-        }
-        writer.sync_file()?;
-        self.file_system.rename_file(&temporary_path, &self.get_path(sequence))?;
-        self.sync_names()?;
-        Ok(writer)
+    fn open_sync_mark(&self) -> io::Result<F::File> {
+        self.file_system.overwrite_file(&self.path.join(SYNC_MARK_FILE), SYNC_MARK_BYTES)
     }
 
     /// Sets aside the files of a lost log, which precede `first_sequence`.
@@ -269,66 +342,6 @@ impl<F: FileSystem> LogDirectory<F> {
                 self.file_system.rename_file(&path, &path.with_extension("damaged"))?;
                 self.sync_names()?;
             }
-        }
-        Ok(())
-    }
-}
-
-impl<A: AppendFile> FileWriter<A> {
-    /// `file` must have `length` bytes, all durable.
-    fn new(file: A, marker: [u8; 8], length: u64) -> Self {
-        let buffer = Vec::new();
-        Self { file, marker, buffer, length, written_length: length, synced_length: length }
-    }
-
-    fn append_record(&mut self, parts: &[Bytes]) -> io::Result<()> {
-        let length = count_bytes(parts);
-        if length > MAX_RECORD_BYTES {
-            let message = format!("record has {length} bytes, expected at most {MAX_RECORD_BYTES}");
-            return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
-        }
-        let mut hasher = crc32fast::Hasher::new();
-        parts.iter().for_each(|part| hasher.update(part));
-        self.push_header(length as u32, hasher.finalize());
-        parts.iter().for_each(|part| self.push_bytes(part.clone()));
-        if self.length - self.written_length >= MAX_BUFFERED_BYTES {
-            self.write_buffer()?;
-        }
-        Ok(())
-    }
-
-    /// Records that a newer file exists, so that its loss does not go unnoticed.
-    fn end_file(mut self) -> io::Result<()> {
-        self.push_header(END_OF_FILE, 0);
-        self.sync_file()
-    }
-
-    fn push_header(&mut self, length: u32, payload_checksum: u32) {
-        let (marker, synced_offset) = (self.marker, self.synced_length);
-        let header = RecordHeader { marker, synced_offset, length, payload_checksum };
-        self.push_bytes(header.encode(self.length));
-    }
-
-    fn push_bytes(&mut self, bytes: Bytes) {
-        self.length += bytes.len() as u64;
-        self.buffer.push(bytes);
-    }
-
-    fn write_buffer(&mut self) -> io::Result<()> {
-        if !self.buffer.is_empty() {
-            let mut slices: Vec<_> = self.buffer.iter().map(|bytes| IoSlice::new(bytes)).collect();
-            self.file.append_slices(&mut slices)?;
-            self.buffer.clear();
-            self.written_length = self.length;
-        }
-        Ok(())
-    }
-
-    fn sync_file(&mut self) -> io::Result<()> {
-        if self.synced_length < self.length {
-            self.write_buffer()?;
-            self.file.sync_data()?;
-            self.synced_length = self.length;
         }
         Ok(())
     }
@@ -353,6 +366,12 @@ fn check_links(
     }
 }
 
-fn count_bytes(parts: &[Bytes]) -> usize {
-    parts.iter().map(Bytes::len).sum()
+fn collect_records(files: &[ParsedFile]) -> Vec<Bytes> {
+    let records = files.iter().flat_map(|file| {
+        file.payloads.iter().filter_map(|(_, payload)| match file.header.version {
+            1 => Some(payload.clone()),
+            _ => extract_data(payload),
+        })
+    });
+    records.collect()
 }

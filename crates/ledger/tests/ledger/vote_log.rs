@@ -5,7 +5,8 @@ use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use kiravale_ledger::{
-    Disk, DiskFaults, FileSystem, MemoryFileSystem, Recovery, VoteLog, emulate_power_loss,
+    Disk, DiskFaults, FileSystem, MemoryFileSystem, Recovery, StorageKey, UnauthenticatedLog,
+    VoteLog, emulate_power_loss,
 };
 use proptest::prelude::*;
 
@@ -14,8 +15,12 @@ use crate::support::create_directory;
 const DIRECTORY: &str = "vote-log";
 const FILE_HEADER_BYTES: usize = 44;
 /// The stored length of a result of `build_record`.
-const RECORD_BYTES: usize = 28 + 10;
+const RECORD_BYTES: usize = RECORD_HEADER_BYTES + 53 + 10;
+const RECORD_HEADER_BYTES: usize = 28;
+const SECTOR_BYTES: usize = 4096;
+const KEY: &StorageKey = &StorageKey::PUBLIC;
 
+type Payloads = Vec<Vec<u8>>;
 type MemoryLog = VoteLog<MemoryFileSystem>;
 
 fn build_record(number: u8) -> [Bytes; 3] {
@@ -35,7 +40,7 @@ fn get_path(sequence: u64) -> PathBuf {
 /// Creates a log in which each of `record_count` records has its own sync.
 fn create_log(record_count: u8) -> (MemoryFileSystem, MemoryLog) {
     let disk = MemoryFileSystem::default();
-    let mut log = VoteLog::create(disk.clone(), Path::new(DIRECTORY)).unwrap();
+    let mut log = VoteLog::create(disk.clone(), Path::new(DIRECTORY), KEY).unwrap();
     for number in 0..record_count {
         log.append(build_record(number)).unwrap();
         log.sync().unwrap();
@@ -44,13 +49,14 @@ fn create_log(record_count: u8) -> (MemoryFileSystem, MemoryLog) {
 }
 
 fn open_log(disk: &MemoryFileSystem) -> (MemoryLog, Recovery) {
-    VoteLog::open(disk.clone(), Path::new(DIRECTORY)).unwrap()
+    VoteLog::open(disk.clone(), Path::new(DIRECTORY), KEY).unwrap()
 }
 
 fn is_lost(disk: &MemoryFileSystem) -> bool {
     matches!(open_log(disk).1, Recovery::Lost(_))
 }
 
+/// Returns a copy with one edited file and, as after a power loss or a careful edit, no sync mark.
 fn edit_copy(
     disk: &MemoryFileSystem,
     sequence: u64,
@@ -60,24 +66,49 @@ fn edit_copy(
     edit(&mut bytes);
     let copy = disk.copy_files();
     copy.write_file(&get_path(sequence), &bytes);
+    copy.write_file(&Path::new(DIRECTORY).join("sync-mark"), &[]);
     copy
+}
+
+/// Edits the header and the payloads of a file, and recomputes its lengths and checksums.
+fn edit_payloads(file: &mut Vec<u8>, edit: impl FnOnce(&mut [u8], &mut Payloads)) {
+    let mut payloads = split_payloads(file);
+    file.truncate(FILE_HEADER_BYTES - 4);
+    edit(file, &mut payloads);
+    file.extend(crc32fast::hash(file).to_le_bytes());
+    for payload in payloads {
+        let fields = [0, 0, payload.len() as u32, crc32fast::hash(&payload)].map(u32::to_le_bytes);
+        let header = [&file[16..24], fields.as_flattened()].concat();
+        let checksum = crc32fast::hash(&header) ^ file.len() as u32;
+        file.extend([header, checksum.to_le_bytes().into(), payload].concat());
+    }
+}
+
+fn split_payloads(file: &[u8]) -> Payloads {
+    let mut records = &file[FILE_HEADER_BYTES..];
+    Vec::from_iter(std::iter::from_fn(|| {
+        let header = records.split_off(..RECORD_HEADER_BYTES)?;
+        let length = u32::from_le_bytes(header[16..20].try_into().unwrap());
+        Some(records.split_off(..length as usize)?.to_vec())
+    }))
 }
 
 #[test]
 fn cut_at_every_byte_keeps_the_whole_records_through_crashes_in_recovery() {
     let (disk, _) = create_log(3);
-    for length in 0..=FILE_HEADER_BYTES + 3 * RECORD_BYTES {
-        for operation_count in 0..5 {
+    for length in 0..=4 * SECTOR_BYTES {
+        for operation_count in 0..8 {
             let disk = edit_copy(&disk, 1, |bytes| bytes.truncate(length));
-            let Some(record_bytes) = length.checked_sub(FILE_HEADER_BYTES) else {
+            if length < SECTOR_BYTES {
                 assert!(is_lost(&disk));
                 continue;
-            };
+            }
             disk.set_operation_limit(Some(operation_count));
-            let result = VoteLog::open(disk.clone(), Path::new(DIRECTORY));
-            assert_eq!(result.is_ok(), operation_count >= 3);
+            let result = VoteLog::open(disk.clone(), Path::new(DIRECTORY), KEY);
+            let needs_padding = length % SECTOR_BYTES >= RECORD_BYTES;
+            assert_eq!(result.is_ok(), operation_count >= if needs_padding { 7 } else { 5 });
             disk.lose_power(length as u64);
-            let kept = 0..(record_bytes / RECORD_BYTES) as u8;
+            let kept = 0..((length - RECORD_BYTES) / SECTOR_BYTES) as u8;
             let (mut log, recovery) = open_log(&disk);
             assert_eq!(recovery, build_recovery(kept.clone()));
             log.append(build_record(9)).unwrap();
@@ -92,12 +123,106 @@ fn damage_is_corruption_exactly_if_a_later_record_names_it_synced() {
     let (disk, mut log) = create_log(2);
     (2..5).for_each(|number| log.append(build_record(number)).unwrap());
     log.sync().unwrap();
-    for offset in 0..FILE_HEADER_BYTES + 5 * RECORD_BYTES {
+    for offset in 0..4 * SECTOR_BYTES {
         let disk = edit_copy(&disk, 1, |bytes| bytes[offset] ^= 0x40);
-        match offset.saturating_sub(FILE_HEADER_BYTES) / RECORD_BYTES {
-            0 | 1 => assert!(is_lost(&disk), "offset {offset}"),
-            index => assert_eq!(open_log(&disk).1, build_recovery(0..index as u8)),
+        match offset.checked_sub(3 * SECTOR_BYTES).map(|offset| offset / RECORD_BYTES) {
+            None => assert!(is_lost(&disk), "offset {offset}"),
+            Some(index) => assert_eq!(open_log(&disk).1, build_recovery(0..2 + index.min(3) as u8)),
         }
+    }
+}
+
+#[test]
+fn power_loss_that_destroys_every_sector_of_an_append_keeps_the_synced_records() {
+    // The lengths leave every possible remainder in the last sector.
+    for (length, is_recovered) in (0..=SECTOR_BYTES).flat_map(|it| [(it, false), (it, true)]) {
+        let (disk, mut log) = create_log(0);
+        let record = Bytes::from(vec![1; length]);
+        log.append([record.clone()]).and_then(|()| log.flush()).unwrap();
+        if is_recovered {
+            log = open_log(&disk).0;
+        } else {
+            log.sync().unwrap();
+        }
+        let synced_length = disk.read_file(&get_path(1)).unwrap().len();
+        log.append(build_record(1)).and_then(|()| log.flush()).unwrap();
+        let mut bytes = disk.read_file(&get_path(1)).unwrap().to_vec();
+        bytes[synced_length / SECTOR_BYTES * SECTOR_BYTES..].fill(0);
+        disk.write_file(&get_path(1), &bytes);
+        assert_eq!(open_log(&disk).1, Recovery::Records(vec![record]));
+    }
+}
+
+#[test]
+fn loss_of_the_last_synced_groups_is_reported() {
+    let (disk, _) = create_log(200);
+    let original = disk.read_file(&get_path(1)).unwrap();
+    let last_sector = (original.len() - 1) / SECTOR_BYTES * SECTOR_BYTES;
+    for length in [last_sector, last_sector + 30, original.len() / 2] {
+        for zero_count in [original.len() - length, 0] {
+            disk.write_file(&get_path(1), &[&original[..length], &vec![0; zero_count]].concat());
+            assert!(is_lost(&disk), "{length} bytes and {zero_count} zeros");
+        }
+    }
+}
+
+#[test]
+fn edits_with_recomputed_checksums_lose_the_log() {
+    let (disk, mut log) = create_log(2);
+    // The same file with another continuation, as after a truncated tail.
+    let fork = disk.copy_files();
+    for (log, number) in [(&mut log, 2), (&mut open_log(&fork).0, 7)] {
+        log.append(build_record(number)).and_then(|()| log.sync()).unwrap();
+    }
+    let read_payloads =
+        |disk: &MemoryFileSystem| split_payloads(&disk.read_file(&get_path(1)).unwrap());
+    let is_lost_after = |edit: &dyn Fn(&mut [u8], &mut Payloads)| {
+        is_lost(&edit_copy(&disk, 1, |file| edit_payloads(file, edit)))
+    };
+    assert!(!is_lost_after(&|_, _| {}));
+    let payloads = read_payloads(&disk);
+    let candidates = [&disk, &fork, &create_log(3).0].map(read_payloads).concat();
+    for (index, payload) in payloads.iter().enumerate() {
+        for offset in 0..payload.len().min(RECORD_BYTES) {
+            assert!(is_lost_after(&|_, it| it[index][offset] ^= 1), "{index}, {offset}");
+        }
+        for other in candidates.iter().filter(|&other| other != payload) {
+            assert!(is_lost_after(&|_, it| it[index] = other.clone()), "{index}");
+            assert!(is_lost_after(&|_, it| it.insert(index + 1, other.clone())), "{index}");
+        }
+        if index > 0 {
+            assert!(is_lost_after(&|_, it| it.swap(index - 1, index)), "{index}");
+            assert!(is_lost_after(&|_, it| _ = it.remove(index - 1)), "{index}");
+            assert!(is_lost_after(&|_, it| _ = it.drain(..index)), "{index}");
+        }
+    }
+    // Bytes 24 to 32 of the header are the length at creation.
+    assert!(is_lost_after(&|header, _| header[24..32].fill(0)));
+    assert!(is_lost_after(&|header, payloads| {
+        header[24..32].fill(0);
+        payloads.clear();
+    }));
+
+    log.rotate([build_record(3)]).unwrap();
+    assert!(is_lost(&edit_copy(&disk, 1, |it| *it = fork.read_file(&get_path(1)).unwrap().into())));
+}
+
+#[test]
+fn change_of_the_key_is_atomic_through_a_crash_at_every_operation() {
+    let next_key = KEY.derive_key("next", &());
+    for (operation_count, seed) in (0..12).flat_map(|count| (0..8).map(move |seed| (count, seed))) {
+        let (disk, mut log) = create_log(2);
+        log.rotate([build_record(2)]).unwrap();
+        let records = UnauthenticatedLog::read(disk.clone(), Path::new(DIRECTORY));
+        disk.set_operation_limit(Some(operation_count));
+        let is_complete = log.rewrite_records(&next_key, records.unwrap().unwrap().records).is_ok();
+        assert!(is_complete || operation_count < 11);
+        disk.lose_power(seed);
+        let is_intact = [KEY, &next_key].map(|key| {
+            VoteLog::open(disk.clone(), Path::new(DIRECTORY), key).unwrap().1
+                == build_recovery(0..3)
+        });
+        assert!(is_intact == [false, true] || (is_intact == [true, false] && !is_complete));
     }
 }
 
@@ -106,9 +231,9 @@ fn records_inside_a_torn_payload_do_not_turn_it_into_corruption() {
     let other_log = create_log(5).0.read_file(&get_path(1)).unwrap();
     let (disk, mut log) = create_log(0);
     // The embedded records keep their offsets, so their checksums are valid.
-    log.append([other_log.slice(FILE_HEADER_BYTES + 28..)]).unwrap();
+    log.append([other_log.slice(SECTOR_BYTES + RECORD_BYTES - 10..)]).unwrap();
     log.flush().unwrap();
-    let disk = edit_copy(&disk, 1, |bytes| bytes[FILE_HEADER_BYTES + 10] ^= 1);
+    let disk = edit_copy(&disk, 1, |bytes| bytes[SECTOR_BYTES + 10] ^= 1);
     assert_eq!(open_log(&disk).1, build_recovery([]));
 }
 
@@ -147,7 +272,7 @@ fn crash_at_every_operation_keeps_synced_records_and_rotates_atomically() {
         assert!(is_complete || operation_count < 31);
         disk.lose_power(seed);
         disk.set_operation_limit(Some(seed / 2));
-        drop(VoteLog::open(disk.clone(), Path::new(DIRECTORY)));
+        drop(VoteLog::open(disk.clone(), Path::new(DIRECTORY), KEY));
         disk.lose_power(!seed);
         let recovery = open_log(&disk).1;
         let starts: &[u8] = if durable_count == 6 { &[0, 2, 5] } else { &[0] };
@@ -228,12 +353,16 @@ fn failed_write_or_fsync_poisons_the_log() {
     {
         let (disk, mut log) = create_log(1);
         disk.set_faults(faults);
-        log.append(build_record(1)).unwrap();
+        // A full disk takes half of the write, so the record must be longer than its padding.
+        let record = Bytes::from(vec![1; 3000]);
+        log.append([record.clone()]).unwrap();
         assert!(log.sync().is_err());
         disk.set_faults(none);
         assert!(log.sync().is_err() && log.append(build_record(2)).is_err());
         assert!(log.rotate([build_record(2)]).is_err());
-        assert_eq!(open_log(&disk).1, build_recovery(0..if faults.is_full { 1 } else { 2 }));
+        let mut expected = vec![build_record(0).concat().into()];
+        expected.extend(faults.is_fsync_failing.then_some(record));
+        assert_eq!(open_log(&disk).1, Recovery::Records(expected));
     }
 }
 
@@ -241,8 +370,8 @@ fn failed_write_or_fsync_poisons_the_log() {
 fn real_disk_loses_only_unsynced_records_in_emulated_power_loss() {
     let data_directory = create_directory();
     let directory = data_directory.path().join(DIRECTORY);
-    let mut log = VoteLog::create(Disk::default(), &directory).unwrap();
-    assert!(VoteLog::create(Disk::default(), &directory).is_err());
+    let mut log = VoteLog::create(Disk::default(), &directory, KEY).unwrap();
+    assert!(VoteLog::create(Disk::default(), &directory, KEY).is_err());
     log.append(build_record(200)).unwrap();
     let pruner = log.rotate([build_record(0)]).unwrap();
     std::thread::spawn(|| pruner.prune()).join().unwrap().unwrap();
@@ -252,7 +381,7 @@ fn real_disk_loses_only_unsynced_records_in_emulated_power_loss() {
     log.append(build_record(1)).unwrap();
     log.flush().unwrap();
     emulate_power_loss(data_directory.path()).unwrap();
-    let recovery = VoteLog::open(Disk::default(), &directory).unwrap().1;
+    let recovery = VoteLog::open(Disk::default(), &directory, KEY).unwrap().1;
     assert_eq!(recovery, build_recovery((0..=255).chain(0..=255)));
 }
 

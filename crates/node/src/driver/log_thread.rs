@@ -1,15 +1,13 @@
 //! The vote log's thread: group commit and rotation (D1).
 
 use std::io;
-use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Instant;
 
 use bytes::Bytes;
-use kiravale_consensus::{Event, LogError, Record, SyncTicket, decode_log};
-use kiravale_ledger::{Disk, Recovery, VoteLog};
-use kiravale_types::Committee;
+use kiravale_consensus::{Event, SyncTicket};
+use kiravale_ledger::VoteLog;
 
 use super::ledger_thread::{LedgerCommand, LedgerQueue};
 use crate::core_handle::CoreHandle;
@@ -35,29 +33,6 @@ pub struct LogQueue {
     commands: WorkQueue<LogCommand>,
     backlog_bytes: AtomicUsize,
     is_rotation_due: AtomicBool,
-}
-
-/// Opens the log in `directory`, and returns it with [`RecoveredState::records`]. A log of a later
-/// set than `committee` is an error that holds a [`LogError`].
-///
-/// [`RecoveredState::records`]: kiravale_consensus::RecoveredState::records
-pub fn recover_log(
-    disk: Disk,
-    directory: &Path,
-    committee: &Committee,
-) -> io::Result<(VoteLog, Option<Vec<Record>>)> {
-    let (mut log, recovery) = VoteLog::open(disk, directory)?;
-    let reason = match recovery {
-        Recovery::Records(payloads) => match decode_log(payloads, committee) {
-            Ok(records) => return Ok((log, Some(records))),
-            Err(error @ LogError::LaterSet(_)) => return Err(io::Error::other(error)),
-            Err(error @ LogError::Damaged(_)) => error.to_string(),
-        },
-        Recovery::Lost(reason) => reason,
-    };
-    tracing::error!(reason, "the vote log is lost; this validator must rejoin before it votes");
-    log.mark_lost();
-    Ok((log, None))
 }
 
 /// Performs the commands of `queue` until it is closed. After an error it reports no further sync.

@@ -81,7 +81,7 @@ impl Instance {
         );
         let is_ledger_behind = state.registry.get_set_number() < committee.get_number();
         let vote_log = match set_index.filter(|_| !is_ledger_behind) {
-            Some(_) => open_vote_log(disk, directory, &committee)?,
+            Some(_) => open_vote_log(disk, directory, &committee, &key)?,
             None => None,
         };
         let is_follower = vote_log.is_none();

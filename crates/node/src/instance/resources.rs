@@ -18,7 +18,7 @@ use tokio::runtime::Runtime;
 
 use super::Environment;
 use crate::DataDirectory;
-use crate::driver::log_thread::recover_log;
+use crate::log_recovery::recover_log;
 use crate::membership::{create_client, poll_peers};
 
 /// Opens the ledger. If its validator-set history is damaged, the peers supply the changes.
@@ -74,10 +74,11 @@ pub(super) fn open_vote_log(
     disk: &Disk,
     directory: &DataDirectory,
     committee: &Committee,
+    key: &SecretKey,
 ) -> Result<Option<(VoteLog, Option<Vec<Record>>)>> {
     let path = directory.path.join(DataDirectory::VOTE_LOG_DIRECTORY);
     disk.create_directory(&path).with_context(|| format!("cannot create {}", path.display()))?;
-    match recover_log(disk.clone(), &path, committee) {
+    match recover_log(disk, &directory.path, committee, key) {
         Err(error) if has_cause::<LogError>(&error) => Ok(None),
         result => result
             .map(Some)

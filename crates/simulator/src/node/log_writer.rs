@@ -6,7 +6,7 @@ use std::io;
 use std::path::Path;
 
 use kiravale_consensus::{Record, SyncTicket, decode_log};
-use kiravale_ledger::{LogPruner, MemoryFileSystem, Recovery, VoteLog};
+use kiravale_ledger::{LogPruner, MemoryFileSystem, Recovery, StorageKey, VoteLog};
 use kiravale_types::{Committee, Height};
 
 use super::disk::{Disk, LOG_DIRECTORY};
@@ -35,7 +35,8 @@ impl LogWriter {
         disk: &Disk,
         committee: &Committee,
     ) -> io::Result<(Self, Option<Vec<Record>>)> {
-        let (log, recovery) = VoteLog::open(disk.file_system.clone(), Path::new(LOG_DIRECTORY))?;
+        let (log, recovery) =
+            VoteLog::open(disk.file_system.clone(), Path::new(LOG_DIRECTORY), &StorageKey::PUBLIC)?;
         let records: Option<Vec<_>> = match recovery {
             Recovery::Records(records) => Some(
                 decode_log(records, committee)

@@ -1,0 +1,129 @@
+//! Appends to one vote log file.
+
+use std::io::{self, IoSlice};
+
+use bytes::Bytes;
+
+use super::authentication::{CONTENT_OFFSET, FileKey, RecordKind, Tag};
+use super::format::{
+    END_OF_FILE, FILE_HEADER_BYTES, FileHeader, RECORD_HEADER_BYTES, RecordHeader, SyncMark,
+};
+use crate::{AppendFile, StorageKey};
+
+/// Appends are written without waiting for a sync once this many bytes are buffered.
+const MAX_BUFFERED_BYTES: usize = 1 << 20;
+const MAX_RECORD_BYTES: usize = 64 << 20;
+/// The unit that a power loss can destroy while the disk writes any part of it.
+const SECTOR_BYTES: usize = 4096;
+const RECORD_OVERHEAD_BYTES: usize = RECORD_HEADER_BYTES + CONTENT_OFFSET;
+
+pub struct FileWriter<A> {
+    file: A,
+    key: FileKey,
+    marker: [u8; 8],
+    pub last_tag: Tag,
+    buffer: Vec<u8>,
+    written_length: u64,
+    /// A multiple of [`SECTOR_BYTES`] after every sync, so that no append rewrites a synced vote.
+    synced_length: u64,
+}
+
+impl<A: AppendFile> FileWriter<A> {
+    /// `file` must have `length` bytes, all durable. If it has none, `header` is appended.
+    pub fn new(file: A, key: &StorageKey, header: &FileHeader, length: u64, last_tag: Tag) -> Self {
+        Self {
+            file,
+            key: FileKey::new(key, header),
+            marker: header.marker,
+            last_tag,
+            buffer: if length == 0 { header.encode() } else { Vec::new() },
+            written_length: length,
+            synced_length: length,
+        }
+    }
+
+    /// Returns the length of the file with the buffered records.
+    pub fn get_length(&self) -> u64 {
+        self.written_length + self.buffer.len() as u64
+    }
+
+    pub fn get_sync_mark(&self) -> SyncMark {
+        SyncMark { marker: self.marker, synced_length: self.synced_length }
+    }
+
+    pub fn append_record(&mut self, parts: &[Bytes]) -> io::Result<()> {
+        let length = count_bytes(parts);
+        if length > MAX_RECORD_BYTES {
+            let message = format!("record has {length} bytes, expected at most {MAX_RECORD_BYTES}");
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
+        }
+        self.push_record(RecordKind::Data, parts);
+        if self.buffer.len() >= MAX_BUFFERED_BYTES {
+            self.write_buffer()?;
+        }
+        Ok(())
+    }
+
+    /// Records that a newer file exists, so that its loss does not go unnoticed.
+    pub fn end_file(mut self) -> io::Result<()> {
+        self.buffer.extend(self.encode_header(self.get_length(), END_OF_FILE, 0));
+        self.sync_buffer()
+    }
+
+    pub fn write_buffer(&mut self) -> io::Result<()> {
+        if !self.buffer.is_empty() {
+            self.file.append_slices(&mut [IoSlice::new(&self.buffer)])?;
+            self.written_length = self.get_length();
+            self.buffer.clear();
+        }
+        Ok(())
+    }
+
+    /// Pads the file to the end of a sector, and makes it durable.
+    pub fn sync_file(&mut self) -> io::Result<()> {
+        let used_bytes = (self.get_length() % SECTOR_BYTES as u64) as usize;
+        if used_bytes != 0 {
+            let start = used_bytes + RECORD_OVERHEAD_BYTES;
+            let zeros = &[0; SECTOR_BYTES][..start.next_multiple_of(SECTOR_BYTES) - start];
+            self.push_record(RecordKind::Padding, &[Bytes::from_static(zeros)]);
+        }
+        self.sync_buffer()
+    }
+
+    fn sync_buffer(&mut self) -> io::Result<()> {
+        if self.synced_length < self.get_length() {
+            self.write_buffer()?;
+            self.file.sync_data()?;
+            self.synced_length = self.written_length;
+        }
+        Ok(())
+    }
+
+    fn push_record(&mut self, kind: RecordKind, parts: &[Bytes]) {
+        let (offset, start) = (self.get_length(), self.buffer.len());
+        let payload_start = start + RECORD_HEADER_BYTES;
+        self.buffer.resize(payload_start, 0);
+        self.last_tag =
+            self.key.append_payload(&mut self.buffer, offset, &self.last_tag, kind, parts);
+        let payload = &self.buffer[payload_start..];
+        let header = self.encode_header(offset, payload.len() as u32, crc32fast::hash(payload));
+        self.buffer[start..payload_start].copy_from_slice(&header);
+    }
+
+    fn encode_header(&self, offset: u64, length: u32, payload_checksum: u32) -> Vec<u8> {
+        let (marker, synced_offset) = (self.marker, self.synced_length);
+        RecordHeader { marker, synced_offset, length, payload_checksum }.encode(offset)
+    }
+}
+
+/// Returns the length of a new file with `records`, once it is synced.
+pub fn compute_initial_length(records: &[impl AsRef<[Bytes]>]) -> u64 {
+    let record_bytes = records.iter().map(|it| RECORD_OVERHEAD_BYTES + count_bytes(it.as_ref()));
+    let length = FILE_HEADER_BYTES + record_bytes.sum::<usize>();
+    let padding_bytes = if length.is_multiple_of(SECTOR_BYTES) { 0 } else { RECORD_OVERHEAD_BYTES };
+    (length + padding_bytes).next_multiple_of(SECTOR_BYTES) as u64
+}
+
+fn count_bytes(parts: &[Bytes]) -> usize {
+    parts.iter().map(Bytes::len).sum()
+}

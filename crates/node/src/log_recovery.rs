@@ -1,0 +1,142 @@
+//! Opens a validator's vote log, and converts one of version 1 or of its previous key.
+
+use std::io;
+use std::path::Path;
+
+use bytes::Bytes;
+use kiravale_consensus::{LogError, Record, StateRecord, decode_log, verify_logged_message};
+use kiravale_ledger::{Disk, Recovery, StorageKey, UnauthenticatedLog, VoteLog};
+use kiravale_types::{Committee, Digest, SecretKey};
+
+use crate::DataDirectory;
+
+/// Exists once the data directory has had an authenticated log. A version-1 log is then refused.
+/// It is outside the log's directory, so replacing that does not remove it.
+const UPGRADE_FILE: &str = "vote-log-version";
+
+/// Creates the empty log that states that `key` has never voted (D4).
+pub(crate) fn create_log(data_path: &Path, key: &SecretKey, ledger_id: &Digest) -> io::Result<()> {
+    let path = data_path.join(DataDirectory::VOTE_LOG_DIRECTORY);
+    VoteLog::create(Disk::default(), &path, &StorageKey::new(key, ledger_id))?;
+    record_upgrade(&Disk::default(), data_path)
+}
+
+/// Opens the log of the data directory `data_path`, and returns it with
+/// [`RecoveredState::records`]. A log of a later set than `committee` is an error that holds a
+/// [`LogError`].
+///
+/// [`RecoveredState::records`]: kiravale_consensus::RecoveredState::records
+pub(crate) fn recover_log(
+    disk: &Disk,
+    data_path: &Path,
+    committee: &Committee,
+    key: &SecretKey,
+) -> io::Result<(VoteLog, Option<Vec<Record>>)> {
+    let path = data_path.join(DataDirectory::VOTE_LOG_DIRECTORY);
+    let storage_key = StorageKey::new(key, committee.get_ledger_id());
+    let is_upgraded = data_path.join(UPGRADE_FILE).try_exists()?;
+    let (mut log, recovery) = VoteLog::open(disk.clone(), &path, &storage_key)?;
+    let mut records = match recovery {
+        Recovery::Records(payloads) => decode_records(payloads, committee)?,
+        Recovery::Lost(reason) => Err(reason),
+    };
+    if !is_upgraded {
+        if let Ok(UnauthenticatedLog { records: payloads, version: 1 }) =
+            UnauthenticatedLog::read(disk.clone(), &path)?
+        {
+            records = decode_records(payloads.clone(), committee)?
+                .and_then(|records| verify_signatures(records, committee, key));
+            if records.is_ok() {
+                log.rewrite_records(&storage_key, payloads)?;
+                tracing::warn!("converted a version-1 vote log, as expected once after an upgrade");
+            }
+        }
+        record_upgrade(disk, data_path)?;
+    }
+    if let Err(reason) = &records {
+        tracing::error!(reason, "the vote log is lost; this validator must rejoin before it votes");
+        log.mark_lost();
+    }
+    Ok((log, records.ok()))
+}
+
+/// Authenticates the log with `next_key` instead of `key`. It leaves a log that `key` does not
+/// authenticate as it is, so it can be repeated after a crash.
+pub(crate) fn replace_log_key(
+    data_path: &Path,
+    (key, next_key): (&SecretKey, &SecretKey),
+    ledger_id: &Digest,
+) -> io::Result<()> {
+    let path = data_path.join(DataDirectory::VOTE_LOG_DIRECTORY);
+    match VoteLog::open(Disk::default(), &path, &StorageKey::new(key, ledger_id))? {
+        (mut log, Recovery::Records(payloads)) => {
+            log.rewrite_records(&StorageKey::new(next_key, ledger_id), payloads)
+        }
+        (_, Recovery::Lost(_)) => Ok(()),
+    }
+}
+
+fn record_upgrade(disk: &Disk, data_path: &Path) -> io::Result<()> {
+    disk.replace_file(&data_path.join(UPGRADE_FILE), b"2\n")
+}
+
+/// The inner error says why the log is lost.
+fn decode_records(
+    payloads: Vec<Bytes>,
+    committee: &Committee,
+) -> io::Result<Result<Vec<Record>, String>> {
+    match decode_log(payloads, committee) {
+        Err(error @ LogError::LaterSet(_)) => Err(io::Error::other(error)),
+        result => Ok(result.map_err(|error| error.to_string())),
+    }
+}
+
+/// The core takes a log's messages for verified, and its votes for this validator's own.
+fn verify_signatures(
+    records: Vec<Record>,
+    committee: &Committee,
+    key: &SecretKey,
+) -> Result<Vec<Record>, String> {
+    let own_index = committee.find_validator(&key.get_public_key());
+    let invalid_index = records.iter().position(|record| {
+        let Record::State(StateRecord::Message(message)) = record else { return false };
+        message.get_vote().is_some_and(|vote| Some(vote.signer) != own_index)
+            || !verify_logged_message(message, committee)
+    });
+    match invalid_index {
+        Some(index) => Err(format!("record {index} of the version-1 log has a wrong signature")),
+        None => Ok(records),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kiravale_types::fixtures::TestConsortium;
+    use kiravale_types::key_file::write_key_file;
+
+    use super::*;
+    use crate::{NodeConfig, init_data_directory};
+
+    #[test]
+    fn log_survives_a_key_rotation_also_after_a_crash_before_the_key_is_replaced() {
+        let TestConsortium { genesis, committee, validator_keys, .. } = TestConsortium::new(4, 1);
+        let (key, next_key) = (&SecretKey::generate(), &validator_keys[0]);
+        let record = Record::State(StateRecord::Started(7));
+        for is_interrupted in [false, true] {
+            let directory = tempfile::tempdir().unwrap();
+            let path = directory.path();
+            let open_log = |key| recover_log(&Disk::default(), path, &committee, key).unwrap();
+            init_data_directory(path, &genesis, key, &NodeConfig::default()).unwrap();
+            open_log(key).0.rotate([record.encode()]).unwrap();
+            assert_eq!(open_log(next_key).1, None);
+
+            write_key_file(&path.join(DataDirectory::NEXT_KEY_FILE), next_key).unwrap();
+            if is_interrupted {
+                replace_log_key(path, (key, next_key), committee.get_ledger_id()).unwrap();
+            }
+            DataDirectory::open(path).unwrap().load_key(&committee).unwrap();
+            assert_eq!(open_log(next_key).1, Some(vec![record.clone()]));
+            assert_eq!(open_log(key).1, None);
+        }
+    }
+}
