@@ -79,11 +79,13 @@ groups:
           summary: The 99th percentile of the time from admission to commit is above 2 s.
           runbook: capacity.md
       - alert: KiravaleOverloaded
-        expr: rate(kiravale_refusals_total{reason="overloaded"}[5m]) > 1
+        expr: >-
+          sum without (reason) (rate(kiravale_refusals_total{reason="overloaded"}[5m])) > 1
+          or avg_over_time(kiravale_admission_congested_members[5m]) > 0.5
         for: 10m
         labels: { severity: warning }
         annotations:
-          summary: The validator refuses requests because its lane is full.
+          summary: Clients wait or are refused, because the validator's lane is full.
           runbook: capacity.md
       - alert: KiravaleDiskSlow
         expr: histogram_quantile(0.99, rate(kiravale_vote_log_sync_seconds_bucket[5m])) > 0.1
