@@ -10,7 +10,6 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use clap::{CommandFactory, Parser};
-use kiravale_harness::bench::{BenchOptions, run_bench};
 use tokio::runtime::Builder;
 
 use commands::{
@@ -86,7 +85,14 @@ enum Command {
     /// Record a trade on 31 validators, kill the sequencer under load, and check all ledgers
     Demo(demo::Arguments),
     /// Run a workload on a local cluster and check the recorded history
-    Bench(BenchOptions),
+    #[cfg(feature = "fault-injection")]
+    Bench(kiravale_harness::bench::BenchOptions),
+    #[cfg(not(feature = "fault-injection"))]
+    #[command(hide = true, disable_help_flag = true)]
+    Bench {
+        #[arg(allow_hyphen_values = true)]
+        arguments: Vec<String>,
+    },
     /// Print a shell completion script
     Completions(completions::Arguments),
 }
@@ -133,7 +139,15 @@ fn execute_command(command: Command) -> Result<()> {
         Command::ProveKey(arguments) => governance::print_key_proof(&arguments),
         Command::Devnet(arguments) => run_async(devnet::run_devnet(&arguments)),
         Command::Demo(arguments) => run_async(demo::run_demo(&arguments)),
-        Command::Bench(options) => run_bench(&options, &find_executable()?),
+        #[cfg(feature = "fault-injection")]
+        Command::Bench(options) => {
+            kiravale_harness::bench::run_bench(&options, &find_executable()?)
+        }
+        #[cfg(not(feature = "fault-injection"))]
+        Command::Bench { .. } => anyhow::bail!(
+            "this binary has no benchmark or fault injection; build one with \
+             `cargo build --release -p kiravale --features fault-injection`"
+        ),
         Command::Completions(arguments) => {
             completions::print_completions(&arguments, Command::command())
         }

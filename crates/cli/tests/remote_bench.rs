@@ -6,7 +6,7 @@ use std::path::Path;
 use std::process::{Child, Command, Output, Stdio};
 use std::time::SystemTime;
 
-use kiravale_harness::cluster::PortReservation;
+use kiravale_cluster::PortReservation;
 use kiravale_harness::history::read_histories;
 use serde_json::{Value, json};
 

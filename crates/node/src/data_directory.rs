@@ -116,6 +116,11 @@ impl DataDirectory {
         Ok(Self { lock: Some(DirectoryLock::acquire(path)?), ..directory })
     }
 
+    /// Returns the genesis of the directory at `path`, if its configuration and key are valid too.
+    pub fn read_genesis(path: &Path) -> Result<Genesis> {
+        Ok(Self::read_unlocked(path)?.genesis)
+    }
+
     /// Reads the directory for a caller that changes nothing in it.
     pub(crate) fn read_unlocked(path: &Path) -> Result<Self> {
         let version_path = path.join(Self::VERSION_FILE);

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use kiravale_harness::cluster::{ClusterDirectory, ClusterOptions, LocalCluster, ProcessState};
+use kiravale_cluster::{ClusterDirectory, ClusterOptions, LocalCluster, ProcessState};
 
 use crate::find_executable;
 use crate::output::{print_line, quote_path};
@@ -49,14 +49,13 @@ fn open_directory(arguments: &Arguments) -> Result<ClusterDirectory> {
         let options = ClusterOptions::new(arguments.validators.unwrap_or(DEFAULT_VALIDATOR_COUNT));
         return ClusterDirectory::create(path, &options);
     }
-    let directory = ClusterDirectory::open(path)?;
-    let validator_count = directory.get_genesis().members.len();
+    let validator_count = ClusterDirectory::read_validator_count(path)?;
     ensure!(
         arguments.validators.is_none_or(|count| count == validator_count),
         "{path:?} holds a devnet of {validator_count} validators; omit --validators, or pass \
          another --data-directory"
     );
-    Ok(directory)
+    ClusterDirectory::open(path)
 }
 
 /// Starts the validators and reports those that exit. A user may kill some to watch the others.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use kiravale_client::{Client, ClientConfig, Replica};
-use kiravale_harness::cluster::{ModeKind, PortReservation};
+use kiravale_cluster::{ModeKind, PortReservation};
 use rustix::process::Signal;
 use serde_json::Value;
 

@@ -3,7 +3,7 @@
 use std::fs;
 
 use anyhow::Result;
-use kiravale_harness::cluster::ModeKind;
+use kiravale_cluster::ModeKind;
 use kiravale_node::DataDirectory;
 
 use crate::loaded_cluster::{AFFECTED, LoadedCluster, VALIDATORS};

@@ -5,8 +5,8 @@ use std::path::Path;
 use std::process::Command;
 
 use anyhow::Result;
+use kiravale_cluster::{ClusterDirectory, LocalCluster, ModeKind};
 use kiravale_consensus::{Record, StateRecord};
-use kiravale_harness::cluster::{ClusterDirectory, LocalCluster, ModeKind};
 use kiravale_ledger::LedgerScanner;
 use kiravale_node::DataDirectory;
 use kiravale_types::{CommitCertificate, ValidatorIndex, VoteKind};

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 use kiravale_client::ValidatorClient;
-use kiravale_harness::cluster::{
+use kiravale_cluster::{
     BackgroundLoad, ClusterDirectory, ClusterOptions, LocalCluster, ModeKind, check_ledgers,
 };
 use kiravale_types::{Entry, Position};

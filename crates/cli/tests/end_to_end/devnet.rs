@@ -2,6 +2,7 @@
 
 use std::net::TcpListener;
 
+use kiravale_cluster::{ClusterDirectory, ClusterOptions};
 use kiravale_types::Genesis;
 use rustix::process::{Signal, kill_process};
 
@@ -66,4 +67,30 @@ fn devnet_reports_a_dead_validator_and_no_process_survives_its_sigkill() {
     kill_process(validators[1], Signal::STOP).unwrap();
     devnet.stop_with_signal(Signal::KILL);
     wait_until("no validator is left", || workspace.find_processes().is_empty());
+}
+
+#[test]
+fn a_devnet_start_that_fails_changes_no_genesis_file() {
+    let workspace = Workspace::new();
+    let directory =
+        ClusterDirectory::create(&workspace.get_path("net"), &ClusterOptions::new(4)).unwrap();
+    let mut validator = workspace.start_command("run --data-directory net/validator-2");
+    validator.wait_for_output("validator started");
+    let genesis = directory.get_genesis().clone();
+    // A start that succeeds would have to move the cluster to other ports.
+    let _listener = TcpListener::bind(&genesis.members[0].validator.api_address).unwrap();
+    drop(directory);
+    let assert_refused = |options: &str, cause: &str| {
+        let message =
+            workspace.run_failing_command(&format!("devnet --data-directory net {options}"));
+        for parent in ["net", "net/validator-0", "net/validator-2"] {
+            assert_eq!(workspace.read_file(&format!("{parent}/genesis.json")), genesis.to_json());
+        }
+        assert_contains(&message, cause);
+    };
+    assert_refused("", "validator-2 is locked by another process");
+    validator.stop_with_signal(Signal::TERM);
+    assert_refused("--validators 5", "holds a devnet of 4 validators");
+    workspace.write_file("net/validator-3/config.toml", "unknown = 1");
+    assert_refused("", "unknown field");
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use kiravale_harness::cluster::ModeKind;
+use kiravale_cluster::ModeKind;
 use kiravale_ledger::{EditKind, HistoryEdit, edit_history};
 use kiravale_node::DataDirectory;
 use kiravale_types::{AbortCause, Committee};

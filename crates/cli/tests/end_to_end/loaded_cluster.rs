@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use futures::future::try_join_all;
 use kiravale_client::{Client, Record};
-use kiravale_harness::cluster::{
+use kiravale_cluster::{
     BackgroundLoad, ClusterDirectory, ClusterOptions, LocalCluster, ModeKind, check_ledgers,
 };
 use kiravale_types::{CommitCertificate, EntryKind, ValidatorIndex};
@@ -114,7 +114,7 @@ impl LoadedCluster {
         for &validator in validators {
             settings.write_file(&self.get_path(validator, ""))?;
         }
-        self.processes.signal_validators(validators, kiravale_harness::cluster::Signal::USR1)
+        self.processes.signal_validators(validators, kiravale_cluster::Signal::USR1)
     }
 
     /// Requires a certificate for every request, stops the validators, and checks that each ledger

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use anyhow::Result;
 use kiravale_client::Record;
-use kiravale_harness::cluster::{
+use kiravale_cluster::{
     ClusterDirectory, ClusterOptions, LocalCluster, ModeKind, ProcessState, check_ledgers,
 };
 use kiravale_types::{CommitCertificate, EntryKind, Position, ValidatorIndex};

@@ -1,6 +1,6 @@
 //! The path of a real consortium, from key generation to an offline verification.
 
-use kiravale_harness::cluster::PortReservation;
+use kiravale_cluster::PortReservation;
 use rustix::process::Signal;
 
 use crate::support::{Workspace, assert_contains, lock_cluster_tests, wait_until};

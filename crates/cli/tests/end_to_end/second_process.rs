@@ -6,7 +6,7 @@ use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use kiravale_harness::cluster::ModeKind;
+use kiravale_cluster::ModeKind;
 
 use crate::loaded_cluster::{AFFECTED, LoadedCluster};
 use crate::support::{TIMEOUT, assert_contains, wait_until};

@@ -3,7 +3,7 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
-use kiravale_harness::cluster::PortReservation;
+use kiravale_cluster::PortReservation;
 
 use crate::support::{Workspace, assert_contains};
 

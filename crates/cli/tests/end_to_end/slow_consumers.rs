@@ -5,7 +5,7 @@ use std::fs;
 use anyhow::{Context, Result};
 use futures::StreamExt;
 use kiravale_client::ValidatorClient;
-use kiravale_harness::cluster::ModeKind;
+use kiravale_cluster::ModeKind;
 use kiravale_types::{Position, ValidatorIndex};
 use tokio::task::JoinSet;
 

@@ -4,8 +4,8 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::{Error, Result};
+use kiravale_cluster::ModeKind;
 use kiravale_consensus::{Record, StateRecord};
-use kiravale_harness::cluster::ModeKind;
 use kiravale_ledger::{Disk, UnauthenticatedLog};
 use kiravale_node::DataDirectory;
 use kiravale_types::{Committee, Epoch, ValidatorIndex};

@@ -10,7 +10,7 @@ use hyper::client::conn::http2::{self, SendRequest};
 use hyper::header::HeaderValue;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use kiravale_client::{Client, ClientConfig, Consortium, Record};
-use kiravale_harness::cluster::PortReservation;
+use kiravale_cluster::PortReservation;
 use kiravale_network::Channel;
 use kiravale_network::session::{self, MAX_CHUNK_BYTES};
 use kiravale_network::tls::{self, Identity};

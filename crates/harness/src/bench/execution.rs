@@ -7,12 +7,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use kiravale_client::Phase;
+use kiravale_cluster::{LocalCluster, ModeKind};
 use kiravale_node::DataDirectory;
 use kiravale_types::{Position, SecretKey, ValidatorIndex};
 
 use super::observations::{ClusterEvents, Observations};
 use super::{ClusterView, LocalOptions, Monitor};
-use crate::cluster::{LocalCluster, ModeKind};
 use crate::faults::{Environment, FaultLog, FaultSetup, run_faults};
 use crate::history::{History, Recorder};
 use crate::load::{

@@ -1,31 +1,21 @@
 //! `kiravale bench`: runs one workload on a local or a remote cluster and checks the recorded history.
 
-#[cfg(feature = "fault-injection")]
 mod directories;
-#[cfg(feature = "fault-injection")]
 mod evaluation;
-#[cfg(feature = "fault-injection")]
 mod execution;
-#[cfg(feature = "fault-injection")]
 mod flag_log;
-#[cfg(feature = "fault-injection")]
 mod monitor;
-#[cfg(feature = "fault-injection")]
 mod observations;
 mod options;
-#[cfg(feature = "fault-injection")]
 mod preload;
-#[cfg(feature = "fault-injection")]
 mod remote;
 mod remote_options;
-#[cfg(feature = "fault-injection")]
 mod run;
 
 use std::path::Path;
 
 use anyhow::Result;
 
-#[cfg(feature = "fault-injection")]
 pub use self::{
     execution::PROGRESS_TIMEOUT,
     flag_log::FlagLog,
@@ -39,20 +29,10 @@ pub use remote_options::RemoteStep;
 /// runtime, so call it outside of one.
 ///
 /// It fails if the run is invalid, a promise is violated or a request is left uncertified.
-#[cfg(feature = "fault-injection")]
 pub fn run_bench(options: &BenchOptions, executable: &Path) -> Result<()> {
     match (&options.step, &options.workload) {
         (Some(step), _) => remote::run_step(step),
         (None, Some(workload_path)) => run::run_workload(workload_path, &options.local, executable),
         (None, None) => anyhow::bail!("expected a workload file or a step"),
     }
-}
-
-/// Fails, because a benchmark needs the `fault-injection` feature.
-#[cfg(not(feature = "fault-injection"))]
-pub fn run_bench(_: &BenchOptions, _: &Path) -> Result<()> {
-    anyhow::bail!(
-        "this binary has no link emulation or fault injection; build one with \
-         `cargo build --release -p kiravale --features fault-injection`"
-    )
 }

@@ -3,11 +3,11 @@
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
+use kiravale_cluster::ModeKind;
 use kiravale_types::ValidatorIndex;
 use serde::{Deserialize, Serialize};
 
 use super::RemoteStep;
-use crate::cluster::ModeKind;
 use crate::workload::Workload;
 
 /// A run on this machine, or one step of a run on many.

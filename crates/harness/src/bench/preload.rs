@@ -12,6 +12,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use kiravale_cluster::ClusterDirectory;
 use kiravale_consensus::{Record, StateRecord};
 use kiravale_ledger::{Disk, Ledger, LedgerOptions, StorageKey, VoteLog};
 use kiravale_node::DataDirectory;
@@ -27,7 +28,6 @@ use rand::distr::weighted::WeightedIndex;
 use rand_distr::{Distribution, Zipf};
 use rayon::prelude::*;
 
-use crate::cluster::ClusterDirectory;
 use crate::load::{Arrival, RequestGenerator, RequestParameters};
 use crate::workload::Workload;
 

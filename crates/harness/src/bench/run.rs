@@ -5,6 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
+use kiravale_cluster::{ClusterDirectory, ClusterOptions, LocalCluster};
 use kiravale_types::ValidatorIndex;
 use kiravale_types::encoding::format_json;
 use tokio::signal::unix::{SignalKind, signal};
@@ -14,7 +15,6 @@ use super::evaluation::{HISTORY_NAME, evaluate_local_run};
 use super::execution::{assign_client_members, execute_workload};
 use super::preload::preload_ledgers;
 use super::{BenchMode, LocalOptions};
-use crate::cluster::{ClusterDirectory, ClusterOptions, LocalCluster};
 use crate::faults::check_support;
 use crate::load::Schedule;
 use crate::report::{Hardware, Report};

@@ -6,13 +6,13 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use kiravale_client::Connector;
+use kiravale_cluster::{LocalCluster, Signal};
 use kiravale_network::emulation::NetworkConditions;
 use kiravale_node::FaultSettings;
 use kiravale_types::ValidatorIndex;
 use parking_lot::Mutex;
 
 use super::links::{ClientLinks, Endpoint, LinkFault, compute_conditions};
-use crate::cluster::{LocalCluster, Signal};
 use crate::workload::{Topology, Workload};
 
 /// A local cluster with a workload's links, and the faults that are active on it.

@@ -6,7 +6,7 @@ mod scenario;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
-use kiravale_harness::cluster::{ClusterDirectory, ClusterOptions, LocalCluster};
+use kiravale_cluster::{ClusterDirectory, ClusterOptions, LocalCluster};
 
 use crate::find_executable;
 use crate::signals::StopSignals;

@@ -5,9 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use kiravale_client::Record;
-use kiravale_harness::cluster::{
-    BackgroundLoad, CertifiedRequest, LocalCluster, ModeKind, check_ledgers,
-};
+use kiravale_cluster::{BackgroundLoad, CertifiedRequest, LocalCluster, ModeKind, check_ledgers};
 use kiravale_types::{CommitCertificate, EntryKind, Mode, ValidatorIndex};
 use tokio::time::Instant;
 

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use kiravale_client::{Client, ClientConfig, Connector, Consortium, Phase, TcpConnector};
+use kiravale_cluster::{ClusterDirectory, ModeKind};
 use kiravale_node::raise_open_file_limit;
 use kiravale_types::{Position, ValidatorIndex};
 use tokio::time::{sleep, sleep_until, timeout, timeout_at};
@@ -21,7 +22,6 @@ use crate::bench::execution::{
 use crate::bench::observations::{ClusterEvents, Observations};
 use crate::bench::remote_options::DriveOptions;
 use crate::bench::{ClusterView, Monitor, PROGRESS_TIMEOUT};
-use crate::cluster::{ClusterDirectory, ModeKind};
 use crate::faults::create_limited_connector;
 use crate::history::{Recorder, Time};
 use crate::load::{

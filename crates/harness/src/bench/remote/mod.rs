@@ -16,6 +16,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
+use kiravale_cluster::{ClusterDirectory, ClusterOptions};
 use kiravale_ledger::{HistoryEdit, edit_history};
 use kiravale_node::DataDirectory;
 use kiravale_types::encoding::format_json;
@@ -29,7 +30,6 @@ use super::observations::Observations;
 use super::remote_options::{EditOptions, PrepareOptions, SampleOptions, ScanOptions};
 use super::run::{build_cluster_options, build_runtime};
 use super::{RemoteStep, RunParameters};
-use crate::cluster::{ClusterDirectory, ClusterOptions};
 use crate::history::{BlockSource, LedgerLog};
 use crate::report::{ResourceSample, ResourceSampler, read_cpu_time};
 use crate::workload::Workload;

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::fs;
 
 use anyhow::{Context, Result, bail, ensure};
+use kiravale_cluster::Process;
 use kiravale_consensus::Behavior;
 use kiravale_node::{DataDirectory, FaultSettings, NodeConfig};
 use kiravale_types::ValidatorIndex;
@@ -16,7 +17,6 @@ use tempfile::TempDir;
 use super::environment::Effect;
 use super::kinds::build_settings_effect;
 use super::{ActiveFault, Injector};
-use crate::cluster::Process;
 use crate::load::rank_members;
 use crate::workload::{BehaviorName, ByzantineFault, Selector};
 

@@ -11,7 +11,7 @@ use tokio::sync::{oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-use super::LocalCluster;
+use crate::LocalCluster;
 
 /// The load pauses while this many requests are uncertified.
 const MAX_PENDING_REQUESTS: usize = 10_000;

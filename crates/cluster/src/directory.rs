@@ -15,7 +15,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use kiravale_ledger::Disk;
-use kiravale_node::{DataDirectory, NodeConfig, init_data_directory};
+use kiravale_node::{DataDirectory, DirectoryLock, NodeConfig, init_data_directory};
 use kiravale_types::encoding::{format_json, parse_json};
 use kiravale_types::key_file::{read_key_file, write_key_file};
 use kiravale_types::limits::DEFAULT_LANE_QUOTA_BYTES;
@@ -23,8 +23,8 @@ use kiravale_types::text_file::parse_text_file;
 use kiravale_types::{Auditor, Genesis, Member, SecretKey, ValidatorDescriptor, ValidatorIndex};
 use serde::{Deserialize, Serialize};
 
-use super::ClusterOptions;
-use super::ports::PortReservation;
+use crate::ClusterOptions;
+use crate::ports::PortReservation;
 
 const MANIFEST_FILE_NAME: &str = "cluster.json";
 const GENESIS_FILE_NAME: &str = DataDirectory::GENESIS_FILE;
@@ -109,10 +109,11 @@ impl ClusterDirectory {
     }
 
     /// Opens the cluster that [`ClusterDirectory::create`] left in `path`. If another program has
-    /// taken one of its ports, it writes new addresses to every copy of the genesis file.
+    /// taken one of its ports, it writes new addresses to every copy of the genesis file. It
+    /// changes nothing if a validator still runs or has an invalid file.
     pub fn open(path: &Path) -> Result<Self> {
         let lock = lock_directory(path)?;
-        let manifest: Manifest = parse_text_file(&path.join(MANIFEST_FILE_NAME), parse_json)?;
+        let manifest = Manifest::read_file(path)?;
         let stored_genesis = parse_text_file(&path.join(GENESIS_FILE_NAME), Genesis::from_json)?;
         ensure!(
             manifest.version == MANIFEST_VERSION
@@ -134,21 +135,31 @@ impl ClusterDirectory {
             genesis,
             _lock: lock,
         };
+        let data_paths =
+            Vec::from_iter(directory.iter_validators().map(|it| directory.get_data_directory(it)));
+        let locks = data_paths.iter().map(|path| DirectoryLock::acquire_without_writing(path));
+        let _locks =
+            locks.collect::<Result<Vec<_>>>().context("every validator must be stopped")?;
         // Each copy is compared, because an earlier update may have been interrupted.
-        let data_directories =
-            directory.iter_validators().map(|index| directory.get_data_directory(index));
-        for parent in data_directories.chain([path.to_owned()]) {
-            let copy_path = parent.join(GENESIS_FILE_NAME);
-            let copy = parse_text_file(&copy_path, Genesis::from_json)?;
+        let mut outdated_paths = Vec::new();
+        for data_path in &data_paths {
+            let copy = DataDirectory::read_genesis(data_path)?;
             ensure!(
                 copy.compute_ledger_id() == stored_genesis.compute_ledger_id(),
-                "{copy_path:?} belongs to another ledger"
+                "{data_path:?} belongs to another ledger"
             );
-            if copy != directory.genesis {
-                replace_file(&copy_path, &directory.genesis.to_json())?;
-            }
+            outdated_paths.extend((copy != directory.genesis).then_some(data_path.as_path()));
+        }
+        outdated_paths.extend((stored_genesis != directory.genesis).then_some(path));
+        for parent in outdated_paths {
+            replace_file(&parent.join(GENESIS_FILE_NAME), &directory.genesis.to_json())?;
         }
         Ok(directory)
+    }
+
+    /// Reads the number of validators without opening the cluster in `path`.
+    pub fn read_validator_count(path: &Path) -> Result<usize> {
+        Ok(Manifest::read_file(path)?.data_directories.len())
     }
 
     /// Reads the key called `name`, such as `client-3`, without opening the cluster in `path`.
@@ -255,6 +266,10 @@ impl ClusterDirectory {
 }
 
 impl Manifest {
+    fn read_file(cluster_path: &Path) -> Result<Self> {
+        Ok(parse_text_file(&cluster_path.join(MANIFEST_FILE_NAME), parse_json)?)
+    }
+
     fn new(options: &ClusterOptions) -> Result<Self> {
         let data_directories = (0..options.validator_count as u16).map(|index| {
             match options.data_directories.get(&ValidatorIndex(index)) {

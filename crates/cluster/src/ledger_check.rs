@@ -8,7 +8,7 @@ use kiravale_ledger::LedgerScanner;
 use kiravale_node::DataDirectory;
 use kiravale_types::{CommitCertificate, Committee, Digest, Entry, Position, ValidatorIndex};
 
-use super::ClusterDirectory;
+use crate::ClusterDirectory;
 
 /// Verifies that the ledgers of the stopped validators are prefixes of one another, and that each
 /// holds exactly the records of `certificates`, at their positions. Returns the common block count.

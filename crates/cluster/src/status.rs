@@ -9,7 +9,7 @@ use kiravale_client::{Client, ClientConfig, Consortium, Phase, ValidatorStatus};
 use kiravale_types::{Mode, SecretKey, ValidatorIndex};
 use tokio::time::Instant;
 
-use super::{LocalCluster, ProcessState};
+use crate::{LocalCluster, ProcessState};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
