@@ -568,6 +568,8 @@ components:
             - type: "null"
         free_window_bytes: { $ref: "#/components/schemas/U64" }
         wall_clock: { $ref: "#/components/schemas/U64" }
+        version: { type: string, description: The version of its software }
+        suspended: { type: array, items: { $ref: "#/components/schemas/ValidatorIndex" } }
         convictions: { type: array, items: { type: object } }
         blockers: { type: array, items: { type: object } }
         peers:

@@ -67,12 +67,8 @@ class Consortium(Devnet):
         for script in read_examples(page, heading):
             self.run_example(script)
 
-    def pass_proposal(self, action: str, banks: list[int]) -> None:
-        """The first of `banks` proposes, and the others approve."""
-        commands = [f"kiravale governance --key bank-{bank}/governance.key" for bank in banks]
-        proposal = json.loads(self.run_script(f"{commands[0]} {action} --json"))["proposal"]
-        for command in commands[1:]:
-            self.run_script(f"{command} approve {proposal}")
+    def get_governance_key(self, member: int) -> str:
+        return f"bank-{member}/governance.key"
 
     def find_validator_process(self, bank: int) -> int:
         groups = ",".join(map(str, self.process_groups))

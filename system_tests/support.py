@@ -4,12 +4,13 @@ import json
 import os
 import re
 import signal
+import socket
 import struct
 import subprocess
 import tempfile
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -28,6 +29,17 @@ def wait_until(get_result: Callable[[], Result | None]) -> Result:
         assert time.monotonic() < deadline, f"no result within {TIMEOUT_S} s"
         time.sleep(0.05)
     return result
+
+
+@contextmanager
+def pause_processes(*process_ids: int) -> Iterator[None]:
+    try:
+        for process_id in process_ids:
+            os.kill(process_id, signal.SIGSTOP)
+        yield
+    finally:
+        for process_id in process_ids:
+            os.kill(process_id, signal.SIGCONT)
 
 
 class Devnet:
@@ -78,19 +90,44 @@ class Devnet:
     def get_data_directory(self, validator: int) -> Path:
         return self.path / f"validator-{validator}"
 
+    def connect_to_api(self, validator: int) -> socket.socket:
+        genesis = json.loads((self.path / "genesis.json").read_text())
+        host, port = genesis["members"][validator]["validator"]["api_address"].split(":")
+        return socket.create_connection((host, int(port)), TIMEOUT_S)
+
     def find_process_id(self, validator: int) -> int:
         return int(self.run_command("pgrep", "-f", f"{self.get_data_directory(validator)}( |$)"))
 
-    @contextmanager
-    def pause_validators(self, *validators: int) -> Iterator[None]:
-        process_ids = list(map(self.find_process_id, validators))
-        try:
-            for process_id in process_ids:
-                os.kill(process_id, signal.SIGSTOP)
-            yield
-        finally:
-            for process_id in process_ids:
-                os.kill(process_id, signal.SIGCONT)
+    def pause_validators(self, *validators: int) -> AbstractContextManager[None]:
+        return pause_processes(*map(self.find_process_id, validators))
+
+    def stop_devnet_validator(self, validator: int) -> Path:
+        """Returns its data directory, once that is unlocked."""
+        path = self.get_data_directory(validator)
+        os.kill(self.find_process_id(validator), signal.SIGTERM)
+        self.run_command("flock", str(path / "lock"), "flock", str(path), "true")
+        return path
+
+    def wait_until_voting(self, validator: int) -> None:
+        """Waits until `validator` votes, and has an entry that is newer than this call."""
+        position = self.submit_record("LC-probe", "x")["entry"]["position"]
+
+        def is_voting() -> bool:
+            output = self.run_script(f"kiravale status --validator {validator} --json || true")
+            status = json.loads(output)[0].get("status")
+            return bool(status and status["phase"] == "voting" and status["entry_count"] > position)
+
+        wait_until(is_voting)
+
+    def pass_proposal(self, action: str, members: list[int]) -> None:
+        """The first of `members` proposes, and the others approve."""
+        commands = [f"kiravale governance --key {self.get_governance_key(it)}" for it in members]
+        proposal = json.loads(self.run_script(f"{commands[0]} {action} --json"))["proposal"]
+        for command in commands[1:]:
+            self.run_script(f"{command} approve {proposal}")
+
+    def get_governance_key(self, member: int) -> str:
+        return f"{self.path}/keys/governance-{member}.key"
 
     def sign_message(self, key_path: Path, message: bytes) -> str:
         (self.working_directory / "message.bin").write_bytes(message)
@@ -125,11 +162,13 @@ class Devnet:
         self.run_command(*command, "revoke-client", "temporary.key")
 
     @contextmanager
-    def start_command(self, ready_pattern: str, *arguments: str) -> Iterator[re.Match[str]]:
+    def start_command(
+        self, ready_pattern: str, *arguments: str, prefix: tuple[str, ...] = ()
+    ) -> Iterator[re.Match[str]]:
         """Runs `kiravale` in the background, and yields the match in its output."""
         with tempfile.NamedTemporaryFile(dir=self.working_directory) as output:
             process = subprocess.Popen(
-                [EXECUTABLE, *arguments],
+                [*prefix, EXECUTABLE, *arguments],
                 cwd=self.working_directory,
                 env=self.environment,
                 stdout=output,

@@ -9,11 +9,12 @@ from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
-from playwright.sync_api import Browser, Page, expect, sync_playwright
+from playwright.sync_api import Browser, Page, ViewportSize, expect, sync_playwright
 
-from system_tests.support import TIMEOUT_S, Devnet, wait_until
+from system_tests.support import TIMEOUT_S, Devnet, pause_processes, wait_until
 
 MARKUP = '<img src=x onerror="document.title=1"><script>document.title=1</script>'
+PHONE_VIEWPORT = ViewportSize(width=390, height=700)
 URL_PATTERN = r"http://127\.0\.0\.1:\d+/#\w+(?=\n)"
 
 expect.set_options(timeout=TIMEOUT_S * 1000)
@@ -39,7 +40,8 @@ def page(browser: Browser, console_url: str) -> Iterator[Page]:
     """The console. It must raise no script error and request nothing from another origin."""
     errors: list[str] = []
     urls: list[str] = []
-    with browser.new_page() as page:
+    with browser.new_context() as context:
+        page = context.new_page()
         page.on("pageerror", lambda error: errors.append(error.message))
         page.on("request", lambda request: urls.append(request.url))
         page.goto(console_url)
@@ -86,16 +88,108 @@ def test_record_is_found_shown_as_text_and_downloaded(devnet: Devnet, page: Page
     assert download_file(page, "payload").read_text() == f"{MARKUP}\u202e"
 
 
+def submit_parts(devnet: Devnet, trade_id: str, count: int) -> None:
+    rows = f"echo kind,trade_id,payload; seq -f 'payment_release,{trade_id},part %g' {count}"
+    devnet.run_script(f"({rows}) | kiravale submit --file -")
+    devnet.submit_record("LC-other", "x")
+
+
+def expect_parts(page: Page, first: int, last: int, note: str) -> None:
+    expected = [f"part {index}" for index in range(first, last + 1)]
+    expect(page.locator("#entries td:nth-child(6)")).to_have_text(expected)
+    expect(page.locator("#entries-note")).to_have_text(note)
+
+
 def test_long_timeline_is_paged(devnet: Devnet, page: Page) -> None:
-    rows = "".join(f"payment_release,LC-long,part {index}\n" for index in range(130))
-    (devnet.working_directory / "long.csv").write_text("kind,trade_id,payload\n" + rows)
-    devnet.run_command("kiravale", "submit", "--file=long.csv")
+    submit_parts(devnet, "LC-long", 300)
+    next_page, previous_page = (page.get_by_text(f"{it} page") for it in ["Next", "Previous"])
     search_entries(page, "trade", "LC-long")
-    payloads = page.locator("#entries td:nth-child(6)")
-    expect(payloads).to_have_text([f"part {index}" for index in range(128)])
-    page.get_by_role("button", name="Next page").click()
-    expect(payloads).to_have_text(["part 128", "part 129"])
-    expect(page.get_by_role("button", name="Next page")).to_be_hidden()
+    expect_parts(page, 1, 128, "Verified entries 1 to 128. More follow")
+    expect(previous_page).to_be_hidden()
+    next_page.click()
+    next_page.click()
+    expect_parts(page, 257, 300, "Verified entries 257 to 300 of 300")
+    expect(next_page).to_be_hidden()
+    previous_page.click()
+    expect_parts(page, 129, 256, "Verified entries 129 to 256. More follow")
+
+    submit_parts(devnet, "LC-full", 128)
+    search_entries(page, "trade", "LC-full")
+    expect_parts(page, 1, 128, "128 verified entries")
+    expect(next_page).to_be_hidden()
+
+
+def test_address_holds_the_search_the_page_and_the_entry(devnet: Devnet, page: Page) -> None:
+    submit_parts(devnet, "LC #&+", 130)
+    search_entries(page, "trade", "LC #&+")
+    page.get_by_text("Next page").click()
+    page.locator("#entries button").last.click()
+    expect(page.locator("dialog")).to_be_visible()
+    page.reload()
+    with page.context.new_page() as other_tab:
+        other_tab.goto(page.url)
+        for tab in [page, other_tab]:
+            expect(tab.locator("#entry-payload")).to_have_text("part 130")
+            expect_parts(tab, 129, 130, "Verified entries 129 to 130 of 130")
+        other_tab.get_by_role("link", name="Link to this entry").click()
+        expect(other_tab.locator("#entries-title")).to_have_text("Latest entries")
+        expect(other_tab.locator("#entry-payload")).to_have_text("part 130")
+    page.go_back()
+    expect(page.locator("dialog")).to_be_hidden()
+    page.go_back()
+    expect_parts(page, 1, 128, "Verified entries 1 to 128. More follow")
+
+
+@pytest.mark.parametrize("fragment", ["#entries", "#" + "0" * 64])
+def test_fragment_does_not_replace_the_session_token(page: Page, fragment: str) -> None:
+    address = page.url
+    for url in ["about:blank", address + fragment]:
+        page.goto(url)
+    expect(page.locator("#validators li")).to_have_count(4)
+    page.reload()
+    expect(page.locator("#validators li")).to_have_count(4)
+
+
+def test_latest_entries_update_after_escape(devnet: Devnet, page: Page) -> None:
+    devnet.submit_record("LC-before", "x")
+    page.locator("#entries button").first.click()
+    expect(page.locator("dialog")).to_be_visible()
+    page.keyboard.press("Escape")
+    devnet.submit_record("LC-after", "x")
+    expect(page.locator("#entries")).to_contain_text("LC-after")
+    expect(page.locator("#entries button:focus")).to_have_count(1)
+    assert "entry=" not in page.url
+
+
+def test_suspended_console_is_shown_as_out_of_date(devnet: Devnet, page: Page) -> None:
+    page.set_viewport_size(PHONE_VIEWPORT)
+    page.locator("#entries-title").scroll_into_view_if_needed()
+    banner = page.locator("#connection-error")
+    with pause_processes(int(devnet.run_command("pgrep", "-f", f"console --key={devnet.path}"))):
+        expect(banner).to_contain_text(re.compile(r"Out of date: .* UTC, \d+ s ago"))
+        expect(banner).to_be_in_viewport()
+        expect(page.locator("#mode")).to_have_text("Unknown")
+        expect(page.locator("main")).not_to_contain_text("validators vote")
+    expect(banner).to_be_hidden()
+    expect(page.locator("main")).to_contain_text("4 of 4 validators vote")
+
+
+def test_results_are_on_a_narrow_screen(devnet: Devnet, page: Page) -> None:
+    page.set_viewport_size(PHONE_VIEWPORT)
+    devnet.submit_record("n" * 128, "y" * 500)
+    search_entries(page, "trade", "n" * 128)
+    for index in range(6):
+        expect(page.locator("#entries td").nth(index)).to_be_in_viewport(ratio=0.99)
+    assert page.evaluate("document.documentElement.scrollWidth") <= PHONE_VIEWPORT["width"]
+
+
+def test_success_clears_a_download_error(devnet: Devnet, page: Page) -> None:
+    page.goto(f"{page.url}?entry={devnet.submit_record('LC-1', 'x')['entry']['position']}")
+    page.route("**/payload", lambda route: route.abort(), times=1)
+    page.get_by_role("button", name="Download payload").click()
+    expect(page.locator("#download-error")).to_be_visible()
+    download_file(page, "payload")
+    expect(page.locator("#download-error")).to_be_hidden()
 
 
 def test_search_explains_invalid_and_absent_values(page: Page) -> None:
@@ -173,3 +267,10 @@ def test_data_needs_the_session_token(browser: Browser, console_url: str, fragme
         headers = {"authorization": f"Bearer {fragment[1:]}"}
         for path in ["overview", "entries-before/1", "search/position?text=0", "entries/0/payload"]:
             assert page.request.get(f"{origin}api/{path}", headers=headers).status == 401
+
+
+def test_suspension_is_shown_with_its_proposal(devnet: Devnet, page: Page) -> None:
+    devnet.pass_proposal("propose suspend-validator member-2", [0, 1, 3])
+    expect(page.locator("#validators li").nth(2)).to_contain_text("suspended")
+    expect(page.locator("#entries")).to_contain_text("action: suspend_validator member: member-2")
+    expect(page.locator("#entries")).to_contain_text("approval of proposal")

@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import ssl
 import struct
 from typing import Any
 from uuid import UUID, uuid4
@@ -17,6 +18,7 @@ from system_tests.support import REPOSITORY, Devnet, wait_until
 OPENAPI = yaml.safe_load((REPOSITORY / "docs/openapi.yaml").read_text())
 OPERATIONS = [item for methods in OPENAPI["paths"].values() for item in methods.values()]
 CURL = ("curl", "-sS", "-K", "validator.curlrc")
+MAX_CONCURRENT_STREAMS_SETTING = 3
 CURL_PIN_MISMATCH_CODE = 90
 
 
@@ -116,6 +118,33 @@ def test_responses_match_the_openapi_document(devnet: Devnet) -> None:
         assert expected_key in call_operation(devnet, operation_id, path, body), path
     outcomes = call_operation(devnet, "SubmitStream", "/v1/batches", [request, conflicting, forged])
     assert [next(iter(outcome)) for outcome in outcomes] == ["committed", "conflict", "rejected"]
+
+
+@pytest.mark.parametrize("scheme", ["bearer", "BEARER  "])
+def test_the_authorization_scheme_has_any_case(devnet: Devnet, scheme: str) -> None:
+    write_curl_config(devnet)
+    devnet.run_script(f"sed -i 's/Bearer/{scheme}/' validator.curlrc")
+    assert "phase" in call_operation(devnet, "GetStatus", "/v1/status")
+
+
+@pytest.mark.parametrize("protocol", ["--http1.1", "--http2"])
+@pytest.mark.parametrize("size", ["1025K", "8M", "40M"])
+def test_an_oversized_body_gets_its_status(devnet: Devnet, protocol: str, size: str) -> None:
+    write_curl_config(devnet)
+    devnet.run_command("truncate", "--size", size, "large.json")
+    options = [protocol, "--data-binary", "@large.json", "--write-out", "%{http_code}"]
+    output = devnet.run_command(*CURL, *options, "https://validator/v1/requests")
+    assert output == '{"error":"the body exceeds the length limit of 1048576 bytes"}413'
+
+
+def test_a_new_connection_allows_the_100_calls_that_clients_assume(devnet: Devnet) -> None:
+    context = ssl.create_default_context()
+    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    context.set_alpn_protocols(["h2"])
+    with context.wrap_socket(devnet.connect_to_api(0)) as stream, stream.makefile("rb") as frames:
+        stream.sendall(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n")
+        settings = dict(struct.iter_unpack(">HI", frames.read(int.from_bytes(frames.read(9)[:3]))))
+    assert settings[MAX_CONCURRENT_STREAMS_SETTING] >= 100
 
 
 def sign_unchecked_request(devnet: Devnet, **fields: object) -> Any:

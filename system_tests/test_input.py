@@ -75,6 +75,15 @@ def test_a_file_that_is_saved_again_or_sorted_is_the_same_file(trade: Trade) -> 
     assert trade.submit_file(path) == trade.submit_file(path, "--matching-rows=new") == (0, 3)
 
 
+def test_a_file_is_the_same_file_for_another_key_of_the_member(trade: Trade) -> None:
+    path = trade.write_file("instalment", "january")
+    with trade.devnet.register_temporary_client() as key_path:
+        assert trade.submit_file(path, f"--key={key_path}") == (2, 0)
+    assert trade.submit_file(path) == (0, 2)
+    assert trade.list_ambiguous_lines(trade.write_file("instalment", "february")) == [2]
+    assert trade.submit_file(path, f"--key={trade.devnet.path}/keys/client-1.key") == (2, 0)
+
+
 def test_only_one_of_several_concurrent_files_gets_a_shared_row(trade: Trade) -> None:
     paths = [trade.write_file(str(index), "instalment") for index in range(4)]
     scripts = [f"kiravale submit --file {path} 2>&1 || true" for path in paths]

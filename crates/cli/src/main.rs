@@ -112,6 +112,7 @@ fn main() -> ExitCode {
 }
 
 fn execute_command(command: Command) -> Result<()> {
+    kiravale_node::disable_core_dumps().context("cannot disable core dumps")?;
     match command {
         Command::Keygen(arguments) => keygen::generate_key(&arguments),
         Command::Describe(arguments) => describe::print_descriptor(arguments),

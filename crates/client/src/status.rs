@@ -2,7 +2,7 @@
 
 use std::ops::Deref;
 
-use kiravale_proto::v1;
+use kiravale_proto::{decode_validator_index, v1};
 use kiravale_types::status::Status;
 use kiravale_types::{DecodeError, Timestamp, ValidatorIndex};
 use serde::Serialize;
@@ -12,6 +12,10 @@ use serde::Serialize;
 pub struct ValidatorStatus {
     /// The validator that answered.
     pub validator: ValidatorIndex,
+    /// The version of its software, or "" if it reports none.
+    pub version: String,
+    /// The validators that governance has suspended.
+    pub suspended: Vec<ValidatorIndex>,
     /// The size of its stored ledger.
     pub ledger_bytes: u64,
     /// Its clock when it answered.
@@ -33,6 +37,12 @@ impl ValidatorStatus {
     ) -> Result<Self, DecodeError> {
         Ok(Self {
             validator,
+            version: message.version.clone(),
+            suspended: message
+                .suspended
+                .iter()
+                .map(|&it| decode_validator_index(it))
+                .collect::<Result<_, _>>()?,
             ledger_bytes: message.ledger_bytes,
             wall_clock: Timestamp(message.wall_clock_ms),
             commit_latency_counts: message.commit_latency_counts.clone(),

@@ -23,7 +23,7 @@ pub use storage_key::{MAC_BYTES, StorageKey};
 pub use store::{
     CheckHandler, CheckReport, Corruption, Damage, EntryRange, ImportError, Ledger, LedgerChecker,
     LedgerOptions, LedgerReader, LedgerScanner, LedgerSyncer, MissingSetChange, RangeHeader,
-    ScanError, VerifiedHeader, VerifiedRange, load_committee, store_committee,
+    SEGMENT_DIRECTORY, ScanError, VerifiedHeader, VerifiedRange, load_committee, store_committee,
 };
 #[cfg(feature = "fault-injection")]
 pub use store::{EditKind, HistoryEdit, edit_history};

@@ -4,18 +4,25 @@
 //! key nor the vote log: an old vote log looks valid, and would let its validator vote twice. A
 //! restore takes only its certified blocks, so its indexes need no secret key.
 
-use std::fs::{self, DirBuilder, File};
+use std::fs;
 use std::ops::Range;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use kiravale_ledger::{Disk, Ledger, LedgerOptions, StorageKey, load_committee, store_committee};
+use kiravale_ledger::{
+    Disk, Ledger, LedgerOptions, LedgerScanner, SEGMENT_DIRECTORY, StorageKey, load_committee,
+    store_committee,
+};
 use kiravale_types::text_file::parse_text_file;
 use kiravale_types::{Committee, Genesis, Header, SecretKey, Timestamp};
 
 use crate::data_directory::{check_layout_version, create_data_directory, write_layout_version};
+use crate::directory_lock::is_directory_locked;
+use crate::volumes::{
+    REPLACED_PREFIX, create_private_directory, deny_access_to_others, is_unused_directory,
+    move_files,
+};
 use crate::{DataDirectory, DirectoryLock, NodeConfig};
 
 /// It differs from a data directory's, so that no validator runs on a backup.
@@ -26,8 +33,8 @@ const VERSION_FILE: &str = "backup-version";
 pub struct RestoreReport {
     /// The last restored block.
     pub header: Header,
-    /// Where the earlier ledger and vote log now are, if there were any.
-    pub replaced_path: Option<PathBuf>,
+    /// Where the earlier ledger and vote log now are. They do not leave their volumes.
+    pub replaced_paths: Vec<PathBuf>,
 }
 
 /// Creates or extends the backup at `backup_path`, and returns its last header. The validator of
@@ -37,13 +44,14 @@ pub fn create_backup(
     backup_path: &Path,
     handle_progress: impl FnMut(Range<u64>),
 ) -> Result<Header> {
-    let genesis = read_genesis(data_path, DataDirectory::VERSION_FILE, "data directory")?;
+    let genesis = read_genesis(data_path)?;
     let version_path = backup_path.join(VERSION_FILE);
     if !version_path.try_exists()? {
-        let builder = DirBuilder::new().recursive(true).mode(0o700).create(backup_path);
-        builder.with_context(|| format!("cannot create {backup_path:?}"))?;
-        ensure!(is_empty(backup_path)?, "{backup_path:?} is neither empty nor a backup");
+        create_private_directory(backup_path)
+            .with_context(|| format!("cannot create {backup_path:?}"))?;
+        ensure!(is_unused_directory(backup_path)?, "{backup_path:?} is neither empty nor a backup");
         let _lock = DirectoryLock::acquire_without_writing(backup_path)?;
+        deny_access_to_others(backup_path)?;
         write_layout_version(&version_path)?;
     }
     parse_text_file(&version_path, check_layout_version)?;
@@ -57,23 +65,50 @@ pub fn create_backup(
         copy_file().with_context(|| format!("cannot copy {name} to {backup_path:?}"))?;
     }
     drop(ledger);
-    copy_ledger(data_path, backup_path, &genesis, StorageKey::PUBLIC, handle_progress)
+    copy_ledger(
+        &data_path.join(DataDirectory::LEDGER_DIRECTORY),
+        backup_path,
+        &genesis,
+        StorageKey::PUBLIC,
+        handle_progress,
+    )
 }
 
 /// Restores a backup to the stopped validator of `data_path` or, with `key`, to a new data
 /// directory. The validator then has no vote log, so it must rejoin before it votes (D4).
+///
+/// `backup_path` may also be a snapshot of a data directory or of its ledger. The latter has no
+/// genesis file, so a new data directory needs `genesis_path`.
 pub fn restore_backup(
     backup_path: &Path,
     data_path: &Path,
     key: Option<&SecretKey>,
+    genesis_path: Option<&Path>,
     handle_progress: impl FnMut(Range<u64>),
 ) -> Result<RestoreReport> {
-    let genesis = read_genesis(backup_path, VERSION_FILE, "backup")?;
+    let source_ledger = find_source_ledger(backup_path)?;
+    let stored_paths = [backup_path, data_path].map(|path| path.join(DataDirectory::GENESIS_FILE));
+    let stored_path = stored_paths.iter().map(PathBuf::as_path).find(|path| path.exists());
+    let genesis_path = (genesis_path.or(stored_path)).with_context(|| {
+        format!("{backup_path:?} has no genesis file, so --genesis is required")
+    })?;
+    let genesis = parse_text_file(genesis_path, Genesis::from_json)?;
+    // Opening the source refuses another ledger, before anything is changed.
+    let committee = load_committee(&source_ledger, Arc::new(Committee::new(&genesis)));
+    LedgerScanner::open(&source_ledger, committee)
+        .with_context(|| format!("cannot read {source_ledger:?}"))?;
+    let own_ledger = data_path.join(DataDirectory::LEDGER_DIRECTORY).canonicalize();
+    ensure!(
+        own_ledger.ok() != Some(source_ledger.canonicalize()?),
+        "{backup_path:?} is the ledger to replace"
+    );
     match (data_path.join(DataDirectory::VERSION_FILE).try_exists()?, key) {
         (false, None) => bail!("{data_path:?} is not a data directory, so --key is required"),
         (false, Some(key)) => {
             let config_path = backup_path.join(DataDirectory::CONFIG_FILE);
-            let config = parse_text_file(&config_path, NodeConfig::from_toml)?;
+            let config =
+                config_path.exists().then(|| parse_text_file(&config_path, NodeConfig::from_toml));
+            let config = config.transpose()?.unwrap_or_default();
             create_data_directory(data_path, &genesis, key, &config, false)?;
         }
         (true, _) => {}
@@ -86,49 +121,63 @@ pub fn restore_backup(
         key.is_none_or(|key| key.get_public_key() == own_key.get_public_key()),
         "{data_path:?} has another key than --key"
     );
-    let replaced_path = move_state_aside(data_path)
+    let replaced_paths = move_state_aside(data_path)
         .with_context(|| format!("cannot move the ledger and the vote log in {data_path:?}"))?;
     let storage_key = StorageKey::new(&own_key, &expected);
-    let header = copy_ledger(backup_path, data_path, &genesis, storage_key, handle_progress)?;
-    Ok(RestoreReport { header, replaced_path })
+    let header = copy_ledger(&source_ledger, data_path, &genesis, storage_key, handle_progress)?;
+    Ok(RestoreReport { header, replaced_paths })
 }
 
-fn read_genesis(path: &Path, version_file: &str, description: &str) -> Result<Genesis> {
-    let version_path = path.join(version_file);
+fn find_source_ledger(path: &Path) -> Result<PathBuf> {
+    let candidates = [path.join(DataDirectory::LEDGER_DIRECTORY), path.to_owned()];
+    let ledger_path = candidates.into_iter().find(|path| path.join(SEGMENT_DIRECTORY).is_dir());
+    let ledger_path =
+        ledger_path.with_context(|| format!("{path:?} is not a backup: it holds no ledger"))?;
     ensure!(
-        version_path.try_exists()?,
-        "{path:?} is not a {description}: it has no {version_file}"
+        !is_directory_locked(path)?,
+        "{path:?} is not a backup at rest: another process uses it"
     );
+    for version_path in [VERSION_FILE, DataDirectory::VERSION_FILE].map(|name| path.join(name)) {
+        if version_path.try_exists()? {
+            parse_text_file(&version_path, check_layout_version)?;
+        }
+    }
+    Ok(ledger_path)
+}
+
+fn read_genesis(path: &Path) -> Result<Genesis> {
+    let version_path = path.join(DataDirectory::VERSION_FILE);
+    ensure!(version_path.try_exists()?, "{path:?} is not a data directory: it has no version file");
     parse_text_file(&version_path, check_layout_version)?;
     Ok(parse_text_file(&path.join(DataDirectory::GENESIS_FILE), Genesis::from_json)?)
 }
 
 /// The vote log goes first, so no crash leaves it beside an older ledger.
-fn move_state_aside(data_path: &Path) -> Result<Option<PathBuf>> {
-    let aside_path = data_path.join(format!("replaced-{}", Timestamp::read_system_clock()));
+fn move_state_aside(data_path: &Path) -> Result<Vec<PathBuf>> {
+    let aside_name = format!("{REPLACED_PREFIX}{}", Timestamp::read_system_clock());
+    let mut aside_paths = vec![data_path.join(&aside_name)];
     for name in [DataDirectory::VOTE_LOG_DIRECTORY, DataDirectory::LEDGER_DIRECTORY] {
         if data_path.join(name).try_exists()? {
-            fs::create_dir_all(&aside_path)?;
-            fs::rename(data_path.join(name), aside_path.join(name))?;
-            [&aside_path, data_path].iter().try_for_each(|path| File::open(path)?.sync_all())?;
+            let destination = aside_paths[0].join(name);
+            move_files(&data_path.join(name), &destination, &aside_name, &mut aside_paths)?;
         }
     }
-    Ok(aside_path.try_exists()?.then_some(aside_path))
+    aside_paths.retain(|path| path.exists());
+    Ok(aside_paths)
 }
 
 fn copy_ledger(
-    source: &Path,
+    source_ledger: &Path,
     destination: &Path,
     genesis: &Genesis,
     destination_key: StorageKey,
     handle_progress: impl FnMut(Range<u64>),
 ) -> Result<Header> {
-    let [source_ledger, destination_ledger] =
-        [source, destination].map(|path| path.join(DataDirectory::LEDGER_DIRECTORY));
-    let committee = load_committee(&source_ledger, Arc::new(Committee::new(genesis)));
+    let destination_ledger = destination.join(DataDirectory::LEDGER_DIRECTORY);
+    let committee = load_committee(source_ledger, Arc::new(Committee::new(genesis)));
     store_committee(&Disk::default(), &destination_ledger, committee)?;
     let mut ledger = open_ledger(destination, genesis, destination_key)?;
-    let result = ledger.copy_blocks(&source_ledger, handle_progress);
+    let result = ledger.copy_blocks(source_ledger, handle_progress);
     let header = ledger.get_chain_state().header;
     result.with_context(|| {
         format!("cannot copy {source_ledger:?} beyond its first {} entries", header.entry_count)
@@ -144,8 +193,4 @@ fn open_ledger(parent: &Path, genesis: &Genesis, key: StorageKey) -> Result<Ledg
         LedgerOptions { key, ..Default::default() },
     )
     .with_context(|| format!("cannot open the ledger in {path:?}"))
-}
-
-fn is_empty(path: &Path) -> Result<bool> {
-    Ok(path.read_dir()?.next().is_none())
 }

@@ -1,8 +1,7 @@
 //! The files of one validator.
 
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -15,6 +14,7 @@ use kiravale_types::{Committee, Genesis, Role, SecretKey, ValidatorIndex};
 use crate::NodeConfig;
 use crate::directory_lock::{DirectoryLock, is_directory_locked};
 use crate::log_recovery::{create_log, replace_log_key};
+use crate::volumes::{create_private_directory, deny_access_to_others, is_unused_directory};
 
 pub(crate) const LAYOUT_VERSION: &str = "1";
 
@@ -74,9 +74,10 @@ pub(crate) fn create_data_directory(
         (_, false) => bail!("public key {public_key} is registered, and not as a validator's key"),
     }
     let create_files = || -> Result<()> {
-        DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+        create_private_directory(path)?;
         let _lock = DirectoryLock::acquire_without_writing(path)?;
-        ensure!(path.read_dir()?.next().is_none(), "it is not empty");
+        ensure!(is_unused_directory(path)?, "it is not empty");
+        deny_access_to_others(path)?;
         write_key_file(&path.join(DataDirectory::KEY_FILE), key)?;
         write_new_file(&path.join(DataDirectory::GENESIS_FILE), &genesis.to_json())?;
         write_new_file(&path.join(DataDirectory::CONFIG_FILE), &config.to_toml())?;
@@ -86,8 +87,7 @@ pub(crate) fn create_data_directory(
         // The version file is last, so a directory that has it is complete.
         File::open(path)?.sync_all()?;
         write_layout_version(&path.join(DataDirectory::VERSION_FILE))?;
-        File::open(path)?.sync_all()?;
-        Ok(File::open(path.join(".."))?.sync_all()?)
+        Ok(File::open(path)?.sync_all()?)
     };
     create_files().with_context(|| format!("cannot initialize data directory {}", path.display()))
 }

@@ -6,7 +6,7 @@
 
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
-use std::fs::{self, File, TryLockError};
+use std::fs::{File, TryLockError};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -15,6 +15,7 @@ use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
 
 use crate::DataDirectory;
+use crate::volumes::list_entries;
 
 /// Version 0.1.0 locks only this file, and on NFS only a file's lock excludes other hosts.
 const LOCK_FILE: &str = "lock";
@@ -58,12 +59,8 @@ impl DirectoryLock {
         let paths = STATE_DIRECTORIES.map(|name| self.path.join(name));
         for path in paths.iter().filter(|path| path.is_dir()) {
             self.lock_file(path, File::open(path))?;
-            for entry in fs::read_dir(path)? {
-                let path = entry?.path();
-                // Only root can open the `lost+found` of a mounted volume.
-                if path.is_dir() && !path.ends_with("lost+found") {
-                    self.lock_file(&path, File::open(&path))?;
-                }
+            for path in list_entries(path)?.iter().filter(|path| path.is_dir()) {
+                self.lock_file(path, File::open(path))?;
             }
         }
         Ok(())

@@ -24,6 +24,7 @@ mod process;
 mod queue;
 mod reconstruction;
 mod verification;
+mod volumes;
 
 #[cfg(feature = "fault-injection")]
 pub use api::FalseHistorySettings;
@@ -37,5 +38,5 @@ pub use doctor::{Finding, Severity, diagnose_validator};
 pub use faults::FaultSettings;
 pub use monitoring::serve_plain_http;
 pub use node::Node;
-pub use process::{RunOptions, raise_open_file_limit, run_node};
+pub use process::{RunOptions, disable_core_dumps, raise_open_file_limit, run_node};
 pub use reconstruction::reconstruct_vote_log;

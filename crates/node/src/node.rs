@@ -11,12 +11,14 @@ use anyhow::{Context, Result};
 use kiravale_consensus::Status;
 use kiravale_ledger::{Disk, store_committee};
 use kiravale_types::Committee;
+use rustix::io::Errno;
 
 use crate::DataDirectory;
 #[cfg(feature = "fault-injection")]
 use crate::faults::FaultSettings;
 use crate::instance::{Environment, Instance};
 use crate::monitoring::{Monitor, MonitoringServer};
+use crate::process::get_open_file_limit;
 
 /// The time between a disk failure and each attempt to recover from it.
 const RECOVERY_INTERVAL: Duration = Duration::from_secs(1);
@@ -67,10 +69,8 @@ impl Node {
                 Arc::new(move |committee| drop(commands.send(Command::Replace(committee))))
             },
             report_failure: Arc::new(move |error| {
-                tracing::error!(
-                    error = format!("{error:#}"),
-                    "stopped voting after a disk failure"
-                );
+                let error = format!("{error:#}");
+                tracing::error!(error, "stopped voting {}", describe_failure(&error));
                 let _ = commands.send(Command::Recover);
             }),
             #[cfg(feature = "fault-injection")]
@@ -117,6 +117,18 @@ impl Drop for Node {
     fn drop(&mut self) {
         let _ = self.commands.send(Command::Stop);
         let _ = self.supervisor.take().map(JoinHandle::join);
+    }
+}
+
+/// It takes the error's text, because an `io::Error` loses its code when a path is added to it.
+fn describe_failure(error: &str) -> String {
+    if [Errno::MFILE, Errno::NFILE].iter().any(|code| error.contains(&code.to_string())) {
+        let limit = get_open_file_limit();
+        format!(
+            "because no file descriptor is left; raise LimitNOFILE or `ulimit -n` above {limit}"
+        )
+    } else {
+        "after a disk failure".to_owned()
     }
 }
 

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::{panic, process, thread};
 
 use anyhow::Result;
-use rustix::process::{Resource, Rlimit};
+use rustix::process::{DumpableBehavior, Resource, Rlimit};
 use signal_hook::consts::{SIGINT, SIGTERM, SIGUSR1};
 use signal_hook::iterator::Signals;
 use tracing_subscriber::filter::{EnvFilter, LevelFilter};
@@ -53,6 +53,16 @@ pub fn raise_open_file_limit() {
     let maximum = rustix::process::getrlimit(Resource::Nofile).maximum;
     // Some systems refuse an unlimited soft limit. The old limit then applies.
     let _ = rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}
+
+pub(crate) fn get_open_file_limit() -> usize {
+    rustix::process::getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize)
+}
+
+/// Keeps the keys in this process out of core dumps. `RLIMIT_CORE` does not: the kernel ignores it
+/// when it pipes dumps to a program.
+pub fn disable_core_dumps() -> io::Result<()> {
+    Ok(rustix::process::set_dumpable_behavior(DumpableBehavior::NotDumpable)?)
 }
 
 /// Logs to standard error, at the levels that `RUST_LOG` names or else from `info`. A subscriber

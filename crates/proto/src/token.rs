@@ -58,7 +58,13 @@ impl AccessClaims {
         header: &[u8],
         validator: PublicKey,
     ) -> Result<(Self, Signature), TokenError> {
-        let text = header.strip_prefix(SCHEME.as_bytes()).ok_or(TokenError::Malformed)?;
+        // RFC 9110, section 11: a scheme has any letter case, and one or more spaces follow it.
+        let text = match header.split_at_checked(SCHEME.len()) {
+            Some((scheme, text)) if scheme.eq_ignore_ascii_case(SCHEME.as_bytes()) => {
+                text.trim_ascii_start()
+            }
+            _ => return Err(TokenError::Malformed),
+        };
         let token = BASE64_URL_SAFE_NO_PAD.decode(text).map_err(|_| TokenError::Malformed)?;
         match decode(&token) {
             Ok((VERSION, caller, expires_at, signature)) => {

@@ -2,7 +2,7 @@
 
 use std::fs::{File, OpenOptions};
 use std::io::{self, Read, Write};
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
 
 use ed25519_zebra::SigningKey;
@@ -20,8 +20,8 @@ pub fn write_key_file(path: &Path, key: &SecretKey) -> io::Result<()> {
     file.sync_all()
 }
 
-/// Reads a key file. It refuses a file that the group or other users can access. An error names
-/// `path`.
+/// Reads a key file. It refuses a file that other users can access. The group may read one that is
+/// read-only or has another owner, as secret stores provide them. An error names `path`.
 pub fn read_key_file(path: &Path) -> io::Result<SecretKey> {
     File::open(path).and_then(read_key).map_err(|error| {
         io::Error::new(error.kind(), format!("cannot read key file {path:?}: {error}"))
@@ -29,9 +29,12 @@ pub fn read_key_file(path: &Path) -> io::Result<SecretKey> {
 }
 
 fn read_key(file: File) -> io::Result<SecretKey> {
-    let mode = file.metadata()?.permissions().mode() & 0o777;
-    if mode & 0o077 != 0 {
-        let message = format!("key file has mode {mode:04o}, expected 0600; run `chmod 600` on it");
+    let metadata = file.metadata()?;
+    let mode = metadata.mode() & 0o777;
+    let is_provisioned = mode & 0o200 == 0 || metadata.uid() != rustix::process::geteuid().as_raw();
+    if mode & if is_provisioned { 0o037 } else { 0o077 } != 0 {
+        let message =
+            format!("key file has mode {mode:04o}, expected 0600 or 0440; run `chmod 600` on it");
         return Err(io::Error::new(io::ErrorKind::PermissionDenied, message));
     }
     SigningKey::from_pkcs8_pem(&read_pem(file, "PRIVATE KEY")?).map(SecretKey).map_err(|error| {

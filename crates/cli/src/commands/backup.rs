@@ -26,7 +26,7 @@ pub struct BackupArguments {
 
 #[derive(clap::Args)]
 pub struct RestoreArguments {
-    /// The output of `kiravale backup`
+    /// The output of `kiravale backup`, or a snapshot of a data directory or of its `ledger`
     #[arg(long, value_name = "DIR")]
     backup: PathBuf,
     /// The data directory of a stopped validator, or an absent or empty directory
@@ -35,6 +35,9 @@ pub struct RestoreArguments {
     /// The validator's private key file, unless the data directory exists
     #[arg(long, value_name = "FILE")]
     key: Option<PathBuf>,
+    /// The genesis file, if neither the backup nor the data directory has one
+    #[arg(long, value_name = "FILE")]
+    genesis: Option<PathBuf>,
 }
 
 pub fn back_up_ledger(arguments: &BackupArguments) -> Result<()> {
@@ -49,9 +52,14 @@ pub fn back_up_ledger(arguments: &BackupArguments) -> Result<()> {
 pub fn restore_ledger(arguments: &RestoreArguments) -> Result<()> {
     let key = arguments.key.as_deref().map(read_key_file).transpose()?;
     let (backup, path) = (&arguments.backup, &arguments.data_directory);
-    let RestoreReport { header, replaced_path } =
-        restore_backup(backup, path, key.as_ref(), create_progress_handler(f64::INFINITY))?;
-    if let Some(path) = replaced_path {
+    let RestoreReport { header, replaced_paths } = restore_backup(
+        backup,
+        path,
+        key.as_ref(),
+        arguments.genesis.as_deref(),
+        create_progress_handler(f64::INFINITY),
+    )?;
+    for path in replaced_paths {
         print_line(format_args!(
             "The earlier state is in {}. Never move its vote log back.",
             quote_path(&path)

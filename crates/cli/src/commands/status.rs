@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
 use futures::future::join_all;
-use kiravale_client::{Replica, ValidatorStatus};
+use kiravale_client::{Phase, Replica, ValidatorStatus};
 use kiravale_types::{Committee, Conviction, Mode, ValidatorIndex};
 
 use super::connection::{Connection, ConnectionArguments};
@@ -12,7 +12,8 @@ use crate::output::{escape_text, print_json, print_line};
 
 /// The most blockers of one validator. An honest one has no more.
 const MAX_BLOCKER_COUNT: usize = kiravale_types::limits::MAX_VALIDATOR_COUNT + 1;
-const COLUMN_NAMES: [&str; 10] = [
+const MAX_VERSION_BYTES: usize = 32;
+const COLUMN_NAMES: [&str; 11] = [
     "VALIDATOR",
     "MEMBER",
     "PHASE",
@@ -23,6 +24,7 @@ const COLUMN_NAMES: [&str; 10] = [
     "HEIGHT",
     "ENTRIES",
     "ALIVE",
+    "VERSION",
 ];
 
 #[derive(clap::Args)]
@@ -123,11 +125,23 @@ fn print_table(reports: &[Report]) -> Result<()> {
     })
 }
 
-/// Lists the flags and the blockers, each once, with the number of validators that report it.
+/// Lists a lost quorum, suspensions, flags and blockers, each once, with the number of validators
+/// that report it.
 fn describe_blockers(reports: &[Report], committee: &Committee) -> Vec<String> {
     let statuses: Vec<_> = reports.iter().filter_map(Report::get_status).collect();
     let (mut flags, mut blockers) = (BTreeMap::<_, usize>::new(), BTreeMap::<_, usize>::new());
+    let mut conditions = BTreeMap::<_, usize>::new();
     for status in &statuses {
+        if status.phase != Phase::Replica && count_alive_peers(status) < committee.get_quorum() {
+            let (quorum, size) = (committee.get_quorum(), committee.get_size());
+            let text = format!(
+                "no quorum: nothing commits until {quorum} of the {size} validators reach each other"
+            );
+            *conditions.entry(text).or_default() += 1;
+        }
+        for validator in committee.iter_validators().filter(|it| status.suspended.contains(it)) {
+            *conditions.entry(format!("suspended: validator {validator}")).or_default() += 1;
+        }
         // An index may have shifted since the conviction, but the key has not changed.
         let members = committee.iter_validators().zip(committee.get_validators());
         for ((validator, member), _) in members.zip(&status.peers).filter(|(_, it)| it.is_flagged) {
@@ -152,7 +166,11 @@ fn describe_blockers(reports: &[Report], committee: &Committee) -> Vec<String> {
     let blockers =
         blockers.into_iter().map(|(it, count)| (format!("blocks optimistic mode: {it}"), count));
     let format_line = |(text, count)| format!("{text} (reported by {count} of {})", statuses.len());
-    flags.chain(blockers).map(format_line).collect()
+    conditions.into_iter().chain(flags).chain(blockers).map(format_line).collect()
+}
+
+fn count_alive_peers(status: &ValidatorStatus) -> usize {
+    status.peers.iter().filter(|peer| peer.is_alive).count()
 }
 
 fn describe_catch_up(report: &Report) -> Option<String> {
@@ -189,7 +207,8 @@ fn format_cells(report: &Report) -> Vec<String> {
             status.leader.map_or("-".to_owned(), |leader| leader.to_string()),
             status.height.to_string(),
             status.entry_count.to_string(),
-            status.peers.iter().filter(|peer| peer.is_alive).count().to_string(),
+            count_alive_peers(status).to_string(),
+            escape_text(&status.version[..status.version.floor_char_boundary(MAX_VERSION_BYTES)]),
         ]),
     }
     cells

@@ -11,6 +11,7 @@ use crate::checksum::{append_checksum, verify_checksum};
 use crate::file_system::{has_content, read_from_device};
 use crate::{Disk, FileSystem, LedgerOptions};
 
+/// The subdirectory of a ledger that holds its blocks.
 pub const SEGMENT_DIRECTORY: &str = "segments";
 pub const INDEX_DIRECTORY: &str = "index";
 pub const DISCARDED_DIRECTORY: &str = "discarded";

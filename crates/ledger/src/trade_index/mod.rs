@@ -65,7 +65,10 @@ impl TradeIndex {
         let mut files = Vec::new();
         for entry in fs::read_dir(directory)? {
             let path = entry?.path();
-            files.push((Run::parse_path(&path), path));
+            // The root of a volume has directories such as `lost+found`.
+            if !path.is_dir() {
+                files.push((Run::parse_path(&path), path));
+            }
         }
         // An interrupted merge leaves its output beside its inputs.
         files

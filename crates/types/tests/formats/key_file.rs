@@ -44,7 +44,8 @@ fn line_ends_byte_order_mark_and_blank_lines_do_not_change_the_key() {
 
 #[test]
 fn readable_or_malformed_file_is_refused() {
-    for mode in [0o640, 0o604] {
+    read_text(EXAMPLE_PEM, 0o440).unwrap();
+    for mode in [0o640, 0o604, 0o444, 0o460] {
         assert_eq!(read_text(EXAMPLE_PEM, mode).unwrap_err().kind(), ErrorKind::PermissionDenied);
     }
     for text in ["", &EXAMPLE_PEM[..60], &EXAMPLE_PEM.replace("PRIVATE", "PUBLIC")] {

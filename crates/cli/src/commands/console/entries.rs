@@ -7,18 +7,20 @@ use axum::http::StatusCode;
 use axum::routing::get;
 use axum::{Json, Router};
 use futures::TryStreamExt;
-use kiravale_client::Timeline;
 use kiravale_types::encoding::format_json;
 use kiravale_types::{
     CommitCertificate, Digest, Entry, EntryKind, Position, PublicKey, RequestId, RequestKey,
+    check_trade_id,
 };
 use serde::{Deserialize, Serialize};
 
 use super::{Console, ConsoleError};
 use crate::commands::evidence::extract_evidence;
+use crate::commands::governance::describe_governance;
 use crate::record::{MAX_PAYLOAD_PREVIEW_BYTES, format_timestamp};
 
 const LATEST_ENTRY_COUNT: u32 = 8;
+const TIMELINE_PAGE_ENTRY_COUNT: usize = 128;
 
 type ConsoleState = State<Arc<Console>>;
 
@@ -33,7 +35,7 @@ struct SearchParameters {
 #[derive(Serialize)]
 struct EntryPage {
     entries: Vec<EntryRow>,
-    /// The start of the next page, if there may be one.
+    /// The start of the next page, if there is one.
     next_start: Option<Position>,
 }
 
@@ -86,27 +88,26 @@ async fn list_entries_before(
     console.build_page(entries).await
 }
 
-/// Returns the first page that has entries, or the last one.
+/// Reads one entry beyond the page, so that a next page is never empty.
 async fn search_trade(
     State(console): ConsoleState,
     Query(parameters): Query<SearchParameters>,
 ) -> Result<Json<EntryPage>, ConsoleError> {
     let client = &console.connection.client;
     let mut pages = client.read_timeline(&parameters.text, parameters.start);
-    let mut timeline = Timeline::default();
-    while timeline.entries.is_empty()
+    let mut entries = Vec::new();
+    while entries.len() <= TIMELINE_PAGE_ENTRY_COUNT
         && let Some(page) = console.wait_for_read(pages.try_next()).await?
     {
-        timeline = page;
+        entries.extend(page.entries.into_iter().map(|found| found.entry));
     }
-    let mut page = console
-        .build_page(timeline.entries.iter().map(|found| found.entry.clone()).collect())
-        .await?;
-    // Only a full page ends directly after its last entry while the ledger continues.
-    page.next_start = timeline.entries.last().and_then(|last| {
-        let is_full = timeline.end == last.entry.position.next();
-        (is_full && timeline.end.0 < last.head.header.entry_count).then_some(timeline.end)
-    });
+    if let (true, Err(error)) = (entries.is_empty(), check_trade_id(&parameters.text)) {
+        return Err((StatusCode::BAD_REQUEST, format!("No entry found: {error}")));
+    }
+    let next_start = entries.get(TIMELINE_PAGE_ENTRY_COUNT).map(|entry| entry.position);
+    entries.truncate(TIMELINE_PAGE_ENTRY_COUNT);
+    let mut page = console.build_page(entries).await?;
+    page.next_start = next_start;
     Ok(page)
 }
 
@@ -190,7 +191,8 @@ impl Console {
     fn build_row(&self, entry: &Entry) -> EntryRow {
         let envelope = entry.request.to_envelope();
         let text = str::from_utf8(entry.request.get_payload()).ok();
-        let text = text.filter(|_| !envelope.kind.is_system());
+        let description = describe_governance(entry);
+        let text = if envelope.kind.is_system() { description.as_deref() } else { text };
         let preview = text.map(|text| &text[..text.floor_char_boundary(MAX_PAYLOAD_PREVIEW_BYTES)]);
         EntryRow {
             position: entry.position,

@@ -30,12 +30,13 @@ const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; st
     frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'";
 
 /// The path, media type and content of each file of the page. None holds ledger data.
-const ASSETS: [(&str, &str, &str); 8] = [
+const ASSETS: [(&str, &str, &str); 9] = [
     ("/", "text/html; charset=utf-8", include_str!("assets/index.html")),
     ("/console.css", "text/css", include_str!("assets/console.css")),
     ("/icon.svg", "image/svg+xml", include_str!("assets/icon.svg")),
     ("/main.js", "text/javascript", include_str!("assets/main.js")),
     ("/page.js", "text/javascript", include_str!("assets/page.js")),
+    ("/address.js", "text/javascript", include_str!("assets/address.js")),
     ("/charts.js", "text/javascript", include_str!("assets/charts.js")),
     ("/entries.js", "text/javascript", include_str!("assets/entries.js")),
     ("/overview.js", "text/javascript", include_str!("assets/overview.js")),
@@ -82,6 +83,7 @@ pub async fn run_console(arguments: &Arguments) -> Result<()> {
 fn build_router(console: Arc<Console>, session_token: &str) -> Router {
     let header_digest = Digest::hash_bytes(format!("Bearer {session_token}").as_bytes());
     let api = Router::new()
+        .route("/api/session", get(StatusCode::NO_CONTENT))
         .route("/api/overview", get(overview::get_overview))
         .merge(entries::build_router())
         .route_layer(middleware::from_fn_with_state(header_digest, require_session_token))

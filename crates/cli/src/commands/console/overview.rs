@@ -60,6 +60,7 @@ struct ValidatorRow {
     lag_ms: Option<u128>,
     height: Option<Height>,
     is_flagged: bool,
+    is_suspended: bool,
     /// The last evidence entry against it.
     evidence_position: Option<Position>,
 }
@@ -95,6 +96,8 @@ pub(super) async fn get_overview(State(console): State<Arc<Console>>) -> Json<Ov
                 .map_or_else(Vec::new, |status| status.commit_latency_counts.clone()),
             is_alive: has_majority(|peer| peer.is_alive),
             is_flagged: has_majority(|peer| peer.is_flagged),
+            is_suspended: 2 * statuses.iter().filter(|it| it.suspended.contains(&index)).count()
+                > statuses.len(),
             height: select_median(observations.clone(), |peer| peer.height).map(|peer| peer.height),
             lag_ms: select_median(observations, |peer| peer.lag).map(|peer| peer.lag.as_millis()),
             evidence_position: conviction.map(|conviction| conviction.position),
@@ -116,15 +119,18 @@ async fn refresh_status(console: Arc<Console>, validator: ValidatorIndex) {
     if std::mem::replace(&mut statuses.0.lock().entry(validator).or_default().is_querying, true) {
         return;
     }
+    // A status is as old as its query: this process may have been suspended before it read it.
+    let queried_at = Instant::now();
     let result = connection.query_status(validator).await;
-    let slot = CacheSlot { is_querying: false, last_result: Some((Instant::now(), result)) };
+    let time = if result.is_ok() { queried_at } else { Instant::now() };
+    let slot = CacheSlot { is_querying: false, last_result: Some((time, result)) };
     statuses.0.lock().insert(validator, slot);
 }
 
 impl StatusCache {
     fn get_result(&self, validator: ValidatorIndex) -> Result<ValidatorStatus, String> {
         match self.0.lock().get(&validator).and_then(|slot| slot.last_result.as_ref()) {
-            Some((received_at, result)) if received_at.elapsed() < MAX_STATUS_AGE => result.clone(),
+            Some((time, result)) if time.elapsed() < MAX_STATUS_AGE => result.clone(),
             _ => Err(format!("validator {validator} has not answered yet")),
         }
     }

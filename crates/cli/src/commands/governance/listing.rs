@@ -1,10 +1,12 @@
 //! The text and JSON forms of the registry.
 
 use anyhow::Result;
-use kiravale_types::Committee;
+use kiravale_types::encoding::decode;
 use kiravale_types::governance::{
-    GovernanceAction, MemberRecord, MemberStatus, Proposal, RegistryView, Suspension,
+    GovernanceAction, GovernanceEntry, MemberRecord, MemberStatus, Proposal, RegistryView,
+    SetChange, Suspension,
 };
+use kiravale_types::{Committee, Entry, EntryKind};
 use serde_json::json;
 
 use crate::output::{escape_text, print_json, print_line};
@@ -50,12 +52,38 @@ pub fn print_registry(view: &RegistryView, committee: &Committee) -> Result<()> 
     print_line(lines.join("\n"))
 }
 
+/// Returns the content of a governance or set-change entry as text.
+pub fn describe_governance(entry: &Entry) -> Option<String> {
+    let payload = entry.request.get_payload();
+    Some(match entry.request.get_kind() {
+        EntryKind::Governance => match GovernanceEntry::decode(payload).ok()? {
+            GovernanceEntry::Propose(action) => {
+                let fields = list_fields(&action).into_iter();
+                fields.map(|(name, value)| format!("{name}: {value}\n")).collect()
+            }
+            GovernanceEntry::Approve(id) => format!("approval of proposal {id}"),
+            GovernanceEntry::Withdraw(id) => format!("withdrawal from proposal {id}"),
+            GovernanceEntry::Match { height, .. } => format!("Match at height {height}"),
+        },
+        EntryKind::SetChange => {
+            let SetChange { number, validators, .. } = decode(payload).ok()?;
+            let names: Vec<_> = validators.iter().map(|member| &*member.name).collect();
+            format!("validator set {number}: {}", names.join(", "))
+        }
+        _ => return None,
+    })
+}
+
 /// Returns one line per field of `action`, its name first.
 pub fn format_action(action: &GovernanceAction) -> Vec<String> {
+    list_fields(action).iter().map(|(name, value)| format_field(name, value)).collect()
+}
+
+fn list_fields(action: &GovernanceAction) -> Vec<(String, String)> {
     let mut fields = Vec::new();
     collect_fields(&json!(action), &mut fields);
     fields.sort_by_key(|(name, _)| !["action", "member", "auditor"].contains(&name.as_str()));
-    fields.iter().map(|(name, value)| format_field(name, value)).collect()
+    fields
 }
 
 fn collect_fields(object: &serde_json::Value, fields: &mut Vec<(String, String)>) {

@@ -16,6 +16,7 @@ use kiravale_types::{Digest, Position};
 use serde_json::json;
 
 use self::actions::{MemberAction, QuorumAction};
+pub(super) use self::listing::describe_governance;
 use super::GenesisArgument;
 use super::connection::{Connection, ConnectionArguments};
 use crate::output::{print_json, print_line};

@@ -177,8 +177,11 @@ impl Handlers {
     pub(super) fn build_status_message(&self) -> v1::ValidatorStatus {
         let core = &self.context.core;
         let status = core.get_status();
+        let suspended = self.authority.get_state().registry.get_suspended();
         v1::ValidatorStatus {
             is_overloaded: self.flow_control.is_overloaded(&status),
+            version: env!("CARGO_PKG_VERSION").to_owned(),
+            suspended: suspended.iter().map(|index| index.0.into()).collect(),
             wall_clock_ms: Timestamp::read_system_clock().0,
             commit_latency_counts: core.metrics.get_commit_latency_counts(),
             ..encode_status(&status, self.context.ledger.get_byte_count())

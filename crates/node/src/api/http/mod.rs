@@ -3,6 +3,7 @@
 //! Ledger types have the JSON forms of `docs/formats.md`, so a response body that holds a
 //! certificate is a certificate file.
 
+mod body;
 mod error;
 mod governance;
 mod reads;
@@ -11,7 +12,7 @@ mod submission;
 use std::sync::Arc;
 
 use axum::Router;
-use axum::extract::{DefaultBodyLimit, State};
+use axum::extract::State;
 use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
 use axum::http::{HeaderValue, StatusCode};
 use axum::middleware::map_response;
@@ -20,7 +21,6 @@ use axum::routing::{get, post};
 
 pub(super) use self::error::HttpError;
 use super::Handlers;
-use super::listener::MAX_MESSAGE_BYTES;
 
 const OPENAPI_PATH: &str = "/openapi.yaml";
 const OPENAPI_DOCUMENT: &str = include_str!("../../../../../docs/openapi.yaml");
@@ -56,7 +56,6 @@ pub(super) fn build_router(handlers: Arc<Handlers>) -> Router {
             StatusCode::METHOD_NOT_ALLOWED,
             "the path has no such method; see /openapi.yaml",
         ))
-        .layer(DefaultBodyLimit::max(MAX_MESSAGE_BYTES))
         .layer(map_response(add_common_headers))
         .with_state(handlers)
 }

@@ -6,8 +6,8 @@ use std::num::NonZeroU64;
 use std::sync::Arc;
 
 use axum::Json;
-use axum::body::{Body, Bytes};
-use axum::extract::rejection::{BytesRejection, PathRejection, QueryRejection};
+use axum::body::Body;
+use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{FromRequestParts, Path, Query, State};
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
@@ -25,8 +25,8 @@ use serde::de::{DeserializeOwned, IntoDeserializer};
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::{Value, json};
 
+use super::body::JsonBody;
 use super::governance::{CertificateParameters, CertificateVersion};
-use super::submission::parse_body;
 use super::{HandlersState, HttpError};
 use crate::api::Handlers;
 use crate::api::reads::{ReadCall, ReadResponse, TimelineQuery};
@@ -73,7 +73,7 @@ pub(super) struct TimelineParameters {
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct LookupBody {
+pub(super) struct LookupBody {
     request_ids: Vec<RequestId>,
     end_position: Position,
 }
@@ -135,9 +135,8 @@ pub(super) async fn get_outcome(
 pub(super) async fn find_requests(
     State(handlers): HandlersState,
     call: ReadCall,
-    body: Result<Bytes, BytesRejection>,
+    JsonBody(LookupBody { request_ids, end_position }): JsonBody<LookupBody>,
 ) -> Result<Json<Value>, HttpError> {
-    let LookupBody { request_ids, end_position } = parse_body(&body?)?;
     Ok(Json(
         json!({ "expires_at": handlers.find_requests(call, request_ids, end_position).await? }),
     ))

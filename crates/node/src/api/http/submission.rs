@@ -3,20 +3,18 @@
 use std::time::Duration;
 
 use axum::extract::State;
-use axum::extract::rejection::BytesRejection;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
-use bytes::Bytes;
 use kiravale_proto::v1::{RefusalReason, RejectionReason};
-use kiravale_types::encoding::{encode, parse_json};
+use kiravale_types::encoding::encode;
 use kiravale_types::evidence::Evidence;
 use kiravale_types::{CommitCertificate, Request, ValidatorIndex};
 use serde::Serialize;
-use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use tonic::Status;
 
+use super::body::JsonBody;
 use super::error::set_retry_after;
 use super::{HandlersState, HttpError};
 use crate::api::authentication::Caller;
@@ -39,18 +37,16 @@ pub(super) enum OutcomeJson {
 pub(super) async fn submit_request(
     State(handlers): HandlersState,
     Extension(caller): Extension<Caller>,
-    body: Result<Bytes, BytesRejection>,
+    JsonBody(request): JsonBody<Request>,
 ) -> Result<OutcomeJson, HttpError> {
-    let requests = [parse_body(&body?)?];
-    Ok(submit_in_order(Session::new(handlers, caller.role), &requests).await.remove(0))
+    Ok(submit_in_order(Session::new(handlers, caller.role), &[request]).await.remove(0))
 }
 
 pub(super) async fn submit_batch(
     State(handlers): HandlersState,
     Extension(caller): Extension<Caller>,
-    body: Result<Bytes, BytesRejection>,
+    JsonBody(requests): JsonBody<Vec<Request>>,
 ) -> Result<Json<Vec<OutcomeJson>>, HttpError> {
-    let requests: Vec<Request> = parse_body(&body?)?;
     let count = requests.len();
     if count > MAX_BATCH_REQUEST_COUNT {
         let message =
@@ -63,19 +59,10 @@ pub(super) async fn submit_batch(
 pub(super) async fn submit_evidence(
     State(handlers): HandlersState,
     call: ReadCall,
-    body: Result<Bytes, BytesRejection>,
+    JsonBody(evidence): JsonBody<Evidence>,
 ) -> Result<Json<Value>, HttpError> {
-    let evidence: Evidence = parse_body(&body?)?;
     let standing = handlers.submit_evidence(call, encode(&evidence).into()).await;
     Ok(Json(json!({ "standing": standing.map_err(Status::from)? })))
-}
-
-/// The content type is ignored: `curl --data` declares a form, and there are no cookies to protect.
-pub(super) fn parse_body<T: DeserializeOwned>(body: &[u8]) -> Result<T, HttpError> {
-    let build_error =
-        |cause: String| HttpError::new(StatusCode::BAD_REQUEST, format!("invalid body: {cause}"));
-    let text = str::from_utf8(body).map_err(|error| build_error(error.to_string()))?;
-    parse_json(text).map_err(|error| build_error(error.to_string()))
 }
 
 /// Returns the outcomes in the order of `requests`.

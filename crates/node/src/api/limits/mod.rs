@@ -32,6 +32,7 @@ use tokio::time::{Instant, sleep};
 
 pub(super) use self::body::Call;
 use super::authentication::Caller;
+use crate::process::get_open_file_limit;
 
 /// Four connections for each of 2,000 member systems.
 const MAX_AUTHENTICATED_COUNT: usize = 8192;
@@ -326,10 +327,13 @@ impl ConnectionState {
 }
 
 impl Pool {
+    /// The pools always leave file descriptors to the ledger and the peers.
     fn get_capacity(self) -> usize {
         match self {
-            Self::Unauthenticated => MAX_UNAUTHENTICATED_COUNT,
-            Self::Authenticated => MAX_AUTHENTICATED_COUNT,
+            Self::Unauthenticated => {
+                MAX_UNAUTHENTICATED_COUNT.min(get_open_file_limit() / 8).max(1)
+            }
+            Self::Authenticated => MAX_AUTHENTICATED_COUNT.min(get_open_file_limit() / 2).max(1),
             Self::Validators => usize::MAX,
         }
     }

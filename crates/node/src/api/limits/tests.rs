@@ -36,7 +36,7 @@ fn full_table_admits_a_validator_and_takes_a_slot_from_the_key_with_the_most() {
 #[test]
 fn address_with_many_connections_displaces_only_its_own() {
     let table = Arc::<ConnectionTable>::default();
-    let hosts = std::iter::once(1).chain([2; MAX_UNAUTHENTICATED_COUNT + 9]);
+    let hosts = std::iter::once(1).chain(vec![2; Pool::Unauthenticated.get_capacity() + 9]);
     let connections: Vec<_> =
         hosts.map(|it| table.add_connection([127, 0, 0, it].into())).collect();
     let closed_indexes = list_closed_indexes(&connections);

@@ -1,74 +1,115 @@
 // The table of entries, the search, and the dialog of one entry.
 
+import { formatAddress, pushState, readState } from "./address.js";
 import { createButton, createElement, downloadFile, fetchJson, formatNumber, getElement, setBanner, setText } from "./page.js";
 
 const PLACEHOLDERS = { trade: "Trade id", request: "Request UUID, and optionally the client key", position: "Position" };
 const TABLE_PREVIEW_CHARACTERS = 160;
+/** The server's `TIMELINE_PAGE_ENTRY_COUNT`. */
+const PAGE_ENTRY_COUNT = 128;
+/** The latest entries stand still this long after input in their table, so that a row can be chosen. */
+const PAUSE_MS = 3000;
+const LATEST_NOTE = "Each is verified against a certified head";
 
-/** The active search, or `null` while the table follows the ledger. */
-let search = null;
-let shownEntryCount = null;
-let isRefreshing = false;
+/** What the table shows. It is replaced at each change, which cancels the reads for the previous one. */
+let view = null;
+let pausedUntilMs = 0;
 
 export function installSearch() {
   const form = getElement("search-form");
   form.field.addEventListener("change", () => (form.text.placeholder = PLACEHOLDERS[form.field.value]));
   form.addEventListener("submit", (event) => {
     event.preventDefault();
-    runSearch({ field: form.field.value, text: form.text.value });
+    view = null;
+    pushState({ field: form.field.value, text: form.text.value });
   });
-  getElement("more-entries").addEventListener("click", () => runSearch({ ...search, start: search.nextStart }));
-  getElement("clear-search").addEventListener("click", () => {
-    [search, shownEntryCount] = [null, null];
-    renderTable("Latest entries", "Loading", []);
-  });
-  getElement("close-entry").addEventListener("click", () => getElement("entry-dialog").close());
-}
-
-/** The table stands still while the pointer or the keyboard is in it, so that a row can be chosen. */
-export async function refreshLatestEntries(entryCount) {
-  const isInUse = getElement("entries").matches(":hover, :has(:focus-visible)");
-  if (search || isRefreshing || isInUse || entryCount === shownEntryCount) return;
-  isRefreshing = true;
-  try {
-    const page = await fetchJson(`api/entries-before/${entryCount}`);
-    if (search) return;
-    shownEntryCount = entryCount;
-    renderTable("Latest entries", "Each is verified against a certified head", page.entries);
-  } catch (error) {
-    if (!search) setText("entries-note", error.message);
-  } finally {
-    isRefreshing = false;
+  const handleClick = (id, getState) => getElement(id).addEventListener("click", () => pushState(getState(readState())));
+  handleClick("next-page", (state) => ({ ...state, starts: [...state.starts, view.nextStart] }));
+  handleClick("previous-page", (state) => ({ ...state, starts: state.starts.slice(0, -1) }));
+  handleClick("clear-search", () => ({}));
+  handleClick("close-entry", (state) => ({ ...state, entry: null }));
+  getElement("entry-dialog").addEventListener("cancel", () => pushState({ ...readState(), entry: null }));
+  for (const type of ["pointermove", "keydown"]) {
+    getElement("entries").addEventListener(type, () => (pausedUntilMs = performance.now() + PAUSE_MS));
   }
+  addEventListener("popstate", renderState);
+  renderState();
 }
 
-export async function showEntryAt(position) {
-  const [entry] = await runSearch({ field: "position", text: String(position) });
-  if (entry) showEntry(entry);
+export async function refreshLatestEntries(entryCount) {
+  const ownView = view;
+  if (view.isSearch || view.isLoading) return;
+  if (entryCount === view.entryCount) return setText("entries-note", LATEST_NOTE);
+  if (performance.now() < pausedUntilMs) return setText("entries-note", "Paused while you use the table. There are newer entries");
+  view.isLoading = true;
+  const page = await fetchPage(`api/entries-before/${entryCount}`);
+  if (view !== ownView) return;
+  view.isLoading = false;
+  if (page.error) return setText("entries-note", `There are newer entries: ${page.error.message}`);
+  view.entryCount = entryCount;
+  renderTable("Latest entries", LATEST_NOTE, page.entries);
 }
 
-async function runSearch(newSearch) {
-  search = { ...newSearch, nextStart: null };
-  const ownSearch = search;
-  const title = `Search by ${search.field}: ${search.text}`;
+export function showEntryAt(position) {
+  pushState({ ...readState(), entry: position });
+}
+
+function renderState() {
+  const state = readState();
+  const address = formatAddress({ ...state, entry: null });
+  if (address !== view?.address) {
+    view = { address, isSearch: Object.hasOwn(PLACEHOLDERS, state.field), pageIndex: state.starts.length, nextStart: null };
+    if (view.isSearch) runSearch(state);
+    else renderTable("Latest entries", "Loading", []);
+  }
+  renderDialog(state.entry);
+}
+
+function fetchPage(path) {
+  return fetchJson(path).catch((error) => ({ entries: [], error }));
+}
+
+async function runSearch({ field, text, starts }) {
+  const [ownView, form] = [view, getElement("search-form")];
+  [form.field.value, form.text.value, form.text.placeholder] = [field, text, PLACEHOLDERS[field]];
+  const title = `Search by ${field}: ${text}`;
   renderTable(title, "Searching", []);
-  getElement("entries-title").scrollIntoView({ block: "nearest" });
-  const parameters = new URLSearchParams({ text: search.text, start: search.start ?? 0 });
-  const page = await fetchJson(`api/search/${search.field}?${parameters}`).catch((error) => ({ entries: [], error }));
-  if (search !== ownSearch) return [];
-  search.nextStart = page.next_start ?? null;
-  const count = page.entries.length;
-  const summary = count === 0 ? "No entry found" : `${count} verified ${count === 1 ? "entry" : "entries"}`;
-  renderTable(title, page.error?.message ?? summary, page.entries);
-  return page.entries;
+  const page = await fetchPage(`api/search/${field}?${new URLSearchParams({ text, start: starts.at(-1) ?? 0 })}`);
+  if (view !== ownView) return;
+  view.nextStart = page.next_start ?? null;
+  renderTable(title, page.error?.message ?? describePage(page.entries.length), page.entries);
+  getElement("entries-panel").scrollIntoView();
+}
+
+function describePage(count) {
+  const earlierCount = view.pageIndex * PAGE_ENTRY_COUNT;
+  if (count === 0) return "No entry found";
+  if (earlierCount === 0 && view.nextStart === null) return `${count} verified ${count === 1 ? "entry" : "entries"}`;
+  const [first, last] = [earlierCount + 1, earlierCount + count].map(formatNumber);
+  return `Verified entries ${first} to ${last}${view.nextStart === null ? ` of ${last}` : ". More follow"}`;
 }
 
 function renderTable(title, note, entries) {
   setText("entries-title", title);
   setText("entries-note", note);
-  getElement("clear-search").hidden = !search;
-  getElement("more-entries").hidden = (search?.nextStart ?? null) === null;
-  getElement("entries").replaceChildren(...entries.map(createRow));
+  getElement("clear-search").hidden = !view.isSearch;
+  getElement("previous-page").hidden = !view.isSearch || view.pageIndex === 0;
+  getElement("next-page").hidden = view.nextStart === null;
+  const body = getElement("entries");
+  const focusedLabel = body.querySelector(":focus")?.textContent;
+  body.replaceChildren(...entries.map(createRow));
+  const buttons = [...body.querySelectorAll("button")];
+  if (focusedLabel) (buttons.find((button) => button.textContent === focusedLabel) ?? buttons.at(-1))?.focus({ preventScroll: true });
+}
+
+async function renderDialog(position) {
+  setBanner("entry-error", "");
+  getElement("entry-dialog").close();
+  if (position === null) return;
+  const page = await fetchPage(`api/search/position?${new URLSearchParams({ text: position })}`);
+  if (readState().entry !== position) return;
+  if (page.entries.length > 0) showEntry(page.entries[0]);
+  else setBanner("entry-error", page.error?.message ?? `There is no entry ${position}.`);
 }
 
 function createRow(entry) {
@@ -76,7 +117,7 @@ function createRow(entry) {
   return createElement(
     "tr",
     "",
-    createElement("td", "", createButton("quiet", formatNumber(entry.position), () => showEntry(entry))),
+    createElement("td", "", createButton("quiet", formatNumber(entry.position), () => showEntryAt(entry.position))),
     createElement("td", "muted", entry.time.replace("T", " ").replace("Z", "")),
     createElement("td", "", createElement("span", entry.kind === "evidence" ? "badge bad" : "badge", entry.kind.replaceAll("_", " "))),
     createElement("td", "", entry.trade_id),
@@ -87,6 +128,7 @@ function createRow(entry) {
 
 function showEntry(entry) {
   setText("entry-title", `Entry ${formatNumber(entry.position)}`);
+  getElement("entry-link").href = formatAddress({ entry: entry.position });
   const fields = [
     ["Time", entry.time],
     ["Block height", formatNumber(entry.height)],
@@ -106,8 +148,9 @@ function showEntry(entry) {
   const files = [["certificate", "json"], ["payload", "bin"], ...(entry.kind === "evidence" ? [["evidence", "json"]] : [])];
   const buttons = files.map(([name, extension]) =>
     createButton("", `Download ${name}`, () =>
-      downloadFile(`api/entries/${entry.position}/${name}`, `${name}-${entry.position}.${extension}`).catch((error) =>
-        setBanner("download-error", error.message),
+      downloadFile(`api/entries/${entry.position}/${name}`, `${name}-${entry.position}.${extension}`).then(
+        () => setBanner("download-error", ""),
+        (error) => setBanner("download-error", error.message),
       ),
     ),
   );

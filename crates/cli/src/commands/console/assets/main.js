@@ -1,31 +1,52 @@
-// Polls the overview while the tab is visible.
+// Polls the overview while the tab is visible, and marks it once it is out of date.
 
 import { updateCharts } from "./charts.js";
 import { installSearch, refreshLatestEntries } from "./entries.js";
-import { renderOverview } from "./overview.js";
-import { fetchJson, setBanner, storeSessionToken } from "./page.js";
+import { renderOverview, renderUnknownMode } from "./overview.js";
+import { fetchJson, formatNumber, setBanner, storeSessionToken } from "./page.js";
 
 const POLL_INTERVAL_MS = 1000;
+/** An older overview is out of date, even if no call has failed: one may hang. */
+const MAX_AGE_MS = 4000;
+
+const main = document.querySelector("main");
+/** When the shown overview was requested. The wall clock also counts the time that the machine slept. */
+let requestedAtMs = Date.now();
+let errorMessage = "";
 
 async function refreshPage() {
+  const startMs = Date.now();
   const overview = await fetchJson("api/overview");
   if (!overview.status) throw new Error(`No validator gives its status: ${overview.validators[0].error}`);
+  requestedAtMs = startMs;
+  if (main.hidden) {
+    main.hidden = false;
+    installSearch();
+  }
   renderOverview(overview);
   updateCharts(overview);
   refreshLatestEntries(overview.status.entry_count);
 }
 
-storeSessionToken();
+function renderAge() {
+  const ageMs = Math.abs(Date.now() - requestedAtMs);
+  const cause = errorMessage || (ageMs > MAX_AGE_MS ? "Waiting for `kiravale console` to answer." : "");
+  const time = new Date(requestedAtMs).toISOString().slice(11, 19);
+  const age = main.hidden ? "" : `Out of date: this is the state at ${time} UTC, ${formatNumber(ageMs / 1000)} s ago. `;
+  setBanner("connection-error", cause && age + cause);
+  main.classList.toggle("stale", cause !== "");
+  if (cause) renderUnknownMode();
+}
+
 addEventListener("hashchange", storeSessionToken);
-installSearch();
-const main = document.querySelector("main");
+document.addEventListener("visibilitychange", renderAge);
+setInterval(renderAge, POLL_INTERVAL_MS);
+await storeSessionToken();
 for (;;) {
   const interval = new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
   if (!document.hidden) {
-    const message = await refreshPage().then(() => "", (error) => error.message);
-    setBanner("connection-error", message);
-    main.classList.toggle("stale", message !== "");
-    main.hidden &&= message !== "";
+    errorMessage = await refreshPage().then(() => "", (error) => error.message);
+    renderAge();
   }
   await interval;
 }

@@ -28,6 +28,12 @@ export function renderOverview(overview) {
   [...list.children].slice(validators.length).forEach((tile) => tile.remove());
 }
 
+export function renderUnknownMode() {
+  getElement("mode").className = "figure";
+  setText("mode", "Unknown");
+  ["mode-detail", "mode-reason", "quorum-detail"].forEach((id) => setText(id, ""));
+}
+
 function renderMode({ status, validators, blockers }) {
   const getName = (index) => validators[index]?.member ?? `validator ${index}`;
   const isOptimistic = status.mode !== "bft";
@@ -59,6 +65,7 @@ function describeAbort({ complaints, fault_report }, getName) {
 /** Returns the tone and the label of a validator's state. */
 function classifyValidator(row, isSequencer) {
   if (row.is_flagged) return ["bad", "flagged"];
+  if (row.is_suspended) return ["bad", "suspended"];
   if (!row.is_alive) return ["bad", "silent"];
   if (row.error) return ["warning", "no API"];
   if (row.phase !== "voting") return ["warning", row.phase];

@@ -36,17 +36,22 @@ export function setBanner(id, message) {
   getElement(id).hidden = !message;
 }
 
-/** Moves the session token from the URL, where the history would keep it, to this tab's storage. */
-export function storeSessionToken() {
-  if (location.hash.length > 1) {
-    sessionStorage.setItem(TOKEN_STORAGE_KEY, location.hash.slice(1));
-    history.replaceState(null, "", location.pathname);
-  }
+/**
+ * Moves the session token from the URL, where the history would keep it, to the storage that all tabs
+ * of this origin share. Only a token that the server accepts replaces the stored one.
+ */
+export async function storeSessionToken() {
+  const token = location.hash.slice(1);
+  if (!/^[0-9a-f]{64}$/.test(token)) return;
+  history.replaceState(null, "", location.pathname + location.search);
+  await fetchResponse("api/session", token).then(
+    () => localStorage.setItem(TOKEN_STORAGE_KEY, token),
+    () => {},
+  );
 }
 
-async function fetchResponse(path) {
-  const headers = { authorization: `Bearer ${sessionStorage.getItem(TOKEN_STORAGE_KEY)}` };
-  const response = await fetch(path, { headers }).catch(() => {
+async function fetchResponse(path, token = localStorage.getItem(TOKEN_STORAGE_KEY)) {
+  const response = await fetch(path, { headers: { authorization: `Bearer ${token}` } }).catch(() => {
     throw new Error("`kiravale console` does not answer. Start it again and open the URL that it prints.");
   });
   if (!response.ok) throw new Error(await response.text());
@@ -57,7 +62,7 @@ export async function fetchJson(path) {
   return (await fetchResponse(path)).json();
 }
 
-/** Saves the response unparsed: JavaScript would round the 64-bit integers of a certificate. */
+/** Saves the response unparsed, so that the file has the exact bytes. */
 export async function downloadFile(path, fileName) {
   const link = document.createElement("a");
   link.href = URL.createObjectURL(await (await fetchResponse(path)).blob());

@@ -1,0 +1,87 @@
+//! Directories as operators lay them out: any of them may be a mount point or a symbolic link, and
+//! may hold entries that belong to its file system.
+
+use std::fs::{self, DirBuilder, File, Permissions};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+
+/// The prefix of the directories that hold state which a restore has replaced.
+pub(crate) const REPLACED_PREFIX: &str = "replaced-";
+/// Directories of ext4, NFS servers, Snapper and ZFS. Often only root can open them.
+const FILE_SYSTEM_ENTRIES: [&str; 4] = ["lost+found", ".snapshot", ".snapshots", ".zfs"];
+
+/// Returns the entries of `directory` in order, without those of its file system.
+pub(crate) fn list_entries(directory: &Path) -> io::Result<Vec<PathBuf>> {
+    let paths = fs::read_dir(directory)?.map(|entry| Ok(entry?.path()));
+    let mut paths = paths.collect::<io::Result<Vec<_>>>()?;
+    paths.retain(|path| !FILE_SYSTEM_ENTRIES.iter().any(|name| path.ends_with(name)));
+    paths.sort();
+    Ok(paths)
+}
+
+/// Returns whether `directory` holds nothing but other such directories.
+pub(crate) fn is_unused_directory(directory: &Path) -> io::Result<bool> {
+    for path in list_entries(directory)? {
+        if !path.is_dir() || !is_unused_directory(&path)? {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+/// Durably creates `path` for its owner only, unless it exists.
+pub(crate) fn create_private_directory(path: &Path) -> io::Result<()> {
+    if !path.is_dir() {
+        DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+        File::open(path.join(".."))?.sync_all()?;
+    }
+    Ok(())
+}
+
+/// Removes the access that the root of a new volume grants to all, unless another user owns it.
+pub(crate) fn deny_access_to_others(path: &Path) -> io::Result<()> {
+    let mode = path.metadata()?.permissions().mode();
+    match fs::set_permissions(path, Permissions::from_mode(mode & !0o007)) {
+        Err(error) if error.kind() == ErrorKind::PermissionDenied => Ok(()),
+        result => result,
+    }
+}
+
+/// Durably moves the files below `source` to `destination`. Mount points and links stay in place.
+/// Files on another volume go to the subdirectory `aside_name` of their own directory instead, which
+/// is added to `other_destinations`.
+pub(crate) fn move_files(
+    source: &Path,
+    destination: &Path,
+    aside_name: &str,
+    other_destinations: &mut Vec<PathBuf>,
+) -> io::Result<()> {
+    let mut destination = destination.to_owned();
+    for path in list_entries(source)? {
+        let name = path.file_name().expect("a directory entry has a name");
+        if name.as_encoded_bytes().starts_with(REPLACED_PREFIX.as_bytes()) {
+            continue;
+        } else if path.is_dir() {
+            move_files(&path, &destination.join(name), aside_name, other_destinations)?;
+            continue;
+        }
+        let move_file = |directory: &Path| {
+            fs::create_dir_all(directory).and_then(|()| fs::rename(&path, directory.join(name)))
+        };
+        match move_file(&destination) {
+            Err(error) if error.kind() == ErrorKind::CrossesDevices => {
+                destination = source.join(aside_name);
+                other_destinations.push(destination.clone());
+                move_file(&destination)?;
+            }
+            result => result?,
+        }
+    }
+    for directory in [&destination, source].into_iter().filter(|path| path.is_dir()) {
+        File::open(directory)?.sync_all()?;
+    }
+    // This fails for a mount point, a link and a directory that still has entries.
+    let _ = fs::remove_dir(source);
+    Ok(())
+}
