@@ -18,9 +18,10 @@ async fn an_edit_that_nobody_reads_is_reported_and_repaired_before_the_switch_ba
     let ledger_path = cluster.get_path(AFFECTED, DataDirectory::LEDGER_DIRECTORY);
     let kind = EditKind::DeleteRecords;
     let edit = HistoryEdit { kind, record_count: 2, index_fraction: 0.5, recomputes_hashes: true };
+    let check_count = cluster.count_log_lines(AFFECTED, "the stored ledger is intact");
     edit_history(&ledger_path, &committee, &edit)?;
 
-    cluster.wait_for_log_line(AFFECTED, "the stored ledger is intact", 0).await;
+    cluster.wait_for_log_line(AFFECTED, "the stored ledger is intact", check_count).await;
     cluster.processes.wait_for_mode(ModeKind::Optimistic, TIMEOUT).await?;
     let status = cluster.processes.get_status(VALIDATORS[0]).await?;
     assert_eq!(status.last_abort, Some(AbortCause::FaultReport(AFFECTED)));

@@ -126,10 +126,12 @@ impl OwnLedger {
         is_match_due: bool,
     ) {
         let is_reread = self.is_reread_required(causes);
+        let is_first_attempt = is_reread && !self.has_check_failed;
         if self.running_check.is_none()
             && !self.is_damaged()
-            && (is_match_due && env.is_interval_due(&mut self.check_at, CHECK_INTERVAL)
-                || is_reread)
+            && (is_first_attempt
+                || (is_match_due || is_reread)
+                    && env.is_interval_due(&mut self.check_at, CHECK_INTERVAL))
         {
             self.running_check =
                 Some(RunningCheck { started_at: env.now.wall, is_match_due, causes });

@@ -127,7 +127,10 @@ fn validator_whose_files_are_edited_while_it_runs_signs_no_match_from_memory() {
         script.set_ledger_damaged(a, true);
         script.inject_abort(z);
         require_bft_mode(script, a, BlockerReason::CheckFailed, a)?;
+        let reread_count = script.count_branch("ledger_reread");
         require_bft_mode(script, b, BlockerReason::MatchMissing, a)?;
+        // A failed re-read is repeated every 2 s, not at once.
+        assert!(script.count_branch("ledger_reread") - reread_count < HOLD_DURATION.as_secs());
         script.set_ledger_damaged(a, false);
         script.wait_for_optimistic_mode()
     });
