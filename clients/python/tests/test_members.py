@@ -61,7 +61,8 @@ def search_console(devnet: Devnet, record: Record) -> list[dict[str, object]]:
     with subprocess.Popen(command, env=environment, stdout=subprocess.PIPE, text=True) as process:
         try:
             assert process.stdout
-            assert (match := re.search(r"(http://[\d.:]+).*(\w{64})", process.stdout.readline()))
+            match = re.search(r"(http://[\d.:]+).*(\w{64})", process.stdout.readline())
+            assert match
             url = f"{match[1]}/api/search/request?text={record.request_id}"
             request = urllib.request.Request(url, headers={"Authorization": f"Bearer {match[2]}"})
             opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
@@ -110,7 +111,8 @@ def test_every_output_names_a_removed_member_for_a_key_that_a_quorum_registered(
         assert [row["member"] for row in [*rows, json.loads(line)]] == [member] * 5
 
         with devnet.open_client() as client:
-            assert (certificate := client.get_entry(position))
+            certificate = client.get_entry(position)
+            assert certificate
             python_text = format_json(client.attribute_certificate(certificate))
         command = devnet.build_curl_command(
             f"/v1/entries/{position}?version=2", devnet.get_key_path()

@@ -6,11 +6,11 @@ use bytes::Bytes;
 use kiravale_proto::v1::{self, governance_client::GovernanceClient};
 use kiravale_types::encoding::decode;
 use kiravale_types::governance::{GovernanceEntry, RegistryView};
-use kiravale_types::{CommitCertificate, EntryKind};
+use kiravale_types::{CommitCertificate, EntryKind, Request};
 use tokio::time::sleep;
 
 use crate::connection::{Channel, get_origin};
-use crate::{Client, Error, Record, RejectionReason, ValidatorClient};
+use crate::{Client, Error, Record, RejectionReason, RequestOutcome, ValidatorClient};
 
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// The client keys of a genesis file, or one block of a catch-up response, fit into this.
@@ -23,8 +23,20 @@ impl Client {
         &self,
         entry: &GovernanceEntry,
     ) -> Result<CommitCertificate, Error> {
+        self.submit_signed_governance(&self.sign_governance(entry).await?).await
+    }
+
+    /// Signs `entry` with a new request id.
+    pub async fn sign_governance(&self, entry: &GovernanceEntry) -> Result<Request, Error> {
         let record = Record::new(EntryKind::Governance, "", entry.encode());
-        let request = &self.sign_record(record, None, std::convert::identity).await?;
+        self.sign_record(record, None, std::convert::identity).await
+    }
+
+    /// Like [`Client::submit_governance`], for an entry that any governance key has signed.
+    pub async fn submit_signed_governance(
+        &self,
+        request: &Request,
+    ) -> Result<CommitCertificate, Error> {
         let submit = |client: ValidatorClient| async move {
             match client.submit_signed(request).await {
                 Err(Error::Rejected { reason: RejectionReason::Expired, .. }) => {
@@ -37,7 +49,15 @@ impl Client {
         let mut was_refused = false;
         loop {
             match self.get_reader().read_until_proven(submit, Result::is_ok).await {
-                Ok(outcome) => return outcome,
+                Ok(Ok(certificate)) => return Ok(certificate),
+                // An earlier copy may have revoked its own signer, whose requests are then rejected.
+                Ok(Err(error)) => {
+                    let outcome = self.get_outcome(request.get_key()).await.ok();
+                    return outcome
+                        .and_then(RequestOutcome::into_certificate)
+                        .filter(|it| it.entry.request.has_same_content(request))
+                        .ok_or(error);
+                }
                 // A key that was just registered may not have reached the first validator.
                 Err(error @ Error::Unauthenticated { .. }) if was_refused => return Err(error),
                 Err(error) => was_refused = matches!(error, Error::Unauthenticated { .. }),

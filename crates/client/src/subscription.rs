@@ -7,7 +7,7 @@ use std::sync::Arc;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use kiravale_proto::{MAX_FILTER_CLIENT_COUNT, PayloadFilter};
-use kiravale_types::governance::{EntryLocation, Registry};
+use kiravale_types::governance::Registry;
 use kiravale_types::receipt::SearchQuery;
 use kiravale_types::{Digest, Entry, EntryKind, Position, PublicKey, Role};
 
@@ -90,9 +90,9 @@ impl Subscription {
         let (mut current, mut end) = (subscription.registry.clone(), Position(0));
         while let Some(page) = pages.try_next().await? {
             for entry in page.entries.iter().map(|certificate| &certificate.entry) {
-                apply_entry(&mut current, entry, subscription.ledger_id);
+                current.replay_entry(entry, subscription.ledger_id);
                 if entry.position < start {
-                    apply_entry(&mut subscription.registry, entry, subscription.ledger_id);
+                    subscription.registry.replay_entry(entry, subscription.ledger_id);
                 }
             }
             end = page.end;
@@ -118,7 +118,7 @@ impl Subscription {
         for entry in range.entries {
             let (position, kind) = (entry.position, entry.request.get_kind());
             let changes_registry =
-                !self.members.is_empty() && apply_entry(&mut self.registry, &entry, self.ledger_id);
+                !self.members.is_empty() && self.registry.replay_entry(&entry, self.ledger_id);
             if position >= self.start && self.filter.matches(kind, &entry.request.get_client()) {
                 entries.push(entry);
             }
@@ -150,20 +150,5 @@ impl Subscription {
             )));
         }
         Ok(self.filter.clients.replace(keys) != self.filter.clients)
-    }
-}
-
-/// Applies a certified entry, and returns whether it is one that can change the registry.
-fn apply_entry(registry: &mut Registry, entry: &Entry, ledger_id: Digest) -> bool {
-    let &Entry { position, height, timestamp, ref request } = entry;
-    match request.get_kind() {
-        EntryKind::Governance => registry
-            .apply_entry(request, &EntryLocation { ledger_id, position, height, timestamp })
-            .is_ok(),
-        EntryKind::SetChange => {
-            registry.start_next_set();
-            true
-        }
-        _ => false,
     }
 }

@@ -1,7 +1,7 @@
 //! Measures the CPU time of the store per request, background threads included. Each build and
 //! commit starts with cold processor caches, as on a machine that runs many validators.
 //!
-//! Usage: `store_benchmark PARENT_DIRECTORY increasing|random BLOCK_COUNT`
+//! Usage: `store_benchmark PARENT_DIRECTORY uuid7|random BLOCK_COUNT`
 
 use std::collections::VecDeque;
 use std::error::Error;
@@ -18,6 +18,9 @@ use rustix::time::{ClockId, clock_gettime};
 
 const CLIENT_COUNT: usize = 2000;
 const REQUESTS_PER_BLOCK: u64 = 560;
+const REQUESTS_PER_MS: u64 = 40;
+/// The clients' clocks differ by up to this much, so a member's ids do not arrive in order.
+const CLOCK_SPREAD_MS: u64 = 100;
 const UNCOMMITTED_BLOCK_COUNT: usize = 20;
 /// Larger than the last-level cache.
 const EVICTION_BYTES: usize = 48 << 20;
@@ -29,7 +32,7 @@ const READ_COUNT: u64 = 20_000;
 fn main() -> Result<(), Box<dyn Error>> {
     let arguments: Vec<_> = std::env::args().skip(1).collect();
     let [parent_directory, id_order, block_count] = &arguments[..] else {
-        return Err("usage: store_benchmark PARENT_DIRECTORY increasing|random BLOCK_COUNT".into());
+        return Err("usage: store_benchmark PARENT_DIRECTORY uuid7|random BLOCK_COUNT".into());
     };
     let consortium = TestConsortium::new(31, CLIENT_COUNT);
     let directory = tempfile::TempDir::with_prefix_in("ledger-benchmark-", parent_directory)?;
@@ -111,9 +114,11 @@ fn build_draft(consortium: &TestConsortium, parent: &ChainState, is_random: bool
     let build_request = |position: u64| {
         let template = templates.choose_weighted(&mut rand::rng(), |(.., weight)| *weight);
         let (mut envelope, payload, _) = template.expect("the weights are positive").clone();
-        envelope.client =
-            consortium.client_keys[rand::random_range(0..CLIENT_COUNT)].get_public_key();
-        let id = if is_random { rand::random() } else { u128::from(position) };
+        let client_index = rand::random_range(0..CLIENT_COUNT);
+        envelope.client = consortium.client_keys[client_index].get_public_key();
+        let clock_ms = position / REQUESTS_PER_MS + client_index as u64 % CLOCK_SPREAD_MS;
+        let uuid7 = u128::from(clock_ms) << 80 | 7 << 76 | u128::from(position);
+        let id = if is_random { rand::random() } else { uuid7 };
         envelope.request_id = RequestId(id.to_be_bytes());
         Request::assemble(&envelope, &Signature([0; 64]), &payload).expect("the content is valid")
     };

@@ -9,7 +9,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::checkpoint::{Checkpoint, Prefix};
 use crate::encoding::{decode, encode};
 use crate::limits::MAX_REQUEST_BYTES;
-use crate::{CommitCertificate, Committee, Entry, Height, Position, Request, Timestamp};
+use crate::merkle::Frontier;
+use crate::{CommitCertificate, Committee, Digest, Entry, Height, Position, Request, Timestamp};
 
 /// The magic bytes and the version.
 const FILE_PREFIX: &[u8; 8] = b"KVARCHV\x01";
@@ -48,38 +49,61 @@ pub fn append_entry(entry: &Entry, output: &mut Vec<u8>) {
     fields.serialize(output).expect("a vector accepts every write");
 }
 
-/// Verifies an archive in constant memory. `committee` may lack the archive's set changes.
-pub fn verify_archive(
-    mut input: impl Read,
-    committee: &Arc<Committee>,
-) -> io::Result<VerifiedArchive> {
-    if !<[u8; 8]>::deserialize_reader(&mut input).is_ok_and(|prefix| prefix == *FILE_PREFIX) {
-        return Err(build_error("the file is not an archive of version 1"));
+/// Verifies an archive in constant memory.
+pub struct ArchiveReader<Input> {
+    /// The verified proofs.
+    pub header: ArchiveHeader,
+    /// The newest validator set that the archive or the caller knows.
+    pub committee: Arc<Committee>,
+    input: Input,
+}
+
+impl<Input: Read> ArchiveReader<Input> {
+    /// Reads and verifies the header. `known` may lack the archive's set changes.
+    pub fn open(mut input: Input, known: &Arc<Committee>) -> io::Result<Self> {
+        if !<[u8; 8]>::deserialize_reader(&mut input).is_ok_and(|prefix| prefix == *FILE_PREFIX) {
+            return Err(build_error("the file is not an archive of version 1"));
+        }
+        let header = read_byte_list(&mut input, MAX_HEADER_BYTES)?;
+        let header: ArchiveHeader = decode(&header).map_err(build_error)?;
+        let mut committee = known.clone();
+        for change in header.set_changes.iter().skip(known.get_number() as usize) {
+            committee = committee.apply_change(change).map_err(build_error)?;
+        }
+        for certificate in [&header.first, &header.last] {
+            certificate.verify(&committee).map_err(build_error)?;
+        }
+        Ok(Self { header, committee, input })
     }
-    let header = read_byte_list(&mut input, MAX_HEADER_BYTES)?;
-    let ArchiveHeader { set_changes, first, last } = decode(&header).map_err(build_error)?;
-    let mut committee = committee.clone();
-    for change in set_changes.iter().skip(committee.get_number() as usize) {
-        committee = committee.apply_change(change).map_err(build_error)?;
+
+    /// Returns the tree of the ledger's entries before the archive.
+    pub fn build_earlier_frontier(&self) -> Frontier {
+        Prefix::new(&self.header.first).build_earlier_frontier()
     }
-    for certificate in [&first, &last] {
-        certificate.verify(&committee).map_err(build_error)?;
+
+    /// Passes each entry and its leaf hash to `visit`. They are certified only if this succeeds.
+    pub fn verify_entries(
+        mut self,
+        mut visit: impl FnMut(Entry, Digest),
+    ) -> io::Result<VerifiedArchive> {
+        let positions = self.header.first.entry.position.0..self.header.last.entry.position.0 + 1;
+        let mut tree = self.build_earlier_frontier();
+        for position in positions.clone() {
+            let entry = read_entry(&mut self.input, Position(position))
+                .map_err(|error| build_error(format!("position {position}: {error}")))?;
+            let leaf_hash = entry.compute_leaf_hash();
+            tree.append_leaf(leaf_hash, |_, _| {});
+            visit(entry, leaf_hash);
+        }
+        let checkpoint = Prefix::new(&self.header.last).build_checkpoint();
+        if positions.is_empty() || tree.compute_root() != checkpoint.root {
+            return Err(build_error("the entries are not those of the certified ledger"));
+        }
+        if self.input.read(&mut [0])? != 0 {
+            return Err(build_error("bytes follow the last entry"));
+        }
+        Ok(VerifiedArchive { positions, checkpoint })
     }
-    let positions = first.entry.position.0..last.entry.position.0 + 1;
-    let mut tree = Prefix::new(&first).build_earlier_frontier();
-    for position in positions.clone() {
-        let entry = read_entry(&mut input, Position(position))
-            .map_err(|error| build_error(format!("position {position}: {error}")))?;
-        tree.append_leaf(entry.compute_leaf_hash(), |_, _| {});
-    }
-    let checkpoint = Prefix::new(&last).build_checkpoint();
-    if positions.is_empty() || tree.compute_root() != checkpoint.root {
-        return Err(build_error("the entries are not those of the certified ledger"));
-    }
-    if input.read(&mut [0])? != 0 {
-        return Err(build_error("bytes follow the last entry"));
-    }
-    Ok(VerifiedArchive { positions, checkpoint })
 }
 
 fn read_entry(input: &mut impl Read, position: Position) -> io::Result<Entry> {

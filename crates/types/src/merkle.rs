@@ -2,8 +2,11 @@
 //!
 //! Proofs are built from the hashes of complete subtrees, which never change once they exist.
 
+mod collector;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
+pub use self::collector::PathCollector;
 use crate::Digest;
 
 /// The first byte of a hashed leaf.

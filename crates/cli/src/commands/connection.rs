@@ -16,7 +16,7 @@ use crate::signals::StopSignals;
 #[derive(clap::Args)]
 pub struct CredentialArguments {
     #[command(flatten)]
-    genesis: GenesisArgument,
+    pub(super) genesis: GenesisArgument,
     /// A private key file whose public key is registered
     #[arg(long, value_name = "FILE", env = "KIRAVALE_KEY")]
     key: PathBuf,
@@ -25,7 +25,7 @@ pub struct CredentialArguments {
 #[derive(clap::Args)]
 pub struct ConnectionArguments {
     #[command(flatten)]
-    credentials: CredentialArguments,
+    pub credentials: CredentialArguments,
     /// The index of the validator to call first. `get`, `status` and `audit compare` ask only it
     #[arg(long, value_name = "INDEX")]
     validator: Option<u16>,

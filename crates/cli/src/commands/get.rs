@@ -1,10 +1,13 @@
 //! `kiravale get`.
 
+use std::path::Path;
+
 use anyhow::{Context, Result, bail};
 use kiravale_client::RequestOutcome;
 use kiravale_types::{CommitCertificate, Position, PublicKey, RequestId, RequestKey};
 
-use super::connection::{Connection, ConnectionArguments};
+use super::connection::Connection;
+use super::stored_history::{Selection, SourceArguments};
 use crate::record::RecordArguments;
 
 #[derive(clap::Args)]
@@ -16,20 +19,23 @@ pub struct Arguments {
     /// The id of the request
     #[arg(long, group = "selector", value_name = "UUID")]
     request_id: Option<RequestId>,
-    /// The public key that signed the request with that id [default: that of --key]
+    /// A client key of the member that signed the request [default: that of --key; with --from, any]
     #[arg(long, conflicts_with = "position", value_name = "HEX")]
     client: Option<PublicKey>,
     /// Find the entry if it was certified before this command began. It needs a quorum
     #[arg(long, conflicts_with = "validator")]
     linearizable: bool,
     #[command(flatten)]
-    connection: ConnectionArguments,
+    source: SourceArguments,
     #[command(flatten)]
     record: RecordArguments,
 }
 
 pub async fn get_record(arguments: &Arguments) -> Result<()> {
-    let connection = arguments.connection.open_connection()?;
+    if let Some(path) = &arguments.source.from {
+        return get_stored_record(arguments, path);
+    }
+    let connection = arguments.source.connection.open_connection()?;
     let output = arguments.record.open_output()?;
     if arguments.linearizable {
         connection.wait_for_response(connection.client.get_latest_head()).await??;
@@ -47,6 +53,33 @@ pub async fn get_record(arguments: &Arguments) -> Result<()> {
     };
     connection.wait_for_response(connection.client.fetch_members([&certificate.entry])).await??;
     output.write_record(&certificate, connection.get_consortium())
+}
+
+fn get_stored_record(arguments: &Arguments, path: &Path) -> Result<()> {
+    let output = arguments.record.open_output()?;
+    let genesis = &arguments.source.connection.credentials.genesis;
+    let selection = Selection::search_history(path, genesis, |entry| {
+        arguments.position == Some(entry.position.0)
+            || arguments.request_id == Some(entry.request.get_key().request_id)
+    })?;
+    let mut records: Vec<_> =
+        selection.entries.iter().map(|it| selection.build_certificate(it)).collect();
+    if let Some((client, request_id)) = arguments.client.zip(arguments.request_id) {
+        let position = selection.choose_position(RequestKey { client, request_id });
+        records.retain(|record| Some(record.entry.position) == position);
+    }
+    let (start, end) = (selection.positions.start, selection.positions.end);
+    match &records[..] {
+        [record] => output.write_record(record, &selection.consortium),
+        [] => bail!(
+            "found no such entry in {path:?}, which has {} entries from position {start}",
+            end - start
+        ),
+        _ => {
+            let positions: Vec<_> = records.iter().map(|record| record.entry.position.0).collect();
+            bail!("the id is at the positions {positions:?}; pass --client or --position")
+        }
+    }
 }
 
 pub(super) async fn get_by_position(

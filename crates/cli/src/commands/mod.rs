@@ -21,6 +21,7 @@ pub mod reconstruct_log;
 pub mod run;
 pub mod sign;
 pub mod status;
+mod stored_history;
 pub mod submit;
 pub mod subscribe;
 pub mod timeline;

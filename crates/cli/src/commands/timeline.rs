@@ -4,7 +4,7 @@ use anyhow::{Context, Result};
 use futures::TryStreamExt;
 use kiravale_types::{CommitCertificate, Entry, Position, check_trade_id};
 
-use super::connection::ConnectionArguments;
+use super::stored_history::{Selection, SourceArguments};
 use crate::output::{escape_text, print_json_lines, print_line};
 use crate::record::{UNPROVEN_MEMBER, format_kind, format_timestamp};
 
@@ -22,29 +22,56 @@ pub struct Arguments {
     #[arg(long)]
     json: bool,
     #[command(flatten)]
-    connection: ConnectionArguments,
+    source: SourceArguments,
 }
 
 pub async fn print_timeline(arguments: &Arguments) -> Result<()> {
-    let connection = arguments.connection.open_connection()?;
-    if arguments.linearizable {
-        connection.limit_wait(connection.client.get_latest_head()).await??;
-    }
-    let start = Position(arguments.start_position);
-    let mut pages = connection.client.read_timeline(&arguments.trade_id, start);
-    let (mut entry_count, mut end) = (0, start);
-    while let Some(page) = connection.limit_wait(pages.try_next()).await?? {
-        (entry_count, end) = (entry_count + page.entries.len(), page.end);
-        connection
-            .limit_wait(connection.client.fetch_members(page.entries.iter().map(|it| &it.entry)))
-            .await??;
-        let attribute =
-            |certificate| connection.get_consortium().attribute_certificate(certificate);
-        let certificates: Vec<_> = page.entries.into_iter().map(attribute).collect();
-        if !arguments.json {
-            certificates.iter().try_for_each(|it| print_line(format_entry(it)))?;
-        } else if !print_json_lines(&certificates)? {
-            break;
+    let (start, mut entry_count) = (Position(arguments.start_position), 0);
+    // Returns whether standard output is still open.
+    let mut print_entry = |certificate: CommitCertificate| {
+        entry_count += 1;
+        if arguments.json {
+            print_json_lines(&[certificate])
+        } else {
+            print_line(format_entry(&certificate)).map(|()| true)
+        }
+    };
+    let mut end = start;
+    if let Some(path) = &arguments.source.from {
+        let genesis = &arguments.source.connection.credentials.genesis;
+        let selection =
+            Selection::search_history(path, genesis, |Entry { position, request, .. }| {
+                *position >= start
+                    && !request.get_kind().is_system()
+                    && request.get_trade_id() == arguments.trade_id
+            })?;
+        if selection.positions.start > start.0 {
+            eprintln!(
+                "warning: {path:?} lacks the entries before position {}",
+                selection.positions.start
+            );
+        }
+        end = Position(selection.positions.end);
+        for entry in &selection.entries {
+            if !print_entry(selection.build_certificate(entry))? {
+                return Ok(());
+            }
+        }
+    } else {
+        let connection = arguments.source.connection.open_connection()?;
+        if arguments.linearizable {
+            connection.limit_wait(connection.client.get_latest_head()).await??;
+        }
+        let mut pages = connection.client.read_timeline(&arguments.trade_id, start);
+        while let Some(page) = connection.limit_wait(pages.try_next()).await?? {
+            end = page.end;
+            let entries = page.entries.iter().map(|it| &it.entry);
+            connection.limit_wait(connection.client.fetch_members(entries)).await??;
+            for certificate in page.entries {
+                if !print_entry(connection.get_consortium().attribute_certificate(certificate))? {
+                    return Ok(());
+                }
+            }
         }
     }
     // The search is exact, so that it finds a stored id that breaks the rule.

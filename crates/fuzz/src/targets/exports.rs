@@ -1,6 +1,6 @@
 //! Archives and checkpoints, which an auditor may get from anyone.
 
-use kiravale_types::archive::{ArchiveHeader, append_entry, verify_archive};
+use kiravale_types::archive::{ArchiveHeader, ArchiveReader, append_entry};
 use kiravale_types::checkpoint::{Checkpoint, Prefix};
 use kiravale_types::{CommitCertificate, Position};
 
@@ -27,7 +27,9 @@ impl Target for ArchiveTarget {
     }
 
     fn process_input(&mut self, input: &[u8]) -> bool {
-        let is_valid = verify_archive(input, &CONSORTIUM.committee).is_ok();
+        let is_valid = ArchiveReader::open(input, &CONSORTIUM.committee)
+            .and_then(|archive| archive.verify_entries(|_, _| {}))
+            .is_ok();
         assert!(!is_valid || self.build_seeds() == [input], "an edited archive verifies");
         is_valid
     }

@@ -83,6 +83,11 @@ impl LedgerScanner {
         self.target.as_ref().map(|stored| &stored.head)
     }
 
+    /// Returns the newest validator set that the directory or the caller knows.
+    pub fn get_committee(&self) -> &Arc<Committee> {
+        &self.committee
+    }
+
     /// Returns the length of the block stream up to that block.
     pub fn get_byte_count(&self) -> u64 {
         self.target.as_ref().map_or(0, |stored| stored.end_offset)

@@ -13,7 +13,7 @@ use crate::limits::{
     MAX_KEY_REPLACEMENT_COUNT, MAX_NAME_BYTES, MAX_OPEN_PROPOSAL_COUNT, MAX_REGISTRATION_COUNT,
     MIN_VALIDATOR_COUNT,
 };
-use crate::{Digest, Height, Position, PublicKey, Request, Timestamp};
+use crate::{Digest, Entry, EntryKind, Height, Position, PublicKey, Request, Timestamp};
 
 /// Each change of addresses costs a seal, so a member makes at most one per interval on its own.
 const ADDRESS_CHANGE_INTERVAL: Duration = Duration::from_secs(24 * 3600);
@@ -117,6 +117,20 @@ impl Registry {
                 let name = self.find_governing_member(&signer)?.validator.name.clone();
                 self.withdraw_approval(&name, &id, location.timestamp)
             }
+        }
+    }
+
+    /// Applies a certified entry, and returns whether it is one that can change the registry.
+    pub fn replay_entry(&mut self, entry: &Entry, ledger_id: Digest) -> bool {
+        let &Entry { position, height, timestamp, ref request } = entry;
+        let location = EntryLocation { ledger_id, position, height, timestamp };
+        match request.get_kind() {
+            EntryKind::Governance => self.apply_entry(request, &location).is_ok(),
+            EntryKind::SetChange => {
+                self.start_next_set();
+                true
+            }
+            _ => false,
         }
     }
 

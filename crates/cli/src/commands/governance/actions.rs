@@ -94,11 +94,15 @@ pub struct NewKey {
 }
 
 impl MemberAction {
-    /// `signer` is the name of the member whose governance key signs.
-    pub fn build_action(self, ledger_id: &Digest, signer: &str) -> Result<GovernanceAction> {
-        let get_name = |owner: Owner| owner.member.unwrap_or_else(|| signer.to_owned());
+    /// `get_signer` returns the name of the member whose governance key signs.
+    pub fn build_action(
+        self,
+        ledger_id: &Digest,
+        get_signer: impl Fn() -> Result<String>,
+    ) -> Result<GovernanceAction> {
+        let get_name = |owner: Owner| owner.member.map_or_else(&get_signer, Ok);
         let prove_key = |NewKey { new_key, proof, owner }| -> Result<_> {
-            let member = get_name(owner);
+            let member = get_name(owner)?;
             let key = match proof {
                 Some(proof) => ProvenKey { public_key: read_public_key(&new_key)?, proof },
                 None => ProvenKey::prove_possession(
@@ -120,11 +124,11 @@ impl MemberAction {
             }
             Self::RevokeClient { client_key, owner } => {
                 let public_key = read_public_key(&client_key)?;
-                GovernanceAction::RevokeClient { member: get_name(owner), public_key }
+                GovernanceAction::RevokeClient { member: get_name(owner)?, public_key }
             }
             Self::ChangeAddresses { peer_address, api_address, owner } => {
                 let addresses = Addresses { peer_address, api_address };
-                GovernanceAction::ChangeAddresses { member: get_name(owner), addresses }
+                GovernanceAction::ChangeAddresses { member: get_name(owner)?, addresses }
             }
         })
     }

@@ -2,6 +2,7 @@
 
 mod actions;
 mod listing;
+mod offline;
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -12,7 +13,7 @@ use kiravale_types::governance::{
     GovernanceAction, GovernanceEntry, Proposal, ProvenKey, RegistryView,
 };
 use kiravale_types::key_file::read_key_file;
-use kiravale_types::{Digest, Position};
+use kiravale_types::{Digest, Position, Request};
 use serde_json::json;
 
 use self::actions::{MemberAction, QuorumAction};
@@ -34,6 +35,13 @@ pub struct Arguments {
     /// Print JSON
     #[arg(long)]
     json: bool,
+    /// Only sign the entry, without a network, and write it to this new file for `submit`
+    #[arg(long, value_name = "FILE")]
+    signed_output: Option<PathBuf>,
+    /// With --signed-output, how long the entry can be recorded
+    #[arg(long, value_name = "SECONDS", default_value_t = 86_400)]
+    #[arg(value_parser = clap::value_parser!(u64).range(30..=30 * 86_400))]
+    lifetime_s: u64,
     #[command(subcommand)]
     command: Command,
 }
@@ -46,6 +54,14 @@ enum Command {
         #[arg(long, value_name = "NAME")]
         clients: Option<String>,
     },
+    /// Submit a file from --signed-output. --key may be any client key
+    Submit { file: PathBuf },
+    #[command(flatten)]
+    Sign(SigningCommand),
+}
+
+#[derive(clap::Subcommand)]
+enum SigningCommand {
     /// Open a proposal, with the signer's approval
     #[command(subcommand)]
     Propose(QuorumAction),
@@ -78,13 +94,34 @@ pub struct ProofArguments {
 #[derive(serde::Serialize)]
 struct Outcome {
     position: Position,
+    /// `None` if an approval is submitted again after its proposal has closed.
     #[serde(flatten)]
-    action: GovernanceAction,
+    action: Option<GovernanceAction>,
     /// The id of the proposal, unless the member acted alone.
     proposal: Option<Digest>,
 }
 
-pub async fn run_governance(arguments: Arguments) -> Result<()> {
+impl SigningCommand {
+    fn build_entry(
+        self,
+        ledger_id: &Digest,
+        get_signer: impl Fn() -> Result<String>,
+    ) -> Result<GovernanceEntry> {
+        Ok(match self {
+            Self::Propose(action) => GovernanceEntry::Propose(action.build_action()?),
+            Self::Member(action) => {
+                GovernanceEntry::Propose(action.build_action(ledger_id, get_signer)?)
+            }
+            Self::Approve { id } => GovernanceEntry::Approve(id),
+            Self::Withdraw { id } => GovernanceEntry::Withdraw(id),
+        })
+    }
+}
+
+pub async fn run_governance(mut arguments: Arguments) -> Result<()> {
+    if let Some(path) = arguments.signed_output.take() {
+        return offline::write_signed_entry(arguments, &path);
+    }
     let mut connection = arguments.connection.open_connection()?;
     let config = ClientConfig { request_lifetime: ENTRY_LIFETIME, ..connection.config.clone() };
     connection.client = connection.create_client(config)?;
@@ -93,7 +130,8 @@ pub async fn run_governance(arguments: Arguments) -> Result<()> {
         _ => None,
     };
     let view = connection.wait_for_response(fetch_registry(&connection, clients_of)).await??;
-    let outcome = match arguments.command {
+    let ledger_id = connection.get_consortium().get_ledger_id();
+    let request = match arguments.command {
         Command::List { clients: Some(name) }
             if view.members.iter().all(|member| member.validator.name != name) =>
         {
@@ -103,34 +141,33 @@ pub async fn run_governance(arguments: Arguments) -> Result<()> {
         Command::List { .. } => {
             return listing::print_registry(&view, &connection.get_consortium().get_committee());
         }
-        Command::Propose(action) => propose_action(&connection, action.build_action()?).await?,
-        Command::Member(action) => {
-            let mut members = view.members.iter();
-            let signer = members.find(|member| member.governance_key == connection.public_key);
-            let signer = signer.context("--key is not the governance key of a member")?;
-            let ledger_id = connection.get_consortium().get_ledger_id();
-            let action = action.build_action(ledger_id, &signer.validator.name)?;
-            let is_own = action.get_self_governing_member() == Some(&signer.validator.name);
-            let is_final = is_own && !matches!(action, GovernanceAction::ChangeAddresses { .. });
-            let outcome = propose_action(&connection, action).await?;
-            let proposal = match outcome.proposal.filter(|_| !is_final) {
-                Some(id) if is_own => find_open_proposal(&connection, id).await?,
-                proposal => proposal,
-            };
-            Outcome { proposal, ..outcome }
-        }
-        Command::Approve { id } => {
-            answer_proposal(&connection, &view, id, GovernanceEntry::Approve).await?
-        }
-        Command::Withdraw { id } => {
-            answer_proposal(&connection, &view, id, GovernanceEntry::Withdraw).await?
+        Command::Submit { file } => offline::read_signed_entry(&file, ledger_id)?,
+        Command::Sign(command) => {
+            let entry = command.build_entry(ledger_id, || {
+                let signer =
+                    view.members.iter().find(|it| it.governance_key == connection.public_key);
+                Ok(signer
+                    .context("--key is not the governance key of a member")?
+                    .validator
+                    .name
+                    .clone())
+            })?;
+            if let GovernanceEntry::Approve(id) | GovernanceEntry::Withdraw(id) = entry
+                && find_action(&view, id).is_none()
+            {
+                bail!(
+                    "no open proposal has the id {id}; it was executed or withdrawn, or has expired"
+                );
+            }
+            connection.client.sign_governance(&entry).await?
         }
     };
+    let outcome = submit_entry(&connection, &view, &request).await?;
     if arguments.json {
         return print_json(&outcome);
     }
     let mut lines = vec![format!("Recorded at position {}", outcome.position)];
-    lines.extend(listing::format_action(&outcome.action));
+    lines.extend(outcome.action.iter().flat_map(listing::format_action));
     lines.extend(outcome.proposal.map(|id| format!("Proposal {id}")));
     print_line(lines.join("\n"))
 }
@@ -151,31 +188,40 @@ async fn fetch_registry(connection: &Connection, clients_of: Option<&str>) -> Re
     }
 }
 
-async fn find_open_proposal(connection: &Connection, id: Digest) -> Result<Option<Digest>> {
-    let view = connection.wait_for_response(fetch_registry(connection, None)).await??;
-    Ok(view.proposals.iter().map(Proposal::get_id).find(|open_id| *open_id == id))
+fn find_action(view: &RegistryView, id: Digest) -> Option<GovernanceAction> {
+    Some(view.proposals.iter().find(|proposal| proposal.get_id() == id)?.action.clone())
 }
 
-async fn propose_action(connection: &Connection, action: GovernanceAction) -> Result<Outcome> {
-    let position = submit_entry(connection, GovernanceEntry::Propose(action.clone())).await?;
-    Ok(Outcome { position, proposal: Some(Proposal::compute_id(position, &action)), action })
-}
-
-async fn answer_proposal(
+/// `view` is the registry before the submission.
+async fn submit_entry(
     connection: &Connection,
     view: &RegistryView,
-    id: Digest,
-    build_entry: fn(Digest) -> GovernanceEntry,
+    request: &Request,
 ) -> Result<Outcome> {
-    let Some(proposal) = view.proposals.iter().find(|proposal| proposal.get_id() == id) else {
-        bail!("no open proposal has the id {id}; it was executed or withdrawn, or has expired");
-    };
-    let position = submit_entry(connection, build_entry(id)).await?;
-    Ok(Outcome { position, action: proposal.action.clone(), proposal: Some(id) })
-}
-
-async fn submit_entry(connection: &Connection, entry: GovernanceEntry) -> Result<Position> {
-    let outcome = connection.wait_for_response(connection.client.submit_governance(&entry)).await;
+    let client = &connection.client;
+    // The entry may revoke the key that makes these calls.
+    let signer = connection.wait_for_response(client.find_member(request.get_client())).await??;
+    let outcome = connection.wait_for_response(client.submit_signed_governance(request)).await;
     let hint = "the outcome is unknown; `kiravale governance list` shows the registry";
-    Ok(outcome.context(hint)??.entry.position)
+    let position = outcome.context(hint)??.entry.position;
+    let (action, proposal) = match GovernanceEntry::decode(request.get_payload())? {
+        GovernanceEntry::Propose(action) => {
+            let id = Proposal::compute_id(position, &action);
+            let is_own = signer.is_some() && action.get_self_governing_member() == signer.as_ref();
+            let is_proposal = if is_own
+                && matches!(action, GovernanceAction::ChangeAddresses { .. })
+            {
+                let view = connection.wait_for_response(fetch_registry(connection, None)).await??;
+                find_action(&view, id).is_some()
+            } else {
+                !is_own
+            };
+            (Some(action), is_proposal.then_some(id))
+        }
+        GovernanceEntry::Approve(id) | GovernanceEntry::Withdraw(id) => {
+            (find_action(view, id), Some(id))
+        }
+        GovernanceEntry::Match { .. } => (None, None),
+    };
+    Ok(Outcome { position, action, proposal })
 }
