@@ -13,6 +13,8 @@ pub(crate) struct EntryLog {
     entries: Vec<Request>,
     positions: HashMap<(IdOwner, RequestId), Position>,
     submitted: HashSet<RequestKey>,
+    /// The entries that are not system entries.
+    pub(crate) request_count: usize,
 }
 
 /// The signers among which a request id is unique (R2).
@@ -51,6 +53,7 @@ impl EntryLog {
         if predecessor.is_some_and(|predecessor| !self.positions.contains_key(&predecessor)) {
             return Err(Violation::ClientOrder(position));
         }
+        self.request_count += usize::from(!request.get_kind().is_system());
         self.entries.push(request.clone());
         Ok(())
     }

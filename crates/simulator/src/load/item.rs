@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use kiravale_consensus::{Event, Message, Route};
+use kiravale_consensus::{Event, Heartbeat, Message, Route};
 use kiravale_types::{Batch, ValidatorIndex, VoteKind};
 use serde::{Deserialize, Serialize};
 use strum::VariantArray;
@@ -57,6 +57,14 @@ impl Item {
                 Event::RelayRequest(sender, batch, recipients)
             }
             Self::Batch(batch, _) => Event::Batch(sender, batch),
+        }
+    }
+
+    pub(super) fn get_heartbeat_mut(&mut self) -> Option<&mut Heartbeat> {
+        let Self::Message(message) = self else { return None };
+        match Rc::make_mut(message) {
+            Message::Heartbeat(heartbeat) => Some(heartbeat),
+            _ => None,
         }
     }
 

@@ -1,8 +1,9 @@
 //! Each validator's uplink and downlink, and the delays between them.
 //!
-//! A frame passes its sender's uplink, the delay, and its receiver's downlink. Connections share a
-//! link equally. Control frames precede all others on an uplink; on a downlink they wait only for
-//! the router's buffer. Clients are at their member's site, and their own links have no limit.
+//! A frame passes its sender's uplink, the delay, and its receiver's downlink. On an uplink, control
+//! frames precede all others, and weights stand for the scheduler's other priorities and minimum
+//! shares. Connections share a downlink equally, and control frames wait only for the router's
+//! buffer. Clients are at their member's site, and their own links have no limit.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -20,6 +21,8 @@ use super::{LoadScheduler, Task};
 
 /// The queue of the router before a downlink.
 const MAX_BUFFER_DELAY: Duration = Duration::from_millis(100);
+/// The pace of the uplink's scheduler, as a fraction of the link's speed.
+const UPLINK_UTILIZATION: f64 = 0.95;
 const PACKET_PAYLOAD_BYTES: usize = 1280;
 const PACKET_HEADER_BYTES: usize = 84;
 /// On a lossy link, a frame between validators gets one parity packet per this many.
@@ -63,8 +66,11 @@ pub(super) struct LinkId {
 }
 
 pub(super) struct Links {
-    /// By validator: the downlink, then the uplink.
+    /// By validator: the downlink, then the uplink. Each has three queues per peer, for batches,
+    /// fetched batches and catch-up. Then an uplink has one for replies, and a downlink one per client.
     links: Vec<[SharedResource<Frame>; 2]>,
+    /// By validator: the transmission time of the batches on its uplink.
+    batch_backlogs: Vec<Duration>,
     /// The transmission time of a byte. It is 0 on unlimited links.
     byte_time_ns: f64,
     /// One way, by the members of the source and of the destination.
@@ -96,8 +102,17 @@ impl Links {
         let list_delays =
             |from| validators.clone().map(|to| topology.get_round_trip(from, to) / 2).collect();
         let count = topology.get_validator_count();
+        // An urgent class leaves the batches of all peers a third of the link.
+        let urgent_weight = 2 * count as u64;
+        let mut uplink_weights = [1, urgent_weight, count.div_ceil(8) as u64].repeat(count);
+        uplink_weights.push(urgent_weight);
         Self {
-            links: (0..count).map(|_| [1.0; 2].map(SharedResource::new)).collect(),
+            links: (0..count)
+                .map(|_| {
+                    [Vec::new(), uplink_weights.clone()].map(|it| SharedResource::new(1.0, it))
+                })
+                .collect(),
+            batch_backlogs: vec![Duration::ZERO; count],
             byte_time_ns: topology.validator_mbit_s.map_or(0.0, |rate| 8e3 / rate.0),
             delays: validators.clone().map(list_delays).collect(),
             added_delays: vec![Duration::ZERO; count],
@@ -119,6 +134,16 @@ impl Links {
         self.get_link(link).get_backlog(now)
     }
 
+    /// Returns the part of the backlog of the uplink of `validator` that consists of batches.
+    pub(super) fn get_batch_backlog(
+        &mut self,
+        validator: ValidatorIndex,
+        now: Duration,
+    ) -> Duration {
+        self.get_backlog(LinkId { validator, is_uplink: true }, now)
+            .min(self.batch_backlogs[validator.as_usize()])
+    }
+
     pub(super) fn count_traffic(&mut self, kind: &'static str, count: usize, byte_count: usize) {
         let [total_count, total_bytes] = self.traffic.entry(kind).or_default();
         *total_count += count as u64;
@@ -127,8 +152,10 @@ impl Links {
 
     pub(super) fn enter_link(&mut self, id: LinkId, frame: Frame, scheduler: &mut LoadScheduler) {
         let now = scheduler.get_now();
-        let cost_ns = self.compute_wire_bytes(&frame) as f64 * self.byte_time_ns;
-        let (cost, validator_count) = (Duration::from_nanos(cost_ns as u64), self.links.len());
+        let (cost, validator_count) = (self.compute_cost(id, &frame), self.links.len());
+        if id.is_uplink && matches!(frame.content, Content::Batch(..)) {
+            self.batch_backlogs[id.validator.as_usize()] += cost;
+        }
         let link = self.get_link(id);
         if cost.is_zero() {
             return self.leave_link(id, frame, now, scheduler);
@@ -140,10 +167,13 @@ impl Links {
             return self.leave_link(id, frame, time, scheduler);
         }
         let queue_index = match if id.is_uplink { frame.destination } else { frame.source } {
-            Endpoint::Validator(peer) => {
-                2 * peer.as_usize() + usize::from(matches!(frame.content, Content::Batch(..)))
-            }
-            Endpoint::Client(client) => 2 * validator_count + client as usize,
+            Endpoint::Validator(peer) => match frame.content {
+                Content::Batch(_, Route::Answer) => 3 * peer.as_usize() + 1,
+                Content::Batch(..) => 3 * peer.as_usize(),
+                _ => 3 * peer.as_usize() + 2,
+            },
+            Endpoint::Client(_) if id.is_uplink => 3 * validator_count,
+            Endpoint::Client(client) => 3 * validator_count + client as usize,
         };
         link.push_item(queue_index, cost, frame, now);
         self.schedule_wake_up(id, scheduler);
@@ -152,6 +182,10 @@ impl Links {
     pub(super) fn poll_link(&mut self, id: LinkId, scheduler: &mut LoadScheduler) {
         let now = scheduler.get_now();
         while let Some(frame) = self.get_link(id).pop_finished(now, Frame::is_cancelled) {
+            if id.is_uplink && matches!(frame.content, Content::Batch(..)) {
+                let cost = self.compute_cost(id, &frame);
+                self.batch_backlogs[id.validator.as_usize()] -= cost;
+            }
             self.leave_link(id, frame, now, scheduler);
         }
         self.schedule_wake_up(id, scheduler);
@@ -198,6 +232,13 @@ impl Links {
         } else {
             scheduler.schedule_at(time, Task::EnterLink(downlink, frame));
         }
+    }
+
+    fn compute_cost(&self, id: LinkId, frame: &Frame) -> Duration {
+        let utilization = if id.is_uplink { UPLINK_UTILIZATION } else { 1.0 };
+        Duration::from_nanos(
+            (self.compute_wire_bytes(frame) as f64 * self.byte_time_ns / utilization) as u64,
+        )
     }
 
     fn compute_wire_bytes(&self, frame: &Frame) -> usize {

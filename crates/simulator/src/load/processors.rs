@@ -60,7 +60,7 @@ pub(super) struct Processors {
 impl Processors {
     pub(super) fn new(settings: &LoadSettings, validator_count: usize) -> Self {
         let machine_count = if settings.shared_machine { 1 } else { validator_count };
-        let create_machine = |_| SharedResource::new(settings.cores.get().into());
+        let create_machine = |_| SharedResource::new(settings.cores.get().into(), Vec::new());
         Self {
             machines: (0..machine_count).map(create_machine).collect(),
             times: vec![Default::default(); validator_count],

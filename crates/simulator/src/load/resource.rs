@@ -5,10 +5,14 @@ use std::collections::{BinaryHeap, VecDeque};
 use std::time::Duration;
 
 /// Serves the first item of each of its k non-empty queues, at `min(1, server_count / k)` of full
-/// speed. A queue is a thread or a connection.
+/// speed. A queue is a thread or a connection. On a single server, a queue of weight w counts as w.
 pub(super) struct SharedResource<T> {
     server_count: f64,
-    /// The service that an always non-empty queue would have received by `updated_at`.
+    /// Of the first queues. The others have weight 1.
+    weights: Vec<u64>,
+    /// Of all non-empty queues.
+    active_weight: u64,
+    /// The service that a busy queue of weight 1 would have received by `updated_at`.
     service_ns: f64,
     /// In the future while preempting work occupies the resource.
     updated_at: Duration,
@@ -22,9 +26,11 @@ pub(super) struct SharedResource<T> {
 }
 
 impl<T> SharedResource<T> {
-    pub(super) fn new(server_count: f64) -> Self {
+    pub(super) fn new(server_count: f64, weights: Vec<u64>) -> Self {
         Self {
             server_count,
+            weights,
+            active_weight: 0,
             service_ns: 0.0,
             updated_at: Duration::ZERO,
             queues: Vec::new(),
@@ -41,8 +47,7 @@ impl<T> SharedResource<T> {
             self.queues.resize_with(queue_index + 1, VecDeque::new);
         }
         if self.is_idle(queue_index) {
-            let end_ns = self.service_ns as u64 + cost.as_nanos() as u64;
-            self.heads.push(Reverse((end_ns, queue_index)));
+            self.start_service(queue_index, self.service_ns as u64, cost);
         }
         self.queues[queue_index].push_back((cost, item));
         self.remaining_ns += cost.as_nanos() as f64;
@@ -69,17 +74,19 @@ impl<T> SharedResource<T> {
             return None;
         }
         self.heads.pop();
+        let weight = self.get_weight(queue_index);
+        self.active_weight -= weight;
         let queue = &mut self.queues[queue_index];
         let (_, item) = queue.pop_front()?;
         match queue.front() {
             Some((cost, next)) if is_cancelled(next) => {
                 self.remaining_ns -= cost.as_nanos() as f64;
-                self.heads.push(Reverse((end_ns, queue_index)));
+                self.start_service(queue_index, end_ns, Duration::ZERO);
             }
-            Some((cost, _)) => {
-                self.heads.push(Reverse((end_ns + cost.as_nanos() as u64, queue_index)))
-            }
-            None => self.remaining_ns += self.service_ns - end_ns as f64,
+            Some(&(cost, _)) => self.start_service(queue_index, end_ns, cost),
+            // This discards the rounding errors.
+            None if self.heads.is_empty() => self.remaining_ns = 0.0,
+            None => self.remaining_ns += (self.service_ns - end_ns as f64) * weight as f64,
         }
         Some(item)
     }
@@ -102,15 +109,25 @@ impl<T> SharedResource<T> {
         Duration::from_nanos(self.remaining_ns as u64) + (self.updated_at - now)
     }
 
+    fn start_service(&mut self, queue_index: usize, start_ns: u64, cost: Duration) {
+        let weight = self.get_weight(queue_index);
+        self.active_weight += weight;
+        self.heads.push(Reverse((start_ns + cost.as_nanos() as u64 / weight, queue_index)));
+    }
+
+    fn get_weight(&self, queue_index: usize) -> u64 {
+        self.weights.get(queue_index).copied().unwrap_or(1)
+    }
+
     fn get_speed(&self) -> f64 {
-        (self.server_count / self.heads.len() as f64).min(1.0)
+        (self.server_count / self.active_weight as f64).min(1.0)
     }
 
     fn advance_time(&mut self, now: Duration) {
         if now > self.updated_at {
             let service_ns = (now - self.updated_at).as_nanos() as u64 as f64 * self.get_speed();
             self.service_ns += service_ns;
-            self.remaining_ns -= service_ns * self.heads.len() as f64;
+            self.remaining_ns -= service_ns * self.active_weight as f64;
             self.updated_at = now;
         }
     }
@@ -121,8 +138,9 @@ mod tests {
     use super::*;
 
     /// Queues `(queue_index, cost_ms)` at time 0, and returns the end of each in milliseconds.
+    /// Queue 4 has weight 4.
     fn list_end_times(server_count: f64, preempted_ms: u64, items: &[(usize, u64)]) -> Vec<u128> {
-        let mut resource = SharedResource::new(server_count);
+        let mut resource = SharedResource::new(server_count, vec![1, 1, 1, 1, 4]);
         for (index, &(queue_index, cost_ms)) in items.iter().enumerate() {
             resource.push_item(queue_index, Duration::from_millis(cost_ms), index, Duration::ZERO);
         }
@@ -146,6 +164,11 @@ mod tests {
     #[test]
     fn a_queue_uses_at_most_one_server() {
         assert_eq!(list_end_times(4.0, 0, &[(0, 10), (0, 10), (1, 5)]), [10, 20, 5]);
+    }
+
+    #[test]
+    fn a_queue_is_served_in_proportion_to_its_weight() {
+        assert_eq!(list_end_times(1.0, 0, &[(0, 40), (4, 40)]), [80, 50]);
     }
 
     #[test]

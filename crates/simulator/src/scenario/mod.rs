@@ -195,22 +195,23 @@ impl<'a> Scenario<'a> {
     }
 
     /// Under overload a new request may be refused, or wait behind a window of others (L5). So until
-    /// one has committed, the time limit applies to each next block.
+    /// one has committed, the time limit applies to each next request that any validator commits.
     fn require_backlog_to_commit(&mut self, quorum: &[NodeId]) -> Result<(), Violation> {
         self.cluster.set_request_rate(0.0);
         let request = self.cluster.create_request();
         let deadline = self.cluster.get_now() + DRAIN_TIMEOUT;
-        while quorum
-            .iter()
-            .all(|&node| self.cluster.find_position(node, &request.get_key()).is_none())
-        {
-            let height = self.cluster.get_max_height(quorum);
+        let is_committed = |cluster: &Cluster| {
+            quorum.iter().any(|&node| cluster.find_position(node, &request.get_key()).is_some())
+        };
+        while !is_committed(self.cluster) {
+            let request_count = self.cluster.world.invariants.entries.request_count;
             let timeout = COMMIT_RESUME_TIMEOUT.min(deadline - self.cluster.get_now());
             if !self.cluster.submit_until(&request, quorum, timeout, |cluster| {
-                cluster.get_max_height(quorum) > height
+                cluster.world.invariants.entries.request_count > request_count
+                    || is_committed(cluster)
             })? {
                 return Err(Violation::Timeout(format!(
-                    "the backlog's next block commits ({timeout:?})"
+                    "the backlog's next request commits ({timeout:?})"
                 )));
             }
         }

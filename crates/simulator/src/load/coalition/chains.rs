@@ -11,7 +11,6 @@ use kiravale_types::{
 
 use super::{Audience, Chain, Delivery, Effect, Item, Padding, Succession, convert_ms};
 use crate::load::Environment;
-use crate::load::links::LinkId;
 use crate::load::requests::ENVELOPE_BYTES;
 use crate::load::validator::{Process, Work};
 
@@ -61,9 +60,8 @@ impl Process {
             let work = Work::SendChain(Repetition { move_index, number: number + 1 });
             self.set_timer(actor.now + convert_ms(chain.interval_ms), work, env);
         }
-        let uplink = LinkId { validator: actor.validator, is_uplink: true };
         if !env.coalition.is_acting(&moves[move_index], actor)
-            || env.links.get_backlog(uplink, actor.now) > MAX_UPLINK_BACKLOG
+            || env.links.get_batch_backlog(actor.validator, actor.now) > MAX_UPLINK_BACKLOG
             || env.coalition.chains.signed_bytes > MAX_SIGNED_BYTES
         {
             return;

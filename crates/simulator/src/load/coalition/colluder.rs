@@ -1,6 +1,6 @@
 //! The points at which a colluder's process deviates from an honest one.
 
-use kiravale_consensus::{Behavior, Event, Message};
+use kiravale_consensus::{Behavior, Event, Heartbeat, Message};
 use kiravale_types::{ValidatorIndex, ValidatorSet};
 
 use super::{Actor, Coalition, Item, Strategy};
@@ -22,6 +22,7 @@ impl Simulation {
             members: members.clone(),
             moves: strategy.moves.clone().into(),
             origin: now + env.arrivals.first().map(|arrival| arrival.offset).unwrap_or_default(),
+            clock_offset_ms: strategy.clock_offset_ms,
             ..Coalition::default()
         };
         let validator_count = self.processes.len();
@@ -98,13 +99,17 @@ impl Process {
     pub(in crate::load) fn filter_input(
         &mut self,
         peer: ValidatorIndex,
-        item: Item,
+        mut item: Item,
         env: &mut Environment,
     ) {
         if let Item::Message(message) = &item
             && let Message::Fetch(items) = &**message
         {
             self.serve_chains(peer, items, env);
+        }
+        // A core limits its timestamps to the clocks of its peers (R5).
+        if let Some(Heartbeat { wall_clock, .. }) = item.get_heartbeat_mut() {
+            wall_clock.0 = wall_clock.0.saturating_add_signed(env.coalition.clock_offset_ms);
         }
         match env.coalition.schedule_input(self.get_actor(env), peer, item.get_kind(peer)) {
             Some(time) if time > env.get_now() => {

@@ -31,6 +31,7 @@ pub(super) struct Coalition {
     /// For [`Effect::Pace`], by actor, target and kind.
     paced_flows: HashMap<(ValidatorIndex, ValidatorIndex, Kind), PacedFlow>,
     chains: Chains,
+    clock_offset_ms: i64,
     /// The future requests of each colluder's own member.
     own_arrivals: HashMap<ValidatorIndex, VecDeque<Arrival>>,
 }
@@ -132,10 +133,10 @@ impl Coalition {
 
     /// Applies the claims of `actor` to `item`, which it sends to `peer`.
     pub(super) fn falsify_item(&self, actor: Actor, peer: ValidatorIndex, item: &mut Item) {
+        let Some(heartbeat) = item.get_heartbeat_mut() else { return };
+        heartbeat.wall_clock.0 = heartbeat.wall_clock.0.saturating_sub_signed(self.clock_offset_ms);
         for effect in self.iter_effects(actor, peer) {
-            if let (Effect::Claim(claim), Item::Message(message)) = (effect, &mut *item)
-                && let Message::Heartbeat(heartbeat) = Rc::make_mut(message)
-            {
+            if let Effect::Claim(claim) = effect {
                 claim.falsify_heartbeat(heartbeat);
             }
         }
@@ -180,7 +181,12 @@ impl Coalition {
             TargetSize::All => honest_count,
         };
         let start = origin + scale_percent(percent, honest_count);
-        (start..start + count).map(|index| self.honest[index % honest_count]).collect()
+        let indexes = if targets.is_inverted {
+            start + count..start + honest_count
+        } else {
+            start..start + count
+        };
+        indexes.map(|index| self.honest[index % honest_count]).collect()
     }
 }
 

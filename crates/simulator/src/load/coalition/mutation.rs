@@ -48,7 +48,7 @@ impl Mutator {
     fn change_strategy(&mut self, strategy: &mut Strategy) {
         let moves = &mut strategy.moves;
         let index = self.0.random_range(0..moves.len().max(1));
-        match self.0.random_range(0..20) {
+        match self.0.random_range(0..21) {
             0 => strategy.members = self.draw_members(),
             1 | 2 => strategy.clock_offset_ms = self.draw_clock_offset_ms(),
             3 => strategy.fills_pipeline ^= true,
@@ -57,6 +57,12 @@ impl Mutator {
             5..=8 => moves.push(self.draw_move()),
             9 | 10 => drop(moves.remove(index)),
             11 => moves.push(Move { targets: self.draw_targets(), ..moves[index].clone() }),
+            16 => {
+                let mut other = moves[index].clone();
+                other.targets.is_inverted ^= true;
+                (0..3).for_each(|_| self.change_effect(&mut other.effect));
+                moves.push(other);
+            }
             12 => moves[index].actors = self.draw_variant(),
             13 | 14 => moves[index].targets = self.draw_targets(),
             15 => (moves[index].start_ms, moves[index].duration_ms) = self.draw_period_ms(),
@@ -132,6 +138,7 @@ impl Mutator {
                 start_percent: self.0.random_range(0..10) * 10,
                 step_percent: self.choose_value(&[0, 0, 0, 5, 33, 50]),
                 follows_leader: self.0.random_bool(0.3),
+                is_inverted: false,
             },
         }
     }

@@ -12,7 +12,7 @@ use crate::load::Kind;
 pub struct Strategy {
     /// The choice of the f colluders.
     pub members: Members,
-    /// Added to their wall clocks.
+    /// Added to their timestamps. Their heartbeats report the true time.
     pub clock_offset_ms: i64,
     /// Whether they propose as often and as far ahead as the protocol permits.
     pub fills_pipeline: bool,
@@ -90,6 +90,8 @@ pub struct Targets {
     pub step_percent: u8,
     /// Whether the start counts from the current leader, instead of from index 0.
     pub follows_leader: bool,
+    /// Whether the targets are the honest validators outside the range.
+    pub is_inverted: bool,
 }
 
 /// A number of honest validators, in terms of f.

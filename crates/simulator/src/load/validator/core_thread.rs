@@ -12,7 +12,6 @@ use super::ledger_thread::LedgerWork;
 use super::{Process, Work};
 use crate::Violation;
 use crate::load::item::Item;
-use crate::load::links::LinkId;
 use crate::load::processors::Thread;
 use crate::load::{Environment, costs};
 use crate::node::WALL_CLOCK_ORIGIN;
@@ -107,9 +106,10 @@ impl Process {
         let now = core.read_clocks(time);
         if time >= core.next_backlog_at {
             core.next_backlog_at = time + BACKLOG_INTERVAL;
-            let uplink = LinkId { validator: self.id.validator, is_uplink: true };
-            let backlog =
-                env.links.get_backlog(uplink, time).max(std::mem::take(&mut core.input_backlog));
+            let backlog = env
+                .links
+                .get_batch_backlog(self.id.validator, time)
+                .max(std::mem::take(&mut core.input_backlog));
             core.events.push((Event::Backlog(backlog), time));
         }
         let mut cost = costs::CORE_ROUND.compute_time(core.events.len(), 0);

@@ -1,10 +1,10 @@
 //! The verification pool: rounds of client signatures, for admission and for peers' batches.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kiravale_consensus::Event;
-use kiravale_types::Batch;
+use kiravale_types::{Batch, ValidatorIndex};
 
 use super::{Process, Work};
 use crate::load::Environment;
@@ -17,9 +17,14 @@ const ROUND_SIGNATURE_COUNT: usize = 384;
 const ROUND_INTERVAL: Duration = Duration::from_millis(6);
 
 pub(in crate::load) struct VerificationPool {
-    jobs: VecDeque<VerificationJob>,
+    /// By priority, then by the signatures of the job's source before it, then by arrival.
+    jobs: BTreeMap<(Priority, usize, u64), VerificationJob>,
+    /// The second element of the key of the last job that left, by priority.
+    served_counts: [usize; 3],
+    /// The least second element of the key of a source's next job.
+    source_counts: BTreeMap<(Priority, Option<ValidatorIndex>), usize>,
+    job_count: u64,
     signature_count: usize,
-    is_urgent: bool,
     idle_workers: Vec<usize>,
     worker_count: usize,
     next_round_at: Duration,
@@ -31,13 +36,22 @@ pub(in crate::load) enum VerificationJob {
     Admission(Submission),
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Priority {
+    Urgent,
+    Batch,
+    Admission,
+}
+
 impl VerificationPool {
     pub(super) fn new(core_count: usize) -> Self {
         let worker_count = core_count.min(MAX_VERIFIER_COUNT);
         Self {
-            jobs: VecDeque::new(),
+            jobs: BTreeMap::new(),
+            served_counts: [0; 3],
+            source_counts: BTreeMap::new(),
+            job_count: 0,
             signature_count: 0,
-            is_urgent: false,
             idle_workers: (0..worker_count).collect(),
             worker_count,
             next_round_at: Duration::ZERO,
@@ -46,7 +60,6 @@ impl VerificationPool {
     }
 
     pub(super) fn push_batch(&mut self, batch: Batch, is_urgent: bool) {
-        self.is_urgent |= is_urgent;
         self.push_job(VerificationJob::Batch { batch, is_urgent });
     }
 
@@ -56,7 +69,18 @@ impl VerificationPool {
 
     fn push_job(&mut self, job: VerificationJob) {
         self.signature_count += job.get_size().0;
-        self.jobs.push_back(job);
+        let (priority, lane) = match &job {
+            VerificationJob::Batch { batch, is_urgent: true } => {
+                (Priority::Urgent, Some(batch.get_id().owner))
+            }
+            VerificationJob::Batch { batch, .. } => (Priority::Batch, Some(batch.get_id().owner)),
+            VerificationJob::Admission(_) => (Priority::Admission, None),
+        };
+        let source_count = self.source_counts.entry((priority, lane)).or_default();
+        let start = self.served_counts[priority as usize].max(*source_count);
+        *source_count = start + job.get_size().0;
+        self.job_count += 1;
+        self.jobs.insert((priority, start, self.job_count), job);
     }
 }
 
@@ -73,12 +97,12 @@ impl VerificationJob {
 impl Process {
     pub(in crate::load) fn start_verification(&mut self, env: &mut Environment) {
         let (pool, now) = (&mut self.verification, env.get_now());
-        while !pool.jobs.is_empty() {
+        while let Some(&(priority, ..)) = pool.jobs.keys().next() {
             if pool.signature_count < ROUND_SIGNATURE_COUNT {
                 if pool.idle_workers.len() < pool.worker_count {
                     return;
                 }
-                if !pool.is_urgent && now < pool.next_round_at {
+                if priority != Priority::Urgent && now < pool.next_round_at {
                     if !std::mem::replace(&mut pool.is_timer_set, true) {
                         self.set_timer(
                             self.verification.next_round_at,
@@ -92,14 +116,14 @@ impl Process {
             let Some(worker) = pool.idle_workers.pop() else { return };
             let (mut jobs, mut signature_count, mut byte_count) = (Vec::new(), 0, 0);
             while signature_count < ROUND_SIGNATURE_COUNT
-                && let Some(job) = pool.jobs.pop_front()
+                && let Some(((priority, start, _), job)) = pool.jobs.pop_first()
             {
+                pool.served_counts[priority as usize] = start;
                 signature_count += job.get_size().0;
                 byte_count += job.get_size().1;
                 jobs.push(job);
             }
             pool.signature_count -= signature_count;
-            pool.is_urgent &= !pool.jobs.is_empty();
             pool.next_round_at = now + ROUND_INTERVAL;
             let cost = env.settings.processor.get_verification_cost();
             env.processors.push_work(
