@@ -11,7 +11,7 @@ use clap::builder::RangedU64ValueParser;
 use clap::{Args, Parser, Subcommand};
 use kiravale_simulator::load::coalition::{Finding, SearchSettings, Strategy, search_strategies};
 use kiravale_simulator::load::{LoadSettings, Table, run_workload};
-use kiravale_simulator::{CampaignReport, run_campaign, run_seed};
+use kiravale_simulator::{COMMIT_RESUME_TIMEOUT, CampaignReport, run_campaign, run_seed};
 use kiravale_types::limits::{MAX_VALIDATOR_COUNT, MIN_VALIDATOR_COUNT};
 use kiravale_types::text_file::parse_text_file;
 use kiravale_workload::Workload;
@@ -76,9 +76,9 @@ enum Command {
         /// The files of strategies to start from.
         #[arg(long, num_args = 1..)]
         initial: Vec<PathBuf>,
-        /// Keeps the best strategy so far in this file.
+        /// Receives `best.toml`, and a file for each run with a score above 5.
         #[arg(long)]
-        output: Option<PathBuf>,
+        output_directory: Option<PathBuf>,
         /// The number of threads [default: the number of cores]
         #[arg(long)]
         threads: Option<NonZeroUsize>,
@@ -137,12 +137,12 @@ fn main() -> Result<ExitCode> {
             }
             print_report(&sum)
         }
-        Command::Search { run, search, initial, output, threads } => {
+        Command::Search { run, search, initial, output_directory, threads } => {
             rayon::ThreadPoolBuilder::new()
                 .num_threads(threads.map_or(0, NonZeroUsize::get))
                 .build_global()?;
             let initial = initial.iter().map(|path| read_strategy(path)).collect::<Result<_>>()?;
-            run_search(&run, &search, initial, output.as_deref())?;
+            run_search(&run, &search, initial, output_directory.as_deref())?;
             false
         }
         Command::Load { run, strategy, show, report: report_path } => {
@@ -166,17 +166,25 @@ fn run_search(
     run: &RunArguments,
     search: &SearchSettings,
     initial: Vec<Strategy>,
-    output: Option<&Path>,
+    output_directory: Option<&Path>,
 ) -> Result<()> {
-    let write_finding = |finding: &Finding| {
-        output.map_or(Ok(()), |path| write_file(path, finding.to_string().as_bytes()))
+    let write_finding = |name: &str, finding: &Finding| {
+        let Some(directory) = output_directory else { return Ok(()) };
+        fs::create_dir_all(directory).with_context(|| format!("cannot create {directory:?}"))?;
+        write_file(&directory.join(name).with_extension("toml"), finding.to_string().as_bytes())
     };
-    let report_progress = |run_count: usize, finding: &Finding| {
-        eprintln!(
-            "run {run_count}: score {:.2}, {} lost draws",
-            finding.score, finding.lost_draw_count
-        );
-        write_finding(finding)
+    let mut best_score = f64::NEG_INFINITY;
+    let report_progress = |run_number: usize, finding: &Finding| {
+        let Finding { score, lost_draw_count, .. } = *finding;
+        if score > COMMIT_RESUME_TIMEOUT.as_secs_f64() {
+            write_finding(&run_number.to_string(), finding)?;
+        }
+        if score > best_score {
+            best_score = score;
+            eprintln!("run {run_number}: score {score:.2}, {lost_draw_count} lost draws");
+            write_finding("best", finding)?;
+        }
+        Ok(())
     };
     let findings = search_strategies(
         &run.read_workload()?,
@@ -185,7 +193,7 @@ fn run_search(
         report_progress,
     )?;
     findings.iter().for_each(|finding| println!("{finding}"));
-    findings.first().map_or(Ok(()), write_finding)
+    findings.first().map_or(Ok(()), |finding| write_finding("best", finding))
 }
 
 fn read_strategy(path: &Path) -> Result<Strategy> {

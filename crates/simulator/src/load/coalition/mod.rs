@@ -10,12 +10,13 @@ use std::collections::{HashMap, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
-use kiravale_consensus::{Heartbeat, Message, Status, TermLength, get_leader_order};
+use kiravale_consensus::{Heartbeat, Status, TermLength, get_leader_order};
 use kiravale_types::{Committee, Epoch, Mode, ValidatorIndex, ValidatorSet};
 use kiravale_workload::Arrival;
 
 use self::chains::Chains;
 pub(super) use self::chains::Repetition;
+pub use self::mutation::ChainLimit;
 pub use self::search::{Finding, Objective, SearchSettings, search_strategies};
 pub use self::strategy::*;
 use super::item::{Item, Kind};

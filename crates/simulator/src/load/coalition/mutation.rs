@@ -17,7 +17,21 @@ const MAX_SMALL_BATCH_COUNT: u16 = 3072;
 const MAX_FULL_BATCH_COUNT: u16 = 128;
 
 /// The source of every random choice of a search.
-pub(super) struct Mutator(pub(super) ChaCha8Rng);
+pub(super) struct Mutator {
+    pub(super) rng: ChaCha8Rng,
+    pub(super) chains: ChainLimit,
+}
+
+/// The chains that a search may draw. A stall that chains cause can hide the others from it, and
+/// runs without them are several times faster.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+#[allow(missing_docs)]
+pub enum ChainLimit {
+    None,
+    Empty,
+    #[default]
+    Padded,
+}
 
 impl Mutator {
     pub(super) fn draw_strategy(&mut self) -> Strategy {
@@ -33,22 +47,22 @@ impl Mutator {
     /// Returns `parent` with one or a few changes, and sometimes with a move of `donor`.
     pub(super) fn derive_strategy(&mut self, parent: &Strategy, donor: &Strategy) -> Strategy {
         let mut strategy = parent.clone();
-        if self.0.random_bool(0.15) {
-            strategy.moves.extend(donor.moves.choose(&mut self.0).cloned());
+        if self.rng.random_bool(0.15) {
+            strategy.moves.extend(donor.moves.choose(&mut self.rng).cloned());
         }
-        while strategy == *parent || self.0.random_bool(0.5) {
+        while strategy == *parent || self.rng.random_bool(0.5) {
             self.change_strategy(&mut strategy);
         }
         while strategy.moves.len() > MAX_MOVE_COUNT {
-            strategy.moves.remove(self.0.random_range(0..strategy.moves.len()));
+            strategy.moves.remove(self.rng.random_range(0..strategy.moves.len()));
         }
         strategy
     }
 
     fn change_strategy(&mut self, strategy: &mut Strategy) {
         let moves = &mut strategy.moves;
-        let index = self.0.random_range(0..moves.len().max(1));
-        match self.0.random_range(0..21) {
+        let index = self.rng.random_range(0..moves.len().max(1));
+        match self.rng.random_range(0..21) {
             0 => strategy.members = self.draw_members(),
             1 | 2 => strategy.clock_offset_ms = self.draw_clock_offset_ms(),
             3 => strategy.fills_pipeline ^= true,
@@ -75,10 +89,10 @@ impl Mutator {
             Effect::Delay { delay_ms: time_ms, .. }
             | Effect::Pace { interval_ms: time_ms, .. }
             | Effect::Ignore { delay_ms: Some(time_ms), .. }
-                if self.0.random_bool(0.6) =>
+                if self.rng.random_bool(0.6) =>
             {
                 // Small steps find the value just inside a limit.
-                let exponent = self.0.random_range(-1.0..1.0f64).powi(3);
+                let exponent = self.rng.random_range(-1.0..1.0f64).powi(3);
                 *time_ms = (f64::from(*time_ms) * 3f64.powf(exponent)).clamp(1.0, 2e4) as u32;
             }
             Effect::Withhold { kinds }
@@ -92,7 +106,7 @@ impl Mutator {
             Effect::Claim(claim) => *claim = self.draw_claim(),
             Effect::Chain(chain) => {
                 let other = self.draw_chain();
-                match self.0.random_range(0..8) {
+                match self.rng.random_range(0..8) {
                     0 => chain.length = other.length,
                     1 => chain.padding = other.padding,
                     2 => chain.count = other.count,
@@ -109,7 +123,8 @@ impl Mutator {
 
     fn draw_move(&mut self) -> Move {
         let (kinds, time_ms) = (self.draw_kinds(), self.draw_time_ms());
-        let effect = match self.0.random_range(0..12) {
+        let choice_count = if self.chains == ChainLimit::None { 10 } else { 12 };
+        let effect = match self.rng.random_range(0..choice_count) {
             0..=2 => Effect::Withhold { kinds },
             3 | 4 => Effect::Delay { kinds, delay_ms: time_ms },
             5 | 6 => Effect::Pace { kinds, interval_ms: time_ms },
@@ -117,27 +132,27 @@ impl Mutator {
             8 | 9 => Effect::Claim(self.draw_claim()),
             _ => Effect::Chain(self.draw_chain()),
         };
-        let actors = if self.0.random_bool(0.6) { Actors::All } else { self.draw_variant() };
+        let actors = if self.rng.random_bool(0.6) { Actors::All } else { self.draw_variant() };
         let (start_ms, duration_ms) = self.draw_period_ms();
         Move { actors, targets: self.draw_targets(), start_ms, duration_ms, effect }
     }
 
     fn draw_members(&mut self) -> Members {
         Members {
-            includes_leader: self.0.random_bool(0.6),
+            includes_leader: self.rng.random_bool(0.6),
             order: self.draw_variant(),
-            start_percent: self.0.random_range(0..100),
+            start_percent: self.rng.random_range(0..100),
         }
     }
 
     fn draw_targets(&mut self) -> Targets {
         match self.draw_variant() {
-            size if size == TargetSize::All || self.0.random_bool(0.3) => Targets::default(),
+            size if size == TargetSize::All || self.rng.random_bool(0.3) => Targets::default(),
             size => Targets {
                 size,
-                start_percent: self.0.random_range(0..10) * 10,
+                start_percent: self.rng.random_range(0..10) * 10,
                 step_percent: self.choose_value(&[0, 0, 0, 5, 33, 50]),
-                follows_leader: self.0.random_bool(0.3),
+                follows_leader: self.rng.random_bool(0.3),
                 is_inverted: false,
             },
         }
@@ -146,7 +161,7 @@ impl Mutator {
     fn draw_kinds(&mut self) -> Vec<Kind> {
         let (required, probability) = (self.draw_variant(), self.choose_value(&[0.0, 0.2, 0.5]));
         let is_drawn = |kind: &Kind| {
-            *kind == required || *kind != Kind::Heartbeat && self.0.random_bool(probability)
+            *kind == required || *kind != Kind::Heartbeat && self.rng.random_bool(probability)
         };
         Kind::VARIANTS.iter().copied().filter(is_drawn).collect()
     }
@@ -157,22 +172,23 @@ impl Mutator {
             Claim::AddedRoundTripMs(i64::from(time_ms)),
             Claim::AddedRoundTripMs(-i64::from(time_ms) / 10),
             Claim::ReportedRoundTripMs(self.choose_value(&[0, time_ms])),
-            Claim::AddedHeight(sign << self.0.random_range(0..12)),
+            Claim::AddedHeight(sign << self.rng.random_range(0..12)),
             Claim::NotVoting,
         ];
         self.choose_value(&claims)
     }
 
     fn draw_chain(&mut self) -> Chain {
+        let is_padded = self.chains == ChainLimit::Padded && self.rng.random_bool(0.3);
         limit_chain(Chain {
             length: self.choose_value(&[1, 4, 32, 64, 256, 512, 1024]),
-            padding: if self.0.random_bool(0.7) { Padding::Empty } else { self.draw_variant() },
+            padding: if is_padded { self.draw_variant() } else { Padding::Empty },
             count: self.choose_value(&[1, 2, 3, 6, 30, 1000]),
-            interval_ms: if self.0.random_bool(0.3) { 0 } else { self.draw_time_ms() / 4 },
+            interval_ms: if self.rng.random_bool(0.3) { 0 } else { self.draw_time_ms() / 4 },
             succession: self.draw_variant(),
             delivery: self.draw_variant(),
             announcements: self.draw_variant(),
-            is_shared: self.0.random(),
+            is_shared: self.rng.random(),
         })
     }
 
@@ -186,22 +202,22 @@ impl Mutator {
             Behavior::InvalidBatches,
             Behavior::RequestSwitches { rate: 5.0 },
         ]);
-        self.0.random_bool(0.5).then_some(behavior)
+        self.rng.random_bool(0.5).then_some(behavior)
     }
 
     fn draw_clock_offset_ms(&mut self) -> i64 {
         let (limit_ms, margin_ms) = (self.choose_value(&CLOCK_LIMITS_MS), self.draw_time_ms());
-        i64::from(self.0.random_bool(0.8)) * (limit_ms - limit_ms.signum() * i64::from(margin_ms))
+        i64::from(self.rng.random_bool(0.8)) * (limit_ms - limit_ms.signum() * i64::from(margin_ms))
     }
 
     fn draw_period_ms(&mut self) -> (u32, Option<u32>) {
-        let start_ms = if self.0.random_bool(0.7) { 0 } else { 2 * self.draw_time_ms() };
-        (start_ms, self.0.random_bool(0.15).then(|| 2 * self.draw_time_ms()))
+        let start_ms = if self.rng.random_bool(0.7) { 0 } else { 2 * self.draw_time_ms() };
+        (start_ms, self.rng.random_bool(0.15).then(|| 2 * self.draw_time_ms()))
     }
 
     /// Log-uniform from 40 ms to 2.5 s, which spans the round trips and the timeouts.
     fn draw_time_ms(&mut self) -> u32 {
-        (40.0 * self.0.random_range(0.0..6.0f64).exp2()) as u32
+        (40.0 * self.rng.random_range(0.0..6.0f64).exp2()) as u32
     }
 
     fn draw_variant<T: VariantArray + Clone>(&mut self) -> T {
@@ -209,7 +225,7 @@ impl Mutator {
     }
 
     fn choose_value<T: Clone>(&mut self, values: &[T]) -> T {
-        values.choose(&mut self.0).expect("`values` is not empty").clone()
+        values.choose(&mut self.rng).expect("`values` is not empty").clone()
     }
 }
 

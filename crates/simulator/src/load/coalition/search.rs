@@ -13,7 +13,7 @@ use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
 use super::Strategy;
-use super::mutation::{Mutator, list_simplifications};
+use super::mutation::{ChainLimit, Mutator, list_simplifications};
 use crate::load::{LoadReport, LoadSettings, run_workload};
 
 /// The runs between two updates of the archive. The result does not depend on the thread count.
@@ -28,6 +28,9 @@ pub struct SearchSettings {
     /// What the search maximizes.
     #[arg(long, value_enum, default_value_t)]
     pub objective: Objective,
+    /// The chains that strategies may contain.
+    #[arg(long, value_enum, default_value_t)]
+    pub chains: ChainLimit,
     /// The number of strategies to try.
     #[arg(long, default_value_t = 5000)]
     pub run_count: usize,
@@ -72,8 +75,8 @@ struct ExecutionClass {
 /// By outline, then by branches.
 type Archive = BTreeMap<(usize, usize, bool), BTreeMap<Vec<&'static str>, Finding>>;
 
-/// Searches from `initial` strategies, and calls `report_progress` with the number of runs at each
-/// new highest score. It returns the best finding, and the best one with no lost draw if that is
+/// Searches from `initial` strategies, and calls `report_progress` with the number and the result of
+/// each run. It returns the best finding, and the best one with no lost draw if that is
 /// another, both simplified.
 pub fn search_strategies(
     workload: &Workload,
@@ -87,7 +90,8 @@ pub fn search_strategies(
         })?;
         anyhow::Ok(Finding::new(strategy, &report, settings.objective))
     };
-    let mut mutator = Mutator(ChaCha8Rng::seed_from_u64(settings.search_seed));
+    let mut mutator =
+        Mutator { rng: ChaCha8Rng::seed_from_u64(settings.search_seed), chains: settings.chains };
     let (mut archive, mut strategies) = (Archive::new(), initial);
     let (mut run_count, mut best_score) = (0, f64::NEG_INFINITY);
     while run_count < settings.run_count && best_score < settings.target_score {
@@ -96,10 +100,8 @@ pub fn search_strategies(
         let findings = strategies.par_drain(..).with_max_len(1).map(evaluate);
         for finding in findings.collect::<Result<Vec<_>>>()? {
             run_count += 1;
-            if finding.score > best_score {
-                best_score = finding.score;
-                report_progress(run_count, &finding)?;
-            }
+            best_score = best_score.max(finding.score);
+            report_progress(run_count, &finding)?;
             let ExecutionClass { outline, branches } = finding.class.clone();
             let findings = archive.entry(outline).or_default();
             if findings.get(&branches).is_none_or(|old| old.score <= finding.score) {
@@ -158,13 +160,13 @@ fn rank_findings<'a>(findings: impl Iterator<Item = &'a Finding>) -> Vec<&'a Fin
 
 /// Each outline is equally likely to supply the parent, and within one the best are most likely.
 fn draw_candidate(archive: &Archive, mutator: &mut Mutator) -> Strategy {
-    if archive.is_empty() || mutator.0.random_bool(NEW_STRATEGY_PROBABILITY) {
+    if archive.is_empty() || mutator.rng.random_bool(NEW_STRATEGY_PROBABILITY) {
         return mutator.draw_strategy();
     }
     let [parent, donor] = [(); 2].map(|()| {
-        let outline = archive.values().nth(mutator.0.random_range(0..archive.len()));
+        let outline = archive.values().nth(mutator.rng.random_range(0..archive.len()));
         let ranked = rank_findings(outline.into_iter().flat_map(BTreeMap::values));
-        &ranked[(mutator.0.random::<f64>().powi(4) * ranked.len() as f64) as usize].strategy
+        &ranked[(mutator.rng.random::<f64>().powi(4) * ranked.len() as f64) as usize].strategy
     });
     mutator.derive_strategy(parent, donor)
 }
