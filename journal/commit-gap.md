@@ -31,3 +31,13 @@ error, because it is on the strict side.
 The Rust checker indexed only the entries above `preloaded_entry_count`, so the correct certificate for a retry of an older one
 was a violation, and recording it twice would not have been found as such. It now also indexes each preloaded entry whose key some
 client sent. Indexing all would take over 10 GB for the 100 million entries of `catch_up_50gb.toml`, by calculation.
+
+## Measured
+
+Seven validators on `seven.toml` at 500 tx/s, with 100 MB preloaded, replays, and a pause of the sequencer. One run each, on a busy machine.
+
+| Validators | Checker | Commit gap | Resume time | Violations |
+|---|---|---|---|---|
+| 9913da4 | Rust, 9913da4 | 0.08 s | | 472, all false |
+| The same history | Python, corrected | 0.67 s | 0.93 s | None |
+| 1328f4b | Both, corrected | 0.70 s | 0.94 s | None |
