@@ -23,8 +23,8 @@ pub enum Parent {
 }
 
 /// A proposal that passed [`Voter::check_proposal`]. Its justification cannot expire.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct JustifiedProposal(Vote);
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct JustifiedProposal(Verified<BftProposal>);
 
 impl Voter {
     /// B1, B9: returns what a proposal for `view` on `parent_view` must extend. The result is pending
@@ -47,7 +47,7 @@ impl Voter {
         if let Some(notarization) = views.get_notarization(parent_view) {
             return Ok(Parent::Block(notarization.body.digest));
         }
-        if self.is_handover_pending() {
+        if self.is_aborted {
             return Ok(Parent::InitHistory);
         }
         // View 0 of a validator set's first epoch stands for the block that the set starts from.
@@ -56,8 +56,8 @@ impl Voter {
         Ok(Parent::Block(head))
     }
 
-    /// Checks everything that a notarize vote for `proposal` requires, except the marks and the
-    /// build. `parent` is the state that it extends, and a handover needs its `init_history`.
+    /// Checks the parent of `proposal`, and its handover or seal. `parent` is the state that it
+    /// extends, and a handover needs its `init_history`.
     pub fn check_proposal(
         &self,
         views: &CertifiedViews,
@@ -67,37 +67,38 @@ impl Voter {
     ) -> Readiness<JustifiedProposal> {
         let BftProposal { parent_view, head, ref block, vote, .. } = **proposal;
         let Vote { epoch, round, .. } = vote.body;
-        require_condition(epoch == views.epoch && proposal.is_block_attributable(&self.committee))?;
-        let expected_parent = match self.find_parent(views, (parent_view, View(round)))? {
+        require_condition(epoch == views.epoch)?;
+        require_condition(block.as_ref().map_or(head, |block| block.header.parent) == parent.head)?;
+        match self.find_parent(views, (parent_view, View(round)))? {
             Parent::InitHistory => {
                 let handover: Handover = proposal.decode_system_entry(EntryKind::Handover)?;
                 let init_history = init_history.ok_or(NotReady::Pending)?;
                 require_condition(handover == init_history.handover)?;
                 require_condition(handover.abort.get_epoch().next() == epoch)?;
-                init_history.head.1
+                require_condition(parent.head == init_history.head.1)?;
             }
-            Parent::Block(parent_head) => {
+            Parent::Block(expected_parent) => {
+                require_condition(parent.head == expected_parent)?;
                 // B8: proposals that descend from a seal are empty.
                 require_condition(block.is_none() || parent.epoch == epoch)?;
                 if let Some(block) = block.as_ref().filter(|it| it.inputs.system_entry.is_some()) {
                     check_seal(&self.committee, parent, proposal, block)?;
                 }
-                parent_head
             }
-        };
-        let named_parent = block.as_ref().map_or(head, |block| block.header.parent);
-        require_condition(named_parent == expected_parent && parent.head == expected_parent)?;
-        Ok(JustifiedProposal(Vote { kind: VoteKind::Notarize, digest: head, ..vote.body }))
+        }
+        Ok(JustifiedProposal(proposal.clone()))
     }
 
     /// B2: votes notarize for `proposal`. `built` is the state at its head.
     pub fn vote_notarize(
         &mut self,
         log: &mut impl VoteLog,
-        JustifiedProposal(vote): JustifiedProposal,
+        JustifiedProposal(proposal): JustifiedProposal,
         built: &ChainState,
     ) -> bool {
+        let vote = Vote { kind: VoteKind::Notarize, digest: proposal.head, ..proposal.vote.body };
         built.head == vote.digest
+            && proposal.is_block_attributable(&self.committee)
             && self.is_current_bft_epoch(vote.epoch)
             && self.cast_vote(log, vote, VoteMessage::Vote)
     }

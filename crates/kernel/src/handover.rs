@@ -32,7 +32,7 @@ impl Voter {
     /// A3: stops voting in the current epoch and enters the next, if `certificate` ends it.
     pub fn abort_epoch(&mut self, certificate: Verified<AbortCertificate>) -> Option<AbortedEpoch> {
         self.get_sequencer(certificate.get_epoch())?;
-        self.aborted_epoch = Some(certificate.get_epoch());
+        self.is_aborted = true;
         let seal = (self.committed.epoch_start_height, self.committed.epoch_start_head);
         Some(AbortedEpoch { committee: self.committee.clone(), certificate, seal })
     }
@@ -47,20 +47,20 @@ impl Voter {
     ) -> bool {
         let epoch = aborted.get_epoch();
         let (base_height, base) = commit.map_or(aborted.seal, |commit| get_certified_block(commit));
-        let get_voted_height = |kind| self.get_last_vote(kind, epoch).map_or(0, |vote| vote.round);
+        let get_voted_slot = |kind| self.get_own_or_adopted_vote(kind).map(|vote| vote.get_slot());
         let prepare = self.get_prepare(epoch);
-        let is_complete = get_voted_height(VoteKind::Accept)
-            <= base_height.0 + self.accepted.len() as u64
-            && get_voted_height(VoteKind::Commit)
-                <= prepare.map_or(0, |prepare| prepare.body.round);
+        let accepted_height = base_height.0 + self.accepted.len() as u64;
+        let prepared_height = prepare.map_or(0, |prepare| prepare.body.round);
+        // A vote of a later epoch has replaced the mark, if the ledger is older than the vote log.
+        let is_complete = get_voted_slot(VoteKind::Accept) <= Some((epoch, accepted_height))
+            && get_voted_slot(VoteKind::Commit) <= Some((epoch, prepared_height));
         let is_base_committed = commit.is_none_or(|commit| {
             commit.body.epoch == epoch && commit.is_committing(&self.committee)
         });
         if epoch != self.committed.epoch || !is_base_committed || !is_complete {
             return false;
         }
-        let heights = base_height.next()..=Height(get_voted_height(VoteKind::Accept));
-        let above_base = self.accepted.iter().filter(|header| heights.contains(&header.height));
+        let above_base = self.accepted.iter().filter(|header| header.height > base_height);
         let mut accepted: Vec<_> = above_base.copied().collect();
         // A chain that conflicts with a committed block has no committed block above that height.
         if accepted.first().is_some_and(|first| first.parent != base) {

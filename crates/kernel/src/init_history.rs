@@ -41,7 +41,7 @@ impl AbortHistory {
 
 /// H2: returns the last block of the init history. `histories` are valid and from a quorum of
 /// distinct validators, and `seal` opened the aborted epoch.
-pub fn select_init_head(
+pub(crate) fn select_init_head(
     committee: &Committee,
     seal: BlockReference,
     histories: &[&AbortHistory],

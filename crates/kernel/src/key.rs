@@ -6,6 +6,13 @@ use kiravale_types::{
 };
 
 /// Each signed type has its own domain tag (R4), so no public method yields the signature of a vote.
+///
+/// ```compile_fail,E0277
+/// # use kiravale_types::{Digest, ValidatorIndex, Vote};
+/// fn sign_vote(key: &kiravale_kernel::ValidatorKey, vote: Vote) {
+///     key.sign_statement(vote, &Digest::ZERO, ValidatorIndex(0));
+/// }
+/// ```
 #[derive(Debug, Clone)]
 pub struct ValidatorKey(SecretKey);
 

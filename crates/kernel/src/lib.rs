@@ -19,7 +19,7 @@
 //!
 //! Certificates are [`Verified`] values, which only this crate constructs. The crate has no clock,
 //! timeout, leader schedule or network. With at most f faulty validators, no sequence of calls makes
-//! two honest validators commit conflicting blocks. `kiravale-model` searches all such sequences.
+//! two honest validators commit conflicting blocks. `kiravale-model` checks that within bounds.
 //!
 //! # What the caller is trusted for
 //!
@@ -51,7 +51,7 @@ mod voter;
 
 pub use bft::{JustifiedProposal, Parent};
 pub use handover::{AbortedEpoch, InitHistory};
-pub use init_history::{BlockReference, select_init_head};
+pub use init_history::BlockReference;
 pub use key::{UnloggedStatement, ValidatorKey};
 pub use messages::{AbortHistory, BftProposal, OptimisticProposal, SignedHistory, VoteMessage};
 pub use optimistic::ACCEPT_WINDOW;

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use kiravale_types::{
-    CertifiedHead, ChainState, Committee, Epoch, Header, Mode, Signed, ValidatorIndex, View, Vote,
-    VoteCertificate, VoteKind,
+    CertifiedHead, ChainState, Committee, Digest, Epoch, Header, Mode, Signed, ValidatorIndex,
+    View, Vote, VoteCertificate, VoteKind,
 };
 
 use crate::{TermLength, ValidatorKey, Verified, VoteMessage};
@@ -38,8 +38,8 @@ pub struct Voter {
     pub(crate) is_enabled: bool,
     /// The state after the highest committed block.
     pub(crate) committed: Arc<ChainState>,
-    /// The last epoch that an abort certificate has ended.
-    pub(crate) aborted_epoch: Option<Epoch>,
+    /// Whether an abort certificate has ended the epoch of `committed`.
+    pub(crate) is_aborted: bool,
     /// The last vote of each kind: the high-water marks of D4. Never pruned.
     pub(crate) last_votes: BTreeMap<VoteKind, VoteMessage>,
     /// The chain that ends at the last accepted block, above the committed height.
@@ -71,7 +71,7 @@ impl Voter {
             terms,
             is_enabled: false,
             committed,
-            aborted_epoch: None,
+            is_aborted: false,
             last_votes: BTreeMap::new(),
             accepted: VecDeque::new(),
             prepare: None,
@@ -104,6 +104,7 @@ impl Voter {
             return None;
         }
         if state.header.height > self.committed.header.height {
+            self.is_aborted &= state.epoch == self.committed.epoch;
             self.committed = state.clone();
             self.prune_accepted();
         }
@@ -134,17 +135,43 @@ impl Voter {
         self.unsynced.iter().map(|(_, message)| message).chain(self.last_votes.values())
     }
 
+    /// Computes a digest of everything that decides which votes are permitted. The model check
+    /// identifies states by it.
+    pub fn compute_state_digest(&self) -> Digest {
+        // The pattern names every field, so that a new one cannot be omitted.
+        let Self {
+            committee: _,
+            own_index: _,
+            key: _,
+            terms: _,
+            is_enabled,
+            committed,
+            is_aborted,
+            last_votes: _,
+            accepted,
+            prepare: _,
+            finalized_slot,
+            rejoin_slot,
+            reconstruction,
+            unsynced,
+        } = self;
+        // Later votes extend accept and notarize votes, and depend only on the slots of the others.
+        let votes = self.iter_retained_votes().map(|message| message.get_vote().body);
+        let votes = Vec::from_iter(votes.map(|vote| match vote.kind {
+            VoteKind::Accept | VoteKind::Notarize => vote,
+            _ => Vote { digest: Digest::ZERO, ..vote },
+        }));
+        let marks = (votes, unsynced.len(), finalized_slot, rejoin_slot, reconstruction);
+        let prepare = self.get_prepare(committed.epoch).map(|prepare| prepare.body);
+        let chain = (committed.head, is_aborted, accepted, prepare);
+        Digest::hash_value("kiravale/voter-state/v1", &(is_enabled, marks, chain))
+    }
+
     /// Returns the current epoch and its mode, or `None` once the validator set is retired (G4).
     pub(crate) fn get_epoch(&self) -> Option<(Epoch, Mode)> {
         let ChainState { epoch, mode, is_set_retired, .. } = *self.committed;
-        let current =
-            if self.is_handover_pending() { (epoch.next(), Mode::Bft) } else { (epoch, mode) };
+        let current = if self.is_aborted { (epoch.next(), Mode::Bft) } else { (epoch, mode) };
         (!is_set_retired).then_some(current)
-    }
-
-    /// Returns whether the epoch of the committed block is aborted.
-    pub(crate) fn is_handover_pending(&self) -> bool {
-        self.aborted_epoch == Some(self.committed.epoch)
     }
 
     /// Signs and logs a justified `vote` if the marks permit it, and returns whether it did.

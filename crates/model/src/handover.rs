@@ -1,210 +1,131 @@
-//! A3 and H2: converts the model's abort histories to real ones and calls the real rules.
+//! A3, H1, H2: the init histories that the kernel derives from honest and Byzantine abort histories.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use kiravale_kernel::{AbortHistory, select_init_head};
-use kiravale_types::fixtures::TestConsortium;
-use kiravale_types::{
-    Committee, Digest, Epoch, Header, Height, Timestamp, Vote, VoteCertificate, VoteKind,
-};
-use rustc_hash::FxHashMap;
+use indexmap::IndexMap;
+use itertools::iproduct;
+use kiravale_kernel::{AbortHistory, AbortedEpoch, InitHistory, SignedHistory, Verified};
+use kiravale_types::{Digest, Handover, ValidatorIndex, Vote, VoteKind};
+use rustc_hash::{FxBuildHasher, FxHashMap};
 
-use crate::tree::{Block, BlockSet, Tree};
-use crate::{HONEST_COUNT, Mutation};
+use crate::HONEST_COUNT;
+use crate::certificates::{SignedCertificates, State, iter_optional, iter_vote_certificates};
+use crate::tree::{BlockIndex, FIRST_EPOCH, Tree};
 
-/// The rules only compare epochs and heights, so every optimistic epoch maps to these values.
-const EPOCH: Epoch = Epoch(3);
-const EARLIER_EPOCH: Epoch = Epoch(1);
-const SEAL_HEIGHT: u64 = 100;
+/// Identifies a valid abort history.
+pub type HistoryIndex = usize;
+/// The last block of an init history, or `None` if that is not in the tree.
+pub type InitHead = Option<BlockIndex>;
 
-/// An abort history.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
-pub struct History {
-    pub commit: Certificate,
-    pub prepare: Certificate,
-    /// The accepted headers are those above `.0` on the path to `.1`.
-    pub accepted: (Block, Block),
+pub struct Handovers {
+    pub aborted: AbortedEpoch,
+    /// For each block of the first epoch, the init history of the handover block on it.
+    pub init_histories: Vec<InitHistory>,
+    /// By digest: the index of each history, or `None` if it is invalid.
+    indexes: FxHashMap<Digest, Option<HistoryIndex>>,
+    /// Each valid history, as each validator of a quorum signs it. H2 reads only the blocks that a
+    /// history names, so those are its key.
+    histories: IndexMap<Digest, Vec<Verified<SignedHistory>>, FxBuildHasher>,
+    init_heads: FxHashMap<[HistoryIndex; HONEST_COUNT], InitHead>,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
-pub enum Certificate {
-    /// Of this epoch. [`Block::SEAL`] stands for no certificate.
-    Current(Block),
-    /// Of an earlier epoch, at this height relative to the seal.
-    Earlier(i8),
-}
-
-/// Everything that the proposer of a handover can draw on.
-#[derive(Clone, PartialEq, Eq, Hash)]
-pub struct HandoverInputs {
-    pub honest_histories: [Option<History>; HONEST_COUNT],
-    pub committed: BlockSet,
-    pub prepared: BlockSet,
-    pub earlier_certificate_height: Option<i8>,
-}
-
-/// The results of H2 over all quorums of valid histories.
-#[derive(Debug, Default, Clone, Copy)]
-pub struct InitHeads {
-    pub blocks: BlockSet,
-    /// Whether a result is not a descendant of the seal.
-    pub has_earlier_block: bool,
-}
-
-/// The real rules, with their results cached.
-pub struct HandoverRules {
-    mutation: Option<Mutation>,
-    consortium: TestConsortium,
-    /// H2 takes only its threshold from the committee, so another size plants another threshold.
-    threshold_committee: Arc<Committee>,
-    headers: Vec<Header>,
-    /// The real form of each history, or `None` if it is invalid.
-    histories: FxHashMap<History, Option<AbortHistory>>,
-    selections: FxHashMap<[History; 3], Option<Block>>,
-    init_heads: FxHashMap<HandoverInputs, InitHeads>,
-}
-
-impl HandoverRules {
-    pub fn new(tree: &Tree, mutation: Option<Mutation>) -> Self {
-        let consortium = TestConsortium::new(HONEST_COUNT + 1, 0);
-        let threshold_committee = match mutation {
-            Some(Mutation::LowInitThreshold) => TestConsortium::new(1, 0).committee,
-            Some(Mutation::HighInitThreshold) => TestConsortium::new(5, 0).committee,
-            _ => consortium.committee.clone(),
-        };
-        let genesis = Header::new_genesis(&consortium.committee);
-        let mut headers = vec![Header { height: Height(SEAL_HEIGHT), epoch: Epoch(2), ..genesis }];
-        for block in tree.iter_blocks().skip(1) {
-            let parent = headers[usize::from(tree.get_parent(block).0)];
-            headers.push(Header {
-                height: parent.height.next(),
-                parent: parent.compute_hash(),
-                epoch: EPOCH,
-                timestamp: Timestamp(block.0.into()),
-                ..parent
-            });
-        }
-        Self {
-            mutation,
-            consortium,
-            threshold_committee,
-            headers,
-            histories: FxHashMap::default(),
-            selections: FxHashMap::default(),
+impl Handovers {
+    pub fn new(tree: &Tree) -> Self {
+        let aborted = Verified::verify_abort(
+            &tree.consortium.committee,
+            tree.sign_abort_certificate().into(),
+        )
+        .and_then(|certificate| tree.create_voter().abort_epoch(certificate));
+        let mut handovers = Self {
+            aborted: aborted.expect("a fault report aborts the first epoch"),
+            init_histories: Vec::new(),
+            indexes: FxHashMap::default(),
+            histories: IndexMap::default(),
             init_heads: FxHashMap::default(),
-        }
-    }
-
-    /// Evaluates H2 on the three honest histories, and on any two with any Byzantine one.
-    pub fn compute_init_heads(&mut self, tree: &Tree, inputs: HandoverInputs) -> InitHeads {
-        if let Some(&init_heads) = self.init_heads.get(&inputs) {
-            return init_heads;
-        }
-        let honest_histories: Vec<_> = inputs.honest_histories.iter().flatten().copied().collect();
-        for &history in &honest_histories {
-            assert!(self.is_valid(tree, history), "honest {history:?} is invalid");
-        }
-        let mut quorums = Vec::from_iter(<[History; 3]>::try_from(&honest_histories[..]).ok());
-        for byzantine in iter_byzantine_histories(tree, &inputs) {
-            if self.is_valid(tree, byzantine) {
-                for (index, &first) in honest_histories.iter().enumerate() {
-                    let others = honest_histories[index + 1..].iter();
-                    quorums.extend(others.map(|&second| [first, second, byzantine]));
-                }
-            }
-        }
-        let mut init_heads = InitHeads::default();
-        for quorum in quorums {
-            match self.select_init_head(quorum) {
-                Some(block) => init_heads.blocks.insert(block),
-                None => init_heads.has_earlier_block = true,
-            }
-        }
-        self.init_heads.insert(inputs, init_heads);
-        init_heads
-    }
-
-    fn select_init_head(&mut self, quorum: [History; 3]) -> Option<Block> {
-        let seal = self.get_reference(Block::SEAL);
-        *self.selections.entry(quorum).or_insert_with(|| {
-            let histories = quorum.map(|history| self.histories[&history].as_ref().expect("valid"));
-            let (_, hash) = select_init_head(&self.threshold_committee, seal, &histories);
-            let index = self.headers.iter().position(|header| header.compute_hash() == hash)?;
-            Some(Block(index as u8))
-        })
-    }
-
-    fn is_valid(&mut self, tree: &Tree, history: History) -> bool {
-        if let Some(real_history) = self.histories.get(&history) {
-            return real_history.is_some();
-        }
-        let mut checked = history;
-        match (self.mutation, history.prepare) {
-            (Some(Mutation::UnverifiedParentLinks), _) => checked.accepted.0 = checked.accepted.1,
-            (Some(Mutation::EarlierEpochCertificate), Certificate::Earlier(_)) => {
-                checked.prepare = Certificate::Current(Block::SEAL);
-            }
-            _ => {}
-        }
-        let seal = self.get_reference(Block::SEAL);
-        let is_valid =
-            self.build_history(tree, checked).is_valid(&self.consortium.committee, EPOCH, seal);
-        self.histories.insert(history, is_valid.then(|| self.build_history(tree, history)));
-        is_valid
-    }
-
-    fn build_history(&self, tree: &Tree, history: History) -> AbortHistory {
-        let (base, tip) = history.accepted;
-        let accepted = &tree.get_path(tip)[usize::from(tree.get_height(base)) + 1..];
-        AbortHistory {
-            commit: self.sign_certificate(VoteKind::Commit, history.commit),
-            prepare: self.sign_certificate(VoteKind::Accept, history.prepare),
-            accepted: accepted.iter().map(|block| self.headers[usize::from(block.0)]).collect(),
-        }
-    }
-
-    fn sign_certificate(
-        &self,
-        kind: VoteKind,
-        certificate: Certificate,
-    ) -> Option<Arc<VoteCertificate>> {
-        let (epoch, (height, digest)) = match certificate {
-            Certificate::Current(Block::SEAL) => return None,
-            Certificate::Current(block) => (EPOCH, self.get_reference(block)),
-            Certificate::Earlier(offset) => {
-                let height = Height(SEAL_HEIGHT.saturating_add_signed(offset.into()));
-                (EARLIER_EPOCH, (height, Digest::hash_bytes(b"block of an earlier epoch")))
-            }
         };
-        let vote = Vote { kind, epoch, round: height.0, digest };
-        Some(Arc::new(self.consortium.sign_by_many(vote, self.consortium.committee.get_quorum())))
+        for block in 0..tree.first_epoch_block_count {
+            let index = handovers.insert_history(tree, tree.build_history(block));
+            let quorum = [index.expect("a path from the root is a valid history"); HONEST_COUNT];
+            handovers.init_histories.push(handovers.compute_init_history(quorum));
+        }
+        handovers
     }
 
-    fn get_reference(&self, block: Block) -> (Height, Digest) {
-        let header = &self.headers[usize::from(block.0)];
-        (header.height, header.compute_hash())
-    }
-}
-
-/// Iterates over every combination of existing certificates with a path segment of the tree,
-/// whether or not the segment starts at the commit certificate.
-fn iter_byzantine_histories(tree: &Tree, inputs: &HandoverInputs) -> impl Iterator<Item = History> {
-    let iter_certificates = |blocks: BlockSet| {
-        let current = [Block::SEAL].into_iter().chain(blocks.iter()).map(Certificate::Current);
-        current.chain(inputs.earlier_certificate_height.map(Certificate::Earlier))
-    };
-    let segments = tree.iter_blocks().flat_map(|tip| {
-        let bases =
-            tree.get_path(tip).iter().filter(move |&&base| base != tip || tip == Block::SEAL);
-        bases.map(move |&base| (base, tip))
-    });
-    segments.flat_map(move |accepted| {
-        iter_certificates(inputs.committed).flat_map(move |commit| {
-            iter_certificates(inputs.prepared).map(move |prepare| History {
-                commit,
-                prepare,
-                accepted,
-            })
+    /// Returns `None` if the kernel finds `history` invalid.
+    pub fn insert_history(&mut self, tree: &Tree, history: AbortHistory) -> Option<HistoryIndex> {
+        let digest = history.compute_digest();
+        let sign_history = |signer| {
+            let vote = Vote { kind: VoteKind::Abort, epoch: FIRST_EPOCH, round: 0, digest };
+            let vote = tree.consortium.sign(vote, ValidatorIndex(signer));
+            self.aborted.verify_history(Arc::new(SignedHistory { history: history.clone(), vote }))
+        };
+        *self.indexes.entry(digest).or_insert_with(|| {
+            let signed = (0..HONEST_COUNT as u16).map(sign_history).collect::<Option<_>>()?;
+            let certified = [&history.commit, &history.prepare]
+                .map(|votes| votes.as_ref().map(|votes| votes.body.digest));
+            let key = Digest::hash_value("model history", &(certified, &history.accepted));
+            Some(self.histories.insert_full(key, signed).0)
         })
-    })
+    }
+
+    /// Returns the valid ones among all combinations of two existing certificates with a segment of
+    /// a path, whether or not the segment starts at the commit certificate.
+    pub fn list_byzantine_histories(
+        &mut self,
+        tree: &Tree,
+        signed: &mut SignedCertificates,
+        state: &State,
+    ) -> BTreeSet<HistoryIndex> {
+        let certificates =
+            iter_vote_certificates(state).filter_map(|it| signed.get_signed(tree, it));
+        let certificates: Vec<_> = certificates.filter(|it| it.body.epoch <= FIRST_EPOCH).collect();
+        let certificates = iter_optional(certificates.iter().map(Verified::to_shared));
+        let segments = (0..tree.first_epoch_block_count).flat_map(|tip| {
+            let path = tree.build_history(tip).accepted;
+            (0..path.len().max(1)).map(move |start| path[start..].to_vec())
+        });
+        iproduct!(segments, certificates.clone(), certificates)
+            .filter_map(|(accepted, commit, prepare)| {
+                self.insert_history(tree, AbortHistory { commit, prepare, accepted })
+            })
+            .collect()
+    }
+
+    pub fn find_init_head(
+        &mut self,
+        tree: &Tree,
+        mut quorum: [HistoryIndex; HONEST_COUNT],
+    ) -> InitHead {
+        quorum.sort_unstable();
+        if let Some(&init_head) = self.init_heads.get(&quorum) {
+            return init_head;
+        }
+        let init_head = tree.find_block(&self.compute_init_history(quorum).get_head().1);
+        *self.init_heads.entry(quorum).or_insert(init_head)
+    }
+
+    /// Returns whether the accepted chain of the history at `index` has the block `hash`.
+    pub fn has_block(&self, index: HistoryIndex, hash: Digest) -> bool {
+        let history = &self.get_signed(index, ValidatorIndex(0)).history;
+        history.iter_chain(self.aborted.get_seal()).any(|(_, accepted)| accepted == hash)
+    }
+
+    fn compute_init_history(&self, quorum: [HistoryIndex; HONEST_COUNT]) -> InitHistory {
+        let get_history =
+            |signer: ValidatorIndex| self.get_signed(quorum[signer.as_usize()], signer);
+        let signers = (0..HONEST_COUNT as u16).map(ValidatorIndex);
+        let handover = Handover {
+            abort: (**self.aborted.get_certificate()).clone(),
+            histories: signers
+                .map(|signer| (signer, get_history(signer).vote.body.digest))
+                .collect(),
+        };
+        let result = self.aborted.compute_init_history(&handover, |key| Some(get_history(key.0)));
+        result.expect("`quorum` holds valid histories of distinct signers")
+    }
+
+    fn get_signed(&self, index: HistoryIndex, signer: ValidatorIndex) -> &Verified<SignedHistory> {
+        &self.histories[index][signer.as_usize()]
+    }
 }

@@ -1,176 +1,248 @@
-//! The breadth-first search over all epochs.
+//! The breadth-first search over sets of certificates.
 
+use std::collections::BTreeSet;
 use std::fmt;
 
-use indexmap::IndexSet;
-use rustc_hash::FxBuildHasher;
+use indexmap::IndexMap;
+use itertools::Itertools;
+use kiravale_types::VoteKind;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 
-use crate::bft::{BftState, Head};
-use crate::handover::HandoverRules;
-use crate::optimistic::OptimisticState;
-use crate::tree::{Block, Tree};
-use crate::{Bounds, Mutation, Property};
+use crate::certificates::{Certificate, State, Statement, is_canonical};
+use crate::executions::{Execution, Explorer};
+use crate::handover::{HistoryIndex, InitHead};
+use crate::policy::Policy;
+use crate::tree::{BlockIndex, FIRST_EPOCH, ROOT, Tree};
+use crate::{Bounds, HONEST_COUNT, Mutation, Property};
 
 /// The size of a search that found no violation.
-#[derive(Debug, Default, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Statistics {
-    /// The number of distinct states in each epoch.
-    pub state_counts: Vec<u64>,
-    /// The number of steps taken.
-    pub transition_count: u64,
-    /// The steps in which a validator leaves its uncommitted chain for the committed one (O2).
-    pub chain_change_count: u64,
+    /// The number of distinct sets of certificates.
+    pub state_count: usize,
+    /// The number of distinct states of the kernel.
+    pub voter_state_count: usize,
+    /// The number of distinct pairs of such a state and a call.
+    pub kernel_call_count: usize,
+    /// For each epoch, the most blocks of it that one execution committed.
+    pub committed_block_counts: Vec<usize>,
 }
 
-/// A shortest execution that violates a property.
+/// A smallest set of certificates that violates a property.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Counterexample {
     /// The violated property.
     pub property: Property,
-    /// The epoch of the last step, from 1.
-    pub epoch: u8,
-    /// The steps. Numbers are validator indexes, and blocks are numbered in level order.
+    /// The certificates, in the order in which they formed.
     pub steps: Vec<String>,
 }
 
-pub(crate) struct Rules {
-    pub bounds: Bounds,
-    pub mutation: Option<Mutation>,
-    pub tree: Tree,
-    pub handover: HandoverRules,
-}
+/// The abort history of each honest validator, if it has sent one.
+type HonestHistories = [Option<HistoryIndex>; HONEST_COUNT];
 
-#[derive(Debug, Clone, Copy)]
-#[expect(dead_code, reason = "counterexamples print the fields")]
-pub(crate) enum Step {
-    VoteAccept(usize, Block),
-    VoteAcceptOnOtherChain(usize, Block),
-    VoteCommit(usize, Block),
-    SendAbortHistory { index: usize, commit: Block, prepare: Block },
-    VoteNotarize(usize, Head),
-    EndNotarizeVotes,
-    VoteFinalize(usize, Head),
-    VoteNullify(usize),
-    Crash(usize),
-    EnterView(u8),
-    EnterEpoch(u8),
-}
-
-#[derive(Clone, PartialEq, Eq, Hash)]
-struct State {
-    epoch: u8,
-    instance: Instance,
-}
-
-#[derive(Clone, PartialEq, Eq, Hash)]
-enum Instance {
-    Optimistic(OptimisticState),
-    Bft(BftState),
+/// What the validators can do with the certificates of one state.
+struct Analysis<'a, 'b> {
+    policy: &'a mut Policy<'b>,
+    state: &'a State,
+    executions: Vec<&'a Execution>,
+    byzantine_histories: BTreeSet<HistoryIndex>,
+    /// The results of H2 for two honest histories and any third one.
+    init_heads: FxHashMap<(HistoryIndex, HistoryIndex), BTreeSet<InitHead>>,
 }
 
 /// Checks every [`Property`] in every reachable state.
 ///
 /// # Panics
 ///
-/// If `bounds` exceed [`Bounds::MAX_BLOCK_COUNT`], or the real rules reject an honest history.
+/// If the kernel signs an invalid abort history, or a second one.
 pub fn check_model(
     bounds: Bounds,
     mutation: Option<Mutation>,
 ) -> Result<Statistics, Counterexample> {
-    let tree = Tree::new(&bounds);
-    let rules =
-        &mut Rules { bounds, mutation, handover: HandoverRules::new(&tree, mutation), tree };
-    let mut states = IndexSet::<State, FxBuildHasher>::default();
-    states.insert(State { epoch: 1, instance: Instance::Optimistic(OptimisticState::new(None)) });
-    let mut parent_indexes = vec![0];
-    let mut statistics =
-        Statistics { state_counts: vec![0; bounds.epoch_count.into()], ..Statistics::default() };
+    let tree = &Tree::new(bounds);
+    let (policy, mut explorer) = (&mut Policy::new(tree, mutation), Explorer::default());
+    // Each state has the certificates that led to it, in order.
+    let mut states = IndexMap::<State, Vec<Certificate>, FxBuildHasher>::default();
+    states.insert(
+        [VoteKind::Accept, VoteKind::Commit].map(Certificate::EarlierEpoch).into(),
+        Vec::new(),
+    );
+    let mut committed_block_counts = vec![0; bounds.epoch_count.into()];
     let mut index = 0;
-    while let Some(state) = states.get_index(index).cloned() {
-        if let Some(property) = state.find_violation(rules) {
-            let ancestors = std::iter::successors(Some(index), |&index| {
-                (index > 0).then(|| parent_indexes[index])
-            });
-            let mut path: Vec<_> = ancestors.map(|index| &states[index]).collect();
-            path.reverse();
-            return Err(Counterexample {
-                property,
-                epoch: state.epoch,
-                steps: replay_path(&path, rules),
-            });
+    while let Some((state, path)) = states.get_index(index) {
+        let (state, path) = (&state.clone(), path.clone());
+        let executions = explorer.list_executions(policy, state);
+        let byzantine_histories =
+            policy.handovers.list_byzantine_histories(tree, &mut policy.certificates, state);
+        let mut analysis = Analysis {
+            policy,
+            state,
+            executions,
+            byzantine_histories,
+            init_heads: FxHashMap::default(),
+        };
+        let (head, init_heads) = analysis.check_properties().map_err(|property| {
+            let steps = path.iter().map(|certificate| certificate.format_description(tree));
+            Counterexample { property, steps: steps.collect() }
+        })?;
+        for (epoch, count) in (FIRST_EPOCH.0..).zip(&mut committed_block_counts) {
+            let epochs =
+                tree.nodes[head].path.iter().map(|&block| tree.nodes[block].block.header.epoch);
+            *count = epochs.filter(|other| other.0 == epoch).count().max(*count);
         }
-        statistics.state_counts[usize::from(state.epoch) - 1] += 1;
-        state.visit_successors(rules, |step, successor| {
-            statistics.transition_count += 1;
-            statistics.chain_change_count +=
-                u64::from(matches!(step, Step::VoteAcceptOnOtherChain(..)));
-            if states.insert(successor.into_canonical()) {
-                parent_indexes.push(index);
+        for certificate in analysis.list_candidates(init_heads) {
+            let successor = state.iter().copied().chain([certificate]).collect();
+            if !states.contains_key(&successor) && analysis.can_form(&successor) {
+                states.insert(successor, [&path[..], &[certificate]].concat());
             }
-        });
+        }
         index += 1;
     }
-    Ok(statistics)
+    Ok(Statistics {
+        state_count: states.len(),
+        voter_state_count: explorer.count_voter_states(),
+        kernel_call_count: explorer.count_kernel_calls(),
+        committed_block_counts,
+    })
 }
 
-/// Finds the steps along `path` without sorting the validators, so that each keeps its index.
-fn replay_path(path: &[&State], rules: &mut Rules) -> Vec<String> {
-    let mut state = path[0].clone();
-    let find_step = |&target: &&State| {
-        let mut transition = None;
-        state.visit_successors(rules, |step, successor| {
-            if transition.is_none() && successor.clone().into_canonical() == *target {
-                transition = Some((step, successor));
-            }
+impl Analysis<'_, '_> {
+    /// Returns the highest committed block, and the last block of each possible init history.
+    fn check_properties(&mut self) -> Result<(BlockIndex, BTreeSet<BlockIndex>), Property> {
+        let (tree, state) = (self.policy.tree, self.state);
+        let certified = state.iter().filter_map(|it| Some(it.get_statement()?.block));
+        require_property(
+            certified.clone().all(|block| tree.nodes[block].is_valid),
+            Property::BlockValidity,
+        )?;
+        let committing = state.iter().filter(|&&certificate| {
+            let signed = self.policy.get_signed(certificate);
+            signed.is_some_and(|signed| signed.is_committing(&tree.consortium.committee))
         });
-        let (step, successor) = transition.expect("the rules treat all honest validators alike");
-        state = successor;
-        format!("{step:?}")
-    };
-    path[1..].iter().map(find_step).collect()
+        // A block has a higher index than its ancestors.
+        let committed: BTreeSet<_> =
+            committing.map(|certificate| certificate.get_block()).collect();
+        let head = *committed.last().unwrap_or(&ROOT);
+        require_property(
+            committed.iter().all(|&block| tree.is_extension(head, block)),
+            Property::CommitOrder,
+        )?;
+
+        let aborted_head =
+            *committed.range(..tree.first_epoch_block_count).next_back().unwrap_or(&ROOT);
+        let assignments = self.list_assignments(state, true);
+        let mut init_heads = BTreeSet::new();
+        for pair in assignments.into_iter().flat_map(iter_history_pairs).unique() {
+            for init_head in self.find_init_heads(pair).clone() {
+                let init_head = init_head.filter(|&block| tree.is_extension(block, aborted_head));
+                let block = init_head.ok_or(Property::AbortOrder)?;
+                let has_block = |history| {
+                    self.policy.handovers.has_block(history, tree.nodes[block].state.head)
+                };
+                let is_accepted =
+                    certified.clone().contains(&block) || has_block(pair.0) || has_block(pair.1);
+                require_property(is_accepted, Property::InitOrder)?;
+                init_heads.insert(block);
+            }
+        }
+        Ok((head, init_heads))
+    }
+
+    /// Lists the certificates that an honest validator can contribute to, up to sibling symmetry.
+    fn list_candidates(&self, init_heads: BTreeSet<BlockIndex>) -> Vec<Certificate> {
+        let tree = self.policy.tree;
+        let votes = self.executions.iter().flat_map(|execution| &execution.votes);
+        let votes: Vec<Statement> = votes.copied().unique().collect();
+        let accept_votes = votes.iter().copied().filter(|vote| vote.kind == VoteKind::Accept);
+        (votes.iter().copied().map(Certificate::Quorum))
+            .chain(accept_votes.map(Certificate::Unanimous))
+            .chain(init_heads.into_iter().map(Certificate::InitHistory))
+            // n votes include q votes.
+            .filter(|it| !matches!(it, Certificate::Unanimous(vote) if !self.state.contains(&Certificate::Quorum(*vote))))
+            .filter(|certificate| is_canonical(tree, self.state, certificate.get_block()))
+            .collect()
+    }
+
+    /// Returns whether three executions together yield every certificate of `target`.
+    fn can_form(&mut self, target: &State) -> bool {
+        let init_heads: Vec<_> = target.iter().filter_map(|it| it.get_init_head()).collect();
+        self.list_assignments(target, !init_heads.is_empty()).into_iter().any(|histories| {
+            init_heads.iter().all(|&block| {
+                iter_history_pairs(histories)
+                    .any(|pair| self.find_init_heads(pair).contains(&Some(block)))
+            })
+        })
+    }
+
+    /// Finds each assignment of executions to the honest validators that yields the votes of all
+    /// certificates in `target`. It returns their abort histories, which are `None` unless
+    /// `includes_histories`.
+    fn list_assignments(&self, target: &State, includes_histories: bool) -> Vec<HonestHistories> {
+        // Bit `i` of a mask stands for `votes[i]`.
+        let votes: Vec<_> = target.iter().filter_map(|it| it.get_statement()).collect();
+        let build_mask = |is_set: &dyn Fn(&Statement) -> bool| {
+            votes.iter().rfold(0u64, |mask, vote| mask << 1 | u64::from(is_set(vote)))
+        };
+        let is_threshold_low = self.policy.mutation == Some(Mutation::LowUnanimousThreshold);
+        let unanimous = build_mask(&|&vote| {
+            !is_threshold_low && target.contains(&Certificate::Unanimous(vote))
+        });
+        let all = build_mask(&|_| true);
+        let contributions = self.executions.iter().map(|execution| {
+            (
+                build_mask(&|vote| execution.votes.contains(vote)),
+                execution.history.filter(|_| includes_histories),
+            )
+        });
+        // An execution adds nothing beside one with the same history and a superset of its votes.
+        let mut maximal = Vec::new();
+        for (mask, history) in contributions.collect::<BTreeSet<_>>().into_iter().rev() {
+            if !maximal
+                .iter()
+                .any(|&(other, other_history)| (mask & other, history) == (mask, other_history))
+            {
+                maximal.push((mask, history));
+            }
+        }
+        let mut assignments = Vec::new();
+        for (first, &(a, history_a)) in maximal.iter().enumerate() {
+            for (second, &(b, history_b)) in maximal.iter().enumerate().skip(first) {
+                for &(c, history_c) in &maximal[second..] {
+                    if a & b | a & c | b & c == all && a & b & c & unanimous == unanimous {
+                        assignments.push([history_a, history_b, history_c]);
+                    }
+                }
+            }
+        }
+        assignments
+    }
+
+    /// The Byzantine validator can copy any valid history, so this covers three honest ones too.
+    fn find_init_heads(
+        &mut self,
+        (first, second): (HistoryIndex, HistoryIndex),
+    ) -> &BTreeSet<InitHead> {
+        let Policy { tree, handovers, .. } = &mut *self.policy;
+        self.init_heads.entry((first, second)).or_insert_with(|| {
+            let quorums = self.byzantine_histories.iter().map(|&third| [first, second, third]);
+            quorums.map(|quorum| handovers.find_init_head(tree, quorum)).collect()
+        })
+    }
 }
 
-impl State {
-    fn visit_successors(&self, rules: &mut Rules, mut visit: impl FnMut(Step, Self)) {
-        let epoch = self.epoch;
-        let next_instance = match &self.instance {
-            Instance::Optimistic(state) => {
-                state.visit_successors(rules, |step, state| {
-                    visit(step, Self { epoch, instance: Instance::Optimistic(state) });
-                });
-                state.end_epoch(rules).map(BftState::new).map(Instance::Bft)
-            }
-            Instance::Bft(state) => {
-                state.visit_successors(rules, |step, state| {
-                    visit(step, Self { epoch, instance: Instance::Bft(state) });
-                });
-                state.end_epoch(&rules.tree).map(OptimisticState::new).map(Instance::Optimistic)
-            }
-        };
-        if let Some(instance) = next_instance.filter(|_| epoch < rules.bounds.epoch_count) {
-            visit(Step::EnterEpoch(epoch + 1), Self { epoch: epoch + 1, instance });
-        }
-    }
+fn iter_history_pairs(
+    [a, b, c]: HonestHistories,
+) -> impl Iterator<Item = (HistoryIndex, HistoryIndex)> {
+    [(a, b), (a, c), (b, c)].into_iter().filter_map(|(x, y)| x.min(y).zip(x.max(y)))
+}
 
-    fn find_violation(&self, rules: &mut Rules) -> Option<Property> {
-        match &self.instance {
-            Instance::Optimistic(state) => state.find_violation(rules),
-            Instance::Bft(state) => state.find_violation(),
-        }
-    }
-
-    fn into_canonical(mut self) -> Self {
-        match &mut self.instance {
-            Instance::Optimistic(state) => state.sort_validators(),
-            Instance::Bft(state) => state.sort_validators(),
-        }
-        self
-    }
+fn require_property(holds: bool, property: Property) -> Result<(), Property> {
+    holds.then_some(()).ok_or(property)
 }
 
 impl fmt::Display for Counterexample {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{:?} is violated in epoch {} after:", self.property, self.epoch)?;
+        write!(formatter, "{:?} is violated after:", self.property)?;
         self.steps.iter().try_for_each(|step| write!(formatter, "\n  {step}"))
     }
 }

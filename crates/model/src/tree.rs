@@ -1,109 +1,253 @@
-//! The blocks that a sequencer can propose in one optimistic epoch: a complete tree.
+//! Every block that is proposed, with its real header, system entry and state.
 
-use crate::Bounds;
+use std::sync::Arc;
 
-/// An index in level order.
-#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Block(pub u8);
+use kiravale_kernel::{AbortHistory, TermLength, Voter};
+use kiravale_types::encoding::encode;
+use kiravale_types::fixtures::TestConsortium;
+use kiravale_types::{
+    AbortCertificate, Block, BlockInputs, ChainState, Digest, EntryKind, Epoch, FaultReport,
+    Handover, Header, Height, LedgerMatch, Mode, Request, RequestContent, Seal, Timestamp,
+    ValidatorIndex, View, VrfInput,
+};
 
-/// A bit set of blocks.
-#[derive(Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct BlockSet(u32);
+use crate::{Bounds, HONEST_COUNT};
+
+/// The first modeled epoch. Certificates of an earlier optimistic epoch exist.
+pub const FIRST_EPOCH: Epoch = Epoch(3);
+pub const BFT_EPOCH: Epoch = Epoch(4);
+/// The kernel treats all validators alike, so each honest one runs with this index. It is also that
+/// of the sequencer and of every proposer, which here sign every block.
+pub const SIGNER: ValidatorIndex = ValidatorIndex(0);
+/// The seal that opened the first epoch.
+pub const ROOT: BlockIndex = 0;
+
+/// An index into [`Tree::nodes`]. The blocks of the first epoch come first.
+pub type BlockIndex = usize;
 
 pub struct Tree {
-    branch_count: u8,
-    /// For each block, the path from the seal to it, both included.
-    paths: Vec<Vec<Block>>,
+    pub bounds: Bounds,
+    pub consortium: TestConsortium,
+    pub nodes: Vec<Node>,
+    /// The number of blocks of the first epoch, the root included.
+    pub first_epoch_block_count: usize,
 }
 
-impl Block {
-    /// The seal that opened the epoch. As a certificate's block it stands for "none".
-    pub const SEAL: Self = Self(0);
-}
-
-impl BlockSet {
-    pub fn insert(&mut self, block: Block) {
-        self.0 |= 1 << block.0;
-    }
-
-    pub fn contains(self, block: Block) -> bool {
-        self.0 & (1 << block.0) != 0
-    }
-
-    pub fn is_empty(self) -> bool {
-        self.0 == 0
-    }
-
-    /// Iterates in order of height.
-    pub fn iter(mut self) -> impl Iterator<Item = Block> + Clone {
-        std::iter::from_fn(move || {
-            let block = (self.0 != 0).then(|| Block(self.0.trailing_zeros() as u8))?;
-            self.0 &= self.0 - 1;
-            Some(block)
-        })
-    }
-}
-
-impl FromIterator<Block> for BlockSet {
-    fn from_iter<I: IntoIterator<Item = Block>>(blocks: I) -> Self {
-        Self(blocks.into_iter().fold(0, |bits, block| bits | 1 << block.0))
-    }
-}
-
-impl std::fmt::Debug for BlockSet {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.debug_set().entries(self.iter().map(|block| block.0)).finish()
-    }
+pub struct Node {
+    pub block: Arc<Block>,
+    pub state: Arc<ChainState>,
+    /// The path from the root, for counterexamples.
+    pub name: String,
+    /// The blocks from the root to this one, both included.
+    pub path: Vec<BlockIndex>,
+    /// The sibling before it, if their subtrees differ only in hashes.
+    pub previous_sibling: Option<BlockIndex>,
+    /// False if it breaks H1, B8 or S3.
+    pub is_valid: bool,
 }
 
 impl Tree {
-    pub fn new(bounds: &Bounds) -> Self {
-        let block_count = bounds.count_blocks();
-        assert!(block_count <= Bounds::MAX_BLOCK_COUNT, "{bounds:?} yields {block_count} blocks");
-        let mut tree = Self { branch_count: bounds.branch_count, paths: vec![vec![Block::SEAL]] };
-        for block in (1..block_count as u8).map(Block) {
-            tree.paths.push([tree.get_path(tree.get_parent(block)), &[block]].concat());
+    pub fn new(bounds: Bounds) -> Self {
+        let consortium = TestConsortium::new(HONEST_COUNT + 1, 0);
+        let nodes = vec![build_root(&consortium)];
+        let mut tree = Self { bounds, consortium, nodes, first_epoch_block_count: 0 };
+        tree.add_optimistic_blocks(ROOT, FIRST_EPOCH, bounds.depth);
+        tree.first_epoch_block_count = tree.nodes.len();
+        if bounds.epoch_count > 1 {
+            (0..tree.first_epoch_block_count).for_each(|parent| tree.add_handovers(parent));
         }
         tree
     }
 
-    /// Iterates over all blocks, the seal first.
-    pub fn iter_blocks(&self) -> impl Iterator<Item = Block> + Clone + use<> {
-        (0..self.paths.len() as u8).map(Block)
-    }
-
-    /// `block` must not be the seal.
-    pub fn get_parent(&self, block: Block) -> Block {
-        Block((block.0 - 1) / self.branch_count)
-    }
-
-    /// `block` must not be the seal.
-    pub fn get_previous_sibling(&self, block: Block) -> Option<Block> {
-        (!(block.0 - 1).is_multiple_of(self.branch_count)).then(|| Block(block.0 - 1))
-    }
-
-    /// Returns the blocks from the seal to `block`, both included.
-    pub fn get_path(&self, block: Block) -> &[Block] {
-        &self.paths[usize::from(block.0)]
-    }
-
-    /// Returns the height above the seal.
-    pub fn get_height(&self, block: Block) -> u8 {
-        self.get_path(block).len() as u8 - 1
-    }
-
     /// Returns whether `block` is `ancestor` or descends from it.
-    pub fn is_extension(&self, block: Block, ancestor: Block) -> bool {
-        self.get_path(block).contains(&ancestor)
+    pub fn is_extension(&self, block: BlockIndex, ancestor: BlockIndex) -> bool {
+        self.nodes[block].path.contains(&ancestor)
+    }
+
+    pub fn find_block(&self, hash: &Digest) -> Option<BlockIndex> {
+        self.nodes.iter().position(|node| node.state.head == *hash)
+    }
+
+    /// Returns an enabled voter whose ledger ends at the root.
+    pub fn create_voter(&self) -> Voter {
+        let key = self.consortium.validator_keys[SIGNER.as_usize()].clone();
+        let mut voter = Voter::new(
+            self.consortium.committee.clone(),
+            (SIGNER, key.into()),
+            TermLength::new(self.bounds.term_length.into()),
+            self.nodes[ROOT].state.clone(),
+        );
+        voter.set_enabled(true);
+        voter
+    }
+
+    pub fn sign_abort_certificate(&self) -> AbortCertificate {
+        AbortCertificate::FaultReport(
+            self.consortium.sign(FaultReport { epoch: FIRST_EPOCH }, SIGNER),
+        )
+    }
+
+    /// Returns a history without certificates whose accepted chain ends at `block`. A quorum of
+    /// these stands in for every quorum of histories that yields `block`.
+    pub fn build_history(&self, block: BlockIndex) -> AbortHistory {
+        let accepted =
+            self.nodes[block].path[1..].iter().map(|&index| self.nodes[index].block.header);
+        AbortHistory { commit: None, prepare: None, accepted: accepted.collect() }
+    }
+
+    /// Returns the handover that names a quorum of the histories of [`Tree::build_history`].
+    pub fn build_handover(&self, init_head: BlockIndex) -> Handover {
+        let digest = self.build_history(init_head).compute_digest();
+        let signers = self.consortium.committee.iter_validators().take(HONEST_COUNT);
+        let histories = signers.map(|signer| (signer, digest)).collect();
+        Handover { abort: self.sign_abort_certificate(), histories }
+    }
+
+    fn add_optimistic_blocks(&mut self, parent: BlockIndex, epoch: Epoch, depth: u8) {
+        if depth > 0 {
+            for child in self.add_siblings(parent, epoch, None, self.bounds.branch_count) {
+                self.add_optimistic_blocks(child, epoch, depth - 1);
+            }
+        }
+    }
+
+    fn add_handovers(&mut self, parent: BlockIndex) {
+        let sign_handover =
+            |head| Some(self.sign_entry(EntryKind::Handover, encode(&self.build_handover(head))));
+        let (entry, root_entry) = (sign_handover(parent), sign_handover(ROOT));
+        // Handovers on different init heads already conflict.
+        let count = if self.bounds.depth == 0 { self.bounds.branch_count } else { 1 };
+        for child in self.add_siblings(parent, BFT_EPOCH, entry, count) {
+            self.add_bft_blocks(child, self.bounds.view_count - 1);
+        }
+        // H1: a first block without a handover, or one that does not extend its init history.
+        self.add_invalid_block(parent, root_entry.filter(|_| parent != ROOT));
+    }
+
+    fn add_bft_blocks(&mut self, parent: BlockIndex, depth: u8) {
+        if depth == 0 {
+            return;
+        }
+        for child in self.add_siblings(parent, BFT_EPOCH, None, self.bounds.branch_count) {
+            self.add_bft_blocks(child, depth - 1);
+        }
+        if self.bounds.epoch_count > 2 {
+            // S3: a seal that lacks one Match.
+            self.add_invalid_block(parent, Some(self.sign_seal(parent, HONEST_COUNT)));
+            let entry = Some(self.sign_seal(parent, HONEST_COUNT + 1));
+            let seal = self.add_siblings(parent, BFT_EPOCH, entry, 1)[0];
+            // B8: a block of the sealed epoch.
+            self.add_invalid_block(seal, None);
+            self.add_optimistic_blocks(seal, BFT_EPOCH.next(), 1);
+        }
+    }
+
+    fn add_siblings(
+        &mut self,
+        parent: BlockIndex,
+        epoch: Epoch,
+        entry: Option<Request>,
+        count: u8,
+    ) -> Vec<BlockIndex> {
+        let siblings: Vec<_> =
+            (0..count).map(|_| self.add_block(parent, epoch, entry.clone())).collect();
+        for pair in siblings.windows(2) {
+            self.nodes[pair[1]].previous_sibling = Some(pair[0]);
+        }
+        siblings
+    }
+
+    fn add_invalid_block(&mut self, parent: BlockIndex, entry: Option<Request>) {
+        let block = self.add_block(parent, BFT_EPOCH, entry);
+        self.nodes[block].is_valid = false;
+    }
+
+    fn add_block(
+        &mut self,
+        parent: BlockIndex,
+        epoch: Epoch,
+        entry: Option<Request>,
+    ) -> BlockIndex {
+        let (index, parent) = (self.nodes.len(), &self.nodes[parent]);
+        let kind =
+            entry.as_ref().map_or("Block".to_owned(), |entry| format!("{:?}", entry.get_kind()));
+        let inputs = BlockInputs { system_entry: entry, ..BlockInputs::default() };
+        let header = Header {
+            height: parent.block.header.height.next(),
+            parent: parent.state.head,
+            epoch,
+            timestamp: Timestamp(index as u64),
+            inputs_digest: inputs.compute_digest(),
+            ..parent.block.header
+        };
+        let block = Arc::new(Block { header, inputs });
+        let state = parent.state.apply_block(
+            &self.consortium.committee,
+            &block,
+            &block.inputs.system_entry,
+        );
+        self.nodes.push(Node {
+            state: Arc::new(state.expect("each system entry decodes")),
+            block,
+            name: format!("{}/{kind}{index}", parent.name),
+            path: [&parent.path[..], &[index]].concat(),
+            previous_sibling: None,
+            is_valid: true,
+        });
+        index
+    }
+
+    fn sign_seal(&self, parent: BlockIndex, match_count: usize) -> Request {
+        let TestConsortium { committee, validator_keys, .. } = &self.consortium;
+        let ChainState { header, head, epoch, seed, .. } = *self.nodes[parent].state;
+        let statement = LedgerMatch {
+            epoch,
+            height: header.height,
+            head,
+            checked_at: Timestamp(self.nodes.len() as u64),
+            is_ready: true,
+            round_trips_ms: vec![0; committee.get_size()],
+        };
+        let signers = committee.iter_validators().take(match_count);
+        let input = VrfInput { epoch, view: View(0), seed };
+        let seal = Seal {
+            sequencer: SIGNER,
+            seed_proof: validator_keys[SIGNER.as_usize()]
+                .prove_vrf(committee.get_ledger_id(), &input),
+            matches: signers
+                .map(|signer| self.consortium.sign(statement.clone(), signer))
+                .collect(),
+        };
+        self.sign_entry(EntryKind::Seal, encode(&seal))
+    }
+
+    fn sign_entry(&self, kind: EntryKind, payload: Vec<u8>) -> Request {
+        let TestConsortium { committee, validator_keys, .. } = &self.consortium;
+        let content = RequestContent { kind, ..TestConsortium::build_content(0, &payload) };
+        Request::sign(*committee.get_ledger_id(), &validator_keys[SIGNER.as_usize()], &content)
+            .expect("`payload` is within the limits")
     }
 }
 
-impl Bounds {
-    /// The limit of [`Bounds::count_blocks`].
-    pub const MAX_BLOCK_COUNT: u32 = u32::BITS;
-
-    /// Returns the number of blocks in an optimistic epoch's tree, the seal included.
-    pub fn count_blocks(&self) -> u32 {
-        (0..=self.depth).map(|height| u32::from(self.branch_count).pow(height.into())).sum()
+fn build_root(consortium: &TestConsortium) -> Node {
+    let genesis = ChainState::new_genesis(&consortium.committee);
+    let header = Header { height: Height(100), epoch: Epoch(FIRST_EPOCH.0 - 1), ..genesis.header };
+    let head = header.compute_hash();
+    let state = ChainState {
+        header,
+        head,
+        epoch: FIRST_EPOCH,
+        mode: Mode::Optimistic { sequencer: SIGNER },
+        epoch_start_height: header.height,
+        epoch_start_head: head,
+        ..genesis
+    };
+    Node {
+        block: Arc::new(Block { header, inputs: BlockInputs::default() }),
+        state: Arc::new(state),
+        name: "Root".to_owned(),
+        path: vec![ROOT],
+        previous_sibling: None,
+        is_valid: true,
     }
 }

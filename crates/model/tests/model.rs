@@ -1,80 +1,60 @@
-//! The protocol passes the model check, and each planted bug fails it.
+//! The kernel passes the model check, and each planted bug outside it fails the check.
+//! `tools/mutants.toml` names these tests for the bugs that it plants in the kernel.
 
 use kiravale_model::{Bounds, Mutation, Property, check_model};
 
+const OPTIMISTIC: Bounds =
+    Bounds { epoch_count: 1, depth: 2, branch_count: 2, view_count: 1, term_length: 1 };
+const BFT: Bounds = Bounds { epoch_count: 2, depth: 0, view_count: 2, ..OPTIMISTIC };
+
+/// `committed_block_counts` shows that the search reached the end of `bounds`.
 #[track_caller]
-fn assert_no_violation(bounds: Bounds) {
+fn assert_no_violation(bounds: Bounds, committed_block_counts: &[usize]) {
     let statistics = check_model(bounds, None).unwrap_or_else(|execution| panic!("{execution}"));
-    assert!(statistics.state_counts.iter().all(|&count| count > 0), "{statistics:?}");
-    assert!(statistics.chain_change_count > 0, "{statistics:?}");
+    assert_eq!(statistics.committed_block_counts, committed_block_counts, "{statistics:?}");
 }
 
 #[test]
-fn holds_over_four_epochs() {
-    assert_no_violation(Bounds {
-        epoch_count: 4,
-        depth: 2,
-        branch_count: 3,
-        view_count: 3,
-        term_length: 1,
-    });
-}
-
-#[test]
-fn holds_with_pipelined_terms() {
-    assert_no_violation(Bounds {
-        epoch_count: 2,
-        depth: 2,
-        branch_count: 2,
-        view_count: 3,
-        term_length: 2,
-    });
+fn holds_for_three_conflicting_chains() {
+    assert_no_violation(Bounds { branch_count: 3, ..OPTIMISTIC }, &[2]);
 }
 
 #[test]
 fn holds_for_chains_of_three_blocks() {
-    assert_no_violation(Bounds {
-        epoch_count: 1,
-        depth: 3,
-        branch_count: 2,
-        view_count: 1,
-        term_length: 1,
-    });
+    assert_no_violation(Bounds { depth: 3, ..OPTIMISTIC }, &[3]);
 }
 
-/// Defines a test that expects `Mutation => (Property, epoch)`.
+#[test]
+fn holds_across_a_handover() {
+    assert_no_violation(Bounds { epoch_count: 2, depth: 1, ..OPTIMISTIC }, &[1, 1]);
+}
+
+#[test]
+fn holds_with_pipelined_terms() {
+    assert_no_violation(Bounds { view_count: 3, term_length: 2, ..BFT }, &[0, 3]);
+}
+
+#[test]
+fn holds_over_three_epochs() {
+    assert_no_violation(Bounds { epoch_count: 3, ..BFT }, &[0, 2, 1]);
+}
+
+/// Defines a test that expects `(Mutation, bounds) => Property`.
 macro_rules! define_mutation_tests {
-    ($($name:ident: $mutation:ident => ($property:ident, $epoch:literal),)*) => {$(
+    ($($name:ident: ($mutation:ident, $bounds:ident) => $property:ident,)*) => {$(
         #[test]
         fn $name() {
-            // Longer terms multiply the states, so only the bugs that need them get them.
-            let (view_count, term_length) = match Mutation::$mutation {
-                Mutation::FinalizeLaterInTerm => (3, 2),
-                Mutation::PipelinedOnOtherVote => (2, 2),
-                _ => (2, 1),
-            };
-            let bounds = Bounds { epoch_count: 4, depth: 2, branch_count: 2, view_count, term_length };
-            let execution = check_model(bounds, Some(Mutation::$mutation)).unwrap_err();
-            let expected = (Property::$property, $epoch);
-            assert_eq!((execution.property, execution.epoch), expected, "{execution}");
+            let execution = check_model($bounds, Some(Mutation::$mutation)).unwrap_err();
+            assert_eq!(execution.property, Property::$property, "{execution}");
         }
     )*};
 }
 
 define_mutation_tests! {
-    detects_low_unanimous_threshold: LowUnanimousThreshold => (AbortOrder, 1),
-    detects_low_init_threshold: LowInitThreshold => (InitOrder, 1),
-    detects_high_init_threshold: HighInitThreshold => (AbortOrder, 1),
-    detects_earlier_epoch_certificate: EarlierEpochCertificate => (AbortOrder, 3),
-    detects_truncated_history: TruncatedHistory => (AbortOrder, 1),
-    detects_unverified_parent_links: UnverifiedParentLinks => (AbortOrder, 1),
-    detects_decreasing_accept_height: DecreasingAcceptHeight => (CommitOrder, 1),
-    detects_uncommitted_parent: UncommittedParent => (CommitOrder, 1),
-    detects_forgotten_accept_vote: ForgottenAcceptVote => (AbortOrder, 1),
-    detects_forgotten_prepare_certificate: ForgottenPrepareCertificate => (AbortOrder, 1),
-    detects_forgotten_notarize_vote: ForgottenNotarizeVote => (CommitOrder, 2),
-    detects_finalize_after_nullify: FinalizeAfterNullify => (CommitOrder, 2),
-    detects_finalize_later_in_term: FinalizeLaterInTerm => (CommitOrder, 2),
-    detects_pipelined_vote_on_other_vote: PipelinedOnOtherVote => (CommitOrder, 2),
-    detects_unverified_handover: UnverifiedHandover => (InitOrder, 2),
+    detects_low_unanimous_threshold: (LowUnanimousThreshold, OPTIMISTIC) => AbortOrder,
+    detects_forgotten_accept_vote: (ForgottenAcceptVote, OPTIMISTIC) => AbortOrder,
+    detects_forgotten_commit_vote: (ForgottenCommitVote, OPTIMISTIC) => AbortOrder,
+    detects_forgotten_notarize_vote: (ForgottenNotarizeVote, BFT) => CommitOrder,
+    detects_forgotten_finalize_vote: (ForgottenFinalizeVote, BFT) => CommitOrder,
+    detects_forgotten_nullify_vote: (ForgottenNullifyVote, BFT) => CommitOrder,
 }

@@ -1,0 +1,282 @@
+//! The nondeterministic policy: every call that it can make, and the kernel's response.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use itertools::iproduct;
+use kiravale_kernel::{
+    BftProposal, CertifiedViews, OptimisticProposal, Parent, SyncTicket, Verified, VoteLog,
+    VoteMessage, Voter,
+};
+use kiravale_types::{View, Vote, VoteCertificate, VoteKind};
+use rustc_hash::FxHashMap;
+
+use crate::Mutation;
+use crate::certificates::{
+    Certificate, SignedCertificates, State, is_canonical, iter_optional, iter_vote_certificates,
+};
+use crate::handover::Handovers;
+use crate::tree::{BFT_EPOCH, BlockIndex, Node, SIGNER, Tree};
+
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+pub enum Call {
+    VoteAccept(BlockIndex),
+    SequenceBlock(BlockIndex),
+    InsertPrepare(Certificate),
+    VoteCommit,
+    CommitBlock(Certificate),
+    AbortEpoch,
+    SignAbortHistory {
+        commit: Option<Certificate>,
+    },
+    VoteNotarize {
+        proposal: Proposal,
+        certificates: Vec<Certificate>,
+    },
+    VoteFinalize(Certificate),
+    VoteNullify(View),
+    InsertFinalization(Certificate),
+    /// Keeps the votes. It loses the ledger, all certificates, and unless `has_blocks`, all blocks.
+    Restart {
+        has_blocks: bool,
+    },
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Proposal {
+    parent_view: View,
+    view: View,
+    head: BlockIndex,
+    has_block: bool,
+}
+
+pub struct Policy<'a> {
+    pub tree: &'a Tree,
+    pub mutation: Option<Mutation>,
+    pub certificates: SignedCertificates,
+    pub handovers: Handovers,
+    sequenced_blocks: FxHashMap<BlockIndex, OptimisticProposal>,
+    proposals: FxHashMap<Proposal, Verified<BftProposal>>,
+}
+
+/// A log in which each record is durable at once. A vote that is lost before its sync was never sent.
+struct SyncedLog;
+
+impl VoteLog for SyncedLog {
+    fn append_certificate(&mut self, _: &Verified<VoteCertificate>) {}
+
+    fn append_vote(&mut self, _: &VoteMessage) -> SyncTicket {
+        SyncTicket(0)
+    }
+
+    fn is_synced(&self, _: SyncTicket) -> bool {
+        true
+    }
+}
+
+impl<'a> Policy<'a> {
+    pub fn new(tree: &'a Tree, mutation: Option<Mutation>) -> Self {
+        Self {
+            tree,
+            mutation,
+            certificates: SignedCertificates::default(),
+            handovers: Handovers::new(tree),
+            sequenced_blocks: FxHashMap::default(),
+            proposals: FxHashMap::default(),
+        }
+    }
+
+    /// Lists the calls whose arguments exist in `state`, whether or not the kernel permits them.
+    pub fn list_calls(&self, state: &State) -> Vec<Call> {
+        let (tree, certificates) = (self.tree, iter_vote_certificates(state));
+        // Abort histories tell blocks of the first epoch apart even without a certificate.
+        let blocks = (1..tree.nodes.len()).filter(|&block| {
+            block < tree.first_epoch_block_count || is_canonical(tree, state, block)
+        });
+        let (bft_blocks, optimistic_blocks): (Vec<_>, Vec<_>) =
+            blocks.partition(|&block| tree.nodes[block].block.header.epoch == BFT_EPOCH);
+        let mut calls = vec![Call::VoteCommit, Call::AbortEpoch];
+        calls.extend([false, true].map(|has_blocks| Call::Restart { has_blocks }));
+        for block in optimistic_blocks {
+            calls.extend([Call::VoteAccept(block), Call::SequenceBlock(block)]);
+        }
+        let uses =
+            [Call::InsertPrepare, Call::CommitBlock, Call::VoteFinalize, Call::InsertFinalization];
+        calls.extend(iproduct!(uses, certificates.clone()).map(|(build_call, it)| build_call(it)));
+        calls.extend(
+            iter_optional(certificates.clone()).map(|commit| Call::SignAbortHistory { commit }),
+        );
+        if tree.bounds.epoch_count == 1 {
+            return calls;
+        }
+        let has_kind = |certificate: &Certificate, kind| {
+            certificate.get_statement().is_some_and(|it| it.kind == kind)
+        };
+        let nullifications = certificates.filter(|it| has_kind(it, VoteKind::Nullify));
+        let view_count = u64::from(tree.bounds.view_count);
+        calls.extend((1..=view_count).map(View).map(Call::VoteNullify));
+        for parent_view in 0..view_count {
+            // One certificate, or none, justifies the parent. That of view 0 is an init history.
+            let justifications = state.iter().copied().filter(|it| {
+                let round = it.get_statement().map(|statement| statement.round);
+                round.or(it.get_init_head().map(|_| 0)) == Some(parent_view)
+                    && !has_kind(it, VoteKind::Nullify)
+            });
+            for (view, &head, has_block, justification) in iproduct!(
+                parent_view + 1..=view_count,
+                &bft_blocks,
+                [false, true],
+                iter_optional(justifications)
+            ) {
+                let proposal =
+                    Proposal { parent_view: View(parent_view), view: View(view), head, has_block };
+                let certificates = nullifications.clone().chain(justification).collect();
+                calls.push(Call::VoteNotarize { proposal, certificates });
+            }
+        }
+        calls
+    }
+
+    /// Makes `call`, and returns the vote that `voter` then releases.
+    pub fn apply_call(&mut self, voter: &mut Cow<Voter>, call: &Call) -> Option<VoteMessage> {
+        let (nodes, log) = (&self.tree.nodes, &mut SyncedLog);
+        match *call {
+            Call::VoteAccept(block) => {
+                let proposal = voter.verify_sequenced_block(self.sign_sequenced_block(block))?;
+                voter.to_mut().vote_accept(log, &proposal, &nodes[block].state);
+            }
+            Call::SequenceBlock(block) => {
+                _ = voter.to_mut().sequence_block(
+                    log,
+                    nodes[block].block.clone(),
+                    &nodes[block].state,
+                )
+            }
+            Call::InsertPrepare(certificate) => {
+                voter.to_mut().insert_prepare(log, self.get_signed(certificate)?)
+            }
+            Call::VoteCommit => _ = voter.to_mut().vote_commit(log),
+            Call::CommitBlock(certificate) => {
+                voter.to_mut().commit_block(
+                    &nodes[certificate.get_block()].state,
+                    &self.get_signed(certificate)?,
+                );
+            }
+            Call::AbortEpoch => {
+                _ = voter.to_mut().abort_epoch(self.handovers.aborted.get_certificate().clone())
+            }
+            Call::SignAbortHistory { commit } => {
+                let commit = commit.and_then(|commit| self.get_signed(commit));
+                voter.to_mut().sign_abort_history(log, &self.handovers.aborted, commit.as_ref());
+            }
+            Call::VoteNotarize { proposal, ref certificates } => {
+                self.request_notarize_vote(voter, proposal, certificates)?
+            }
+            Call::VoteFinalize(certificate) => {
+                let views = self.collect_views(voter, &[certificate]);
+                voter.to_mut().vote_finalize(log, &views, View(certificate.get_statement()?.round));
+            }
+            Call::VoteNullify(view) => _ = voter.to_mut().vote_nullify(log, BFT_EPOCH, view),
+            Call::InsertFinalization(certificate) => {
+                CertifiedViews::new(voter, BFT_EPOCH)
+                    .insert_finalization(voter.to_mut(), &self.get_signed(certificate)?);
+            }
+            Call::Restart { has_blocks } => {
+                *voter = Cow::Owned(self.restart_voter(voter, has_blocks))
+            }
+        }
+        let Cow::Owned(voter) = voter else { return None };
+        voter.release_synced(log)
+    }
+
+    pub fn get_signed(&mut self, certificate: Certificate) -> Option<Verified<VoteCertificate>> {
+        self.certificates.get_signed(self.tree, certificate)
+    }
+
+    fn request_notarize_vote(
+        &mut self,
+        voter: &mut Cow<Voter>,
+        proposal: Proposal,
+        certificates: &[Certificate],
+    ) -> Option<()> {
+        let (tree, views) = (self.tree, self.collect_views(voter, certificates));
+        let init_head = certificates.iter().find_map(|certificate| certificate.get_init_head());
+        // The policy passes the state that the proposal extends, or the one that the kernel expects.
+        let named_parent =
+            tree.nodes[proposal.head].path.iter().nth_back(proposal.has_block.into());
+        let expected_parent =
+            match voter.find_parent(&views, (proposal.parent_view, proposal.view)).ok()? {
+                Parent::Block(hash) => tree.find_block(&hash),
+                Parent::InitHistory => init_head,
+            };
+        let signed = self.sign_proposal(proposal);
+        let init_history = init_head.map(|block| &self.handovers.init_histories[block]);
+        let justified = named_parent.into_iter().chain(&expected_parent).find_map(|&parent| {
+            voter.check_proposal(&views, &signed, &tree.nodes[parent].state, init_history).ok()
+        })?;
+        let built = &tree.nodes[proposal.head].state;
+        voter.to_mut().vote_notarize(&mut SyncedLog, justified, built).then_some(())
+    }
+
+    /// A finalization among `certificates` does not change `voter`: that is a call of its own.
+    fn collect_views(&mut self, voter: &Voter, certificates: &[Certificate]) -> CertifiedViews {
+        let mut views = CertifiedViews::new(voter, BFT_EPOCH);
+        for certificate in certificates.iter().filter_map(|&it| self.get_signed(it)) {
+            if certificate.body.kind == VoteKind::Finalize {
+                views.insert_finalization(&mut voter.clone(), &certificate);
+            }
+            views.insert_certificate(&mut SyncedLog, certificate);
+        }
+        views
+    }
+
+    fn restart_voter(&self, previous: &Voter, has_blocks: bool) -> Voter {
+        let forgotten_kind = match self.mutation {
+            Some(Mutation::ForgottenAcceptVote) => Some(VoteKind::Accept),
+            Some(Mutation::ForgottenCommitVote) => Some(VoteKind::Commit),
+            Some(Mutation::ForgottenNotarizeVote) => Some(VoteKind::Notarize),
+            Some(Mutation::ForgottenFinalizeVote) => Some(VoteKind::Finalize),
+            Some(Mutation::ForgottenNullifyVote) => Some(VoteKind::Nullify),
+            Some(Mutation::LowUnanimousThreshold) | None => None,
+        };
+        let mut voter = self.tree.create_voter();
+        for message in previous.iter_retained_votes() {
+            if Some(message.get_vote().body.kind) != forgotten_kind {
+                voter.restore_vote(message.clone());
+            }
+        }
+        voter.restore_accepted(|hash| {
+            let block = self.tree.find_block(hash).filter(|_| has_blocks)?;
+            Some(self.tree.nodes[block].block.header)
+        });
+        voter
+    }
+
+    fn sign_sequenced_block(&mut self, index: BlockIndex) -> OptimisticProposal {
+        let sign_block = || {
+            let Node { block, state, .. } = &self.tree.nodes[index];
+            let (epoch, round) = (block.header.epoch, block.header.height.0);
+            let vote = Vote { kind: VoteKind::Accept, epoch, round, digest: state.head };
+            OptimisticProposal {
+                block: block.clone(),
+                vote: self.tree.consortium.sign(vote, SIGNER),
+            }
+        };
+        self.sequenced_blocks.entry(index).or_insert_with(sign_block).clone()
+    }
+
+    fn sign_proposal(&mut self, proposal: Proposal) -> Verified<BftProposal> {
+        let sign_fields = || {
+            let Proposal { parent_view, view, head, has_block } = proposal;
+            let (node, consortium) = (&self.tree.nodes[head], &self.tree.consortium);
+            let (head, block) = (node.state.head, has_block.then(|| node.block.clone()));
+            let digest = BftProposal::compute_digest(parent_view, head, has_block, None);
+            let vote = Vote { kind: VoteKind::Propose, epoch: BFT_EPOCH, round: view.0, digest };
+            let vote = consortium.sign(vote, SIGNER);
+            let signed = Arc::new(BftProposal { parent_view, head, block, vrf_proof: None, vote });
+            Verified::verify_proposal(&consortium.committee, signed)
+                .expect("`vote` covers the fields")
+        };
+        self.proposals.entry(proposal).or_insert_with(sign_fields).clone()
+    }
+}
