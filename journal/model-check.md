@@ -1,5 +1,7 @@
 # The model check of abort, handover and seal
 
+This records the first model. [safety-kernel.md](safety-kernel.md) describes the one that replaced it.
+
 ## Problem
 
 H2 had only been checked for one epoch with valid parent links and no crashes. The implementation also departs from
