@@ -67,6 +67,19 @@ pub fn configure_stream(stream: &TcpStream) -> io::Result<()> {
     Ok(())
 }
 
+/// Returns the MTU that the kernel knows for the path of `stream`.
+#[cfg(feature = "validator")]
+pub(crate) fn read_path_mtu(stream: &TcpStream) -> io::Result<usize> {
+    match stream.peer_addr()? {
+        #[cfg(target_os = "linux")]
+        std::net::SocketAddr::V4(_) => Ok(rustix::net::sockopt::ip_mtu(stream)? as usize),
+        #[cfg(target_os = "linux")]
+        std::net::SocketAddr::V6(_) => Ok(rustix::net::sockopt::ipv6_mtu(stream)? as usize),
+        #[cfg(not(target_os = "linux"))]
+        _ => Err(io::ErrorKind::Unsupported.into()),
+    }
+}
+
 /// Checks that this process may select BBR.
 pub fn probe_bbr() -> io::Result<()> {
     enable_bbr(&SockRef::from(&TcpSocket::new_v4()?))

@@ -20,7 +20,7 @@ fn build_frame(index: usize, padding_bytes: usize) -> Bytes {
 
 fn encode_keepalive() -> Vec<u8> {
     let feedback = Feedback { consumed_count: 0, loss: 0 };
-    encode_frame(&Record::Status { feedback, probe_attempt: 0 }.encode())
+    encode_frame(&Record::Status { feedback, probe: Default::default() }.encode())
 }
 
 async fn wait_for_datagrams(nodes: &[&Node], channel: Channel) {
@@ -54,6 +54,7 @@ async fn both_directions_change_to_datagrams_and_ignore_foreign_ones() {
     }
     transfer_frames(&first, &mut second).await;
     assert!(second.connections.try_recv().is_err());
+    assert!(first.transport.get_datagram_peers(Channel::Lane).contains(SECOND));
 }
 
 #[tokio::test]

@@ -3,12 +3,15 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kiravale_network::session::{Feedback, PREFIX_BYTES, Record, Session, TAG_BYTES};
+use kiravale_network::session::{
+    Feedback, PREFIX_BYTES, ProbeReceipt, Record, Session, SessionOptions, TAG_BYTES,
+};
 use kiravale_types::encoding::{decode, encode};
 
 use crate::Target;
 
-const WINDOW_BYTES: usize = 1 << 20;
+const OPTIONS: SessionOptions =
+    SessionOptions { has_tcp_copies: true, ..SessionOptions::new(1 << 20) };
 
 /// The input is a list of [`Step`].
 pub struct SessionTarget;
@@ -24,8 +27,10 @@ enum Step {
 impl Target for SessionTarget {
     fn build_seeds(&self) -> Vec<Vec<u8>> {
         let feedback = Feedback { consumed_count: 0, loss: 0 };
-        let confirmation = Record::Status { feedback, probe_attempt: 1 }.encode();
-        let mut peer = Session::new(WINDOW_BYTES, true);
+        let confirmation =
+            Record::Status { feedback, probe: ProbeReceipt { attempt: 1, datagram_bytes: 0 } }
+                .encode();
+        let mut peer = Session::new(OPTIONS);
         peer.handle_record(&confirmation).unwrap();
         let mut steps = vec![Step::Record(confirmation), Step::Send(9), Step::Send(9), Step::Tick];
         for chunk_bytes in [1300, 10] {
@@ -45,7 +50,7 @@ impl Target for SessionTarget {
 
     fn process_input(&mut self, input: &[u8]) -> bool {
         let Ok(steps) = decode::<Vec<Step>>(input) else { return false };
-        let mut session = Session::new(WINDOW_BYTES, true);
+        let mut session = Session::new(OPTIONS);
         steps.into_iter().try_for_each(|step| run_step(&mut session, step)).is_ok()
     }
 }

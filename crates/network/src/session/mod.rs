@@ -7,7 +7,7 @@
 //!
 //! | Event | Reaction |
 //! |---|---|
-//! | The peer confirms a full-size probe | New chunks travel as datagrams |
+//! | The peer confirms a probe | New chunks travel as datagrams, up to the length of its largest probe |
 //! | The peer reports its packet loss | The number of parity shards follows it |
 //! | A chunk is incomplete when the second next one starts, or for a whole tick | The receiver requests it, and it is resent over TCP |
 //! | A chunk is unacknowledged for 600 ms | The sender announces its chunk count over TCP |
@@ -38,7 +38,7 @@ use receiver::Receiver;
 use sender::Sender;
 pub use wire::{
     Datagrams, Feedback, MAX_CHUNK_BYTES, MAX_RECORD_BYTES, PREFIX_BYTES, PacketHeader, Packets,
-    Record, ShardHeader, TAG_BYTES, UDP_HEADER_BYTES,
+    ProbeReceipt, Record, ShardHeader, TAG_BYTES, UDP_HEADER_BYTES,
 };
 
 /// The interval between calls to [`Session::handle_tick`].
@@ -50,6 +50,21 @@ const KEEPALIVE_TICK_COUNT: u32 = 20;
 const MAX_SILENT_TICK_COUNT: u32 = 68;
 /// Counted for each chunk in addition to its length, which bounds the number of chunks in a window.
 const CHUNK_OVERHEAD_BYTES: usize = 256;
+pub(crate) const ETHERNET_MTU: usize = 1500;
+
+/// The settings of one side of a session.
+#[derive(Debug, Clone, Copy)]
+pub struct SessionOptions {
+    /// How much may be sent ahead of the peer's consumer. Both peers must have the same value.
+    pub window_bytes: usize,
+    /// If set, a path that stops carrying datagrams delays no chunk by more than 150 ms. Any
+    /// reaction to feedback would take a round trip more.
+    pub has_tcp_copies: bool,
+    /// The kernel's MTU for the peer. Probes show whether the path carries that much.
+    pub mtu: usize,
+    /// The length of the IP and UDP headers.
+    pub header_bytes: usize,
+}
 
 /// Both directions of one connection. An error from any method ends the session.
 pub struct Session {
@@ -59,15 +74,24 @@ pub struct Session {
     ticks_since_input: u32,
 }
 
-impl Session {
-    /// Creates a session that uses TCP. Both peers must pass the same `window_bytes`.
-    ///
-    /// With `has_tcp_copies`, a path that stops carrying datagrams delays no chunk by more than
-    /// 150 ms. Any reaction to feedback would take a round trip more.
-    pub fn new(window_bytes: usize, has_tcp_copies: bool) -> Self {
+impl SessionOptions {
+    /// Returns the options for IPv4 over Ethernet.
+    pub const fn new(window_bytes: usize) -> Self {
         Self {
-            sender: Sender::new(window_bytes, has_tcp_copies),
-            receiver: Receiver::new(window_bytes),
+            window_bytes,
+            has_tcp_copies: false,
+            mtu: ETHERNET_MTU,
+            header_bytes: UDP_HEADER_BYTES,
+        }
+    }
+}
+
+impl Session {
+    /// Creates a session that uses TCP.
+    pub fn new(options: SessionOptions) -> Self {
+        Self {
+            sender: Sender::new(options),
+            receiver: Receiver::new(options.window_bytes),
             ticks_since_output: 0,
             ticks_since_input: 0,
         }
@@ -121,9 +145,9 @@ impl Session {
         self.receiver.handle_socket_overflow();
     }
 
-    /// Returns a probe, if one is due.
-    pub fn poll_probe(&mut self) -> Option<Packets> {
-        self.sender.take_probe()
+    /// Returns the probes that are due, in the order of sending.
+    pub fn poll_probes(&mut self) -> Option<Vec<Packets>> {
+        self.sender.take_probes()
     }
 
     /// Returns the next chunk of the peer's stream.
@@ -145,9 +169,9 @@ impl Session {
         self.ticks_since_input = 0;
         match decode(bytes).map_err(build_violation)? {
             Record::Chunk { sequence, bytes } => self.receiver.handle_chunk(sequence, bytes),
-            Record::Status { feedback, probe_attempt } => {
+            Record::Status { feedback, probe } => {
                 self.sender.handle_feedback(feedback)?;
-                self.sender.handle_probe_confirmation(probe_attempt);
+                self.sender.handle_probe_confirmation(probe);
                 Ok(())
             }
             Record::Request { start, end } => {
@@ -165,10 +189,13 @@ impl Session {
     /// Handles the plaintext of an authenticated datagram, which may be a replay. Returns whether
     /// `packet_number` is the highest so far.
     pub fn handle_packet(&mut self, packet_number: u64, mut plaintext: &[u8]) -> io::Result<bool> {
+        let datagram_bytes = (PREFIX_BYTES + plaintext.len() + TAG_BYTES) as u16;
         let header = borsh::BorshDeserialize::deserialize(&mut plaintext);
         let is_newest = self.receiver.count_packet(packet_number);
         match header.map_err(build_violation)? {
-            PacketHeader::Probe { attempt } if is_newest => self.receiver.handle_probe(attempt),
+            PacketHeader::Probe { attempt } if is_newest => {
+                self.receiver.handle_probe(ProbeReceipt { attempt, datagram_bytes })
+            }
             PacketHeader::Probe { .. } => {}
             PacketHeader::Shard { feedback, shard } => {
                 if is_newest {

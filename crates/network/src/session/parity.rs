@@ -3,13 +3,17 @@
 use bytes::Bytes;
 use reed_solomon_simd::{ReedSolomonDecoder, ReedSolomonEncoder};
 
-use super::wire::MAX_SHARD_BYTES;
+use super::ETHERNET_MTU;
+use super::wire::{SHARD_OVERHEAD_BYTES, UDP_HEADER_BYTES};
 
 pub(super) const MAX_PARITY_COUNT: usize = 8;
 /// The accepted probability that a chunk must be resent, if losses are independent.
 const MAX_FAILURE_PROBABILITY: f64 = 3e-5;
 /// A link that has shown no loss still gets the parity for this much.
 const MIN_LOSS_PROBABILITY: f64 = 0.001;
+/// Shards exceed an Ethernet packet only if a chunk has this many, because a parity shard is as long
+/// as each of them. It is the most that one parity shard protects at [`MIN_LOSS_PROBABILITY`].
+const MIN_LARGE_SHARD_COUNT: usize = 7;
 const VALID_LAYOUT: &str = "the shard counts are positive and the shard length is even";
 
 /// How a chunk is cut into shards of equal length.
@@ -21,9 +25,17 @@ pub(super) struct Layout {
 }
 
 impl Layout {
-    /// `chunk_bytes` must be positive.
-    pub fn new(chunk_bytes: usize) -> Self {
-        let data_count = chunk_bytes.div_ceil(MAX_SHARD_BYTES);
+    /// Returns the layout for a path that carries datagrams of up to `max_datagram_bytes`.
+    pub fn fit_path(chunk_bytes: usize, max_datagram_bytes: usize) -> Self {
+        let count_shards = |datagram_bytes: usize| {
+            chunk_bytes.div_ceil((datagram_bytes - SHARD_OVERHEAD_BYTES) & !1)
+        };
+        let min_count = count_shards(ETHERNET_MTU - UDP_HEADER_BYTES).min(MIN_LARGE_SHARD_COUNT);
+        Self::new(chunk_bytes, count_shards(max_datagram_bytes).max(min_count))
+    }
+
+    /// Both arguments must be positive.
+    pub fn new(chunk_bytes: usize, data_count: usize) -> Self {
         let shard_bytes = chunk_bytes.div_ceil(data_count).next_multiple_of(2);
         Self { chunk_bytes, data_count, shard_bytes }
     }

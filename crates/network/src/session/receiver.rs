@@ -7,8 +7,10 @@ use std::io;
 use bytes::Bytes;
 
 use super::parity::{Layout, MAX_PARITY_COUNT};
+use super::wire::BASE_SHARD_BYTES;
 use super::{
-    CHUNK_OVERHEAD_BYTES, Feedback, MAX_CHUNK_BYTES, Record, ShardHeader, build_violation,
+    CHUNK_OVERHEAD_BYTES, Feedback, MAX_CHUNK_BYTES, ProbeReceipt, Record, ShardHeader,
+    build_violation,
 };
 
 /// The loss estimate covers between half this many datagrams and this many.
@@ -48,7 +50,7 @@ pub(super) struct Receiver {
     /// The ticks for which `unacknowledged_bytes` has been positive.
     unacknowledged_tick_count: u32,
     is_status_due: bool,
-    probe_attempt: u64,
+    probe: ProbeReceipt,
     next_packet_number: u64,
     sample_count: u64,
     lost_count: u64,
@@ -84,7 +86,7 @@ impl Receiver {
             unacknowledged_bytes: 0,
             unacknowledged_tick_count: 0,
             is_status_due: false,
-            probe_attempt: 0,
+            probe: ProbeReceipt::default(),
             next_packet_number: 0,
             sample_count: INITIAL_SAMPLE_COUNT,
             lost_count: 0,
@@ -110,7 +112,7 @@ impl Receiver {
 
     pub fn take_status(&mut self) -> Record {
         self.is_status_due = false;
-        Record::Status { feedback: self.take_feedback(), probe_attempt: self.probe_attempt }
+        Record::Status { feedback: self.take_feedback(), probe: self.probe }
     }
 
     pub fn take_blockage_report(&mut self) -> Option<Record> {
@@ -159,13 +161,13 @@ impl Receiver {
     }
 
     /// Each attempt is judged by its own losses.
-    pub fn handle_probe(&mut self, attempt: u64) {
+    pub fn handle_probe(&mut self, probe: ProbeReceipt) {
         (self.lost_count, self.sample_count) = (0, INITIAL_SAMPLE_COUNT);
-        (self.probe_attempt, self.is_status_due) = (attempt, true);
+        (self.probe, self.is_status_due) = (probe.max(self.probe), true);
     }
 
     pub fn handle_chunk(&mut self, sequence: u64, bytes: Bytes) -> io::Result<()> {
-        if let Some(chunk) = self.find_incomplete_chunk(sequence, bytes.len(), 0)? {
+        if let Some(chunk) = self.find_incomplete_chunk(sequence, bytes.len(), (1, 0))? {
             chunk.data = bytes.into();
             chunk.index_mask = (1 << chunk.layout.data_count) - 1;
             chunk.parity.clear();
@@ -175,9 +177,9 @@ impl Receiver {
     }
 
     pub fn handle_shard(&mut self, header: ShardHeader, shard: &[u8]) -> io::Result<()> {
-        let (chunk_bytes, parity_count) = (header.chunk_bytes.into(), header.parity_count.into());
+        let shard_counts = (header.data_count.into(), header.parity_count.into());
         if let Some(chunk) =
-            self.find_incomplete_chunk(header.sequence, chunk_bytes, parity_count)?
+            self.find_incomplete_chunk(header.sequence, header.chunk_bytes.into(), shard_counts)?
         {
             chunk.add_shard(header, shard)?;
         }
@@ -237,25 +239,30 @@ impl Receiver {
         &mut self,
         sequence: u64,
         chunk_bytes: usize,
-        parity_count: usize,
+        (data_count, parity_count): (usize, usize),
     ) -> io::Result<Option<&mut ReceivedChunk>> {
         let Some(distance) = sequence.checked_sub(self.consumed_count) else { return Ok(None) };
         let max_distance = self.get_max_chunk_count();
         let chunk = match self.chunks.entry(sequence) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
-                if !(1..=MAX_CHUNK_BYTES).contains(&chunk_bytes) || parity_count > MAX_PARITY_COUNT
+                let max_data_count = chunk_bytes.div_ceil(BASE_SHARD_BYTES);
+                if !(1..=MAX_CHUNK_BYTES).contains(&chunk_bytes)
+                    || !(1..=max_data_count).contains(&data_count)
+                    || parity_count > MAX_PARITY_COUNT
                 {
                     return Err(build_violation(format!(
-                        "chunk has {chunk_bytes} bytes and {parity_count} parity shards, expected \
-                         1 to {MAX_CHUNK_BYTES} and at most {MAX_PARITY_COUNT}"
+                        "chunk has {chunk_bytes} bytes, {data_count} data and {parity_count} parity \
+                         shards, expected 1 to {MAX_CHUNK_BYTES}, 1 to {max_data_count} and at most \
+                         {MAX_PARITY_COUNT}"
                     )));
                 }
                 self.buffered_bytes += chunk_bytes + CHUNK_OVERHEAD_BYTES;
                 if self.buffered_bytes > self.window_bytes || distance > max_distance {
                     return Err(build_violation(format!("chunk {sequence} exceeds the window")));
                 }
-                let (layout, data, parity) = (Layout::new(chunk_bytes), Vec::new(), Vec::new());
+                let (layout, data, parity) =
+                    (Layout::new(chunk_bytes, data_count), Vec::new(), Vec::new());
                 entry.insert(ReceivedChunk { layout, data, index_mask: 0, parity_count, parity })
             }
         };

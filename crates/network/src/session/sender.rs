@@ -8,10 +8,10 @@ use bytes::Bytes;
 
 use super::parity::Layout;
 use super::shard_cache::get_shards;
-use super::wire::MAX_SHARD_BYTES;
+use super::wire::{BASE_SHARD_BYTES, SHARD_OVERHEAD_BYTES};
 use super::{
-    CHUNK_OVERHEAD_BYTES, Feedback, MAX_CHUNK_BYTES, PacketHeader, Packets, Record, ShardHeader,
-    build_violation,
+    CHUNK_OVERHEAD_BYTES, ETHERNET_MTU, Feedback, MAX_CHUNK_BYTES, PacketHeader, Packets,
+    ProbeReceipt, Record, SessionOptions, ShardHeader, build_violation,
 };
 
 /// The interval between announcements, and between copies to TCP.
@@ -25,14 +25,19 @@ const BACKLOG_TICK_COUNT: u64 = 30;
 const MAX_LOSS_PROBABILITY: f64 = 0.05;
 /// A burst of loss can take all datagrams of one chunk.
 const MIN_BLOCKED_CHUNK_COUNT: u64 = 2;
+const BASE_DATAGRAM_BYTES: usize = BASE_SHARD_BYTES + SHARD_OVERHEAD_BYTES;
+/// A jumbo frame holds the longest shard of any chunk.
+const MAX_MTU: usize = 9000;
+/// With one copy, a single loss would leave the link at a smaller length.
+const PROBE_COPY_COUNT: usize = 2;
 const PROBE_INTERVAL_TICK_COUNT: u64 = 10;
 const MIN_BACKOFF_TICK_COUNT: u64 = 20;
 /// Datagrams that worked for this long also reset the backoff.
 const MAX_BACKOFF_TICK_COUNT: u64 = 640;
 
 pub(super) struct Sender {
-    window_bytes: usize,
-    has_tcp_copies: bool,
+    options: SessionOptions,
+    max_datagram_bytes: usize,
     /// The unacknowledged chunks, from `first_sequence`.
     chunks: VecDeque<SentChunk>,
     first_sequence: u64,
@@ -69,10 +74,10 @@ enum Path {
 }
 
 impl Sender {
-    pub fn new(window_bytes: usize, has_tcp_copies: bool) -> Self {
+    pub fn new(options: SessionOptions) -> Self {
         Self {
-            window_bytes,
-            has_tcp_copies,
+            options,
+            max_datagram_bytes: BASE_DATAGRAM_BYTES,
             chunks: VecDeque::new(),
             first_sequence: 0,
             unacknowledged_bytes: 0,
@@ -92,7 +97,8 @@ impl Sender {
     }
 
     pub fn has_capacity(&self) -> bool {
-        self.unacknowledged_bytes + MAX_CHUNK_BYTES + CHUNK_OVERHEAD_BYTES <= self.window_bytes
+        self.unacknowledged_bytes + MAX_CHUNK_BYTES + CHUNK_OVERHEAD_BYTES
+            <= self.options.window_bytes
     }
 
     pub fn is_using_datagrams(&self) -> bool {
@@ -122,7 +128,8 @@ impl Sender {
             None
         } else {
             self.datagram_end = sequence + 1;
-            Some(chunk.build_packets(sequence, take_feedback(), self.loss_probability))
+            let layout = Layout::fit_path(chunk_bytes, self.max_datagram_bytes);
+            Some(chunk.build_packets(sequence, layout, take_feedback(), self.loss_probability))
         };
         self.unacknowledged_bytes += chunk_bytes + CHUNK_OVERHEAD_BYTES;
         self.chunks.push_back(chunk);
@@ -148,20 +155,32 @@ impl Sender {
     }
 
     /// There is no probe while TCP has a backlog, because datagrams would only queue behind it.
-    pub fn take_probe(&mut self) -> Option<Packets> {
+    pub fn take_probes(&mut self) -> Option<Vec<Packets>> {
         let has_backlog = self.is_unacknowledged_for(self.first_sequence, BACKLOG_TICK_COUNT);
+        let is_mtu_too_small = self.options.mtu < self.options.header_bytes + BASE_DATAGRAM_BYTES;
         let Path::Tcp { next_probe_tick } = &mut self.path else { return None };
-        if self.tick < *next_probe_tick || has_backlog {
+        if self.tick < *next_probe_tick || has_backlog || is_mtu_too_small {
             return None;
         }
         *next_probe_tick = self.tick + PROBE_INTERVAL_TICK_COUNT;
         let header = PacketHeader::Probe { attempt: self.probe_attempt };
-        let bodies = Bytes::from_static(&[0; MAX_SHARD_BYTES]);
-        Some(Packets { header, bodies, body_bytes: MAX_SHARD_BYTES })
+        // The smallest is last, because it restarts the peer's loss estimate.
+        let mut lengths =
+            vec![self.fit_datagram(MAX_MTU), self.fit_datagram(ETHERNET_MTU), BASE_DATAGRAM_BYTES];
+        lengths.dedup();
+        let probes = lengths.into_iter().map(|datagram_bytes| {
+            let body_bytes = datagram_bytes - SHARD_OVERHEAD_BYTES;
+            Packets { header, bodies: vec![0; PROBE_COPY_COUNT * body_bytes].into(), body_bytes }
+        });
+        Some(probes.collect())
     }
 
-    pub fn handle_probe_confirmation(&mut self, attempt: u64) {
-        if attempt == self.probe_attempt && !self.is_using_datagrams() {
+    /// A datagram above the kernel's MTU would make `quinn_udp` turn off segmentation offload for
+    /// all peers, so the peer's claim is capped.
+    pub fn handle_probe_confirmation(&mut self, probe: ProbeReceipt) {
+        if probe.attempt == self.probe_attempt && !self.is_using_datagrams() {
+            self.max_datagram_bytes = usize::from(probe.datagram_bytes)
+                .clamp(BASE_DATAGRAM_BYTES, self.fit_datagram(MAX_MTU));
             let start_sequence = self.get_next_sequence();
             self.path = Path::Datagrams { start_tick: self.tick, start_sequence };
         }
@@ -213,16 +232,20 @@ impl Sender {
     pub fn handle_tick(&mut self) {
         self.tick += 1;
         let unannounced = self.announced_count.max(self.first_sequence)..self.datagram_end;
-        let min_age = if self.has_tcp_copies { 0 } else { OVERDUE_TICK_COUNT };
+        let min_age = if self.options.has_tcp_copies { 0 } else { OVERDUE_TICK_COUNT };
         if self.tick.is_multiple_of(ANNOUNCEMENT_INTERVAL_TICK_COUNT)
             && !unannounced.is_empty()
             && self.is_unacknowledged_for(unannounced.start, min_age)
         {
             (self.announced_count, self.is_announcement_due) = (unannounced.end, true);
-            if self.has_tcp_copies {
+            if self.options.has_tcp_copies {
                 self.move_to_tcp(unannounced);
             }
         }
+    }
+
+    fn fit_datagram(&self, mtu: usize) -> usize {
+        mtu.min(self.options.mtu).saturating_sub(self.options.header_bytes).max(BASE_DATAGRAM_BYTES)
     }
 
     fn get_next_sequence(&self) -> u64 {
@@ -256,11 +279,22 @@ impl Sender {
 }
 
 impl SentChunk {
-    fn build_packets(&self, sequence: u64, feedback: Feedback, loss_probability: f64) -> Packets {
-        let layout = Layout::new(self.chunk_bytes);
+    fn build_packets(
+        &self,
+        sequence: u64,
+        layout: Layout,
+        feedback: Feedback,
+        loss_probability: f64,
+    ) -> Packets {
         let parity_count = layout.choose_parity_count(loss_probability);
         let (chunk_bytes, index) = (self.chunk_bytes as u16, 0);
-        let shard = ShardHeader { sequence, chunk_bytes, parity_count: parity_count as u8, index };
+        let shard = ShardHeader {
+            sequence,
+            chunk_bytes,
+            data_count: layout.data_count as u8,
+            parity_count: parity_count as u8,
+            index,
+        };
         Packets {
             header: PacketHeader::Shard { feedback, shard },
             bodies: get_shards(&self.parts, layout, parity_count),

@@ -7,12 +7,14 @@ use super::parity::Layout;
 use super::*;
 
 const WINDOW_BYTES: usize = 1 << 20;
+const OPTIONS: SessionOptions = SessionOptions::new(WINDOW_BYTES);
 
 /// A stream from `sender` to `receiver`.
 struct Pair {
     sender: Session,
     receiver: Session,
     random: ChaCha8Rng,
+    path_mtu: usize,
     loss_probability: f64,
     next_packet_number: u64,
     sent: Vec<u8>,
@@ -22,13 +24,14 @@ struct Pair {
 
 impl Pair {
     fn start_on_datagrams() -> Self {
-        Self::start(false)
+        Self::start(OPTIONS, ETHERNET_MTU)
     }
 
-    fn start(has_tcp_copies: bool) -> Self {
+    fn start(options: SessionOptions, path_mtu: usize) -> Self {
         let mut pair = Self {
-            sender: Session::new(WINDOW_BYTES, has_tcp_copies),
-            receiver: Session::new(WINDOW_BYTES, false),
+            sender: Session::new(options),
+            receiver: Session::new(options),
+            path_mtu,
             random: ChaCha8Rng::seed_from_u64(1),
             loss_probability: 0.0,
             next_packet_number: 0,
@@ -52,8 +55,12 @@ impl Pair {
         self.split_datagrams(packets)
     }
 
-    fn split_datagrams(&mut self, packets: Option<Packets>) -> Vec<(u64, Vec<u8>)> {
-        let datagrams = packets.map(|packets| packets.encode(Datagrams::default()));
+    fn split_datagrams(
+        &mut self,
+        packets: impl IntoIterator<Item = Packets>,
+    ) -> Vec<(u64, Vec<u8>)> {
+        let datagrams: Vec<_> =
+            packets.into_iter().map(|it| it.encode(Datagrams::default())).collect();
         let datagrams = datagrams.iter().flat_map(|it| it.bytes.chunks(it.datagram_bytes));
         let plaintexts = datagrams.map(|bytes| bytes[PREFIX_BYTES..bytes.len() - TAG_BYTES].into());
         let packets: Vec<_> = (self.next_packet_number..).zip(plaintexts).collect();
@@ -63,7 +70,8 @@ impl Pair {
 
     fn deliver_packets(&mut self, packets: Vec<(u64, Vec<u8>)>) {
         for (number, plaintext) in packets {
-            if !self.random.random_bool(self.loss_probability) {
+            let packet_bytes = UDP_HEADER_BYTES + PREFIX_BYTES + plaintext.len() + TAG_BYTES;
+            if !self.random.random_bool(self.loss_probability) && packet_bytes <= self.path_mtu {
                 self.receiver.handle_packet(number, &plaintext).unwrap();
             }
         }
@@ -95,8 +103,8 @@ impl Pair {
         for _ in 0..tick_count {
             self.sender.handle_tick().unwrap();
             self.receiver.handle_tick().unwrap();
-            let probe = self.sender.poll_probe();
-            let packets = self.split_datagrams(probe);
+            let probes = self.sender.poll_probes().unwrap_or_default();
+            let packets = self.split_datagrams(probes);
             self.deliver_packets(packets);
         }
     }
@@ -121,8 +129,8 @@ fn parity_restores_nearly_every_chunk_at_one_percent_loss() {
 #[test]
 fn any_sufficient_subset_restores_a_chunk_in_any_order() {
     let mut pair = Pair::start_on_datagrams();
-    for chunk_bytes in [1, 1280, 1281, 9999, MAX_CHUNK_BYTES] {
-        let data_count = Layout::new(chunk_bytes).data_count;
+    for chunk_bytes in [1, 1416, 1417, 9999, MAX_CHUNK_BYTES] {
+        let data_count = Layout::fit_path(chunk_bytes, 1472).data_count;
         for rotation in 0..=data_count {
             let (numbers, mut plaintexts): (Vec<_>, Vec<_>) =
                 pair.create_packets(chunk_bytes).into_iter().unzip();
@@ -170,7 +178,8 @@ fn blocked_or_congested_path_falls_back_to_tcp_and_returns() {
 #[test]
 fn tcp_copies_pass_a_blockage_within_150_ms_and_before_any_feedback() {
     for phase in 0..3 {
-        let mut pair = Pair::start(true);
+        let mut pair =
+            Pair::start(SessionOptions { has_tcp_copies: true, ..OPTIONS }, ETHERNET_MTU);
         pair.run_ticks(phase);
         pair.loss_probability = 1.0;
         pair.create_packets(100);
@@ -208,6 +217,19 @@ fn paused_receiver_whose_socket_overflows_gets_only_the_lost_chunks_again() {
 }
 
 #[test]
+fn datagrams_fit_the_path_also_after_its_mtu_shrinks() {
+    let mut pair = Pair::start(SessionOptions { mtu: 65_536, ..OPTIONS }, 65_536);
+    for (path_mtu, expected_count) in [(9000, 8), (1500, 46), (1400, 50)] {
+        pair.path_mtu = path_mtu;
+        pair.send_chunks(400);
+        pair.assert_delivered();
+        let packets = pair.create_packets(MAX_CHUNK_BYTES);
+        assert_eq!(packets.len(), expected_count, "path_mtu = {path_mtu}");
+        pair.deliver_packets(packets);
+    }
+}
+
+#[test]
 fn sender_waits_until_the_receiver_consumes() {
     let mut pair = Pair::start_on_datagrams();
     while pair.sender.has_capacity() {
@@ -230,12 +252,12 @@ fn records_outside_the_window_end_the_session() {
         vec![build_chunk(0, MAX_CHUNK_BYTES + 1)],
         vec![build_chunk(u64::MAX, 1)],
         vec![build_chunk(1, 1), build_chunk(1, 2)],
-        (0..26).map(|sequence| build_chunk(sequence, MAX_CHUNK_BYTES)).collect(),
+        (0..17).map(|sequence| build_chunk(sequence, MAX_CHUNK_BYTES)).collect(),
         vec![Record::Announcement { sent_count: u64::MAX }],
-        vec![Record::Status { feedback, probe_attempt: 0 }],
+        vec![Record::Status { feedback, probe: ProbeReceipt::default() }],
     ];
     for mut records in scripts {
-        let (mut session, last) = (Session::new(WINDOW_BYTES, false), records.pop().unwrap());
+        let (mut session, last) = (Session::new(OPTIONS), records.pop().unwrap());
         records.iter().for_each(|record| session.handle_record(&record.encode()).unwrap());
         let error = session.handle_record(&last.encode()).unwrap_err();
         assert_eq!(error.kind(), io::ErrorKind::InvalidData);
@@ -245,8 +267,8 @@ fn records_outside_the_window_end_the_session() {
 #[test]
 fn parity_count_follows_the_loss_and_the_length() {
     let choose_counts = |chunk_bytes| {
-        [0.0, 0.01, 0.05].map(|loss| Layout::new(chunk_bytes).choose_parity_count(loss))
+        [0.0, 0.01, 0.05].map(|loss| Layout::fit_path(chunk_bytes, 1472).choose_parity_count(loss))
     };
     assert_eq!(choose_counts(300), [1, 2, 3]);
-    assert_eq!(choose_counts(MAX_CHUNK_BYTES), [2, 5, 8]);
+    assert_eq!(choose_counts(45_000), [2, 5, 8]);
 }

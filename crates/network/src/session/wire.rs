@@ -10,14 +10,17 @@ pub const PREFIX_BYTES: usize = 16;
 pub const TAG_BYTES: usize = 16;
 /// The IPv4 and UDP headers of a datagram.
 pub const UDP_HEADER_BYTES: usize = 28;
-/// With its headers a shard takes 1,383 bytes over IPv6, which also fits common tunnels.
-pub(super) const MAX_SHARD_BYTES: usize = 1280;
-/// The largest chunk. With its parity it fits one system call with segmentation offload.
-pub const MAX_CHUNK_BYTES: usize = 32 * MAX_SHARD_BYTES;
+/// The bytes of a datagram besides its shard.
+pub(super) const SHARD_OVERHEAD_BYTES: usize = PREFIX_BYTES + SHARD_HEADER_BYTES + TAG_BYTES;
+/// Every path must carry shards of this length. They take 1,384 bytes over IPv6, which also fits
+/// common tunnels.
+pub(super) const BASE_SHARD_BYTES: usize = 1280;
+/// The largest chunk.
+pub const MAX_CHUNK_BYTES: usize = 48 * BASE_SHARD_BYTES;
 /// The largest encoded [`Record`].
 pub const MAX_RECORD_BYTES: usize = MAX_CHUNK_BYTES + 13;
 /// The encoded length of [`PacketHeader::Shard`].
-const SHARD_HEADER_BYTES: usize = 23;
+const SHARD_HEADER_BYTES: usize = 24;
 
 /// What a session writes to its TCP connection.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -25,8 +28,8 @@ const SHARD_HEADER_BYTES: usize = 23;
 pub enum Record {
     /// A whole chunk.
     Chunk { sequence: u64, bytes: Bytes },
-    /// Also the keepalive. `probe_attempt` is that of the last probe that arrived, or 0.
-    Status { feedback: Feedback, probe_attempt: u64 },
+    /// Also the keepalive.
+    Status { feedback: Feedback, probe: ProbeReceipt },
     /// Asks for the chunks from `start` to before `end`.
     Request { start: u64, end: u64 },
     /// The sender has sent this many chunks, and the last one as datagrams.
@@ -39,7 +42,7 @@ pub enum Record {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[allow(missing_docs)]
 pub enum PacketHeader {
-    /// Padding to the largest datagram follows. `attempt` starts at 1 and rises with each fallback.
+    /// Padding to the probed length follows. `attempt` starts at 1 and rises with each fallback.
     Probe { attempt: u64 },
     /// The shard follows.
     Shard { feedback: Feedback, shard: ShardHeader },
@@ -54,13 +57,26 @@ pub struct Feedback {
     pub loss: u16,
 }
 
+/// The probes that have arrived. The default stands for none.
+#[derive(
+    Debug, Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
+pub struct ProbeReceipt {
+    /// The last attempt.
+    pub attempt: u64,
+    /// The length of its largest datagram.
+    pub datagram_bytes: u16,
+}
+
 /// Identifies one shard of a chunk.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ShardHeader {
     /// The chunk's number, from 0.
     pub sequence: u64,
-    /// The chunk's length, which determines the number and length of its data shards.
+    /// The chunk's length.
     pub chunk_bytes: u16,
+    /// The number of data shards.
+    pub data_count: u8,
     /// The number of parity shards.
     pub parity_count: u8,
     /// Data shards come first.
@@ -94,7 +110,7 @@ impl Packets {
 
     /// Returns the length of each packet's datagram.
     pub fn get_datagram_bytes(&self) -> usize {
-        PREFIX_BYTES + SHARD_HEADER_BYTES + self.body_bytes + TAG_BYTES
+        SHARD_OVERHEAD_BYTES + self.body_bytes
     }
 
     /// Returns the length of all packets, with their IP and UDP headers.

@@ -89,12 +89,12 @@ pub(super) async fn accept_peer(
     timeout(HANDSHAKE_TIMEOUT, handshake).await?
 }
 
-pub(super) fn get_peer_address(stream: &PeerStream) -> io::Result<std::net::SocketAddr> {
+pub(super) fn inspect_socket<T>(stream: &PeerStream, inspect: impl FnOnce(&TcpStream) -> T) -> T {
     let socket = stream.get_ref().0.get_ref();
     #[cfg(feature = "fault-injection")]
-    return socket.read_inner(TcpStream::peer_addr);
+    return socket.read_inner(inspect);
     #[cfg(not(feature = "fault-injection"))]
-    socket.peer_addr()
+    inspect(socket)
 }
 
 fn identify_peer(transport: &Transport, stream: &PeerStream) -> Option<ValidatorIndex> {

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use kiravale_types::ValidatorIndex;
 use parking_lot::Mutex;
 use tokio::io::{AsyncWriteExt, ReadHalf, WriteHalf};
+use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 use tracing::Span;
 
@@ -18,11 +19,18 @@ use super::cipher::{Opener, Sealer, export_keys};
 use super::connection::{Link, isolate_wakeups};
 use super::endpoint::Transmission;
 use super::framing::{FrameDecoder, FrameReader, READ_BUDGET_BYTES, create_writer, write_frame};
-use super::handshake::{PeerStream, get_peer_address};
+use super::handshake::{PeerStream, inspect_socket};
 use super::send_queue::{OpenQueue, WriterStep};
 use super::{Channel, FrameHandler};
-use crate::session::{MAX_CHUNK_BYTES, MAX_RECORD_BYTES, Packets, Session};
+use crate::session::{
+    ETHERNET_MTU, MAX_CHUNK_BYTES, MAX_RECORD_BYTES, Packets, Session, SessionOptions,
+    UDP_HEADER_BYTES,
+};
+use crate::socket::read_path_mtu;
 use crate::uplink::{TrafficClass, add_tcp_headers};
+
+/// An IPv6 header is this much longer than an IPv4 header.
+const IPV6_EXTRA_BYTES: usize = 20;
 
 /// What the task of a link shares with the endpoint.
 pub(super) struct SharedSession {
@@ -39,7 +47,7 @@ struct State {
     /// The dialer starts with the address that it dialed. The acceptor learns the port from the
     /// dialer's datagrams, which also works through network address translation.
     destination: Option<SocketAddr>,
-    probe: Option<Packets>,
+    probes: Option<Vec<Packets>>,
     error: Option<io::Error>,
     waker: Option<Waker>,
     span: Span,
@@ -51,13 +59,16 @@ pub(super) struct SessionSetup {
     opener: Opener,
     peer_address: SocketAddr,
     is_dialer: bool,
+    mtu: usize,
 }
 
 impl SessionSetup {
     pub fn new(stream: &PeerStream) -> io::Result<Self> {
         let (sealer, opener) = export_keys(stream)?;
         let is_dialer = matches!(stream, TlsStream::Client(_));
-        Ok(Self { sealer, opener, peer_address: get_peer_address(stream)?, is_dialer })
+        let peer_address = inspect_socket(stream, TcpStream::peer_addr)?;
+        let mtu = inspect_socket(stream, read_path_mtu).unwrap_or(ETHERNET_MTU);
+        Ok(Self { sealer, opener, peer_address, is_dialer, mtu })
     }
 }
 
@@ -70,11 +81,16 @@ impl<H: FrameHandler> Link<H> {
         queue: &OpenQueue<'_>,
     ) -> io::Result<Infallible> {
         let Self { peer, channel, .. } = *self;
-        let SessionSetup { sealer, opener, peer_address, is_dialer } = setup;
-        let id = opener.get_id();
-        let mut session = Session::new(channel.get_window_bytes(), channel == Channel::Control);
+        let SessionSetup { sealer, opener, peer_address, is_dialer, mtu } = setup;
+        let (id, peer_ip) = (opener.get_id(), peer_address.ip().to_canonical());
+        let mut session = Session::new(SessionOptions {
+            window_bytes: channel.get_window_bytes(),
+            has_tcp_copies: channel == Channel::Control,
+            mtu,
+            header_bytes: UDP_HEADER_BYTES + if peer_ip.is_ipv6() { IPV6_EXTRA_BYTES } else { 0 },
+        });
         let state = State {
-            probe: session.poll_probe(),
+            probes: session.poll_probes(),
             session,
             opener,
             destination: is_dialer.then_some(peer_address),
@@ -82,7 +98,6 @@ impl<H: FrameHandler> Link<H> {
             waker: None,
             span: tracing::debug_span!("link", %peer, ?channel),
         };
-        let peer_ip = peer_address.ip().to_canonical();
         let shared = Arc::new(SharedSession { peer, channel, peer_ip, state: Mutex::new(state) });
         let _registration = self.transport.0.endpoint.register_session(id, shared.clone());
         let sealer = Arc::new(Mutex::new(sealer));
@@ -199,8 +214,9 @@ impl<H: FrameHandler> Link<H> {
         sealer: &Arc<Mutex<Sealer>>,
     ) -> io::Result<Infallible> {
         loop {
-            let probe = shared.wait_for(|state| state.probe.take()).await?;
-            self.send_packets(shared, sealer, probe).await;
+            for probe in shared.wait_for(|state| state.probes.take()).await? {
+                self.send_packets(shared, sealer, probe).await;
+            }
         }
     }
 
@@ -239,7 +255,7 @@ impl SharedSession {
     pub fn handle_tick(&self) {
         self.update_state(|state| {
             state.span.in_scope(|| state.session.handle_tick())?;
-            state.probe = state.session.poll_probe().or(state.probe.take());
+            state.probes = state.session.poll_probes().or(state.probes.take());
             Ok(())
         });
     }
@@ -267,7 +283,7 @@ impl SharedSession {
             state.error = update(state).err();
         }
         if (state.error.is_some()
-            || state.probe.is_some()
+            || state.probes.is_some()
             || state.session.has_output()
             || state.session.has_capacity() != had_capacity)
             && let Some(waker) = state.waker.take()

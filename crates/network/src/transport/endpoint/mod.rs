@@ -23,6 +23,8 @@ use super::{Channel, Transport};
 use crate::session::{Datagrams, Packets, TICK_INTERVAL};
 use crate::socket::UDP_BUFFER_BYTES;
 
+/// The kernel refuses a longer write, also one that it would cut into datagrams.
+const MAX_WRITE_BYTES: usize = 65_507;
 /// The most that the kernel merges into one read.
 const READ_BUFFER_BYTES: usize = 64 << 10;
 const READ_BUFFER_COUNT: usize = 16;
@@ -97,7 +99,8 @@ impl Endpoint {
     async fn transmit_datagrams(&self, destination: SocketAddr, datagrams: Datagrams) {
         let Some((socket, state)) = self.socket.get() else { return };
         let datagram_bytes = datagrams.datagram_bytes;
-        for contents in datagrams.bytes.chunks(datagram_bytes * state.max_gso_segments()) {
+        let segment_count = state.max_gso_segments().min(MAX_WRITE_BYTES / datagram_bytes);
+        for contents in datagrams.bytes.chunks(datagram_bytes * segment_count) {
             let segment_size = Some(datagram_bytes);
             let transmit =
                 Transmit { destination, ecn: None, contents, segment_size, src_ip: None };
