@@ -68,7 +68,7 @@ fn run_step(session: &mut Session, step: Step) -> io::Result<()> {
     while let Some(chunk) = session.poll_chunk() {
         assert!(!chunk.into_bytes()?.is_empty());
     }
-    while session.poll_record().is_some() {}
+    while session.poll_record().is_some() || session.poll_packets().is_some() {}
     assert!(!session.has_output());
     Ok(())
 }

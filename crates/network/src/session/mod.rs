@@ -9,6 +9,7 @@
 //! |---|---|
 //! | The peer confirms a probe | New chunks travel as datagrams, up to the length of its largest probe |
 //! | The peer reports its packet loss | The number of parity shards follows it |
+//! | Small chunks follow one another closely | The copies of each travel with the next ones |
 //! | A chunk is incomplete when the second next one starts, or for a whole tick | The receiver requests it, and it is resent over TCP |
 //! | A chunk is unacknowledged for 600 ms | The sender announces its chunk count over TCP |
 //! | Every 150 ms, in a session with TCP copies | It does so at once, and copies the unacknowledged chunks to TCP |
@@ -145,9 +146,9 @@ impl Session {
         self.receiver.handle_socket_overflow();
     }
 
-    /// Returns the probes that are due, in the order of sending.
-    pub fn poll_probes(&mut self) -> Option<Vec<Packets>> {
-        self.sender.take_probes()
+    /// Returns the next packets that carry no new chunk.
+    pub fn poll_packets(&mut self) -> Option<Packets> {
+        self.sender.take_packets()
     }
 
     /// Returns the next chunk of the peer's stream.
@@ -157,10 +158,10 @@ impl Session {
         Some(chunk)
     }
 
-    /// Returns whether [`Session::poll_record`] or [`Session::poll_chunk`] has a result.
+    /// Returns whether a `poll_` method has a result.
     pub fn has_output(&self) -> bool {
         self.receiver.has_output()
-            || self.sender.has_record()
+            || self.sender.has_output()
             || self.ticks_since_output >= KEEPALIVE_TICK_COUNT
     }
 
@@ -202,6 +203,14 @@ impl Session {
                     self.sender.handle_feedback(feedback)?;
                 }
                 self.receiver.handle_shard(shard, plaintext)?;
+            }
+            PacketHeader::Chunks { feedback, first_sequence } => {
+                if is_newest {
+                    self.sender.handle_feedback(feedback)?;
+                }
+                let chunks = borsh::BorshDeserialize::deserialize(&mut plaintext);
+                self.receiver
+                    .handle_small_chunks(first_sequence, chunks.map_err(build_violation)?)?;
             }
         }
         Ok(is_newest)

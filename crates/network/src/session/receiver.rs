@@ -183,10 +183,19 @@ impl Receiver {
         {
             chunk.add_shard(header, shard)?;
         }
-        self.seen_end = self.seen_end.max(header.sequence + 1);
-        // One chunk of slack tolerates a path that reorders neighboring packets.
-        self.lost_end = self.lost_end.max(header.sequence.saturating_sub(1));
-        self.skip_complete_chunks();
+        self.record_datagram(header.sequence);
+        Ok(())
+    }
+
+    pub fn handle_small_chunks(
+        &mut self,
+        first_sequence: u64,
+        chunks: Vec<Vec<u8>>,
+    ) -> io::Result<()> {
+        for (sequence, bytes) in (first_sequence..=u64::MAX).zip(chunks) {
+            self.handle_chunk(sequence, bytes.into())?;
+            self.record_datagram(sequence);
+        }
         Ok(())
     }
 
@@ -217,6 +226,13 @@ impl Receiver {
         self.overflow_tick_count = self.overflow_tick_count.saturating_sub(1);
         self.unacknowledged_tick_count += u32::from(self.unacknowledged_bytes > 0);
         self.is_status_due |= self.unacknowledged_tick_count >= ACKNOWLEDGEMENT_DELAY_TICK_COUNT;
+    }
+
+    fn record_datagram(&mut self, sequence: u64) {
+        self.seen_end = self.seen_end.max(sequence + 1);
+        // One chunk of slack tolerates a path that reorders neighboring packets.
+        self.lost_end = self.lost_end.max(sequence.saturating_sub(1));
+        self.skip_complete_chunks();
     }
 
     fn get_max_chunk_count(&self) -> u64 {

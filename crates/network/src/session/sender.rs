@@ -5,6 +5,7 @@ use std::io;
 use std::ops::Range;
 
 use bytes::Bytes;
+use kiravale_types::encoding::encode;
 
 use super::parity::Layout;
 use super::shard_cache::get_shards;
@@ -30,6 +31,10 @@ const BASE_DATAGRAM_BYTES: usize = BASE_SHARD_BYTES + SHARD_OVERHEAD_BYTES;
 const MAX_MTU: usize = 9000;
 /// With one copy, a single loss would leave the link at a smaller length.
 const PROBE_COPY_COUNT: usize = 2;
+/// After this many small chunks in a tick, the next one is probably due within 15 ms.
+const BUSY_CHUNK_COUNT: usize = 4;
+/// The length prefix of a list.
+const LENGTH_BYTES: usize = size_of::<u32>();
 const PROBE_INTERVAL_TICK_COUNT: u64 = 10;
 const MIN_BACKOFF_TICK_COUNT: u64 = 20;
 /// Datagrams that worked for this long also reset the backoff.
@@ -47,6 +52,14 @@ pub(super) struct Sender {
     /// Every chunk before it has been requested or skipped, so a repeated request costs nothing.
     request_end: u64,
     resent_bytes: usize,
+    /// The last chunks, each with the number of datagrams that must still repeat it.
+    repeated_chunks: VecDeque<(Bytes, usize)>,
+    /// The small chunks of this tick and of the last one.
+    small_chunk_counts: [usize; 2],
+    /// Probes, and repetitions that found no new chunk to travel with.
+    pending_packets: VecDeque<Packets>,
+    /// The feedback of the last datagram.
+    feedback: Feedback,
     /// One more than the last sequence number that was sent as datagrams.
     datagram_end: u64,
     /// The count of the last announcement, which waits for the connection if `is_announcement_due`.
@@ -75,7 +88,7 @@ enum Path {
 
 impl Sender {
     pub fn new(options: SessionOptions) -> Self {
-        Self {
+        let mut sender = Self {
             options,
             max_datagram_bytes: BASE_DATAGRAM_BYTES,
             chunks: VecDeque::new(),
@@ -84,6 +97,10 @@ impl Sender {
             tcp_queue: BTreeSet::new(),
             request_end: 0,
             resent_bytes: 0,
+            repeated_chunks: VecDeque::new(),
+            small_chunk_counts: [0; 2],
+            pending_packets: VecDeque::new(),
+            feedback: Feedback { consumed_count: 0, loss: 0 },
             datagram_end: 0,
             announced_count: 0,
             is_announcement_due: false,
@@ -93,7 +110,9 @@ impl Sender {
             backoff_tick_count: 0,
             loss_probability: 0.0,
             tick: 0,
-        }
+        };
+        sender.queue_probes();
+        sender
     }
 
     pub fn has_capacity(&self) -> bool {
@@ -105,8 +124,8 @@ impl Sender {
         matches!(self.path, Path::Datagrams { .. })
     }
 
-    pub fn has_record(&self) -> bool {
-        self.is_announcement_due || !self.tcp_queue.is_empty()
+    pub fn has_output(&self) -> bool {
+        !self.pending_packets.is_empty() || self.is_announcement_due || !self.tcp_queue.is_empty()
     }
 
     pub fn send_chunk(
@@ -123,13 +142,20 @@ impl Sender {
             is_in_datagrams: !is_on_tcp,
             is_on_tcp,
         };
+        if is_on_tcp || !self.can_repeat_with(chunk_bytes) {
+            self.flush_repetitions();
+        }
         let datagrams = if is_on_tcp {
             self.tcp_queue.insert(sequence);
             None
         } else {
-            self.datagram_end = sequence + 1;
+            (self.datagram_end, self.feedback) = (sequence + 1, take_feedback());
             let layout = Layout::fit_path(chunk_bytes, self.max_datagram_bytes);
-            Some(chunk.build_packets(sequence, layout, take_feedback(), self.loss_probability))
+            let parity_count = layout.choose_parity_count(self.loss_probability);
+            Some(match self.can_repeat_with(chunk_bytes) {
+                true => self.send_small_chunk(chunk.parts.concat().into(), 1 + parity_count),
+                false => chunk.build_packets(sequence, layout, self.feedback, parity_count),
+            })
         };
         self.unacknowledged_bytes += chunk_bytes + CHUNK_OVERHEAD_BYTES;
         self.chunks.push_back(chunk);
@@ -154,13 +180,17 @@ impl Sender {
         std::mem::take(&mut self.is_blockage_reported)
     }
 
+    pub fn take_packets(&mut self) -> Option<Packets> {
+        self.pending_packets.pop_front()
+    }
+
     /// There is no probe while TCP has a backlog, because datagrams would only queue behind it.
-    pub fn take_probes(&mut self) -> Option<Vec<Packets>> {
+    fn queue_probes(&mut self) {
         let has_backlog = self.is_unacknowledged_for(self.first_sequence, BACKLOG_TICK_COUNT);
         let is_mtu_too_small = self.options.mtu < self.options.header_bytes + BASE_DATAGRAM_BYTES;
-        let Path::Tcp { next_probe_tick } = &mut self.path else { return None };
+        let Path::Tcp { next_probe_tick } = &mut self.path else { return };
         if self.tick < *next_probe_tick || has_backlog || is_mtu_too_small {
-            return None;
+            return;
         }
         *next_probe_tick = self.tick + PROBE_INTERVAL_TICK_COUNT;
         let header = PacketHeader::Probe { attempt: self.probe_attempt };
@@ -172,7 +202,7 @@ impl Sender {
             let body_bytes = datagram_bytes - SHARD_OVERHEAD_BYTES;
             Packets { header, bodies: vec![0; PROBE_COPY_COUNT * body_bytes].into(), body_bytes }
         });
-        Some(probes.collect())
+        self.pending_packets.extend(probes);
     }
 
     /// A datagram above the kernel's MTU would make `quinn_udp` turn off segmentation offload for
@@ -231,6 +261,11 @@ impl Sender {
 
     pub fn handle_tick(&mut self) {
         self.tick += 1;
+        self.queue_probes();
+        if self.small_chunk_counts[0] < BUSY_CHUNK_COUNT {
+            self.flush_repetitions();
+        }
+        self.small_chunk_counts = [0, self.small_chunk_counts[0]];
         let unannounced = self.announced_count.max(self.first_sequence)..self.datagram_end;
         let min_age = if self.options.has_tcp_copies { 0 } else { OVERDUE_TICK_COUNT };
         if self.tick.is_multiple_of(ANNOUNCEMENT_INTERVAL_TICK_COUNT)
@@ -242,6 +277,41 @@ impl Sender {
                 self.move_to_tcp(unannounced);
             }
         }
+    }
+
+    /// Returns whether one datagram holds a chunk of `chunk_bytes` and those to be repeated.
+    fn can_repeat_with(&self, chunk_bytes: usize) -> bool {
+        let lengths =
+            self.repeated_chunks.iter().map(|(bytes, _)| bytes.len()).chain([chunk_bytes]);
+        let list_bytes = LENGTH_BYTES + lengths.map(|length| LENGTH_BYTES + length).sum::<usize>();
+        list_bytes <= BASE_SHARD_BYTES
+    }
+
+    /// On a busy link the further copies travel with the next chunks, which saves their datagrams
+    /// and puts them beyond a burst of loss.
+    fn send_small_chunk(&mut self, bytes: Bytes, copy_count: usize) -> Packets {
+        self.repeated_chunks.push_back((bytes, copy_count));
+        self.small_chunk_counts[0] += 1;
+        let is_busy = self.small_chunk_counts[1] >= BUSY_CHUNK_COUNT;
+        self.repeat_chunks(if is_busy { 1 } else { copy_count })
+    }
+
+    fn flush_repetitions(&mut self) {
+        if let Some(copy_count) = self.repeated_chunks.iter().map(|&(_, count)| count).max() {
+            let packets = self.repeat_chunks(copy_count);
+            self.pending_packets.push_back(packets);
+        }
+    }
+
+    fn repeat_chunks(&mut self, datagram_count: usize) -> Packets {
+        let first_sequence = self.datagram_end - self.repeated_chunks.len() as u64;
+        let body = encode(&self.repeated_chunks.iter().map(|(bytes, _)| bytes).collect::<Vec<_>>());
+        for (_, copy_count) in &mut self.repeated_chunks {
+            *copy_count = copy_count.saturating_sub(datagram_count);
+        }
+        while self.repeated_chunks.pop_front_if(|(_, copy_count)| *copy_count == 0).is_some() {}
+        let header = PacketHeader::Chunks { feedback: self.feedback, first_sequence };
+        Packets { header, bodies: body.repeat(datagram_count).into(), body_bytes: body.len() }
     }
 
     fn fit_datagram(&self, mtu: usize) -> usize {
@@ -284,9 +354,8 @@ impl SentChunk {
         sequence: u64,
         layout: Layout,
         feedback: Feedback,
-        loss_probability: f64,
+        parity_count: usize,
     ) -> Packets {
-        let parity_count = layout.choose_parity_count(loss_probability);
         let (chunk_bytes, index) = (self.chunk_bytes as u16, 0);
         let shard = ShardHeader {
             sequence,

@@ -69,7 +69,9 @@ impl Pair {
     }
 
     fn deliver_packets(&mut self, packets: Vec<(u64, Vec<u8>)>) {
-        for (number, plaintext) in packets {
+        let pending: Vec<_> = std::iter::from_fn(|| self.sender.poll_packets()).collect();
+        while self.receiver.poll_packets().is_some() {}
+        for (number, plaintext) in [packets, self.split_datagrams(pending)].concat() {
             let packet_bytes = UDP_HEADER_BYTES + PREFIX_BYTES + plaintext.len() + TAG_BYTES;
             if !self.random.random_bool(self.loss_probability) && packet_bytes <= self.path_mtu {
                 self.receiver.handle_packet(number, &plaintext).unwrap();
@@ -103,9 +105,7 @@ impl Pair {
         for _ in 0..tick_count {
             self.sender.handle_tick().unwrap();
             self.receiver.handle_tick().unwrap();
-            let probes = self.sender.poll_probes().unwrap_or_default();
-            let packets = self.split_datagrams(probes);
-            self.deliver_packets(packets);
+            self.deliver_packets(Vec::new());
         }
     }
 
@@ -227,6 +227,26 @@ fn datagrams_fit_the_path_also_after_its_mtu_shrinks() {
         assert_eq!(packets.len(), expected_count, "path_mtu = {path_mtu}");
         pair.deliver_packets(packets);
     }
+}
+
+#[test]
+fn small_chunk_of_a_busy_link_takes_one_datagram_and_survives_its_loss() {
+    let mut pair = Pair::start_on_datagrams();
+    for next_chunk_bytes in [Some(200), Some(1200), Some(9000), None] {
+        for _ in 0..5 {
+            let packets = pair.create_packets(200);
+            pair.deliver_packets(packets);
+        }
+        pair.run_ticks(1);
+        assert_eq!(pair.create_packets(200).len(), 1);
+        match next_chunk_bytes.map(|chunk_bytes| pair.create_packets(chunk_bytes)) {
+            Some(packets) => pair.deliver_packets(packets),
+            None => pair.run_ticks(2),
+        }
+        pair.assert_delivered();
+        pair.send_chunks(200);
+    }
+    assert_eq!(pair.tcp_chunk_count, 0);
 }
 
 #[test]

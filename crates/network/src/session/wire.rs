@@ -19,7 +19,7 @@ pub(super) const BASE_SHARD_BYTES: usize = 1280;
 pub const MAX_CHUNK_BYTES: usize = 48 * BASE_SHARD_BYTES;
 /// The largest encoded [`Record`].
 pub const MAX_RECORD_BYTES: usize = MAX_CHUNK_BYTES + 13;
-/// The encoded length of [`PacketHeader::Shard`].
+/// The encoded length of [`PacketHeader::Shard`]. A packet with a shorter header is padded.
 const SHARD_HEADER_BYTES: usize = 24;
 
 /// What a session writes to its TCP connection.
@@ -46,6 +46,8 @@ pub enum PacketHeader {
     Probe { attempt: u64 },
     /// The shard follows.
     Shard { feedback: Feedback, shard: ShardHeader },
+    /// A list of whole, consecutive chunks follows.
+    Chunks { feedback: Feedback, first_sequence: u64 },
 }
 
 /// What a receiver tells the sender of the opposite direction.

@@ -47,7 +47,6 @@ struct State {
     /// The dialer starts with the address that it dialed. The acceptor learns the port from the
     /// dialer's datagrams, which also works through network address translation.
     destination: Option<SocketAddr>,
-    probes: Option<Vec<Packets>>,
     error: Option<io::Error>,
     waker: Option<Waker>,
     span: Span,
@@ -83,14 +82,13 @@ impl<H: FrameHandler> Link<H> {
         let Self { peer, channel, .. } = *self;
         let SessionSetup { sealer, opener, peer_address, is_dialer, mtu } = setup;
         let (id, peer_ip) = (opener.get_id(), peer_address.ip().to_canonical());
-        let mut session = Session::new(SessionOptions {
+        let session = Session::new(SessionOptions {
             window_bytes: channel.get_window_bytes(),
             has_tcp_copies: channel == Channel::Control,
             mtu,
             header_bytes: UDP_HEADER_BYTES + if peer_ip.is_ipv6() { IPV6_EXTRA_BYTES } else { 0 },
         });
         let state = State {
-            probes: session.poll_probes(),
             session,
             opener,
             destination: is_dialer.then_some(peer_address),
@@ -108,7 +106,7 @@ impl<H: FrameHandler> Link<H> {
             result = isolate_wakeups(read_records(reader, &shared)) => result,
             result = self.deliver_frames(&shared) => result,
             result = self.send_frames(&shared, &sealer, queue) => result,
-            result = self.send_probes(&shared, &sealer) => result,
+            result = self.send_pending_packets(&shared, &sealer) => result,
             result = self.write_records(writer, &shared) => result,
         }
     }
@@ -208,15 +206,14 @@ impl<H: FrameHandler> Link<H> {
         }
     }
 
-    async fn send_probes(
+    async fn send_pending_packets(
         &self,
         shared: &SharedSession,
         sealer: &Arc<Mutex<Sealer>>,
     ) -> io::Result<Infallible> {
         loop {
-            for probe in shared.wait_for(|state| state.probes.take()).await? {
-                self.send_packets(shared, sealer, probe).await;
-            }
+            let packets = shared.wait_for(|state| state.session.poll_packets()).await?;
+            self.send_packets(shared, sealer, packets).await;
         }
     }
 
@@ -253,11 +250,7 @@ impl SharedSession {
     }
 
     pub fn handle_tick(&self) {
-        self.update_state(|state| {
-            state.span.in_scope(|| state.session.handle_tick())?;
-            state.probes = state.session.poll_probes().or(state.probes.take());
-            Ok(())
-        });
+        self.update_state(|state| state.span.in_scope(|| state.session.handle_tick()));
     }
 
     pub fn handle_socket_overflow(&self) {
@@ -283,7 +276,6 @@ impl SharedSession {
             state.error = update(state).err();
         }
         if (state.error.is_some()
-            || state.probes.is_some()
             || state.session.has_output()
             || state.session.has_capacity() != had_capacity)
             && let Some(waker) = state.waker.take()
