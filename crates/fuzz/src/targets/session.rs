@@ -34,7 +34,7 @@ impl Target for SessionTarget {
         peer.handle_record(&confirmation).unwrap();
         let mut steps = vec![Step::Record(confirmation), Step::Send(9), Step::Send(9), Step::Tick];
         for chunk_bytes in [1300, 10] {
-            let packets = peer.send_chunk(vec![vec![7; chunk_bytes].into()]).unwrap();
+            let packets = peer.send_chunk(vec![vec![7; chunk_bytes].into()], true).unwrap();
             let datagrams = packets.encode(Default::default());
             // The first shard is lost, so the session decodes.
             for datagram in datagrams.bytes.chunks(datagrams.datagram_bytes).skip(1) {
@@ -61,7 +61,7 @@ fn run_step(session: &mut Session, step: Step) -> io::Result<()> {
         Step::Packet(number, plaintext) => _ = session.handle_packet(number, &plaintext)?,
         Step::Tick => session.handle_tick()?,
         Step::Send(length) if session.has_capacity() => {
-            session.send_chunk(vec![vec![0; usize::from(length) + 1].into()]);
+            session.send_chunk(vec![vec![0; usize::from(length) + 1].into()], false);
         }
         Step::Send(_) => {}
     }

@@ -1,4 +1,4 @@
-//! One ordered, reliable byte stream in each direction, over datagrams with parity and a TCP
+//! One reliable byte stream in each direction, over datagrams with parity and a TCP
 //! connection. This is a state machine with no I/O; its clock is [`Session::handle_tick`].
 //!
 //! TCP stalls for a round trip after each lost packet, and BBR stalls every 10 s without one
@@ -110,9 +110,11 @@ impl Session {
 
     /// Appends the concatenation of `parts`, which has 1 to [`MAX_CHUNK_BYTES`] bytes, to the
     /// stream. Returns its packets, or `None` if [`Session::poll_record`] will yield it.
-    pub fn send_chunk(&mut self, parts: Vec<Bytes>) -> Option<Packets> {
+    ///
+    /// With `is_unordered`, the peer need not hold it back while an earlier chunk is missing.
+    pub fn send_chunk(&mut self, parts: Vec<Bytes>, is_unordered: bool) -> Option<Packets> {
         self.ticks_since_output = 0;
-        self.sender.send_chunk(parts, || self.receiver.take_feedback())
+        self.sender.send_chunk(parts, is_unordered, || self.receiver.take_feedback())
     }
 
     /// Returns the next record to write to the TCP connection.
@@ -151,7 +153,7 @@ impl Session {
         self.sender.take_packets()
     }
 
-    /// Returns the next chunk of the peer's stream.
+    /// Returns the next chunk of the peer's stream or, if that is missing, a later unordered one.
     pub fn poll_chunk(&mut self) -> Option<ReceivedChunk> {
         let chunk = self.receiver.take_chunk()?;
         self.ticks_since_input = 0;

@@ -1,7 +1,7 @@
 //! The receiving half of a session: reassembly, requests, acknowledgements and the loss estimate.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use bytes::Bytes;
@@ -32,6 +32,8 @@ pub(super) struct Receiver {
     /// The chunks from `consumed_count` of which something has arrived.
     chunks: BTreeMap<u64, ReceivedChunk>,
     buffered_bytes: usize,
+    /// The unordered chunks that were completed behind a gap.
+    early_sequences: BTreeSet<u64>,
     /// One more than the highest sequence number in a datagram, now and at the last tick.
     seen_end: u64,
     seen_end_at_tick: u64,
@@ -65,6 +67,8 @@ pub struct ReceivedChunk {
     index_mask: u64,
     parity_count: usize,
     parity: Vec<(usize, Vec<u8>)>,
+    /// Whether it is delivered ahead of the stream. Its entry in the window then has no data.
+    is_early: bool,
 }
 
 impl Receiver {
@@ -74,6 +78,7 @@ impl Receiver {
             consumed_count: 0,
             chunks: BTreeMap::new(),
             buffered_bytes: 0,
+            early_sequences: BTreeSet::new(),
             seen_end: 0,
             seen_end_at_tick: 0,
             announced_count: 0,
@@ -100,6 +105,7 @@ impl Receiver {
     pub fn has_output(&self) -> bool {
         self.is_status_due
             || self.blockage_report.is_some()
+            || !self.early_sequences.is_empty()
             || self.is_complete(self.consumed_count)
             || self.requested_end < self.lost_end
     }
@@ -133,12 +139,25 @@ impl Receiver {
     }
 
     pub fn take_chunk(&mut self) -> Option<ReceivedChunk> {
+        while let Some(chunk) = self.take_first_chunk() {
+            if !chunk.is_early {
+                return Some(chunk);
+            }
+        }
+        let chunk = self.chunks.get_mut(&self.early_sequences.pop_first()?)?;
+        chunk.is_early = true;
+        let (data, parity) = (std::mem::take(&mut chunk.data), std::mem::take(&mut chunk.parity));
+        Some(ReceivedChunk { data, parity, ..*chunk })
+    }
+
+    fn take_first_chunk(&mut self) -> Option<ReceivedChunk> {
         let entry = self.chunks.first_entry()?;
         if *entry.key() != self.consumed_count || !entry.get().is_complete() {
             return None;
         }
         let chunk = entry.remove();
         let counted_bytes = chunk.layout.chunk_bytes + CHUNK_OVERHEAD_BYTES;
+        self.early_sequences.remove(&self.consumed_count);
         self.consumed_count += 1;
         self.buffered_bytes -= counted_bytes;
         self.unacknowledged_bytes += counted_bytes;
@@ -182,6 +201,9 @@ impl Receiver {
             self.find_incomplete_chunk(header.sequence, header.chunk_bytes.into(), shard_counts)?
         {
             chunk.add_shard(header, shard)?;
+            if header.is_unordered && chunk.is_complete() && header.sequence > self.consumed_count {
+                self.early_sequences.insert(header.sequence);
+            }
         }
         self.record_datagram(header.sequence);
         Ok(())
@@ -279,7 +301,14 @@ impl Receiver {
                 }
                 let (layout, data, parity) =
                     (Layout::new(chunk_bytes, data_count), Vec::new(), Vec::new());
-                entry.insert(ReceivedChunk { layout, data, index_mask: 0, parity_count, parity })
+                entry.insert(ReceivedChunk {
+                    layout,
+                    data,
+                    index_mask: 0,
+                    parity_count,
+                    parity,
+                    is_early: false,
+                })
             }
         };
         if chunk.layout.chunk_bytes != chunk_bytes {
@@ -295,10 +324,15 @@ impl ReceivedChunk {
         !self.parity.is_empty()
     }
 
+    /// Returns whether an earlier chunk of the stream is still missing.
+    pub fn is_early(&self) -> bool {
+        self.is_early
+    }
+
     /// Returns the bytes of the chunk.
     pub fn into_bytes(mut self) -> io::Result<Vec<u8>> {
         if self.needs_decoding() {
-            let Self { layout, data, index_mask, parity_count, parity } = &mut self;
+            let Self { layout, data, index_mask, parity_count, parity, .. } = &mut self;
             data.resize(layout.get_padded_bytes(), 0);
             layout
                 .restore_data(data, *index_mask, *parity_count, parity)

@@ -79,6 +79,7 @@ struct SentChunk {
     sent_tick: u64,
     is_in_datagrams: bool,
     is_on_tcp: bool,
+    is_unordered: bool,
 }
 
 enum Path {
@@ -131,6 +132,7 @@ impl Sender {
     pub fn send_chunk(
         &mut self,
         parts: Vec<Bytes>,
+        is_unordered: bool,
         take_feedback: impl FnOnce() -> Feedback,
     ) -> Option<Packets> {
         let (sequence, is_on_tcp) = (self.get_next_sequence(), !self.is_using_datagrams());
@@ -141,6 +143,7 @@ impl Sender {
             sent_tick: self.tick,
             is_in_datagrams: !is_on_tcp,
             is_on_tcp,
+            is_unordered,
         };
         if is_on_tcp || !self.can_repeat_with(chunk_bytes) {
             self.flush_repetitions();
@@ -362,6 +365,7 @@ impl SentChunk {
             chunk_bytes,
             data_count: layout.data_count as u8,
             parity_count: parity_count as u8,
+            is_unordered: self.is_unordered,
             index,
         };
         Packets {

@@ -51,7 +51,7 @@ impl Pair {
         self.random.fill_bytes(&mut bytes);
         self.sent.extend(&bytes);
         assert!(self.sender.has_capacity());
-        let packets = self.sender.send_chunk(vec![bytes.into()]);
+        let packets = self.sender.send_chunk(vec![bytes.into()], false);
         self.split_datagrams(packets)
     }
 
@@ -129,7 +129,7 @@ fn parity_restores_nearly_every_chunk_at_one_percent_loss() {
 #[test]
 fn any_sufficient_subset_restores_a_chunk_in_any_order() {
     let mut pair = Pair::start_on_datagrams();
-    for chunk_bytes in [1, 1416, 1417, 9999, MAX_CHUNK_BYTES] {
+    for chunk_bytes in [1, 1414, 1415, 9999, MAX_CHUNK_BYTES] {
         let data_count = Layout::fit_path(chunk_bytes, 1472).data_count;
         for rotation in 0..=data_count {
             let (numbers, mut plaintexts): (Vec<_>, Vec<_>) =
@@ -247,6 +247,22 @@ fn small_chunk_of_a_busy_link_takes_one_datagram_and_survives_its_loss() {
         pair.send_chunks(200);
     }
     assert_eq!(pair.tcp_chunk_count, 0);
+}
+
+#[test]
+fn unordered_chunk_passes_a_lost_one_and_is_delivered_once() {
+    let mut pair = Pair::start_on_datagrams();
+    for (byte, is_unordered) in [(0, true), (1, false), (2, true)] {
+        let packets = pair.sender.send_chunk(vec![vec![byte; 2000].into()], is_unordered);
+        let packets = pair.split_datagrams(packets);
+        pair.deliver_packets(if byte == 0 {
+            Vec::new()
+        } else {
+            [&packets[..], &packets].concat()
+        });
+    }
+    assert!(pair.received == [[2; 2000], [0; 2000], [1; 2000]].concat());
+    assert_eq!(pair.tcp_chunk_count, 1);
 }
 
 #[test]

@@ -12,7 +12,7 @@ pub const TAG_BYTES: usize = 16;
 pub const UDP_HEADER_BYTES: usize = 28;
 /// The bytes of a datagram besides its shard.
 pub(super) const SHARD_OVERHEAD_BYTES: usize = PREFIX_BYTES + SHARD_HEADER_BYTES + TAG_BYTES;
-/// Every path must carry shards of this length. They take 1,384 bytes over IPv6, which also fits
+/// Every path must carry shards of this length. They take 1,385 bytes over IPv6, which also fits
 /// common tunnels.
 pub(super) const BASE_SHARD_BYTES: usize = 1280;
 /// The largest chunk.
@@ -20,7 +20,7 @@ pub const MAX_CHUNK_BYTES: usize = 48 * BASE_SHARD_BYTES;
 /// The largest encoded [`Record`].
 pub const MAX_RECORD_BYTES: usize = MAX_CHUNK_BYTES + 13;
 /// The encoded length of [`PacketHeader::Shard`]. A packet with a shorter header is padded.
-const SHARD_HEADER_BYTES: usize = 24;
+const SHARD_HEADER_BYTES: usize = 25;
 
 /// What a session writes to its TCP connection.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -81,6 +81,8 @@ pub struct ShardHeader {
     pub data_count: u8,
     /// The number of parity shards.
     pub parity_count: u8,
+    /// Whether the chunk may be delivered before earlier ones.
+    pub is_unordered: bool,
     /// Data shards come first.
     pub index: u8,
 }

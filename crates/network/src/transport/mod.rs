@@ -12,7 +12,8 @@
 //! | A send queue is full | Frames are dropped until the queue is empty; then `handle_connected` |
 //!
 //! So the frames of one channel and urgency arrive in order and at most once, and a sender gets a
-//! call to [`FrameHandler::handle_connected`] after every gap.
+//! call to [`FrameHandler::handle_connected`] after every gap. The exception is a lost lane chunk:
+//! later frames may pass it, because the core can fetch one batch sooner than the link resends it.
 
 mod cipher;
 mod connection;

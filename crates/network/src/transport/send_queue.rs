@@ -148,6 +148,10 @@ impl OpenQueue<'_> {
         !state.urgent.frames.is_empty() || state.is_remainder_urgent && !state.remainder.is_empty()
     }
 
+    pub(super) fn is_between_frames(&self) -> bool {
+        self.0.state.lock().remainder.is_empty()
+    }
+
     pub(super) async fn wait_until_urgent(&self) {
         while !self.is_urgent() {
             self.0.writer_notify.notified().await;

@@ -112,14 +112,18 @@ impl<H: FrameHandler> Link<H> {
     }
 
     async fn deliver_frames(&self, shared: &SharedSession) -> io::Result<Infallible> {
-        let mut decoder = FrameDecoder::new(self.channel.get_max_frame_bytes());
+        let create_decoder = || FrameDecoder::new(self.channel.get_max_frame_bytes());
+        let mut decoder = create_decoder();
         let mut read_bytes = 0;
         loop {
             let chunk = shared.wait_for(|state| state.session.poll_chunk()).await?;
-            let needs_decoding = chunk.needs_decoding();
+            let (needs_decoding, is_early) = (chunk.needs_decoding(), chunk.is_early());
             let (bytes, mut frames) = (chunk.into_bytes()?, Vec::new());
             read_bytes += bytes.len();
-            let result = decoder.decode_chunk(bytes, &mut frames);
+            let result = match is_early {
+                true => create_decoder().decode_chunk(bytes, &mut frames),
+                false => decoder.decode_chunk(bytes, &mut frames),
+            };
             if !frames.is_empty() {
                 self.handler.handle_frames(self.peer, self.channel, frames).await;
             }
@@ -150,7 +154,10 @@ impl<H: FrameHandler> Link<H> {
                 queue.set_window_full(false);
             }
             let class = self.get_traffic_class(queue.is_urgent());
+            let is_frame_start = queue.is_between_frames();
             let parts = queue.take_chunk(max_chunk_bytes);
+            let is_unordered =
+                self.channel == Channel::Lane && is_frame_start && queue.is_between_frames();
             let chunk_bytes = parts.iter().map(Bytes::len).sum();
             let class = tokio::select! {
                 biased;
@@ -161,7 +168,7 @@ impl<H: FrameHandler> Link<H> {
                     TrafficClass::UrgentBatch
                 }
             };
-            let packets = shared.state.lock().session.send_chunk(parts);
+            let packets = shared.state.lock().session.send_chunk(parts, is_unordered);
             let wire_bytes =
                 packets.as_ref().map_or(add_tcp_headers(chunk_bytes), Packets::get_wire_bytes);
             uplink.charge_overhead(class, wire_bytes - chunk_bytes);
