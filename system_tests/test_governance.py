@@ -58,6 +58,7 @@ def test_documented_life_cycle_loses_no_record(consortium: Consortium) -> None:
         consortium.run_section("With curl", page="http.md")
         submit_with_python(consortium)
         consortium.run_section("Client keys")
+        consortium.run_section("Signing offline")
         consortium.run_section("Adding a member")
         consortium.run_section("Rotating a validator key")
         consortium.run_section("Verifying across changes")
@@ -82,10 +83,17 @@ def test_documented_life_cycle_loses_no_record(consortium: Consortium) -> None:
 
     without_changes = ("kiravale", "verify", "--validator-sets=absent.json")
     consortium.run_command(*without_changes, "first.json")
-    consortium.run_command(*without_changes, "second.json", expected_code=3)
+    consortium.run_command(*without_changes, "second.json")
+    consortium.run_script("jq '{version: 1, entry, merkle_path, head}' second.json > plain.json")
+    consortium.run_command(*without_changes, "plain.json", expected_code=3)
     revoked_submission = "--key bank-2/shipping.key --kind payment_release --trade-id T --payload x"
     output = consortium.run_script(f"! kiravale submit {revoked_submission} 2>&1")
     assert "is revoked" in output
+
+
+def test_the_rotation_example_also_works_with_four_members(consortium: Consortium) -> None:
+    consortium.run_section("Rotating a validator key")
+    consortium.run_script('kiravale governance list --json | grep "$(jq -r .public_key keys.json)"')
 
 
 def test_validators_that_miss_changes_catch_up_across_them(consortium: Consortium) -> None:

@@ -100,6 +100,8 @@ def test_responses_match_the_openapi_document(devnet: Devnet) -> None:
         ("GetOutcome", f"/v1/requests/{client}/{request_id}", None, "entry"),
         ("FindRequests", "/v1/lookups", lookup, "expires_at"),
         ("GetEntry", f"/v1/entries/{position}", None, "entry"),
+        ("GetEntry", f"/v1/entries/{position}?version=2", None, "member"),
+        ("GetMemberProof", f"/v1/member-proofs/{client}", None, "member"),
         ("GetEntry", "/v1/entries/1000000", None, "absent_at_head"),
         ("ReadRange", "/v1/entries?start_position=0&max_count=100", None, "entries"),
         ("GetTimeline", "/v1/timeline?trade_id=LC-9", None, "entries"),
