@@ -62,6 +62,7 @@ def test_documented_life_cycle_loses_no_record(consortium: Consortium) -> None:
         consortium.run_section("Adding a member")
         consortium.run_section("Rotating a validator key")
         consortium.run_section("Verifying across changes")
+        consortium.run_section("Without a cluster", page="auditing.md")
         assert [consortium.find_validator_process(bank) for bank in (1, 2, 3, 4)] == process_ids
         submit_with_python(consortium)
         # Its key is the rotated one, which the genesis file lacks.
