@@ -32,15 +32,15 @@ pub struct Parameters {
     /// latency, so it is off by default; turn it on to measure plain BFT or to hold BFT mode during
     /// an investigation.
     pub pin_bft_mode: bool,
-    /// L5: the speed of this validator's uplink, which limits the rate of its lane.
+    /// F3, F7: the speed of this validator's link, which limits its grants and its copies.
     pub uplink_mbit_s: Option<NonZeroU32>,
-    /// The shortest time between two batches, announcements or optimistic proposals of a validator.
+    /// The shortest time between two announcements or proposals. That of batches is half as long.
     pub min_pacing_interval: Duration,
-    /// The time between heartbeats.
+    /// The time between heartbeats on an idle ledger.
     pub heartbeat_interval: Duration,
     /// A1: the silence after which a sequencer or leader counts as failed.
     pub silence_timeout: Duration,
-    /// A1, B6: how long work may be pending without a commit.
+    /// F5: how long work may stay uncommitted, unless four round trips are longer.
     pub progress_timeout: Duration,
     /// A1: the silence or lag after which any validator counts as stalled.
     pub stall_timeout: Duration,
@@ -66,7 +66,7 @@ impl Default for Parameters {
             uplink_mbit_s: None,
             min_pacing_interval: Duration::from_millis(20),
             heartbeat_interval: Duration::from_millis(200),
-            silence_timeout: Duration::from_millis(750),
+            silence_timeout: Duration::from_millis(500),
             progress_timeout: Duration::from_secs(1),
             stall_timeout: Duration::from_secs(2),
             observation_window: Duration::from_secs(5),

@@ -14,7 +14,9 @@ use kiravale_types::{
 };
 
 use crate::fetcher::Fetcher;
-use crate::peers::Peers;
+use crate::flow::{BacklogMeter, Grants, Job};
+use crate::peers::{Peers, Timing};
+use crate::policy::FETCH_DELAY;
 use crate::{Action, Config, FetchItem, Message, Now, Recipient, Record, SyncTicket};
 
 /// Counters for tests and operators. No rule reads them.
@@ -31,6 +33,9 @@ pub(crate) struct Environment {
     /// Its monotonic time excludes `suspended_duration`.
     pub now: Now,
     pub peers: Peers,
+    pub timing: Timing,
+    pub backlog: BacklogMeter,
+    pub grants: Grants,
     pub fetcher: Fetcher,
     pub diagnostics: Diagnostics,
     actions: Vec<Action>,
@@ -46,11 +51,15 @@ pub(crate) struct Environment {
 
 impl Environment {
     pub fn new(config: Config, now: Now) -> Self {
+        let peers = Peers::new(&config, now.monotonic);
         Self {
-            peers: Peers::new(&config, now.monotonic),
+            timing: Timing::new(&config),
+            backlog: BacklogMeter::default(),
+            grants: Grants::new(&config, &peers, now.monotonic),
+            fetcher: Fetcher::new(config.committee.get_weak_quorum()),
+            peers,
             config,
             now,
-            fetcher: Fetcher::default(),
             diagnostics: Diagnostics::default(),
             actions: Vec::new(),
             deadline: now.monotonic,
@@ -73,6 +82,7 @@ impl Environment {
         let monotonic = now.monotonic.saturating_sub(self.suspended_duration);
         let excess = monotonic.saturating_sub(limit);
         self.suspended_duration += excess;
+        self.backlog.record_interval(self.get_time(), monotonic - excess);
         self.now = Now { monotonic: monotonic - excess, ..now };
     }
 
@@ -85,7 +95,22 @@ impl Environment {
         self.now.monotonic
     }
 
+    /// F5: returns when work that has been pending `since` is overdue, or `None` without a quorum.
+    pub fn get_commit_deadline(&self, since: Duration) -> Option<Duration> {
+        Some(since.max(self.peers.get_quorum_since()?) + self.timing.commit_timeout)
+    }
+
+    /// Returns by how much saturated processors have lengthened the pacing interval.
+    pub fn get_congestion(&self) -> Duration {
+        self.timing.pacing_interval.saturating_sub(self.config.parameters.min_pacing_interval)
+    }
+
     pub fn push_action(&mut self, action: Action) {
+        if let Action::SendBatch(recipient, batch, _) = &action {
+            let peer_count = self.get_committee().get_size() - 1;
+            let copy_count = if *recipient == Recipient::All { peer_count } else { 1 };
+            self.grants.record_sent_copies(copy_count * batch.as_bytes().len(), self.get_time());
+        }
         self.actions.push(action);
     }
 
@@ -106,6 +131,7 @@ impl Environment {
     }
 
     pub fn set_synced(&mut self, ticket: SyncTicket) {
+        self.backlog.finish_job(Job::Sync(ticket));
         self.synced_ticket = self.synced_ticket.max(Some(ticket));
     }
 
@@ -152,7 +178,8 @@ impl Environment {
 
     /// Sends the fetches that are due, and returns the poll's actions.
     pub fn finish_poll(&mut self) -> Vec<Action> {
-        for (peer, items) in self.fetcher.take_due_requests(&self.peers, self.get_time()) {
+        let (round_trip, now) = (self.timing.quorum_round_trip, self.get_time());
+        for (peer, items) in self.fetcher.take_due_requests(&self.peers, round_trip, now) {
             self.send(Recipient::One(peer), Message::Fetch(items));
         }
         self.is_due(self.fetcher.get_deadline());
@@ -162,6 +189,7 @@ impl Environment {
 
     pub fn flush_sync(&mut self) {
         if std::mem::take(&mut self.is_sync_requested) {
+            self.backlog.start_job(Job::Sync(self.next_ticket), self.get_time());
             self.actions.push(Action::Sync(self.next_ticket));
             self.next_ticket.0 += 1;
         }
@@ -169,8 +197,7 @@ impl Environment {
 
     /// Fetches `item` from `holders` unless it arrives within a short delay (L3).
     pub fn fetch(&mut self, item: FetchItem, holders: ValidatorSet) {
-        let delay = self.peers.get_pacing_interval() / 2;
-        self.fetcher.request(item, holders, delay, self.get_time());
+        self.fetcher.request(item, holders, FETCH_DELAY, self.get_time());
     }
 
     /// Signs a statement that needs no log record. Votes go through `Voter`.

@@ -10,6 +10,7 @@ use crate::environment::Environment;
 use crate::evidence::EvidencePool;
 use crate::lane::Lanes;
 use crate::switch_policy::SwitchPolicy;
+use crate::tally::Tally;
 use crate::{FetchItem, Message};
 
 /// The state that outlives epochs.
@@ -59,6 +60,8 @@ pub(crate) struct InstanceSummary {
 /// What an aborted optimistic epoch passes to the next epoch.
 pub(crate) struct Abort {
     pub epoch: AbortedEpoch,
+    /// The commit votes so far. Those that are on their way still complete certificates.
+    pub commit_votes: Tally,
     /// H4: the sequencer, if the abort is not about it or its work.
     pub handover_leader: Option<ValidatorIndex>,
     /// H4: when the epoch's progress timeout ends. The sequencer gains no time by the abort.

@@ -9,7 +9,7 @@ use kiravale_types::{
     Timestamp, ValidatorIndex, ValidatorSet,
 };
 
-use crate::{Message, Record, RefusalReason, Route, SyncTicket};
+use crate::{Backlogs, Message, Record, RefusalReason, Route, SyncTicket};
 
 /// The driver's clocks.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -42,9 +42,8 @@ pub enum Event {
     RelayRequest(ValidatorIndex, Batch, ValidatorSet),
     /// The peer closed its control connection.
     PeerDisconnected(ValidatorIndex),
-    /// How long the oldest work waits in the driver's queues, for the uplink or a processor (F3).
-    /// It holds until the next report.
-    Backlog(Duration),
+    /// The state of the driver's queues (F3). It holds until the next report.
+    Backlog(Backlogs),
     /// The bytes per second that this validator's clients would send, their backlog included (F3).
     /// It holds until the next report.
     Demand(u64),

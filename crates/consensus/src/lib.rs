@@ -15,6 +15,7 @@ mod config;
 mod environment;
 mod evidence;
 mod fetcher;
+mod flow;
 mod handover;
 mod instance;
 mod interface;
@@ -23,6 +24,7 @@ mod message;
 mod optimistic;
 mod own_votes;
 mod peers;
+mod policy;
 mod recent_cache;
 mod record;
 mod recovery;
@@ -36,6 +38,7 @@ pub use adversary::{Adversary, Behavior};
 pub use bft::get_leader_order;
 pub use config::{Config, Parameters};
 pub use environment::Diagnostics;
+pub use flow::Backlogs;
 pub use interface::{Action, BuildId, Event, Now, Recipient, RecoveredState};
 use kiravale_kernel::readiness;
 pub use kiravale_kernel::{
@@ -43,8 +46,8 @@ pub use kiravale_kernel::{
     TermLength, ValidatorKey,
 };
 pub use kiravale_types::status::{PeerStatus, Phase, RefusalReason, Status};
-pub use message::{Announcement, DamageReport, FetchItem, Heartbeat, Message};
+pub use message::{Announcement, DamageReport, FetchItem, FlowReport, Heartbeat, Message};
 pub use record::{LogError, Record, StateRecord, decode_log};
 pub use recovery::{ReconstructionError, is_state_lost, reconstruct_log, verify_logged_message};
 pub use route::{Route, decode_lane_frame};
-pub use validator::Validator;
+pub use validator::{CoreMetrics, Validator};

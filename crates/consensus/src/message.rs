@@ -6,11 +6,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use kiravale_kernel::{BftProposal, OptimisticProposal, SignedHistory};
 use kiravale_types::evidence::Evidence;
 use kiravale_types::{
-    AbortCertificate, BatchId, Block, CertifiedHead, Complaint, Digest, Epoch, Height, LedgerMatch,
-    PositionRange, Request, Signed, Timestamp, ValidatorIndex, View, Vote, VoteCertificate,
+    AbortCertificate, BatchId, Block, CertifiedHead, Complaint, Digest, Epoch, Height, Incarnation,
+    LedgerMatch, PositionRange, Request, Signed, Timestamp, ValidatorIndex, View, Vote,
+    VoteCertificate,
 };
 
-/// A control message, in the canonical encoding on the wire. Nothing in it is verified yet.
+/// A control message, in the canonical encoding on the wire. Nothing in it is verified yet. The vote
+/// log stores that encoding, so a new variant goes last.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Message {
     /// Liveness, progress and round-trip measurement.
@@ -59,6 +61,8 @@ pub enum Message {
     Evidence(Arc<Evidence>),
     /// T3.
     DamageReport(DamageReport),
+    /// F7: the sender's unloaded round trip to each validator, in milliseconds.
+    RoundTrips(Vec<u16>),
 }
 
 /// The sender's statement that its stored ledger was damaged. It is repeated until the next seal.
@@ -83,8 +87,8 @@ pub struct Heartbeat {
     pub height: Height,
     /// Whether it votes: it is neither starting nor rejoining.
     pub is_voting: bool,
-    /// Whether its lane has little room for other validators' clients (L5).
-    pub is_busy: bool,
+    /// Its rates.
+    pub flow: FlowReport,
     /// The round trip within which it reaches f others. It ranks the sender as a verifier (L4).
     pub verifier_round_trip_us: u32,
     /// The round trip within which a quorum answers it (B7).
@@ -95,6 +99,23 @@ pub struct Heartbeat {
     pub sent_at_us: u64,
     /// The `sent_at_us` of the receiver's last heartbeat, plus the time since that arrived.
     pub echo_us: Option<u64>,
+}
+
+/// The part of a heartbeat that controls the lanes' rates (F3) and routes (F7).
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FlowReport {
+    /// The rate that the sender's lane would use.
+    pub demand_bytes_s: u32,
+    /// The rate that the sender grants to each lane.
+    pub grant_bytes_s: u32,
+    /// The rate at which the sender forwards copies of the receiver's batches.
+    pub relay_quota_bytes_s: u32,
+    /// The incarnation and sequence number up to which the sender has the receiver's lane.
+    pub received_slot: Option<(Incarnation, u64)>,
+    /// Whether the sender uses others' verifications instead of verifying every batch (L4).
+    pub needs_statements: bool,
+    /// False while the sender is so far behind that it has no use for new batches (F4).
+    pub is_subscribed: bool,
 }
 
 /// The statement that the sender holds a batch.
@@ -109,8 +130,10 @@ pub struct Announcement {
 /// Data that can be fetched from a peer.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum FetchItem {
-    /// A batch.
+    /// An announced batch.
     Batch(BatchId),
+    /// A batch that a proposal needs, followed by this many of its ancestors (F6).
+    Chain(BatchId, u8),
     /// The block with this header hash.
     Block(Digest),
     /// The proposal that an accept or notarize vote supports.

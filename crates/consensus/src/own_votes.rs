@@ -1,9 +1,7 @@
 //! Connects the kernel's [`Voter`] to the vote log and to the network (D1).
 
-use std::time::Duration;
-
 use kiravale_kernel::{Verified, VoteLog, VoteMessage, Voter};
-use kiravale_types::{VoteCertificate, VoteKind};
+use kiravale_types::VoteCertificate;
 
 use crate::environment::Environment;
 use crate::{Message, Recipient, Record, StateRecord, SyncTicket};
@@ -24,25 +22,8 @@ impl VoteLog for Environment {
 }
 
 /// Broadcasts the next vote that has become durable, and returns it for local delivery.
-pub(crate) fn release_synced(
-    env: &mut Environment,
-    voter: &mut Voter,
-    released_at: &mut Duration,
-) -> Option<Message> {
-    // A socket write costs far more than its bytes. Under heavy congestion, commit and finalize votes
-    // wait up to one pacing interval for an accept or notarize vote to share a packet with.
-    let iter_synced = || voter.iter_unreleased().take_while(|&(ticket, _)| env.is_synced(ticket));
-    let is_deferrable = iter_synced().next().is_some()
-        && iter_synced().all(|(_, kind)| matches!(kind, VoteKind::Commit | VoteKind::Finalize));
-    if is_deferrable
-        && env.peers.get_queueing_margin() > env.config.parameters.min_pacing_interval
-        && *released_at != env.get_time()
-        && !env.is_due(*released_at + env.peers.get_pacing_interval() * 5 / 4)
-    {
-        return None;
-    }
+pub(crate) fn release_synced(env: &mut Environment, voter: &mut Voter) -> Option<Message> {
     let message = Message::from(&voter.release_synced(env)?);
-    *released_at = env.get_time();
     env.send(Recipient::All, message.clone());
     Some(message)
 }

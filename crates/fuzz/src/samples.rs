@@ -112,7 +112,7 @@ pub fn build_messages(signer_count: usize) -> Vec<Message> {
             view,
             height,
             is_voting,
-            is_busy: false,
+            flow: Default::default(),
             verifier_round_trip_us: 2000,
             quorum_round_trip_us: 3000,
             wall_clock: Timestamp(1),

@@ -149,8 +149,6 @@ impl TryFrom<&v1::ValidatorStatus> for Status {
             lane_rate_bytes_s: 0,
             reserved_rate_bytes_s: 0,
             is_overloaded: message.is_overloaded,
-            uplink_backlog: Duration::ZERO,
-            queueing_margin: Duration::ZERO,
             peers: message.peers.iter().map(decode_peer).collect(),
             convictions: Arc::new(convictions.collect::<Result<_, _>>()?),
             blockers: blockers.collect::<Result<_, DecodeError>>()?,
@@ -208,7 +206,6 @@ fn encode_peer(peer: &PeerStatus) -> v1::PeerStatus {
         height: peer.height.0,
         lag_ms: peer.lag.as_millis() as u64,
         remaining_observation_ms: peer.remaining_observation.as_millis() as u64,
-        is_busy: peer.is_busy,
         is_flagged: peer.is_flagged,
         required_range: peer.required_range.map(Into::into),
     }
@@ -221,7 +218,6 @@ fn decode_peer(peer: &v1::PeerStatus) -> PeerStatus {
         height: Height(peer.height),
         lag: Duration::from_millis(peer.lag_ms),
         remaining_observation: Duration::from_millis(peer.remaining_observation_ms),
-        is_busy: peer.is_busy,
         is_flagged: peer.is_flagged,
         required_range: peer.required_range.map(Into::into),
     }

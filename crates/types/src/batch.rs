@@ -190,6 +190,12 @@ impl Batch {
         batches.chunks(1).map(verify_all).collect()
     }
 
+    /// Returns whether the owner signed the batch. Its requests may still be invalid.
+    pub fn verify_owner(&self, committee: &Committee) -> bool {
+        let mut signatures = SignatureBatch::default();
+        self.queue_owner_signature(committee, &mut signatures) && signatures.verify_all()
+    }
+
     /// Returns the id.
     pub fn get_id(&self) -> &BatchId {
         &self.0.id
@@ -228,12 +234,21 @@ impl Batch {
         committee: &Committee,
         signatures: &mut SignatureBatch,
     ) -> bool {
-        let Some(owner_key) = committee.get_public_key(self.0.id.owner) else { return false };
         let ledger_id = committee.get_ledger_id();
-        let body = self.0.summary.get_signed_body(ledger_id);
+        self.queue_owner_signature(committee, signatures)
+            && (self.get_requests().iter())
+                .all(|request| request.queue_verification(ledger_id, signatures).is_ok())
+    }
+
+    fn queue_owner_signature(
+        &self,
+        committee: &Committee,
+        signatures: &mut SignatureBatch,
+    ) -> bool {
+        let Some(owner_key) = committee.get_public_key(self.0.id.owner) else { return false };
+        let body = self.0.summary.get_signed_body(committee.get_ledger_id());
         signatures.push(owner_key, BatchSummary::DOMAIN, &body, &self.0.signature);
-        let mut requests = self.get_requests().iter();
-        requests.all(|request| request.queue_verification(ledger_id, signatures).is_ok())
+        true
     }
 }
 

@@ -46,13 +46,6 @@ pub struct Status {
     /// Whether the lanes' total demand exceeds its capacity (F3).
     #[serde(skip)]
     pub is_overloaded: bool,
-    /// How long an admitted request waits for the uplink (L5). It is not reported to clients.
-    #[serde(skip)]
-    pub uplink_backlog: Duration,
-    /// How much queueing on most links has lengthened the pacing interval. Background work yields
-    /// to it. It is not reported to clients.
-    #[serde(skip)]
-    pub queueing_margin: Duration,
     /// One element per validator, itself included.
     pub peers: Vec<PeerStatus>,
     /// Every committed evidence entry, in ledger order (T2).
@@ -119,8 +112,6 @@ pub struct PeerStatus {
     /// How long ago the observer committed the block above that height.
     #[serde(rename = "lag_ms", serialize_with = "serialize_ms")]
     pub lag: Duration,
-    /// Whether it last reported that its lane has little room (L5).
-    pub is_busy: bool,
     /// How much longer it must keep up before the observer is Ready (S2).
     #[serde(rename = "remaining_observation_ms", serialize_with = "serialize_ms")]
     pub remaining_observation: Duration,

@@ -1,7 +1,6 @@
 //! B1, B6, B8, B9, H1: this validator's proposals.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use kiravale_types::limits::MAX_BATCH_BYTES;
 use kiravale_types::{
@@ -11,11 +10,9 @@ use kiravale_types::{
 use super::{Bft, MAX_PIPELINE_DEPTH};
 use crate::BuildId;
 use crate::instance::Context;
+use crate::policy::PROCESSING_MARGIN;
 use crate::readiness::{NotReady, Readiness, require_condition};
 use crate::switch_policy::build_set_change;
-
-/// The most that congestion adds to the pacing interval between two blocks.
-const MAX_CONGESTION_DELAY: Duration = Duration::from_millis(100);
 
 /// A block that this validator will propose.
 #[derive(Clone, Copy)]
@@ -65,7 +62,7 @@ impl Bft {
         let Context { env, lanes, chain, .. } = context;
         if inputs.tips.is_empty() && inputs.system_entry.is_none() {
             // The parent's finalization is usually on its way, and makes an empty view needless.
-            let delay = env.peers.get_quorum_round_trip() + 5 * env.peers.get_pacing_interval();
+            let delay = env.timing.quorum_round_trip + PROCESSING_MARGIN;
             let pending_since = self.current.pending_since.filter(|_| view == self.current.view);
             if pending_since.is_some_and(|since| self.current.is_open || env.is_due(since + delay))
             {
@@ -77,9 +74,7 @@ impl Bft {
         let timestamp = env.choose_timestamp(parent.header.timestamp);
         let id = chain.tree.start_own_build(env, lanes, &parent, (self.epoch, timestamp), inputs);
         self.build = id.map(|id| OwnBuild { id, parent_view, view });
-        // Each block costs two rounds of votes, which saturated processors cannot afford as often.
-        let congestion_delay = (3 * env.peers.get_queueing_margin()).min(MAX_CONGESTION_DELAY);
-        self.propose_at = env.get_time() + env.peers.get_pacing_interval() + congestion_delay;
+        self.propose_at = env.get_time() + env.timing.pacing_interval;
         Ok(())
     }
 
@@ -100,9 +95,9 @@ impl Bft {
             // A seal is alone in its block, so after a failure, batches that have waited long go first.
             let Context { env, lanes, switch_policy, .. } = &*context;
             let is_batch_late = self.current.is_open
-                && lanes.get_oldest_pending_time(&parent.cut).is_some_and(|since| {
-                    since + env.peers.get_progress_timeout() / 2 < env.get_time()
-                });
+                && lanes
+                    .get_oldest_pending_time(&parent.cut)
+                    .is_some_and(|since| since + env.timing.commit_timeout / 2 < env.get_time());
             if !is_batch_late && let Some(change) = build_set_change(env, &parent) {
                 inputs.system_entry =
                     Some(env.sign_epoch_entry(EntryKind::SetChange, self.epoch, &change));

@@ -5,8 +5,8 @@ use std::time::Duration;
 use crate::environment::Environment;
 
 /// The part of the step timeout that does not depend on round trips: verification and fsync.
-const STEP_MARGIN: Duration = Duration::from_millis(400);
-const EXCHANGE_MARGIN: Duration = Duration::from_millis(50);
+const STEP_MARGIN: Duration = Duration::from_millis(520);
+const EXCHANGE_MARGIN: Duration = Duration::from_millis(90);
 /// The most that doubling adds to a timeout. The view that is under way when the network recovers
 /// can last a data timeout and a step timeout, and the next must commit within 5 s.
 const MAX_EXCHANGE_GROWTH: Duration = Duration::from_millis(200);
@@ -57,9 +57,7 @@ impl Timeouts {
     /// timeouts extend only the wait for the others' votes (`has_voted`), because faulty leaders can
     /// provoke them and could then stall for longer.
     pub fn get_step_timeout(&self, env: &Environment, has_voted: bool) -> Duration {
-        let peers = &env.peers;
-        let base =
-            2 * peers.get_common_round_trip() + 6 * peers.get_pacing_interval() + STEP_MARGIN;
+        let base = 2 * env.timing.common_round_trip + STEP_MARGIN;
         let premature_count = if has_voted { self.count_premature_timeouts(env) } else { 0 };
         grow(base, self.count_excess_views(env), MAX_STEP_GROWTH).max(grow(
             base,
@@ -107,9 +105,7 @@ impl Timeouts {
 }
 
 fn get_base_exchange_timeout(env: &Environment) -> Duration {
-    env.peers.get_common_round_trip() * 3 / 2
-        + 2 * env.peers.get_pacing_interval()
-        + EXCHANGE_MARGIN
+    env.timing.common_round_trip * 3 / 2 + EXCHANGE_MARGIN
 }
 
 fn grow(timeout: Duration, doubling_count: u32, max_growth: Duration) -> Duration {

@@ -13,7 +13,7 @@ use crate::readiness::{NotReady, Readiness, require_condition};
 use crate::switch_policy::is_seal_acceptable;
 
 /// B5: the margin, beyond two round trips, before an available batch counts as omitted.
-const OMISSION_MARGIN: Duration = Duration::from_millis(300);
+const OMISSION_MARGIN: Duration = Duration::from_millis(380);
 
 /// The kernel's approval of a proposal, and the built state at its head.
 pub(super) type ValidProposal = (JustifiedProposal, Arc<ChainState>);
@@ -74,8 +74,7 @@ impl Bft {
         tips: &[BatchId],
     ) -> Readiness<()> {
         let peers = &context.env.peers;
-        let margin =
-            2 * peers.get_quorum_round_trip() + 4 * peers.get_pacing_interval() + OMISSION_MARGIN;
+        let margin = 2 * context.env.timing.quorum_round_trip + OMISSION_MARGIN;
         let available_at = self.current.entered_at.checked_sub(margin);
         let is_omitted = !self.current.is_open
             && !self.is_chain_closed(context, parent)

@@ -6,6 +6,7 @@ use kiravale_types::{ValidatorIndex, ValidatorSet, View, Vote, VoteKind};
 
 use super::Bft;
 use super::validation::ValidProposal;
+use super::views::get_batch_deadline;
 use crate::BftProposal;
 use crate::environment::Environment;
 use crate::instance::Context;
@@ -207,6 +208,7 @@ impl Bft {
         let is_excluded =
             !has_voted && !context.voter.can_cast(VoteKind::Notarize, self.epoch, view.0);
         let is_syncing = context.voter.iter_unreleased().any(|(_, kind)| kind == VoteKind::Propose);
+        let batch_deadline = get_batch_deadline(context, self.current.leading_since);
         let env = &mut context.env;
         // Without the validators that have given up, no quorum is left to finalize in this term.
         let reachable = if env.peers.has_quorum() {
@@ -222,7 +224,10 @@ impl Bft {
         if !has_voted && leader.is_some_and(|leader| nullify_voters.contains(leader)) {
             return Some("nullify_leader_resigned");
         }
-        if self.current.is_work_overdue && !has_nullified {
+        let is_batch_overdue =
+            !self.current.is_open && batch_deadline.is_some_and(|it| env.is_due(it));
+        if (self.current.is_work_overdue || is_batch_overdue) && !has_nullified {
+            context.lanes.handle_missed_deadline(env);
             return Some("nullify_work_overdue");
         }
         let pending_since = self.current.pending_since?;
@@ -257,7 +262,7 @@ impl Bft {
                 self.current.collection_started_at.or((!is_syncing).then_some(started_at))?;
             // Other voters may wait for the data of the lowest proposal, and their votes must arrive.
             let data_timeout = self.timeouts.get_data_timeout(env);
-            let vote_delay = env.peers.get_common_round_trip();
+            let vote_delay = env.timing.common_round_trip;
             deadline = deadline.max(collection_started_at + data_timeout + vote_delay);
         }
         env.is_due(deadline).then_some("nullify_timeout")

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use kiravale_types::{
     Block, BlockDraft, BlockInputs, ChainState, Digest, Epoch, Header, Height, Timestamp,
@@ -12,6 +13,7 @@ use kiravale_types::{
 };
 
 use crate::environment::Environment;
+use crate::flow::Job;
 use crate::lane::Lanes;
 use crate::readiness::{NotReady, Readiness};
 use crate::recent_cache::RecentCache;
@@ -38,6 +40,8 @@ struct Node {
     stage: Stage,
     /// Whether this validator has built it, now or before a restart.
     is_logged: bool,
+    /// When it arrived from a peer.
+    received_at: Option<Duration>,
 }
 
 enum Stage {
@@ -87,10 +91,6 @@ impl BlockTree {
         self.nodes.get(hash).is_some_and(|node| matches!(node.stage, Stage::Building))
     }
 
-    pub fn has_running_build(&self) -> bool {
-        !self.builds.is_empty()
-    }
-
     pub fn is_within_depth(&self, height: Height) -> bool {
         (1..=MAX_DEPTH).contains(&height.0.saturating_sub(self.root.header.height.0))
     }
@@ -105,7 +105,10 @@ impl BlockTree {
     pub fn insert_block(&mut self, env: &mut Environment, hash: Digest, block: &Arc<Block>) {
         if self.is_within_depth(block.header.height) {
             env.fetcher.complete(&FetchItem::Block(hash));
-            self.nodes.entry(hash).or_insert_with(|| Node::new(block.clone(), false));
+            let received_at = Some(env.get_time());
+            self.nodes
+                .entry(hash)
+                .or_insert(Node { received_at, ..Node::new(block.clone(), false) });
         }
     }
 
@@ -206,6 +209,7 @@ impl BlockTree {
         id: BuildId,
         state: Option<Arc<ChainState>>,
     ) {
+        env.backlog.finish_job(Job::Build(id));
         // A commit since the build began may have discarded the parent.
         let state = state.filter(|state| self.get_state(&state.header.parent).is_some());
         match self.builds.remove(&id) {
@@ -279,6 +283,12 @@ impl BlockTree {
     ) -> BuildId {
         let id = self.next_build_id;
         self.next_build_id.0 += 1;
+        // A block that waited for the builds of its ancestors is part of the backlog.
+        let received_at = match &target {
+            BuildTarget::ReceivedBlock { hash, .. } => self.nodes[hash].received_at,
+            BuildTarget::OwnProposal(_) => None,
+        };
+        env.backlog.start_job(Job::Build(id), received_at.unwrap_or(env.get_time()));
         self.builds.insert(id, target);
         env.push_action(Action::Build(id, draft));
         id
@@ -301,6 +311,6 @@ impl BlockTree {
 
 impl Node {
     fn new(block: Arc<Block>, is_logged: bool) -> Self {
-        Self { block, stage: Stage::Received, is_logged }
+        Self { block, stage: Stage::Received, is_logged, received_at: None }
     }
 }

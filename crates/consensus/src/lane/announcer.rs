@@ -12,21 +12,26 @@ const MAX_ANNOUNCEMENTS_PER_MESSAGE: usize = 4096;
 
 #[derive(Default)]
 pub(super) struct Announcer {
-    /// For every peer. The value is [`Announcement::is_verified`].
-    broadcasts: BTreeMap<BatchId, bool>,
+    /// Held batches to announce to every peer.
+    broadcasts: BTreeSet<BatchId>,
     /// Held batches to announce to the sequencer alone.
     receipts: BTreeSet<BatchId>,
+    /// Verified batches, for the peers that need statements.
+    statements: BTreeSet<BatchId>,
     announce_at: Duration,
 }
 
 impl Announcer {
-    pub fn add_broadcast(&mut self, id: BatchId, is_verified: bool) {
-        self.receipts.remove(&id);
-        *self.broadcasts.entry(id).or_default() |= is_verified;
+    pub fn add_broadcast(&mut self, id: BatchId) {
+        self.broadcasts.insert(id);
     }
 
     pub fn add_receipt(&mut self, id: BatchId) {
         self.receipts.insert(id);
+    }
+
+    pub fn add_statement(&mut self, id: BatchId) {
+        self.statements.insert(id);
     }
 
     /// Sends at once if `is_broadcasting`, because the announcements then share a packet with a vote.
@@ -40,16 +45,28 @@ impl Announcer {
             return;
         }
         // Votes come once per interval, and the margin lets the next one carry the announcements.
-        self.announce_at = env.get_time() + env.peers.get_pacing_interval() * 5 / 4;
-        let receipts = std::mem::take(&mut self.receipts).into_iter().map(|id| (id, false));
-        if let Some(sequencer) = sequencer {
-            send_announcements(env, Recipient::One(sequencer), receipts);
+        let announce_at = env.get_time() + env.timing.pacing_interval * 5 / 4;
+        let Self { broadcasts, receipts, statements, .. } =
+            std::mem::replace(self, Self { announce_at, ..Self::default() });
+        // By whether the peer is the sequencer, and whether it needs statements.
+        let mut entry_lists = BTreeMap::new();
+        for peer in env.get_committee().iter_validators() {
+            let is_sequencer = Some(peer) == sequencer;
+            let needs_statements =
+                env.peers.get_flow_report(peer).is_some_and(|it| it.needs_statements);
+            let entries =
+                entry_lists.entry((is_sequencer, needs_statements)).or_insert_with(|| {
+                    let held = broadcasts.iter().chain(receipts.iter().filter(|_| is_sequencer));
+                    let verified = statements.iter().filter(|_| needs_statements);
+                    let entries = held.map(|&id| (id, false)).chain(verified.map(|&id| (id, true)));
+                    Vec::from_iter(BTreeMap::from_iter(entries))
+                });
+            send_announcements(env, Recipient::One(peer), entries.iter().copied());
         }
-        send_announcements(env, Recipient::All, std::mem::take(&mut self.broadcasts));
     }
 
     pub fn count_items(&self) -> usize {
-        self.broadcasts.len() + self.receipts.len()
+        self.broadcasts.len() + self.receipts.len() + self.statements.len()
     }
 }
 

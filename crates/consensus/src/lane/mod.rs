@@ -6,12 +6,11 @@
 //! - A block commits: drop the batches at or below its cut.
 
 mod announcer;
+mod fetching;
 mod ordering;
 mod own_lane;
 mod slots;
-mod uplink;
 mod verification;
-mod window;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -22,16 +21,16 @@ use self::announcer::{Announcer, send_announcements};
 pub(crate) use self::own_lane::OwnLane;
 use self::slots::{Lane, Slot};
 use self::verification::is_designated_verifier;
+pub(crate) use self::verification::needs_statements;
 use crate::environment::Environment;
 use crate::instance::InstanceSummary;
+use crate::policy::{AVAILABLE_ONLY_DURATION, PROCESSING_MARGIN, REANNOUNCE_INTERVAL};
 use crate::recent_cache::RecentCache;
-use crate::{Announcement, Config, FetchItem, Recipient, Record};
+use crate::{Config, FetchItem, Recipient, Record};
 
 const RECENT_BATCH_BYTES: usize = 48 << 20;
 /// The weight of a cached batch beyond its bytes.
 const BATCH_OVERHEAD_BYTES: usize = 4096;
-/// The time between repeated announcements of batches that stay uncommitted.
-const REANNOUNCE_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct Lanes {
     lanes: Vec<Lane>,
@@ -50,8 +49,6 @@ pub(crate) struct Lanes {
     /// for it.
     leader: Option<ValidatorIndex>,
     is_designated_verifier: bool,
-    /// The number of requests in the last block that this validator started to build.
-    block_request_count: usize,
     /// While this validator is far behind, most batches commit before it needs them.
     is_catching_up: bool,
 }
@@ -74,7 +71,6 @@ impl Lanes {
             is_optimistic: false,
             leader: None,
             is_designated_verifier: false,
-            block_request_count: 0,
             is_catching_up: false,
         }
     }
@@ -94,61 +90,25 @@ impl Lanes {
         self.is_catching_up = is_catching_up;
     }
 
-    /// Takes a batch from its owner if the lane has room, or from anyone if it was fetched.
-    pub fn handle_batch(&mut self, env: &mut Environment, from: ValidatorIndex, batch: Batch) {
-        let id = *batch.get_id();
-        let was_fetched = env.fetcher.complete(&FetchItem::Batch(id));
-        if from == id.owner {
-            // The owner's link delivers, so its later batches are queued behind this one and not lost.
-            let lane_end = BatchId { sequence: u64::MAX, ..id };
-            let due_at = env.get_time() + self.get_fetch_delay(env);
-            env.fetcher.postpone(FetchItem::Batch(id)..=FetchItem::Batch(lane_end), due_at);
-        }
-        let is_admitted =
-            was_fetched || (from == id.owner && self.lanes[from.as_usize()].has_room());
-        if !is_admitted || !self.store(env, batch.clone()) {
-            return;
-        }
-        env.log(Record::Batch(batch));
-        if from != id.owner {
-            env.count_branch("batch_relayed");
-        }
-        self.handle_unverified_batch(env, &id);
+    /// F6: after a missed deadline, a leader orders only available batches for a while.
+    pub fn handle_missed_deadline(&mut self, env: &Environment) {
+        let late_until = env.get_time() + AVAILABLE_ONLY_DURATION;
+        self.lanes.iter_mut().for_each(|lane| lane.late_until = late_until);
     }
 
     /// Takes a batch from the vote log.
     pub fn restore_batch(&mut self, env: &mut Environment, batch: Batch) {
-        self.store(env, batch);
+        let id = *batch.get_id();
+        if self.store(env, batch) {
+            self.lanes[id.owner.as_usize()].slots.entry(id).or_default().is_restored = true;
+        }
     }
 
     /// Takes a batch that this validator signed, whose requests it verified at admission.
-    fn insert_own_batch(&mut self, env: &mut Environment, batch: Batch) {
+    pub fn insert_own_batch(&mut self, env: &mut Environment, batch: Batch) {
         self.store(env, batch.clone());
         self.handle_verified(env, batch.get_id(), true);
         env.log(Record::Batch(batch));
-    }
-
-    pub fn handle_announcement(
-        &mut self,
-        env: &mut Environment,
-        from: ValidatorIndex,
-        Announcement { id, is_verified }: Announcement,
-    ) {
-        let is_in_range = env.get_committee().contains(id.owner);
-        if !env.require_valid(from, is_in_range) || !self.committed_cut.is_below(&id) {
-            return;
-        }
-        let delay = self.get_fetch_delay(env);
-        let lane = &mut self.lanes[id.owner.as_usize()];
-        let has_room = lane.has_room();
-        let Some(slot) = lane.add_holder(env, id, from, is_verified) else { return };
-        // Without the owner or an honest holder behind it, the id may be invented to waste the
-        // room of an honest lane.
-        let is_credible = slot.holders.contains(id.owner)
-            || slot.holders.len() >= env.get_committee().get_weak_quorum();
-        if slot.is_missing() && is_credible && has_room && !self.is_catching_up {
-            env.fetcher.request(FetchItem::Batch(id), slot.holders, delay, env.get_time());
-        }
     }
 
     pub fn handle_verified(&mut self, env: &mut Environment, id: &BatchId, is_valid: bool) {
@@ -158,7 +118,7 @@ impl Lanes {
         let lane = self.lanes.get_mut(id.owner.as_usize());
         let is_held = lane.is_some_and(|lane| lane.set_verified(env, id, is_valid));
         if is_held && is_valid && is_statement_useful {
-            self.announcer.add_broadcast(*id, true);
+            self.announcer.add_statement(*id);
         }
     }
 
@@ -196,7 +156,7 @@ impl Lanes {
             }
         }
         self.committed_cut = state.cut.clone();
-        env.fetcher.retain(|item| !matches!(item, FetchItem::Batch(id) if !state.cut.is_below(id)));
+        env.fetcher.retain(|item| !matches!(item, FetchItem::Batch(id) | FetchItem::Chain(id, _) if !state.cut.is_below(id)));
     }
 
     /// Runs the timers, and updates each lane's pending tip for `committed`.
@@ -226,7 +186,9 @@ impl Lanes {
         while let Some(&(deadline, id)) = self.arrivals.front() {
             let slot = self.get_slot(&id).filter(|slot| slot.batch.is_some());
             let is_unverified = slot.is_some_and(|slot| !slot.is_valid());
-            let is_unannounced = self.is_optimistic && slot.is_some_and(|slot| !slot.is_ordered);
+            // The sequencer's block may have reached no one.
+            let is_unannounced = self.is_optimistic
+                && slot.is_some_and(|slot| !slot.is_ordered || self.is_leader(env));
             if (is_unverified || is_unannounced) && !env.is_due(deadline) {
                 break;
             }
@@ -235,7 +197,7 @@ impl Lanes {
                 self.verification_deadlines.insert((deadline, id));
             }
             if is_unannounced {
-                self.announcer.add_broadcast(id, false);
+                self.announcer.add_broadcast(id);
             }
         }
     }
@@ -269,20 +231,15 @@ impl Lanes {
         let is_new = self.committed_cut.is_below(&id)
             && self.lanes.get_mut(id.owner.as_usize()).is_some_and(|lane| lane.store(env, batch));
         if is_new {
-            let delay = env.peers.get_quorum_round_trip() + 4 * env.peers.get_pacing_interval();
+            let delay = env.timing.quorum_round_trip + PROCESSING_MARGIN + 3 * env.get_congestion();
             self.arrivals.push_back((env.get_time() + delay, id));
             if self.is_optimistic {
                 self.announcer.add_receipt(id);
             } else {
-                self.announcer.add_broadcast(id, false);
+                self.announcer.add_broadcast(id);
             }
         }
         is_new
-    }
-
-    /// Returns how long to wait for an announced batch that no block needs yet.
-    fn get_fetch_delay(&self, env: &Environment) -> Duration {
-        env.peers.get_pacing_interval() * if self.is_leader(env) { 1 } else { 6 }
     }
 
     fn is_leader(&self, env: &Environment) -> bool {

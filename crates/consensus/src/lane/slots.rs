@@ -1,39 +1,39 @@
 //! The bounded store of one lane's uncommitted batches.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use kiravale_types::{Batch, BatchId, ValidatorIndex, ValidatorSet};
+use kiravale_types::{Batch, BatchId, TokenBucket, ValidatorIndex, ValidatorSet};
 
 use super::get_window_bytes;
-use super::own_lane::WINDOW_BATCH_COUNT;
 use crate::Config;
 use crate::environment::Environment;
+use crate::flow::compute_batch_cost;
+use crate::policy::{
+    AVAILABLE_ONLY_DURATION, EVICTION_AGE, MISSING_BATCH_LIFETIME, PROCESSING_MARGIN,
+    RECEIVE_BURST, WINDOW_BATCH_COUNT,
+};
 
 /// The most batches of a lane that one peer can be the first to announce while they are missing.
 const MAX_MISSING_PER_ANNOUNCER: usize = 2 * WINDOW_BATCH_COUNT;
-/// A batch that stays missing or invalid for this long is forgotten.
-const MISSING_LIFETIME: Duration = Duration::from_secs(10);
-/// O1: how long one late batch marks its lane as late.
-const LATE_LANE_PENALTY: Duration = Duration::from_secs(5);
 
 pub(super) struct Lane {
     pub slots: BTreeMap<BatchId, Slot>,
-    /// The highest available tip at some past time, until it commits.
-    pub pending_tip: Option<PendingTip>,
-    /// Whether `pending_tip` may be out of date.
+    /// Each uncommitted batch that has been the highest available tip, oldest first.
+    pub pending_tips: VecDeque<PendingTip>,
+    /// Whether `pending_tips` may be out of date.
     pub has_changed: bool,
-    /// Whether the committed tip has moved since `pending_tip` was checked against it.
+    /// Whether the committed tip has moved since `pending_tips` was checked against it.
     pub is_pruned: bool,
     /// Until this time the sequencer orders only available batches of this lane (O1).
     pub late_until: Duration,
     /// The last tip that a proposal named.
     pub needed_tip: Option<BatchId>,
-    /// The moving average of how long after [`Slot::needed_at`] f + 1 peers' statements arrive.
-    pub statement_lateness: Duration,
+    /// F3: what the owner may still send.
+    rate: TokenBucket,
     held_count: usize,
     held_bytes: usize,
-    max_held_bytes: usize,
+    window_bytes: usize,
     /// Per validator, the slots whose `announcer` it is.
     missing_counts: Vec<usize>,
 }
@@ -56,10 +56,12 @@ pub(super) struct Slot {
     pub validity: Validity,
     /// When the batch arrived, or before that, when it was first announced.
     pub updated_at: Duration,
-    /// Since when the batch is held and a proposal names it.
+    /// When a proposal last waited for the held batch.
     pub needed_at: Option<Duration>,
     /// Whether this validator has started to build a block that holds the batch.
     pub is_ordered: bool,
+    /// Whether the batch is from the vote log, and so may be in a block that got a vote.
+    pub is_restored: bool,
     /// The peer whose announcement created the slot, until the batch arrives.
     announcer: Option<ValidatorIndex>,
 }
@@ -92,22 +94,62 @@ impl Lane {
     pub fn new(config: &Config) -> Self {
         Self {
             slots: BTreeMap::new(),
-            pending_tip: None,
+            pending_tips: VecDeque::new(),
             has_changed: false,
             is_pruned: false,
             late_until: Duration::ZERO,
             needed_tip: None,
-            statement_lateness: Duration::ZERO,
+            rate: TokenBucket::new(0, RECEIVE_BURST),
             held_count: 0,
             held_bytes: 0,
-            max_held_bytes: 2 * get_window_bytes(config),
+            window_bytes: get_window_bytes(config),
             missing_counts: vec![0; config.committee.get_size()],
         }
     }
 
-    /// Twice the owner's window leaves room for a validator that commits later than the owner.
+    /// Half a window beyond the owner's leaves room for a validator that commits later.
     pub fn has_room(&self) -> bool {
-        self.held_bytes < self.max_held_bytes && self.held_count < 2 * WINDOW_BATCH_COUNT
+        self.is_below_windows(1.5)
+    }
+
+    /// Returns whether the lane can take a batch that a proposal needs, even if it has no room.
+    pub fn has_reserve(&self) -> bool {
+        self.is_below_windows(2.0)
+    }
+
+    /// Returns whether the lane has room, and its owner is within its rate.
+    pub fn is_admitting(&self, env: &Environment) -> bool {
+        self.has_room() && self.rate.get_ready_time() <= env.get_time()
+    }
+
+    pub fn try_charge_rate(&mut self, env: &Environment, batch: &Batch) -> bool {
+        self.rate.set_rate(env.grants.receive_rate, env.get_time());
+        self.rate.try_take_tokens(compute_batch_cost(batch), env.get_time())
+    }
+
+    /// Evicts unused batches, the highest first, and returns whether the lane then has room. An
+    /// owner could otherwise fill its lane with batches that no block can order.
+    pub fn make_room(&mut self, env: &mut Environment) -> bool {
+        while !self.has_room() {
+            let is_unused = |slot: &Slot| {
+                let used_at = slot.needed_at.unwrap_or(slot.updated_at);
+                slot.batch.is_some()
+                    && !(slot.is_ordered || slot.is_restored)
+                    && used_at + EVICTION_AGE <= env.get_time()
+            };
+            let Some((&id, _)) = self.slots.iter().rfind(|(_, slot)| is_unused(slot)) else {
+                return false;
+            };
+            env.count_branch("batch_evicted");
+            self.remove_slot(&id);
+            self.is_pruned = true;
+        }
+        true
+    }
+
+    pub fn has_honest_holder(&self, env: &Environment, id: &BatchId) -> bool {
+        let weak_quorum = env.get_committee().get_weak_quorum();
+        self.slots.get(id).is_some_and(|slot| slot.holders.len() >= weak_quorum)
     }
 
     pub fn is_needed(&self, id: &BatchId) -> bool {
@@ -135,7 +177,7 @@ impl Lane {
     /// Records an announcement. It returns `None` if `holder` has announced too many missing batches.
     pub fn add_holder(
         &mut self,
-        env: &Environment,
+        env: &mut Environment,
         id: BatchId,
         holder: ValidatorIndex,
         is_verified: bool,
@@ -148,25 +190,23 @@ impl Lane {
             *missing_count += 1;
             Slot { announcer: Some(holder), updated_at: env.get_time(), ..Slot::default() }
         });
-        let committee = env.get_committee();
-        if slot.holders.insert(holder) && slot.holders.len() == committee.get_quorum() {
+        let (quorum, weak_quorum) =
+            (env.get_committee().get_quorum(), env.get_committee().get_weak_quorum());
+        if slot.holders.insert(holder) && slot.holders.len() == quorum {
             self.has_changed = true;
-            let expected_delay =
-                env.peers.get_quorum_round_trip() * 3 / 2 + 10 * env.peers.get_pacing_interval();
+            let expected_delay = 2 * (env.timing.quorum_round_trip + PROCESSING_MARGIN);
             if slot.batch.is_some() && slot.updated_at + expected_delay < env.get_time() {
-                self.late_until = env.get_time() + LATE_LANE_PENALTY;
+                env.count_branch("batch_available_late");
+                self.late_until = env.get_time() + AVAILABLE_ONLY_DURATION;
             }
         }
         if is_verified
             && slot.verifiers.insert(holder)
-            && slot.verifiers.len() == committee.get_weak_quorum()
+            && slot.verifiers.len() == weak_quorum
+            && slot.validity != Validity::Invalid
         {
-            let lateness = slot.needed_at.map_or(Duration::ZERO, |time| env.get_time() - time);
-            self.statement_lateness = (self.statement_lateness * 7 + lateness) / 8;
-            if slot.validity != Validity::Invalid {
-                slot.validity = Validity::Valid;
-                self.has_changed = true;
-            }
+            slot.validity = Validity::Valid;
+            self.has_changed = true;
         }
         Some(slot)
     }
@@ -201,30 +241,39 @@ impl Lane {
         self.has_changed = true;
         self.is_pruned = true;
         let mut batches = Vec::new();
-        while let Some(entry) = self.slots.first_entry()
-            && entry.key().get_slot() <= tip.get_slot()
+        while let Some((&id, _)) = self.slots.first_key_value()
+            && id.get_slot() <= tip.get_slot()
         {
-            let slot = entry.remove();
-            if let Some(announcer) = slot.announcer {
-                self.missing_counts[announcer.as_usize()] -= 1;
-            }
-            if let Some(batch) = slot.batch {
-                self.held_count -= 1;
-                self.held_bytes -= batch.as_bytes().len();
-                batches.push(batch);
-            }
+            batches.extend(self.remove_slot(&id));
         }
         batches
     }
 
     pub fn expire_missing(&mut self, now: Duration) {
         let is_expired = |_: &BatchId, slot: &mut Slot| {
-            slot.batch.is_none() && slot.updated_at + MISSING_LIFETIME <= now
+            slot.batch.is_none() && slot.updated_at + MISSING_BATCH_LIFETIME <= now
         };
         for announcer in
             self.slots.extract_if(.., is_expired).filter_map(|(_, slot)| slot.announcer)
         {
             self.missing_counts[announcer.as_usize()] -= 1;
         }
+    }
+
+    fn remove_slot(&mut self, id: &BatchId) -> Option<Batch> {
+        let slot = self.slots.remove(id)?;
+        self.has_changed = true;
+        if let Some(announcer) = slot.announcer {
+            self.missing_counts[announcer.as_usize()] -= 1;
+        }
+        slot.batch.inspect(|batch| {
+            self.held_count -= 1;
+            self.held_bytes -= batch.as_bytes().len();
+        })
+    }
+
+    fn is_below_windows(&self, window_count: f64) -> bool {
+        (self.held_bytes as f64) < window_count * self.window_bytes as f64
+            && (self.held_count as f64) < window_count * WINDOW_BATCH_COUNT as f64
     }
 }

@@ -1,22 +1,13 @@
 //! L4: who verifies a batch on receipt, and when the others stop waiting for their statements.
 
-use std::time::Duration;
-
 use kiravale_types::{BatchId, ValidatorIndex};
 
 use super::Lanes;
 use super::slots::Validity;
 use crate::Action;
 use crate::environment::Environment;
-
-/// About what verifying a block's batches adds to a vote.
-const VERIFICATION_DELAY: Duration = Duration::from_millis(5);
-/// About twice the time that verifying a request takes.
-const TIMEOUT_PER_REQUEST: Duration = Duration::from_micros(15);
-const MAX_LOAD_TIMEOUT: Duration = Duration::from_millis(12);
-/// Above this queueing margin the processors are saturated. Statements are then late because their
-/// verifiers are busy, and more verifications make them later (`journal/latency-breakdown.md`).
-const SATURATION_MARGIN: Duration = Duration::from_millis(25);
+use crate::flow::Job;
+use crate::policy::{IDLE_BACKLOG, STATEMENT_WAIT_GAIN};
 
 impl Lanes {
     /// Starts or schedules the verification of a batch that has just arrived.
@@ -24,20 +15,19 @@ impl Lanes {
         if self.is_catching_up {
             return;
         }
-        let timeout = self.compute_statement_timeout(env);
-        let lane = &mut self.lanes[id.owner.as_usize()];
-        let is_needed = lane.is_needed(id);
-        if let Some(slot) = lane.slots.get_mut(id).filter(|_| is_needed) {
-            slot.needed_at = Some(env.get_time());
-        }
-        // Waiting for statements that will be late costs both the wait and the verification.
-        let is_lane_late =
-            lane.statement_lateness > timeout * 3 / 4 + VERIFICATION_DELAY && !is_saturated(env);
-        if self.is_leader(env) {
-            self.verify_locally(env, id, true);
-        } else if self.is_designated_verifier || is_lane_late {
-            self.verify_locally(env, id, is_needed);
+        let is_needed = self.lanes[id.owner.as_usize()].is_needed(id);
+        if self.is_leader(env) || self.is_designated_verifier || !needs_statements(env) {
+            self.verify_locally(env, id, is_needed || self.is_leader(env));
         } else if is_needed {
+            self.mark_needed(env, id);
+        }
+    }
+
+    /// Records that a proposal needs a held batch, which limits the wait for statements about it.
+    pub(super) fn mark_needed(&mut self, env: &Environment, id: &BatchId) {
+        let Some(slot) = self.lanes[id.owner.as_usize()].slots.get_mut(id) else { return };
+        if slot.needed_at.replace(env.get_time()).is_none() && slot.validity == Validity::Unknown {
+            let timeout = STATEMENT_WAIT_GAIN * env.get_congestion();
             self.verification_deadlines.insert((env.get_time() + timeout, *id));
         }
     }
@@ -58,40 +48,27 @@ impl Lanes {
         }
     }
 
-    /// Returns how long a batch that a block needs waits for statements. Waiting trades latency for
-    /// processor time. That pays for large blocks and while the processors are saturated, and it is
-    /// free near the leader, where a vote is ready well before a quorum's.
-    pub(super) fn compute_statement_timeout(&self, env: &Environment) -> Duration {
-        let peers = &env.peers;
-        let slack = self.leader.map_or(Duration::ZERO, |leader| {
-            (peers.get_quorum_round_trip() / 2).saturating_sub(peers.get_round_trip(leader)) / 2
-        });
-        let load_timeout = TIMEOUT_PER_REQUEST * self.block_request_count as u32;
-        // A1's timeout grows by eight margins. A view's is shorter, and the wait must not fail it.
-        let saturated_factor = if self.is_optimistic { 8 } else { 4 };
-        let margin_factor = if is_saturated(env) { saturated_factor } else { 2 };
-        slack + load_timeout.min(MAX_LOAD_TIMEOUT) + margin_factor * peers.get_queueing_margin()
-    }
-
     fn verify_locally(&mut self, env: &mut Environment, id: &BatchId, is_urgent: bool) {
         if let Some(batch) = self.lanes[id.owner.as_usize()].start_verification(id) {
+            env.backlog.start_job(Job::Verification(*id), env.get_time());
             env.push_action(Action::VerifyBatch { batch, is_urgent });
         }
     }
 }
 
-fn is_saturated(env: &Environment) -> bool {
-    env.peers.get_queueing_margin() > SATURATION_MARGIN
+/// Statements save processor time and cost latency and bytes, so only a loaded validator uses them.
+pub(crate) fn needs_statements(env: &Environment) -> bool {
+    env.grants.processor.backlog + env.get_congestion() > IDLE_BACKLOG
 }
 
 /// The verifiers are the healthy validators of the densest region, whose statements reach the others
 /// at about the same time. Validators need not agree on them, because any f + 1 statements count.
 /// The leader is the spare.
 pub(super) fn is_designated_verifier(env: &Environment, leader: Option<ValidatorIndex>) -> bool {
-    let get_key =
-        |validator: ValidatorIndex| (env.peers.get_verifier_round_trip_us(validator), validator);
-    let own_key = get_key(env.config.own_index);
+    let own_key = (env.timing.verifier_round_trip.as_micros() as u32, env.config.own_index);
     let candidates = env.peers.get_healthy().difference(leader.into_iter().collect());
-    let rank = candidates.iter().filter(|&peer| get_key(peer) < own_key).count();
-    rank < env.get_committee().get_weak_quorum()
+    let is_nearer = |&peer: &ValidatorIndex| {
+        env.peers.get_heartbeat(peer).is_some_and(|it| (it.verifier_round_trip_us, peer) < own_key)
+    };
+    candidates.iter().filter(is_nearer).count() < env.get_committee().get_weak_quorum()
 }

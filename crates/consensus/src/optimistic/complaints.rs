@@ -10,7 +10,6 @@ use kiravale_types::{
     ValidatorIndex,
 };
 
-use super::progress::Progress;
 use crate::environment::Environment;
 use crate::instance::Context;
 use crate::{Message, Recipient, tally};
@@ -18,6 +17,21 @@ use crate::{Message, Recipient, tally};
 const REPEAT_INTERVAL: Duration = Duration::from_millis(500);
 /// A complaint counts for this long after it arrives, so that separate incidents do not add up.
 const COMPLAINT_LIFETIME: Duration = Duration::from_millis(1200);
+
+/// F5: since when the oldest uncommitted work of each kind has been pending.
+#[derive(Default, Clone, Copy)]
+pub(super) struct PendingWork {
+    /// An available batch.
+    pub batch_since: Option<Duration>,
+    /// A proposal. Voters do not tell one another that they hold its batches.
+    pub proposal_since: Option<Duration>,
+}
+
+impl PendingWork {
+    pub fn get_oldest(self) -> Option<Duration> {
+        self.batch_since.into_iter().chain(self.proposal_since).min()
+    }
+}
 
 #[derive(Default)]
 pub(super) struct Complaints {
@@ -77,13 +91,13 @@ impl Complaints {
         context: &mut Context,
         epoch: Epoch,
         sequencer: ValidatorIndex,
-        progress: &Progress,
+        pending_work: PendingWork,
     ) {
         // Without a quorum no mode makes progress, and the fault may be this validator's own link.
         if !context.voter.is_enabled() || !context.env.peers.has_quorum() {
             return;
         }
-        for cause in find_causes(context, sequencer, progress) {
+        for cause in find_causes(context, sequencer, pending_work) {
             let env = &mut context.env;
             if env.is_interval_due(self.repeat_at.entry(cause).or_default(), REPEAT_INTERVAL) {
                 let complaint = env.sign(Complaint { epoch, cause });
@@ -99,18 +113,20 @@ impl Complaints {
 fn find_causes(
     Context { env, lanes, chain, evidence, .. }: &mut Context,
     sequencer: ValidatorIndex,
-    progress: &Progress,
+    pending_work: PendingWork,
 ) -> Vec<ComplaintCause> {
     let mut causes = Vec::new();
-    let silent_at = env.peers.get_heard_at(sequencer) + env.config.parameters.silence_timeout;
-    if env.is_due(silent_at) || env.peers.is_ignored(sequencer) {
+    if env.is_due(env.peers.get_silent_at(sequencer)) || env.peers.is_ignored(sequencer) {
         causes.push(ComplaintCause::SequencerSilent);
     }
-    if progress.get_commit_deadline(env, chain).is_some_and(|deadline| env.is_due(deadline)) {
-        causes.push(ComplaintCause::NoProgress);
-    }
-    if progress.is_batch_delayed(env, lanes, chain) {
-        causes.push(ComplaintCause::BatchDelayed);
+    for (since, cause) in [
+        (pending_work.proposal_since, ComplaintCause::NoProgress),
+        (pending_work.batch_since, ComplaintCause::BatchDelayed),
+    ] {
+        if since.and_then(|since| env.get_commit_deadline(since)).is_some_and(|it| env.is_due(it)) {
+            lanes.handle_missed_deadline(env);
+            causes.push(cause);
+        }
     }
     // S6: the epoch ignores the validators that were suspended at its seal, and ends if those change.
     let (committed, exempt) = (chain.get_committed(), chain.get_committed().get_exempt());
@@ -121,7 +137,7 @@ fn find_causes(
         .get_committee()
         .iter_validators()
         .filter(|&validator| !exempt.contains(validator))
-        .filter(|&validator| env.peers.get_delay(validator) > env.peers.get_stall_timeout());
+        .filter(|&validator| env.peers.is_stalled(validator));
     causes.extend(stalled.map(ComplaintCause::ValidatorStalled));
     let flagged = evidence.get_accused().union(committed.get_flagged()).difference(exempt);
     causes.extend(flagged.iter().map(ComplaintCause::ValidatorFlagged));

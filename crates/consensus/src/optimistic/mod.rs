@@ -7,7 +7,6 @@
 //! - An abort certificate: end the epoch (A2).
 
 mod complaints;
-mod progress;
 mod sequencer;
 
 use std::collections::BTreeMap;
@@ -19,8 +18,7 @@ use kiravale_types::{
     View, Vote, VoteKind,
 };
 
-use self::complaints::Complaints;
-use self::progress::Progress;
+use self::complaints::{Complaints, PendingWork};
 use self::sequencer::Sequencer;
 use crate::instance::{Abort, Context, Instance, InstanceSummary};
 use crate::tally::Tally;
@@ -33,21 +31,23 @@ pub(crate) struct Optimistic {
     proposals: BTreeMap<Height, (Verified<OptimisticProposal>, Duration)>,
     accept_votes: Tally,
     commit_votes: Tally,
-    progress: Progress,
+    started_at: Duration,
+    pending_work: PendingWork,
     own_sequencer: Sequencer,
     complaints: Complaints,
     abort: Option<Verified<AbortCertificate>>,
 }
 
 impl Optimistic {
-    pub fn new(epoch: Epoch, sequencer: ValidatorIndex) -> Self {
+    pub fn new(epoch: Epoch, sequencer: ValidatorIndex, started_at: Duration) -> Self {
         Self {
             epoch,
             sequencer,
             proposals: BTreeMap::new(),
             accept_votes: Tally::default(),
             commit_votes: Tally::default(),
-            progress: Progress::default(),
+            started_at,
+            pending_work: PendingWork::default(),
             own_sequencer: Sequencer::default(),
             complaints: Complaints::default(),
             abort: None,
@@ -108,11 +108,11 @@ impl Optimistic {
         self.proposals.get(&height).map(|(proposal, _)| &**proposal)
     }
 
-    /// O2. It returns the proposal's arrival time, or `None` if the next block cannot be accepted yet.
-    fn accept_next_block(&self, context: &mut Context) -> Option<Duration> {
+    /// O2. It returns `None` if the next block cannot be accepted yet.
+    fn accept_next_block(&self, context: &mut Context) -> Option<()> {
         let (tip_height, tip) = context.voter.get_accepted_tip();
         let Context { env, lanes, chain, voter, .. } = context;
-        let (proposal, received_at) = self.proposals.get(&tip_height.next())?;
+        let (proposal, _) = self.proposals.get(&tip_height.next())?;
         let OptimisticProposal { block, vote } = &**proposal;
         if !voter.can_accept(&block.header) {
             return None;
@@ -122,7 +122,7 @@ impl Optimistic {
         let built = chain.tree.resolve_block(env, lanes, vote.body.digest, holders, false).ok()?;
         let parent_timestamp = chain.tree.get_state(&tip)?.header.timestamp;
         let is_current = env.is_timestamp_current(block.header.timestamp, parent_timestamp);
-        (is_current && voter.vote_accept(env, proposal, &built)).then_some(*received_at)
+        (is_current && voter.vote_accept(env, proposal, &built)).then_some(())
     }
 
     /// O2: votes commit for each new prepare certificate. It skips none, because validators that
@@ -159,7 +159,7 @@ impl Optimistic {
         }
     }
 
-    fn build_abort(&self, context: &Context, epoch: AbortedEpoch) -> Abort {
+    fn build_abort(&mut self, context: &Context, epoch: AbortedEpoch) -> Abort {
         let is_sequencer_trusted = match epoch.get_certificate().get_cause() {
             AbortCause::Complaints(ComplaintCause::ValidatorStalled(validator)) => {
                 validator != self.sequencer
@@ -167,14 +167,12 @@ impl Optimistic {
             cause => cause == AbortCause::Complaints(ComplaintCause::Governance),
         };
         let Context { env, chain, .. } = context;
-        let idle_deadline = env.get_time() + env.peers.get_progress_timeout();
+        let since = self.pending_work.get_oldest().unwrap_or(env.get_time());
         Abort {
             epoch,
+            commit_votes: std::mem::take(&mut self.commit_votes),
             handover_leader: is_sequencer_trusted.then_some(self.sequencer),
-            progress_deadline: self
-                .progress
-                .get_commit_deadline(env, chain)
-                .unwrap_or(idle_deadline),
+            progress_deadline: since.max(chain.get_committed_at()) + env.timing.commit_timeout,
         }
     }
 
@@ -230,16 +228,17 @@ impl Instance for Optimistic {
             let tip = context.voter.get_accepted_tip();
             self.own_sequencer.poll(context, self.epoch, tip);
         } else {
-            while let Some(received_at) = self.accept_next_block(context) {
-                self.progress.record_accepted_proposal(received_at);
-            }
+            while self.accept_next_block(context).is_some() {}
         }
         self.prepare_blocks(context);
 
-        let tip = context.voter.get_accepted_tip();
-        let next_proposal = self.proposals.get(&tip.0.next()).map(|(proposal, _)| &**proposal);
-        self.progress.update_state(context, tip, next_proposal, !self.proposals.is_empty());
-        self.complaints.poll(context, self.epoch, self.sequencer, &self.progress);
+        // The wait for the seal is not the sequencer's doing.
+        let batch_since = context.lanes.get_oldest_pending_time(&context.chain.get_committed().cut);
+        self.pending_work = PendingWork {
+            batch_since: batch_since.map(|since| since.max(self.started_at)),
+            proposal_since: self.proposals.values().map(|&(_, received_at)| received_at).min(),
+        };
+        self.complaints.poll(context, self.epoch, self.sequencer, self.pending_work);
         None
     }
 
@@ -255,7 +254,7 @@ impl Instance for Optimistic {
     }
 
     fn is_work_pending(&self) -> bool {
-        self.progress.is_work_pending()
+        self.pending_work.get_oldest().is_some()
     }
 
     fn get_retained_messages(&self, context: &Context) -> Vec<Message> {

@@ -1,32 +1,33 @@
 //! Limits what one peer can make this validator send by asking for it.
 
-use std::time::Duration;
+use kiravale_types::{Committee, TokenBucket, ValidatorIndex};
 
-use kiravale_types::{Committee, ValidatorIndex};
+use crate::environment::Environment;
+use crate::policy::{ANSWER_BURST, ANSWER_BYTES_PER_S, ANSWER_UPLINK_FRACTION, MIN_ANSWER_BYTES};
 
-/// Above the whole ledger's peak rate, which a peer may need to repair its lanes.
-const BYTES_PER_SECOND: f64 = (32 << 20) as f64;
-const MAX_BURST: Duration = Duration::from_secs(1);
-/// The least that an answer costs, for its processing.
-const MIN_ANSWER_BYTES: usize = 4096;
-
-/// Per peer, the time at which its past answers are paid for.
-pub(super) struct AnswerBudget(Vec<Duration>);
+pub(super) struct AnswerBudget(Vec<TokenBucket>);
 
 impl AnswerBudget {
     pub fn new(committee: &Committee) -> Self {
-        Self(vec![Duration::ZERO; committee.get_size()])
+        Self(vec![TokenBucket::new(0, ANSWER_BURST); committee.get_size()])
     }
 
     /// Charges `peer` for an answer of `byte_count`, and returns whether to send it.
-    pub fn try_spend(&mut self, peer: ValidatorIndex, byte_count: usize, now: Duration) -> bool {
-        let paid_at = &mut self.0[peer.as_usize()];
-        let is_affordable = *paid_at < now + MAX_BURST;
-        if is_affordable {
-            let cost =
-                Duration::from_secs_f64(byte_count.max(MIN_ANSWER_BYTES) as f64 / BYTES_PER_SECOND);
-            *paid_at = (*paid_at).max(now) + cost;
+    pub fn try_spend(
+        &mut self,
+        env: &mut Environment,
+        peer: ValidatorIndex,
+        byte_count: usize,
+    ) -> bool {
+        let cost = byte_count.max(MIN_ANSWER_BYTES);
+        let total_rate = env.grants.uplink.get_rate() as f64 * ANSWER_UPLINK_FRACTION;
+        let rate = total_rate as u64 / env.get_committee().get_fault_limit() as u64;
+        let bucket = &mut self.0[peer.as_usize()];
+        bucket.set_rate(rate.clamp(ANSWER_BYTES_PER_S[0], ANSWER_BYTES_PER_S[1]), env.get_time());
+        let is_within_budget = bucket.try_take_tokens(cost, env.get_time());
+        if !is_within_budget {
+            env.count_branch("answer_budget_exceeded");
         }
-        is_affordable
+        is_within_budget
     }
 }

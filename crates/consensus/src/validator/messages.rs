@@ -4,11 +4,14 @@ use std::cmp::Ordering;
 use std::sync::Arc;
 
 use kiravale_kernel::Verified;
-use kiravale_types::{Block, CertifiedHead, Header, ValidatorIndex};
+use kiravale_types::{
+    Batch, BatchId, Block, CertifiedHead, Header, Height, ValidatorIndex, VoteKind,
+};
 
 use super::Validator;
 use crate::fetcher::MAX_FETCH_ITEM_COUNT;
 use crate::instance::Context;
+use crate::policy::MAX_CHAIN_LENGTH;
 use crate::{Action, FetchItem, Message, Recipient, Route};
 
 impl Validator {
@@ -22,6 +25,11 @@ impl Validator {
         }
         match message {
             Message::Heartbeat(heartbeat) => self.handle_heartbeat(from, heartbeat),
+            Message::RoundTrips(round_trips_ms) => {
+                if env.require_valid(from, round_trips_ms.len() == env.get_committee().get_size()) {
+                    env.peers.record_round_trips(from, round_trips_ms);
+                }
+            }
             Message::Announcements(announcements) => {
                 for announcement in announcements {
                     lanes.handle_announcement(env, from, announcement);
@@ -71,28 +79,34 @@ impl Validator {
     pub(super) fn route_to_instance(&mut self, from: ValidatorIndex, message: Message) {
         let Some(epoch) = message.get_epoch() else { return };
         match epoch.cmp(&self.instance.get_summary().epoch) {
-            Ordering::Less => {}
+            Ordering::Less => self.count_late_commit_vote(&message),
             Ordering::Equal => self.instance.handle_message(&mut self.context, from, message),
             Ordering::Greater => self.deferred.insert(epoch, from, message),
+        }
+    }
+
+    /// O3: blocks whose commit votes were sent before the abort need not wait for the handover.
+    fn count_late_commit_vote(&mut self, message: &Message) {
+        let Context { env, chain, .. } = &mut self.context;
+        if let (Message::Vote(vote), Some((_, votes))) = (message, &mut self.pending_abort)
+            && (vote.body.kind, vote.body.epoch) == (VoteKind::Commit, chain.get_committed().epoch)
+            && chain.tree.is_within_depth(Height(vote.body.round))
+            && votes.insert(vote)
+            && let quorum = env.get_committee().get_quorum()
+            && let Some(certificate) = votes.certify(env, vote.body.round, quorum)
+        {
+            chain.insert_certificate(env, certificate);
         }
     }
 
     /// The answer for a block holds up to `block_count`: it, then the ancestors that `peer` has not
     /// committed.
     fn answer_fetch(&mut self, peer: ValidatorIndex, item: &FetchItem, block_count: usize) {
-        let Context { env, lanes, chain, .. } = &mut self.context;
+        let Context { env, chain, .. } = &mut self.context;
         let messages = match item {
-            FetchItem::Batch(id) => {
-                if let Some(batch) = lanes.get_batch(id)
-                    && self.answer_budget.try_spend(peer, batch.as_bytes().len(), env.get_time())
-                {
-                    env.push_action(Action::SendBatch(
-                        Recipient::One(peer),
-                        batch.clone(),
-                        Route::Answer,
-                    ));
-                }
-                return;
+            &FetchItem::Batch(id) => return self.send_batches(peer, id, 0),
+            &FetchItem::Chain(id, ancestor_count) => {
+                return self.send_batches(peer, id, ancestor_count);
             }
             FetchItem::Block(hash) => {
                 let height = env.peers.get_heartbeat(peer).map(|heartbeat| heartbeat.height);
@@ -107,9 +121,22 @@ impl Validator {
         messages.into_iter().for_each(|message| self.send_answer(peer, message));
     }
 
+    /// Sends the batch `id` first, because the peer recognizes each ancestor by its child.
+    fn send_batches(&mut self, peer: ValidatorIndex, id: BatchId, ancestor_count: u8) {
+        let Context { env, lanes, .. } = &mut self.context;
+        let get_parent = |child: &&Batch| lanes.get_batch(&child.get_parent_id()?);
+        let chain = std::iter::successors(lanes.get_batch(&id), get_parent);
+        for batch in chain.take(MAX_CHAIN_LENGTH.min(1 + usize::from(ancestor_count))) {
+            if !self.answer_budget.try_spend(env, peer, batch.as_bytes().len()) {
+                return;
+            }
+            env.push_action(Action::SendBatch(Recipient::One(peer), batch.clone(), Route::Answer));
+        }
+    }
+
     fn send_answer(&mut self, peer: ValidatorIndex, message: Message) {
         let env = &mut self.context.env;
-        if self.answer_budget.try_spend(peer, message.compute_size(), env.get_time()) {
+        if self.answer_budget.try_spend(env, peer, message.compute_size()) {
             env.send(Recipient::One(peer), message);
         }
     }

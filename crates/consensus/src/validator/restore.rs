@@ -9,6 +9,7 @@ use super::{Validator, create_committed_instance};
 use crate::chain::{CatchUp, Chain};
 use crate::environment::Environment;
 use crate::evidence::{EvidencePool, VoteHistory};
+use crate::flow::{Dissemination, Forwarding};
 use crate::instance::Context;
 use crate::lane::{Lanes, OwnLane};
 use crate::recovery::{Recovery, Witness};
@@ -49,7 +50,11 @@ impl Validator {
             instance: create_committed_instance(&context),
             pending_abort: None,
             deferred: DeferredMessages::new(own_index),
-            own_lane: OwnLane::default(),
+            own_lane: OwnLane::new(&context.env, None),
+            own_demand: 0,
+            dissemination: Dissemination::new(&context.env),
+            forwarding: Forwarding::new(&committee),
+            heartbeat_timers: Default::default(),
             recovery: Recovery::new(&mut context.env, replay.start_counter, replay.is_state_lost),
             witness: Witness::new(&committee),
             vote_history: VoteHistory::default(),
@@ -57,7 +62,6 @@ impl Validator {
             catch_up: CatchUp::default(),
             retransmission: Retransmission::new(&committee),
             is_rotation_requested: false,
-            vote_released_at: Default::default(),
             context,
         };
         if replay.set_number != committee.get_number() {

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use kiravale_consensus::{
-    Action, Config, Event, Now, Recipient, RecoveredState, Route, Status, Validator,
+    Action, Backlogs, Config, Event, Now, Recipient, RecoveredState, Route, Status, Validator,
 };
 use kiravale_network::{Channel, Transport};
 use kiravale_types::Timestamp;
@@ -78,6 +78,7 @@ impl CoreThread {
             let started_at = Instant::now();
             if started_at >= reported_at + BACKLOG_REPORT_INTERVAL {
                 reported_at = started_at;
+                *handle.metrics.core.lock() = self.validator.collect_metrics();
                 let event = Event::Backlog(dispatcher.measure_backlog(handle));
                 events.push(QueuedEvent { event, deferred_at: None, _permit: None });
             }
@@ -143,9 +144,9 @@ impl CoreThread {
 
 impl Dispatcher {
     /// The core itself times the verification of batches, builds and syncs.
-    fn measure_backlog(&self, core: &CoreHandle) -> Duration {
-        let processor_backlog = core.take_input_backlog().max(self.transport.get_thread_backlog());
-        processor_backlog.max(self.transport.get_uplink_backlog())
+    fn measure_backlog(&self, core: &CoreHandle) -> Backlogs {
+        let processor = core.take_input_backlog().max(self.transport.get_thread_backlog());
+        Backlogs { processor, uplink: self.transport.get_uplink_backlog() }
     }
 
     fn dispatch_actions(&self, actions: Vec<Action>) {

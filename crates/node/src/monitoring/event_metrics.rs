@@ -2,8 +2,10 @@
 
 use std::time::{Duration, Instant};
 
+use kiravale_consensus::CoreMetrics;
 use kiravale_proto::COMMIT_LATENCY_BOUNDS_MS;
 use kiravale_proto::v1::RefusalReason;
+use parking_lot::Mutex;
 use prometheus::core::Metric;
 use prometheus::{Histogram, IntCounter, IntCounterVec, Registry, histogram_opts, opts};
 
@@ -16,6 +18,7 @@ const MAX_BLOCK_SAMPLE_COUNT: usize = 4;
 /// They restart from zero with each instance.
 pub(crate) struct EventMetrics {
     pub admission: AdmissionMetrics,
+    pub core: Mutex<CoreMetrics>,
     commit_latency: Histogram,
     vote_log_sync: Histogram,
     refusals: IntCounterVec,
@@ -38,6 +41,7 @@ impl Default for EventMetrics {
         });
         Self {
             admission: AdmissionMetrics::default(),
+            core: Mutex::default(),
             commit_latency: create_histogram(
                 "commit_latency_seconds",
                 "From admission at this validator to commit, for up to 4 requests per block.",

@@ -82,6 +82,16 @@ impl Scrape {
         let help = "The age of the oldest job that waits for signature verification.";
         let backlog = context.verification.get_backlog();
         self.add_gauge("verification_backlog_seconds", help, backlog.as_secs_f64())?;
+        let core_metrics = context.core.metrics.core.lock().clone();
+        for (name, help, value) in core_metrics.gauges {
+            self.add_gauge(name, help, value)?;
+        }
+        let help = "Commits by rule, complaints, nullify votes by reason, fallbacks and penalties.";
+        let events = IntCounterVec::new(opts!("consensus_events_total", help), &["event"])?;
+        for (name, count) in core_metrics.event_counts {
+            events.with_label_values(&[name]).inc_by(count);
+        }
+        self.0.register(Box::new(events))?;
         context.core.metrics.admission.register_metrics(api.get_admission_statistics(), &self.0)?;
         context.core.metrics.register_metrics(&self.0)
     }

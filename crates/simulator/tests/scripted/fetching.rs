@@ -50,15 +50,15 @@ fn missing_batches_that_the_proposer_announced_are_fetched_together() {
         let first = sign_batch(script, owner, None, &[]);
         let sign_next = |parent: &Batch| Some(sign_batch(script, owner, Some(parent), &[]));
         let batches: Vec<_> = std::iter::successors(Some(first), sign_next).take(4).collect();
-        let ids = batches.iter().map(|batch| *batch.get_id());
-        let announcements = ids.clone().map(|id| Announcement { id, is_verified: false });
+        let announcements =
+            batches.iter().map(|batch| Announcement { id: *batch.get_id(), is_verified: false });
         script.inject_message(leader, &[a], Message::Announcements(announcements.collect()));
         let mut draft = add_batch(build_draft(script, leader), &batches[3]);
         draft.batches = batches.clone();
         let proposal = sign_bft_proposal(script, leader, (View(0), View(1)), &draft, None);
         script.inject_message(leader, &[a], Message::BftProposal(Arc::new(proposal)));
         script.run_for_ms(100)?;
-        assert_eq!(collect_fetched(script, a), ids.map(FetchItem::Batch).collect());
+        assert_eq!(collect_fetched(script, a), [FetchItem::Chain(*batches[3].get_id(), 3)].into());
         Ok(())
     });
 }
@@ -74,5 +74,9 @@ fn collect_fetched(script: &Script, node: NodeId) -> BTreeSet<FetchItem> {
         Some(Message::Fetch(items)) => items.clone(),
         _ => Vec::new(),
     });
-    items.filter(|item| matches!(item, FetchItem::Block(_) | FetchItem::Batch(_))).collect()
+    items
+        .filter(|item| {
+            matches!(item, FetchItem::Block(_) | FetchItem::Batch(_) | FetchItem::Chain(..))
+        })
+        .collect()
 }

@@ -33,7 +33,7 @@ fn second_batch_with_one_sequence_number_is_not_pending() {
     });
 }
 
-/// L5: 60% of 1 Mbit/s carries 25,000 bytes a second to each of three peers.
+/// F3: 70% of 1 Mbit/s carries 29,166 bytes a second to each of three peers.
 #[test]
 fn lane_sends_at_the_rate_of_its_uplink() {
     let limit_uplink = |settings: &mut Settings| {
@@ -44,17 +44,16 @@ fn lane_sends_at_the_rate_of_its_uplink() {
         script.wait_for_optimistic_mode()?;
         let [a, b, ..] = script.assign_roles();
         let requests: Vec<_> = (0..60).map(|_| script.submit_new_request(a)).collect();
-        let expected_count = 25_000 / requests[0].as_bytes().len();
+        let expected_count = 29_166 / requests[0].as_bytes().len();
         let count_committed = |script: &Script| {
             requests.iter().filter_map(|it| script.find_position(b, &it.get_key())).count()
         };
         script.run_for_ms(1000)?;
         assert!(count_committed(script).abs_diff(expected_count) <= 2);
-        assert!(script.read_status(a).uplink_backlog > Duration::from_secs(1));
-        assert!(script.read_status(b).peers[a].is_busy);
+        assert_eq!(script.read_status(a).free_window_bytes, 0);
         script.wait_until("all commit", |script| count_committed(script) == requests.len())?;
         script.run_for_ms(500)?;
-        assert!(!script.read_status(b).peers[a].is_busy);
+        assert!(script.read_status(a).free_window_bytes > 0);
         assert_eq!(script.read_status(a).epoch, Epoch(1));
         Ok(())
     });

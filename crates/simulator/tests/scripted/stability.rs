@@ -1,4 +1,4 @@
-//! A1, H4, L7, S4: overload causes no switch, and the switch for a stalled voter is short.
+//! A1, F5, H4, S4: a missed deadline causes a switch, nothing less does, and the switch for a stalled voter is short.
 
 use std::time::Duration;
 
@@ -16,13 +16,14 @@ use crate::script::{
 const BUILD_DELAY: Duration = Duration::from_millis(700);
 const LINK_DELAY: Duration = Duration::from_millis(50);
 
+/// No load reduction shortens these builds, so every leader misses the deadline.
 #[test]
-fn slow_builds_on_all_validators_cause_no_abort() {
+fn requests_commit_although_all_validators_build_too_slowly_for_the_deadline() {
     run_optimistic(|script| {
         start_overload(script, &script.list_nodes());
         script.run_for(Duration::from_secs(15))?;
         script.drain_clients()?;
-        assert_eq!(script.count_branch("aborted"), 0);
+        assert!(script.count_branch("aborted") > 0);
         Ok(())
     });
 }
@@ -100,10 +101,9 @@ fn stream_of_batches_for_an_incomplete_block_does_not_postpone_the_abort() {
     });
 }
 
-/// The block takes longer to build than the progress timeout.
 #[test]
-fn slow_build_postpones_the_complaint_about_its_commit_by_at_most_one_timeout() {
-    for (build_delay_ms, is_abort_expected) in [(1500, false), (2500, true)] {
+fn own_build_does_not_postpone_the_complaint_about_its_commit() {
+    for (build_delay_ms, is_abort_expected) in [(800, false), (1200, true)] {
         run_optimistic(|script| {
             let [a, b, c, _] = script.assign_roles();
             let build_delay = Duration::from_millis(build_delay_ms);
@@ -118,7 +118,7 @@ fn slow_build_postpones_the_complaint_about_its_commit_by_at_most_one_timeout() 
 
 /// The blocks commit, and all of them arrived before the omitted batch.
 #[test]
-fn queue_of_expensive_blocks_postpones_the_abort_by_two_timeouts() {
+fn queue_of_expensive_blocks_does_not_postpone_the_abort() {
     run_optimistic(|script| {
         let [a, b, c, z] = script.assign_roles();
         script.drop_packets(move |packet| is_protocol_packet_from(packet, z));
@@ -127,7 +127,7 @@ fn queue_of_expensive_blocks_postpones_the_abort_by_two_timeouts() {
         let blocks = script.build_chain(z, now, 10);
         script.inject_proposals(z, &[a, b, c], &blocks);
         script.submit_new_request(a);
-        script.run_for_ms(3200)?;
+        script.run_for_ms(1200)?;
         assert!(script.read_status(a).epoch > Epoch(1));
         Ok(())
     });
@@ -185,19 +185,17 @@ fn sequencer_gains_no_time_by_leading_the_handover() {
 }
 
 #[test]
-fn validator_refuses_requests_only_while_its_own_links_are_slow() {
+fn links_that_become_slower_cause_no_refusal_and_no_abort() {
     run_optimistic(|script| {
-        let nodes @ [slow, ..] = script.assign_roles();
+        let nodes = script.assign_roles();
         let added_delay = Duration::from_millis(300);
         let faults = LinkFaults { added_delay, ..LinkFaults::default() };
         // Two slow validators are more than f, so every quorum is slow.
-        for (slow_count, expected_nodes) in [(1, vec![slow]), (2, vec![]), (0, vec![])] {
+        for slow_count in [1, 2, 0] {
             script.set_link_faults(&nodes, &nodes, LinkFaults::default());
             script.set_link_faults(&nodes[..slow_count], &nodes, faults);
             script.run_for(Duration::from_secs(3))?;
-            let is_refusing = |&node: &NodeId| script.read_status(node).refusal.is_some();
-            let refusing_nodes: Vec<_> = nodes.into_iter().filter(is_refusing).collect();
-            assert_eq!(refusing_nodes, expected_nodes);
+            assert!(nodes.iter().all(|&node| script.read_status(node).refusal.is_none()));
         }
         assert_eq!(script.count_branch("aborted"), 0);
         Ok(())
@@ -238,7 +236,7 @@ fn start_overload(script: &mut Script, slow_nodes: &[NodeId]) {
     script.set_request_rate(20.0);
 }
 
-/// It waits until the delay no longer counts as queueing, which would extend the timeouts.
+/// It waits until the delay no longer counts as queueing, which would extend the pacing interval.
 fn add_link_delay(script: &mut Script) -> Outcome {
     let nodes = script.list_nodes();
     let faults = LinkFaults { added_delay: LINK_DELAY, ..LinkFaults::default() };

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use kiravale_consensus::{
-    Action, Adversary, Config, Event, Message, Now, Recipient, Record, RecoveredState, Status,
-    Validator,
+    Action, Adversary, Backlogs, Config, Event, Message, Now, Recipient, Record, RecoveredState,
+    Status, Validator,
 };
 use kiravale_types::{Timestamp, ValidatorIndex};
 
@@ -106,10 +106,10 @@ impl Process {
         let now = core.read_clocks(time);
         if time >= core.next_backlog_at {
             core.next_backlog_at = time + BACKLOG_INTERVAL;
-            let backlog = env
-                .links
-                .get_batch_backlog(self.id.validator, time)
-                .max(std::mem::take(&mut core.input_backlog));
+            let backlog = Backlogs {
+                processor: std::mem::take(&mut core.input_backlog),
+                uplink: env.links.get_batch_backlog(self.id.validator, time),
+            };
             core.events.push((Event::Backlog(backlog), time));
         }
         let mut cost = costs::CORE_ROUND.compute_time(core.events.len(), 0);

@@ -1,0 +1,89 @@
+//! F3: how long work waits on this validator.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use kiravale_types::BatchId;
+
+use crate::policy::NORMAL_SYNC_DURATION;
+use crate::{BuildId, SyncTicket};
+
+/// How long the oldest work has waited for each resource.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
+pub struct Backlogs {
+    /// Input that waits for a thread.
+    pub processor: Duration,
+    /// Batches that wait for the link.
+    pub uplink: Duration,
+}
+
+/// Work that the core has handed to its driver.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Job {
+    Verification(BatchId),
+    Build(BuildId),
+    Sync(SyncTicket),
+}
+
+#[derive(Default)]
+pub(crate) struct BacklogMeter {
+    verifications: JobQueue,
+    builds: JobQueue,
+    syncs: JobQueue,
+    /// The last [`crate::Event::Backlog`].
+    pub reported: Backlogs,
+    /// The sums of the samples, each weighted by its duration in seconds.
+    sums: Backlogs,
+    sampled_duration: Duration,
+}
+
+/// The unfinished jobs of one kind, and since when each has waited.
+#[derive(Default)]
+struct JobQueue(VecDeque<(Job, Duration)>);
+
+impl BacklogMeter {
+    pub fn start_job(&mut self, job: Job, waiting_since: Duration) {
+        self.get_queue(job).0.push_back((job, waiting_since));
+    }
+
+    /// A sync also finishes the earlier ones.
+    pub fn finish_job(&mut self, job: Job) {
+        let is_cumulative = matches!(job, Job::Sync(_));
+        self.get_queue(job).0.retain(|&(other, _)| other > job || (other < job && !is_cumulative));
+    }
+
+    /// Accounts for the time from `start` to `end`, in which no job started or finished.
+    pub fn record_interval(&mut self, start: Duration, end: Duration) {
+        let Some(duration) = end.checked_sub(start).filter(|it| !it.is_zero()) else { return };
+        let middle = start + duration / 2;
+        let backlog = (self.verifications.get_age(middle) + self.builds.get_age(middle))
+            .max(self.syncs.get_age(middle).saturating_sub(NORMAL_SYNC_DURATION))
+            .max(self.reported.processor);
+        self.sums.processor += backlog.mul_f64(duration.as_secs_f64());
+        self.sums.uplink += self.reported.uplink.mul_f64(duration.as_secs_f64());
+        self.sampled_duration += duration;
+    }
+
+    /// Returns the means since the last call.
+    pub fn take_means(&mut self) -> Backlogs {
+        let duration = std::mem::take(&mut self.sampled_duration).max(Duration::from_micros(1));
+        let Backlogs { processor, uplink } = std::mem::take(&mut self.sums);
+        let [processor, uplink] =
+            [processor, uplink].map(|sum| sum.div_f64(duration.as_secs_f64()));
+        Backlogs { processor, uplink }
+    }
+
+    fn get_queue(&mut self, job: Job) -> &mut JobQueue {
+        match job {
+            Job::Verification(_) => &mut self.verifications,
+            Job::Build(_) => &mut self.builds,
+            Job::Sync(_) => &mut self.syncs,
+        }
+    }
+}
+
+impl JobQueue {
+    fn get_age(&self, now: Duration) -> Duration {
+        self.0.front().map_or(Duration::ZERO, |&(_, since)| now.saturating_sub(since))
+    }
+}

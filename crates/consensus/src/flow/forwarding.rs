@@ -1,0 +1,74 @@
+//! F7: this validator as a relay. It forwards within a quota for each owner.
+
+use std::time::Duration;
+
+use kiravale_types::{Batch, Committee, TokenBucket, ValidatorIndex, ValidatorSet};
+
+use crate::environment::Environment;
+use crate::policy::{BURSTING_LANE_COUNT, MIN_COPY_COUNT, PREFERRED_COPY_FRACTION, RELAY_BURST};
+use crate::{Action, Recipient, Route};
+
+pub(crate) struct Forwarding {
+    /// By owner. Those of lanes that need no relay yet add up to more than `total`.
+    quotas: Vec<TokenBucket>,
+    total: TokenBucket,
+}
+
+impl Forwarding {
+    pub fn new(committee: &Committee) -> Self {
+        // An owner learns of a lower quota only after a heartbeat and a message delay.
+        let bucket = TokenBucket::new(0, 4 * RELAY_BURST);
+        Self { quotas: vec![bucket.clone(); committee.get_size()], total: bucket }
+    }
+
+    pub fn get_quota(&self, owner: ValidatorIndex) -> u64 {
+        self.quotas[owner.as_usize()].get_rate()
+    }
+
+    /// Divides the uplink that the own lane leaves, in proportion to each lane's rate above the mean.
+    pub fn update_quotas(&mut self, env: &Environment) {
+        let Environment { config, grants, .. } = env;
+        let (size, now) = (self.quotas.len() as u64, env.get_time());
+        // The replies to the own lane's clients take about as much as the fewest copies.
+        let lane_rate = grants.get_lane_rate(config.own_index);
+        let (uplink_rate, min_copy_rate) =
+            (grants.uplink.get_rate(), lane_rate * MIN_COPY_COUNT as u64);
+        let copy_rate = ((uplink_rate as f64 * PREFERRED_COPY_FRACTION) as u64).max(min_copy_rate);
+        let own_rate = copy_rate.min(lane_rate * (size - 1)) + min_copy_rate;
+        let spare_rate = uplink_rate.saturating_sub(own_rate);
+        self.total.set_rate(spare_rate, now);
+        let mean_rate = grants.get_total_rate() / size;
+        let get_excess = |owner| grants.get_lane_rate(owner).saturating_sub(mean_rate);
+        let base_weight = 1 + mean_rate / 2;
+        let peers = config.committee.iter_validators().filter(|&owner| owner != config.own_index);
+        let total_weight = peers.map(get_excess).sum::<u64>() + BURSTING_LANE_COUNT * base_weight;
+        for (owner, quota) in config.committee.iter_validators().zip(&mut self.quotas) {
+            let fraction = (get_excess(owner) + base_weight) as f64 / total_weight as f64;
+            quota.set_rate((spare_rate as f64 * fraction) as u64, now);
+        }
+    }
+
+    /// Sends `batch` to `recipients`, the farthest first, unless its owner's quota is used up.
+    pub fn forward_batch(
+        &mut self,
+        env: &mut Environment,
+        batch: &Batch,
+        recipients: ValidatorSet,
+    ) {
+        let members = env.get_committee().iter_validators().collect();
+        let recipients = env.peers.sort_by_distance(recipients.intersection(members));
+        let byte_count = recipients.len() * batch.as_bytes().len();
+        if !self.try_charge(batch.get_id().owner, byte_count, env.get_time()) {
+            return env.count_branch("relay_quota_exceeded");
+        }
+        env.count_branch("batch_forwarded");
+        for peer in recipients.into_iter().rev() {
+            env.push_action(Action::SendBatch(Recipient::One(peer), batch.clone(), Route::Direct));
+        }
+    }
+
+    fn try_charge(&mut self, owner: ValidatorIndex, byte_count: usize, now: Duration) -> bool {
+        self.quotas[owner.as_usize()].try_take_tokens(byte_count, now)
+            && self.total.try_take_tokens(byte_count, now)
+    }
+}

@@ -1,0 +1,161 @@
+//! F3: receivers grant rates.
+//!
+//! A validator estimates the total rate that it can process and divides that
+//! among the lanes max-min fairly, by their declared demand. The result is one number, its grant:
+//! the rate that no lane may exceed. All rates are in bytes of cost per second.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use kiravale_types::{TokenBucket, ValidatorIndex};
+
+use super::backlog::Backlogs;
+use super::capacity::Capacity;
+use crate::Config;
+use crate::peers::{Peers, select_lowest};
+use crate::policy::{
+    BATCH_UPLINK_FRACTION, BURSTING_LANE_COUNT, COPY_BURST, MIN_COPY_COUNT, RESERVED_BYTES_PER_S,
+};
+
+pub(crate) struct Grants {
+    /// The total rate of all lanes that this validator can process.
+    pub processor: Capacity,
+    /// The rate at which it can send copies of batches.
+    pub uplink: Capacity,
+    /// The bytes of those copies since the last update.
+    sent_bytes: usize,
+    /// Forwarded copies and answers use it up too, and the own lane waits for it.
+    pub uplink_budget: TokenBucket,
+    /// What this validator grants to each lane.
+    pub own_grant: u64,
+    /// The rate of the own lane.
+    pub send_rate: u64,
+    /// The rate that no honest owner exceeds.
+    pub receive_rate: u64,
+    /// Whether the lanes demand more than this validator grants.
+    pub is_overloaded: bool,
+    /// Per lane, the part of its demand that a quorum grants.
+    lane_rates: Vec<u64>,
+    updated_at: Duration,
+}
+
+impl Grants {
+    pub fn new(config: &Config, peers: &Peers, now: Duration) -> Self {
+        let uplink_mbit_s = config.parameters.uplink_mbit_s.map_or(u32::MAX, u32::from);
+        let uplink_rate = f64::from(uplink_mbit_s) * 125e3 * BATCH_UPLINK_FRACTION;
+        // The link is assumed symmetric, and every lane but the own one arrives on it.
+        let size = config.committee.get_size() as f64;
+        let mut grants = Self {
+            processor: Capacity::new(
+                RESERVED_BYTES_PER_S as f64,
+                uplink_rate * size / (size - 1.0),
+            ),
+            uplink: Capacity::new(uplink_rate, uplink_rate),
+            sent_bytes: 0,
+            uplink_budget: TokenBucket::new(0, COPY_BURST),
+            own_grant: 0,
+            send_rate: 0,
+            receive_rate: 0,
+            is_overloaded: false,
+            lane_rates: Vec::new(),
+            updated_at: now,
+        };
+        grants.update_rates(config, peers, 0, Backlogs::default(), now);
+        grants
+    }
+
+    /// Runs once per heartbeat.
+    pub fn update_rates(
+        &mut self,
+        config: &Config,
+        peers: &Peers,
+        own_demand: u64,
+        backlogs: Backlogs,
+        now: Duration,
+    ) {
+        let committee = &config.committee;
+        let get_demand = |owner| match peers.get_flow_report(owner) {
+            _ if owner == config.own_index => own_demand.min(u32::MAX.into()),
+            report => report.map_or(0, |report| report.demand_bytes_s.into()),
+        };
+        let demands: Vec<_> = committee.iter_validators().map(get_demand).collect();
+        self.update_capacities(config, backlogs, now);
+        let granted_rate = self.processor.get_rate();
+        self.own_grant = compute_grant(granted_rate, &demands);
+        self.is_overloaded = demands.iter().sum::<u64>() > granted_rate;
+
+        let reports = peers.get_healthy().iter().filter_map(|peer| peers.get_flow_report(peer));
+        let peer_grants = reports.map(|report| report.grant_bytes_s.into());
+        let grants: Vec<_> = peer_grants.chain([self.own_grant]).map(Reverse).collect();
+        let get_highest = |rank| select_lowest(grants.iter().copied(), rank).map(|grant| grant.0);
+        // The f lowest grants may be false, however many validators are down.
+        let quorum_rank = grants.len().saturating_sub(committee.get_fault_limit());
+        let quorum_grant = get_highest(quorum_rank).unwrap_or(self.own_grant);
+        // A slow validator that fell behind could not serve its own clients. The lowest grant
+        // prevents that, and can take neither the reservations nor half of a quorum's grant.
+        let guaranteed = compute_grant(RESERVED_BYTES_PER_S, &demands).max(quorum_grant / 2);
+        let lowest_grant = get_highest(grants.len()).unwrap_or(self.own_grant);
+        let common_grant = quorum_grant.min(lowest_grant.max(guaranteed));
+        let copy_count = MIN_COPY_COUNT.min(committee.get_size() - 1) as u64;
+        self.send_rate = common_grant.min(self.uplink.get_rate() / copy_count);
+        // Faulty validators can tell an owner higher grants than they tell this validator.
+        let weak_quorum_grant = get_highest(committee.get_weak_quorum()).unwrap_or(0);
+        self.receive_rate = weak_quorum_grant.max(self.own_grant) * 5 / 4;
+        self.lane_rates = demands.iter().map(|&demand| demand.min(common_grant)).collect();
+    }
+
+    pub fn record_sent_copies(&mut self, byte_count: usize, now: Duration) {
+        self.sent_bytes += byte_count;
+        self.uplink_budget.take_tokens(byte_count, now);
+    }
+
+    pub fn get_lane_rate(&self, owner: ValidatorIndex) -> u64 {
+        self.lane_rates[owner.as_usize()]
+    }
+
+    pub fn get_total_rate(&self) -> u64 {
+        self.lane_rates.iter().sum()
+    }
+
+    fn update_capacities(&mut self, config: &Config, backlogs: Backlogs, now: Duration) {
+        let elapsed = now.saturating_sub(std::mem::replace(&mut self.updated_at, now));
+        let interval = config.parameters.heartbeat_interval;
+        let sent_rate =
+            std::mem::take(&mut self.sent_bytes) as f64 / elapsed.max(interval / 2).as_secs_f64();
+        let total_rate = self.get_total_rate() as f64;
+        self.processor.update_estimate(backlogs.processor, total_rate, elapsed.min(interval));
+        self.uplink.update_estimate(backlogs.uplink, sent_rate, elapsed.min(interval));
+        self.uplink_budget.set_rate(self.uplink.get_rate(), now);
+    }
+}
+
+/// Returns the max-min fair limit of a lane. With spare capacity it is above every demand, so that
+/// a burst need not wait for a grant.
+fn compute_grant(total_rate: u64, demands: &[u64]) -> u64 {
+    let mut demands = demands.to_vec();
+    demands.sort_unstable();
+    let mut spare_rate = total_rate;
+    for (index, &demand) in demands.iter().enumerate() {
+        let equal_share = spare_rate / (demands.len() - index) as u64;
+        if demand > equal_share {
+            return equal_share;
+        }
+        spare_rate -= demand;
+    }
+    demands.last().unwrap_or(&0) + spare_rate / BURSTING_LANE_COUNT
+}
+
+#[cfg(test)]
+mod tests {
+    use super::compute_grant;
+
+    #[test]
+    fn busy_lanes_share_what_the_others_leave() {
+        assert_eq!(compute_grant(100, &[10, 500, 20, u32::MAX.into()]), 35);
+    }
+
+    #[test]
+    fn any_lane_may_burst_into_a_part_of_the_spare_capacity() {
+        assert_eq!(compute_grant(100, &[0, 30, 10, 0]), 50);
+    }
+}

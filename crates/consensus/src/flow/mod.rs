@@ -1,0 +1,26 @@
+//! Flow control: how fast each lane may send (F3), and along which routes (F7).
+
+mod backlog;
+mod capacity;
+mod dissemination;
+mod forwarding;
+mod grants;
+mod relay_groups;
+
+use kiravale_types::Batch;
+
+pub use self::backlog::Backlogs;
+pub(crate) use self::backlog::{BacklogMeter, Job};
+pub(crate) use self::dissemination::Dissemination;
+pub(crate) use self::forwarding::Forwarding;
+pub(crate) use self::grants::Grants;
+use crate::policy::SIGNATURE_COST_BYTES;
+
+/// Returns what `byte_count` bytes with `signature_count` signatures count against a grant.
+pub(crate) fn compute_cost(byte_count: usize, signature_count: usize) -> usize {
+    byte_count.max(signature_count * SIGNATURE_COST_BYTES)
+}
+
+pub(crate) fn compute_batch_cost(batch: &Batch) -> usize {
+    compute_cost(batch.as_bytes().len(), batch.get_requests().len() + 1)
+}

@@ -1,0 +1,253 @@
+//! What a validator observes of the others: silence, lag, round trips and faults.
+
+mod round_trips;
+mod timing;
+
+use std::time::Duration;
+
+use kiravale_types::{Timestamp, ValidatorIndex, ValidatorSet};
+
+use self::round_trips::RoundTrips;
+pub(crate) use self::round_trips::select_lowest;
+pub(crate) use self::timing::Timing;
+use crate::policy::DEFAULT_ROUND_TRIP;
+use crate::{Config, FlowReport, Heartbeat, Parameters};
+
+pub(crate) struct Peers {
+    own_index: ValidatorIndex,
+    quorum: usize,
+    parameters: Parameters,
+    peers: Vec<Peer>,
+    started_at: Duration,
+    refreshed_at: Duration,
+    /// Connected, and heard within the silence timeout. Includes this validator.
+    alive: ValidatorSet,
+    /// Alive, voting, neither lagging nor faulty. Includes this validator.
+    healthy: ValidatorSet,
+    /// Since when a quorum has been alive.
+    quorum_since: Option<Duration>,
+}
+
+#[derive(Default, Clone)]
+struct Peer {
+    heard_at: Option<Duration>,
+    /// Whether its connection has closed since then.
+    is_disconnected: bool,
+    /// The last heartbeat and its arrival time.
+    heartbeat: Option<(Heartbeat, Duration)>,
+    /// The lag at that arrival.
+    lag: Duration,
+    /// When a heartbeat last showed a higher height than the one before.
+    advanced_at: Duration,
+    round_trips: RoundTrips,
+    faulty_until: Duration,
+}
+
+impl Peers {
+    pub fn new(config: &Config, now: Duration) -> Self {
+        let mut peers = vec![Peer::default(); config.committee.get_size()];
+        peers[config.own_index.as_usize()].round_trips.add_sample(Duration::ZERO);
+        let only_self = ValidatorSet::from_iter([config.own_index]);
+        Self {
+            own_index: config.own_index,
+            quorum: config.committee.get_quorum(),
+            parameters: config.parameters.clone(),
+            peers,
+            started_at: now,
+            refreshed_at: now,
+            alive: only_self,
+            healthy: only_self,
+            quorum_since: None,
+        }
+    }
+
+    pub fn set_heard(&mut self, peer: ValidatorIndex, now: Duration) {
+        let peer = &mut self.peers[peer.as_usize()];
+        (peer.heard_at, peer.is_disconnected) = (Some(now), false);
+    }
+
+    pub fn set_disconnected(&mut self, peer: ValidatorIndex) {
+        self.peers[peer.as_usize()].is_disconnected = true;
+    }
+
+    pub fn set_faulty(&mut self, peer: ValidatorIndex, now: Duration) {
+        self.peers[peer.as_usize()].faulty_until = now + self.parameters.fault_penalty;
+    }
+
+    pub fn record_round_trips(&mut self, from: ValidatorIndex, round_trips_ms: Vec<u16>) {
+        self.peers[from.as_usize()].round_trips.reported_ms = round_trips_ms;
+    }
+
+    pub fn record_heartbeat(
+        &mut self,
+        from: ValidatorIndex,
+        heartbeat: Heartbeat,
+        lag: Duration,
+        now: Duration,
+    ) {
+        let peer = &mut self.peers[from.as_usize()];
+        let previous = peer.heartbeat.replace((heartbeat, now));
+        if previous.is_none_or(|(previous, _)| previous.height < heartbeat.height) {
+            peer.advanced_at = now;
+        }
+        peer.lag = lag;
+        // An echo from before this process started belongs to another clock.
+        let echo = heartbeat.echo_us.map(Duration::from_micros);
+        if let Some(echo) = echo.filter(|echo| (self.started_at..=now).contains(echo)) {
+            peer.round_trips.add_sample(now - echo);
+        }
+    }
+
+    /// Recomputes who is alive. It runs at the start of each poll.
+    pub fn refresh_liveness(&mut self, now: Duration) {
+        self.refreshed_at = now;
+        self.alive = ValidatorSet::from_iter([self.own_index]);
+        self.healthy = self.alive;
+        for (index, peer) in (0..).map(ValidatorIndex).zip(&self.peers) {
+            if peer.heard_at.is_none() || self.get_silent_at(index) <= now {
+                continue;
+            }
+            self.alive.insert(index);
+            if peer.is_voting(now) && peer.lag < self.parameters.stall_timeout {
+                self.healthy.insert(index);
+            }
+        }
+        self.quorum_since = self.has_quorum().then(|| self.quorum_since.unwrap_or(now));
+    }
+
+    /// Returns when `peer` counts as failed unless it is heard again.
+    pub fn get_silent_at(&self, peer: ValidatorIndex) -> Duration {
+        let is_connected = !self.peers[peer.as_usize()].is_disconnected;
+        self.get_heard_at(peer) + self.parameters.silence_timeout * u32::from(is_connected)
+    }
+
+    /// A1: returns whether `peer` has been silent, or behind without advancing, for the stall timeout.
+    pub fn is_stalled(&self, peer: ValidatorIndex) -> bool {
+        let Peer { lag, advanced_at, .. } = self.peers[peer.as_usize()];
+        let get_age = |time| self.refreshed_at.saturating_sub(time);
+        lag.min(get_age(advanced_at)).max(get_age(self.get_heard_at(peer)))
+            > self.parameters.stall_timeout
+    }
+
+    pub fn get_round_trip(&self, peer: ValidatorIndex) -> Duration {
+        self.get_measured_round_trip(peer).unwrap_or(DEFAULT_ROUND_TRIP)
+    }
+
+    pub fn get_measured_round_trip(&self, peer: ValidatorIndex) -> Option<Duration> {
+        self.peers[peer.as_usize()].round_trips.current
+    }
+
+    pub fn get_unloaded_round_trip(&self, peer: ValidatorIndex) -> Duration {
+        self.peers[peer.as_usize()].round_trips.unloaded.unwrap_or(DEFAULT_ROUND_TRIP)
+    }
+
+    fn get_queueing_delay(&self, peer: ValidatorIndex) -> Duration {
+        self.peers[peer.as_usize()].round_trips.get_queueing_delay()
+    }
+
+    /// Returns the content of [`crate::Message::RoundTrips`].
+    pub fn list_round_trips_ms(&self) -> Vec<u16> {
+        let peers = (0..self.peers.len() as u16).map(ValidatorIndex);
+        peers.map(|peer| self.get_unloaded_round_trip(peer).as_millis() as u16).collect()
+    }
+
+    /// F7: returns how much later a batch reaches `member` through `relay` than directly. Their link
+    /// counts with the larger of its two reports, so a false one lengthens only its own links.
+    pub fn get_detour(&self, relay: ValidatorIndex, member: ValidatorIndex) -> Duration {
+        let get_report =
+            |from: ValidatorIndex, to| self.peers[from.as_usize()].round_trips.get_reported(to);
+        let link = get_report(relay, member).max(get_report(member, relay));
+        (self.get_unloaded_round_trip(relay) + link)
+            .saturating_sub(self.get_unloaded_round_trip(member))
+            / 2
+    }
+
+    /// Returns the other validators among `candidates`: the live ones that are not ignored first,
+    /// the nearest first.
+    pub fn sort_by_distance(&self, candidates: ValidatorSet) -> Vec<ValidatorIndex> {
+        let mut peers: Vec<_> = candidates.iter().filter(|&peer| peer != self.own_index).collect();
+        peers.sort_by_key(|&peer| {
+            (!self.alive.contains(peer), self.is_ignored(peer), self.get_round_trip(peer))
+        });
+        peers
+    }
+
+    /// Returns the nearest live peer but `excluded`, as a set that is empty if there is none.
+    pub fn get_nearest(&self, excluded: ValidatorIndex) -> ValidatorSet {
+        let peers = self.alive.iter().filter(|&peer| peer != self.own_index && peer != excluded);
+        peers.min_by_key(|&peer| self.get_round_trip(peer)).into_iter().collect()
+    }
+
+    pub fn get_alive(&self) -> ValidatorSet {
+        self.alive
+    }
+
+    pub fn get_healthy(&self) -> ValidatorSet {
+        self.healthy
+    }
+
+    /// Returns whether `peer` last reported that it votes, and has not been faulty since.
+    pub fn is_voting(&self, peer: ValidatorIndex) -> bool {
+        peer == self.own_index || self.peers[peer.as_usize()].is_voting(self.refreshed_at)
+    }
+
+    pub fn has_quorum(&self) -> bool {
+        self.alive.len() >= self.quorum
+    }
+
+    pub fn get_quorum_since(&self) -> Option<Duration> {
+        self.quorum_since
+    }
+
+    /// Returns whether to ignore the signed messages of `peer`: it is faulty, and a quorum is
+    /// healthy without it.
+    pub fn is_ignored(&self, peer: ValidatorIndex) -> bool {
+        peer != self.own_index
+            && self.peers[peer.as_usize()].faulty_until > self.refreshed_at
+            && self.healthy.len() >= self.quorum
+    }
+
+    /// Returns when `peer` was last heard, or when this validator started.
+    pub fn get_heard_at(&self, peer: ValidatorIndex) -> Duration {
+        if peer == self.own_index {
+            return self.refreshed_at;
+        }
+        self.peers[peer.as_usize()].heard_at.unwrap_or(self.started_at)
+    }
+
+    pub fn get_heartbeat(&self, peer: ValidatorIndex) -> Option<&Heartbeat> {
+        self.peers[peer.as_usize()].heartbeat.as_ref().map(|(heartbeat, _)| heartbeat)
+    }
+
+    /// Returns the last report of `peer`, unless it is silent.
+    pub fn get_flow_report(&self, peer: ValidatorIndex) -> Option<&FlowReport> {
+        self.get_heartbeat(peer).filter(|_| self.alive.contains(peer)).map(|it| &it.flow)
+    }
+
+    /// Returns the wall clock of `peer`, from its last heartbeat.
+    pub fn estimate_clock(&self, peer: ValidatorIndex, now: Duration) -> Option<Timestamp> {
+        let (heartbeat, received_at) = self.peers[peer.as_usize()].heartbeat?;
+        Some(heartbeat.wall_clock.saturating_add(now - received_at))
+    }
+
+    /// Returns [`Heartbeat::echo_us`] for `peer`.
+    pub fn get_echo_us(&self, peer: ValidatorIndex, now: Duration) -> Option<u64> {
+        let (heartbeat, received_at) = self.peers[peer.as_usize()].heartbeat?;
+        heartbeat.sent_at_us.checked_add((now - received_at).as_micros() as u64)
+    }
+
+    pub fn get_lag(&self, peer: ValidatorIndex) -> Duration {
+        self.peers[peer.as_usize()].lag
+    }
+
+    /// Returns the larger of the lag and the silence of `peer`, which S2 limits.
+    pub fn get_delay(&self, peer: ValidatorIndex) -> Duration {
+        self.get_lag(peer).max(self.refreshed_at.saturating_sub(self.get_heard_at(peer)))
+    }
+}
+
+impl Peer {
+    fn is_voting(&self, now: Duration) -> bool {
+        self.heartbeat.is_some_and(|(heartbeat, _)| heartbeat.is_voting) && self.faulty_until <= now
+    }
+}

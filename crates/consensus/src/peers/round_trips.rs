@@ -1,0 +1,56 @@
+//! The round trips of this validator's links, and those that its peers report of theirs.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use kiravale_types::ValidatorIndex;
+
+use crate::policy::{
+    CURRENT_ROUND_TRIP_SAMPLE_COUNT, DEFAULT_ROUND_TRIP, MAX_ROUND_TRIP,
+    UNLOADED_ROUND_TRIP_SAMPLE_COUNT,
+};
+
+/// The measurements of the link to one peer.
+#[derive(Default, Clone)]
+pub(super) struct RoundTrips {
+    /// Newest first.
+    samples: VecDeque<Duration>,
+    pub current: Option<Duration>,
+    pub unloaded: Option<Duration>,
+    /// The peer's last [`crate::Message::RoundTrips`].
+    pub reported_ms: Vec<u16>,
+}
+
+impl RoundTrips {
+    pub fn add_sample(&mut self, sample: Duration) {
+        self.samples.truncate(UNLOADED_ROUND_TRIP_SAMPLE_COUNT - 1);
+        self.samples.push_front(sample.min(MAX_ROUND_TRIP));
+        let samples = self.samples.iter().copied();
+        self.current = Some(compute_median(samples.clone().take(CURRENT_ROUND_TRIP_SAMPLE_COUNT)));
+        self.unloaded = samples.min();
+    }
+
+    pub fn get_queueing_delay(&self) -> Duration {
+        self.samples.front().zip(self.unloaded).map_or(Duration::ZERO, |(&last, min)| last - min)
+    }
+
+    pub fn get_reported(&self, other: ValidatorIndex) -> Duration {
+        let reported_ms = self.reported_ms.get(other.as_usize());
+        reported_ms.map_or(DEFAULT_ROUND_TRIP, |&ms| Duration::from_millis(ms.into()))
+    }
+}
+
+pub(super) fn compute_median(values: impl Iterator<Item = Duration>) -> Duration {
+    let values: Vec<_> = values.collect();
+    let rank = values.len().div_ceil(2);
+    select_lowest(values, rank).unwrap_or_default()
+}
+
+/// Returns the `rank`-th lowest of `values`, counted from 1.
+pub(crate) fn select_lowest<T: Ord + Copy>(
+    values: impl IntoIterator<Item = T>,
+    rank: usize,
+) -> Option<T> {
+    let mut values: Vec<_> = values.into_iter().collect();
+    (1..=values.len()).contains(&rank).then(|| *values.select_nth_unstable(rank - 1).1)
+}

@@ -1,0 +1,69 @@
+//! The times that derive from the round trips to all live peers. They change once per heartbeat.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use super::Peers;
+use super::round_trips::{compute_median, select_lowest};
+use crate::Config;
+use crate::policy::{
+    DEFAULT_ROUND_TRIP, MAX_PACING_INTERVAL, MAX_ROUND_TRIP, NORMAL_QUEUEING_DELAY, PACING_GAIN,
+};
+
+pub(crate) struct Timing {
+    /// The round trip within which a quorum answers. f liars cannot raise it above the round trip
+    /// to the farthest honest validator.
+    pub quorum_round_trip: Duration,
+    /// B7: that, or the one that f + 1 validators report if it is longer. A validator whose own
+    /// quorum holds near faulty ones would otherwise act before the honest ones can be heard.
+    pub common_round_trip: Duration,
+    /// L4: the unloaded round trip to f others. It follows only large changes, so that the ranks of
+    /// verifiers are stable.
+    pub verifier_round_trip: Duration,
+    /// F5: how long work may stay uncommitted.
+    pub commit_timeout: Duration,
+    /// F8: the time between two batches, announcements or proposals. It grows with the queueing
+    /// delay, so that saturated processors get fewer and larger messages. No timeout reads it.
+    pub pacing_interval: Duration,
+}
+
+impl Timing {
+    pub fn new(config: &Config) -> Self {
+        Self {
+            quorum_round_trip: DEFAULT_ROUND_TRIP,
+            common_round_trip: DEFAULT_ROUND_TRIP,
+            verifier_round_trip: MAX_ROUND_TRIP,
+            commit_timeout: config.parameters.progress_timeout,
+            pacing_interval: config.parameters.min_pacing_interval,
+        }
+    }
+
+    /// Without a quorum, the times that depend on one stay as they are.
+    pub fn update_times(&mut self, config: &Config, peers: &Peers) {
+        let Config { committee, parameters, .. } = config;
+        let (quorum, weak_quorum) = (committee.get_quorum(), committee.get_weak_quorum());
+        let alive = || peers.get_alive().iter();
+        let select_unloaded =
+            |rank| select_lowest(alive().map(|peer| peers.get_unloaded_round_trip(peer)), rank);
+        let current = select_lowest(alive().map(|peer| peers.get_round_trip(peer)), quorum);
+        if let Some((current, unloaded)) = current.zip(select_unloaded(quorum)) {
+            self.quorum_round_trip = current;
+            self.commit_timeout = parameters.progress_timeout.max(4 * unloaded);
+        }
+        let heartbeats = alive().filter_map(|peer| peers.get_heartbeat(peer));
+        let reports = heartbeats.map(|heartbeat| Reverse(heartbeat.quorum_round_trip_us));
+        let Reverse(report_us) = select_lowest(reports, weak_quorum).unwrap_or_default();
+        self.common_round_trip =
+            Duration::from_micros(report_us.into()).min(MAX_ROUND_TRIP).max(self.quorum_round_trip);
+        let tolerance = self.verifier_round_trip / 4 + parameters.min_pacing_interval;
+        if let Some(round_trip) = select_unloaded(weak_quorum)
+            && round_trip.abs_diff(self.verifier_round_trip) > tolerance
+        {
+            self.verifier_round_trip = round_trip;
+        }
+        let queueing_delay = compute_median(alive().map(|peer| peers.get_queueing_delay(peer)));
+        let target = parameters.min_pacing_interval
+            + PACING_GAIN * queueing_delay.saturating_sub(NORMAL_QUEUEING_DELAY);
+        self.pacing_interval = ((3 * self.pacing_interval + target) / 4).min(MAX_PACING_INTERVAL);
+    }
+}

@@ -1,0 +1,147 @@
+//! The constants of every timer, budget and choice of peer. Safety depends on none of them.
+//!
+//! The few that tests or operators vary are in [`crate::Parameters`].
+
+use std::time::Duration;
+
+const fn ms(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}
+
+// Round trips and intervals (F8).
+
+/// The current round trip is the median of this many samples, which ignores a retransmission.
+pub const CURRENT_ROUND_TRIP_SAMPLE_COUNT: usize = 7;
+/// The unloaded round trip is the minimum of this many samples, so it follows a route change.
+pub const UNLOADED_ROUND_TRIP_SAMPLE_COUNT: usize = 48;
+/// Assumed for a link that has not been measured.
+pub const DEFAULT_ROUND_TRIP: Duration = ms(300);
+/// Caps every timeout that derives from round trips.
+pub const MAX_ROUND_TRIP: Duration = ms(1000);
+/// The time between two reports of a validator's round trips (F7).
+pub const ROUND_TRIP_REPORT_INTERVAL: Duration = ms(1000);
+/// The queueing delay that jitter and idle processors cause.
+pub const NORMAL_QUEUEING_DELAY: Duration = ms(3);
+/// The pacing interval grows by this multiple of the queueing delay beyond the normal one.
+pub const PACING_GAIN: u32 = 2;
+/// The longest pacing interval.
+pub const MAX_PACING_INTERVAL: Duration = ms(100);
+/// Above this total rate of the lanes, heartbeats are twice as frequent, because they carry grants.
+pub const BUSY_BYTES_PER_S: u64 = 1_000_000;
+
+// Grants (F3).
+
+/// The sum of all reservations: 1.25 times 40,000 requests of 680 bytes per second.
+pub const RESERVED_BYTES_PER_S: u64 = 34_000_000;
+/// The lowest estimate of the capacity.
+pub const MIN_CAPACITY_BYTES_PER_S: u64 = 200_000;
+/// A signature counts as at least this many bytes, for its verification.
+pub const SIGNATURE_COST_BYTES: usize = 512;
+/// The backlog at which the grants neither grow nor shrink.
+pub const TARGET_BACKLOG: Duration = ms(50);
+/// The time in which the grants drain the backlog above the target.
+pub const BACKLOG_DRAIN_TIME: Duration = ms(600);
+/// The lowest fraction of the capacity that is granted while a backlog drains.
+pub const MIN_GRANTED_FRACTION: f64 = 0.25;
+/// The time in which the capacity's estimate follows a reduction of the grants.
+pub const CAPACITY_DECAY_TIME: Duration = ms(1000);
+/// The time constant with which the estimate grows at no backlog, or sheds an unused part.
+pub const CAPACITY_GROWTH_TIME: Duration = ms(600);
+/// The estimate grows to this multiple of the lanes' total rate.
+pub const CAPACITY_HEADROOM: f64 = 2.0;
+/// This many lanes can start a burst at the same time without exceeding the spare capacity.
+pub const BURSTING_LANE_COUNT: u64 = 3;
+/// The duration of an fsync that is the disk's latency, and no backlog.
+pub const NORMAL_SYNC_DURATION: Duration = ms(150);
+/// The part of the uplink for batches. The remainder is for parity, headers, votes and replies.
+pub const BATCH_UPLINK_FRACTION: f64 = 0.7;
+/// How far an owner may send ahead of its rate.
+pub const SEND_BURST: Duration = ms(50);
+/// How far a lane may be ahead of its rate at a receiver, whose link may have stalled.
+pub const RECEIVE_BURST: Duration = ms(2000);
+
+// The own lane (L5).
+
+/// The queue before the lane, as a time at the lane's rate.
+pub const QUEUE_DURATION: Duration = ms(100);
+/// The uncommitted batches, as a time at the lane's rate. It covers a mode switch.
+pub const WINDOW_DURATION: Duration = ms(2000);
+/// The most uncommitted batches.
+pub const WINDOW_BATCH_COUNT: usize = 512;
+/// A batch is full when a copy for each peer would occupy the uplink for this long.
+pub const BATCH_SEND_DURATION: Duration = ms(20);
+/// No smaller batch is full.
+pub const MIN_FULL_BATCH_BYTES: usize = 32 << 10;
+/// The shortest time between two empty batches (R3).
+pub const EMPTY_BATCH_INTERVAL: Duration = ms(1000);
+
+// Relays (F7).
+
+/// The part of the batches' uplink for the own lane, if relays with hidden detours take the rest.
+pub const PREFERRED_COPY_FRACTION: f64 = 0.3;
+/// The part above which the lane uses relays with any detour.
+pub const TOLERATED_COPY_FRACTION: f64 = 0.5;
+/// How far the copies may run ahead of those rates.
+pub const COPY_BURST: Duration = ms(30);
+/// The fewest copies of a batch that its owner sends: one to the leader, and three to relays.
+pub const MIN_COPY_COUNT: usize = 4;
+/// A detour up to this long is hidden by the leader's verification, interval, build and fsync.
+pub const HIDDEN_DETOUR: Duration = ms(8);
+/// A relay serves a group of up to this size, unless the owner has too few copies for that.
+pub const RELAY_GROUP_SIZE: usize = 8;
+/// The relays whose groups are compared for each copy.
+pub const RELAY_CANDIDATE_COUNT: usize = 8;
+/// How far an owner runs ahead of a relay's quota.
+pub const RELAY_BURST: Duration = ms(100);
+/// A batch is lost if it reaches a peer this much later than its route explains.
+pub const RELAY_LOSS_DELAY: Duration = ms(100);
+/// How long a relay is avoided for the peer that lost a batch.
+pub const RELAY_PENALTY_DURATION: Duration = ms(10_000);
+
+// Other lanes (L3, L4, F6).
+
+/// The most batches of one lane in an honest proposal, and in the answer to one fetch.
+pub const MAX_CHAIN_LENGTH: usize = 64;
+/// The ordered batches that are not yet available, unless one round trip of traffic is more.
+pub const UNAVAILABLE_BYTES: usize = 4 << 20;
+/// What verification, pacing and queues add to an exchange of one round trip.
+pub const PROCESSING_MARGIN: Duration = ms(100);
+/// How long leaders order only available batches, after late data or a missed deadline.
+pub const AVAILABLE_ONLY_DURATION: Duration = ms(5000);
+/// How long a batch that nothing uses is safe from eviction out of a full lane.
+pub const EVICTION_AGE: Duration = ms(1000);
+/// A batch that stays missing or invalid for this long is forgotten.
+pub const MISSING_BATCH_LIFETIME: Duration = ms(10_000);
+/// The time between repeated announcements of batches that stay uncommitted.
+pub const REANNOUNCE_INTERVAL: Duration = ms(1000);
+/// Up to this processor backlog and pacing growth, a validator verifies every batch on receipt.
+pub const IDLE_BACKLOG: Duration = ms(10);
+/// A needed batch waits for statements for this multiple of the pacing interval's growth.
+pub const STATEMENT_WAIT_GAIN: u32 = 3;
+
+// Fetches (L3, F6).
+
+/// How long a proposal, block or certificate may be overtaken by a message that names it.
+pub const FETCH_DELAY: Duration = ms(10);
+/// The same for a batch that a proposal names, or that a leader lacks.
+pub const NEEDED_BATCH_FETCH_DELAY: Duration = ms(40);
+/// The same for any other batch.
+pub const BATCH_FETCH_DELAY: Duration = ms(150);
+/// The same for a batch that only its owner has announced. A fetch would duplicate its own copy.
+pub const OWNER_FETCH_DELAY: Duration = ms(400);
+/// The arrival of a lane's earlier batches postpones a fetch to at most this multiple of its delay.
+pub const MAX_FETCH_DELAY_FACTOR: u32 = 6;
+/// The wait for an answer, beyond the holder's round trip.
+pub const FETCH_MARGIN: Duration = ms(50);
+/// The pause before holders that did not answer are asked again.
+pub const FETCH_RETRY_DELAY: Duration = ms(200);
+/// A fetch that no rule requests again within this time is dropped.
+pub const FETCH_LIFETIME: Duration = ms(2000);
+/// The part of the batches' uplink that f peers together can use by fetching.
+pub const ANSWER_UPLINK_FRACTION: f64 = 0.5;
+/// The range of what one peer may fetch. The highest rate repairs all lanes at peak load.
+pub const ANSWER_BYTES_PER_S: [u64; 2] = [1 << 20, 32 << 20];
+/// How far a peer may fetch ahead of that rate.
+pub const ANSWER_BURST: Duration = ms(1000);
+/// The least that an answer costs, for its processing.
+pub const MIN_ANSWER_BYTES: usize = 4096;

@@ -1,0 +1,92 @@
+//! Heartbeats, and the updates of timing and flow control that precede each.
+
+use std::time::Duration;
+
+use kiravale_types::ValidatorIndex;
+
+use super::Validator;
+use crate::instance::Context;
+use crate::lane::needs_statements;
+use crate::policy::{BUSY_BYTES_PER_S, ROUND_TRIP_REPORT_INTERVAL};
+use crate::{FlowReport, Heartbeat, Message, Recipient};
+
+#[derive(Default)]
+pub(super) struct HeartbeatTimers {
+    heartbeat_at: Duration,
+    round_trips_at: Duration,
+}
+
+impl HeartbeatTimers {
+    pub fn send_heartbeats_now(&mut self) {
+        self.heartbeat_at = Duration::ZERO;
+    }
+}
+
+impl Validator {
+    pub(super) fn poll_heartbeats(&mut self) {
+        let Context { env, switch_policy, .. } = &mut self.context;
+        // Peers learn of a burst at once, so that they stop choosing this validator as a relay.
+        let is_burst =
+            self.own_lane.declared_demand > BUSY_BYTES_PER_S.max(self.own_demand.saturating_mul(2));
+        if !is_burst && !env.is_due(self.heartbeat_timers.heartbeat_at) {
+            return;
+        }
+        env.timing.update_times(&env.config, &env.peers);
+        let mut backlogs = env.backlog.take_means();
+        backlogs.uplink = backlogs.uplink.max(self.dissemination.get_backlog(env));
+        self.own_demand = self.own_lane.measure_demand(env);
+        env.grants.update_rates(&env.config, &env.peers, self.own_demand, backlogs, env.get_time());
+        self.own_lane.update_rate(env);
+        self.dissemination.update_rate(env);
+        self.forwarding.update_quotas(env);
+        let is_busy = env.grants.get_total_rate() > BUSY_BYTES_PER_S;
+        let interval = env.config.parameters.heartbeat_interval / if is_busy { 2 } else { 1 };
+        self.heartbeat_timers.heartbeat_at = env.get_time() + interval;
+        env.is_due(self.heartbeat_timers.heartbeat_at);
+        switch_policy.observation.sample_peers(env);
+        if self.heartbeat_timers.round_trips_at <= env.get_time() {
+            self.heartbeat_timers.round_trips_at = env.get_time() + ROUND_TRIP_REPORT_INTERVAL;
+            env.send(Recipient::All, Message::RoundTrips(env.peers.list_round_trips_ms()));
+        }
+        env.get_committee().iter_validators().for_each(|peer| self.send_heartbeat(peer));
+    }
+
+    pub(super) fn handle_heartbeat(&mut self, from: ValidatorIndex, mut heartbeat: Heartbeat) {
+        let Context { env, chain, .. } = &mut self.context;
+        let lag = chain.compute_lag(heartbeat.height, env.get_time());
+        let suspended_us = env.get_suspended_duration().as_micros() as u64;
+        heartbeat.echo_us = heartbeat.echo_us.and_then(|echo_us| echo_us.checked_sub(suspended_us));
+        env.peers.record_heartbeat(from, heartbeat, lag, env.get_time());
+        self.dissemination.handle_heartbeat(env, from, &heartbeat);
+        self.assist_lagging_peer(from, &heartbeat);
+    }
+
+    pub(super) fn send_heartbeat(&mut self, peer: ValidatorIndex) {
+        let Context { env, lanes, chain, voter, .. } = &mut self.context;
+        let summary = self.instance.get_summary();
+        let saturate_rate = |rate: u64| rate.try_into().unwrap_or(u32::MAX);
+        let target_height = self.catch_up.get_target_height();
+        let flow = FlowReport {
+            demand_bytes_s: saturate_rate(self.own_demand),
+            grant_bytes_s: saturate_rate(env.grants.own_grant),
+            relay_quota_bytes_s: saturate_rate(self.forwarding.get_quota(peer)),
+            received_slot: lanes.find_received_slot(chain.get_committed(), peer),
+            needs_statements: needs_statements(env),
+            is_subscribed: !self.catch_up.is_active() || chain.tree.is_within_depth(target_height),
+        };
+        let heartbeat = Heartbeat {
+            epoch: summary.epoch,
+            view: summary.view,
+            height: chain.get_height(),
+            is_voting: voter.is_enabled(),
+            flow,
+            verifier_round_trip_us: env.timing.verifier_round_trip.as_micros() as u32,
+            quorum_round_trip_us: env.timing.quorum_round_trip.as_micros() as u32,
+            wall_clock: env.now.wall,
+            // Peers add the time for which they held it, which a pause here does not shorten.
+            sent_at_us: (env.get_time() + env.get_suspended_duration()).as_micros() as u64,
+            echo_us: env.peers.get_echo_us(peer, env.get_time()),
+        };
+        env.send(Recipient::One(peer), Message::Heartbeat(heartbeat));
+    }
+}
