@@ -10,7 +10,8 @@ use std::time::Duration;
 
 use kiravale_types::limits::MAX_REQUEST_BYTES;
 
-use super::{AdmissionStatistics, MAX_WINDOW_BYTES};
+use super::AdmissionStatistics;
+use super::window::MAX_WINDOW_BYTES;
 use crate::{Credit, Demand, INITIAL_CREDIT_BYTES};
 
 /// Smaller grants would cost a message in each direction for every few requests.
@@ -134,16 +135,18 @@ impl<S: Clone> MemberCredits<S> {
         is_due.then(|| Credit { limit_bytes, is_congested, alternatives: Vec::new() })
     }
 
-    /// `queued_bytes` are those of this member's streams.
+    /// `queued_bytes` are those of this member's streams. If `is_input_delayed`, an unknown amount
+    /// waits before the queue.
     pub fn issue_credit(
         &mut self,
         queued_bytes: u64,
+        is_input_delayed: bool,
         window_bytes: u64,
         now: Duration,
         notified: &mut Vec<S>,
     ) {
         let Some(expiry_check_at) = self.expiry_check_at else {
-            if queued_bytes >= window_bytes {
+            if queued_bytes >= window_bytes || (is_input_delayed && !self.streams.is_empty()) {
                 self.set_congestion(Some(now + GRANT_TIMEOUT), notified);
             }
             return;
@@ -172,7 +175,7 @@ impl<S: Clone> MemberCredits<S> {
             self.granted_bytes += stream.granted_bytes;
             self.backlog_bytes -= demand.backlog_bytes;
         }
-        if queued_bytes + self.granted_bytes < window_bytes / 2 {
+        if queued_bytes + self.granted_bytes < window_bytes / 2 && !is_input_delayed {
             self.set_congestion(None, notified);
         }
     }

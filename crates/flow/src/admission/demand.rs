@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::WINDOW_DURATION;
+use super::window::WINDOW_DURATION;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 /// The estimate follows a rise at once, and falls by this fraction per sample. A smaller change is

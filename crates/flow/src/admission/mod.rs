@@ -8,24 +8,20 @@ mod credits;
 mod demand;
 mod fair_queue;
 mod status;
+mod window;
 
 use std::time::Duration;
 
 use kiravale_types::ValidatorIndex;
-use kiravale_types::limits::MAX_REQUEST_BYTES;
 use kiravale_types::status::Status;
 
 use self::credits::MemberCredits;
 use self::demand::DemandEstimator;
 use self::fair_queue::{Class, FairQueue};
 pub use self::status::{Lane, MAX_TRANSIT_BYTES, choose_alternatives, find_failure};
+use self::window::Window;
 use crate::{Credit, Demand};
 
-/// A member's queued and granted bytes are at most what its share of the lane sends in this time.
-/// It covers the round trip of a grant to most clients.
-const WINDOW_DURATION: Duration = Duration::from_millis(250);
-const MIN_WINDOW_BYTES: u64 = MAX_REQUEST_BYTES as u64;
-const MAX_WINDOW_BYTES: u64 = 8 << 20;
 /// With the time to answer, a retry hint leaves within 400 ms. An earlier one would only make the
 /// client upload its request more often.
 const MAX_UNCREDITED_DELAY: Duration = Duration::from_millis(350);
@@ -42,7 +38,8 @@ pub struct Admission<T, S> {
     /// By member.
     credits: Vec<MemberCredits<S>>,
     demand: DemandEstimator,
-    window_bytes: u64,
+    window: Window,
+    input_delay: Duration,
     overloaded_until: Duration,
     next_stream_number: u64,
     notified_streams: Vec<S>,
@@ -83,6 +80,10 @@ pub struct AdmissionStatistics {
     pub queued_bytes: u64,
     /// How long the oldest of them has waited.
     pub queue_delay: Duration,
+    /// The last argument of [`Admission::set_input_delay`].
+    pub input_delay: Duration,
+    /// What a member that is alone may have queued or granted.
+    pub window_bytes: u64,
     /// The streams that have negotiated credit.
     pub stream_count: usize,
     /// Those of them that wait for a grant.
@@ -104,7 +105,8 @@ impl<T, S: Clone> Admission<T, S> {
             queue: FairQueue::new(own_member, member_count),
             credits: (0..member_count).map(|_| MemberCredits::default()).collect(),
             demand: DemandEstimator::default(),
-            window_bytes: MIN_WINDOW_BYTES,
+            window: Window::default(),
+            input_delay: Duration::ZERO,
             overloaded_until: Duration::ZERO,
             next_stream_number: 0,
             notified_streams: Vec::new(),
@@ -129,7 +131,12 @@ impl<T, S: Clone> Admission<T, S> {
     pub fn record_upload(&mut self, source: Source, byte_count: u64) -> bool {
         let Source::Stream(StreamId { member, number }) = source else { return true };
         let credits = &mut self.credits[member.as_usize()];
-        credits.record_upload(number, byte_count, self.window_bytes, &mut self.notified_streams)
+        credits.record_upload(
+            number,
+            byte_count,
+            self.window.get_byte_count(),
+            &mut self.notified_streams,
+        )
     }
 
     /// Queues `request`, or returns it if the queue is at its limit.
@@ -157,7 +164,8 @@ impl<T, S: Clone> Admission<T, S> {
     /// Returns the credit that `stream` must be sent, if any. Call it for each reply too: credit
     /// that travels with replies costs no packets.
     pub fn take_credit(&mut self, stream: StreamId) -> Option<Credit> {
-        self.credits[stream.member.as_usize()].take_credit(stream.number, self.window_bytes)
+        self.credits[stream.member.as_usize()]
+            .take_credit(stream.number, self.window.get_byte_count())
     }
 
     /// Empties the queue, for a validator that can take no request.
@@ -165,21 +173,34 @@ impl<T, S: Clone> Admission<T, S> {
         self.queue.pop_requests(u64::MAX)
     }
 
+    /// Reports how long messages wait for the driver to read them. It holds until the next report.
+    pub fn set_input_delay(&mut self, delay: Duration) {
+        self.input_delay = delay;
+    }
+
     /// Applies every rule.
     pub fn poll_output(&mut self, lane: Lane, now: Duration) -> AdmissionOutput<T, S> {
-        let window_bytes = (lane.rate_bytes_s as f64 * WINDOW_DURATION.as_secs_f64()) as u64;
-        self.window_bytes = window_bytes.clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
-        if self.get_queue_delay(now) >= OVERLOAD_DELAY {
+        let delay = self.get_queue_delay(now) + self.input_delay;
+        let is_input_delayed = self.input_delay >= OVERLOAD_DELAY;
+        if delay >= OVERLOAD_DELAY {
             self.overloaded_until = now + OVERLOAD_HOLD_DURATION;
         }
+        let queued_bytes = self.queue.get_byte_count();
         let admitted = self.queue.pop_requests(lane.free_bytes);
+        self.window.record_poll(lane, queued_bytes - self.queue.get_byte_count(), delay, now);
         let cutoff = now.checked_sub(MAX_UNCREDITED_DELAY);
         let refused = cutoff.map_or_else(Vec::new, |cutoff| self.queue.pop_uncredited(cutoff));
         let mut backlog_bytes = self.queue.get_byte_count();
         for (member, credits) in (0..).map(ValidatorIndex).zip(&mut self.credits) {
             let queued_bytes = self.queue.get_credited_bytes(member);
-            let window_bytes = self.window_bytes / self.queue.get_share_divisor(member);
-            credits.issue_credit(queued_bytes, window_bytes, now, &mut self.notified_streams);
+            let window_bytes = self.window.get_byte_count() / self.queue.get_share_divisor(member);
+            credits.issue_credit(
+                queued_bytes,
+                is_input_delayed,
+                window_bytes,
+                now,
+                &mut self.notified_streams,
+            );
             backlog_bytes += credits.get_backlog_bytes();
         }
         AdmissionOutput {
@@ -216,6 +237,8 @@ impl<T, S: Clone> Admission<T, S> {
     pub fn get_statistics(&self, now: Duration) -> AdmissionStatistics {
         let mut statistics = AdmissionStatistics {
             queued_bytes: self.queue.get_byte_count(),
+            input_delay: self.input_delay,
+            window_bytes: self.window.get_byte_count(),
             queue_delay: self.get_queue_delay(now),
             demand_bytes_s: self.demand.get_declared_rate(),
             ..AdmissionStatistics::default()

@@ -24,6 +24,8 @@ pub struct Lane {
     pub rate_bytes_s: u64,
     /// The bytes that it accepts now. One request may exceed a value above 0.
     pub free_bytes: u64,
+    /// Whether the core itself accepts nothing.
+    pub is_full: bool,
 }
 
 impl Lane {
@@ -31,7 +33,11 @@ impl Lane {
     pub fn from_status(status: &Status, transit_bytes: usize) -> Self {
         let window_bytes = if status.refusal.is_some() { 0 } else { status.free_window_bytes };
         let free_bytes = window_bytes.min(MAX_TRANSIT_BYTES).saturating_sub(transit_bytes);
-        Self { rate_bytes_s: status.lane_rate_bytes_s, free_bytes: free_bytes as u64 }
+        Self {
+            rate_bytes_s: status.lane_rate_bytes_s,
+            free_bytes: free_bytes as u64,
+            is_full: window_bytes == 0,
+        }
     }
 }
 

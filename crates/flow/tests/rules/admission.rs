@@ -27,8 +27,10 @@ fn poll_at(
     free_bytes: u64,
     time_ms: u64,
 ) -> AdmissionOutput<Source, u32> {
-    admission
-        .poll_output(Lane { rate_bytes_s: 1 << 20, free_bytes }, Duration::from_millis(time_ms))
+    admission.poll_output(
+        Lane { rate_bytes_s: 1 << 20, free_bytes, is_full: free_bytes == 0 },
+        Duration::from_millis(time_ms),
+    )
 }
 
 fn count_admitted<const COUNT: usize>(
@@ -125,4 +127,15 @@ fn demand_counts_the_backlog_and_returns_to_zero() {
         demand = poll_at(&mut admission, 1 << 20, deadline.as_millis() as u64).demand_bytes_s;
     }
     assert_eq!(demand, Some(0));
+}
+
+#[test]
+fn allowances_are_revoked_while_the_driver_is_behind() {
+    let mut admission = Admission::new(OWN_MEMBER, 4);
+    let stream = admission.open_stream(OWN_MEMBER, 0);
+    for (delay_ms, expected) in [(10, true), (200, false), (10, true)] {
+        admission.set_input_delay(Duration::from_millis(delay_ms));
+        poll_at(&mut admission, 1 << 20, 0);
+        assert_eq!(admission.take_credit(stream).unwrap().limit_bytes > 0, expected);
+    }
 }

@@ -65,3 +65,13 @@ fn member_below_its_share_is_not_delayed_by_the_overload_of_others() {
     let requests = model.requests.iter().filter(|request| request.client == 60);
     assert!(requests.filter_map(|it| it.latency).max().unwrap() < Duration::from_millis(400));
 }
+
+#[test]
+fn queue_stays_short_when_a_validator_is_slower_than_its_granted_rate() {
+    let mut model = Model::new(4, 1_000_000, (0..400).map(|index| index % 4));
+    model.granted_rate_bytes_s = 100_000_000;
+    model.run_load(5000, 17_000, 700);
+    model.drain_requests();
+    assert!(model.validators.iter().all(|validator| validator.max_queued_bytes < 1_000_000));
+    assert!(model.get_upload_count() < model.requests.len() * 101 / 100);
+}

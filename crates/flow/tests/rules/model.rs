@@ -20,6 +20,8 @@ pub struct Model {
     pub requests: Vec<RequestState>,
     /// While set, no lane sends or commits.
     pub is_stalled: bool,
+    /// What admission is told about the rate of a lane.
+    pub granted_rate_bytes_s: u64,
     pub status_query_count: usize,
     clients: Vec<Client>,
     /// Each with its arrival time and client index.
@@ -130,6 +132,7 @@ impl Model {
             validators: validators.collect(),
             requests: Vec::new(),
             is_stalled: false,
+            granted_rate_bytes_s: lane_rate_bytes_s,
             status_query_count: 0,
             clients: clients.collect(),
             messages: VecDeque::new(),
@@ -294,7 +297,8 @@ impl Model {
     fn poll_validator(&mut self, index: ValidatorIndex) {
         let (validator, now) = (&mut self.validators[index.as_usize()], self.now);
         let free_bytes = if self.is_stalled { 0 } else { validator.lane.get_balance(now) as u64 };
-        let lane = Lane { rate_bytes_s: validator.lane.get_rate(), free_bytes };
+        let lane =
+            Lane { rate_bytes_s: self.granted_rate_bytes_s, free_bytes, is_full: self.is_stalled };
         let output = validator.admission.poll_output(lane, now);
         assert!(output.refused.is_empty());
         let queued_bytes = validator.admission.get_statistics(now).queued_bytes;

@@ -104,8 +104,11 @@ impl Handlers {
                 () = self.context.core.wait_for_status(), if has_queued_requests => {}
                 () = &mut timer, if deadline.is_some() => {}
             }
-            // The other connections that are ready add their requests to the same poll.
+            // The other connections that are ready add their requests to the same poll. The time
+            // that they take is the wait of each of them for this thread.
+            let yielded_at = Instant::now();
             tokio::task::yield_now().await;
+            flow.admission.lock().set_input_delay(yielded_at.elapsed());
         }
     }
 

@@ -64,6 +64,9 @@ impl AdmissionMetrics {
         add_gauge("queued_bytes", "Requests that wait for the lane.", state.queued_bytes as f64)?;
         let help = "How long the oldest queued request has waited.";
         add_gauge("queue_delay_seconds", help, state.queue_delay.as_secs_f64())?;
+        let help = "How long a ready connection waits for the API thread.";
+        add_gauge("input_delay_seconds", help, state.input_delay.as_secs_f64())?;
+        add_gauge("window_bytes", "What may be queued or granted.", state.window_bytes as f64)?;
         add_gauge("streams", "Streams that have negotiated credit.", state.stream_count as f64)?;
         let help = "Streams that wait for a grant.";
         add_gauge("waiting_streams", help, state.waiting_stream_count as f64)?;

@@ -55,8 +55,9 @@ pub(super) enum ApiWork {
 }
 
 pub(super) struct Api {
-    /// The streams with unread messages. The thread reads one of each in turn, between its replies.
-    readable: VecDeque<Rc<Stream>>,
+    /// The streams with unread messages, and since when. The thread reads one of each in turn,
+    /// between its replies.
+    readable: VecDeque<(Rc<Stream>, Duration)>,
     pending: AHashMap<RequestIndex, Vec<Submission>>,
     admission: Admission<Submission, Rc<Stream>>,
     unverified_bytes: usize,
@@ -103,7 +104,7 @@ impl Process {
     ) {
         stream.unread.borrow_mut().push_back(upload);
         if stream.unread.borrow().len() == 1 {
-            self.api.readable.push_back(stream);
+            self.api.readable.push_back((stream, env.get_now()));
             if self.api.readable.len() == 1 {
                 self.start_read(env);
             }
@@ -111,7 +112,7 @@ impl Process {
     }
 
     fn start_read(&mut self, env: &mut Environment) {
-        let Some(stream) = self.api.readable.front() else { return };
+        let Some((stream, _)) = self.api.readable.front() else { return };
         let cost = costs::API_MESSAGE.compute_time(1, stream.unread.borrow()[0].get_byte_count())
             + costs::HANDSHAKE.compute_time(stream.needs_handshake.take().into(), 0);
         self.push_work(Thread::Api, cost, Work::Api(ApiWork::Read), env);
@@ -119,11 +120,11 @@ impl Process {
 
     pub(super) fn finish_api_work(&mut self, work: ApiWork, env: &mut Environment) {
         if matches!(work, ApiWork::Read)
-            && let Some(stream) = self.api.readable.pop_front()
+            && let Some((stream, _)) = self.api.readable.pop_front()
         {
             let upload = stream.unread.borrow_mut().pop_front().expect("the stream is readable");
             if !stream.unread.borrow().is_empty() {
-                self.api.readable.push_back(stream.clone());
+                self.api.readable.push_back((stream.clone(), env.get_now()));
             }
             self.handle_upload(stream, upload, env);
             self.start_read(env);
@@ -181,6 +182,7 @@ impl Process {
         let (api, now) = (&mut self.api, env.get_now());
         let failed = find_failure(&self.core.status).map(|_| api.admission.take_requests());
         let lane = Lane::from_status(&self.core.status, api.unverified_bytes + api.submitted_bytes);
+        api.admission.set_input_delay(now - api.readable.front().map_or(now, |&(_, since)| since));
         let output = api.admission.poll_output(lane, now);
         api.poll_at.take_if(|time| *time <= now);
         if let Some(time) =
