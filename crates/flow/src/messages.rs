@@ -9,8 +9,9 @@ use kiravale_types::status::RefusalReason;
 /// until it has answered one.
 pub const MAX_STREAM_REQUEST_COUNT: usize = 4096;
 
-/// What a stream may upload before its first [`Credit`].
-pub const INITIAL_CREDIT_BYTES: u64 = 64 << 10;
+/// What a stream may upload before its first [`Credit`]. No validator can revoke it, so it is only
+/// what TCP sends in its first round trip anyway.
+pub const INITIAL_CREDIT_BYTES: u64 = 16 << 10;
 
 /// A message from a client.
 #[derive(Debug, Clone, PartialEq, Eq)]

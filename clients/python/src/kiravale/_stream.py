@@ -10,7 +10,7 @@ from kiravale.errors import VerificationError
 from kiravale.request import Request
 from kiravale.v1 import ledger_pb2
 
-_INITIAL_CREDIT_BYTES = 64 << 10
+_INITIAL_CREDIT_BYTES = 16 << 10
 #: A ping waits behind the uploads before it. This allows for a link of 4 Mbit/s.
 _MIN_UPLOAD_BYTES_PER_S = 500_000
 #: An honest validator sends far fewer consecutive responses without an outcome in one second.

@@ -14,6 +14,8 @@ use super::AdmissionStatistics;
 use super::window::MAX_WINDOW_BYTES;
 use crate::{Credit, Demand, INITIAL_CREDIT_BYTES};
 
+/// Replies renew it in time for all but the fastest streams, so those need no separate credits.
+const MIN_ALLOWANCE_BYTES: u64 = 64 << 10;
 /// Smaller grants would cost a message in each direction for every few requests.
 const MIN_GRANT_BYTES: u64 = 8 << 10;
 /// An unused grant is revoked after once to twice this time, so a paused client holds no window.
@@ -202,7 +204,7 @@ impl<S: Clone> MemberCredits<S> {
 
     fn get_allowance_bytes(&self, window_bytes: u64) -> u64 {
         let share_bytes = window_bytes / self.streams.len().max(1) as u64;
-        if self.is_congested() { 0 } else { share_bytes.max(INITIAL_CREDIT_BYTES) }
+        if self.is_congested() { 0 } else { share_bytes.max(MIN_ALLOWANCE_BYTES) }
     }
 
     /// No stream may be waiting.

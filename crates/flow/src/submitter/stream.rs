@@ -13,6 +13,9 @@ const UPLOAD_DURATION_PER_BYTE: Duration = Duration::from_micros(2);
 const MAX_CREDITS_PER_S: u64 = 100;
 const CREDIT_BURST: Duration = Duration::from_secs(5);
 
+/// A ping and its answer wait this often for a busy client's own scheduler.
+const OWN_DELAY_COUNT: u32 = 4;
+
 pub(super) struct Stream {
     /// Limits the messages that answer no request.
     credit_limiter: TokenBucket,
@@ -51,6 +54,8 @@ enum State {
 struct Silence {
     started_at: Duration,
     ping_at: Option<Duration>,
+    /// The most that the client itself was late for a deadline.
+    own_delay: Duration,
 }
 
 /// What silence calls for.
@@ -146,7 +151,13 @@ impl Stream {
         timeout: Duration,
         now: Duration,
     ) -> Option<SilenceAction> {
-        let silence = self.silence.unwrap_or(Silence { started_at: now, ping_at: None });
+        let mut silence = self.silence.unwrap_or(Silence {
+            started_at: now,
+            ping_at: None,
+            own_delay: Duration::ZERO,
+        });
+        let own_delay = now.saturating_sub(self.get_deadline(timeout).unwrap_or(now));
+        silence.own_delay = silence.own_delay.max(own_delay.min(timeout));
         self.silence = is_awaited.then_some(silence);
         if self.get_deadline(timeout)? > now {
             None
@@ -162,16 +173,17 @@ impl Stream {
     /// A ping follows a third of `timeout`, which most commits take less than. Under congestion it
     /// follows all of it, because every client is waiting. An opening stream needs its handshakes.
     pub fn get_deadline(&self, timeout: Duration) -> Option<Duration> {
-        let Silence { started_at, ping_at } = self.silence?;
-        let upload_duration = UPLOAD_DURATION_PER_BYTE * self.largest_upload_bytes as u32;
+        let Silence { started_at, ping_at, own_delay } = self.silence?;
+        let local_delay = UPLOAD_DURATION_PER_BYTE * self.largest_upload_bytes as u32
+            + OWN_DELAY_COUNT * own_delay;
         Some(match (self.state, ping_at) {
             (State::Uncredited, _) => return None,
             (State::Credited { is_congested: true, .. }, None) => started_at + timeout,
             (_, None) => started_at + timeout / 3,
             (State::Credited { is_congested: false, .. }, Some(ping_at)) => {
-                ping_at + timeout / 4 + self.round_trip.min(timeout / 2) + upload_duration
+                ping_at + timeout / 4 + self.round_trip.min(timeout / 2) + local_delay
             }
-            (_, Some(ping_at)) => ping_at + timeout * 2 / 3 + upload_duration,
+            (_, Some(ping_at)) => ping_at + timeout * 2 / 3 + local_delay,
         })
     }
 }

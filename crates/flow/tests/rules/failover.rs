@@ -102,7 +102,7 @@ fn stream_of_a_silent_validator_still_delivers_its_certificates() {
 fn pause_of_the_client_is_not_silence() {
     let (mut submitter, _) = send_first_request();
     submitter.handle_credit(HOME, CREDIT, Duration::ZERO);
-    let actions = [0, 1100].map(|time_ms| poll_at(&mut submitter, time_ms)).concat();
+    let actions = [0, 750, 1150].map(|time_ms| poll_at(&mut submitter, time_ms)).concat();
     assert!(matches!(actions[..], [Action::Send(HOME, ClientMessage::Demand(it))] if it.is_ping));
 }
 
