@@ -136,12 +136,13 @@ def alter_responses(
             lambda it: setattr(it.committed, "head", it.committed.head[:-1] + b"\xff")
         ),
         alter_submit_response(lambda it: setattr(it.committed, "request", b"\1")),
+        alter_submit_response(lambda it: setattr(it.committed, "shared_hash_count", 65)),
         alter_submit_response(lambda it: setattr(it, "tag", it.tag ^ 1)),
         alter_submit_response(lambda it: setattr(it.rejected, "reason", 6)),
         alter_submit_response(lambda it: setattr(it.refused, "retry_after_ms", 2**32 - 1)),
         lambda data: data[:-1],
     ],
-    ids=["position", "vote", "request", "tag", "rejection", "refusal", "truncation"],
+    ids=["position", "vote", "request", "path", "tag", "rejection", "refusal", "truncation"],
 )
 def test_wrong_submit_responses_cause_a_failover(
     devnet: Devnet, monkeypatch: pytest.MonkeyPatch, alter: Callable[[bytes], bytes]

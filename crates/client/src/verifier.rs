@@ -10,13 +10,15 @@ use kiravale_proto::v1::submit_response::Outcome;
 use kiravale_proto::{decode_digests, decode_validator_index, v1};
 use kiravale_types::receipt::ServedRange;
 use kiravale_types::{
-    CertifiedHead, CommitCertificate, DecodeError, Entry, Height, Position, PublicKey, Request,
-    Timestamp, ValidatorIndex,
+    CertifiedHead, CommitCertificate, DecodeError, Digest, Entry, Height, Position, PublicKey,
+    Request, Timestamp, ValidatorIndex,
 };
 
 use crate::{Error, ValidatorClient};
 
 const MAX_ALTERNATIVE_COUNT: usize = 8;
+/// One hash per bit of a position.
+const MAX_PATH_BYTES: usize = u64::BITS as usize * size_of::<Digest>();
 
 /// Whether the ledger holds a request.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -38,8 +40,10 @@ pub struct EntryRange {
     pub proof: Option<ServedRange>,
 }
 
-/// A stream sends each head once, so its verifier remembers the last one.
+/// A stream sends each head and each shared part of a Merkle path once, so its verifier remembers
+/// the last ones.
 pub(crate) struct ResponseVerifier {
+    merkle_path: Bytes,
     client: ValidatorClient,
     head: Option<Arc<CertifiedHead>>,
 }
@@ -65,14 +69,17 @@ impl RequestOutcome {
 
 impl ResponseVerifier {
     pub fn new(client: ValidatorClient) -> Self {
-        Self { client, head: None }
+        Self { client, head: None, merkle_path: Bytes::new() }
     }
 
     pub async fn verify_submit_head(
         &mut self,
-        response: v1::SubmitResponse,
+        mut response: v1::SubmitResponse,
     ) -> Result<SubmitReply, Error> {
-        if let Some(Outcome::Committed(message) | Outcome::Conflict(message)) = &response.outcome {
+        if let Some(Outcome::Committed(message) | Outcome::Conflict(message)) =
+            &mut response.outcome
+        {
+            self.complete_path(message)?;
             self.update_head(&message.head).await?;
             if let Ok(retry_client) = message.retry_client[..].try_into()
                 && let Ok(recorded) = Request::parse(message.request.clone())
@@ -96,6 +103,19 @@ impl ResponseVerifier {
             outcome: response.outcome,
             head: self.head.clone(),
         })
+    }
+
+    fn complete_path(&mut self, message: &mut v1::Certificate) -> Result<(), Error> {
+        let shared_bytes = (message.shared_hash_count as usize).saturating_mul(size_of::<Digest>());
+        let start = self.merkle_path.len().checked_sub(shared_bytes);
+        let start =
+            start.ok_or_else(|| self.build_error("shared_hash_count exceeds the previous path"))?;
+        if message.merkle_path.len() + shared_bytes > MAX_PATH_BYTES {
+            return Err(self.build_error(format!("merkle_path exceeds {MAX_PATH_BYTES} bytes")));
+        }
+        self.merkle_path = [&message.merkle_path, &self.merkle_path[start..]].concat().into();
+        message.merkle_path = self.merkle_path.clone();
+        Ok(())
     }
 
     async fn update_head(&mut self, bytes: &[u8]) -> Result<(), Error> {

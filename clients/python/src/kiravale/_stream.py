@@ -15,6 +15,9 @@ _INITIAL_CREDIT_BYTES = 16 << 10
 _MIN_UPLOAD_BYTES_PER_S = 500_000
 #: An honest validator sends far fewer consecutive responses without an outcome in one second.
 _MAX_CREDITS_PER_S = 500
+_HASH_BYTES = 32
+#: One hash per bit of a position.
+_MAX_PATH_BYTES = 64 * _HASH_BYTES
 
 
 class Stream:
@@ -42,6 +45,7 @@ class Stream:
         self._is_demand_declared = False
         self._opened_at = self._silent_since = self._credits_since = time.monotonic()
         self._credit_count = 0
+        self._merkle_path = b""
         self._opening_duration_s = math.inf
         self._ping_at: float | None = None
 
@@ -81,7 +85,7 @@ class Stream:
             self._unsent_messages.clear()
 
     def decode_response(self, data: bytes) -> ledger_pb2.SubmitResponse:
-        """Applies its credit. A response with the tag 0 answers no request."""
+        """Applies its credit, and completes its Merkle path. The tag 0 answers no request."""
         response, now = ledger_pb2.SubmitResponse.FromString(data), time.monotonic()
         self._silent_since, self._ping_at = now, None
         self._opening_duration_s = min(self._opening_duration_s, now - self._opened_at)
@@ -96,6 +100,12 @@ class Stream:
         self._credit_count += 1
         if self._credit_count > _MAX_CREDITS_PER_S:
             raise VerificationError(f"over {_MAX_CREDITS_PER_S} responses in 1 s answer no request")
+        if certificate := get_certificate_message(response):
+            start = len(self._merkle_path) - certificate.shared_hash_count * _HASH_BYTES
+            self._merkle_path = certificate.merkle_path + self._merkle_path[start:]
+            if start < 0 or len(self._merkle_path) > _MAX_PATH_BYTES:
+                raise VerificationError("shared_hash_count or merkle_path is too large")
+            certificate.merkle_path = self._merkle_path
         return response
 
     def check_silence(self, timeout_s: float) -> bool:
@@ -125,3 +135,10 @@ class Stream:
         if message.tag:
             self.sending_times[message.tag] = now
         self._unsent_messages.append(message.SerializeToString())
+
+
+def get_certificate_message(response: ledger_pb2.SubmitResponse) -> ledger_pb2.Certificate | None:
+    """The certified content tells a retry from a conflict, so the validator's label is ignored."""
+    if response.HasField("committed"):
+        return response.committed
+    return response.conflict if response.HasField("conflict") else None

@@ -14,8 +14,8 @@ from kiravale._hedger import Hedger
 from kiravale._reader import Reader, cancel_tasks
 from kiravale._responses import ResponseVerifier
 from kiravale._router import FAULT_AVOIDANCE_S, REFUSAL_AVOIDANCE_S, Router, add_jitter
-from kiravale._stream import Stream
-from kiravale._validator import CALL_TIMEOUT_S, get_certificate_message
+from kiravale._stream import Stream, get_certificate_message
+from kiravale._validator import CALL_TIMEOUT_S
 from kiravale.certificate import CommitCertificate
 from kiravale.committee import Validator
 from kiravale.errors import (

@@ -15,7 +15,7 @@ from kiravale._responses import (
     covers_position,
     get_height,
 )
-from kiravale._stream import Stream
+from kiravale._stream import Stream, get_certificate_message
 from kiravale.certificate import CommitCertificate
 from kiravale.committee import CertifiedHead, Header, Validator
 from kiravale.consortium import Consortium
@@ -300,10 +300,3 @@ class ValidatorClient:
         token = b"\1" + claims + await signer.sign_message(message)
         self._token = base64.urlsafe_b64encode(token).decode().rstrip("=")
         self._renew_token_at = now + _TOKEN_LIFETIME_MS // 2
-
-
-def get_certificate_message(response: ledger_pb2.SubmitResponse) -> ledger_pb2.Certificate | None:
-    """The certified content tells a retry from a conflict, so the validator's label is ignored."""
-    if response.HasField("committed"):
-        return response.committed
-    return response.conflict if response.HasField("conflict") else None

@@ -89,7 +89,7 @@ fn stall_moves_no_client_and_its_hedges_stay_within_the_budget() {
 fn stream_of_a_silent_validator_still_delivers_its_certificates() {
     let (mut submitter, tag) = send_first_request();
     submitter.handle_credit(HOME, CREDIT, Duration::ZERO);
-    let actions = [0, 400, 800].map(|time_ms| poll_at(&mut submitter, time_ms)).concat();
+    let actions = [0, 400, 702, 704].map(|time_ms| poll_at(&mut submitter, time_ms)).concat();
     assert!(matches!(
         actions[..],
         [Action::Send(HOME, _), Action::OpenStream(_), Action::Send(..)]

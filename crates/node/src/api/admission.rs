@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 
 use super::Handlers;
 use super::session::{Decision, RefusalCause, Rejection, Ticket};
-use crate::monitoring::AdmissionOutcome;
+use crate::monitoring::{AdmissionOutcome, Stage};
 
 /// An admitted request is answered after this long at the latest. It is twice the time within
 /// which commits resume, and it covers requests that a block received by catch-up has skipped.
@@ -49,10 +49,20 @@ impl Handlers {
         }
         // After a failed look-up, the one that follows verification decides.
         if let Ok(Some((position, head))) = self.find_recorded(&request.get_key()) {
-            metrics.count_outcome(AdmissionOutcome::RecordedDuplicate);
-            ticket.send_decision(Decision::Recorded { submitted: request, position, head });
-        } else if !self.flow_control.push_request(source, request, ticket) {
-            metrics.count_outcome(AdmissionOutcome::QueueFull);
+            ticket.send_decision(Decision::RecordedUnverified {
+                submitted: request,
+                source,
+                position,
+                head,
+            });
+        } else {
+            self.queue_request(source, request, ticket);
+        }
+    }
+
+    pub(super) fn queue_request(&self, source: Source, request: Request, ticket: Ticket) {
+        if !self.flow_control.push_request(source, request, ticket) {
+            self.context.core.metrics.admission.count_outcome(AdmissionOutcome::QueueFull);
         }
     }
 
@@ -63,8 +73,10 @@ impl Handlers {
         admitted: Vec<(Request, Ticket)>,
         permits: OwnedSemaphorePermit,
     ) {
+        let (metrics, started_at) = (&self.context.core.metrics.admission, Instant::now());
         let mut unverified = Vec::with_capacity(admitted.len());
-        let check_copy = |(request, _): &(Request, Ticket)| {
+        let check_copy = |(request, ticket): &(Request, Ticket)| {
+            metrics.record_stage(Stage::Queue, ticket.arrived_at);
             let is_copy = self.pending.contains_copy(request);
             unverified.extend((!is_copy).then(|| request.clone()));
             let outcome = if is_copy {
@@ -72,7 +84,7 @@ impl Handlers {
             } else {
                 AdmissionOutcome::Verified
             };
-            self.context.core.metrics.admission.count_outcome(outcome);
+            metrics.count_outcome(outcome);
             is_copy
         };
         let copy_flags: Vec<_> = admitted.iter().map(check_copy).collect();
@@ -80,6 +92,12 @@ impl Handlers {
         let handle_results = move |_, results: Vec<Result<(), RequestError>>| {
             let (mut results, mut requests) = (results.into_iter(), Vec::new());
             for ((request, ticket), is_copy) in admitted.into_iter().zip(copy_flags) {
+                handlers
+                    .context
+                    .core
+                    .metrics
+                    .admission
+                    .record_stage(Stage::Verification, started_at);
                 match if is_copy { Ok(()) } else { results.next().expect("one per request") } {
                     Ok(()) => requests.extend(handlers.register_request(request, ticket)),
                     Err(error) => {

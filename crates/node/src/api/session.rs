@@ -1,7 +1,7 @@
 //! One caller's sequence of submissions, and their outcomes.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 pub(super) use kiravale_flow::RefusalCause;
@@ -15,6 +15,7 @@ use tokio::sync::mpsc;
 
 use super::Handlers;
 use super::grpc::encode_refusal;
+use crate::monitoring::{AdmissionOutcome, Stage};
 
 /// The most request bytes of one session without an outcome.
 const MAX_SESSION_BYTES: usize = 16 << 20;
@@ -47,6 +48,7 @@ pub(super) enum Notice {
 
 /// The obligation to answer one submission. Dropping it sends [`RefusalCause::Overloaded`].
 pub(super) struct Ticket {
+    pub arrived_at: Instant,
     tag: u64,
     byte_count: usize,
     /// `None` once the decision is sent.
@@ -55,16 +57,24 @@ pub(super) struct Ticket {
 
 /// A submission whose outcome is known but not built yet.
 pub(super) struct Decided {
-    pub tag: u64,
+    tag: u64,
+    decided_at: Instant,
     byte_count: usize,
     decision: Decision,
 }
 
 /// What became of a submission. It is cheap to produce: it holds no proof and no hint.
 pub(super) enum Decision {
-    /// The ledger holds the key of `submitted`, which may be unverified.
+    /// The ledger holds the key of `submitted`.
     Recorded {
         submitted: Request,
+        position: Position,
+        head: Arc<CertifiedHead>,
+    },
+    /// The same before `submitted` is verified. It needs no verification if it is the recorded one.
+    RecordedUnverified {
+        submitted: Request,
+        source: Source,
         position: Position,
         head: Arc<CertifiedHead>,
     },
@@ -195,17 +205,38 @@ impl Session {
         notice
     }
 
-    /// Waits for the next decision of a session without credit.
-    pub async fn receive_decision(&mut self) -> Decided {
+    /// Waits for the next outcome of a session without credit, and returns it with its tag.
+    pub async fn receive_outcome(&mut self) -> (u64, Outcome) {
         loop {
-            if let Notice::Decided(decided) = self.receive_notice().await {
-                return decided;
+            let notice = self.receive_notice().await;
+            if let Some(outcome) = self.build_outcome(notice).await {
+                return outcome;
             }
         }
     }
 
-    pub async fn build_outcome(&self, decided: Decided) -> Outcome {
-        match decided.decision {
+    /// Returns the tag and the outcome that `notice` leads to, if any.
+    pub async fn build_outcome(&mut self, notice: Notice) -> Option<(u64, Outcome)> {
+        let Notice::Decided(Decided { tag, byte_count, decided_at, decision }) = notice else {
+            return None;
+        };
+        let outcome = match decision {
+            Decision::RecordedUnverified { submitted, source, position, head } => {
+                let certificate = self.read_certificate(position, head).await;
+                let Some(certificate) = certificate.filter(|it| it.entry.request == submitted)
+                else {
+                    let ticket = self.create_ticket(tag, byte_count);
+                    self.handlers.queue_request(source, submitted, ticket);
+                    return None;
+                };
+                self.handlers
+                    .context
+                    .core
+                    .metrics
+                    .admission
+                    .count_outcome(AdmissionOutcome::RecordedDuplicate);
+                Outcome::Recorded { submitted, certificate }
+            }
             Decision::Recorded { submitted, position, head } => {
                 let read = self.read_certificate(position, head);
                 // Only the index vouches for `position`.
@@ -213,20 +244,10 @@ impl Session {
                     let registry = &self.handlers.context.ledger.get_chain_state().registry;
                     registry.is_same_request(&submitted.get_key(), &it.entry.request.get_key())
                 };
-                let Some(certificate) = read.await.filter(has_key) else {
-                    return self.build_refusal(RefusalCause::NotReady);
-                };
-                let recorded = &certificate.entry.request;
-                // A retry needs no signature check, because all that it says is certified.
-                let is_retry = recorded.has_same_content(&submitted)
-                    && recorded.get_payload() == submitted.get_payload();
-                if !is_retry
-                    && let Err(error) =
-                        submitted.verify(self.handlers.context.committee.get_ledger_id())
-                {
-                    return Outcome::Rejected(Rejection::Invalid(error));
+                match read.await.filter(has_key) {
+                    Some(certificate) => Outcome::Recorded { submitted, certificate },
+                    None => self.build_refusal(RefusalCause::NotReady),
                 }
-                Outcome::Recorded { submitted, certificate }
             }
             Decision::Found { signature, position, head } => {
                 let certificate = self.read_certificate(position, head).await;
@@ -240,13 +261,15 @@ impl Session {
             }
             Decision::Refused(cause) => self.build_refusal(cause),
             Decision::Rejected(rejection) => Outcome::Rejected(rejection),
-        }
+        };
+        self.handlers.context.core.metrics.admission.record_stage(Stage::Reply, decided_at);
+        Some((tag, outcome))
     }
 
     fn create_ticket(&mut self, tag: u64, byte_count: usize) -> Ticket {
         self.open_count += 1;
         self.open_bytes += byte_count;
-        Ticket { tag, byte_count, sender: Some(self.sender.clone()) }
+        Ticket { arrived_at: Instant::now(), tag, byte_count, sender: Some(self.sender.clone()) }
     }
 
     async fn read_certificate(
@@ -290,6 +313,7 @@ impl Ticket {
         if let Some(sender) = self.sender.take() {
             let _ = sender.send(Notice::Decided(Decided {
                 tag: self.tag,
+                decided_at: Instant::now(),
                 byte_count: self.byte_count,
                 decision,
             }));

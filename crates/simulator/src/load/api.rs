@@ -21,6 +21,8 @@ use super::{Environment, costs};
 
 /// The size of a message with neither a request nor a certificate.
 const CONTROL_MESSAGE_BYTES: usize = 60;
+/// A certificate that shares its head and the top of its Merkle path with the previous one.
+const FURTHER_CERTIFICATE_BYTES: usize = 250;
 
 pub(super) enum Upload {
     /// It negotiates credit.
@@ -113,6 +115,9 @@ impl Process {
 
     fn start_read(&mut self, env: &mut Environment) {
         let Some((stream, _)) = self.api.readable.front() else { return };
+        if stream.is_closed.get() {
+            stream.unread.replace([Upload::Close].into());
+        }
         let cost = costs::API_MESSAGE.compute_time(1, stream.unread.borrow()[0].get_byte_count())
             + costs::HANDSHAKE.compute_time(stream.needs_handshake.take().into(), 0);
         self.push_work(Thread::Api, cost, Work::Api(ApiWork::Read), env);
@@ -279,6 +284,11 @@ impl Process {
             credit.alternatives = self.choose_alternatives(env);
         }
         let (kind, byte_count) = match outcome {
+            Some((_, Reply::Recorded))
+                if stream.sent_height.replace(self.ledger.height) == self.ledger.height =>
+            {
+                ("client certificate", FURTHER_CERTIFICATE_BYTES)
+            }
             Some((_, Reply::Recorded)) => {
                 ("client certificate", 650 + 66 * self.core.status.peers.len())
             }

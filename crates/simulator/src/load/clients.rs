@@ -39,6 +39,8 @@ pub(super) struct Stream {
     /// Present once that process has given it credit.
     pub(super) credit_id: Cell<Option<(ProcessId, StreamId)>>,
     pub(super) has_responded: Cell<bool>,
+    /// The height of the last head that it carried.
+    pub(super) sent_height: Cell<usize>,
     pub(super) validator: ValidatorIndex,
     /// What is queued for a closed stream is discarded.
     pub(super) is_closed: Cell<bool>,
@@ -251,6 +253,7 @@ impl Client {
             member: self.home,
             credit_id: Cell::new(None),
             has_responded: Cell::new(false),
+            sent_height: Cell::new(0),
             validator,
             is_closed: Cell::new(false),
             needs_handshake: Cell::new(validator != self.home),

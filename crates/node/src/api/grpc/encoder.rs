@@ -18,15 +18,32 @@ use crate::api::session::{Outcome, RefusalCause, Rejection};
 pub(super) struct ResponseEncoder {
     /// Compared by address, because a receipt also covers the votes.
     last_head: Option<Arc<CertifiedHead>>,
+    /// The Merkle path of the last outcome. It is present if the caller has negotiated sharing.
+    last_path: Option<Vec<Digest>>,
     /// The entries of a range whose payloads are sent.
     pub filter: PayloadFilter,
 }
 
 impl ResponseEncoder {
+    /// Makes each outcome omit the hashes that its Merkle path shares with the previous one (F7).
+    pub fn enable_path_sharing(&mut self) {
+        self.last_path = Some(Vec::new());
+    }
+
     pub fn encode_outcome(&mut self, tag: u64, outcome: Outcome) -> v1::SubmitResponse {
         let outcome = match outcome {
             Outcome::Recorded { submitted, certificate } => {
                 let mut message = self.encode_certificate(&certificate);
+                if let Some(last_path) = &mut self.last_path {
+                    let pairs = certificate.merkle_path.iter().rev().zip(last_path.iter().rev());
+                    let shared_count =
+                        pairs.take_while(|(hash, last_hash)| hash == last_hash).count();
+                    message
+                        .merkle_path
+                        .truncate(message.merkle_path.len() - shared_count * size_of::<Digest>());
+                    message.shared_hash_count = shared_count as u32;
+                    *last_path = certificate.merkle_path;
+                }
                 let recorded = &certificate.entry.request;
                 if *recorded == submitted {
                     message.request.clear();
@@ -132,6 +149,7 @@ fn encode_entry(entry: &Entry, merkle_path: &[Digest]) -> v1::Certificate {
         timestamp_ms: entry.timestamp.0,
         request: entry.request.as_bytes().clone(),
         merkle_path: encode_digests(merkle_path),
+        shared_hash_count: 0,
         ..Default::default()
     }
 }

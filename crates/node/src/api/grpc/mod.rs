@@ -42,8 +42,7 @@ impl Ledger for GrpcService {
         let mut session = self.open_session(&call)?;
         let v1::SubmitRequest { tag, request, .. } = call.into_inner();
         session.submit_request(tag, request);
-        let decided = session.receive_decision().await;
-        let outcome = session.build_outcome(decided).await;
+        let (tag, outcome) = session.receive_outcome().await;
         Ok(Response::new(ResponseEncoder::default().encode_outcome(tag, outcome)))
     }
 
@@ -52,10 +51,12 @@ impl Ledger for GrpcService {
         call: Request<Streaming<v1::SubmitRequest>>,
     ) -> Result<Response<Self::SubmitStreamStream>> {
         let mut session = self.open_session(&call)?;
+        let mut encoder = ResponseEncoder::default();
         if call.metadata().get(FLOW_CONTROL_HEADER).is_some_and(|version| version == "1") {
             session.enable_credit();
+            encoder.enable_path_sharing();
         }
-        Ok(Response::new(serve_submit_stream(session, call.into_inner())))
+        Ok(Response::new(serve_submit_stream(session, encoder, call.into_inner())))
     }
 
     async fn get_outcome(

@@ -23,9 +23,9 @@ struct SubmitStream {
 
 pub(super) fn serve_submit_stream(
     session: Session,
+    encoder: ResponseEncoder,
     requests: Streaming<v1::SubmitRequest>,
 ) -> BoxStream<'static, Result<v1::SubmitResponse>> {
-    let encoder = ResponseEncoder::default();
     let state = SubmitStream { session, requests: Some(requests), error: None, encoder };
     // The state is boxed because each step moves it.
     let responses = stream::unfold(Box::new(state), |mut state| async move {
@@ -37,13 +37,12 @@ pub(super) fn serve_submit_stream(
 impl SubmitStream {
     async fn produce_response(&mut self) -> Option<Result<v1::SubmitResponse>> {
         loop {
-            let mut response = match self.receive_notice().await {
-                None => return self.error.take().map(Err),
-                Some(Notice::CreditDue) => v1::SubmitResponse::default(),
-                Some(Notice::Decided(decided)) => {
-                    let tag = decided.tag;
-                    self.encoder.encode_outcome(tag, self.session.build_outcome(decided).await)
-                }
+            let Some(notice) = self.receive_notice().await else {
+                return self.error.take().map(Err);
+            };
+            let mut response = match self.session.build_outcome(notice).await {
+                Some((tag, outcome)) => self.encoder.encode_outcome(tag, outcome),
+                None => v1::SubmitResponse::default(),
             };
             response.credit = self.session.take_credit().map(encode_credit);
             if response.credit.is_some() || response.outcome.is_some() {

@@ -72,8 +72,7 @@ async fn submit_in_order(mut session: Session, requests: &[Request]) -> Vec<Outc
     }
     let mut outcomes = Vec::with_capacity(requests.len());
     while !session.is_idle() {
-        let decided = session.receive_decision().await;
-        outcomes.push((decided.tag, session.build_outcome(decided).await));
+        outcomes.push(session.receive_outcome().await);
     }
     outcomes.sort_unstable_by_key(|&(tag, _)| tag);
     outcomes.into_iter().map(|(_, outcome)| outcome.into()).collect()

@@ -100,6 +100,7 @@ async fn forgery_neither_shares_nor_takes_the_outcome_of_the_genuine_request() {
 
     cluster.is_stalled.store(false, Ordering::Relaxed);
     assert_eq!(wait_for(second).await.unwrap().entry.request, genuine);
+    assert_bad_signature(validator.submit_signed(&forged).await);
     assert_bad_signature(validator.submit_signed(&altered).await);
     assert_eq!(cluster.get_lane_request_counts(), [1, 0, 0, 0]);
 }
@@ -108,11 +109,11 @@ async fn forgery_neither_shares_nor_takes_the_outcome_of_the_genuine_request() {
 async fn failover_uploads_only_the_documents_that_have_not_committed() {
     let cluster = Cluster::start().await;
     let client = cluster.create_client_without_timeout(0);
-    let requests = [1, 2].map(|number| cluster.sign_request(number, &vec![1; MAX_PAYLOAD_BYTES]));
+    let requests = [1, 2].map(|number| cluster.sign_request(number, &[1; 20_000]));
     cluster.validators[0].update_status(|status| status.free_window_bytes = 0);
     let submissions = requests.clone().map(|request| client.submit_signed(request));
     let api = &cluster.validators[0].api;
-    wait_until(|| api.get_admission_statistics().queued_bytes > 2 * MAX_PAYLOAD_BYTES as u64).await;
+    wait_until(|| api.get_admission_statistics().queued_bytes > 40_000).await;
     client.select_validator(ValidatorIndex(1)).submit_signed(&requests[0]).await.unwrap();
     cluster.crash_validator(0).await;
     let outcomes = wait_for(join_all(submissions)).await;

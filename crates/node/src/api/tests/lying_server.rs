@@ -27,6 +27,8 @@ pub enum Tampering {
     /// Corrupts the last vote's signature.
     Vote,
     Proof,
+    /// Claims more shared hashes than the previous Merkle path has.
+    SharedHashCount,
     Timestamp,
     Payload,
     /// Serves genuine entries from the position after the requested one.
@@ -52,6 +54,7 @@ impl Tampering {
             | Self::Withholding
             | Self::Filter
             | Self::EarlyEnd
+            | Self::SharedHashCount
             | Self::OtherClient(_) => return,
         };
         let mut bytes = field.to_vec();
@@ -65,6 +68,9 @@ impl Tampering {
 
 fn alter_certificate(tampering: Option<Tampering>, message: &mut v1::Certificate) {
     if let Some(tampering) = tampering {
+        if tampering == Tampering::SharedHashCount {
+            message.shared_hash_count = u32::MAX;
+        }
         let fields = [&mut message.head, &mut message.merkle_path, &mut message.request];
         tampering.alter_fields(&mut message.timestamp_ms, fields);
     }
@@ -256,11 +262,11 @@ async fn altered_reads_are_detected_and_repeated_elsewhere() {
 async fn altered_certificates_are_replaced_by_valid_ones() {
     use Tampering::*;
     let cluster = Cluster::start().await;
-    for tampering in [Vote, Proof, Timestamp, Payload] {
+    for tampering in [Vote, Proof, SharedHashCount, Timestamp, Payload] {
         *cluster.validators[0].tampering.lock() = Some(tampering);
         cluster.submit_records(&create_isolated_client(&cluster), 5).await;
     }
-    assert_eq!(cluster.get_entry_count(), 20);
+    assert_eq!(cluster.get_entry_count(), 25);
 }
 
 #[tokio::test]
