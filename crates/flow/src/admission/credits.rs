@@ -22,6 +22,8 @@ const MIN_GRANT_BYTES: u64 = 8 << 10;
 const GRANT_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub(super) struct MemberCredits<S> {
+    /// Without it the allowances total only one window, because every client may have a backlog.
+    pub has_spare_capacity: bool,
     streams: BTreeMap<u64, Stream<S>>,
     /// Exactly the streams that have a `demand`, oldest first. It is empty unless congested.
     waiting_streams: VecDeque<u64>,
@@ -51,7 +53,14 @@ struct Stream<S> {
 impl<S> Default for MemberCredits<S> {
     fn default() -> Self {
         let (streams, waiting_streams) = Default::default();
-        Self { streams, waiting_streams, backlog_bytes: 0, granted_bytes: 0, expiry_check_at: None }
+        Self {
+            has_spare_capacity: true,
+            streams,
+            waiting_streams,
+            backlog_bytes: 0,
+            granted_bytes: 0,
+            expiry_check_at: None,
+        }
     }
 }
 
@@ -99,7 +108,9 @@ impl<S: Clone> MemberCredits<S> {
         let used_bytes = byte_count.min(stream.granted_bytes);
         stream.granted_bytes -= used_bytes;
         self.granted_bytes -= used_bytes;
-        if stream.sent_limit_bytes.saturating_sub(stream.received_bytes) < allowance_bytes / 2 {
+        if stream.sent_limit_bytes.saturating_sub(stream.received_bytes)
+            < allowance_bytes.div_ceil(2)
+        {
             stream.notify_driver(notified);
         }
         is_covered
@@ -204,7 +215,11 @@ impl<S: Clone> MemberCredits<S> {
 
     fn get_allowance_bytes(&self, window_bytes: u64) -> u64 {
         let share_bytes = window_bytes / self.streams.len().max(1) as u64;
-        if self.is_congested() { 0 } else { share_bytes.max(MIN_ALLOWANCE_BYTES) }
+        if self.is_congested() {
+            0
+        } else {
+            share_bytes.max(if self.has_spare_capacity { MIN_ALLOWANCE_BYTES } else { 1 })
+        }
     }
 
     /// No stream may be waiting.

@@ -182,7 +182,7 @@ impl<T, S: Clone> Admission<T, S> {
     pub fn poll_output(&mut self, lane: Lane, now: Duration) -> AdmissionOutput<T, S> {
         let delay = self.get_queue_delay(now) + self.input_delay;
         let is_input_delayed = self.input_delay >= OVERLOAD_DELAY;
-        if delay >= OVERLOAD_DELAY {
+        if delay >= OVERLOAD_DELAY || self.credits.iter().any(MemberCredits::is_congested) {
             self.overloaded_until = now + OVERLOAD_HOLD_DURATION;
         }
         let queued_bytes = self.queue.get_byte_count();
@@ -192,6 +192,7 @@ impl<T, S: Clone> Admission<T, S> {
         let refused = cutoff.map_or_else(Vec::new, |cutoff| self.queue.pop_uncredited(cutoff));
         let mut backlog_bytes = self.queue.get_byte_count();
         for (member, credits) in (0..).map(ValidatorIndex).zip(&mut self.credits) {
+            credits.has_spare_capacity = now >= self.overloaded_until;
             let queued_bytes = self.queue.get_credited_bytes(member);
             let window_bytes = self.window.get_byte_count() / self.queue.get_share_divisor(member);
             credits.issue_credit(
@@ -227,10 +228,7 @@ impl<T, S: Clone> Admission<T, S> {
     /// Returns [`crate::StatusReport::is_overloaded`]: whether the cluster is overloaded or stalled
     /// according to `status`, or clients have just waited for this lane.
     pub fn is_overloaded(&self, status: &Status, now: Duration) -> bool {
-        status.is_overloaded
-            || status.free_window_bytes == 0
-            || now < self.overloaded_until
-            || self.credits.iter().any(MemberCredits::is_congested)
+        status.is_overloaded || status.free_window_bytes == 0 || now < self.overloaded_until
     }
 
     /// Returns the values of the metrics.

@@ -139,3 +139,17 @@ fn allowances_are_revoked_while_the_driver_is_behind() {
         assert_eq!(admission.take_credit(stream).unwrap().limit_bytes > 0, expected);
     }
 }
+
+#[test]
+fn allowances_total_one_window_right_after_an_overload() {
+    let mut admission = Admission::new(OWN_MEMBER, 4);
+    let streams: Vec<_> =
+        (0..256).map(|handle| admission.open_stream(OWN_MEMBER, handle)).collect();
+    admission.set_input_delay(Duration::from_secs(1));
+    poll_at(&mut admission, 1 << 20, 0);
+    admission.set_input_delay(Duration::ZERO);
+    for (time_ms, expected) in [(10, 1 << 10), (2000, 64 << 10)] {
+        poll_at(&mut admission, 1 << 20, time_ms);
+        assert_eq!(admission.take_credit(streams[0]).unwrap().limit_bytes, expected);
+    }
+}

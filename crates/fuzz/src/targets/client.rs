@@ -128,6 +128,7 @@ impl Target for ResponseTarget {
         let query = SearchQuery::Request(stored.entry.request.get_key());
         let absent = ServedSearch::new_empty(query, Position(head.header.entry_count));
         let encode_certificate = |stored: &CommitCertificate| v1::Certificate {
+            shared_hash_count: 0,
             retry_client: Default::default(),
             position: stored.entry.position.0,
             height: stored.entry.height.0,
