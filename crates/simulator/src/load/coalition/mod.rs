@@ -16,7 +16,7 @@ use kiravale_workload::Arrival;
 
 use self::chains::Chains;
 pub(super) use self::chains::Repetition;
-pub use self::mutation::ChainLimit;
+pub use self::mutation::MoveClass;
 pub use self::search::{Finding, Objective, SearchSettings, search_strategies};
 pub use self::strategy::*;
 use super::item::{Item, Kind};

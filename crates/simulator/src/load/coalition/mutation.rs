@@ -19,18 +19,18 @@ const MAX_FULL_BATCH_COUNT: u16 = 128;
 /// The source of every random choice of a search.
 pub(super) struct Mutator {
     pub(super) rng: ChaCha8Rng,
-    pub(super) chains: ChainLimit,
+    pub(super) excluded: Vec<MoveClass>,
 }
 
-/// The chains that a search may draw. A stall that chains cause can hide the others from it, and
-/// runs without them are several times faster.
-#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
-#[allow(missing_docs)]
-pub enum ChainLimit {
-    None,
-    Empty,
-    #[default]
-    Padded,
+/// What a search can leave out.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum MoveClass {
+    /// All chains.
+    Chains,
+    /// Chains whose batches are not empty.
+    Padding,
+    /// False statements in heartbeats.
+    Claims,
 }
 
 impl Mutator {
@@ -123,8 +123,13 @@ impl Mutator {
 
     fn draw_move(&mut self) -> Move {
         let (kinds, time_ms) = (self.draw_kinds(), self.draw_time_ms());
-        let choice_count = if self.chains == ChainLimit::None { 10 } else { 12 };
-        let effect = match self.rng.random_range(0..choice_count) {
+        let is_excluded = |choice: &u8| match choice {
+            0..8 => false,
+            8 | 9 => self.excluded.contains(&MoveClass::Claims),
+            _ => self.excluded.contains(&MoveClass::Chains),
+        };
+        let choices: Vec<_> = (0..12).filter(|choice| !is_excluded(choice)).collect();
+        let effect = match self.choose_value(&choices) {
             0..=2 => Effect::Withhold { kinds },
             3 | 4 => Effect::Delay { kinds, delay_ms: time_ms },
             5 | 6 => Effect::Pace { kinds, interval_ms: time_ms },
@@ -179,7 +184,7 @@ impl Mutator {
     }
 
     fn draw_chain(&mut self) -> Chain {
-        let is_padded = self.chains == ChainLimit::Padded && self.rng.random_bool(0.3);
+        let is_padded = !self.excluded.contains(&MoveClass::Padding) && self.rng.random_bool(0.3);
         limit_chain(Chain {
             length: self.choose_value(&[1, 4, 32, 64, 256, 512, 1024]),
             padding: if is_padded { self.draw_variant() } else { Padding::Empty },

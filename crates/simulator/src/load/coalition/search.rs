@@ -13,7 +13,7 @@ use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
 use super::Strategy;
-use super::mutation::{ChainLimit, Mutator, list_simplifications};
+use super::mutation::{MoveClass, Mutator, list_simplifications};
 use crate::load::{LoadReport, LoadSettings, run_workload};
 
 /// The runs between two updates of the archive. The result does not depend on the thread count.
@@ -28,9 +28,9 @@ pub struct SearchSettings {
     /// What the search maximizes.
     #[arg(long, value_enum, default_value_t)]
     pub objective: Objective,
-    /// The chains that strategies may contain.
-    #[arg(long, value_enum, default_value_t)]
-    pub chains: ChainLimit,
+    /// Moves to leave out, because a known stall that they cause would hide others from the search.
+    #[arg(long, value_delimiter = ',')]
+    pub without: Vec<MoveClass>,
     /// The number of strategies to try.
     #[arg(long, default_value_t = 5000)]
     pub run_count: usize,
@@ -90,8 +90,10 @@ pub fn search_strategies(
         })?;
         anyhow::Ok(Finding::new(strategy, &report, settings.objective))
     };
-    let mut mutator =
-        Mutator { rng: ChaCha8Rng::seed_from_u64(settings.search_seed), chains: settings.chains };
+    let mut mutator = Mutator {
+        rng: ChaCha8Rng::seed_from_u64(settings.search_seed),
+        excluded: settings.without.clone(),
+    };
     let (mut archive, mut strategies) = (Archive::new(), initial);
     let (mut run_count, mut best_score) = (0, f64::NEG_INFINITY);
     while run_count < settings.run_count && best_score < settings.target_score {
