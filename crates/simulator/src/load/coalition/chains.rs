@@ -88,7 +88,11 @@ impl Process {
             Delivery::WithoutFirst => drop(batches.remove(0)),
             Delivery::OnlyLast => drop(batches.drain(..batches.len() - 1)),
         }
-        self.queue_batches(targets, &batches, Route::Direct, env);
+        for target in targets.iter() {
+            let others = env.coalition.honest.iter().copied().filter(|&it| it != target).collect();
+            let route = if chain.is_relayed { Route::Relay(others) } else { Route::Direct };
+            self.queue_batches([target].into_iter().collect(), &batches, route, env);
+        }
         self.flush_outbox(env);
     }
 
@@ -99,13 +103,19 @@ impl Process {
         items: &[FetchItem],
         env: &mut Environment,
     ) {
-        let find_batch = |item: &FetchItem| match item {
-            FetchItem::Batch(id) if id.owner == self.id.validator => {
-                env.coalition.chains.batches.get(id).cloned()
-            }
-            _ => None,
+        let find_batch = |id: BatchId| {
+            env.coalition.chains.batches.get(&id).filter(|_| id.owner == self.id.validator).cloned()
         };
-        let batches: Vec<_> = items.iter().filter_map(find_batch).collect();
+        let list_batches = |item: &FetchItem| {
+            let (tip, ancestor_count) = match *item {
+                FetchItem::Batch(id) => (find_batch(id), 0),
+                FetchItem::Chain(id, ancestor_count) => (find_batch(id), ancestor_count.into()),
+                _ => (None, 0usize),
+            };
+            std::iter::successors(tip, |batch| find_batch(batch.get_parent_id()?))
+                .take(1 + ancestor_count)
+        };
+        let batches: Vec<_> = items.iter().flat_map(list_batches).collect();
         self.queue_batches([peer].into_iter().collect(), &batches, Route::Answer, env);
         self.flush_outbox(env);
     }

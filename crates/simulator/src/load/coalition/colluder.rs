@@ -86,11 +86,12 @@ impl Process {
                 continue;
             };
             let mut item = item.clone();
-            env.coalition.falsify_item(actor, peer, &mut item);
-            if time > actor.now {
-                self.set_timer(time, Work::ReleaseOutput(peer, item), env);
-            } else {
-                self.queue_item([peer], &item, env);
+            for _ in 0..env.coalition.falsify_item(actor, peer, &mut item) {
+                if time > actor.now {
+                    self.set_timer(time, Work::ReleaseOutput(peer, item.clone()), env);
+                } else {
+                    self.queue_item([peer], &item, env);
+                }
             }
         }
     }

@@ -10,7 +10,7 @@ use std::collections::{HashMap, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
-use kiravale_consensus::{Heartbeat, Status, TermLength, get_leader_order};
+use kiravale_consensus::{Heartbeat, Message, Status, TermLength, get_leader_order};
 use kiravale_types::{Committee, Epoch, Mode, ValidatorIndex, ValidatorSet};
 use kiravale_workload::Arrival;
 
@@ -132,15 +132,26 @@ impl Coalition {
         })
     }
 
-    /// Applies the claims of `actor` to `item`, which it sends to `peer`.
-    pub(super) fn falsify_item(&self, actor: Actor, peer: ValidatorIndex, item: &mut Item) {
-        let Some(heartbeat) = item.get_heartbeat_mut() else { return };
-        heartbeat.wall_clock.0 = heartbeat.wall_clock.0.saturating_sub_signed(self.clock_offset_ms);
+    /// Applies the claims of `actor` to `item`, and returns how many copies it sends to `peer`.
+    pub(super) fn falsify_item(&self, actor: Actor, peer: ValidatorIndex, item: &mut Item) -> u8 {
+        if let Some(Heartbeat { wall_clock, .. }) = item.get_heartbeat_mut() {
+            wall_clock.0 = wall_clock.0.saturating_sub_signed(self.clock_offset_ms);
+        }
+        let mut copy_count = 1;
         for effect in self.iter_effects(actor, peer) {
-            if let Effect::Claim(claim) = effect {
-                claim.falsify_heartbeat(heartbeat);
+            match (effect, &mut *item) {
+                (Effect::Claim(claim), Item::Message(message)) => {
+                    claim.falsify_message(Rc::make_mut(message))
+                }
+                (Effect::Repeat { kinds, count }, item)
+                    if kinds.contains(&item.get_kind(actor.validator)) =>
+                {
+                    copy_count = *count
+                }
+                _ => {}
             }
         }
+        copy_count
     }
 
     fn iter_effects(&self, actor: Actor, peer: ValidatorIndex) -> impl Iterator<Item = &Effect> {
@@ -192,6 +203,16 @@ impl Coalition {
 }
 
 impl Claim {
+    fn falsify_message(self, message: &mut Message) {
+        match (self, message) {
+            (_, Message::Heartbeat(heartbeat)) => self.falsify_heartbeat(heartbeat),
+            (Self::ReportedRoundTripMs(round_trip_ms), Message::RoundTrips(round_trips_ms)) => {
+                round_trips_ms.fill(round_trip_ms.try_into().unwrap_or(u16::MAX))
+            }
+            _ => {}
+        }
+    }
+
     fn falsify_heartbeat(self, heartbeat: &mut Heartbeat) {
         match self {
             Self::AddedRoundTripMs(added_ms) => {
@@ -206,6 +227,11 @@ impl Claim {
                 heartbeat.height.0 = heartbeat.height.0.saturating_add_signed(added)
             }
             Self::NotVoting => heartbeat.is_voting = false,
+            Self::GrantBytesS(rate) => heartbeat.flow.grant_bytes_s = rate,
+            Self::DemandBytesS(rate) => heartbeat.flow.demand_bytes_s = rate,
+            Self::RelayQuotaBytesS(rate) => heartbeat.flow.relay_quota_bytes_s = rate,
+            Self::NothingReceived => heartbeat.flow.received_slot = None,
+            Self::Unsubscribed => heartbeat.flow.is_subscribed = false,
         }
     }
 }

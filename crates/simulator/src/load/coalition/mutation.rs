@@ -10,6 +10,7 @@ use super::{Actors, Chain, Claim, Effect, Members, Move, Padding, Strategy, Targ
 use crate::load::Kind;
 
 const MAX_MOVE_COUNT: usize = 8;
+const REPEAT_COUNT: u8 = 8;
 /// How far a timestamp may be behind and ahead of a voter's clock (R5).
 const CLOCK_LIMITS_MS: [i64; 2] = [-10_000, 2000];
 /// Bound the time of one run: the most batches of one chain with all its repetitions, by padding.
@@ -98,6 +99,7 @@ impl Mutator {
             Effect::Withhold { kinds }
             | Effect::Delay { kinds, .. }
             | Effect::Pace { kinds, .. }
+            | Effect::Repeat { kinds, .. }
             | Effect::Ignore { kinds, .. } => {
                 let toggled: Kind = self.draw_variant();
                 let is_kept = |kind: &Kind| kinds.contains(kind) != (*kind == toggled);
@@ -106,7 +108,7 @@ impl Mutator {
             Effect::Claim(claim) => *claim = self.draw_claim(),
             Effect::Chain(chain) => {
                 let other = self.draw_chain();
-                match self.rng.random_range(0..8) {
+                match self.rng.random_range(0..9) {
                     0 => chain.length = other.length,
                     1 => chain.padding = other.padding,
                     2 => chain.count = other.count,
@@ -114,6 +116,7 @@ impl Mutator {
                     4 => chain.succession = other.succession,
                     5 => chain.delivery = other.delivery,
                     6 => chain.announcements = other.announcements,
+                    7 => chain.is_relayed ^= true,
                     _ => chain.is_shared ^= true,
                 }
                 *chain = limit_chain(*chain);
@@ -130,6 +133,7 @@ impl Mutator {
         };
         let choices: Vec<_> = (0..12).filter(|choice| !is_excluded(choice)).collect();
         let effect = match self.choose_value(&choices) {
+            0 if self.rng.random_bool(0.3) => Effect::Repeat { kinds, count: REPEAT_COUNT },
             0..=2 => Effect::Withhold { kinds },
             3 | 4 => Effect::Delay { kinds, delay_ms: time_ms },
             5 | 6 => Effect::Pace { kinds, interval_ms: time_ms },
@@ -173,12 +177,18 @@ impl Mutator {
 
     fn draw_claim(&mut self) -> Claim {
         let (time_ms, sign) = (self.draw_time_ms(), self.choose_value(&[-1, 1]));
+        let rate = self.choose_value(&[0, 4000 * time_ms, u32::MAX]);
         let claims = [
             Claim::AddedRoundTripMs(i64::from(time_ms)),
             Claim::AddedRoundTripMs(-i64::from(time_ms) / 10),
             Claim::ReportedRoundTripMs(self.choose_value(&[0, time_ms])),
             Claim::AddedHeight(sign << self.rng.random_range(0..12)),
             Claim::NotVoting,
+            Claim::GrantBytesS(rate),
+            Claim::DemandBytesS(rate),
+            Claim::RelayQuotaBytesS(rate),
+            Claim::NothingReceived,
+            Claim::Unsubscribed,
         ];
         self.choose_value(&claims)
     }
@@ -194,6 +204,7 @@ impl Mutator {
             delivery: self.draw_variant(),
             announcements: self.draw_variant(),
             is_shared: self.rng.random(),
+            is_relayed: self.rng.random_bool(0.2),
         })
     }
 
@@ -205,6 +216,8 @@ impl Mutator {
             Behavior::VoteForEverything,
             Behavior::EquivocateLane,
             Behavior::InvalidBatches,
+            Behavior::FalseHeights,
+            Behavior::Replay,
             Behavior::RequestSwitches { rate: 5.0 },
         ]);
         self.rng.random_bool(0.5).then_some(behavior)
@@ -273,6 +286,7 @@ impl Effect {
             Self::Withhold { kinds }
             | Self::Delay { kinds, .. }
             | Self::Pace { kinds, .. }
+            | Self::Repeat { kinds, .. }
             | Self::Ignore { kinds, .. } => Some(kinds),
             Self::Claim(_) | Self::Chain(_) => None,
         }

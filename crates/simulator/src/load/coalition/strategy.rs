@@ -131,6 +131,11 @@ pub enum Effect {
         kinds: Vec<Kind>,
         delay_ms: Option<u32>,
     },
+    /// Sends `count` copies.
+    Repeat {
+        kinds: Vec<Kind>,
+        count: u8,
+    },
     Claim(Claim),
     Chain(Chain),
 }
@@ -142,10 +147,16 @@ pub enum Effect {
 pub enum Claim {
     /// Added to the round trip that the target measures.
     AddedRoundTripMs(i64),
-    /// The actor's own round trips to a quorum and to the verifiers.
+    /// The actor's own round trips: to a quorum, to the verifiers, and to each validator.
     ReportedRoundTripMs(u32),
     AddedHeight(i64),
     NotVoting,
+    GrantBytesS(u32),
+    DemandBytesS(u32),
+    RelayQuotaBytesS(u32),
+    /// That it has none of the target's batches.
+    NothingReceived,
+    Unsubscribed,
 }
 
 /// Batches that the actors sign for their lanes, beside those of their cores.
@@ -168,6 +179,8 @@ pub struct Chain {
     pub announcements: Audience,
     /// Whether the other colluders get the batches, and so announce, order and serve them.
     pub is_shared: bool,
+    /// Whether each target is asked to forward them to all honest validators (F7).
+    pub is_relayed: bool,
 }
 
 /// The content of a batch of a [`Chain`].
