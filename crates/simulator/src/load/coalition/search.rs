@@ -48,6 +48,9 @@ pub enum Objective {
     /// The highest latency of an honest member's request, in seconds.
     #[default]
     Latency,
+    /// The part of that latency before the next mode switch or open view. It finds the stalls that
+    /// no timer detects.
+    Undetected,
     /// The percentage by which honest goodput is below the honest load, in the last load phase.
     Goodput,
 }
@@ -125,6 +128,12 @@ impl Finding {
         let last_phase = report.phases.iter().rfind(|phase| phase.offered_tx_s > 0.0);
         let score = match objective {
             Objective::Latency => report.longest_wait_s.end - report.longest_wait_s.start,
+            Objective::Undetected => {
+                let wait = &report.longest_wait_s;
+                let switch_times = report.mode_switches.iter().map(|switch| switch.at_s);
+                let times = switch_times.chain(report.draws.iter().map(|draw| draw.at_s));
+                times.filter(|time| wait.contains(time)).fold(wait.end, f64::min) - wait.start
+            }
             Objective::Goodput => {
                 last_phase.map_or(0.0, |it| 100.0 * (1.0 - it.goodput_tx_s / it.offered_tx_s))
             }
