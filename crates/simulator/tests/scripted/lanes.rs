@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
-use kiravale_consensus::{Announcement, Message};
-use kiravale_simulator::{Payload, Settings};
+use kiravale_consensus::{Announcement, FetchItem, Message};
+use kiravale_simulator::{NodeId, Payload, Settings};
 use kiravale_types::encoding::encode;
-use kiravale_types::{EntryKind, Epoch, Mode, Seal, ValidatorIndex, VoteKind, VrfProof};
+use kiravale_types::limits::MAX_BATCH_BYTES;
+use kiravale_types::{Batch, EntryKind, Epoch, Mode, Seal, ValidatorIndex, VoteKind, VrfProof};
 
 use crate::script::{Script, is_protocol_packet_from, run_bft, run_optimistic, run_with_settings};
+use crate::withholding::{inject_announcements, inject_batches, sign_chain};
 
 /// L2: the batch that is not ordered must not count as pending work.
 #[test]
@@ -123,4 +125,65 @@ fn batch_that_one_validator_counts_as_available_blocks_no_proposal() {
         assert_eq!(script.count_branch("proposal_omits_batch"), 0);
         Ok(())
     });
+}
+
+/// L3: `z` announces 1,024 batches that no block can order, and answers every fetch.
+#[test]
+fn fetched_batches_count_against_the_limit_of_their_lane() {
+    let use_smallest_quota = |settings: &mut Settings| {
+        (settings.lane_quota_bytes, settings.payload_bytes) = (MAX_BATCH_BYTES, 8 << 10);
+    };
+    run_with_settings(4, use_smallest_quota, |script| {
+        script.wait_for_optimistic_mode()?;
+        let [z, a, b, sequencer] = script.assign_roles();
+        let batches = sign_unorderable_batches(script, z);
+        script.hold_packets(move |packet| {
+            packet.source == a
+                && packet.destination == z
+                && matches!(packet.get_message(), None | Some(Message::Fetch(_)))
+        });
+        inject_announcements(script, z, &[a], &batches);
+        script.wait_until("a fetches", |script| !script.get_held_packets().is_empty())?;
+        inject_batches(script, z, &[a], &batches);
+        script.run_for_ms(100)?;
+        for batches in batches.chunks(64) {
+            let items = batches.iter().map(|batch| FetchItem::Batch(*batch.get_id()));
+            script.inject_message(z, &[a], Message::Fetch(items.collect()));
+        }
+        script.run_for_ms(100)?;
+        let answers =
+            script.get_held_packets().iter().filter(|packet| packet.get_message().is_none());
+        // Two windows of two quotas, and the batch that reaches that limit.
+        let max_count = 4 * MAX_BATCH_BYTES / batches[0].as_bytes().len() + 1;
+        let held_count = answers.count();
+        assert!(
+            (1..=max_count).contains(&held_count),
+            "held_count is {held_count}, expected 1 to {max_count}"
+        );
+        script.require_progress(&[a, b, sequencer])
+    });
+}
+
+/// F6: `z` fills its lane at the sequencer alone, and then sends a batch to everyone else.
+#[test]
+fn lane_that_is_full_only_at_the_sequencer_causes_no_abort() {
+    run_optimistic(|script| {
+        let [z, a, b, sequencer] = script.assign_roles();
+        let batches = sign_unorderable_batches(script, z);
+        inject_batches(script, z, &[sequencer], &batches);
+        script.run_for_ms(50)?;
+        let request = script.submit_new_request(z);
+        script.wait_until("the request commits", |script| {
+            script.find_position(a, &request.get_key()).is_some()
+        })?;
+        script.require_progress(&[a, b, sequencer])?;
+        assert_eq!(script.count_branch("aborted"), 0);
+        Ok(())
+    });
+}
+
+/// Returns 1,024 batches of a chain, without its first.
+fn sign_unorderable_batches(script: &mut Script, owner: NodeId) -> Vec<Batch> {
+    let requests = [script.create_request()];
+    sign_chain(script, (owner, u64::MAX), 1025, &requests).split_off(1)
 }

@@ -130,7 +130,12 @@ impl Process {
             // The previous download has timed out.
             ledger.failure_count += usize::from(!ledger.next_download_at.is_zero());
             ledger.next_download_at = now + DOWNLOAD_TIMEOUT;
-            let source = ledger.sources[ledger.failure_count % ledger.sources.len()];
+            // A real download uses all sources at once, so the colluders together cost one timeout.
+            let is_usable = |source: &&ValidatorIndex| {
+                ledger.failure_count == 0 || !env.coalition.contains(**source)
+            };
+            let mut usable = ledger.sources.iter().filter(is_usable).cycle();
+            let source = *usable.nth(ledger.failure_count).unwrap_or(&ledger.sources[0]);
             self.send_frames(
                 vec![self.build_frame(source, 0, Content::DownloadRequest(height))],
                 env,

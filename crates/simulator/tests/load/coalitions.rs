@@ -1,0 +1,50 @@
+//! Ten of 31 validators follow a strategy that defeats a weaker version of F3 or F5.
+
+use kiravale_simulator::COMMIT_RESUME_TIMEOUT;
+use kiravale_simulator::load::coalition::Strategy;
+use kiravale_simulator::load::{LoadReport, LoadSettings};
+use kiravale_workload::{NonNegative, PayloadSize};
+
+use crate::{get_path, read_workload, replace_load, run_to_completion};
+
+/// A budget that follows the commit delay would shrink.
+#[test]
+fn leader_that_adds_400_ms_costs_no_goodput() {
+    require_peak_goodput("slow_leader");
+}
+
+#[test]
+fn ten_silent_validators_cost_no_goodput() {
+    require_peak_goodput("silence");
+}
+
+#[test]
+fn ten_full_lanes_cost_no_goodput() {
+    require_peak_goodput("full_lanes");
+}
+
+/// The busiest member sends six times its reservation.
+#[test]
+fn validator_that_grants_nothing_does_not_limit_a_busy_member() {
+    require_peak_goodput("zero_grants");
+}
+
+pub fn read_strategy(name: &str) -> Strategy {
+    let text = std::fs::read_to_string(get_path(&format!("strategies/{name}.toml"))).unwrap();
+    toml::from_str(&text).unwrap()
+}
+
+pub fn assert_no_stall(report: &LoadReport) {
+    assert!(report.total.latencies.max_ms <= 1e3 * COMMIT_RESUME_TIMEOUT.as_secs_f64());
+}
+
+/// Runs the bytes of the peak load in a fortieth of its requests.
+fn require_peak_goodput(strategy_name: &str) {
+    let mut workload = replace_load(read_workload("search/peak"), &[(3, 1000), (2, 1000)]);
+    workload.payload = vec![PayloadSize { bytes: 27_800, weight: NonNegative(1.0) }];
+    let strategy = read_strategy(strategy_name);
+    let report = run_to_completion(&workload, &LoadSettings::default(), Some(&strategy));
+    assert_eq!(report.colluders.len(), 10);
+    assert!(report.phases[1].goodput_tx_s >= 0.9 * report.phases[1].offered_tx_s);
+    assert_no_stall(&report);
+}

@@ -1,0 +1,41 @@
+//! Overload with no faulty validator: goodput holds, and the mode does not change.
+
+use kiravale_simulator::load::{LoadReport, LoadSettings};
+
+use crate::{read_workload, replace_load, run_to_completion};
+
+#[test]
+fn full_links_keep_their_goodput() {
+    let phases = [(2, 8000), (4, 32_000), (8, 100), (2, 500)];
+    require_stable_overload("link_overload", phases, &LoadSettings::default());
+}
+
+#[test]
+fn burst_of_documents_does_not_stop_commits() {
+    let phases = [(2, 200), (3, 1000), (8, 2), (2, 10)];
+    require_stable_overload("document_overload", phases, &LoadSettings::default());
+}
+
+#[test]
+fn seed_determines_the_report() {
+    let mut workload = replace_load(read_workload("link_overload"), &[(1, 2000)]);
+    let report = run_to_completion(&workload, &LoadSettings::default(), None);
+    assert!(report == run_to_completion(&workload, &LoadSettings::default(), None));
+    workload.seed += 1;
+    assert!(report != run_to_completion(&workload, &LoadSettings::default(), None));
+}
+
+/// The `phases` are a load within the capacity, the overload, the drain and a low load.
+fn require_stable_overload(
+    name: &str,
+    phases: [(u64, u32); 4],
+    settings: &LoadSettings,
+) -> LoadReport {
+    let report = run_to_completion(&replace_load(read_workload(name), &phases), settings, None);
+    let [first, overload, _, last, ..] = &report.phases[..] else { panic!("expected four phases") };
+    assert_eq!(report.mode_switches, []);
+    assert!(report.total.max_commit_gap_s <= 1.5);
+    assert!((first.offered_tx_s..overload.offered_tx_s * 0.6).contains(&overload.goodput_tx_s));
+    assert!(last.latencies.p50_ms < 1000.0);
+    report
+}

@@ -1,0 +1,28 @@
+//! The search, and the stalls that it has found.
+
+use kiravale_simulator::load::LoadSettings;
+use kiravale_simulator::load::coalition::{
+    Finding, MoveClass, Objective, SearchSettings, search_strategies,
+};
+
+use crate::{read_workload, run_to_completion};
+
+#[test]
+fn search_finds_a_harmful_strategy_whose_file_reproduces_its_score() {
+    let (workload, load_settings) = (read_workload("search/four"), LoadSettings::default());
+    let settings = SearchSettings {
+        objective: Objective::Latency,
+        without: vec![MoveClass::Chains],
+        run_count: 16,
+        target_score: f64::INFINITY,
+        search_seed: 0,
+    };
+    let findings =
+        search_strategies(&workload, (&load_settings, &settings), Vec::new(), |_, _| Ok(()));
+    let best @ Finding { score, .. } = &findings.unwrap()[0];
+    let strategy = toml::from_str(&best.to_string()).unwrap();
+    let [honest_wait, attacked_wait] = [None, Some(&strategy)]
+        .map(|strategy| run_to_completion(&workload, &load_settings, strategy).longest_wait_s);
+    assert_eq!(attacked_wait.end - attacked_wait.start, *score);
+    assert!(*score > 3.0 * (honest_wait.end - honest_wait.start));
+}
