@@ -57,6 +57,18 @@ groups:
         annotations:
           summary: The mode changed more than 8 times in 30 minutes.
           runbook: cli.md#status
+      - alert: KiravaleFilesDamaged
+        expr: kiravale_damage_found_timestamp_seconds > 0 and time() - kiravale_damage_found_timestamp_seconds < 86400
+        labels: { severity: critical }
+        annotations:
+          summary: The validator found damage or an edit in its files within the last day.
+          runbook: runbooks.md#damaged-or-edited-files
+      - alert: KiravaleDamageRecorded
+        expr: delta(kiravale_damage_records[1d]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: The validator of {{ $labels.member }} recorded damage or an edit in its files.
+          runbook: runbooks.md#damaged-or-edited-files
       - alert: KiravalePeerSilent
         expr: kiravale_peer_alive == 0
         for: 5m

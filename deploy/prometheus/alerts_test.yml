@@ -42,3 +42,25 @@ tests:
             exp_annotations:
               summary: The mode changed more than 8 times in 30 minutes.
               runbook: cli.md#status
+  - name: damage alerts its own operator and every member
+    interval: 1m
+    input_series:
+      - { series: 'kiravale_damage_found_timestamp_seconds{instance="a"}', values: "0x2 150x6" }
+      - { series: 'kiravale_damage_records{instance="b", member="A"}', values: "0x2 1x6" }
+    alert_rule_test:
+      - { eval_time: 2m, alertname: KiravaleFilesDamaged, exp_alerts: [] }
+      - { eval_time: 2m, alertname: KiravaleDamageRecorded, exp_alerts: [] }
+      - eval_time: 4m
+        alertname: KiravaleFilesDamaged
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: a }
+            exp_annotations:
+              summary: The validator found damage or an edit in its files within the last day.
+              runbook: runbooks.md#damaged-or-edited-files
+      - eval_time: 4m
+        alertname: KiravaleDamageRecorded
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: b, member: A }
+            exp_annotations:
+              summary: The validator of A recorded damage or an edit in its files.
+              runbook: runbooks.md#damaged-or-edited-files

@@ -80,6 +80,14 @@ impl Client {
             None,
         )
     }
+
+    /// Like [`Client::read_timeline`], for the governance entries and validator-set changes.
+    pub fn read_governance_entries(
+        &self,
+        start: Position,
+    ) -> BoxStream<'static, Result<Timeline, Error>> {
+        self.get_reader().clone().search_ledger(SearchQuery::Governance, start, None)
+    }
 }
 
 impl ValidatorClient {

@@ -5,6 +5,7 @@
 mod block;
 mod builder;
 mod checksum;
+mod damage_log;
 mod file_system;
 mod key_table;
 mod position_table;
@@ -16,9 +17,12 @@ mod vote_log;
 
 pub use block::{LedgerBlock, SkipReason, SkippedRequest};
 pub use builder::{BlockBuilder, IdEntries, IdQuery, MemoryIndex, RequestIndex, UnknownBlock};
+pub use damage_log::DamageLog;
 pub use file_system::{AppendFile, Disk, DiskFile, FileSystem, read_from_device};
 #[cfg(feature = "fault-injection")]
-pub use file_system::{DiskFaults, MemoryFile, MemoryFileSystem, emulate_power_loss};
+pub use file_system::{
+    DiskFaults, MemoryFile, MemoryFileSystem, emulate_power_loss, emulate_unreadable_block,
+};
 pub use storage_key::{MAC_BYTES, StorageKey};
 pub use store::{
     CheckHandler, CheckReport, Corruption, Damage, EntryRange, ImportError, Ledger, LedgerChecker,

@@ -8,6 +8,7 @@ use kiravale_types::Genesis;
 
 use crate::DataDirectory;
 use crate::data_directory::{LAYOUT_VERSION, check_layout_version};
+use crate::log_recovery::{UPGRADE_FILE, record_upgrade};
 
 const MAX_FILE_BYTES: u64 = 64 << 20;
 
@@ -19,7 +20,7 @@ pub struct IdentityFiles {
 }
 
 impl IdentityFiles {
-    /// S1: rewrites the files with which a restart would fail, and returns their names. The genesis
+    /// S1: rewrites the files that a restart would misread, and returns their names. The genesis
     /// file's addresses are not part of the ledger id, so the operator may edit them.
     pub fn restore_files(&self) -> io::Result<Vec<&'static str>> {
         let ledger_id = self.genesis.compute_ledger_id();
@@ -27,7 +28,12 @@ impl IdentityFiles {
             Genesis::from_json(text).is_ok_and(|it| it.compute_ledger_id() == ledger_id)
         };
         let is_version = |text: &str| check_layout_version(text).is_ok();
+        let is_marker_missing = !self.data_directory.join(UPGRADE_FILE).try_exists()?;
+        if is_marker_missing {
+            record_upgrade(&self.disk, &self.data_directory)?;
+        }
         let names = [
+            is_marker_missing.then_some(UPGRADE_FILE),
             self.restore_file(DataDirectory::GENESIS_FILE, is_genesis, || self.genesis.to_json())?,
             self.restore_file(DataDirectory::VERSION_FILE, is_version, || {
                 format!("{LAYOUT_VERSION}\n")

@@ -8,6 +8,7 @@ mod catch_up;
 mod challenges;
 mod config;
 mod core_handle;
+mod damage_reporter;
 mod data_directory;
 mod directory_lock;
 mod doctor;

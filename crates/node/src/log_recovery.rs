@@ -12,7 +12,7 @@ use crate::DataDirectory;
 
 /// Exists once the data directory has had an authenticated log. A version-1 log is then refused.
 /// It is outside the log's directory, so replacing that does not remove it.
-const UPGRADE_FILE: &str = "vote-log-version";
+pub(crate) const UPGRADE_FILE: &str = "vote-log-version";
 
 /// Creates the empty log that states that `key` has never voted (D4).
 pub(crate) fn create_log(data_path: &Path, key: &SecretKey, ledger_id: &Digest) -> io::Result<()> {
@@ -76,7 +76,7 @@ pub(crate) fn replace_log_key(
     }
 }
 
-fn record_upgrade(disk: &Disk, data_path: &Path) -> io::Result<()> {
+pub(crate) fn record_upgrade(disk: &Disk, data_path: &Path) -> io::Result<()> {
     disk.replace_file(&data_path.join(UPGRADE_FILE), b"2\n")
 }
 

@@ -14,6 +14,7 @@ use kiravale_types::Committee;
 use rustix::io::Errno;
 
 use crate::DataDirectory;
+use crate::damage_reporter::DamageReporter;
 #[cfg(feature = "fault-injection")]
 use crate::faults::FaultSettings;
 use crate::instance::{Environment, Instance};
@@ -49,7 +50,10 @@ impl Node {
         let (commands, command_receiver) = mpsc::channel();
         let disk = Disk::default();
         let directory = DataDirectory::open(data_directory)?;
-        let monitor = Monitor::new(data_directory.to_owned());
+        let monitor = Monitor::new(
+            data_directory.to_owned(),
+            DamageReporter::open(disk.clone(), data_directory),
+        );
         let mut node = Self {
             _monitoring_server: monitor.start_server(directory.config.metrics_listen_address)?,
             monitor: monitor.clone(),

@@ -294,8 +294,15 @@ ACTION = Enumeration(
     suspend_auditor=STRING,
     reinstate_auditor=STRING,
 )
+DAMAGE_RECORD = Structure(
+    member=STRING, found_at=U64, files=List(STRING), positions=Option(Structure(start=U64, end=U64))
+)
 GOVERNANCE_ENTRY = Versioned(
     Enumeration(
-        propose=ACTION, approve=DIGEST, withdraw=DIGEST, match=Structure(height=U64, head=DIGEST)
+        propose=ACTION,
+        approve=DIGEST,
+        withdraw=DIGEST,
+        match=Structure(height=U64, head=DIGEST),
+        damage=DAMAGE_RECORD,
     )
 )

@@ -20,11 +20,15 @@ class _Registry:
     proposals: dict[str, tuple[Json, set[str]]] = field(default_factory=dict)
 
     def apply_entry(self, validators: ValidatorSet, position: int, request: Request) -> None:
+        entry = codec.decode_payload(codec.GOVERNANCE_ENTRY, request.payload)
+        kind, fields = codec.split_variant(entry)
+        if kind == "damage":
+            if not validators.members.get(fields["member"], b"").startswith(request.client):
+                raise FormatError(f"{request.client.hex()} is not that member's validator key")
+            return
         member = self.governance_keys.get(request.client)
         if member is None:
             raise FormatError(f"{request.client.hex()} is not a governance key")
-        entry = codec.decode_payload(codec.GOVERNANCE_ENTRY, request.payload)
-        kind, fields = codec.split_variant(entry)
         proposal_id = self._open_proposal(position, fields) if kind == "propose" else fields
         if kind == "match" or proposal_id not in self.proposals:
             raise FormatError(f"the {kind} entry names no open proposal")

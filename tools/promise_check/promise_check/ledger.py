@@ -197,8 +197,8 @@ def _find_request_defect(set_history: SetHistory, request: Request, header: Head
         return f"ledger_id is {request.ledger_id.hex()}"
     if request.kind in formats.CLIENT_KINDS:
         is_authorized = request.client in genesis.client_keys
-    elif request.kind == formats.GOVERNANCE:
-        is_authorized = request.client in genesis.governance_keys
+    elif request.client in genesis.governance_keys:
+        is_authorized = request.kind == formats.GOVERNANCE
     else:
         validator_keys = set_history.get_set(header.height).keys
         is_authorized = request.kind in SYSTEM_KINDS and request.client in validator_keys

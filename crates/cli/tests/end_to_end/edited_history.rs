@@ -9,7 +9,7 @@ use kiravale_node::DataDirectory;
 use kiravale_types::{AbortCause, Committee};
 
 use crate::loaded_cluster::{AFFECTED, LoadedCluster, VALIDATORS};
-use crate::support::TIMEOUT;
+use crate::support::{TIMEOUT, assert_contains};
 
 #[tokio::test]
 async fn an_edit_that_nobody_reads_is_reported_and_repaired_before_the_switch_back() -> Result<()> {
@@ -27,6 +27,18 @@ async fn an_edit_that_nobody_reads_is_reported_and_repaired_before_the_switch_ba
     assert_eq!(status.last_abort, Some(AbortCause::FaultReport(AFFECTED)));
     assert!(status.convictions.is_empty());
     assert!(ledger_path.join("discarded").read_dir()?.count() > 0);
+    cluster.wait_for_log_line(AFFECTED, "recorded the damage", 0).await;
+    cluster.processes.kill_validators(&[AFFECTED]).await?;
     cluster.require_progress().await?;
+
+    let auditor = "--genesis cluster/genesis.json --key cluster/keys/auditor-0.key";
+    let records = cluster.workspace.run_command(&format!("audit damage {auditor}"));
+    let member = &committee.get_validators()[AFFECTED.as_usize()].name;
+    assert_contains(&records, &format!("{member}: positions "));
+    assert_contains(&records, "1 damage records");
+    let doctor =
+        cluster.workspace.build_command("doctor --data-directory cluster/validator-3").output()?;
+    assert_contains(&String::from_utf8(doctor.stdout)?, "found damage or an edit: positions ");
+    cluster.processes.start_all()?;
     cluster.stop_and_check().await.map(drop)
 }

@@ -33,7 +33,11 @@ pub struct LoadedCluster {
 impl LoadedCluster {
     /// Returns once the cluster has certified requests in `mode`. BFT mode is pinned.
     pub async fn start(mode: ModeKind) -> Result<Self> {
-        let (lock, workspace) = (lock_cluster_tests(), Workspace::new());
+        Self::start_in(Workspace::new(), mode).await
+    }
+
+    pub async fn start_in(workspace: Workspace, mode: ModeKind) -> Result<Self> {
+        let lock = lock_cluster_tests();
         let options =
             ClusterOptions { pin_bft_mode: mode == ModeKind::Bft, ..ClusterOptions::new(4) };
         let directory = ClusterDirectory::create(&workspace.get_path("cluster"), &options)?;

@@ -7,6 +7,7 @@ mod compatibility;
 mod crash_recovery;
 mod demo;
 mod devnet;
+mod edited_files;
 #[cfg(feature = "fault-injection")]
 mod edited_history;
 mod evidence;

@@ -49,6 +49,16 @@ impl Workspace {
         Self(TempDir::new().unwrap())
     }
 
+    /// Uses tmpfs if it has `byte_count` free bytes.
+    pub fn new_in_memory(byte_count: u64) -> Self {
+        match rustix::fs::statvfs("/dev/shm") {
+            Ok(space) if space.f_bavail * space.f_frsize >= byte_count => {
+                Self(TempDir::new_in("/dev/shm").unwrap())
+            }
+            _ => Self::new(),
+        }
+    }
+
     pub fn get_path(&self, name: &str) -> PathBuf {
         self.0.path().join(name)
     }

@@ -1,4 +1,5 @@
-//! Reads that bypass the page cache, and so return what a restarted machine would read (S1).
+//! Reads that bypass the page cache, and so return what a restarted machine would read (S1), and
+//! the treatment of unreadable blocks: they count as missing, so they are repaired like other damage.
 
 use std::fs::File;
 use std::io;
@@ -7,9 +8,10 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use bytes::Bytes;
+use rustix::io::Errno;
 
 /// Direct I/O needs offsets, lengths and addresses that are multiples of the device's block size.
-const BLOCK_BYTES: usize = 4096;
+pub(super) const BLOCK_BYTES: usize = 4096;
 
 /// Returns the bytes at `offsets` of the file that `path` names now, up to the first that is missing.
 /// The kernel first writes modified pages back, so an edit through a shared mapping is included.
@@ -27,16 +29,7 @@ pub fn read_from_device(path: &Path, offsets: Range<u64>) -> io::Result<Bytes> {
     let mut buffer = vec![0; length.next_multiple_of(BLOCK_BYTES) + BLOCK_BYTES];
     let padding = buffer.as_ptr().align_offset(BLOCK_BYTES);
     let blocks = &mut buffer[padding..][..length.next_multiple_of(BLOCK_BYTES)];
-    let mut read_bytes = 0;
-    while read_bytes < length && read_bytes.is_multiple_of(BLOCK_BYTES) {
-        match file.read_at(&mut blocks[read_bytes..], first_offset + read_bytes as u64) {
-            Ok(0) => break,
-            Ok(byte_count) => read_bytes += byte_count,
-            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
-            Err(error) => return Err(error),
-        }
-    }
-    let end = read_bytes.min(length);
+    let end = read_available(&file, blocks, first_offset, length)?.min(length);
     let start = end.min((offsets.start - first_offset) as usize);
     Ok(Bytes::from(buffer).slice(padding + start..padding + end))
 }
@@ -44,6 +37,81 @@ pub fn read_from_device(path: &Path, offsets: Range<u64>) -> io::Result<Bytes> {
 /// Returns whether the device holds exactly `content` as the file `path`. A missing file is empty.
 pub fn has_content(path: &Path, content: &[u8]) -> io::Result<bool> {
     Ok(read_from_device(path, 0..content.len() as u64 + 1)? == content)
+}
+
+/// Reads at least `min_bytes` into `buffer`, or up to the end of the file or an unreadable block.
+pub fn read_available(
+    file: &File,
+    buffer: &mut [u8],
+    offset: u64,
+    min_bytes: usize,
+) -> io::Result<usize> {
+    let (mut read_bytes, mut has_failed) = (0, false);
+    while read_bytes < min_bytes {
+        let start = offset.saturating_add(read_bytes as u64);
+        let mut length = buffer.len() - read_bytes;
+        if has_failed {
+            length = length.min(BLOCK_BYTES - start as usize % BLOCK_BYTES);
+        }
+        match read_once(file, &mut buffer[read_bytes..][..length], start) {
+            Ok(0) => break,
+            Ok(byte_count) => read_bytes += byte_count,
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+            Err(error) if !is_media_error(&error) => return Err(error),
+            Err(error) if has_failed => {
+                tracing::warn!(%error, ?file, offset = start, "a block is unreadable");
+                break;
+            }
+            Err(_) => has_failed = true,
+        }
+    }
+    Ok(read_bytes)
+}
+
+/// Performs `change`, a write or a truncation that begins or ends at each of `offsets`. The kernel
+/// must read a block to change a part of it, so an unreadable one is first filled with zeros.
+pub(super) fn change_blocks<const COUNT: usize>(
+    file: &File,
+    offsets: [u64; COUNT],
+    change: impl Fn() -> io::Result<()>,
+) -> io::Result<()> {
+    match change() {
+        Err(error) if is_media_error(&error) => {}
+        result => return result,
+    }
+    let length = file.metadata()?.len();
+    for start in offsets.map(|offset| offset - offset % BLOCK_BYTES as u64) {
+        let zeros =
+            &[0; BLOCK_BYTES][..length.saturating_sub(start).min(BLOCK_BYTES as u64) as usize];
+        if read_once(file, &mut [0], start).is_err_and(|error| is_media_error(&error)) {
+            write_all(file, zeros, start)?;
+        }
+    }
+    change()
+}
+
+pub(super) fn write_all(file: &File, bytes: &[u8], offset: u64) -> io::Result<()> {
+    #[cfg(feature = "fault-injection")]
+    super::faults::check_block_write(file, offset..offset + bytes.len() as u64)?;
+    file.write_all_at(bytes, offset)
+}
+
+/// Returns whether the device or the file system's checksum has refused stored bytes.
+pub fn is_media_error(error: &io::Error) -> bool {
+    matches!(
+        Errno::from_io_error(error),
+        Some(Errno::IO | Errno::BADMSG | Errno::ILSEQ | Errno::NODATA)
+    )
+}
+
+fn read_once(file: &File, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
+    // An edited table can hold an offset that the kernel refuses.
+    if offset.saturating_add(buffer.len() as u64) > i64::MAX as u64 {
+        return Ok(0);
+    }
+    #[cfg(feature = "fault-injection")]
+    super::faults::check_block_read(file, offset..offset + buffer.len() as u64)?;
+    file.read_at(buffer, offset)
 }
 
 #[cfg(target_os = "linux")]

@@ -3,11 +3,11 @@
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, IoSlice, Seek, SeekFrom, Write};
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use bytes::Bytes;
 
+use super::device::{change_blocks, read_available, write_all};
 #[cfg(feature = "fault-injection")]
 use super::faults::{DiskFaults, SyncMarker};
 use super::{AppendFile, FileSystem};
@@ -113,6 +113,8 @@ impl FileSystem for Disk {
     }
 
     fn read_file(&self, path: &Path) -> io::Result<Bytes> {
+        #[cfg(feature = "fault-injection")]
+        super::faults::check_block_read(&File::open(path)?, 0..u64::MAX)?;
         Ok(fs::read(path)?.into())
     }
 
@@ -165,11 +167,16 @@ impl DiskFile {
     }
 
     pub(crate) fn set_length(&self, length: u64) -> io::Result<()> {
-        self.file.set_len(length)
+        change_blocks(&self.file, [length], || self.file.set_len(length))
     }
 
     pub(crate) fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        self.file.read_exact_at(buffer, offset)
+        let read_bytes = read_available(&self.file, buffer, offset, buffer.len())?;
+        if read_bytes < buffer.len() {
+            let message = format!("byte {} is missing or unreadable", offset + read_bytes as u64);
+            return Err(io::Error::new(io::ErrorKind::UnexpectedEof, message));
+        }
+        Ok(())
     }
 
     /// Starts to read `offsets` into the page cache. It is advice, so a failure costs only time.
@@ -183,7 +190,8 @@ impl DiskFile {
 
     pub(crate) fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         self.disk.check_write()?;
-        self.file.write_all_at(bytes, offset)
+        let offsets = [offset, offset + bytes.len() as u64];
+        change_blocks(&self.file, offsets, || write_all(&self.file, bytes, offset))
     }
 
     fn start_appending(

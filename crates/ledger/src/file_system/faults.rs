@@ -1,14 +1,23 @@
 //! Injected disk faults, and power loss on the real file system.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File, OpenOptions};
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::ops::Range;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use parking_lot::RwLock;
+use rustix::io::Errno;
+
+use super::device::BLOCK_BYTES;
 use super::disk::ignore_not_found;
 
 const MARKER_EXTENSION: &str = "synced";
+
+/// The device, inode and offset of each unreadable block. Its file stays open, so the inode is not reused.
+static UNREADABLE_BLOCKS: RwLock<BTreeMap<[u64; 3], File>> = RwLock::new(BTreeMap::new());
 
 /// The faults of a disk. The default has none.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -42,6 +51,43 @@ pub fn emulate_power_loss(directory: &Path) -> io::Result<()> {
         }
     }
     Ok(())
+}
+
+/// Makes the block at `offset` of a file fail with EIO in this process, as
+/// a file system does after a checksum error: on reads and partial writes, until it is overwritten.
+pub fn emulate_unreadable_block(path: &Path, offset: u64) -> io::Result<()> {
+    let file = File::open(path)?;
+    UNREADABLE_BLOCKS.write().insert(identify_block(&file, offset)?, file);
+    Ok(())
+}
+
+pub(super) fn check_block_read(file: &File, offsets: Range<u64>) -> io::Result<()> {
+    find_unreadable_block(file, &offsets)?.map_or(Ok(()), |_| Err(Errno::IO.into()))
+}
+
+pub(super) fn check_block_write(file: &File, offsets: Range<u64>) -> io::Result<()> {
+    while let Some(block @ [.., start]) = find_unreadable_block(file, &offsets)? {
+        let end = file.metadata()?.len().min(start + BLOCK_BYTES as u64);
+        if start < end && (start < offsets.start || offsets.end < end) {
+            return Err(Errno::IO.into());
+        }
+        UNREADABLE_BLOCKS.write().remove(&block);
+    }
+    Ok(())
+}
+
+fn find_unreadable_block(file: &File, offsets: &Range<u64>) -> io::Result<Option<[u64; 3]>> {
+    let blocks = UNREADABLE_BLOCKS.read();
+    if blocks.is_empty() || offsets.is_empty() {
+        return Ok(None);
+    }
+    let first @ [device, inode, _] = identify_block(file, offsets.start)?;
+    Ok(blocks.range(first..[device, inode, offsets.end]).next().map(|(block, _)| *block))
+}
+
+fn identify_block(file: &File, offset: u64) -> io::Result<[u64; 3]> {
+    let metadata = file.metadata()?;
+    Ok([metadata.dev(), metadata.ino(), offset - offset % BLOCK_BYTES as u64])
 }
 
 impl DiskFaults {

@@ -11,12 +11,12 @@ use std::io::{self, IoSlice};
 use std::path::Path;
 
 use bytes::Bytes;
-pub(crate) use device::has_content;
 pub use device::read_from_device;
+pub(crate) use device::{has_content, is_media_error, read_available};
 pub use disk::{Disk, DiskFile};
 pub(crate) use disk::{disable_read_ahead, ignore_not_found};
 #[cfg(feature = "fault-injection")]
-pub use faults::{DiskFaults, emulate_power_loss};
+pub use faults::{DiskFaults, emulate_power_loss, emulate_unreadable_block};
 #[cfg(feature = "fault-injection")]
 pub use memory::{MemoryFile, MemoryFileSystem};
 

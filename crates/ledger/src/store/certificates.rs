@@ -208,6 +208,13 @@ impl Certificates {
                 self.sparse_file.0.write_values(first_index, &[head])?;
             }
         }
+        // A repair may have stored the head in an earlier record, which would now be out of order.
+        if let index = self.sparse_file.find_index(sparse_end_offset)?
+            && index < first_index
+        {
+            self.sparse_file.0.sync_data()?;
+            self.erase_record(index)?;
+        }
         self.sparse_file.0.truncate_records(sparse_count)?;
         self.sparse_file.0.sync_data()?;
         self.head_file.truncate_records(0)?;
@@ -350,6 +357,8 @@ impl Certificates {
         };
         let previous = earlier.find(|result| !is_later(result)).transpose()?;
         let indexes = previous.map_or(0, |(index, _)| index + 1)..end_index;
+        // A later one would be out of order with the next appended record.
+        let heads = &heads[..heads.partition_point(|stored| stored.end_offset <= last_offset)];
         let slot_count = indexes.clone().count();
         let stride = heads.len().div_ceil(slot_count.max(1)).max(1);
         let mut heads = heads.iter().rev().step_by(stride).rev();

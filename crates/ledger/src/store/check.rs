@@ -16,7 +16,7 @@ use super::reader::LedgerReader;
 use super::scan::ScanStart;
 use super::shared::Shared;
 use super::workers::Workers;
-use crate::{Corruption, RangeHeader, ScanError, VerifiedRange};
+use crate::{Corruption, DamageLog, RangeHeader, ScanError, VerifiedRange};
 
 /// The segments that a worker takes before the calling thread repairs the damaged ones.
 const SEGMENTS_PER_THREAD: usize = 4;
@@ -90,6 +90,11 @@ impl LedgerReader {
     pub fn check_ledger(&self) -> Result<CheckReport, ScanError> {
         let report = self.create_checker(FailOnDamage(|_| Ok(()))).check_ledger(None)?;
         Ok(report.ok_or_else(|| new_damage_error("a file was changed".to_owned()))?)
+    }
+
+    /// Returns the log that receives the findings.
+    pub fn get_damage_log(&self) -> &DamageLog {
+        &self.0.options.damage_log
     }
 
     /// Returns whether a read has failed, a file has been repaired or an index file has
@@ -288,6 +293,7 @@ impl<Handler: CheckHandler> LedgerChecker<Handler> {
     /// Returns the end of the replaced range, from which the check goes on.
     fn repair_damage(&mut self, mut damage: Damage) -> Result<ScanStart, ScanError> {
         self.shared.integrity.request_full_check();
+        self.shared.options.damage_log.record_positions(&damage.positions);
         let (Range { start, end }, last) = (damage.offsets.clone(), &self.last_repair);
         let is_continued = (last.start..=last.end).contains(&start);
         let byte_count = (end - start).max(u64::from(is_continued) * 2 * (last.end - last.start));

@@ -12,7 +12,7 @@ use kiravale_types::encoding::{decode, encode};
 use kiravale_types::{ChainState, Committee};
 
 use super::index::{ClientRecord, KeyHasher, MERGE_STEP_KEY_COUNT, Memtable, Run, RunDescriptor};
-use super::layout::{CHECKPOINT_FILE, new_damage_error, restore_file};
+use super::layout::{CHECKPOINT_FILE, INDEX_DIRECTORY, new_damage_error, restore_file};
 use super::shared::Shared;
 use crate::file_system::read_from_device;
 use crate::{FileSystem, StorageKey};
@@ -143,6 +143,7 @@ impl Shared {
         let _catalog = self.catalog.lock();
         if !self.is_closed.load(Ordering::SeqCst) {
             tracing::error!(%cause, "a derived file is damaged; reopening the ledger rebuilds it");
+            self.options.damage_log.record_file(Path::new(INDEX_DIRECTORY));
             self.record_failure(cause);
             if let Err(error) = self.options.disk.remove_file(&self.directory.join(CHECKPOINT_FILE))
             {

@@ -136,6 +136,7 @@ impl Shared {
 
     fn record_restored_file(&self, path: &Path) {
         tracing::error!(?path, "restored a file that another program or the disk had changed");
+        self.options.damage_log.record_file(path);
         self.integrity.request_full_check();
     }
 

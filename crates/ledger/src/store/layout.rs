@@ -3,13 +3,15 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
+use borsh::BorshDeserialize;
 use kiravale_types::encoding::{decode, encode};
 use kiravale_types::{Committee, Digest};
 
+use super::certificates::read_newest_heads;
 use super::record_file::RecordFile;
 use crate::checksum::{append_checksum, verify_checksum};
 use crate::file_system::{has_content, read_from_device};
-use crate::{Disk, FileSystem, LedgerOptions};
+use crate::{Disk, FileSystem, LedgerOptions, MAC_BYTES, StorageKey};
 
 /// The subdirectory of a ledger that holds its blocks.
 pub const SEGMENT_DIRECTORY: &str = "segments";
@@ -37,8 +39,16 @@ pub fn read_segment_bytes(directory: &Path, committee: &Committee) -> io::Result
         let message = format!("ledger has format version {version}, expected 1 to {VERSION}");
         return Err(io::Error::new(io::ErrorKind::Unsupported, message));
     }
-    let (ledger_id, segment_bytes): (Digest, std::num::NonZeroU64) = decode(fields)?;
+    let (ledger_id, segment_bytes): (Digest, std::num::NonZeroU64) =
+        BorshDeserialize::deserialize(&mut &fields[..])?;
     if ledger_id != *committee.get_ledger_id() {
+        // Only certificates prove which ledger the directory holds.
+        if read_newest_heads(directory, committee)?
+            .iter()
+            .any(|head| head.verify(committee).is_ok())
+        {
+            return Ok(None);
+        }
         let (path, expected) = (directory.display(), committee.get_ledger_id());
         let message = format!("{path} holds ledger {ledger_id}, expected {expected}");
         return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
@@ -50,11 +60,23 @@ pub fn read_segment_bytes(directory: &Path, committee: &Committee) -> io::Result
 pub fn restore_format(
     directory: &Path,
     committee: &Committee,
-    LedgerOptions { disk, segment_bytes, .. }: &LedgerOptions,
+    LedgerOptions { key, disk, segment_bytes, .. }: &LedgerOptions,
 ) -> io::Result<Option<PathBuf>> {
-    let mut content = encode(&(MAGIC, VERSION, committee.get_ledger_id(), segment_bytes));
+    let mut content =
+        encode(&(MAGIC, VERSION, committee.get_ledger_id(), segment_bytes, compute_key_id(key)));
     append_checksum(&mut content, 0, 0);
     restore_file(disk, directory.join(FORMAT_FILE), &content)
+}
+
+/// Returns whether the format file is intact and names another key or none, as it does after a key
+/// rotation or an upgrade. A rebuild is then no sign of damage.
+pub fn names_other_key(directory: &Path, key: &StorageKey) -> io::Result<bool> {
+    let content = read_checked_file(&directory.join(FORMAT_FILE))?;
+    Ok(content.is_some_and(|content| !content.ends_with(&compute_key_id(key))))
+}
+
+fn compute_key_id(key: &StorageKey) -> [u8; MAC_BYTES] {
+    key.derive_key("kiravale/storage-key-id/v2", &()).compute_mac(0, &[])
 }
 
 pub fn remove_obsolete_files(disk: &Disk, directory: &Path) -> io::Result<()> {

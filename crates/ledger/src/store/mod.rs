@@ -43,7 +43,7 @@ pub use scan::ScanError;
 pub use scanner::LedgerScanner;
 pub use set_history::{MissingSetChange, load_committee, store_committee};
 
-use crate::{Disk, StorageKey};
+use crate::{DamageLog, Disk, StorageKey};
 
 /// The key, the disk and the sizes of a [`Ledger`]. Only tests need other sizes than the defaults.
 #[derive(Debug, Clone)]
@@ -53,6 +53,8 @@ pub struct LedgerOptions {
     pub key: StorageKey,
     /// The disk, through which faults are injected.
     pub disk: Disk,
+    /// Receives what recovery and the checks find.
+    pub damage_log: DamageLog,
     /// The length of a full segment file. It must not change for an existing ledger.
     pub segment_bytes: u64,
     /// The block bytes between two stored certificates.
@@ -70,6 +72,7 @@ impl Default for LedgerOptions {
         Self {
             key: StorageKey::PUBLIC,
             disk: Disk::default(),
+            damage_log: DamageLog::default(),
             segment_bytes: 64 << 20,
             certificate_interval_bytes: 1 << 20,
             checkpoint_interval_bytes: 64 << 20,

@@ -40,6 +40,10 @@ pub fn recover_ledger(
     options: LedgerOptions,
 ) -> io::Result<Ledger> {
     options.disk.create_directory(directory)?;
+    if layout::names_other_key(directory, &options.key)? {
+        tracing::info!("rebuilding the indexes, which have an older format or another key");
+        options.disk.remove_file(&directory.join(CHECKPOINT_FILE))?;
+    }
     layout::restore_format(directory, &committee, &options)?;
     layout::remove_obsolete_files(&options.disk, directory)?;
     for name in [SEGMENT_DIRECTORY, INDEX_DIRECTORY] {
@@ -60,6 +64,7 @@ pub fn recover_ledger(
                     let end = Position(damaged_position.unwrap_or(start).0 + 1);
                     tracing::error!(%start, reason, "the stored ledger is damaged");
                     ledger.shared.integrity.request_full_check();
+                    recovery.options.damage_log.record_positions(&(start..end));
                     ledger.lost_positions = Some(start..end);
                 }
                 return finish_recovery(ledger, target);
@@ -88,6 +93,7 @@ impl Recovery<'_> {
             match checkpoint.and_then(|checkpoint| self.load_checkpoint(checkpoint, target)) {
                 Err(error) if is_damage(&error) => {
                     tracing::warn!(%error, "rebuilding the ledger's derived files");
+                    self.options.damage_log.record_file(Path::new(INDEX_DIRECTORY));
                 }
                 result => return result,
             }

@@ -2,7 +2,7 @@
 //! every validator, and names its file without a directory listing.
 
 use std::fs::{self, File};
-use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::io::{self, Seek, SeekFrom, Write};
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -11,7 +11,7 @@ use bytes::Bytes;
 use kiravale_types::Timestamp;
 
 use super::layout::{DISCARDED_DIRECTORY, SEGMENT_DIRECTORY, ignore_damage, new_damage_error};
-use crate::file_system::{disable_read_ahead, read_from_device};
+use crate::file_system::{disable_read_ahead, read_available, read_from_device};
 use crate::{AppendFile, Disk, DiskFile, FileSystem};
 
 /// Discarded bytes are kept only if the disk has room for them this many times, so that keeping a
@@ -164,13 +164,13 @@ impl Segments {
         if self.access == Access::Device {
             return read_from_device(&path, start..start + length);
         }
-        let Some(mut file) = ignore_damage(File::open(path))? else { return Ok(Bytes::new()) };
+        let Some(file) = ignore_damage(File::open(path))? else { return Ok(Bytes::new()) };
         if self.access == Access::Random {
             disable_read_ahead(&file);
         }
-        file.seek(SeekFrom::Start(start))?;
-        let mut bytes = Vec::with_capacity(length as usize);
-        file.take(length).read_to_end(&mut bytes)?;
+        let mut bytes = vec![0; length as usize];
+        let read_bytes = read_available(&file, &mut bytes, start, length as usize)?;
+        bytes.truncate(read_bytes);
         Ok(bytes.into())
     }
 
@@ -210,7 +210,7 @@ impl Segments {
     pub fn open_private_file(&self, disk: &Disk, index: u64) -> io::Result<DiskFile> {
         let path = self.get_path(index);
         if ignore_damage(path.metadata())?.is_some_and(|metadata| metadata.nlink() > 1) {
-            disk.replace_file(&path, &fs::read(&path)?)?;
+            disk.replace_file(&path, &read_from_device(&path, 0..self.segment_bytes)?)?;
         }
         disk.open_random_access(&path)
     }

@@ -48,7 +48,9 @@ pub(super) fn load_complete_committee(
     layout::read_segment_bytes(directory, &known)?;
     let committee = load_committee(directory, known);
     for head in read_newest_heads(directory, &committee)? {
-        if let Err(CertificateError::ValidatorSet(_)) = head.verify(&committee) {
+        if let Err(CertificateError::ValidatorSet(_)) = head.verify(&committee)
+            && head.votes.body.digest == head.header.compute_hash()
+        {
             return Err(io::Error::other(MissingSetChange(committee.get_number())));
         }
     }

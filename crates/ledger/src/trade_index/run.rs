@@ -6,11 +6,10 @@
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use crate::file_system::read_from_device;
-use crate::{MAC_BYTES, StorageKey};
+use crate::{Disk, DiskFile, MAC_BYTES, StorageKey};
 
 const RECORD_BYTES: usize = 16;
 const PAGE_RECORD_COUNT: u64 = 255;
@@ -26,7 +25,7 @@ pub(super) type Record = (u64, u64);
 pub(super) struct Run {
     pub positions: Range<u64>,
     pub path: PathBuf,
-    file: File,
+    file: DiskFile,
     key: StorageKey,
 }
 
@@ -41,7 +40,12 @@ impl Run {
     /// Fails unless the first page is valid, which it is not after a change of `storage_key`.
     pub fn open(path: &Path, positions: Range<u64>, storage_key: &StorageKey) -> io::Result<Self> {
         let key = derive_run_key(&positions, storage_key);
-        let run = Self { file: File::open(path)?, positions, path: path.to_owned(), key };
+        let run = Self {
+            file: Disk::default().open_read_only(path)?,
+            positions,
+            path: path.to_owned(),
+            key,
+        };
         run.read_page(0).map(|_| run)
     }
 
@@ -132,7 +136,7 @@ impl Run {
         let record_count = remaining_count.min(PAGE_RECORD_COUNT) as usize;
         let mut page = vec![0; record_count * RECORD_BYTES + MAC_BYTES];
         let offset = index.checked_mul(PAGE_BYTES).ok_or(io::ErrorKind::UnexpectedEof)?;
-        self.file.read_exact_at(&mut page, offset)?;
+        self.file.read_at(&mut page, offset)?;
         let content = self.verify_page(index, &page)?;
         let words = content.as_chunks().0.as_chunks().0.iter();
         Ok(words

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use format::{FileHeader, ParsedFile, SYNC_MARK_BYTES, SyncMark, VERSION};
 use writer::{FileWriter, compute_initial_length};
 
-use crate::file_system::ignore_not_found;
+use crate::file_system::{ignore_not_found, is_media_error};
 use crate::{AppendFile, Disk, FileSystem, StorageKey};
 
 /// Holds the [`SyncMark`] of the last sync, the only evidence that the last group was not torn. It
@@ -146,6 +146,8 @@ impl<F: FileSystem> VoteLog<F> {
         records: impl IntoIterator<Item = R>,
     ) -> io::Result<LogPruner<F>> {
         self.sync()?;
+        // Another program may have replaced the file, so the next sync opens it by name.
+        self.sync_mark_file = None;
         let records: Vec<R> = records.into_iter().collect();
         self.run_or_poison(|log| match log.start_file(&records)? {
             Some(previous) => previous.end_file(),
@@ -307,7 +309,7 @@ impl<F: FileSystem> LogDirectory<F> {
     /// Returns the files of the newest log, oldest first and at least one, or why it is lost.
     fn read_files(&self) -> io::Result<Result<Vec<ParsedFile>, String>> {
         let sync_mark = match self.file_system.read_file(&self.path.join(SYNC_MARK_FILE)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+            Err(error) if error.kind() == io::ErrorKind::NotFound || is_media_error(&error) => None,
             bytes => SyncMark::decode(&bytes?),
         };
         let mut files: Vec<ParsedFile> = Vec::new();
@@ -317,7 +319,10 @@ impl<F: FileSystem> LogDirectory<F> {
                 break;
             }
             let path = self.get_path(sequence);
-            let file = format::parse_file(&self.file_system.read_file(&path)?, sync_mark)?;
+            let file = match self.file_system.read_file(&path) {
+                Err(error) if is_media_error(&error) => Err(error.to_string()),
+                bytes => format::parse_file(&bytes?, sync_mark)?,
+            };
             match file.and_then(|file| check_links(file, sequence, successor)) {
                 Ok(file) => files.push(file),
                 Err(reason) => return Ok(Err(format!("{}: {reason}", path.display()))),

@@ -2,6 +2,8 @@
 
 mod builder;
 mod catch_up;
+mod edited_files;
+mod file_editor;
 mod member_ids;
 mod recovery;
 mod repair;

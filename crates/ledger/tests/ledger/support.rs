@@ -14,6 +14,8 @@ use kiravale_types::{
 };
 use tempfile::TempDir;
 
+pub use crate::file_editor::list_files;
+
 pub const SEGMENT_BYTES: u64 = 4096;
 pub const CLIENT_COUNT: usize = 3;
 
@@ -152,21 +154,6 @@ pub fn verify_range(
 
 pub fn fetch_range(source: &TestLedger, offset: u64, length: u64) -> VerifiedRange {
     verify_range(download_range(source, offset, length).unwrap()).unwrap()
-}
-
-/// Returns the paths of the files below `directory`, relative to it and sorted.
-pub fn list_files(directory: &Path) -> Vec<PathBuf> {
-    let mut paths = Vec::new();
-    for entry in fs::read_dir(directory).unwrap().map(Result::unwrap) {
-        let name = PathBuf::from(entry.file_name());
-        if entry.path().is_dir() {
-            paths.extend(list_files(&entry.path()).iter().map(|path| name.join(path)));
-        } else {
-            paths.push(name);
-        }
-    }
-    paths.sort();
-    paths
 }
 
 pub fn copy_directory(source: &Path) -> TempDir {

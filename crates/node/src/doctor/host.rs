@@ -7,13 +7,16 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use kiravale_network::socket;
+use kiravale_types::Timestamp;
 use rustix::process::{Resource, getrlimit};
 
 use super::{Severity, Subject};
 use crate::DataDirectory;
+use crate::damage_reporter::DamageHistory;
 use crate::data_directory::measure_disk_space;
 use crate::instance::bind_listeners;
 
+const DAMAGE_WARNING_HOURS: u64 = 30 * 24;
 const MIN_OPEN_FILE_COUNT: u64 = 16_384;
 /// The kernel's overhead can take half of a buffer.
 const MIN_TCP_BUFFER_BYTES: usize = 2 * kiravale_proto::STREAM_WINDOW_BYTES as usize;
@@ -126,4 +129,17 @@ pub(super) fn check_sync_latency(path: &Path) -> Result<(Severity, String)> {
     } else {
         (Severity::Warning, format!("{message}, expected at most {MAX_SYNC_LATENCY:?}"))
     })
+}
+
+pub(super) fn check_damage_history(path: &Path) -> Result<(Severity, String)> {
+    let Some(record) = DamageHistory::read_file(path)?.last else {
+        return Ok((Severity::Ok, "the validator has found no damage or edit".to_owned()));
+    };
+    let age_hours = Timestamp::read_system_clock().duration_since(record.found_at).as_secs() / 3600;
+    let severity = if age_hours < DAMAGE_WARNING_HOURS { Severity::Warning } else { Severity::Ok };
+    let message = format!(
+        "{age_hours} h ago the validator found damage or an edit: {record}. It repairs that \
+         itself; find out whether the cause is the disk or an intruder"
+    );
+    Ok((severity, message))
 }

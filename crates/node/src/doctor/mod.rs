@@ -61,6 +61,7 @@ pub async fn diagnose_validator(path: &Path) -> Vec<Finding> {
     findings.insert(0, Finding::new("configuration", host::check_configuration(&subject).await));
     findings.push(Finding::new("disk space", host::check_disk_space(path)));
     findings.push(Finding::new("disk latency", host::check_sync_latency(path)));
+    findings.push(Finding::new("stored files", host::check_damage_history(path)));
     match peers::check_cluster(&subject).await {
         Ok(cluster_findings) => findings.extend(cluster_findings),
         Err(error) => findings.push(Finding::new("peers", Err(error))),

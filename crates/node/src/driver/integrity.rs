@@ -15,6 +15,8 @@ use kiravale_types::Position;
 use kiravale_types::status::Phase;
 use parking_lot::Mutex;
 
+use super::log_thread::LogQueue;
+use crate::DataDirectory;
 use crate::catch_up::RepairClient;
 use crate::core_handle::CoreHandle;
 use crate::identity_files::IdentityFiles;
@@ -32,7 +34,10 @@ const REPAIR_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 pub struct IntegrityContext {
     pub reader: LedgerReader,
     pub trade_index: Arc<TradeIndex>,
-    pub identity_files: IdentityFiles,
+    /// Locked while they are rewritten.
+    pub identity_files: Mutex<IdentityFiles>,
+    /// `None` without a vote.
+    pub log_queue: Option<Arc<LogQueue>>,
     pub validator_count: usize,
     pub core: CoreHandle,
     pub repair_client: RepairClient,
@@ -154,6 +159,10 @@ impl IntegrityContext {
         }
         let Some(report) = self.check_all_files(f64::INFINITY)? else { return Ok(None) };
         let (CheckReport { height, read_bytes, .. }, duration) = (report, started_at.elapsed());
+        // The vote log's content is in memory, so rewriting it is simpler than comparing it.
+        if let Some(queue) = &self.log_queue {
+            self.wait_for(queue.renew_files())??;
+        }
         if last.is_none_or(|last| last.number != number) {
             tracing::info!(%height, read_bytes, ?duration, "the stored ledger is intact");
         }
@@ -173,8 +182,12 @@ impl IntegrityContext {
 
     /// Checks and repairs the files outside the ledger's directory. Returns whether they were intact.
     fn check_other_files(&self, handler: &mut impl CheckHandler) -> io::Result<bool> {
-        Ok(self.identity_files.restore_files()?.is_empty()
-            & self.trade_index.check_files(|byte_count| handler.handle_progress(byte_count))?)
+        let mut names = self.identity_files.lock().restore_files()?;
+        if !self.trade_index.check_files(|byte_count| handler.handle_progress(byte_count))? {
+            names.push(DataDirectory::TRADE_INDEX_DIRECTORY);
+        }
+        names.iter().for_each(|name| self.reader.get_damage_log().record_file(name.as_ref()));
+        Ok(names.is_empty())
     }
 
     fn create_checker(&self, bytes_per_s: f64) -> LedgerChecker<Repairer<'_>> {
@@ -191,6 +204,18 @@ impl IntegrityContext {
     /// A failure restarts the validator, which rebuilds a damaged request index.
     fn convert_failure(&self, error: ScanError) -> io::Result<()> {
         if self.checks.is_closed() { Ok(()) } else { Err(io::Error::other(error)) }
+    }
+
+    /// Runs `task` until it completes or the threads stop.
+    fn wait_for<T>(&self, task: impl Future<Output = T>) -> io::Result<T> {
+        let mut task = std::pin::pin!(task);
+        loop {
+            let poll = async { tokio::time::timeout(WATCH_INTERVAL, &mut task).await };
+            match self.runtime.block_on(poll) {
+                Ok(output) => return Ok(output),
+                Err(_) => self.sleep_until(Instant::now())?,
+            }
+        }
     }
 
     fn sleep_until(&self, time: Instant) -> io::Result<()> {
@@ -221,15 +246,7 @@ impl CheckHandler for Repairer<'_> {
         tracing::error!(?offsets, %corruption, "the stored ledger is damaged; fetching the range");
         self.report.get_or_insert_with(|| context.open_report(positions));
         loop {
-            let mut attempt = std::pin::pin!(context.repair_client.fetch_range(offsets.clone()));
-            let range = loop {
-                let poll = async { tokio::time::timeout(WATCH_INTERVAL, &mut attempt).await };
-                match context.runtime.block_on(poll) {
-                    Ok(range) => break range,
-                    Err(_) => context.sleep_until(Instant::now())?,
-                }
-            };
-            match range {
+            match context.wait_for(context.repair_client.fetch_range(offsets.clone()))? {
                 Some(range) => return Ok(range),
                 None => context.sleep_until(Instant::now() + REPAIR_RETRY_INTERVAL)?,
             }

@@ -31,7 +31,14 @@ pub enum LedgerCommand {
         reread_number: u64,
     },
     /// Deletes old vote log files once the earlier commits are durable.
-    PruneLog(LogPruner),
+    PruneLog(Pruning),
+}
+
+/// The deletion of the vote log files before one rotation.
+pub struct Pruning {
+    pub pruner: LogPruner,
+    /// They are notified after it.
+    pub waiters: Vec<oneshot::Sender<()>>,
 }
 
 /// The thread that builds, commits and imports blocks.
@@ -39,7 +46,7 @@ pub struct LedgerThread {
     pub ledger: Ledger,
     pub core: CoreHandle,
     pub api: Api,
-    pub log_pruners: Arc<WorkQueue<LogPruner>>,
+    pub log_pruners: Arc<WorkQueue<Pruning>>,
     /// The `reread_number` of each requested check.
     pub checks: Arc<WorkQueue<u64>>,
 }
@@ -119,12 +126,14 @@ impl LedgerThread {
 }
 
 /// Syncs the ledger and deletes the vote log files that it makes redundant.
-pub fn run_pruner_thread(pruners: &WorkQueue<LogPruner>, syncer: LedgerSyncer) -> io::Result<()> {
+pub fn run_pruner_thread(pruners: &WorkQueue<Pruning>, syncer: LedgerSyncer) -> io::Result<()> {
     while let Some(mut pruners) = pruners.take_all(None) {
         // The last rotation's pruner also deletes the files of the earlier ones.
-        if let Some(pruner) = pruners.pop() {
+        if let Some(Pruning { pruner, waiters }) = pruners.pop() {
             syncer.sync()?;
             pruner.prune()?;
+            let waiters = pruners.into_iter().flat_map(|earlier| earlier.waiters).chain(waiters);
+            waiters.for_each(|waiter| _ = waiter.send(()));
         }
     }
     Ok(())

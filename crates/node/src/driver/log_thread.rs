@@ -8,8 +8,10 @@ use std::time::Instant;
 use bytes::Bytes;
 use kiravale_consensus::{Event, SyncTicket};
 use kiravale_ledger::VoteLog;
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
 
-use super::ledger_thread::{LedgerCommand, LedgerQueue};
+use super::ledger_thread::{LedgerCommand, LedgerQueue, Pruning};
 use crate::core_handle::CoreHandle;
 use crate::queue::WorkQueue;
 
@@ -33,6 +35,7 @@ pub struct LogQueue {
     commands: WorkQueue<LogCommand>,
     backlog_bytes: AtomicUsize,
     is_rotation_due: AtomicBool,
+    renewal_waiters: Mutex<Vec<oneshot::Sender<()>>>,
 }
 
 /// Performs the commands of `queue` until it is closed. After an error it reports no further sync.
@@ -52,7 +55,9 @@ pub fn run_log_thread(
                 LogCommand::Append(parts) => log.append(parts)?,
                 LogCommand::Sync(ticket) => last_ticket = Some(ticket),
                 LogCommand::Rotate(records) => {
-                    ledger_queue.push(LedgerCommand::PruneLog(log.rotate(records)?));
+                    let waiters = std::mem::take(&mut *queue.renewal_waiters.lock());
+                    let pruning = Pruning { pruner: log.rotate(records)?, waiters };
+                    ledger_queue.push(LedgerCommand::PruneLog(pruning));
                     // A rotation rewrites everything uncommitted. With a large backlog it must be
                     // rare, or the rewriting keeps the backlog large.
                     let snapshot_bytes = log.get_file_bytes();
@@ -87,7 +92,15 @@ impl LogQueue {
         self.backlog_bytes.load(Ordering::Relaxed) > MAX_BACKLOG_BYTES
     }
 
-    /// Returns `true` once for each file that has become large.
+    /// Returns once the log consists of files that were written from memory after the call (S1).
+    pub async fn renew_files(&self) -> io::Result<()> {
+        let (sender, receiver) = oneshot::channel();
+        self.renewal_waiters.lock().push(sender);
+        self.is_rotation_due.store(true, Ordering::Relaxed);
+        receiver.await.map_err(|_| io::Error::other("the vote log has failed"))
+    }
+
+    /// Returns `true` once for each file that has become large, and for each renewal.
     pub fn take_rotation_request(&self) -> bool {
         self.is_rotation_due.swap(false, Ordering::Relaxed)
     }

@@ -28,6 +28,7 @@ use crate::core_handle::CoreHandle;
 use crate::data_directory::find_own_index;
 use crate::driver::core_thread::{CoreThread, Dispatcher};
 use crate::driver::integrity::IntegrityContext;
+use crate::driver::log_thread::LogQueue;
 use crate::driver::peer_input::PeerInput;
 #[cfg(feature = "fault-injection")]
 use crate::faults::{CoreFaults, FaultSettings, apply_fault_changes};
@@ -161,10 +162,11 @@ impl Instance {
         let (catch_up_goal, goal) = watch::channel(CatchUpGoal::default());
         let consortium = Consortium::from_committee(directory.genesis.clone(), committee.clone());
         let client = create_client(consortium.clone(), &key)?;
+        let log_queue = Arc::<LogQueue>::default();
         if let Some((log, core_thread)) = voter {
             let dispatcher = Dispatcher {
                 transport: transport.clone(),
-                log_queue: Arc::default(),
+                log_queue: log_queue.clone(),
                 ledger_queue: ledger_queue.clone(),
                 verification_pool,
                 catch_up_goal,
@@ -198,7 +200,9 @@ impl Instance {
                 disk: disk.clone(),
                 data_directory: directory.path.clone(),
                 genesis: directory.genesis.clone(),
-            },
+            }
+            .into(),
+            log_queue: (!is_follower).then_some(log_queue),
             validator_count: committee.get_size(),
             core: core.clone(),
             repair_client: bulk_router.get_repair_client(),
@@ -209,6 +213,8 @@ impl Instance {
         });
         instance.spawn_integrity_threads(integrity.clone(), lost_positions)?;
         tokio::spawn(submit_matches(client.clone(), key.get_public_key(), api.clone(), integrity));
+        let reporter = environment.monitor.damage_reporter.clone();
+        tokio::spawn(reporter.report_findings(client.clone(), key.get_public_key(), api.clone()));
         let watcher = SetWatcher {
             data_directory: directory.path.clone(),
             committee: committee.clone(),

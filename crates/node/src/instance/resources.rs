@@ -23,7 +23,7 @@ use crate::membership::{create_client, poll_peers};
 
 /// Opens the ledger. If its validator-set history is damaged, the peers supply the changes.
 pub(super) fn open_ledger(
-    Environment { directory, disk, .. }: &Environment,
+    Environment { directory, disk, monitor, .. }: &Environment,
     runtime: &Runtime,
 ) -> Result<Ledger> {
     let path = directory.path.join(DataDirectory::LEDGER_DIRECTORY);
@@ -35,8 +35,12 @@ pub(super) fn open_ledger(
     // Opening may find the seal of a later set, which rotates the key.
     let open = |mut committee: Arc<Committee>| loop {
         let key = load_key(&committee)?;
-        let options =
-            LedgerOptions { key: key.clone(), disk: disk.clone(), ..LedgerOptions::default() };
+        let options = LedgerOptions {
+            key: key.clone(),
+            disk: disk.clone(),
+            damage_log: monitor.damage_reporter.log.clone(),
+            ..LedgerOptions::default()
+        };
         let ledger = Ledger::open(&path, committee, options)?;
         committee = ledger.get_committee().clone();
         if load_key(&committee)? == key {

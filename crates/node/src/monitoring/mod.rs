@@ -28,6 +28,7 @@ pub(crate) use self::admission_metrics::{AdmissionOutcome, Stage};
 pub(crate) use self::event_metrics::EventMetrics;
 pub use self::http_server::serve_plain_http;
 use crate::api::Api;
+use crate::damage_reporter::DamageReporter;
 
 const DEFAULT_PORT: u16 = 7300;
 
@@ -35,6 +36,7 @@ const DEFAULT_PORT: u16 = 7300;
 #[derive(Clone)]
 pub(crate) struct Monitor {
     data_directory: Arc<PathBuf>,
+    pub damage_reporter: Arc<DamageReporter>,
     /// `None` while the validator recovers from its files.
     api: Arc<Mutex<Option<Api>>>,
 }
@@ -61,8 +63,12 @@ pub(crate) fn check_readiness(status: &Status) -> Result<(), &'static str> {
 }
 
 impl Monitor {
-    pub fn new(data_directory: PathBuf) -> Self {
-        Self { data_directory: Arc::new(data_directory), api: Arc::default() }
+    pub fn new(data_directory: PathBuf, damage_reporter: DamageReporter) -> Self {
+        Self {
+            data_directory: Arc::new(data_directory),
+            damage_reporter: Arc::new(damage_reporter),
+            api: Arc::default(),
+        }
     }
 
     pub fn attach_instance(&self, api: Api) -> Attachment {
@@ -119,7 +125,11 @@ fn bind_default_address() -> io::Result<TcpListener> {
 }
 
 async fn get_metrics(State(monitor): State<Monitor>) -> impl IntoResponse {
-    let text = scrape::encode_metrics(&monitor.data_directory, monitor.get_api().as_ref());
+    let text = scrape::encode_metrics(
+        &monitor.data_directory,
+        &monitor.damage_reporter,
+        monitor.get_api().as_ref(),
+    );
     let text = text.map_err(|error| (StatusCode::INTERNAL_SERVER_ERROR, error.to_string()));
     ([(CONTENT_TYPE, prometheus::TEXT_FORMAT)], text)
 }

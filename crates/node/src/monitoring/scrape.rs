@@ -11,13 +11,18 @@ use prometheus::{Gauge, GaugeVec, IntCounter, IntCounterVec, Registry, Result, T
 
 use super::check_readiness;
 use crate::api::Api;
+use crate::damage_reporter::DamageReporter;
 use crate::data_directory::measure_disk_space;
 
 /// The metrics of one scrape.
 struct Scrape(Registry);
 
 /// `api` is `None` while the validator recovers from its files.
-pub(super) fn encode_metrics(data_directory: &Path, api: Option<&Api>) -> Result<String> {
+pub(super) fn encode_metrics(
+    data_directory: &Path,
+    damage: &DamageReporter,
+    api: Option<&Api>,
+) -> Result<String> {
     let scrape = Scrape(Registry::new_custom(Some("kiravale".to_owned()), None)?);
     let version = [([env!("CARGO_PKG_VERSION")], 1.0)];
     scrape.add_gauges("build_info", "The version of the binary.", ["version"], version)?;
@@ -32,6 +37,13 @@ pub(super) fn encode_metrics(data_directory: &Path, api: Option<&Api>) -> Result
         let help = "The size of the data directory's file system.";
         scrape.add_gauge("disk_size_bytes", help, space.size_bytes as f64)?;
     }
+    let help = "The edits and other damage that this process has found in its files.";
+    let finding_count = IntCounter::new("damage_findings_total", help)?;
+    finding_count.inc_by(damage.log.get_finding_count());
+    scrape.0.register(Box::new(finding_count))?;
+    let help = "When it last found damage in its files, also before a restart, or 0.";
+    let found_at = damage.get_last_time().map_or(0.0, |time| time.0 as f64 / 1e3);
+    scrape.add_gauge("damage_found_timestamp_seconds", help, found_at)?;
     if let Some(api) = api {
         scrape.add_ledger_metrics(api)?;
         // A replica observes no mode and no peers, and their defaults would raise alerts.
@@ -62,6 +74,13 @@ impl Scrape {
         let entry_count = IntCounter::new("entries_total", "The entries in the ledger.")?;
         entry_count.inc_by(status.entry_count);
         self.0.register(Box::new(entry_count))?;
+        let registry = &api.get_chain_state().registry;
+        let counts = context.committee.get_validators().iter().map(|member| {
+            let summary = registry.get_damage_summary(&member.name);
+            ([member.name.as_str()], summary.map_or(0.0, |summary| summary.record_count as f64))
+        });
+        let help = "The ledger's records of damage that the member's validator found in its files.";
+        self.add_gauges("damage_records", help, ["member"], counts)?;
         let ledger_bytes = context.ledger.get_byte_count() as f64;
         self.add_gauge("ledger_bytes", "The size of the stored ledger.", ledger_bytes)
     }

@@ -6,6 +6,7 @@ use std::num::NonZeroU16;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use super::DamageRecord;
 use crate::encoding::{decode, encode};
 use crate::limits::MAX_ADDRESS_BYTES;
 use crate::{DecodeError, Digest, Height, PublicKey, SecretKey, Signable, Signature, VrfPublicKey};
@@ -29,6 +30,13 @@ pub enum GovernanceEntry {
         height: Height,
         /// Its header hash.
         head: Digest,
+    },
+    /// A validator states that it has found damage in its files (T3). Its validator key signs the entry.
+    Damage {
+        /// The validator's member.
+        member: String,
+        /// The findings.
+        record: DamageRecord,
     },
 }
 

@@ -1,6 +1,7 @@
 //! Governance: the entries that change the registered keys and the validator set, and the state that
 //! they produce.
 
+mod damage;
 mod entry;
 mod member_proof;
 mod proposals;
@@ -9,6 +10,7 @@ mod rules;
 mod set_change;
 mod view;
 
+pub use damage::{DamageRecord, DamageSummary};
 pub use entry::{Addresses, GovernanceAction, GovernanceEntry, ProvenKey, ValidatorKeys};
 pub use member_proof::verify_member_proof;
 pub use proposals::Proposal;

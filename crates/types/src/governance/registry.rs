@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
 use super::member_proof::ProofIndex;
-use super::{Proposal, SetMember, ValidatorKeys};
+use super::{DamageSummary, Proposal, SetMember, ValidatorKeys};
 use crate::limits::{MAX_VALIDATOR_COUNT, MIN_VALIDATOR_CAPACITY};
 use crate::{Genesis, Height, PublicKey, RequestKey, Timestamp, ValidatorIndex, ValidatorSet};
 
@@ -24,6 +24,8 @@ pub struct Registry {
     pub(super) keys: Arc<BTreeMap<PublicKey, KeyRecord>>,
     pub(super) proposals: Vec<Proposal>,
     pub(super) proof_index: ProofIndex,
+    /// By member name.
+    pub(super) damage_summaries: BTreeMap<String, DamageSummary>,
 }
 
 /// A member's permanent number: the first index of its name in [`Registry::get_members`]. A member
@@ -160,6 +162,7 @@ impl Registry {
             keys: Arc::new(keys),
             proposals: Vec::new(),
             proof_index: ProofIndex::default(),
+            damage_summaries: BTreeMap::new(),
         }
     }
 

@@ -40,6 +40,10 @@ pub enum GovernanceError {
         "the signer has no outstanding Match, or height is not between its approval and the head"
     )]
     UnexpectedMatch,
+    #[error(
+        "the signer is not the member's validator, or recorded damage less than 10 minutes ago"
+    )]
+    UnexpectedDamageRecord,
     #[error("no open proposal has this id: it was executed or withdrawn, or has expired")]
     UnknownProposal,
     #[error("the member has already approved the proposal")]
@@ -94,6 +98,9 @@ impl Registry {
         let authorization = Authorization { position: location.position, signer };
         match entry.map_err(|_| GovernanceError::Malformed)? {
             GovernanceEntry::Match { height, .. } => self.apply_match(&signer, height, location),
+            GovernanceEntry::Damage { member, record } => {
+                self.apply_damage_record(&signer, member, &record, location.timestamp)
+            }
             GovernanceEntry::Propose(action) => {
                 let member = self.find_governing_member(&signer)?;
                 let name = member.validator.name.clone();

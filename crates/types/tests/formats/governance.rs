@@ -7,8 +7,8 @@ use std::sync::Arc;
 use kiravale_types::encoding::{format_json, parse_json};
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::governance::{
-    EntryLocation, GovernanceAction as Action, GovernanceEntry as Entry, GovernanceError as Error,
-    Proposal, ProvenKey, SetChangeError, ValidatorKeys,
+    DamageRecord, EntryLocation, GovernanceAction as Action, GovernanceEntry as Entry,
+    GovernanceError as Error, Proposal, ProvenKey, SetChangeError, ValidatorKeys,
 };
 use kiravale_types::{
     Addresses, CertificateError, CommitCertificate, Digest, EntryKind, Height, Position, Registry,
@@ -277,4 +277,26 @@ fn change_needs_the_outgoing_quorum_the_seal_kind_and_the_next_number() {
     let record = outgoing.certify_single_entry(Height(5), outgoing.sign_request(0, &content));
     assert_eq!(outgoing.committee.apply_change(&record).err(), Some(SetChangeError::NotNextSet(1)));
     assert_eq!(incoming.committee.apply_change(&seal).err(), Some(SetChangeError::NotNextSet(2)));
+}
+
+#[test]
+fn only_a_members_own_validator_records_damage_and_at_most_once_in_ten_minutes() {
+    let mut ledger = Ledger::new(4);
+    let member = ledger.consortium.genesis.members[1].name.clone();
+    let build_entry = |file_count| {
+        let files = vec!["head".to_owned(); file_count];
+        let record = DamageRecord { found_at: Timestamp(0), files, positions: None };
+        Entry::Damage { member: member.clone(), record }
+    };
+    let (keys, refusal) =
+        (ledger.consortium.validator_keys.clone(), Err(Error::UnexpectedDamageRecord));
+    assert_eq!(ledger.apply_entry(1, build_entry(1)), refusal);
+    assert_eq!(ledger.apply_signed(&keys[2], build_entry(1)), refusal);
+    assert_eq!(ledger.apply_signed(&keys[1], build_entry(33)), Err(Error::Malformed));
+    ledger.apply_signed(&keys[1], build_entry(32)).unwrap();
+    ledger.location.timestamp.0 += 599_999;
+    assert_eq!(ledger.apply_signed(&keys[1], build_entry(1)), refusal);
+    ledger.location.timestamp.0 += 1;
+    ledger.apply_signed(&keys[1], build_entry(1)).unwrap();
+    assert_eq!(ledger.registry.get_damage_summary(&member).unwrap().record_count, 2);
 }

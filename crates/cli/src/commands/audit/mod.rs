@@ -1,6 +1,7 @@
 //! `kiravale audit`.
 
 mod compare;
+mod damage;
 mod evidence_files;
 mod follow;
 mod verify;
@@ -15,12 +16,15 @@ pub enum Arguments {
     Compare(compare::Arguments),
     /// Verify a stored ledger offline, and name its first bad position
     Verify(verify::Arguments),
+    /// List the damage and edits that validators have found and repaired in their own files
+    Damage(damage::Arguments),
 }
 
 pub fn run_audit(arguments: &Arguments) -> Result<()> {
     match arguments {
         Arguments::Follow(arguments) => crate::run_async(follow::follow_ledger(arguments)),
         Arguments::Compare(arguments) => crate::run_async(compare::compare_validators(arguments)),
+        Arguments::Damage(arguments) => crate::run_async(damage::print_damage_records(arguments)),
         Arguments::Verify(arguments) => verify::verify_history(arguments),
     }
 }

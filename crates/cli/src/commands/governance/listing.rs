@@ -63,6 +63,7 @@ pub fn describe_governance(entry: &Entry) -> Option<String> {
             }
             GovernanceEntry::Approve(id) => format!("approval of proposal {id}"),
             GovernanceEntry::Withdraw(id) => format!("withdrawal from proposal {id}"),
+            GovernanceEntry::Damage { member, record } => format!("Damage at {member}: {record}"),
             GovernanceEntry::Match { height, .. } => format!("Match at height {height}"),
         },
         EntryKind::SetChange => {

@@ -221,7 +221,7 @@ async fn submit_entry(
         GovernanceEntry::Approve(id) | GovernanceEntry::Withdraw(id) => {
             (find_action(view, id), Some(id))
         }
-        GovernanceEntry::Match { .. } => (None, None),
+        GovernanceEntry::Match { .. } | GovernanceEntry::Damage { .. } => (None, None),
     };
     Ok(Outcome { position, action, proposal })
 }

@@ -173,7 +173,7 @@ fn extend_index(ledger: &LedgerReader, index: &TradeIndex) -> io::Result<()> {
     let Some(head) = ledger.get_head() else { return Ok(()) };
     let start = Position(index.get_entry_count());
     let range = ledger.read_range(start, u64::MAX, MAX_RANGE_BYTES, &head.header)?;
-    index.append_entries(&range.entries).or_else(|error| discard_if_damaged(index, error))
+    index.append_entries(&range.entries).or_else(|error| discard_if_damaged(ledger, index, error))
 }
 
 /// Fills `search`, and lowers its end if the page is full.
@@ -187,7 +187,7 @@ fn read_page(
     let (mut entries, mut byte_count) = (Vec::new(), 0);
     let mut unsearched = search.start.0..search.end.0;
     'search: while !unsearched.is_empty() {
-        for position in find_candidates(index, &search.query, &mut unsearched)? {
+        for position in find_candidates(ledger, index, &search.query, &mut unsearched)? {
             if !known_positions.contains(&position) {
                 let certificate = ledger.read_certificate(position, head)?;
                 let CommitCertificate { entry, merkle_path, .. } = certificate
@@ -215,6 +215,7 @@ fn read_page(
 
 /// Returns the next candidates in `unsearched`, and moves its start past them.
 fn find_candidates(
+    ledger: &LedgerReader,
     index: &TradeIndex,
     query: &SearchQuery,
     unsearched: &mut Range<u64>,
@@ -224,16 +225,21 @@ fn find_candidates(
         _ => TradeIndex::GOVERNANCE_KEY,
     };
     let found = index.find_positions(key, unsearched.clone(), MAX_TIMELINE_ENTRY_COUNT);
-    let found = found.or_else(|error| discard_if_damaged(index, error))?;
+    let found = found.or_else(|error| discard_if_damaged(ledger, index, error))?;
     let found = found.ok_or_else(|| io::Error::other("the trade index was discarded"))?;
     unsearched.start =
         found.get(MAX_TIMELINE_ENTRY_COUNT - 1).map_or(unsearched.end, |last| last.0 + 1);
     Ok(found)
 }
 
-fn discard_if_damaged<T>(index: &TradeIndex, error: io::Error) -> io::Result<T> {
+fn discard_if_damaged<T>(
+    ledger: &LedgerReader,
+    index: &TradeIndex,
+    error: io::Error,
+) -> io::Result<T> {
     if matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof) {
         tracing::error!(%error, "the trade index is damaged; rebuilding it");
+        ledger.get_damage_log().record_file(crate::DataDirectory::TRADE_INDEX_DIRECTORY.as_ref());
         index.clear_entries()?;
     }
     Err(error)

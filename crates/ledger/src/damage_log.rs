@@ -1,0 +1,49 @@
+//! The damage that a validator has found in its files and not yet reported (T3).
+
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+
+use kiravale_types::governance::DamageRecord;
+use kiravale_types::{Position, Timestamp};
+use parking_lot::Mutex;
+
+/// Clones share it, so it can outlive a ledger that the damage has stopped.
+#[derive(Debug, Default, Clone)]
+pub struct DamageLog(Arc<Mutex<State>>);
+
+#[derive(Debug, Default)]
+struct State {
+    unreported: Option<DamageRecord>,
+    finding_count: u64,
+}
+
+impl DamageLog {
+    /// Records that the file at `path` was not what the validator had written.
+    pub fn record_file(&self, path: &Path) {
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        self.add_finding(vec![name.into_owned()], None);
+    }
+
+    /// Records that the stored blocks, certificates or tables of `positions` were damaged.
+    pub fn record_positions(&self, positions: &Range<Position>) {
+        self.add_finding(Vec::new(), Some(positions.start.0..positions.end.0));
+    }
+
+    /// Returns the number of findings since the log was created.
+    pub fn get_finding_count(&self) -> u64 {
+        self.0.lock().finding_count
+    }
+
+    /// Returns the findings since the last call, as one record.
+    pub fn take_record(&self) -> Option<DamageRecord> {
+        self.0.lock().unreported.take()
+    }
+
+    fn add_finding(&self, files: Vec<String>, positions: Option<Range<u64>>) {
+        let (found_at, positions) = (Timestamp::read_system_clock(), positions.map(Into::into));
+        let state = &mut *self.0.lock();
+        DamageRecord { found_at, files, positions }.merge_into(&mut state.unreported);
+        state.finding_count += 1;
+    }
+}

@@ -1,0 +1,142 @@
+//! Records the damage that a validator has found: in a file at once, and then in the ledger (T3).
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use kiravale_client::Client;
+use kiravale_ledger::{DamageLog, Disk};
+use kiravale_types::encoding::{format_json, parse_json};
+use kiravale_types::governance::{DamageRecord, GovernanceEntry};
+use kiravale_types::text_file::parse_text_file;
+use kiravale_types::{PublicKey, Timestamp};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::api::Api;
+
+const FILE_NAME: &str = "damage.json";
+const VERSION: u8 = 1;
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// A record waits for this long without a finding, so that it holds all those of one edit.
+const QUIET_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_DEFERRAL_COUNT: u32 = 10;
+
+/// It outlives the validator's instances.
+pub(crate) struct DamageReporter {
+    pub log: DamageLog,
+    disk: Disk,
+    path: PathBuf,
+    history: Mutex<DamageHistory>,
+    /// The content of the file. Held while it is written.
+    stored_history: Mutex<DamageHistory>,
+}
+
+/// The content of the file. It holds only notices, so no answer or vote depends on it.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct DamageHistory {
+    version: u8,
+    /// The newest findings.
+    pub last: Option<DamageRecord>,
+    /// The findings that the ledger does not have yet.
+    unrecorded: Option<DamageRecord>,
+}
+
+impl DamageHistory {
+    const EMPTY: Self = Self { version: VERSION, last: None, unrecorded: None };
+
+    pub fn read_file(data_directory: &Path) -> anyhow::Result<Self> {
+        let path = data_directory.join(FILE_NAME);
+        if !path.try_exists()? {
+            return Ok(Self::EMPTY);
+        }
+        let history: Self = parse_text_file(&path, parse_json)?;
+        let is_valid =
+            history.version == VERSION && history.unrecorded.iter().all(DamageRecord::is_valid);
+        anyhow::ensure!(is_valid, "{path:?} is not a valid file of version {VERSION}");
+        Ok(history)
+    }
+}
+
+impl DamageReporter {
+    pub fn open(disk: Disk, data_directory: &Path) -> Self {
+        let (log, path) = (DamageLog::default(), data_directory.join(FILE_NAME));
+        let history = DamageHistory::read_file(data_directory).unwrap_or_else(|error| {
+            tracing::error!(error = format!("{error:#}"), "replacing a damaged file");
+            log.record_file(&path);
+            DamageHistory::EMPTY
+        });
+        Self { log, disk, path, stored_history: history.clone().into(), history: history.into() }
+    }
+
+    /// Returns when the validator last found damage, in this process or an earlier one.
+    pub fn get_last_time(&self) -> Option<Timestamp> {
+        self.history.lock().last.as_ref().map(|record| record.found_at)
+    }
+
+    /// Stores and submits the findings. It never returns. A replica can only store them.
+    pub async fn report_findings(self: Arc<Self>, client: Client, own_key: PublicKey, api: Api) {
+        let store_findings = async {
+            loop {
+                let reporter = self.clone();
+                _ = tokio::task::spawn_blocking(move || reporter.store_history()).await;
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+        };
+        let submit_findings = async {
+            let mut deferral_count = 0;
+            loop {
+                let finding_count = self.log.get_finding_count();
+                tokio::time::sleep(QUIET_INTERVAL).await;
+                // Continual edits must not postpone the record for ever.
+                deferral_count += 1;
+                if self.log.get_finding_count() == finding_count
+                    || deferral_count > MAX_DEFERRAL_COUNT
+                {
+                    deferral_count = 0;
+                    self.submit_record(&client, &own_key, &api).await;
+                }
+            }
+        };
+        tokio::join!(store_findings, submit_findings);
+    }
+
+    async fn submit_record(&self, client: &Client, own_key: &PublicKey, api: &Api) {
+        let Some(record) = self.history.lock().unrecorded.clone() else { return };
+        let (state, now) = (api.get_chain_state(), Timestamp::read_system_clock());
+        let Some(member) = state.registry.find_damage_reporter(own_key, now) else { return };
+        let entry = GovernanceEntry::Damage { member: member.to_owned(), record: record.clone() };
+        match client.submit_governance(&entry).await {
+            Ok(certificate) => {
+                tracing::warn!(position = %certificate.entry.position, %record, "recorded the damage");
+                // A record that has grown meanwhile is submitted again as a whole.
+                self.history.lock().unrecorded.take_if(|current| *current == record);
+            }
+            Err(error) => tracing::warn!(%error, "cannot record the damage in the ledger yet"),
+        }
+    }
+
+    fn store_history(&self) -> io::Result<()> {
+        let mut stored = self.stored_history.lock();
+        if let Some(record) = self.log.take_record() {
+            let mut history = self.history.lock();
+            history.last = Some(record.clone());
+            record.merge_into(&mut history.unrecorded);
+        }
+        let history = self.history.lock().clone();
+        if history != *stored {
+            self.disk.replace_file(&self.path, format_json(&history).as_bytes())?;
+            *stored = history;
+        }
+        Ok(())
+    }
+}
+
+impl Drop for DamageReporter {
+    fn drop(&mut self) {
+        if let Err(error) = self.store_history() {
+            tracing::error!(%error, path = ?self.path, "cannot store the findings");
+        }
+    }
+}
