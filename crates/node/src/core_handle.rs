@@ -33,8 +33,9 @@ pub struct CoreHandle {
 /// An event that waits for the core.
 pub(crate) struct QueuedEvent {
     pub event: Event,
-    /// For a heartbeat, which does not wake an idle core, its arrival.
-    pub deferred_at: Option<Instant>,
+    pub queued_at: Instant,
+    /// Whether it is a heartbeat, which does not wake an idle core.
+    pub is_deferred: bool,
     /// For an event from a peer, its share of that peer's input limit.
     pub _permit: Option<InputPermit>,
 }
@@ -116,10 +117,9 @@ impl CoreHandle {
                 | Event::Synced(_)
                 | Event::Message(_, Message::OptimisticProposal(_) | Message::BftProposal(_))
         );
-        let deferred_at =
-            matches!(event, Event::Message(_, Message::Heartbeat(_))).then(Instant::now);
-        let queued = QueuedEvent { event, deferred_at, _permit: permit };
-        self.inbox.extend([queued], deferred_at.is_none());
+        let is_deferred = matches!(event, Event::Message(_, Message::Heartbeat(_)));
+        let queued = QueuedEvent { event, queued_at: Instant::now(), is_deferred, _permit: permit };
+        self.inbox.extend([queued], !is_deferred);
         if is_critical {
             self.inbox.interrupt_pause();
         }

@@ -17,11 +17,13 @@ use tokio::sync::watch;
 
 use super::ledger_thread::{LedgerCommand, LedgerQueue};
 use super::log_thread::{LogCommand, LogQueue};
+use super::stage_trace::StageTrace;
 use crate::api::Api;
 use crate::catch_up::CatchUpGoal;
 use crate::core_handle::{CoreHandle, QueuedEvent};
 #[cfg(feature = "fault-injection")]
 use crate::faults::CoreFaults;
+use crate::monitoring::Stage;
 use crate::verification::VerificationPool;
 
 /// The shortest time between the starts of two rounds. Under load the thread then wakes once for
@@ -74,13 +76,21 @@ impl CoreThread {
         let mut deadline = Some(self.clock_origin);
         let mut idle_since = self.clock_origin;
         let mut reported_at = self.clock_origin;
+        let own_index = dispatcher.api.get_context().own_index;
+        let mut trace = StageTrace::new(&handle.metrics.stages, own_index);
         while let Some(mut events) = handle.inbox.take_all(deadline) {
             let started_at = Instant::now();
+            trace.observe_events(&events, started_at);
             if started_at >= reported_at + BACKLOG_REPORT_INTERVAL {
                 reported_at = started_at;
                 *handle.metrics.core.lock() = self.validator.collect_metrics();
                 let event = Event::Backlog(dispatcher.measure_backlog(handle));
-                events.push(QueuedEvent { event, deferred_at: None, _permit: None });
+                events.push(QueuedEvent {
+                    event,
+                    queued_at: started_at,
+                    is_deferred: false,
+                    _permit: None,
+                });
             }
             if dispatcher.log_queue.take_rotation_request() {
                 self.validator.request_log_rotation();
@@ -89,9 +99,11 @@ impl CoreThread {
             if handle.inbox.is_closed() {
                 return;
             }
+            trace.observe_actions(&actions, started_at, Instant::now());
             dispatcher.dispatch_actions(actions);
             log_status_change(&handle.get_status(), &status);
             handle.publish_status(Arc::new(status));
+            handle.metrics.stages.record_stage(Stage::CoreRound, started_at.elapsed());
             handle.inbox.pause_until(started_at + ROUND_INTERVAL);
             while dispatcher.log_queue.is_full() && !handle.inbox.is_closed() {
                 thread::sleep(ROUND_INTERVAL);
@@ -111,9 +123,9 @@ impl CoreThread {
         self.faults.reload_settings();
         let now = self.read_clocks();
         let mut monotonic = idle_since - self.clock_origin;
-        for QueuedEvent { event, deferred_at, .. } in events {
+        for QueuedEvent { event, queued_at, is_deferred, .. } in events {
             // Round trips include the wait for a busy core, but not that for an idle one.
-            let arrival = deferred_at.map_or(now.monotonic, |time| time - self.clock_origin);
+            let arrival = if is_deferred { queued_at - self.clock_origin } else { now.monotonic };
             monotonic = monotonic.max(arrival);
             #[cfg(feature = "fault-injection")]
             let Some(event) = self.faults.adversary.filter_event(event, now) else { continue };
@@ -178,7 +190,9 @@ impl Dispatcher {
                     is_verification_urgent |= is_urgent;
                 }
                 Action::Build(id, draft) => ledger_commands.push(LedgerCommand::Build(id, draft)),
-                Action::Commit(head) => ledger_commands.push(LedgerCommand::Commit(head)),
+                Action::Commit(head) => {
+                    ledger_commands.push(LedgerCommand::Commit(head, Instant::now()))
+                }
                 Action::CheckLedger { reread_number } => {
                     ledger_commands.push(LedgerCommand::Check { reread_number });
                 }

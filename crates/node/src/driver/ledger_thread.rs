@@ -11,6 +11,7 @@ use tokio::sync::oneshot;
 
 use crate::api::Api;
 use crate::core_handle::CoreHandle;
+use crate::monitoring::Stage;
 use crate::queue::WorkQueue;
 
 /// Imports that follow one another within this time share an fsync.
@@ -24,7 +25,8 @@ pub type LedgerQueue = WorkQueue<LedgerCommand>;
 /// Work that is ordered with respect to the ledger's commits.
 pub enum LedgerCommand {
     Build(BuildId, BlockDraft),
-    Commit(Arc<CertifiedHead>),
+    /// Appends the blocks up to a head, which the core committed at this time.
+    Commit(Arc<CertifiedHead>, Instant),
     /// Appends a downloaded range, and replies whether it connects to the head.
     Import(Box<VerifiedRange>, oneshot::Sender<bool>),
     Check {
@@ -80,11 +82,15 @@ impl LedgerThread {
             LedgerCommand::Build(id, draft) => {
                 self.core.push_event(Event::BlockBuilt(id, self.ledger.build(&draft)?));
             }
-            LedgerCommand::Commit(head) => {
+            LedgerCommand::Commit(head, committed_at) => {
                 let blocks = self.ledger.commit(&head)?;
                 if !blocks.is_empty() {
                     self.publish_registry()?;
                     self.api.notify_committed(&head, &blocks);
+                    self.core
+                        .metrics
+                        .stages
+                        .record_stage(Stage::IngressAppend, committed_at.elapsed());
                 }
             }
             LedgerCommand::Import(range, reply) => {

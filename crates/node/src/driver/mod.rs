@@ -15,6 +15,7 @@ pub mod integrity;
 pub mod ledger_thread;
 pub mod log_thread;
 pub mod peer_input;
+mod stage_trace;
 
 /// A third of the default scheduling weight, so that other programs cannot starve a ledger check.
 const LOW_PRIORITY_NICE_VALUE: i32 = 5;

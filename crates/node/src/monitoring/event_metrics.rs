@@ -10,6 +10,7 @@ use prometheus::core::Metric;
 use prometheus::{Histogram, IntCounter, IntCounterVec, Registry, histogram_opts, opts};
 
 use super::admission_metrics::AdmissionMetrics;
+use super::stages::StageMetrics;
 
 const SYNC_BOUNDS_MS: [u32; 11] = [1, 2, 5, 10, 20, 50, 100, 200, 500, 1000, 5000];
 /// The cost of the latency histogram grows with blocks, not with requests.
@@ -19,6 +20,7 @@ const MAX_BLOCK_SAMPLE_COUNT: usize = 4;
 pub(crate) struct EventMetrics {
     pub admission: AdmissionMetrics,
     pub core: Mutex<CoreMetrics>,
+    pub stages: StageMetrics,
     commit_latency: Histogram,
     vote_log_sync: Histogram,
     refusals: IntCounterVec,
@@ -42,6 +44,7 @@ impl Default for EventMetrics {
         Self {
             admission: AdmissionMetrics::default(),
             core: Mutex::default(),
+            stages: StageMetrics::default(),
             commit_latency: create_histogram(
                 "commit_latency_seconds",
                 "From admission at this validator to commit, for up to 4 requests per block.",
@@ -86,6 +89,7 @@ impl EventMetrics {
     }
 
     pub(super) fn register_metrics(&self, registry: &Registry) -> prometheus::Result<()> {
+        self.stages.register_metrics(registry)?;
         registry.register(Box::new(self.commit_latency.clone()))?;
         registry.register(Box::new(self.vote_log_sync.clone()))?;
         registry.register(Box::new(self.refusals.clone()))

@@ -7,6 +7,7 @@ mod admission_metrics;
 mod event_metrics;
 mod http_server;
 mod scrape;
+mod stages;
 
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::PathBuf;
@@ -27,6 +28,7 @@ use tokio::sync::oneshot;
 pub(crate) use self::admission_metrics::{AdmissionOutcome, Stage};
 pub(crate) use self::event_metrics::EventMetrics;
 pub use self::http_server::serve_plain_http;
+pub(crate) use self::stages::{Stage, StageMetrics};
 use crate::api::Api;
 use crate::damage_reporter::DamageReporter;
 
