@@ -59,6 +59,8 @@ def test_metrics_count_a_commit_and_cover_the_rules_dashboard_and_manual(devnet:
     metrics = read_metrics(devnet)
     assert metrics["kiravale_commit_latency_seconds_count"] >= 1
     assert metrics["kiravale_vote_log_sync_seconds_count"] >= 1
+    for stage in ["queue", "verification", "batch", "proposal", "commit", "reply"]:
+        assert metrics[f'kiravale_stage_seconds_count{{stage="ingress_{stage}"}}'] >= 1
     text = fetch_endpoint(devnet, "/metrics")
     subprocess.run(["promtool", "check", "metrics"], input=text, text=True, check=True)
 

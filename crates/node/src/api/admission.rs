@@ -70,13 +70,17 @@ impl Handlers {
     /// of a pending request is not verified again.
     pub(super) fn verify_admitted(
         self: &Arc<Self>,
-        admitted: Vec<(Request, Ticket)>,
+        mut admitted: Vec<(Request, Ticket)>,
         permits: OwnedSemaphorePermit,
     ) {
-        let (metrics, started_at) = (&self.context.core.metrics.admission, Instant::now());
+        let (metrics, started_at) = (&self.context.core.metrics, Instant::now());
+        let middle_index = admitted.len() / 2;
+        if let Some((_, ticket)) = admitted.get_mut(middle_index) {
+            ticket.is_traced = true;
+            metrics.stages.record_stage(Stage::IngressQueue, started_at - ticket.arrived_at);
+        }
         let mut unverified = Vec::with_capacity(admitted.len());
-        let check_copy = |(request, ticket): &(Request, Ticket)| {
-            metrics.record_stage(Stage::Queue, ticket.arrived_at);
+        let check_copy = |(request, _): &(Request, Ticket)| {
             let is_copy = self.pending.contains_copy(request);
             unverified.extend((!is_copy).then(|| request.clone()));
             let outcome = if is_copy {
@@ -84,7 +88,7 @@ impl Handlers {
             } else {
                 AdmissionOutcome::Verified
             };
-            metrics.count_outcome(outcome);
+            metrics.admission.count_outcome(outcome);
             is_copy
         };
         let copy_flags: Vec<_> = admitted.iter().map(check_copy).collect();
@@ -92,12 +96,6 @@ impl Handlers {
         let handle_results = move |_, results: Vec<Result<(), RequestError>>| {
             let (mut results, mut requests) = (results.into_iter(), Vec::new());
             for ((request, ticket), is_copy) in admitted.into_iter().zip(copy_flags) {
-                handlers
-                    .context
-                    .core
-                    .metrics
-                    .admission
-                    .record_stage(Stage::Verification, started_at);
                 match if is_copy { Ok(()) } else { results.next().expect("one per request") } {
                     Ok(()) => requests.extend(handlers.register_request(request, ticket)),
                     Err(error) => {
@@ -105,7 +103,9 @@ impl Handlers {
                     }
                 }
             }
-            handlers.context.core.submit_requests(requests, permits);
+            let core = &handlers.context.core;
+            core.metrics.stages.record_stage(Stage::IngressVerification, started_at.elapsed());
+            core.submit_requests(requests, permits);
         };
         // A full pool drops the callback, and with it the tickets, which then send refusals.
         let _ = self.context.verification.verify_requests(unverified, handle_results);

@@ -49,6 +49,8 @@ pub(super) enum Notice {
 /// The obligation to answer one submission. Dropping it sends [`RefusalCause::Overloaded`].
 pub(super) struct Ticket {
     pub arrived_at: Instant,
+    /// Whether it is a sample of `stage_seconds`.
+    pub is_traced: bool,
     tag: u64,
     byte_count: usize,
     /// `None` once the decision is sent.
@@ -58,7 +60,8 @@ pub(super) struct Ticket {
 /// A submission whose outcome is known but not built yet.
 pub(super) struct Decided {
     tag: u64,
-    decided_at: Instant,
+    /// Present if its ticket was traced.
+    decided_at: Option<Instant>,
     byte_count: usize,
     decision: Decision,
 }
@@ -262,14 +265,18 @@ impl Session {
             Decision::Refused(cause) => self.build_refusal(cause),
             Decision::Rejected(rejection) => Outcome::Rejected(rejection),
         };
-        self.handlers.context.core.metrics.admission.record_stage(Stage::Reply, decided_at);
+        if let Some(decided_at) = decided_at {
+            let stages = &self.handlers.context.core.metrics.stages;
+            stages.record_stage(Stage::IngressReply, decided_at.elapsed());
+        }
         Some((tag, outcome))
     }
 
     fn create_ticket(&mut self, tag: u64, byte_count: usize) -> Ticket {
         self.open_count += 1;
         self.open_bytes += byte_count;
-        Ticket { arrived_at: Instant::now(), tag, byte_count, sender: Some(self.sender.clone()) }
+        let sender = Some(self.sender.clone());
+        Ticket { arrived_at: Instant::now(), is_traced: false, tag, byte_count, sender }
     }
 
     async fn read_certificate(
@@ -313,7 +320,7 @@ impl Ticket {
         if let Some(sender) = self.sender.take() {
             let _ = sender.send(Notice::Decided(Decided {
                 tag: self.tag,
-                decided_at: Instant::now(),
+                decided_at: self.is_traced.then(Instant::now),
                 byte_count: self.byte_count,
                 decision,
             }));

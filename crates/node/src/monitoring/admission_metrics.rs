@@ -1,14 +1,8 @@
 //! The metrics of flow control between this validator and its clients (F1, F2).
 
-use std::time::Instant;
-
 use kiravale_flow::AdmissionStatistics;
-use prometheus::{
-    Gauge, Histogram, HistogramVec, IntCounter, IntCounterVec, Registry, Result,
-    exponential_buckets, histogram_opts, opts,
-};
+use prometheus::{Gauge, IntCounter, IntCounterVec, Registry, Result, opts};
 
-const STAGE_LABELS: [&str; 3] = ["queue", "verification", "reply"];
 const OUTCOME_LABELS: [&str; 6] = [
     "verified",
     "pending_duplicate",
@@ -29,18 +23,7 @@ pub(crate) enum AdmissionOutcome {
     QueueTimeout,
 }
 
-/// The parts of a request's latency outside consensus, in the order of [`STAGE_LABELS`].
-#[derive(Clone, Copy)]
-pub(crate) enum Stage {
-    Queue,
-    Verification,
-    Reply,
-}
-
 pub(crate) struct AdmissionMetrics {
-    stages: HistogramVec,
-    /// The children of `stages`.
-    stage_histograms: [Histogram; STAGE_LABELS.len()],
     outcomes: IntCounterVec,
     /// The children of `outcomes`.
     outcome_counters: [IntCounter; OUTCOME_LABELS.len()],
@@ -51,13 +34,7 @@ impl Default for AdmissionMetrics {
         let options =
             opts!("admission_requests_total", "Requests, by what admission did with them.");
         let outcomes = IntCounterVec::new(options, &["outcome"]).expect("the names are valid");
-        let bounds = exponential_buckets(0.00025, 2.0, 14).expect("the factor exceeds 1");
-        let options =
-            histogram_opts!("request_stage_seconds", "A request's time outside consensus.", bounds);
-        let stages = HistogramVec::new(options, &["stage"]).expect("the names are valid");
         Self {
-            stage_histograms: STAGE_LABELS.map(|it| stages.with_label_values(&[it])),
-            stages,
             outcome_counters: OUTCOME_LABELS.map(|it| outcomes.with_label_values(&[it])),
             outcomes,
         }
@@ -65,10 +42,6 @@ impl Default for AdmissionMetrics {
 }
 
 impl AdmissionMetrics {
-    pub fn record_stage(&self, stage: Stage, started_at: Instant) {
-        self.stage_histograms[stage as usize].observe(started_at.elapsed().as_secs_f64());
-    }
-
     pub fn count_outcome(&self, outcome: AdmissionOutcome) {
         self.outcome_counters[outcome as usize].inc();
     }
@@ -104,7 +77,6 @@ impl AdmissionMetrics {
         add_gauge("congested_members", help, state.congested_member_count as f64)?;
         let help = "The demand that it declares to its peers.";
         add_gauge("demand_bytes_per_second", help, state.demand_bytes_s as f64)?;
-        registry.register(Box::new(self.stages.clone()))?;
         registry.register(Box::new(self.outcomes.clone()))
     }
 }

@@ -25,7 +25,7 @@ use kiravale_consensus::{Phase, RefusalReason, Status};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-pub(crate) use self::admission_metrics::{AdmissionOutcome, Stage};
+pub(crate) use self::admission_metrics::AdmissionOutcome;
 pub(crate) use self::event_metrics::EventMetrics;
 pub use self::http_server::serve_plain_http;
 pub(crate) use self::stages::{Stage, StageMetrics};
