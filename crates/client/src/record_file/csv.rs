@@ -30,6 +30,11 @@ pub(super) fn is_row_like(line: &str) -> bool {
         && cells.clone().any(|cell| parse_kind(cell).is_ok())
 }
 
+/// Returns whether `text` ends inside a quoted cell.
+pub(super) fn has_open_quote(text: &str) -> bool {
+    text.matches('"').count() % 2 == 1 && text.split(SEPARATORS).any(|cell| cell.starts_with('"'))
+}
+
 impl Header {
     /// Returns `None` if no separator splits `line` into cells that include `kind` and `trade_id`.
     pub fn parse(line: &str) -> Result<Option<Self>, String> {

@@ -16,7 +16,7 @@ use kiravale_types::{EntryKind, RequestId, check_trade_id};
 use serde_json::value::RawValue;
 use sha2::{Digest, Sha256};
 
-use self::csv::{Header, is_row_like};
+use self::csv::{Header, has_open_quote, is_row_like};
 pub use self::file_id::FileId;
 use self::lines::LineReader;
 use crate::Record;
@@ -105,6 +105,8 @@ impl<R: BufRead> RecordReader<R> {
     /// The outer error ends the file, and the inner one only its row.
     fn read_row(&mut self) -> Result<Option<Result<Row, RowError>>, RowError> {
         let mut has_title = false;
+        // The last line above the header, after the earlier lines of its quoted cell.
+        let mut title = String::new();
         while let Some(line) = self.lines.read_line()? {
             let line_number = self.lines.line_number;
             let build_error = |message| RowError { line_number, message };
@@ -123,9 +125,17 @@ impl<R: BufRead> RecordReader<R> {
                     header.assign_fields(cells)
                 }
                 Format::Unknown | Format::Failed => {
-                    match Header::parse(&line).map_err(build_error)? {
+                    // Concatenating a title and a file leaves the file's byte-order mark here.
+                    let line = line.trim_start_matches('\u{feff}');
+                    if !has_open_quote(&title) {
+                        title.clear();
+                    }
+                    title += line;
+                    match Header::parse(line).map_err(build_error)? {
                         Some(header) => (self.format, has_title) = (Format::Csv(header), false),
-                        None if is_row_like(&line) || parse_json_row(&line).is_ok() => {
+                        None if [line, &title].into_iter().any(is_row_like)
+                            || parse_json_row(line).is_ok() =>
+                        {
                             return Err(build_error(format!("{FORMAT_MESSAGE} above this row")));
                         }
                         None if line_number < MAX_HEADER_LINE_NUMBER => has_title = true,

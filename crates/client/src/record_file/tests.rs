@@ -28,6 +28,7 @@ fn every_spelling_of_a_file_yields_the_same_records_and_ids() {
     for text in [
         format!("Report\r\n\r\nKind;Trade ID;Payload;\r\nLetter of Credit; LC-1 ;issued;\r\n;;;\r\nPAYMENT-RELEASE;LC-1;{quoted};"),
         format!("payload\tkind\ttrade_id\rissued\tletter_of_credit\tLC-1\r{quoted}\tpayment_release\tLC-1\r"),
+        format!("\"Payment release\nreport\",,\nBank 1, January, 2027\n\u{feff}{CLEAN_CSV}"),
         format!("sep=|\n\"kind\"|\"trade_id\"|\"payload\"|request_id\n\"letter_of_credit\"|LC-1|issued|\npayment_release|LC-1|{quoted}|\n\n"),
         r#"
         {"kind": "letter_of_credit", "trade_id": "LC-1", "payload_base64": "aXNzdWVk"}
@@ -93,6 +94,9 @@ fn a_file_that_cannot_be_read_unambiguously_is_refused() {
     let long_line = vec![b'{'; MAX_ROW_BYTES + 1];
     let cases: [(&[u8], &str); _] = [
         (b"Title\npayment_release,A,x\nkind,trade_id,payload\n", "line 2: expected one JSON"),
+        (b"payment_release,\"a\n\nb\",A\nkind,payload,trade_id\n", "line 3: expected one JSON"),
+        (b"5\" pipes\nA;\"a\nb\";payment_release\ntrade_id;payload;kind\n", "line 3: expected one"),
+        (b"Title\n\xef\xbb\xbfpayment_release,A,x\nkind,trade_id,payload\n", "line 2: expected"),
         (b"x;A;\"Payment Release\"\nkind,trade_id,payload\n", "line 1: expected one JSON"),
         (b"Title\n{\"kind\":\"x\",\"trade_id\":\"A\"}\nkind,trade_id,payload", "line 2: expected"),
         (b"kind,trade_id,payload\npayment_release,A,pay, ,\t,USD 5", "line 2: the cell \"USD 5\""),
