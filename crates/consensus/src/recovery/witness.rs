@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use kiravale_types::{Committee, EntryKind, Request, Signed, ValidatorIndex, Vote, VoteKind};
 
+use crate::Message;
 use crate::environment::Environment;
 
 /// The shortest time between two Rejoin entries that a lane carries for one peer.
@@ -24,13 +25,23 @@ impl Witness {
         Self(vec![PeerRecord::default(); committee.get_size()])
     }
 
-    /// Keeps `vote`, which its signer sent, if it is its highest of that kind.
+    /// Keeps `vote`, which is verified or came from its signer, if it is its highest of that kind.
     pub fn record_vote(&mut self, vote: &Signed<Vote>) {
         let last_vote =
             self.0[vote.signer.as_usize()].last_votes.entry(vote.body.kind).or_insert(*vote);
         if last_vote.body.get_slot() < vote.body.get_slot() {
             *last_vote = *vote;
         }
+    }
+
+    /// Keeps the vote of `signer` in the verified `message`. A vote that this validator holds can
+    /// become evidence against a signer that has forgotten it, so the signer must be shown it.
+    pub fn record_held_vote(&mut self, signer: ValidatorIndex, message: &Message) {
+        let vote = match message {
+            Message::Certificate(certificate) => certificate.get_signed(signer),
+            _ => message.get_vote().copied().filter(|vote| vote.signer == signer),
+        };
+        vote.inspect(|vote| self.record_vote(vote));
     }
 
     pub fn get_last_votes(&self, peer: ValidatorIndex) -> Vec<Signed<Vote>> {

@@ -42,7 +42,11 @@ impl Validator {
                 }
             }
             Message::RecoveryQuery { nonce } => {
-                let (head, votes) = (chain.get_head().cloned(), self.witness.get_last_votes(from));
+                let head = chain.get_head().cloned();
+                for message in self.instance.get_retained_messages(&self.context) {
+                    self.witness.record_held_vote(from, &message);
+                }
+                let votes = self.witness.get_last_votes(from);
                 self.send_answer(from, Message::RecoveryAnswer { nonce, head, votes });
             }
             Message::DamageReport(report) => {

@@ -41,7 +41,13 @@ impl Validator {
             records
         });
         let mut replay = Replay::default();
+        let mut witness = Witness::new(&committee);
         for record in records {
+            if let Record::State(StateRecord::Message(message)) = &record {
+                committee
+                    .iter_validators()
+                    .for_each(|peer| witness.record_held_vote(peer, message));
+            }
             replay.apply_record(&mut context, record);
         }
         let tree = &context.chain.tree;
@@ -56,7 +62,7 @@ impl Validator {
             forwarding: Forwarding::new(&committee),
             heartbeat_timers: Default::default(),
             recovery: Recovery::new(&mut context.env, replay.start_counter, replay.is_state_lost),
-            witness: Witness::new(&committee),
+            witness,
             vote_history: VoteHistory::default(),
             answer_budget: AnswerBudget::new(&committee),
             catch_up: CatchUp::default(),
