@@ -88,7 +88,9 @@ fn main() -> Result<(), Box<dyn Error>> {
     }
 
     let check_start = read_clock(ClockId::ProcessCPUTime);
+    let start = Instant::now();
     reader.check_ledger()?;
+    print_rate("check", start.elapsed(), reader.get_byte_count());
     print_cost("check", read_clock(ClockId::ProcessCPUTime) - check_start, entry_count);
 
     drop(ledger);
@@ -97,8 +99,11 @@ fn main() -> Result<(), Box<dyn Error>> {
     println!("open: {:.0?}", start.elapsed());
     let start = Instant::now();
     LedgerScanner::open(path, committee.clone())?.try_for_each(|block| block.map(drop))?;
-    let scan_time = start.elapsed();
-    println!("scan: {:.0} MB/s", reader.get_byte_count() as f64 / 1e6 / scan_time.as_secs_f64());
+    print_rate("scan", start.elapsed(), reader.get_byte_count());
+    std::fs::remove_dir_all(path.join("index"))?;
+    let start = Instant::now();
+    drop(open_ledger()?);
+    print_rate("rebuild", start.elapsed(), reader.get_byte_count());
     Ok(())
 }
 
@@ -167,4 +172,8 @@ fn measure_cpu_time<T>(total: &mut Duration, run: impl FnOnce() -> T) -> T {
 
 fn print_cost(name: &str, time: Duration, count: u64) {
     println!("{name}: {:.2} us", time.as_secs_f64() * 1e6 / count as f64);
+}
+
+fn print_rate(name: &str, time: Duration, byte_count: u64) {
+    println!("{name}: {:.0} MB/s", byte_count as f64 / 1e6 / time.as_secs_f64());
 }

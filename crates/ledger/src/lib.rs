@@ -32,4 +32,4 @@ pub use store::{
 #[cfg(feature = "fault-injection")]
 pub use store::{EditKind, HistoryEdit, edit_history};
 pub use trade_index::TradeIndex;
-pub use vote_log::{LogPruner, Recovery, UnauthenticatedLog, VoteLog};
+pub use vote_log::{LogCheck, LogChecker, LogPruner, Recovery, UnauthenticatedLog, VoteLog};

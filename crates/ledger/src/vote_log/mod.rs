@@ -4,6 +4,7 @@
 //! records have another marker, so recovery takes them for a torn tail.
 
 mod authentication;
+mod check;
 mod format;
 mod writer;
 
@@ -12,6 +13,7 @@ use std::path::{Path, PathBuf};
 
 use authentication::{FileKey, Tag, extract_data};
 use bytes::Bytes;
+pub use check::{LogCheck, LogChecker};
 use format::{FileHeader, ParsedFile, SYNC_MARK_BYTES, SyncMark, VERSION};
 use writer::{FileWriter, compute_initial_length};
 
@@ -89,10 +91,11 @@ impl<F: FileSystem> VoteLog<F> {
     ) -> io::Result<(Self, Recovery)> {
         let mut log = Self::new_lost(file_system, directory, key)?;
         let files = log.directory.read_files()?;
-        let (last_tag, files) = match files.and_then(|it| Ok((log.authenticate_files(&it)?, it))) {
-            Ok(result) => result,
-            Err(reason) => return Ok((log, Recovery::Lost(reason))),
-        };
+        let (last_tag, files) =
+            match files.and_then(|it| Ok((log.directory.authenticate_files(key, &it)?, it))) {
+                Ok(result) => result,
+                Err(reason) => return Ok((log, Recovery::Lost(reason))),
+            };
         // A file's name must be durable before its predecessor says that it exists.
         log.directory.sync_names()?;
         log.directory.rename_damaged_files(files[0].header.sequence)?;
@@ -146,8 +149,6 @@ impl<F: FileSystem> VoteLog<F> {
         records: impl IntoIterator<Item = R>,
     ) -> io::Result<LogPruner<F>> {
         self.sync()?;
-        // Another program may have replaced the file, so the next sync opens it by name.
-        self.sync_mark_file = None;
         let records: Vec<R> = records.into_iter().collect();
         self.run_or_poison(|log| match log.start_file(&records)? {
             Some(previous) => previous.end_file(),
@@ -186,31 +187,6 @@ impl<F: FileSystem> VoteLog<F> {
             sync_mark_file: None,
             is_poisoned: false,
         })
-    }
-
-    /// Returns the tag of the last record, or why the log is not authentic.
-    fn authenticate_files(&self, files: &[ParsedFile]) -> Result<Tag, String> {
-        let mut last_tag = None;
-        for ParsedFile { header, payloads, .. } in files {
-            let path = self.directory.get_path(header.sequence);
-            if header.version != VERSION || payloads.is_empty() {
-                return Err(format!(
-                    "{}: it has version {} and no MAC",
-                    path.display(),
-                    header.version
-                ));
-            }
-            let key = FileKey::new(&self.key, header);
-            for (offset, payload) in payloads {
-                match key.verify_payload(*offset, payload) {
-                    Some((previous_tag, tag)) if last_tag.is_none_or(|it| it == previous_tag) => {
-                        last_tag = Some(tag);
-                    }
-                    _ => return Err(format!("{}: wrong MAC at offset {offset}", path.display())),
-                }
-            }
-        }
-        Ok(last_tag.unwrap_or_default())
     }
 
     /// Atomically creates the next file, and returns the writer of the previous one.
@@ -312,6 +288,14 @@ impl<F: FileSystem> LogDirectory<F> {
             Err(error) if error.kind() == io::ErrorKind::NotFound || is_media_error(&error) => None,
             bytes => SyncMark::decode(&bytes?),
         };
+        self.parse_files(sync_mark, |path| self.file_system.read_file(path))
+    }
+
+    fn parse_files(
+        &self,
+        sync_mark: Option<SyncMark>,
+        read_file: impl Fn(&Path) -> io::Result<Bytes>,
+    ) -> io::Result<Result<Vec<ParsedFile>, String>> {
         let mut files: Vec<ParsedFile> = Vec::new();
         for sequence in self.list_sequences()?.into_iter().rev() {
             let successor = files.last().map(|file| file.header);
@@ -319,7 +303,7 @@ impl<F: FileSystem> LogDirectory<F> {
                 break;
             }
             let path = self.get_path(sequence);
-            let file = match self.file_system.read_file(&path) {
+            let file = match read_file(&path) {
                 Err(error) if is_media_error(&error) => Err(error.to_string()),
                 bytes => format::parse_file(&bytes?, sync_mark)?,
             };
@@ -333,6 +317,31 @@ impl<F: FileSystem> LogDirectory<F> {
         }
         files.reverse();
         Ok(Ok(files))
+    }
+
+    /// Returns the tag of the last record, or why the log is not authentic.
+    fn authenticate_files(&self, key: &StorageKey, files: &[ParsedFile]) -> Result<Tag, String> {
+        let mut last_tag = None;
+        for ParsedFile { header, payloads, .. } in files {
+            let path = self.get_path(header.sequence);
+            if header.version != VERSION || payloads.is_empty() {
+                return Err(format!(
+                    "{}: it has version {} and no MAC",
+                    path.display(),
+                    header.version
+                ));
+            }
+            let key = FileKey::new(key, header);
+            for (offset, payload) in payloads {
+                match key.verify_payload(*offset, payload) {
+                    Some((previous_tag, tag)) if last_tag.is_none_or(|it| it == previous_tag) => {
+                        last_tag = Some(tag);
+                    }
+                    _ => return Err(format!("{}: wrong MAC at offset {offset}", path.display())),
+                }
+            }
+        }
+        Ok(last_tag.unwrap_or_default())
     }
 
     fn open_sync_mark(&self) -> io::Result<F::File> {

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::{fs, io};
 
 use kiravale_ledger::{
-    Disk, Ledger, LedgerOptions, Recovery, StorageKey, TradeIndex, VoteLog,
+    Disk, Ledger, LedgerOptions, LogCheck, Recovery, StorageKey, TradeIndex, VoteLog,
     emulate_unreadable_block, read_from_device, store_committee,
 };
 use kiravale_types::Position;
@@ -72,6 +72,32 @@ fn vote_log_with_an_unreadable_block_is_lost() {
     emulate_unreadable_block(&directory.path().join("000000000001.log"), 0).unwrap();
     let (_, recovery) = VoteLog::open(Disk::default(), directory.path(), &key).unwrap();
     assert!(matches!(recovery, Recovery::Lost(_)));
+}
+
+#[test]
+fn check_of_an_open_vote_log_finds_every_edit_of_its_records() {
+    let mut rng = SmallRng::seed_from_u64(1);
+    // Bytes after the last record are a torn tail, which the next record overwrites.
+    let methods = EditMethod::ALL.into_iter().filter(|&method| method != EditMethod::Extension);
+    let edits = methods.flat_map(|method| [(method, 1), (method, 2)]);
+    // The removal of the older file is what pruning does next.
+    for (method, sequence) in edits.filter(|&edit| edit != (EditMethod::Removal, 1)) {
+        let directory = create_directory();
+        let mut log =
+            VoteLog::create(Disk::default(), directory.path(), &build_options().key).unwrap();
+        let path = directory.path().join(format!("{sequence:012}.log"));
+        let older = fs::read(&path);
+        log.rotate([["first".into()]]).unwrap();
+        let older = older.or_else(|_| fs::read(&path)).unwrap();
+        log.append(["second".into()]).unwrap();
+        let checker = log.create_checker().unwrap();
+        log.append(["third".into()]).unwrap();
+        log.sync().unwrap();
+        assert_eq!(checker.check_files().unwrap(), LogCheck::Intact);
+        method.edit_file(&path, &older, &mut rng).unwrap();
+        let result = log.create_checker().unwrap().check_files().unwrap();
+        assert!(matches!(result, LogCheck::Damaged(_)), "{method:?} of {path:?}: {result:?}");
+    }
 }
 
 fn edit_every_file(is_closed: bool) {

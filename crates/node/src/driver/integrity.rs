@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 
 use kiravale_consensus::Event;
 use kiravale_ledger::{
-    CheckHandler, CheckReport, Damage, LedgerChecker, LedgerReader, ScanError, TradeIndex,
-    VerifiedRange,
+    CheckHandler, CheckReport, Damage, LedgerChecker, LedgerReader, LogCheck, ScanError,
+    TradeIndex, VerifiedRange,
 };
 use kiravale_types::Position;
 use kiravale_types::status::Phase;
@@ -158,11 +158,8 @@ impl IntegrityContext {
             return Ok(report.map(|report| Reread { report, ..last }));
         }
         let Some(report) = self.check_all_files(f64::INFINITY)? else { return Ok(None) };
+        self.check_vote_log()?;
         let (CheckReport { height, read_bytes, .. }, duration) = (report, started_at.elapsed());
-        // The vote log's content is in memory, so rewriting it is simpler than comparing it.
-        if let Some(queue) = &self.log_queue {
-            self.wait_for(queue.renew_files())??;
-        }
         if last.is_none_or(|last| last.number != number) {
             tracing::info!(%height, read_bytes, ?duration, "the stored ledger is intact");
         }
@@ -178,6 +175,22 @@ impl IntegrityContext {
             true => checker.check_ledger(None),
             false => Ok(None),
         }
+    }
+
+    /// Returns once the device holds the vote log, which is rewritten from memory if need be.
+    fn check_vote_log(&self) -> io::Result<()> {
+        let Some(queue) = &self.log_queue else { return Ok(()) };
+        match self.wait_for(queue.create_checker())??.check_files()? {
+            LogCheck::Intact => return Ok(()),
+            LogCheck::Inconclusive => {}
+            LogCheck::Damaged(reason) => {
+                tracing::error!(reason, "the vote log is damaged; rewriting it");
+                self.reader
+                    .get_damage_log()
+                    .record_file(DataDirectory::VOTE_LOG_DIRECTORY.as_ref());
+            }
+        }
+        self.wait_for(queue.renew_files())?
     }
 
     /// Checks and repairs the files outside the ledger's directory. Returns whether they were intact.

@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use kiravale_consensus::{Event, SyncTicket};
-use kiravale_ledger::VoteLog;
+use kiravale_ledger::{LogChecker, VoteLog};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
@@ -27,6 +27,7 @@ pub enum LogCommand {
     Append([Bytes; 2]),
     Sync(SyncTicket),
     Rotate(Vec<[Bytes; 2]>),
+    CreateChecker(oneshot::Sender<LogChecker>),
 }
 
 /// The state that the core's thread shares with the log's.
@@ -54,6 +55,7 @@ pub fn run_log_thread(
             match command {
                 LogCommand::Append(parts) => log.append(parts)?,
                 LogCommand::Sync(ticket) => last_ticket = Some(ticket),
+                LogCommand::CreateChecker(reply) => _ = reply.send(log.create_checker()?),
                 LogCommand::Rotate(records) => {
                     let waiters = std::mem::take(&mut *queue.renewal_waiters.lock());
                     let pruning = Pruning { pruner: log.rotate(records)?, waiters };
@@ -92,12 +94,19 @@ impl LogQueue {
         self.backlog_bytes.load(Ordering::Relaxed) > MAX_BACKLOG_BYTES
     }
 
+    /// Returns a checker of the records that have been appended (S1).
+    pub async fn create_checker(&self) -> io::Result<LogChecker> {
+        let (sender, receiver) = oneshot::channel();
+        self.push_commands(vec![LogCommand::CreateChecker(sender)]);
+        receiver.await.map_err(io::Error::other)
+    }
+
     /// Returns once the log consists of files that were written from memory after the call (S1).
     pub async fn renew_files(&self) -> io::Result<()> {
         let (sender, receiver) = oneshot::channel();
         self.renewal_waiters.lock().push(sender);
         self.is_rotation_due.store(true, Ordering::Relaxed);
-        receiver.await.map_err(|_| io::Error::other("the vote log has failed"))
+        receiver.await.map_err(io::Error::other)
     }
 
     /// Returns `true` once for each file that has become large, and for each renewal.
@@ -114,7 +123,7 @@ impl LogCommand {
     fn count_bytes(&self) -> usize {
         match self {
             Self::Append(parts) => parts.iter().map(Bytes::len).sum(),
-            Self::Sync(_) => 0,
+            Self::Sync(_) | Self::CreateChecker(_) => 0,
             Self::Rotate(records) => records.iter().flatten().map(Bytes::len).sum(),
         }
     }

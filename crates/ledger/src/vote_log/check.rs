@@ -1,0 +1,80 @@
+//! S1: whether the device holds everything that the open vote log has synced.
+
+use std::io;
+use std::path::Path;
+
+use bytes::Bytes;
+
+use super::authentication::Tag;
+use super::{LogDirectory, VoteLog};
+use crate::{Disk, StorageKey, read_from_device};
+
+/// The kernel holds up appends to a file during each direct read of it.
+const READ_BYTES: u64 = 256 << 10;
+
+/// A log as of one sync. It may be checked on another thread while the log grows.
+pub struct LogChecker {
+    directory: LogDirectory<Disk>,
+    key: StorageKey,
+    sequence: u64,
+    length: u64,
+    last_tag: Option<Tag>,
+}
+
+/// The result of [`LogChecker::check_files`].
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum LogCheck {
+    /// A restart would recover every record up to the sync.
+    Intact,
+    /// It would not, for this reason.
+    Damaged(String),
+    /// Files were added or removed, as they are by a rotation.
+    Inconclusive,
+}
+
+impl VoteLog {
+    /// Syncs the log, and returns a checker of its present records.
+    pub fn create_checker(&mut self) -> io::Result<LogChecker> {
+        // Another program may have replaced the mark's file, so the sync opens it by name.
+        self.sync_mark_file = None;
+        self.sync()?;
+        Ok(LogChecker {
+            directory: self.directory.clone(),
+            key: self.key.clone(),
+            sequence: self.sequence,
+            length: self.get_file_bytes(),
+            last_tag: self.writer.as_ref().map(|writer| writer.last_tag),
+        })
+    }
+}
+
+impl LogChecker {
+    /// Reads the files by path and from the device.
+    pub fn check_files(&self) -> io::Result<LogCheck> {
+        let sequences = self.directory.list_sequences()?;
+        let files = match self.directory.parse_files(None, |path| self.read_file(path)) {
+            Err(error) if error.kind() == io::ErrorKind::Unsupported => Err(error.to_string()),
+            files => files?,
+        };
+        let reason = match files.and_then(|it| self.directory.authenticate_files(&self.key, &it)) {
+            Ok(tag) if Some(tag) == self.last_tag => return Ok(LogCheck::Intact),
+            Ok(_) => "its last records are missing".to_owned(),
+            Err(reason) => reason,
+        };
+        let is_unchanged = sequences.last() <= Some(&self.sequence)
+            && sequences == self.directory.list_sequences()?;
+        Ok(if is_unchanged { LogCheck::Damaged(reason) } else { LogCheck::Inconclusive })
+    }
+
+    fn read_file(&self, path: &Path) -> io::Result<Bytes> {
+        let is_open = path == self.directory.get_path(self.sequence);
+        let (mut bytes, end) = (Vec::new(), if is_open { self.length } else { u64::MAX });
+        loop {
+            let start = bytes.len() as u64;
+            match read_from_device(path, start..end.min(start + READ_BYTES))? {
+                part if part.is_empty() => return Ok(bytes.into()),
+                part => bytes.extend_from_slice(&part),
+            }
+        }
+    }
+}
