@@ -106,8 +106,10 @@ pub const MAX_CHAIN_LENGTH: usize = 64;
 pub const UNAVAILABLE_BYTES: usize = 4 << 20;
 /// What verification, pacing and queues add to an exchange of one round trip.
 pub const PROCESSING_MARGIN: Duration = ms(100);
-/// How long leaders order only available batches, after late data or a missed deadline.
+/// How long leaders order only available batches, after a missed deadline.
 pub const AVAILABLE_ONLY_DURATION: Duration = ms(5000);
+/// The range of the same for one lane after late data. It doubles with each repetition.
+pub const LATE_LANE_PENALTIES: [Duration; 2] = [ms(500), ms(16_000)];
 /// How long a batch that nothing uses is safe from eviction out of a full lane.
 pub const EVICTION_AGE: Duration = ms(1000);
 /// A batch that stays missing or invalid for this long is forgotten.

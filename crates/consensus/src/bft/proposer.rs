@@ -27,8 +27,7 @@ impl Bft {
         let view = self.get_voting_view(context);
         let is_proposer = context.voter.can_cast(VoteKind::Propose, self.epoch, view.0)
             && view.0 - self.current.view.0 <= MAX_PIPELINE_DEPTH
-            && (self.current.is_open
-                || self.find_voting_leader(context, view) == Some(context.env.config.own_index));
+            && (self.current.is_open || self.current.leader == Some(context.env.config.own_index));
         if !is_proposer {
             return;
         }

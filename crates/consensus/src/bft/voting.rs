@@ -34,19 +34,6 @@ impl Bft {
         }
     }
 
-    /// Returns the leader of `view`, the voting view.
-    pub(super) fn find_voting_leader(
-        &self,
-        context: &mut Context,
-        view: View,
-    ) -> Option<ValidatorIndex> {
-        if view == self.current.view {
-            self.current.leader
-        } else {
-            self.find_leader(context, view)
-        }
-    }
-
     /// Returns whether it voted. After its nullify vote, a validator votes in no later view of the
     /// term. If a quorum needs it, the pipeline then stops, and all give up the same view.
     fn vote_for_leader(&mut self, context: &mut Context) -> bool {
@@ -57,7 +44,7 @@ impl Bft {
         if !is_abstaining
             && context.voter.can_cast(VoteKind::Notarize, self.epoch, view.0)
             && !self.proposals.get_proposers(view).is_empty()
-            && let Some(leader) = self.find_voting_leader(context, view)
+            && let Some(leader) = self.current.leader
             && let Some(proposal) = self.proposals.get(view, leader).cloned()
             && let Ok(valid) = self.evaluate_proposal(context, &proposal)
         {

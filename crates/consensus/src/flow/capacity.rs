@@ -13,14 +13,21 @@ pub(crate) struct Capacity {
     provisioned_rate: f64,
     max_rate: f64,
     estimate: f64,
-    /// The backlog at the last update.
+    last_sample: Duration,
+    /// The lower of the last two samples.
     pub backlog: Duration,
 }
 
 impl Capacity {
     pub fn new(provisioned_rate: f64, max_rate: f64) -> Self {
         let estimate = provisioned_rate.min(max_rate);
-        Self { provisioned_rate, max_rate, estimate, backlog: Duration::ZERO }
+        Self {
+            provisioned_rate,
+            max_rate,
+            estimate,
+            last_sample: Duration::ZERO,
+            backlog: Duration::ZERO,
+        }
     }
 
     /// Returns the rate to use now, which is below the estimate while a backlog drains.
@@ -30,13 +37,16 @@ impl Capacity {
 
     /// `backlog` and `used_rate` are the means over the time that has `elapsed`.
     pub fn update_estimate(&mut self, backlog: Duration, used_rate: f64, elapsed: Duration) {
-        self.backlog = backlog;
+        let previous_rate = self.get_rate() as f64;
+        // One sample may be a stall, after which the backlog disappears at any rate.
+        self.backlog = std::mem::replace(&mut self.last_sample, backlog).min(backlog);
+        let backlog = self.backlog;
         let step = elapsed.div_duration_f64(CAPACITY_GROWTH_TIME);
         if backlog > TARGET_BACKLOG {
             // An unused part of the estimate would delay the effect of the reduction.
             let reduction = self.compute_reduction();
-            if (MIN_CAPACITY_BYTES_PER_S as f64..self.estimate).contains(&used_rate) {
-                self.estimate *= (used_rate / self.estimate).powf(reduction);
+            if (MIN_CAPACITY_BYTES_PER_S as f64..previous_rate).contains(&used_rate) {
+                self.estimate *= (used_rate / previous_rate).powf(reduction);
             }
             self.estimate *= 1.0 - reduction * elapsed.div_duration_f64(CAPACITY_DECAY_TIME);
         } else {
@@ -86,7 +96,7 @@ mod tests {
     #[test]
     fn stall_on_an_idle_ledger_leaves_most_of_the_provisioned_rate() {
         let mut capacity = Capacity::new(34e6, f64::MAX);
-        capacity.update_estimate(3 * STEP, 0.0, STEP);
+        (1..=3).for_each(|count| capacity.update_estimate(count * STEP, 0.0, STEP));
         capacity.update_estimate(Duration::ZERO, 0.0, STEP);
         assert!(capacity.get_rate() > 27_000_000);
     }

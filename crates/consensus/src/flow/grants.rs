@@ -7,14 +7,16 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use kiravale_types::{TokenBucket, ValidatorIndex};
+use kiravale_types::{Batch, TokenBucket, ValidatorIndex};
 
 use super::backlog::Backlogs;
 use super::capacity::Capacity;
+use super::compute_batch_cost;
 use crate::Config;
 use crate::peers::{Peers, select_lowest};
 use crate::policy::{
-    BATCH_UPLINK_FRACTION, BURSTING_LANE_COUNT, COPY_BURST, MIN_COPY_COUNT, RESERVED_BYTES_PER_S,
+    BATCH_UPLINK_FRACTION, BURSTING_LANE_COUNT, CAPACITY_HEADROOM, COPY_BURST, MIN_COPY_COUNT,
+    RESERVED_BYTES_PER_S,
 };
 
 pub(crate) struct Grants {
@@ -34,6 +36,8 @@ pub(crate) struct Grants {
     pub receive_rate: u64,
     /// Whether the lanes demand more than this validator grants.
     pub is_overloaded: bool,
+    /// Per lane, the cost that has arrived, decayed by half at each update.
+    received_costs: Vec<usize>,
     /// Per lane, the part of its demand that a quorum grants.
     lane_rates: Vec<u64>,
     updated_at: Duration,
@@ -57,6 +61,7 @@ impl Grants {
             send_rate: 0,
             receive_rate: 0,
             is_overloaded: false,
+            received_costs: vec![0; config.committee.get_size()],
             lane_rates: Vec::new(),
             updated_at: now,
         };
@@ -74,11 +79,22 @@ impl Grants {
         now: Duration,
     ) {
         let committee = &config.committee;
-        let get_demand = |owner| match peers.get_flow_report(owner) {
-            _ if owner == config.own_index => own_demand.min(u32::MAX.into()),
-            report => report.map_or(0, |report| report.demand_bytes_s.into()),
+        // A false demand would take capacity from the other lanes at no cost to its sender.
+        let sampled_duration =
+            2 * config.parameters.heartbeat_interval.min(now.saturating_sub(self.updated_at));
+        let get_demand = |owner: ValidatorIndex| {
+            let declared = peers.get_flow_report(owner).map_or(0, |it| it.demand_bytes_s.into());
+            let received_rate =
+                self.received_costs[owner.as_usize()] as f64 / sampled_duration.as_secs_f64();
+            let limit = ((CAPACITY_HEADROOM * received_rate) as u64).max(get_reserved_rate(config));
+            if owner == config.own_index {
+                own_demand.min(u32::MAX.into())
+            } else {
+                limit.min(declared)
+            }
         };
         let demands: Vec<_> = committee.iter_validators().map(get_demand).collect();
+        self.received_costs.iter_mut().for_each(|cost| *cost /= 2);
         self.update_capacities(config, backlogs, now);
         let granted_rate = self.processor.get_rate();
         self.own_grant = compute_grant(granted_rate, &demands);
@@ -109,6 +125,10 @@ impl Grants {
         self.uplink_budget.take_tokens(byte_count, now);
     }
 
+    pub fn record_received_batch(&mut self, batch: &Batch) {
+        self.received_costs[batch.get_id().owner.as_usize()] += compute_batch_cost(batch);
+    }
+
     pub fn get_lane_rate(&self, owner: ValidatorIndex) -> u64 {
         self.lane_rates[owner.as_usize()]
     }
@@ -127,6 +147,11 @@ impl Grants {
         self.uplink.update_estimate(backlogs.uplink, sent_rate, elapsed.min(interval));
         self.uplink_budget.set_rate(self.uplink.get_rate(), now);
     }
+}
+
+/// Returns the rate that each member may use at once.
+pub(crate) fn get_reserved_rate(config: &Config) -> u64 {
+    RESERVED_BYTES_PER_S / config.committee.get_size() as u64
 }
 
 /// Returns the max-min fair limit of a lane. With spare capacity it is above every demand, so that

@@ -13,7 +13,7 @@ pub use self::backlog::Backlogs;
 pub(crate) use self::backlog::{BacklogMeter, Job};
 pub(crate) use self::dissemination::Dissemination;
 pub(crate) use self::forwarding::Forwarding;
-pub(crate) use self::grants::Grants;
+pub(crate) use self::grants::{Grants, get_reserved_rate};
 use crate::policy::SIGNATURE_COST_BYTES;
 
 /// Returns what `byte_count` bytes with `signature_count` signatures count against a grant.

@@ -37,6 +37,7 @@ impl Lanes {
         if !is_admitted {
             return env.count_branch("batch_refused");
         }
+        env.grants.record_received_batch(batch);
         self.store(env, batch.clone());
         env.log(Record::Batch(batch.clone()));
         if from != id.owner {

@@ -93,7 +93,7 @@ impl Lanes {
     /// F6: after a missed deadline, a leader orders only available batches for a while.
     pub fn handle_missed_deadline(&mut self, env: &Environment) {
         let late_until = env.get_time() + AVAILABLE_ONLY_DURATION;
-        self.lanes.iter_mut().for_each(|lane| lane.late_until = late_until);
+        self.lanes.iter_mut().for_each(|lane| lane.late_until = lane.late_until.max(late_until));
     }
 
     /// Takes a batch from the vote log.

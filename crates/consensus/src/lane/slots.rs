@@ -10,8 +10,8 @@ use crate::Config;
 use crate::environment::Environment;
 use crate::flow::compute_batch_cost;
 use crate::policy::{
-    AVAILABLE_ONLY_DURATION, EVICTION_AGE, MISSING_BATCH_LIFETIME, PROCESSING_MARGIN,
-    RECEIVE_BURST, WINDOW_BATCH_COUNT,
+    EVICTION_AGE, LATE_LANE_PENALTIES, MISSING_BATCH_LIFETIME, PROCESSING_MARGIN, RECEIVE_BURST,
+    WINDOW_BATCH_COUNT,
 };
 
 /// The most batches of a lane that one peer can be the first to announce while they are missing.
@@ -27,6 +27,7 @@ pub(super) struct Lane {
     pub is_pruned: bool,
     /// Until this time the sequencer orders only available batches of this lane (O1).
     pub late_until: Duration,
+    late_penalty: Duration,
     /// The last tip that a proposal named.
     pub needed_tip: Option<BatchId>,
     /// F3: what the owner may still send.
@@ -98,6 +99,7 @@ impl Lane {
             has_changed: false,
             is_pruned: false,
             late_until: Duration::ZERO,
+            late_penalty: Duration::ZERO,
             needed_tip: None,
             rate: TokenBucket::new(0, RECEIVE_BURST),
             held_count: 0,
@@ -195,9 +197,16 @@ impl Lane {
         if slot.holders.insert(holder) && slot.holders.len() == quorum {
             self.has_changed = true;
             let expected_delay = 2 * (env.timing.quorum_round_trip + PROCESSING_MARGIN);
-            if slot.batch.is_some() && slot.updated_at + expected_delay < env.get_time() {
+            let now = env.get_time();
+            if slot.batch.is_some()
+                && slot.updated_at + expected_delay < now
+                && self.late_until <= now
+            {
                 env.count_branch("batch_available_late");
-                self.late_until = env.get_time() + AVAILABLE_ONLY_DURATION;
+                let is_repeated = now < self.late_until + LATE_LANE_PENALTIES[1];
+                let doubled = if is_repeated { 2 * self.late_penalty } else { Duration::ZERO };
+                self.late_penalty = doubled.clamp(LATE_LANE_PENALTIES[0], LATE_LANE_PENALTIES[1]);
+                self.late_until = now + self.late_penalty;
             }
         }
         if is_verified

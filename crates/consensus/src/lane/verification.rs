@@ -7,7 +7,7 @@ use super::slots::Validity;
 use crate::Action;
 use crate::environment::Environment;
 use crate::flow::Job;
-use crate::policy::{IDLE_BACKLOG, STATEMENT_WAIT_GAIN};
+use crate::policy::{BUSY_BYTES_PER_S, IDLE_BACKLOG, STATEMENT_WAIT_GAIN};
 
 impl Lanes {
     /// Starts or schedules the verification of a batch that has just arrived.
@@ -63,12 +63,18 @@ pub(crate) fn needs_statements(env: &Environment) -> bool {
 
 /// The verifiers are the healthy validators of the densest region, whose statements reach the others
 /// at about the same time. Validators need not agree on them, because any f + 1 statements count.
-/// The leader is the spare.
+/// The leader is the spare, and the owners of busy lanes come last.
 pub(super) fn is_designated_verifier(env: &Environment, leader: Option<ValidatorIndex>) -> bool {
-    let own_key = (env.timing.verifier_round_trip.as_micros() as u32, env.config.own_index);
+    let size = env.get_committee().get_size() as u64;
+    let busy_rate = (2 * env.grants.get_total_rate() / size).max(BUSY_BYTES_PER_S);
+    let get_key =
+        |peer, round_trip_us| (env.grants.get_lane_rate(peer) > busy_rate, round_trip_us, peer);
+    let own_key = get_key(env.config.own_index, env.timing.verifier_round_trip.as_micros() as u32);
     let candidates = env.peers.get_healthy().difference(leader.into_iter().collect());
     let is_nearer = |&peer: &ValidatorIndex| {
-        env.peers.get_heartbeat(peer).is_some_and(|it| (it.verifier_round_trip_us, peer) < own_key)
+        env.peers
+            .get_heartbeat(peer)
+            .is_some_and(|it| get_key(peer, it.verifier_round_trip_us) < own_key)
     };
     candidates.iter().filter(is_nearer).count() < env.get_committee().get_weak_quorum()
 }
