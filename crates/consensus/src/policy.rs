@@ -58,7 +58,7 @@ pub const BATCH_UPLINK_FRACTION: f64 = 0.7;
 /// How far an owner may send ahead of its rate.
 pub const SEND_BURST: Duration = ms(50);
 /// How far a lane may be ahead of its rate at a receiver, whose link may have stalled.
-pub const RECEIVE_BURST: Duration = ms(2000);
+pub const RECEIVE_BURST: Duration = ms(750);
 
 // The own lane (L5).
 

@@ -2,7 +2,7 @@
 //! or nullify.
 
 use kiravale_kernel::Verified;
-use kiravale_types::{ValidatorIndex, ValidatorSet, View, Vote, VoteKind};
+use kiravale_types::{ValidatorSet, View, Vote, VoteKind};
 
 use super::Bft;
 use super::validation::ValidProposal;

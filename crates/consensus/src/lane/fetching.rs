@@ -37,6 +37,9 @@ impl Lanes {
         if !is_admitted {
             return env.count_branch("batch_refused");
         }
+        if was_announced || chain_fetch.is_some() {
+            env.fetcher.record_answer(id.owner, chain_fetch.is_some(), now);
+        }
         env.grants.record_received_batch(batch);
         self.store(env, batch.clone());
         env.log(Record::Batch(batch.clone()));

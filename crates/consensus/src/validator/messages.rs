@@ -1,9 +1,11 @@
 //! Routes a peer's control message to the part of the core that handles it.
 
 use std::cmp::Ordering;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kiravale_kernel::Verified;
+use kiravale_types::limits::MAX_BATCH_BYTES;
 use kiravale_types::{
     Batch, BatchId, Block, CertifiedHead, Header, Height, ValidatorIndex, VoteKind,
 };
@@ -38,6 +40,7 @@ impl Validator {
             Message::Fetch(items) => {
                 if env.require_valid(from, items.len() <= MAX_FETCH_ITEM_COUNT) {
                     let block_count = MAX_ANSWER_BLOCK_COUNT.div_ceil(items.len().max(1));
+                    self.send_batches(from, &items);
                     items.iter().for_each(|item| self.answer_fetch(from, item, block_count));
                 }
             }
@@ -108,10 +111,7 @@ impl Validator {
     fn answer_fetch(&mut self, peer: ValidatorIndex, item: &FetchItem, block_count: usize) {
         let Context { env, chain, .. } = &mut self.context;
         let messages = match item {
-            &FetchItem::Batch(id) => return self.send_batches(peer, id, 0),
-            &FetchItem::Chain(id, ancestor_count) => {
-                return self.send_batches(peer, id, ancestor_count);
-            }
+            FetchItem::Batch(_) | FetchItem::Chain(..) => return,
             FetchItem::Block(hash) => {
                 let height = env.peers.get_heartbeat(peer).map(|heartbeat| heartbeat.height);
                 let blocks = std::iter::successors(chain.tree.get_block(hash), |child| {
@@ -125,16 +125,34 @@ impl Validator {
         messages.into_iter().for_each(|message| self.send_answer(peer, message));
     }
 
-    /// Sends the batch `id` first, because the peer recognizes each ancestor by its child.
-    fn send_batches(&mut self, peer: ValidatorIndex, id: BatchId, ancestor_count: u8) {
+    /// Sends a limited number of bytes per lane. The end of a chain goes first, because the peer
+    /// recognizes each ancestor by its child.
+    fn send_batches(&mut self, peer: ValidatorIndex, items: &[FetchItem]) {
         let Context { env, lanes, .. } = &mut self.context;
-        let get_parent = |child: &&Batch| lanes.get_batch(&child.get_parent_id()?);
-        let chain = std::iter::successors(lanes.get_batch(&id), get_parent);
-        for batch in chain.take(MAX_CHAIN_LENGTH.min(1 + usize::from(ancestor_count))) {
-            if !self.answer_budget.try_spend(env, peer, batch.as_bytes().len()) {
-                return;
+        let mut lane_bytes = BTreeMap::<_, usize>::new();
+        for item in items {
+            let (id, ancestor_count) = match *item {
+                FetchItem::Batch(id) => (id, 0),
+                FetchItem::Chain(id, ancestor_count) => (id, usize::from(ancestor_count)),
+                _ => continue,
+            };
+            let sent_bytes = lane_bytes.entry(id.owner).or_default();
+            let get_parent = |child: &&Batch| lanes.get_batch(&child.get_parent_id()?);
+            let chain = std::iter::successors(lanes.get_batch(&id), get_parent);
+            for batch in chain.take(MAX_CHAIN_LENGTH.min(1 + ancestor_count)) {
+                let byte_count = batch.as_bytes().len();
+                *sent_bytes += byte_count;
+                if *sent_bytes > MAX_BATCH_BYTES
+                    || !self.answer_budget.try_spend(env, peer, byte_count)
+                {
+                    break;
+                }
+                env.push_action(Action::SendBatch(
+                    Recipient::One(peer),
+                    batch.clone(),
+                    Route::Answer,
+                ));
             }
-            env.push_action(Action::SendBatch(Recipient::One(peer), batch.clone(), Route::Answer));
         }
     }
 
