@@ -17,7 +17,7 @@ use crate::fetcher::Fetcher;
 use crate::flow::{BacklogMeter, Grants, Job};
 use crate::peers::{Peers, Timing};
 use crate::policy::FETCH_DELAY;
-use crate::{Action, Config, FetchItem, Message, Now, Recipient, Record, SyncTicket};
+use crate::{Action, Config, FetchItem, Message, Now, Recipient, Record, Route, SyncTicket};
 
 /// Counters for tests and operators. No rule reads them.
 #[derive(Debug, Default, Clone, PartialEq, Eq)]
@@ -56,7 +56,7 @@ impl Environment {
             timing: Timing::new(&config),
             backlog: BacklogMeter::default(),
             grants: Grants::new(&config, &peers, now.monotonic),
-            fetcher: Fetcher::new(config.committee.get_weak_quorum()),
+            fetcher: Fetcher::new(&config),
             peers,
             config,
             now,
@@ -106,7 +106,7 @@ impl Environment {
     }
 
     pub fn push_action(&mut self, action: Action) {
-        if let Action::SendBatch(recipient, batch, _) = &action {
+        if let Action::SendBatch(recipient, batch, Route::Direct | Route::Relay(_)) = &action {
             let peer_count = self.get_committee().get_size() - 1;
             let copy_count = if *recipient == Recipient::All { peer_count } else { 1 };
             self.grants.record_sent_copies(copy_count * batch.as_bytes().len(), self.get_time());

@@ -135,6 +135,8 @@ pub const OWNER_FETCH_DELAY: Duration = ms(400);
 pub const MAX_FETCH_DELAY_FACTOR: u32 = 6;
 /// The wait for an answer, beyond the holder's round trip.
 pub const FETCH_MARGIN: Duration = ms(50);
+/// How many holders are asked for a chain at once, after the nearest one and the leader.
+pub const CHAIN_FAN_OUT: usize = 3;
 /// The pause before holders that did not answer are asked again.
 pub const FETCH_RETRY_DELAY: Duration = ms(200);
 /// A fetch that no rule requests again within this time is dropped.

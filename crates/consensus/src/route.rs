@@ -18,7 +18,7 @@ pub enum Route {
     Direct,
     /// From the owner, and the receiver forwards it to these validators (F7).
     Relay(ValidatorSet),
-    /// The answer to a fetch. It precedes the other batches on a link (F4).
+    /// The answer to a fetch for a proposal. It precedes the other batches on a link (F4).
     Answer,
 }
 

@@ -26,7 +26,7 @@ pub(crate) struct Grants {
     pub uplink: Capacity,
     /// The bytes of those copies since the last update.
     sent_bytes: usize,
-    /// Forwarded copies and answers use it up too, and the own lane waits for it.
+    /// Forwarded copies use it up too, and the own lane waits for it.
     pub uplink_budget: TokenBucket,
     /// What this validator grants to each lane.
     pub own_grant: u64,
@@ -81,16 +81,17 @@ impl Grants {
         let committee = &config.committee;
         // A false demand would take capacity from the other lanes at no cost to its sender.
         let sampled_duration =
-            2 * config.parameters.heartbeat_interval.min(now.saturating_sub(self.updated_at));
+            2 * now.saturating_sub(self.updated_at).max(config.parameters.heartbeat_interval / 2);
         let get_demand = |owner: ValidatorIndex| {
-            let declared = peers.get_flow_report(owner).map_or(0, |it| it.demand_bytes_s.into());
+            let declared: u64 =
+                peers.get_flow_report(owner).map_or(0, |it| it.demand_bytes_s.into());
             let received_rate =
                 self.received_costs[owner.as_usize()] as f64 / sampled_duration.as_secs_f64();
             let limit = ((CAPACITY_HEADROOM * received_rate) as u64).max(get_reserved_rate(config));
             if owner == config.own_index {
                 own_demand.min(u32::MAX.into())
             } else {
-                limit.min(declared)
+                declared.clamp(received_rate as u64, limit)
             }
         };
         let demands: Vec<_> = committee.iter_validators().map(get_demand).collect();

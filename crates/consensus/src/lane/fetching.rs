@@ -35,10 +35,15 @@ impl Lanes {
             lane.has_room() && lane.try_charge_rate(env, batch)
         };
         if !is_admitted {
+            // The next announcements start these fetches again, once the lane admits batches.
+            if was_announced {
+                env.fetcher
+                    .retain(|item| !matches!(item, FetchItem::Batch(it) if it.owner == id.owner));
+            }
             return env.count_branch("batch_refused");
         }
-        if was_announced || chain_fetch.is_some() {
-            env.fetcher.record_answer(id.owner, chain_fetch.is_some(), now);
+        if chain_fetch.is_some() {
+            env.fetcher.record_answer(id.owner, now);
         }
         env.grants.record_received_batch(batch);
         self.store(env, batch.clone());

@@ -81,7 +81,7 @@ impl Lanes {
         instance: InstanceSummary,
         is_catching_up: bool,
     ) {
-        self.leader = instance.leader;
+        (self.leader, env.fetcher.selector.leader) = (instance.leader, instance.leader);
         self.is_designated_verifier = is_designated_verifier(env, instance.leader);
         if self.is_optimistic && instance.mode == Mode::Bft {
             self.announce_held(env, Recipient::All, Duration::ZERO);

@@ -6,14 +6,12 @@ use std::sync::Arc;
 
 use kiravale_kernel::Verified;
 use kiravale_types::limits::MAX_BATCH_BYTES;
-use kiravale_types::{
-    Batch, BatchId, Block, CertifiedHead, Header, Height, ValidatorIndex, VoteKind,
-};
+use kiravale_types::{Batch, Block, CertifiedHead, Header, Height, ValidatorIndex, VoteKind};
 
 use super::Validator;
 use crate::fetcher::MAX_FETCH_ITEM_COUNT;
 use crate::instance::Context;
-use crate::policy::MAX_CHAIN_LENGTH;
+use crate::policy::{MAX_CHAIN_LENGTH, TARGET_BACKLOG};
 use crate::{Action, FetchItem, Message, Recipient, Route};
 
 impl Validator {
@@ -131,9 +129,13 @@ impl Validator {
         let Context { env, lanes, .. } = &mut self.context;
         let mut lane_bytes = BTreeMap::<_, usize>::new();
         for item in items {
-            let (id, ancestor_count) = match *item {
-                FetchItem::Batch(id) => (id, 0),
-                FetchItem::Chain(id, ancestor_count) => (id, usize::from(ancestor_count)),
+            let (id, ancestor_count, route) = match *item {
+                FetchItem::Batch(id) if env.backlog.reported.uplink < TARGET_BACKLOG => {
+                    (id, 0, Route::Direct)
+                }
+                FetchItem::Chain(id, ancestor_count) => {
+                    (id, usize::from(ancestor_count), Route::Answer)
+                }
                 _ => continue,
             };
             let sent_bytes = lane_bytes.entry(id.owner).or_default();
@@ -147,11 +149,7 @@ impl Validator {
                 {
                     break;
                 }
-                env.push_action(Action::SendBatch(
-                    Recipient::One(peer),
-                    batch.clone(),
-                    Route::Answer,
-                ));
+                env.push_action(Action::SendBatch(Recipient::One(peer), batch.clone(), route));
             }
         }
     }

@@ -1,4 +1,6 @@
-//! L3, F6: fetches missing data from its nearest holders, and then from f + 1 at once.
+//! L3, F6: fetches missing data from the nearest holder, then from the leader, then from several.
+
+mod selector;
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -6,24 +8,21 @@ use std::time::Duration;
 
 use kiravale_types::{BatchId, ValidatorIndex, ValidatorSet};
 
-use crate::FetchItem;
+use self::selector::HolderSelector;
 use crate::peers::Peers;
 use crate::policy::{
-    BATCH_FETCH_DELAY, FETCH_DELAY, FETCH_LIFETIME, FETCH_MARGIN, FETCH_RETRY_DELAY,
-    MAX_FETCH_DELAY_FACTOR,
+    FETCH_DELAY, FETCH_LIFETIME, FETCH_MARGIN, FETCH_RETRY_DELAY, MAX_FETCH_DELAY_FACTOR,
 };
+use crate::{Config, FetchItem};
 
 /// The most items in one fetch message.
 pub(crate) const MAX_FETCH_ITEM_COUNT: usize = 1024;
-/// The requests that go to one holder each. The first may go to a neighbor that lacks the item too.
-const SINGLE_REQUEST_COUNT: usize = 2;
 
 pub(crate) struct Fetcher {
     fetches: BTreeMap<FetchItem, Fetch>,
     /// No fetch is due before this time.
     deadline: Duration,
-    /// f + 1, so that one honest holder is asked.
-    fan_out: usize,
+    pub selector: HolderSelector,
     /// Until when a request for each lane is outstanding. An answer holds a limited number of bytes
     /// per lane, so this limits the bytes in flight.
     lane_timeouts: BTreeMap<LaneKey, Duration>,
@@ -35,7 +34,7 @@ type LaneKey = (ValidatorIndex, bool);
 struct Fetch {
     holders: ValidatorSet,
     asked: ValidatorSet,
-    request_count: usize,
+    request_count: u32,
     /// The shortest delay that a rule has asked for, and since when it counts.
     delay: (Duration, Duration),
     due_at: Duration,
@@ -45,11 +44,11 @@ struct Fetch {
 }
 
 impl Fetcher {
-    pub fn new(fan_out: usize) -> Self {
+    pub fn new(config: &Config) -> Self {
         Self {
             fetches: BTreeMap::new(),
             deadline: Duration::MAX,
-            fan_out,
+            selector: HolderSelector::new(config),
             lane_timeouts: BTreeMap::new(),
         }
     }
@@ -109,9 +108,9 @@ impl Fetcher {
         }
     }
 
-    /// Records that an answer for the lane of `owner` is arriving.
-    pub fn record_answer(&mut self, owner: ValidatorIndex, is_needed: bool, now: Duration) {
-        let timeout_at = self.lane_timeouts.entry((owner, is_needed)).or_default();
+    /// Records that the answer for a chain in the lane of `owner` is arriving.
+    pub fn record_answer(&mut self, owner: ValidatorIndex, now: Duration) {
+        let timeout_at = self.lane_timeouts.entry((owner, true)).or_default();
         *timeout_at = (now + FETCH_DELAY).min(*timeout_at);
         self.deadline = self.deadline.min(now + FETCH_DELAY);
     }
@@ -149,7 +148,6 @@ impl Fetcher {
         }
         self.fetches.retain(|_, fetch| now < fetch.expires_at);
         self.deadline = Duration::MAX;
-        let get_timeout = |peer| peers.get_round_trip(peer).min(max_round_trip) + FETCH_MARGIN;
         let mut new_timeouts = BTreeMap::new();
         for (item, fetch) in &mut self.fetches {
             let lane = get_lane_key(item);
@@ -159,7 +157,7 @@ impl Fetcher {
                 self.deadline = self.deadline.min(fetch.due_at.max(timeout_at));
                 continue;
             }
-            for peer in fetch.select_holders(item, peers, self.fan_out, get_timeout, now) {
+            for peer in fetch.select_holders(item, peers, &mut self.selector, max_round_trip, now) {
                 if let Some(lane) = lane {
                     let timeout_at = new_timeouts.entry(lane).or_insert(fetch.timeout_at);
                     *timeout_at = fetch.timeout_at.min(*timeout_at);
@@ -187,25 +185,28 @@ impl Fetch {
         &mut self,
         item: &FetchItem,
         peers: &Peers,
-        fan_out: usize,
-        get_timeout: impl Fn(ValidatorIndex) -> Duration,
+        selector: &mut HolderSelector,
+        max_round_trip: Duration,
         now: Duration,
     ) -> Vec<ValidatorIndex> {
         if now < self.due_at {
             return Vec::new();
         }
-        let mut holders = peers.sort_by_distance(self.holders.difference(self.asked));
-        // A batch is late because its owner is faulty, or because that owner's uplink is full.
-        if let Some((owner, _)) = get_lane_key(item) {
-            holders.sort_by_key(|&holder| holder == owner);
-        }
-        // No rule waits for a fetch with a long delay, so it is not worth duplicate answers.
-        let is_single =
-            self.request_count < SINGLE_REQUEST_COUNT || self.delay.0 >= BATCH_FETCH_DELAY;
-        holders.truncate(if is_single { 1 } else { fan_out });
-        let timeout = holders.iter().map(|&peer| get_timeout(peer)).max();
-        // While an answer is outstanding, a new holder is asked only if it is much nearer.
-        let is_much_nearer = |timeout| is_single && now + 2 * timeout <= self.timeout_at;
+        let candidates = self.holders.difference(self.asked);
+        let holders = selector.select_holders(peers, item, candidates, self.request_count);
+        let round_trip = holders.iter().map(|&peer| peers.get_round_trip(peer)).max();
+        let margin = match item {
+            FetchItem::Batch(_) => FETCH_RETRY_DELAY,
+            // An answer that is late because it is large still arrives.
+            FetchItem::Chain(..) => {
+                (FETCH_MARGIN * (self.request_count + 1)).min(FETCH_RETRY_DELAY)
+            }
+            _ => FETCH_MARGIN,
+        };
+        let timeout = round_trip.map(|round_trip| round_trip.min(max_round_trip) + margin);
+        // While the first answer is outstanding, a new holder is asked only if it is much nearer.
+        let is_much_nearer =
+            |timeout| self.request_count == 1 && now + 2 * timeout <= self.timeout_at;
         if now < self.timeout_at && !timeout.is_some_and(is_much_nearer) {
             self.due_at = self.timeout_at;
             return Vec::new();
