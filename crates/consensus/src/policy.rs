@@ -117,7 +117,7 @@ pub const MISSING_BATCH_LIFETIME: Duration = ms(10_000);
 /// The time between repeated announcements of batches that stay uncommitted.
 pub const REANNOUNCE_INTERVAL: Duration = ms(1000);
 /// Up to this processor backlog and pacing growth, a validator verifies every batch on receipt.
-pub const IDLE_BACKLOG: Duration = ms(10);
+pub const IDLE_BACKLOG: Duration = ms(40);
 /// A needed batch waits for statements for this multiple of the pacing interval's growth.
 pub const STATEMENT_WAIT_GAIN: u32 = 3;
 

@@ -15,7 +15,7 @@ mod verification;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use kiravale_types::{Batch, BatchId, ChainState, Cut, Digest, Mode, ValidatorIndex};
+use kiravale_types::{Batch, BatchId, ChainState, Cut, Digest, Mode, ValidatorIndex, ValidatorSet};
 
 use self::announcer::{Announcer, send_announcements};
 pub(crate) use self::own_lane::OwnLane;
@@ -49,6 +49,8 @@ pub(crate) struct Lanes {
     /// for it.
     leader: Option<ValidatorIndex>,
     is_designated_verifier: bool,
+    /// F6: the validators that have voted for the recent blocks. A quorum needs none of the others.
+    pub active_voters: ValidatorSet,
     /// While this validator is far behind, most batches commit before it needs them.
     is_catching_up: bool,
 }
@@ -71,6 +73,7 @@ impl Lanes {
             is_optimistic: false,
             leader: None,
             is_designated_verifier: false,
+            active_voters: ValidatorSet::default(),
             is_catching_up: false,
         }
     }

@@ -5,7 +5,7 @@ mod timing;
 
 use std::time::Duration;
 
-use kiravale_types::{Timestamp, ValidatorIndex, ValidatorSet};
+use kiravale_types::{Height, Timestamp, ValidatorIndex, ValidatorSet};
 
 use self::round_trips::RoundTrips;
 pub(crate) use self::round_trips::select_lowest;
@@ -39,6 +39,8 @@ struct Peer {
     lag: Duration,
     /// When a heartbeat last showed a higher height than the one before.
     advanced_at: Duration,
+    /// The highest known block that it has voted for.
+    voted_height: Height,
     round_trips: RoundTrips,
     faulty_until: Duration,
 }
@@ -72,6 +74,15 @@ impl Peers {
 
     pub fn set_faulty(&mut self, peer: ValidatorIndex, now: Duration) {
         self.peers[peer.as_usize()].faulty_until = now + self.parameters.fault_penalty;
+    }
+
+    pub fn record_vote(&mut self, peer: ValidatorIndex, height: Height) {
+        let peer = &mut self.peers[peer.as_usize()];
+        peer.voted_height = peer.voted_height.max(height);
+    }
+
+    pub fn get_voted_height(&self, peer: ValidatorIndex) -> Height {
+        self.peers[peer.as_usize()].voted_height
     }
 
     pub fn record_round_trips(&mut self, from: ValidatorIndex, round_trips_ms: Vec<u16>) {

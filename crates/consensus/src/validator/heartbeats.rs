@@ -7,7 +7,7 @@ use kiravale_types::ValidatorIndex;
 use super::Validator;
 use crate::instance::Context;
 use crate::lane::needs_statements;
-use crate::policy::{BUSY_BYTES_PER_S, ROUND_TRIP_REPORT_INTERVAL};
+use crate::policy::{BUSY_BYTES_PER_S, PROCESSING_MARGIN, ROUND_TRIP_REPORT_INTERVAL};
 use crate::{FlowReport, Heartbeat, Message, Recipient};
 
 #[derive(Default)]
@@ -24,7 +24,7 @@ impl HeartbeatTimers {
 
 impl Validator {
     pub(super) fn poll_heartbeats(&mut self) {
-        let Context { env, switch_policy, .. } = &mut self.context;
+        let Context { env, lanes, chain, switch_policy, .. } = &mut self.context;
         // Peers learn of a burst at once, so that they stop choosing this validator as a relay.
         let is_burst =
             self.own_lane.declared_demand > BUSY_BYTES_PER_S.max(self.own_demand.saturating_mul(2));
@@ -43,6 +43,11 @@ impl Validator {
         let interval = env.config.parameters.heartbeat_interval / if is_busy { 2 } else { 1 };
         self.heartbeat_timers.heartbeat_at = env.get_time() + interval;
         env.is_due(self.heartbeat_timers.heartbeat_at);
+        let is_active = |&peer: &ValidatorIndex| {
+            let lag = chain.compute_lag(env.peers.get_voted_height(peer), env.get_time());
+            peer == env.config.own_index || lag <= env.timing.quorum_round_trip + PROCESSING_MARGIN
+        };
+        lanes.active_voters = env.get_committee().iter_validators().filter(is_active).collect();
         switch_policy.observation.sample_peers(env);
         if self.heartbeat_timers.round_trips_at <= env.get_time() {
             self.heartbeat_timers.round_trips_at = env.get_time() + ROUND_TRIP_REPORT_INTERVAL;

@@ -19,6 +19,9 @@ impl Validator {
         let Context { env, lanes, chain, evidence, switch_policy, .. } = &mut self.context;
         if let Some(vote) = message.get_vote().filter(|vote| vote.signer == from) {
             self.witness.record_vote(vote);
+            if let Some(block) = chain.tree.get_block(&vote.body.digest) {
+                env.peers.record_vote(from, block.header.height);
+            }
         }
         for (signer, offense) in self.vote_history.inspect_message(env, from, &message) {
             evidence.insert_offense(env, chain.get_committed(), signer, offense);
