@@ -237,7 +237,10 @@ impl Simulation {
         {
             sender.acknowledge_batch(receiver, frame.byte_count, env);
         }
-        if let Some(process) = &mut self.processes[receiver.as_usize()] {
+        let is_refused = env.coalition.refuses_clients
+            && env.coalition.contains(receiver)
+            && matches!(frame.source, Endpoint::Client(_));
+        if !is_refused && let Some(process) = &mut self.processes[receiver.as_usize()] {
             process.receive_frame(frame, env);
         } else if let Content::FromClient(stream, _) = frame.content {
             env.reset_stream(stream);

@@ -20,6 +20,7 @@ impl Simulation {
         env.coalition = Coalition {
             honest: validators.filter(|validator| !members.contains(validator)).collect(),
             members: members.clone(),
+            refuses_clients: strategy.refuses_clients,
             moves: strategy.moves.clone().into(),
             origin: now + env.arrivals.first().map(|arrival| arrival.offset).unwrap_or_default(),
             clock_offset_ms: strategy.clock_offset_ms,

@@ -25,6 +25,7 @@ use super::item::{Item, Kind};
 #[derive(Default)]
 pub(super) struct Coalition {
     pub(super) members: Vec<ValidatorIndex>,
+    pub(super) refuses_clients: bool,
     honest: Vec<ValidatorIndex>,
     moves: Rc<[Move]>,
     /// The time of the first request.

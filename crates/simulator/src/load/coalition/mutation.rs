@@ -32,11 +32,14 @@ pub enum MoveClass {
     Padding,
     /// False statements in heartbeats.
     Claims,
+    /// Serving honest clients, which can then be kept waiting.
+    Clients,
 }
 
 impl Mutator {
     pub(super) fn draw_strategy(&mut self) -> Strategy {
         let mut strategy = Strategy { members: self.draw_members(), ..Strategy::default() };
+        strategy.refuses_clients = self.excluded.contains(&MoveClass::Clients);
         let effect = Effect::Withhold { kinds: self.draw_kinds() };
         let (actors, targets) = Default::default();
         strategy.moves.push(Move { actors, targets, start_ms: 0, duration_ms: None, effect });
@@ -66,6 +69,9 @@ impl Mutator {
         match self.rng.random_range(0..21) {
             0 => strategy.members = self.draw_members(),
             1 | 2 => strategy.clock_offset_ms = self.draw_clock_offset_ms(),
+            3 if self.rng.random() && !self.excluded.contains(&MoveClass::Clients) => {
+                strategy.refuses_clients ^= true
+            }
             3 => strategy.fills_pipeline ^= true,
             4 => strategy.behavior = self.draw_behavior(),
             _ if moves.is_empty() => moves.push(self.draw_move()),

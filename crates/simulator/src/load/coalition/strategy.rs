@@ -16,6 +16,8 @@ pub struct Strategy {
     pub clock_offset_ms: i64,
     /// Whether they propose as often and as far ahead as the protocol permits.
     pub fills_pipeline: bool,
+    /// Whether they reset the streams of honest members' clients, instead of serving them.
+    pub refuses_clients: bool,
     /// A rewrite of their proposals or votes.
     pub behavior: Option<kiravale_consensus::Behavior>,
     /// All of them apply.
