@@ -87,6 +87,7 @@ fn check_of_an_open_vote_log_finds_every_edit_of_its_records() {
             VoteLog::create(Disk::default(), directory.path(), &build_options().key).unwrap();
         let path = directory.path().join(format!("{sequence:012}.log"));
         let older = fs::read(&path);
+        log.append(["before the rotation".into()]).unwrap();
         log.rotate([["first".into()]]).unwrap();
         let older = older.or_else(|_| fs::read(&path)).unwrap();
         log.append(["second".into()]).unwrap();
