@@ -568,6 +568,7 @@ components:
             - type: "null"
         free_window_bytes: { $ref: "#/components/schemas/U64" }
         wall_clock: { $ref: "#/components/schemas/U64" }
+        ledger_time_lead_ms: { $ref: "#/components/schemas/U64" }
         version: { type: string, description: The version of its software }
         suspended: { type: array, items: { $ref: "#/components/schemas/ValidatorIndex" } }
         convictions: { type: array, items: { type: object } }

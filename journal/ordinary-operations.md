@@ -1,4 +1,4 @@
-# Volumes, host limits, processors and the console
+# Ordinary operations
 
 ## Volumes
 
@@ -17,6 +17,43 @@ user's own file with mode 0640 is more likely an accident of the umask, and is s
 - **File descriptors.** API connections get at most five eighths of the limit. If none is left anyway, the validator stops
   voting as after any failed write, names the cause, and resumes by itself.
 - **Oversized bodies.** The status 413 was sent, but the reset of the upload hid it. Up to 64 MiB are now read and discarded.
+
+## Name servers
+
+A look-up ran inside the 5 s dial timeout and in the blocking pool. With a silent first name server it took 5 s, so no dial
+succeeded, and the abandoned look-ups filled the pool that reads use. An asynchronous DNS library would bypass `nsswitch.conf`, on
+which banks' hosts rely. So `getaddrinfo` stays, on a detached thread, once per host, with its last result kept. In the test a look-up
+takes 6 s: before, nothing committed in 30 s; now validators vote 12 s after a cold start. It also found that `status` gave up after 5 s.
+
+Addresses race as in RFC 8305, through TLS. The hello is outside the race, because a second hello would replace the winning
+connection at the acceptor whenever the round trip exceeds the 250 ms between attempts.
+
+## Logs and probes
+
+`tracing-appender` writes the log. Its guard prints to standard output if its queue is full at the end, and the panic message and the
+final error go directly to standard error, so a timer ends the process 2 s after any of them begins. A blocked log does not
+fail `/healthz`: the validator works, and a restart would cost a mode switch. The probe measures one step of a thread and not the
+time since a commit, which would fail on an idle ledger and restart every validator during a partition.
+
+## Stock TLS clients
+
+| Option | Verdict |
+|---|---|
+| An operator's certificate from a public authority | 31 renewals, and trust no longer follows from the genesis file. |
+| Only an ECDSA certificate | It breaks every client that pins the Ed25519 key. |
+| The validator's key issues both, and the client's signature schemes select one | Chosen. grpcio accepts an Ed25519 issuer. |
+
+The root has no valid self-signature, so a client derives it from the genesis file and contacts nobody. grpcio 1.86, Java 17, curl and
+OpenSSL in strict mode accept it. There is deliberately no bundle of all roots, in which one member could certify another's host.
+`genesis.json` cannot gain the ledger id, since released readers refuse unknown fields.
+
+## Missed and unmovable keys
+
+A validator that missed every peer's rotation could pin no key. Set changes prove themselves, so it downloads them from whichever key
+answers, with a token that is valid only for that key. The SDKs' ordinary calls do not, as that would show a client's key to an unknown server.
+
+If `validator.key` is a mount, the rename at a rotation fails. Refusing to start would take a validator away at a seal that its
+operator does not time, so it keeps reading `next-validator.key` and warns.
 
 ## Processors and `cargo install`
 

@@ -70,6 +70,9 @@ class Consortium(Devnet):
     def get_governance_key(self, member: int) -> str:
         return f"bank-{member}/governance.key"
 
+    def get_data_directory(self, validator: int) -> Path:
+        return self.working_directory / f"bank-{validator + 1}/data"
+
     def find_validator_process(self, bank: int) -> int:
         groups = ",".join(map(str, self.process_groups))
         pattern = f"^kiravale run --data-directory bank-{bank}/data$"

@@ -101,6 +101,20 @@ class Devnet:
     def pause_validators(self, *validators: int) -> AbstractContextManager[None]:
         return pause_processes(*map(self.find_process_id, validators))
 
+    def inject_faults(self, validator: int, **faults: Any) -> None:
+        """Replaces the faults of a running validator (docs/benchmarks.md)."""
+        path = self.get_data_directory(validator) / "faults.tmp"
+        path.write_text(json.dumps(faults))
+        path.replace(path.with_suffix(".json"))
+        os.kill(self.find_process_id(validator), signal.SIGUSR1)
+
+    def run_validator(
+        self, validator: int, prefix: tuple[str, ...] = ()
+    ) -> AbstractContextManager[re.Match[str]]:
+        """Runs a validator that was stopped."""
+        option = f"--data-directory={self.get_data_directory(validator)}"
+        return self.start_command(r"serving metrics address=(\S+)\n", "run", option, prefix=prefix)
+
     def stop_devnet_validator(self, validator: int) -> Path:
         """Returns its data directory, once that is unlocked."""
         path = self.get_data_directory(validator)

@@ -47,7 +47,7 @@ def sign_request(devnet: Devnet, *options: str) -> Any:
 
 def test_documented_examples_work(devnet: Devnet) -> None:
     scripts = re.findall(r"```sh\n(.*?)```", (REPOSITORY / "docs/http.md").read_text(), re.DOTALL)
-    curl_output, openssl_output = map(devnet.run_script, scripts)
+    curl_output, _, openssl_output = map(devnet.run_script, scripts)
     assert "| MT700 issued" in curl_output
     assert '"trade_id": "LC-7"' in curl_output
     assert json.loads(openssl_output)["phase"] == "voting"

@@ -44,6 +44,31 @@ groups:
         annotations:
           summary: The validator admits no requests. /readyz gives the reason.
           runbook: monitoring.md#doctor
+      - alert: KiravaleThreadHangs
+        expr: kiravale_thread_step_seconds > 10
+        labels: { severity: critical }
+        annotations:
+          summary: The {{ $labels.thread }} thread makes no progress. Check the disk, and restart.
+          runbook: operations.md#stop-and-restart
+      - alert: KiravaleLogBlocked
+        expr: increase(kiravale_log_dropped_lines_total[15m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: Log lines are dropped, because nothing reads the validator's standard error.
+          runbook: monitoring.md#logs
+      - alert: KiravaleClockStepped
+        expr: kiravale_clock_held_step_seconds > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: The system clock stepped forward, and the other validators do not confirm it.
+          runbook: runbooks.md#a-wrong-clock
+      - alert: KiravaleLedgerTimeAhead
+        expr: kiravale_ledger_time_lead_seconds > 10
+        labels: { severity: critical }
+        annotations:
+          summary: Ledger time is {{ $value }} s ahead of the clock, so requests expire early.
+          runbook: runbooks.md#a-wrong-clock
       - alert: KiravaleBftMode
         expr: kiravale_optimistic_mode == 0
         for: 15m

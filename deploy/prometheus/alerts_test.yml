@@ -64,3 +64,16 @@ tests:
             exp_annotations:
               summary: The validator of A recorded damage or an edit in its files.
               runbook: runbooks.md#damaged-or-edited-files
+  - name: ledger time raises an alert only beyond the tolerated clock error
+    interval: 1m
+    input_series:
+      - { series: 'kiravale_ledger_time_lead_seconds{instance="a"}', values: "7 3600" }
+    alert_rule_test:
+      - { eval_time: 0m, alertname: KiravaleLedgerTimeAhead, exp_alerts: [] }
+      - eval_time: 1m
+        alertname: KiravaleLedgerTimeAhead
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: a }
+            exp_annotations:
+              summary: Ledger time is 3600 s ahead of the clock, so requests expire early.
+              runbook: runbooks.md#a-wrong-clock

@@ -15,7 +15,7 @@ use tokio::runtime::Builder;
 use commands::{
     audit, backup, checkpoint, completions, console, demo, describe, devnet, doctor, evidence,
     export, genesis, get, governance, init, keygen, reconstruct_log, run, sign, status, submit,
-    subscribe, timeline, token, verify,
+    subscribe, timeline, token, trust, verify,
 };
 
 const MAX_WORKER_COUNT: usize = 8;
@@ -51,6 +51,10 @@ enum Command {
     Sign(sign::Arguments),
     /// Print an access token for HTTP or gRPC calls to one validator
     Token(token::Arguments),
+    /// Print the root certificate with which any TLS library verifies one validator
+    TrustAnchor(trust::AnchorArguments),
+    /// Print the ledger id of the genesis file
+    LedgerId(trust::LedgerIdArguments),
     /// Read and verify one entry, by position or by request id
     Get(get::Arguments),
     /// Print every entry of one trade
@@ -125,6 +129,8 @@ fn execute_command(command: Command) -> Result<()> {
         Command::Submit(arguments) => run_parallel(submit::submit_record(&arguments)),
         Command::Sign(arguments) => sign::print_signed_request(&arguments),
         Command::Token(arguments) => token::print_token(&arguments),
+        Command::TrustAnchor(arguments) => trust::print_trust_anchor(&arguments),
+        Command::LedgerId(arguments) => trust::print_ledger_id(&arguments),
         Command::Get(arguments) => run_async(get::get_record(&arguments)),
         Command::Timeline(arguments) => run_async(timeline::print_timeline(&arguments)),
         Command::Subscribe(arguments) => run_async(subscribe::print_entries(&arguments)),

@@ -73,7 +73,13 @@ pub trait Signer: Send + Sync {
 
 /// Opens byte streams to validators. The SDK runs TLS on top, so a connector is not trusted.
 pub trait Connector: Send + Sync {
-    /// Connects to `validator`, whose `api_address` is `address`.
+    /// Returns the addresses to try for a validator's `api_address`, until a TLS handshake succeeds.
+    /// The default is that address alone, which leaves its resolution to [`Connector::connect`].
+    fn resolve_address<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Vec<String>>> {
+        Box::pin(future::ok(vec![address.to_owned()]))
+    }
+
+    /// Connects to `validator` at `address`, a result of [`Connector::resolve_address`].
     fn connect<'a>(
         &'a self,
         validator: ValidatorIndex,
@@ -117,6 +123,13 @@ impl Signer for SecretKey {
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Transport for T {}
 
 impl Connector for TcpConnector {
+    fn resolve_address<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Vec<String>>> {
+        Box::pin(async move {
+            let addresses = kiravale_network::resolver::resolve_address(address).await?;
+            Ok(addresses.iter().map(ToString::to_string).collect())
+        })
+    }
+
     fn connect<'a>(
         &'a self,
         _validator: ValidatorIndex,

@@ -1,5 +1,6 @@
 //! One authenticated HTTP/2 connection to one validator, reopened when it fails.
 
+use std::io;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -10,12 +11,12 @@ use hyper::client::conn::http2::{Builder, SendRequest};
 use hyper::header::HeaderValue;
 use hyper::{Request, Response, Uri};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use kiravale_network::socket::try_addresses;
 use kiravale_network::tls;
 use kiravale_proto::{AUTHORIZATION_HEADER, AccessClaims, STREAM_WINDOW_BYTES};
 use kiravale_types::{Committee, PublicKey, Signable, Timestamp, ValidatorIndex};
 use tokio::io::BufReader;
 use tokio::sync::Mutex;
-use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 use tonic::body::Body;
 
@@ -27,7 +28,6 @@ const READ_BUFFER_BYTES: usize = 32 << 10;
 /// The unread bytes of every stream count against it, so it leaves room for the other calls while
 /// the caller reads none of 15 followers.
 const CONNECTION_WINDOW_BYTES: u32 = 16 * STREAM_WINDOW_BYTES;
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A connection that is silent for this long is sent a ping, and closed if that stays unanswered
 /// for as long again.
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(10);
@@ -80,14 +80,25 @@ impl Connection {
             channel => channel.map(|channel| channel.sender),
         };
         let committee = consortium.get_committee();
+        let (address, server_key) = self.get_server(&committee)?;
         let sender = match sender {
             Some(sender) => sender,
             None => {
-                let sender = timeout(CONNECT_TIMEOUT, self.open_connection(&committee)).await;
-                sender.map_err(|_| self.build_error("connection timed out"))??
+                let connector = tls::build_api_client_config(server_key).into();
+                self.open_connection(address, &connector).await?.0
             }
         };
-        Ok(slot.insert(self.build_channel(sender, &committee, now).await?).clone())
+        Ok(slot.insert(self.build_channel(sender, server_key, &committee, now).await?).clone())
+    }
+
+    /// Opens a separate connection to whichever key answers at the validator's address. Its token
+    /// names that key, so the server cannot use it at any validator.
+    pub async fn open_unpinned_channel(&self) -> Result<Channel, Error> {
+        let committee = self.identity.consortium.get_committee();
+        let (address, _) = self.get_server(&committee)?;
+        let connector = tls::build_unpinned_client_config().into();
+        let (sender, server_key) = self.open_connection(address, &connector).await?;
+        self.build_channel(sender, server_key, &committee, Timestamp::read_system_clock()).await
     }
 
     /// Returns the key that signs the server's handshakes and receipts.
@@ -95,15 +106,23 @@ impl Connection {
         Ok(self.get_server(&self.identity.consortium.get_committee())?.1)
     }
 
-    async fn open_connection(&self, committee: &Committee) -> Result<SendRequest<Body>, Error> {
-        let (address, public_key) = self.get_server(committee)?;
-        let handshake = async {
-            let stream = self.identity.config.connector.connect(self.validator, address).await?;
-            let config = tls::build_api_client_config(public_key);
+    /// Returns the connection, and the key that signed its handshake.
+    async fn open_connection(
+        &self,
+        address: &str,
+        tls_connector: &TlsConnector,
+    ) -> Result<(SendRequest<Body>, PublicKey), Error> {
+        let connector = &self.identity.config.connector;
+        let authenticate = |address: String| async move {
+            let stream = connector.connect(self.validator, &address).await?;
             let stream = BufReader::with_capacity(READ_BUFFER_BYTES, stream);
-            TlsConnector::from(config).connect(tls::get_server_name(), stream).await
+            let stream = tls_connector.connect(tls::get_server_name(), stream).await?;
+            let chain = stream.get_ref().1.peer_certificates().expect("a server is authenticated");
+            Ok((tls::parse_certificate_key(&chain[0]).map_err(io::Error::other)?, stream))
         };
-        let stream = handshake.await.map_err(|error: std::io::Error| {
+        let handshake =
+            async { try_addresses(connector.resolve_address(address).await?, authenticate).await };
+        let (server_key, stream) = handshake.await.map_err(|error| {
             self.build_error(format!("connection to {address} failed: {error}"))
         })?;
         let (sender, driver) = Builder::new(TokioExecutor::new())
@@ -116,18 +135,19 @@ impl Connection {
             .await
             .map_err(|error| self.build_error(error))?;
         tokio::spawn(driver);
-        Ok(sender)
+        Ok((sender, server_key))
     }
 
     async fn build_channel(
         &self,
         sender: SendRequest<Body>,
+        server_key: PublicKey,
         committee: &Committee,
         now: Timestamp,
     ) -> Result<Channel, Error> {
         let Identity { consortium, signer, .. } = &*self.identity;
         let claims = AccessClaims {
-            validator: self.get_server(committee)?.1,
+            validator: server_key,
             caller: signer.get_public_key(),
             expires_at: now.saturating_add(TOKEN_LIFETIME),
         };

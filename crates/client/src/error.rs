@@ -4,9 +4,14 @@ use std::fmt::Display;
 use std::time::Duration;
 
 use kiravale_types::receipt::ReadFault;
-use kiravale_types::{CommitCertificate, EntryKind, PublicKey, RequestError, ValidatorIndex};
+use kiravale_types::{
+    CommitCertificate, EntryKind, PublicKey, RequestError, Timestamp, ValidatorIndex,
+};
 
 use crate::{RefusalReason, RejectionReason};
+
+/// How far ledger time can be ahead of a correct clock (R5).
+const CLOCK_TOLERANCE: Duration = Duration::from_secs(10);
 
 /// Why a call failed. The variants that name a validator prove nothing about the ledger, and a
 /// submission through [`crate::Client`] ends in one only if a quorum refuses its key.
@@ -28,6 +33,14 @@ pub enum Error {
     /// The request never commits: f + 1 validators report it absent after `expires_at` (R3).
     #[error("request expired without being recorded")]
     Expired,
+    /// Like `Expired`, but this machine's clock has not reached `expires_at`. The value is how far
+    /// ledger time is ahead of that clock, at least.
+    #[error(
+        "request expired on arrival, because ledger time is at least {} s ahead of this machine's \
+         clock; correct that clock or, if it is right, run `kiravale doctor` on a validator",
+        .0.as_secs()
+    )]
+    ClockBehind(Duration),
     /// In ordered mode, an earlier record failed. This one can commit only if that record's id is
     /// recorded after all, so submit it again under the same id.
     #[error("an earlier request in the ordered sequence was not recorded")]
@@ -67,6 +80,14 @@ pub enum Error {
 }
 
 impl Error {
+    /// Returns the error of a request that `ledger_time`, which is after `expires_at`, has expired.
+    pub(crate) fn new_expired(expires_at: Timestamp, ledger_time: Timestamp) -> Self {
+        match Timestamp::read_system_clock() {
+            now if expires_at.duration_since(now) <= CLOCK_TOLERANCE => Self::Expired,
+            now => Self::ClockBehind(ledger_time.duration_since(now)),
+        }
+    }
+
     pub(crate) fn new_unavailable(validator: ValidatorIndex, cause: impl Display) -> Self {
         Self::Unavailable { validator, message: cause.to_string() }
     }

@@ -40,7 +40,7 @@ impl Client {
         let submit = |client: ValidatorClient| async move {
             match client.submit_signed(request).await {
                 Err(Error::Rejected { reason: RejectionReason::Expired, .. }) => {
-                    Ok(Err(Error::Expired))
+                    Ok(Err(Error::new_expired(request.get_expires_at(), request.get_expires_at())))
                 }
                 Err(Error::Rejected { message, .. }) => Ok(Err(Error::GovernanceRejected(message))),
                 result => result.map(Ok),
@@ -92,9 +92,14 @@ impl ValidatorClient {
             .map_err(|cause| Error::new_invalid_response(self.get_validator(), cause))
     }
 
-    /// Downloads, verifies and adopts the validator-set changes that this validator knows.
+    /// Downloads, verifies and adopts the validator-set changes that this validator knows. They prove
+    /// themselves, so it may have rotated to a key that the client does not know yet.
     pub async fn fetch_set_changes(&self) -> Result<(), Error> {
-        self.fetch_changes_through(Box::pin(self.0.get_channel()).await?).await
+        let channel = match Box::pin(self.0.get_channel()).await {
+            Ok(channel) => channel,
+            Err(_) => Box::pin(self.0.open_unpinned_channel()).await?,
+        };
+        self.fetch_changes_through(channel).await
     }
 
     /// Sends one request of the catch-up protocol. Only validators may.

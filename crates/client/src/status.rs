@@ -20,6 +20,8 @@ pub struct ValidatorStatus {
     pub ledger_bytes: u64,
     /// Its clock when it answered.
     pub wall_clock: Timestamp,
+    /// How far the timestamp of its head is ahead of that clock.
+    pub ledger_time_lead_ms: u64,
     /// A cumulative histogram of the time from admission to commit since its start, with the
     /// bounds [`kiravale_proto::COMMIT_LATENCY_BOUNDS_MS`].
     #[serde(skip)]
@@ -45,6 +47,7 @@ impl ValidatorStatus {
                 .collect::<Result<_, _>>()?,
             ledger_bytes: message.ledger_bytes,
             wall_clock: Timestamp(message.wall_clock_ms),
+            ledger_time_lead_ms: message.ledger_time_lead_ms,
             commit_latency_counts: message.commit_latency_counts.clone(),
             core: message.try_into()?,
         })

@@ -47,6 +47,8 @@ pub(crate) struct SubmissionTask {
     /// It keeps the connection open while it is unused.
     home: ValidatorClient,
     token_refusals: TokenRefusals,
+    /// For each validator, the latest `expires_at` that it has called expired.
+    expiry_claims: BTreeMap<ValidatorIndex, Timestamp>,
     streams: BTreeMap<ValidatorIndex, SubmitStream>,
     expiry_queries: Queries,
     status_queries: Queries,
@@ -108,6 +110,7 @@ impl SubmissionTask {
             home,
             reader,
             token_refusals: TokenRefusals::default(),
+            expiry_claims: BTreeMap::new(),
             streams: BTreeMap::new(),
             expiry_queries: Queries::new(),
             status_queries: Queries::new(),
@@ -209,12 +212,14 @@ impl SubmissionTask {
             Err(Error::Rejected { reason: RejectionReason::Absent, .. }) => Reply::Rejected,
             &Err(Error::Rejected { reason, .. }) => {
                 let ledger_id = self.reader.pool.identity.consortium.get_ledger_id();
-                let is_expired = request.get_expires_at() < Timestamp::read_system_clock();
+                let expires_at = request.get_expires_at();
                 // A rejection counts only if the SDK finds the cause in the request itself (R3).
                 if let Err(cause) = request.verify(ledger_id) {
                     outcome = Err(cause.into());
                     Reply::Invalid
-                } else if is_expired && reason == RejectionReason::Expired {
+                } else if reason == RejectionReason::Expired
+                    && self.record_expiry_claim(validator, expires_at)
+                {
                     Reply::Expired
                 } else {
                     Reply::Rejected
@@ -225,6 +230,16 @@ impl SubmissionTask {
         if let Some(job) = self.submitter.handle_reply(validator, tag, reply, now) {
             self.complete_job(tag, job, outcome);
         }
+    }
+
+    /// Notes that `validator` calls `expires_at` past, and returns whether this machine's clock or
+    /// f + 1 validators agree.
+    fn record_expiry_claim(&mut self, validator: ValidatorIndex, expires_at: Timestamp) -> bool {
+        let claim = self.expiry_claims.entry(validator).or_default();
+        *claim = expires_at.max(*claim);
+        let claim_count = self.expiry_claims.values().filter(|&&it| it >= expires_at).count();
+        let fault_limit = self.reader.pool.identity.consortium.get_committee().get_fault_limit();
+        claim_count > fault_limit || expires_at < Timestamp::read_system_clock()
     }
 
     /// Fails every pending request once a quorum refuses the key: it is unknown or revoked.
@@ -262,6 +277,7 @@ impl SubmissionTask {
             (self.set_number, self.home) = (committee.get_number(), self.reader.pool.get_home());
             self.submitter.handle_set_change(build_config(&self.home, &committee));
             self.status_queries.clear();
+            self.expiry_claims.clear();
         }
     }
 
@@ -361,7 +377,10 @@ async fn resolve_expired_request(
             Ok(RequestOutcome::Committed(certificate)) => {
                 return check_content(&request, certificate);
             }
-            Ok(RequestOutcome::Absent(_)) => return Err(Error::Expired),
+            Ok(RequestOutcome::Absent(head)) => {
+                let ledger_time = head.map_or(Timestamp(0), |head| head.header.timestamp);
+                return Err(Error::new_expired(request.get_expires_at(), ledger_time));
+            }
             Err(_) => sleep(EXPIRY_RETRY_DELAY.mul_f32(rand::random_range(1.0..1.25))).await,
         }
     }

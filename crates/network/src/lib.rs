@@ -1,6 +1,7 @@
 //! Authenticated validator transport and link emulation.
 //!
 //! - [`tls`]: TLS 1.3 with Ed25519 keys pinned by the genesis file.
+//! - [`resolver`]: host names.
 //! - [`socket`]: the TCP options of every connection, to peers and to clients.
 //! - `Transport` (feature `validator`, on by default): framed links between validators.
 //! - `session` (the same feature): the protocol that carries a link over datagrams with parity.
@@ -9,6 +10,7 @@
 
 #[cfg(feature = "fault-injection")]
 pub mod emulation;
+pub mod resolver;
 #[cfg(feature = "validator")]
 pub mod session;
 pub mod socket;

@@ -4,10 +4,16 @@
 //! capped by `net.core.wmem_max` and `rmem_max`, whose defaults are below autotuning's ceilings.
 
 use std::io;
+use std::net::SocketAddr;
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use socket2::{SockRef, TcpKeepalive};
-use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::time::{sleep, timeout};
+
+use crate::resolver::resolve_address;
 
 /// The consequence and the remedy of a failure to select BBR.
 pub const BBR_ADVICE: &str = "cannot set TCP_CONGESTION to bbr, so throughput will collapse on \
@@ -21,30 +27,59 @@ pub const UDP_BUFFER_BYTES: usize = 4 << 20;
 const LISTEN_BACKLOG: u32 = 4096;
 const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(10);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
-/// Time allowed for each address of a host. It covers one retransmission of the SYN.
+/// Time allowed for TCP's handshake. It covers one retransmission of the SYN.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// Time allowed for all handshakes with one address of a host.
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(5);
+/// The Connection Attempt Delay of RFC 8305.
+const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 
-/// Listens on `address` (`host:port`). A restarted process can bind the same port at once.
-/// Call [`configure_stream`] on each accepted connection.
+/// Listens on the first IP address of `address` (`host:port`) that can be bound. A restarted process
+/// can bind the same port at once. Call [`configure_stream`] on each accepted connection.
 pub async fn bind_listener(address: &str) -> io::Result<TcpListener> {
-    let socket_address = lookup_host(address).await?.next().ok_or_else(|| build_error(address))?;
-    let socket = create_socket(socket_address.is_ipv4())?;
-    socket.bind(socket_address)?;
-    socket.listen(LISTEN_BACKLOG)
+    let bind = |address: SocketAddr| async move {
+        let socket = create_socket(address.is_ipv4())?;
+        socket.bind(address)?;
+        socket.listen(LISTEN_BACKLOG)
+    };
+    try_addresses(resolve_address(address).await?, bind).await
 }
 
-/// Connects to `address` (`host:port`) and applies [`configure_stream`].
+/// Connects to the first IP address of `address` (`host:port`) that accepts. A caller with a
+/// handshake of its own passes that to [`try_addresses`] instead.
 pub async fn connect_stream(address: &str) -> io::Result<TcpStream> {
-    let mut error = build_error(address);
-    for socket_address in lookup_host(address).await? {
-        let connection = create_socket(socket_address.is_ipv4())?.connect(socket_address);
-        match tokio::time::timeout(CONNECT_TIMEOUT, connection).await {
-            Ok(Ok(stream)) => return configure_stream(&stream).map(|()| stream),
-            Ok(Err(connect_error)) => error = connect_error,
-            Err(elapsed) => error = elapsed.into(),
+    try_addresses(resolve_address(address).await?, connect_socket).await
+}
+
+/// Returns the first successful result of `attempt`. The next address is tried as soon as an attempt
+/// fails, or beside the earlier ones after 250 ms.
+pub async fn try_addresses<A, T, F: Future<Output = io::Result<T>>>(
+    addresses: Vec<A>,
+    attempt: impl Fn(A) -> F,
+) -> io::Result<T> {
+    let mut error = io::Error::new(io::ErrorKind::NotFound, "the host has no address");
+    let (mut addresses, mut attempts) = (addresses.into_iter(), FuturesUnordered::new());
+    loop {
+        attempts.extend(addresses.next().map(|it| timeout(ATTEMPT_TIMEOUT, attempt(it))));
+        let result = tokio::select! {
+            result = attempts.next() => result,
+            () = sleep(ATTEMPT_DELAY), if addresses.len() > 0 => continue,
+        };
+        match result.map(|result| result?) {
+            Some(Ok(value)) => return Ok(value),
+            // A wrong key tells the operator more than another address's closed port.
+            Some(Err(_)) if error.kind() == io::ErrorKind::InvalidData => {}
+            Some(Err(attempt_error)) => error = attempt_error,
+            None => return Err(error),
         }
     }
-    Err(error)
+}
+
+/// Connects to `address` and applies [`configure_stream`].
+pub(crate) async fn connect_socket(address: SocketAddr) -> io::Result<TcpStream> {
+    let stream = timeout(CONNECT_TIMEOUT, create_socket(address.is_ipv4())?.connect(address));
+    let stream = stream.await??;
+    configure_stream(&stream).map(|()| stream)
 }
 
 /// Sets `TCP_NODELAY`, TCP keepalive and BBR congestion control.
@@ -101,8 +136,4 @@ fn create_socket(is_ipv4: bool) -> io::Result<TcpSocket> {
     let socket = if is_ipv4 { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
     Ok(socket)
-}
-
-fn build_error(address: &str) -> io::Error {
-    io::Error::new(io::ErrorKind::NotFound, format!("{address:?} resolves to no IP address"))
 }

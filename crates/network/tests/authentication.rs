@@ -33,9 +33,9 @@ async fn run_handshake(
 async fn api_client_accepts_only_the_pinned_key() {
     let key = SecretKey::generate();
     let client = tls::build_api_client_config(key.get_public_key());
-    let server = Identity::new(&key).build_api_server_config();
+    let server = Identity::new(&key).build_api_server_config(None);
     assert_eq!(run_handshake(client.clone(), server).await.unwrap(), b"h2");
-    let other_server = Identity::new(&SecretKey::generate()).build_api_server_config();
+    let other_server = Identity::new(&SecretKey::generate()).build_api_server_config(None);
     let error = run_handshake(client, other_server).await.unwrap_err();
     assert!(error.to_string().contains("invalid peer certificate"), "{error}");
 }
@@ -63,7 +63,7 @@ async fn tls_1_2_is_refused() {
     let key = SecretKey::generate();
     let identity = Identity::new(&key);
     let peer_config = identity.build_peer_server_config(vec![key.get_public_key()]);
-    for config in [identity.build_api_server_config(), peer_config] {
+    for config in [identity.build_api_server_config(None), peer_config] {
         let (mut client, server) = duplex(1 << 16);
         client.write_all(&client_hello).await.unwrap();
         assert!(TlsAcceptor::from(config).accept(server).await.is_err());

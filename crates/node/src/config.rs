@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::num::NonZeroU32;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -38,9 +39,17 @@ pub struct NodeConfig {
     /// The rate at which all auditors and member systems together may read, in Mbit/s. The default
     /// is half of `uplink_mbit_s`, which leaves the other half to consensus.
     pub read_total_mbit_s: Option<NonZeroU32>,
+    /// Added to the clock for the timestamps of blocks, in seconds. It restarts a ledger time that is
+    /// too far ahead to wait for. It is off by default because it makes every later timestamp wrong
+    /// by as much (`journal/ledger-time.md`).
+    pub ledger_time_offset_s: Option<u32>,
 }
 
 impl NodeConfig {
+    pub(crate) fn get_ledger_time_offset(&self) -> Duration {
+        Duration::from_secs(self.ledger_time_offset_s.unwrap_or(0).into())
+    }
+
     pub(crate) fn get_read_limits(&self) -> ReadLimits {
         let half_uplink_mbit_s = self.get_uplink_mbit_s().get().div_ceil(2);
         ReadLimits {

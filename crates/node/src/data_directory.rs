@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use kiravale_ledger::load_committee;
 use kiravale_types::key_file::{read_key_file, write_key_file};
 use kiravale_types::text_file::parse_text_file;
-use kiravale_types::{Committee, Genesis, Role, SecretKey, ValidatorIndex};
+use kiravale_types::{Committee, Genesis, Role, SecretKey, ValidatorDescriptor, ValidatorIndex};
 
 use crate::NodeConfig;
 use crate::directory_lock::{DirectoryLock, is_directory_locked};
@@ -17,6 +17,9 @@ use crate::log_recovery::{create_log, replace_log_key};
 use crate::volumes::{create_private_directory, deny_access_to_others, is_unused_directory};
 
 pub(crate) const LAYOUT_VERSION: &str = "1";
+pub(crate) const UNMOVED_KEY_ADVICE: &str = "validator.key holds a retired key and was not \
+    replaced, so the validator uses next-validator.key; provide that key as validator.key before \
+    the next rotation";
 
 /// A data directory that this process has read and locked. Dropping it releases the lock.
 #[derive(Debug)]
@@ -155,21 +158,32 @@ impl DataDirectory {
 
     /// Reads the validator's key. If `committee` has its next key, that first replaces it.
     pub(crate) fn load_key(&self, committee: &Committee) -> Result<SecretKey> {
+        let key_path = self.path.join(Self::KEY_FILE);
+        let key = read_key_file(&key_path)?;
+        let Some(next_key) = self.find_rotated_key(committee, &key) else { return Ok(key) };
+        replace_log_key(&self.path, (&key, &next_key), committee.get_ledger_id())?;
+        // A mount point cannot be renamed or replaced. Each start then finds the next key again.
+        match fs::rename(self.path.join(Self::NEXT_KEY_FILE), &key_path) {
+            Ok(()) => tracing::info!("rotated the validator key"),
+            Err(error) => tracing::warn!(%error, "{UNMOVED_KEY_ADVICE}"),
+        }
+        File::open(&self.path)?.sync_all()?;
+        Ok(next_key)
+    }
+
+    /// Returns the next key if `committee` has it instead of `key`.
+    pub(crate) fn find_rotated_key(
+        &self,
+        committee: &Committee,
+        key: &SecretKey,
+    ) -> Option<SecretKey> {
         let next_key = read_next_key(&self.path).unwrap_or_else(|error| {
             tracing::warn!(error = format!("{error:#}"), "ignoring the next validator key");
             None
-        });
-        let key_path = self.path.join(Self::KEY_FILE);
-        if let Some(next_key) = next_key
-            && committee.find_validator(&next_key.get_public_key()).is_some()
-        {
-            let keys = (&read_key_file(&key_path)?, &next_key);
-            replace_log_key(&self.path, keys, committee.get_ledger_id())?;
-            fs::rename(self.path.join(Self::NEXT_KEY_FILE), &key_path)?;
-            File::open(&self.path)?.sync_all()?;
-            tracing::info!("rotated the validator key");
-        }
-        Ok(read_key_file(&key_path)?)
+        })?;
+        let public_key = next_key.get_public_key();
+        (public_key != key.get_public_key() && committee.find_validator(&public_key).is_some())
+            .then_some(next_key)
     }
 }
 
@@ -205,6 +219,15 @@ pub(crate) fn find_own_index(
         member.name
     );
     Ok(Some(index))
+}
+
+/// Returns the addresses of `key` in the newest set that has it, be that `committee` or an earlier one.
+pub(crate) fn find_own_descriptor<'a>(
+    committee: &'a Committee,
+    key: &SecretKey,
+) -> Option<&'a ValidatorDescriptor> {
+    let members = committee.iter_sets().flat_map(Committee::get_validators);
+    members.map(|member| &member.validator).find(|it| it.public_key == key.get_public_key())
 }
 
 fn write_new_file(path: &Path, text: &str) -> io::Result<()> {

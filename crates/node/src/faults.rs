@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::Result;
-use kiravale_consensus::{Adversary, Behavior, Config, Now};
+use kiravale_consensus::{Adversary, Behavior, Config};
 use kiravale_ledger::DiskFaults;
 use kiravale_network::Transport;
 use kiravale_network::emulation::NetworkConditions;
+use kiravale_types::ValidatorIndex;
 use kiravale_types::encoding::{format_json, parse_json};
 use kiravale_types::text_file::parse_text_file;
-use kiravale_types::{Timestamp, ValidatorIndex};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
@@ -28,7 +28,7 @@ pub struct FaultSettings {
     pub peer_addresses: BTreeMap<ValidatorIndex, String>,
     /// The faults of the vote log's and the ledger's disk.
     pub disk: DiskFaults,
-    /// Added to the wall clock.
+    /// Added to the system clock.
     pub clock_offset_ms: i64,
     /// Its deviation from the consensus protocol.
     pub behavior: Option<Behavior>,
@@ -80,11 +80,6 @@ impl CoreFaults {
         if settings.has_changed() {
             self.adversary.set_behavior(settings.behavior.clone());
         }
-    }
-
-    pub fn offset_clock(&self, now: Now) -> Now {
-        let offset_ms = self.settings.borrow().clock_offset_ms;
-        Now { wall: Timestamp(now.wall.0.saturating_add_signed(offset_ms)), ..now }
     }
 }
 

@@ -14,6 +14,7 @@ use kiravale_types::Committee;
 use rustix::io::Errno;
 
 use crate::DataDirectory;
+use crate::clock::WallClock;
 use crate::damage_reporter::DamageReporter;
 #[cfg(feature = "fault-injection")]
 use crate::faults::FaultSettings;
@@ -33,6 +34,8 @@ pub struct Node {
     _monitoring_server: MonitoringServer,
     #[cfg(feature = "fault-injection")]
     disk: Disk,
+    #[cfg(feature = "fault-injection")]
+    clock: Arc<WallClock>,
     #[cfg(feature = "fault-injection")]
     faults: tokio::sync::watch::Sender<FaultSettings>,
 }
@@ -54,6 +57,8 @@ impl Node {
             data_directory.to_owned(),
             DamageReporter::open(disk.clone(), data_directory),
         );
+        let clock =
+            Arc::new(WallClock::load(data_directory, directory.config.get_ledger_time_offset()));
         let mut node = Self {
             _monitoring_server: monitor.start_server(directory.config.metrics_listen_address)?,
             monitor: monitor.clone(),
@@ -62,12 +67,15 @@ impl Node {
             #[cfg(feature = "fault-injection")]
             disk: disk.clone(),
             #[cfg(feature = "fault-injection")]
+            clock: clock.clone(),
+            #[cfg(feature = "fault-injection")]
             faults: Default::default(),
         };
         let environment = Environment {
             directory,
             monitor,
             disk,
+            clock,
             request_replacement: {
                 let commands = commands.clone();
                 Arc::new(move |committee| drop(commands.send(Command::Replace(committee))))
@@ -113,6 +121,7 @@ impl Node {
     #[cfg(feature = "fault-injection")]
     pub fn set_faults(&self, settings: FaultSettings) {
         self.disk.set_faults(settings.disk);
+        self.clock.inject_offset(settings.clock_offset_ms);
         self.faults.send_replace(settings);
     }
 }

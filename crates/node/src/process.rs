@@ -1,16 +1,22 @@
-//! Runs a validator as the whole process: signals, limits, standard input, logs and panics.
+//! Runs a validator as the whole process: signals, limits, standard input and panics.
 
-use std::io::{self, IsTerminal};
 use std::path::Path;
-use std::{panic, process, thread};
+use std::sync::mpsc;
+use std::time::Duration;
+use std::{io, panic, process, thread};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use rustix::process::{DumpableBehavior, Resource, Rlimit};
-use signal_hook::consts::{SIGINT, SIGTERM, SIGUSR1};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGUSR1};
 use signal_hook::iterator::Signals;
-use tracing_subscriber::filter::{EnvFilter, LevelFilter};
 
 use crate::Node;
+use crate::logging::{close_log, start_log};
+
+/// A stop that takes longer has a hung thread. Ending without it is as safe as a crash.
+const STOP_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long the last writes to standard error may take.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The options of [`run_node`].
 #[derive(Debug, Default, Clone, Copy)]
@@ -23,27 +29,60 @@ pub struct RunOptions {
 }
 
 /// Runs the validator of `data_directory` until SIGTERM or SIGINT. It creates its own threads and
-/// tokio runtime, logs to standard error, and makes a panic in any thread end the process.
+/// tokio runtime, logs to standard error, and makes a panic in any thread end the process. The
+/// process ends at most 2 s after this function returns, even if the caller blocks on its output.
 pub fn run_node(data_directory: &Path, options: RunOptions) -> Result<()> {
-    // The handlers come first, so that a signal during a long recovery waits for its end.
-    let mut signals = Signals::new([SIGTERM, SIGINT, SIGUSR1])?;
+    let signals = Signals::new([SIGTERM, SIGINT, SIGHUP, SIGUSR1])?;
     abort_on_panic();
     raise_open_file_limit();
-    install_log_subscriber(options.logs_json);
+    start_log(options.logs_json);
     if options.exit_on_stdin_close {
         let signals = signals.handle();
-        thread::Builder::new().name("stdin".to_owned()).spawn(move || {
+        spawn_thread("stdin", move || {
             let _ = io::copy(&mut io::stdin(), &mut io::sink());
             signals.close();
         })?;
     }
-    let node = Node::start(data_directory)?;
-    while signals.forever().next() == Some(SIGUSR1) {
-        #[cfg(feature = "fault-injection")]
-        node.set_faults(crate::FaultSettings::read_file(data_directory)?);
+    let result = run_until_stop_signal(data_directory, signals);
+    let exit_code = result.is_err().into();
+    schedule_exit(move || process::exit(exit_code));
+    close_log();
+    result
+}
+
+/// The start and the stop run on other threads, because a disk or a name server can block them.
+fn run_until_stop_signal(data_directory: &Path, mut signals: Signals) -> Result<()> {
+    let (path, signal_handle) = (data_directory.to_owned(), signals.handle());
+    let (sender, started_node) = mpsc::channel();
+    spawn_thread("start", move || {
+        let result = Node::start(&path);
+        let has_failed = result.is_err();
+        let _ = sender.send(result);
+        if has_failed {
+            signal_handle.close();
+        }
+    })?;
+    #[cfg_attr(not(feature = "fault-injection"), expect(unused_mut))]
+    let mut node: Option<Node> = None;
+    for signal in signals.forever() {
+        match signal {
+            SIGTERM | SIGINT => break,
+            #[cfg(feature = "fault-injection")]
+            SIGUSR1 => {
+                let started = node.take().map_or_else(|| started_node.recv()?, Ok)?;
+                node.insert(started).set_faults(crate::FaultSettings::read_file(data_directory)?);
+            }
+            _ => tracing::info!(signal, "ignored a signal; only a restart reads config.toml again"),
+        }
     }
     tracing::info!("validator is stopping");
-    node.stop_gracefully();
+    // A validator that still starts has admitted nothing, and its recovery can be repeated.
+    if let Some(node) = node.or(started_node.try_recv().ok().transpose()?) {
+        spawn_thread("stop", || node.stop_gracefully())?
+            .recv_timeout(STOP_TIMEOUT)
+            .ok()
+            .with_context(|| format!("a thread did not stop within {STOP_TIMEOUT:?}"))?;
+    }
     tracing::info!("validator stopped");
     Ok(())
 }
@@ -65,26 +104,31 @@ pub fn disable_core_dumps() -> io::Result<()> {
     Ok(rustix::process::set_dumpable_behavior(DumpableBehavior::NotDumpable)?)
 }
 
-/// Logs to standard error, at the levels that `RUST_LOG` names or else from `info`. A subscriber
-/// that the caller has installed stays.
-fn install_log_subscriber(logs_json: bool) {
-    let filter =
-        EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).from_env_lossy();
-    // Reporting a failed write to standard error would panic, and a full disk can cause one.
-    let subscriber = tracing_subscriber::fmt().with_writer(io::stderr).log_internal_errors(false);
-    let subscriber = subscriber.with_env_filter(filter);
-    let _ = if logs_json {
-        subscriber.json().flatten_event(true).try_init()
-    } else {
-        subscriber.with_ansi(io::stderr().is_terminal()).try_init()
-    };
-}
-
 /// A validator that has lost one thread would look alive without doing its work.
 fn abort_on_panic() {
     let print_panic = panic::take_hook();
     panic::set_hook(Box::new(move |info| {
+        schedule_exit(|| process::abort());
         print_panic(info);
+        close_log();
         process::abort();
     }));
+}
+
+/// Calls `exit` after [`EXIT_TIMEOUT`].
+fn schedule_exit(exit: impl FnOnce() + Send + 'static) {
+    let _ = spawn_thread("exit", || {
+        thread::sleep(EXIT_TIMEOUT);
+        exit();
+    });
+}
+
+/// Returns a receiver that gets a message when `run` has returned.
+fn spawn_thread(name: &str, run: impl FnOnce() + Send + 'static) -> io::Result<mpsc::Receiver<()>> {
+    let (sender, receiver) = mpsc::channel();
+    thread::Builder::new().name(name.to_owned()).spawn(move || {
+        run();
+        sender.send(())
+    })?;
+    Ok(receiver)
 }

@@ -1,7 +1,7 @@
 //! A queue whose consumers take everything at once and are woken only when they are idle.
 
 use std::collections::VecDeque;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
@@ -23,6 +23,8 @@ struct State<T> {
     /// Whether `items` holds an item that must not wait for the end of a pause.
     is_interrupted: bool,
     is_closed: bool,
+    /// When a consumer last left the queue, unless one waits at it.
+    busy_since: Option<Instant>,
 }
 
 impl<T> Default for WorkQueue<T> {
@@ -38,6 +40,7 @@ impl<T> WorkQueue<T> {
             is_ready: false,
             is_interrupted: false,
             is_closed: false,
+            busy_since: None,
         };
         Self {
             state: Mutex::new(state),
@@ -110,8 +113,14 @@ impl<T> WorkQueue<T> {
         self.state.lock().is_closed
     }
 
+    /// For a queue with one consumer, returns how long it has worked on what it took last.
+    pub fn get_busy_duration(&self) -> Duration {
+        self.state.lock().busy_since.map_or(Duration::ZERO, |time| time.elapsed())
+    }
+
     fn wait_until_ready(&self, deadline: Option<Instant>) -> MutexGuard<'_, State<T>> {
         let mut state = self.state.lock();
+        state.busy_since = None;
         let is_idle = |state: &mut State<T>| !state.is_ready && !state.is_closed;
         match deadline {
             Some(deadline) if deadline <= Instant::now() => {}
@@ -120,6 +129,7 @@ impl<T> WorkQueue<T> {
             }
             None => self.wake_signal.wait_while(&mut state, is_idle),
         }
+        state.busy_since = Some(Instant::now());
         state
     }
 }

@@ -35,7 +35,10 @@ pub enum TokenError {
     UnknownKey(PublicKey),
     #[error("token signature is invalid, or is for another validator or ledger")]
     Signature,
-    #[error("token expires_at is {expires_at}, expected within one hour after {now}")]
+    #[error(
+        "token expires_at is {expires_at}, expected within one hour after {now}; \
+         renew the token, or correct the caller's clock"
+    )]
     Expiry { expires_at: Timestamp, now: Timestamp },
 }
 

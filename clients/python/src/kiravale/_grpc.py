@@ -19,6 +19,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from h2.errors import ErrorCodes
 from h2.settings import SettingCodes
 
+from kiravale._resolver import resolve_host
 from kiravale.errors import UnauthorizedError, UnavailableError
 
 MAX_MESSAGE_BYTES = 4 << 20
@@ -27,7 +28,10 @@ _STREAM_WINDOW_BYTES = 4 << 20
 #: Calls that are not read from cannot exhaust it.
 _CONNECTION_WINDOW_BYTES = 4 * _MAX_CALL_COUNT * _STREAM_WINDOW_BYTES
 _MAX_WRITE_BUFFER_BYTES = 64 << 20
+#: Time allowed for the handshakes with one address of a host.
 _CONNECT_TIMEOUT_S = 5
+#: The Connection Attempt Delay of RFC 8305.
+_ATTEMPT_DELAY_S = 0.25
 #: A connection that is silent for one interval is sent a ping, and closed after a second one.
 _KEEP_ALIVE_INTERVAL_S = 10
 _REFUSED_KEY_STATUSES = (b"7", b"16")
@@ -103,15 +107,51 @@ class Connection(asyncio.Protocol):
 
     @classmethod
     async def open(cls, address: str, server_key: bytes) -> Self:
+        """Tries the host's addresses until one proves `server_key`.
+
+        The next is tried as soon as an attempt fails, or beside the earlier ones after a delay.
+        """
         host, _, port = address.rpartition(":")
-        loop, connection = asyncio.get_running_loop(), cls(server_key)
+        host = host.strip("[]")
+        attempts: set[asyncio.Task[Self]] = set()
+        error: Exception | None = None
         try:
-            async with asyncio.timeout(_CONNECT_TIMEOUT_S):
-                await loop.create_connection(
-                    lambda: connection, host.strip("[]"), int(port), ssl=_get_tls_context()
+            ip_addresses = list(await resolve_host(host))
+        except OSError as cause:
+            ip_addresses, error = [], cause
+        try:
+            while ip_addresses or attempts:
+                if ip_addresses:
+                    handshake = cls._connect_socket(ip_addresses.pop(0), port, host, server_key)
+                    attempts.add(asyncio.create_task(handshake))
+                finished, _ = await asyncio.wait(
+                    attempts, timeout=_ATTEMPT_DELAY_S, return_when=asyncio.FIRST_COMPLETED
                 )
-        except (OSError, ValueError, OverflowError) as error:
-            raise UnavailableError(f"connection to {address} failed: {error!r}") from None
+                for attempt in finished:
+                    attempts.remove(attempt)
+                    try:
+                        return attempt.result()
+                    except UnavailableError as cause:
+                        error = cause
+                    except (OSError, ValueError, OverflowError) as cause:
+                        error = error or cause
+        finally:
+            for attempt in attempts:
+                if not attempt.cancel() and not attempt.cancelled() and not attempt.exception():
+                    attempt.result().close("the connection is not needed")
+        raise UnavailableError(f"connection to {address} failed: {error!r}")
+
+    @classmethod
+    async def _connect_socket(cls, ip_address: str, port: str, host: str, key: bytes) -> Self:
+        loop, connection = asyncio.get_running_loop(), cls(key)
+        async with asyncio.timeout(_CONNECT_TIMEOUT_S):
+            await loop.create_connection(
+                lambda: connection,
+                ip_address,
+                int(port),
+                ssl=_get_tls_context(),
+                server_hostname=host,
+            )
         if connection.error:
             raise connection.error
         return connection

@@ -50,6 +50,8 @@ _PAUSING_REFUSALS = (
 )
 _MAX_EXPIRY_QUERY_COUNT = 32
 _EXPIRY_RETRY_DELAY_S = 1.0
+#: How far ledger time can be ahead of a correct clock.
+_CLOCK_TOLERANCE_S = 10
 
 logger = logging.getLogger("kiravale")
 
@@ -86,6 +88,8 @@ class Submitter:
         self._tasks: set[asyncio.Task[None]] = set()
         self._is_watching = False
         self._expiry_slots = asyncio.Semaphore(_MAX_EXPIRY_QUERY_COUNT)
+        #: For each validator, the latest `expires_at` that it has called expired.
+        self._expiry_claims: dict[Validator, int] = {}
         #: The validators that refused the key since the last certificate.
         self._key_refusers: set[Validator] = set()
         #: In ordered mode, the last request, unless a request before it has failed.
@@ -237,7 +241,7 @@ class Submitter:
                 self._handle_refusal(stream, sequence, response.refused)
             self._requeue_request(sequence)
         else:
-            self._handle_rejection(sequence, job, response.rejected)
+            self._handle_rejection(stream, sequence, job, response.rejected)
         stream.lookups.discard(sequence)
         latency_s = time.monotonic() - stream.sending_times.pop(sequence)
         if message and latency_s < self._response_timeout_s:
@@ -254,14 +258,22 @@ class Submitter:
         self._router.hints = refusal.alternatives
         self._leave_stream(stream, (shortest, longest))
 
-    def _handle_rejection(self, sequence: int, job: _Job, rejection: ledger_pb2.Rejection) -> None:
+    def _handle_rejection(
+        self, stream: Stream, sequence: int, job: _Job, rejection: ledger_pb2.Rejection
+    ) -> None:
         """A rejection counts only if the SDK finds the cause in the request itself."""
         try:
             job.request.verify(self._session.consortium.ledger_id)
         except VerificationError as error:
             self._fail_request(sequence, SignerError(str(error)))
             return
-        if job.request.envelope.expires_at < read_clock_ms():
+        expires_at, claims = job.request.envelope.expires_at, self._expiry_claims
+        if rejection.reason == ledger_pb2.REJECTION_REASON_EXPIRED:
+            validator = stream.validator
+            claims[validator] = max(claims.get(validator, 0), expires_at)
+        consortium = self._session.consortium
+        claim_count = sum(claims.get(it, 0) >= expires_at for it in consortium.validators)
+        if expires_at < read_clock_ms() or claim_count >= consortium.weak_quorum:
             self._expire_request(sequence, job)
             return
         is_refused = rejection.reason == ledger_pb2.REJECTION_REASON_UNAUTHORIZED
@@ -416,12 +428,20 @@ class Submitter:
                     if outcome:
                         self._complete_request(sequence, outcome)
                     else:
-                        self._fail_request(
-                            sequence, ExpiredError(f"request {query.request_id} expired")
-                        )
+                        self._fail_request(sequence, _build_expiry_error(request))
 
     def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> "asyncio.Task[None]":
         task = asyncio.create_task(coroutine)
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
         return task
+
+
+def _build_expiry_error(request: Request) -> ExpiredError:
+    message = f"request {request.envelope.request_id} expired"
+    if (lead_s := (request.envelope.expires_at - read_clock_ms()) // 1000) > _CLOCK_TOLERANCE_S:
+        message += (
+            f" on arrival, because ledger time is at least {lead_s} s ahead of this machine's"
+            " clock; correct that clock or, if it is right, run `kiravale doctor` on a validator"
+        )
+    return ExpiredError(message)

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow};
 use kiravale_client::{Client, ClientConfig, Consortium, Replica, ValidatorStatus};
 use kiravale_types::key_file::read_key_file;
 use kiravale_types::{PublicKey, SecretKey, ValidatorIndex};
@@ -20,6 +20,15 @@ pub struct CredentialArguments {
     /// A private key file whose public key is registered
     #[arg(long, value_name = "FILE", env = "KIRAVALE_KEY")]
     key: PathBuf,
+    /// Added to the expiry of signed requests, for a ledger whose time is ahead (docs/runbooks.md)
+    #[arg(
+        long,
+        value_name = "SECONDS",
+        env = "KIRAVALE_LEDGER_TIME_OFFSET_S",
+        default_value_t = 0
+    )]
+    #[arg(hide_short_help = true)]
+    ledger_time_offset_s: u32,
 }
 
 #[derive(clap::Args)]
@@ -53,6 +62,11 @@ pub struct Connection {
 }
 
 impl CredentialArguments {
+    /// Returns `lifetime` plus `--ledger-time-offset-s`.
+    pub fn extend_lifetime(&self, lifetime: Duration) -> Duration {
+        lifetime + Duration::from_secs(self.ledger_time_offset_s.into())
+    }
+
     pub fn read_credentials(&self) -> Result<(Arc<Consortium>, Arc<SecretKey>)> {
         Ok((self.genesis.open_consortium()?, Arc::new(read_key_file(&self.key)?)))
     }
@@ -63,18 +77,14 @@ impl ConnectionArguments {
     pub fn open_connection(&self) -> Result<Connection> {
         let (consortium, key) = self.credentials.read_credentials()?;
         let validator = self.validator.map(ValidatorIndex);
-        if let Some(index) = validator {
-            let committee = consortium.get_committee();
-            let last_index = committee.get_size() - 1;
-            ensure!(
-                committee.contains(index),
-                "--validator is {index}, expected 0 to {last_index}"
-            );
+        if let Some(index) = self.validator {
+            super::get_validator(&consortium.get_committee(), index)?;
         }
         let public_key = key.get_public_key();
         let replica = self.replica.clone().zip(self.replica_key);
         let replica = replica.map(|(address, public_key)| Replica { address, public_key });
-        let config = ClientConfig { home: validator, replica, ..ClientConfig::default() };
+        let mut config = ClientConfig { home: validator, replica, ..ClientConfig::default() };
+        config.request_lifetime = self.credentials.extend_lifetime(config.request_lifetime);
         let client = Client::new(consortium.clone(), key.clone(), config.clone())
             .with_context(|| format!("cannot use key file {:?}", self.credentials.key))?;
         let timeout = Duration::from_secs(self.timeout_s);

@@ -26,6 +26,7 @@ pub mod submit;
 pub mod subscribe;
 pub mod timeline;
 pub mod token;
+pub mod trust;
 pub mod verify;
 
 use std::path::{Path, PathBuf};
@@ -35,7 +36,7 @@ use anyhow::{Context, Result};
 use kiravale_client::Consortium;
 use kiravale_types::key_file::read_public_key_file;
 use kiravale_types::text_file::parse_text_file;
-use kiravale_types::{Genesis, PublicKey, ValidatorSetHistory};
+use kiravale_types::{Committee, Genesis, PublicKey, ValidatorDescriptor, ValidatorSetHistory};
 
 /// The `--genesis` and `--validator-sets` arguments.
 #[derive(clap::Args)]
@@ -66,4 +67,12 @@ impl GenesisArgument {
 fn read_public_key(argument: &str) -> Result<PublicKey> {
     let key = argument.parse().or_else(|_| read_public_key_file(Path::new(argument)));
     key.with_context(|| format!("{argument:?} is neither 64 hexadecimal digits nor a key file"))
+}
+
+/// `index` is the value of `--validator`.
+fn get_validator(committee: &Committee, index: u16) -> Result<&ValidatorDescriptor> {
+    let member = committee.get_validators().get(usize::from(index)).with_context(|| {
+        format!("--validator is {index}, expected 0 to {}", committee.get_size() - 1)
+    })?;
+    Ok(&member.validator)
 }

@@ -40,7 +40,7 @@ pub struct Arguments {
 pub fn print_signed_request(arguments: &Arguments) -> Result<()> {
     let (consortium, key) = arguments.credentials.read_credentials()?;
     let payload = read_payload(arguments.payload.as_deref(), arguments.payload_file.as_deref())?;
-    let lifetime = Duration::from_secs(arguments.lifetime_s);
+    let lifetime = arguments.credentials.extend_lifetime(Duration::from_secs(arguments.lifetime_s));
     let content = RequestContent {
         request_id: arguments.request_id.unwrap_or_else(RequestId::generate),
         expires_at: Timestamp::read_system_clock().saturating_add(lifetime),

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Result, ensure};
 use futures::future::join_all;
 use kiravale_client::{Phase, Replica, ValidatorStatus};
+use kiravale_network::resolver::resolve_address;
 use kiravale_types::{Committee, Conviction, Mode, ValidatorIndex};
 
 use super::connection::{Connection, ConnectionArguments};
@@ -65,6 +66,15 @@ impl Report {
 
 pub async fn print_statuses(arguments: &Arguments) -> Result<()> {
     let connection = arguments.connection.open_connection()?;
+    // One silent name server outlasts the timeout of the calls. They reuse the results and errors.
+    let committee = connection.get_consortium().get_committee();
+    let addresses = connection.shuffle_validators().into_iter();
+    let addresses =
+        addresses.map(|it| &committee.get_validators()[it.as_usize()].validator.api_address);
+    match &connection.config.replica {
+        Some(replica) => drop(resolve_address(&replica.address).await),
+        None => drop(join_all(addresses.map(|address| resolve_address(address))).await),
+    }
     let reports = match connection.config.replica {
         Some(_) => vec![query_validator(&connection, Replica::INDEX, "replica".to_owned()).await],
         None => query_validators(&connection).await,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use kiravale_proto::AccessClaims;
@@ -33,20 +33,17 @@ pub struct Arguments {
 pub fn print_token(arguments: &Arguments) -> Result<()> {
     let (consortium, key) = arguments.credentials.read_credentials()?;
     let committee = consortium.get_committee();
-    let (index, validators) = (arguments.validator, committee.get_validators());
-    let member = validators.get(usize::from(index)).with_context(|| {
-        format!("--validator is {index}, expected 0 to {}", validators.len() - 1)
-    })?;
+    let validator = super::get_validator(&committee, arguments.validator)?;
     let lifetime = Duration::from_secs(arguments.lifetime_s);
     let claims = AccessClaims {
-        validator: member.validator.public_key,
+        validator: validator.public_key,
         caller: key.get_public_key(),
         expires_at: Timestamp::read_system_clock().saturating_add(lifetime),
     };
     let signature = key.sign(&claims.get_signing_message(committee.get_ledger_id()));
     let header_value = claims.encode_header(&signature);
     if arguments.curl_config {
-        print_line(format_curl_config(&member.validator, &header_value)?)
+        print_line(format_curl_config(validator, &header_value)?)
     } else {
         print_line(header_value.trim_start_matches("Bearer "))
     }

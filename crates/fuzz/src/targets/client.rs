@@ -251,7 +251,7 @@ impl Connector for Server {
             async { Ok::<_, Infallible>(hyper::Response::new(body)) }
         });
         tokio::spawn(async move {
-            let acceptor = TlsAcceptor::from(identity.build_api_server_config());
+            let acceptor = TlsAcceptor::from(identity.build_api_server_config(None));
             let stream = TokioIo::new(acceptor.accept(server_stream).await.ok()?);
             Builder::new(TokioExecutor::new()).serve_connection(stream, service).await.ok()
         });

@@ -51,7 +51,12 @@ pub fn record_result(pending: PendingSubmission, result: &Result<CommitCertifica
     match result {
         Ok(certificate) => pending.finish_certified(certificate),
         Err(Error::Conflict(original)) => pending.finish_conflict(original),
-        Err(error @ (Error::Invalid(_) | Error::SystemKind(_) | Error::Expired)) => {
+        Err(
+            error @ (Error::Invalid(_)
+            | Error::SystemKind(_)
+            | Error::Expired
+            | Error::ClockBehind(_)),
+        ) => {
             pending.finish_rejected(error.to_string());
         }
         Err(Error::Refused { retry_after, .. }) => pending.finish_refused(Some(*retry_after)),

@@ -1,24 +1,43 @@
-//! A validator's self-signed certificate, and the configurations that present it.
+//! The configurations in which a validator proves that it holds its key.
 
 use std::sync::Arc;
 
 use kiravale_types::{PublicKey, SecretKey};
 use rustls::server::danger::ClientCertVerifier;
-use rustls::server::{NoClientAuth, NoServerSessionStorage};
+use rustls::server::{ClientHello, NoClientAuth, NoServerSessionStorage, ResolvesServerCert};
 use rustls::sign::{CertifiedKey, Signer, SigningKey, SingleCertAndKey};
 use rustls::{ClientConfig, ServerConfig, SignatureAlgorithm, SignatureScheme};
 
+use super::certificates::issue_certificate;
 use super::{
-    HTTP2_PROTOCOL, PinnedKeyVerifier, SERVER_NAME, build_provider, finish_client_config,
-    start_client_config,
+    HTTP2_PROTOCOL, KeyVerifier, build_provider, finish_client_config, start_client_config,
 };
 
 /// The ALPN protocol of validator links.
 const PEER_PROTOCOL: &[u8] = b"kiravale-peer";
 
-/// A validator's key with a self-signed certificate for it.
+/// A validator's key with a certificate for it.
 #[derive(Debug, Clone)]
-pub struct Identity(Arc<SingleCertAndKey>);
+pub struct Identity {
+    signer: KeySigner,
+    peer_certificate: Arc<SingleCertAndKey>,
+}
+
+/// The certificates of the client API.
+#[derive(Debug)]
+struct ApiCertificates {
+    /// It holds the validator's key, which clients may pin.
+    ed25519: Arc<CertifiedKey>,
+    /// For libraries such as BoringSSL, which accept Ed25519 from an issuer but not in a handshake.
+    ecdsa: Arc<CertifiedKey>,
+}
+
+impl ResolvesServerCert for ApiCertificates {
+    fn resolve(&self, hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        let has_ed25519 = hello.signature_schemes().contains(&SignatureScheme::ED25519);
+        Some(if has_ed25519 { &self.ed25519 } else { &self.ecdsa }.clone())
+    }
+}
 
 impl Identity {
     /// Creates the certificate.
@@ -26,34 +45,39 @@ impl Identity {
         Self::from_signer(KeySigner { public_key: key.get_public_key(), key: key.clone() })
     }
 
-    /// Builds the configuration of the client API. Clients are authenticated above TLS.
-    pub fn build_api_server_config(&self) -> Arc<ServerConfig> {
-        self.build_server_config(Arc::new(NoClientAuth), &[HTTP2_PROTOCOL, b"http/1.1"])
+    /// Builds the configuration of the client API, whose certificates name the host of
+    /// `api_address`. Clients are authenticated above TLS.
+    pub fn build_api_server_config(&self, api_address: Option<&str>) -> Arc<ServerConfig> {
+        let ecdsa_key = rcgen::KeyPair::generate().expect("the provider supports P-256");
+        let chain = vec![issue_certificate(&ecdsa_key, api_address, &self.signer)];
+        let ecdsa = CertifiedKey::from_der(chain, ecdsa_key.into(), &build_provider());
+        let certificates = ApiCertificates {
+            ed25519: Arc::new(self.signer.certify_own_key(api_address)),
+            ecdsa: Arc::new(ecdsa.expect("the certificate holds the key")),
+        };
+        let protocols = [HTTP2_PROTOCOL, b"http/1.1"];
+        Self::build_server_config(Arc::new(certificates), Arc::new(NoClientAuth), &protocols)
     }
 
     /// Builds the configuration that accepts links from the holders of `peer_keys` only.
     pub fn build_peer_server_config(&self, peer_keys: Vec<PublicKey>) -> Arc<ServerConfig> {
-        self.build_server_config(Arc::new(PinnedKeyVerifier(peer_keys)), &[PEER_PROTOCOL])
+        let verifier = Arc::new(KeyVerifier::Pinned(peer_keys));
+        Self::build_server_config(self.peer_certificate.clone(), verifier, &[PEER_PROTOCOL])
     }
 
     /// Builds the configuration of a link to the holder of `peer_key`.
     pub fn build_peer_client_config(&self, peer_key: PublicKey) -> Arc<ClientConfig> {
-        let config = start_client_config(peer_key).with_client_cert_resolver(self.0.clone());
+        let config = start_client_config(KeyVerifier::Pinned(vec![peer_key]));
+        let config = config.with_client_cert_resolver(self.peer_certificate.clone());
         finish_client_config(config, PEER_PROTOCOL)
     }
 
     fn from_signer(signer: KeySigner) -> Self {
-        let mut parameters = rcgen::CertificateParams::new([SERVER_NAME.to_owned()])
-            .expect("SERVER_NAME is a DNS name");
-        parameters.distinguished_name.push(rcgen::DnType::CommonName, SERVER_NAME);
-        parameters.serial_number = Some(1.into());
-        let certificate = parameters.self_signed(&signer).expect("the parameters are constant");
-        let key = CertifiedKey::new(vec![certificate.into()], Arc::new(signer));
-        Self(Arc::new(key.into()))
+        Self { peer_certificate: Arc::new(signer.certify_own_key(None).into()), signer }
     }
 
     fn build_server_config(
-        &self,
+        certificates: Arc<dyn ResolvesServerCert>,
         verifier: Arc<dyn ClientCertVerifier>,
         protocols: &[&[u8]],
     ) -> Arc<ServerConfig> {
@@ -61,7 +85,7 @@ impl Identity {
             .with_protocol_versions(&[&rustls::version::TLS13])
             .expect("the provider supports TLS 1.3")
             .with_client_cert_verifier(verifier)
-            .with_cert_resolver(self.0.clone());
+            .with_cert_resolver(certificates);
         config.alpn_protocols = protocols.iter().map(|protocol| protocol.to_vec()).collect();
         config.session_storage = Arc::new(NoServerSessionStorage {});
         config.send_tls13_tickets = 0;
@@ -75,6 +99,12 @@ impl Identity {
 struct KeySigner {
     key: SecretKey,
     public_key: PublicKey,
+}
+
+impl KeySigner {
+    fn certify_own_key(&self, address: Option<&str>) -> CertifiedKey {
+        CertifiedKey::new(vec![issue_certificate(self, address, self)], Arc::new(self.clone()))
+    }
 }
 
 impl SigningKey for KeySigner {

@@ -1,8 +1,10 @@
 //! TLS 1.3 configurations that trust Ed25519 keys instead of certificate authorities.
 //!
-//! A certificate only transports a key: its names, dates and issuer are ignored. Session resumption
-//! is off, so every connection proves possession of the key.
+//! For these, a certificate only transports a key: its names, dates and issuer are ignored. Session
+//! resumption is off, so every connection proves possession of the key.
 
+#[cfg(feature = "validator")]
+mod certificates;
 #[cfg(feature = "validator")]
 mod identity;
 mod verifier;
@@ -16,8 +18,10 @@ use rustls::pki_types::ServerName;
 use rustls::{ClientConfig, ConfigBuilder};
 
 #[cfg(feature = "validator")]
+pub use certificates::build_trust_anchor;
+#[cfg(feature = "validator")]
 pub use identity::Identity;
-use verifier::PinnedKeyVerifier;
+use verifier::KeyVerifier;
 pub use verifier::parse_certificate_key;
 
 /// The DNS name in every validator's certificate.
@@ -27,7 +31,15 @@ pub const HTTP2_PROTOCOL: &[u8] = b"h2";
 
 /// Builds the configuration of a gRPC connection to the validator that holds `validator_key`.
 pub fn build_api_client_config(validator_key: PublicKey) -> Arc<ClientConfig> {
-    finish_client_config(start_client_config(validator_key).with_no_client_auth(), HTTP2_PROTOCOL)
+    let config = start_client_config(KeyVerifier::Pinned(vec![validator_key]));
+    finish_client_config(config.with_no_client_auth(), HTTP2_PROTOCOL)
+}
+
+/// Builds the configuration of a gRPC connection to the holder of any Ed25519 key. Use it only to
+/// download data that proves itself.
+pub fn build_unpinned_client_config() -> Arc<ClientConfig> {
+    let config = start_client_config(KeyVerifier::Unpinned);
+    finish_client_config(config.with_no_client_auth(), HTTP2_PROTOCOL)
 }
 
 /// Returns [`SERVER_NAME`] as the argument of `TlsConnector::connect`.
@@ -35,12 +47,12 @@ pub fn get_server_name() -> ServerName<'static> {
     ServerName::try_from(SERVER_NAME).expect("SERVER_NAME is a DNS name")
 }
 
-fn start_client_config(server_key: PublicKey) -> ConfigBuilder<ClientConfig, WantsClientCert> {
+fn start_client_config(verifier: KeyVerifier) -> ConfigBuilder<ClientConfig, WantsClientCert> {
     ClientConfig::builder_with_provider(build_provider())
         .with_protocol_versions(&[&rustls::version::TLS13])
         .expect("the provider supports TLS 1.3")
         .dangerous()
-        .with_custom_certificate_verifier(Arc::new(PinnedKeyVerifier(vec![server_key])))
+        .with_custom_certificate_verifier(Arc::new(verifier))
 }
 
 fn finish_client_config(mut config: ClientConfig, protocol: &[u8]) -> Arc<ClientConfig> {

@@ -21,14 +21,18 @@ pub fn parse_certificate_key(certificate: &CertificateDer<'_>) -> Result<PublicK
     key.map(PublicKey).ok_or(CertificateError::BadEncoding.into())
 }
 
-/// Accepts a peer that signs the handshake with one of these keys.
+/// Accepts a peer that signs the handshake with the Ed25519 key in its certificate.
 #[derive(Debug)]
-pub(super) struct PinnedKeyVerifier(pub(super) Vec<PublicKey>);
+pub(super) enum KeyVerifier {
+    /// The key must be one of these.
+    Pinned(Vec<PublicKey>),
+    Unpinned,
+}
 
-impl PinnedKeyVerifier {
+impl KeyVerifier {
     fn check_key(&self, certificate: &CertificateDer<'_>) -> Result<PublicKey, Error> {
         let key = parse_certificate_key(certificate)?;
-        if !self.0.contains(&key) {
+        if matches!(self, Self::Pinned(keys) if !keys.contains(&key)) {
             return Err(CertificateError::ApplicationVerificationFailure.into());
         }
         Ok(key)
@@ -69,7 +73,7 @@ macro_rules! define_signature_methods {
     };
 }
 
-impl ServerCertVerifier for PinnedKeyVerifier {
+impl ServerCertVerifier for KeyVerifier {
     fn verify_server_cert(
         &self,
         certificate: &CertificateDer<'_>,
@@ -84,7 +88,7 @@ impl ServerCertVerifier for PinnedKeyVerifier {
     define_signature_methods!();
 }
 
-impl ClientCertVerifier for PinnedKeyVerifier {
+impl ClientCertVerifier for KeyVerifier {
     fn root_hint_subjects(&self) -> &[DistinguishedName] {
         &[]
     }

@@ -11,6 +11,7 @@ use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use super::{Channel, Transport, TransportConfig};
+use crate::resolver::resolve_address;
 use crate::{socket, tls};
 
 /// The version of the protocol between validators: of the links, and of the frames that they carry.
@@ -45,14 +46,19 @@ pub(super) async fn dial_peer(
     channel: Channel,
 ) -> io::Result<PeerStream> {
     let config = &transport.0.config;
-    let handshake = async {
-        let socket = socket::connect_stream(address).await?;
+    let authenticate = |socket_address| async move {
+        let socket = socket::connect_socket(socket_address).await?;
         #[cfg(feature = "fault-injection")]
         let socket = transport.get_emulator().wrap_stream(socket);
         #[cfg(feature = "fault-injection")]
         transport.get_emulator().assign_peer(&socket, peer);
         let socket = BufReader::with_capacity(SOCKET_BUFFER_BYTES, socket);
-        let mut stream = connector.connect(tls::get_server_name(), socket).await?.into();
+        connector.connect(tls::get_server_name(), socket).await
+    };
+    // Only one attempt sends a hello, because each hello replaces the peer's previous connection.
+    let mut stream =
+        socket::try_addresses(resolve_address(address).await?, authenticate).await?.into();
+    let handshake = async {
         let own_hello = Hello::new(config, channel);
         own_hello.write_to(&mut stream).await?;
         own_hello.check_compatibility(&Hello::read_from(&mut stream).await?)?;

@@ -7,9 +7,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use kiravale_flow::{Source, find_failure};
-use kiravale_types::{
-    CertifiedHead, EntryKind, Position, Request, RequestError, RequestKey, Role, Timestamp,
-};
+use kiravale_types::{CertifiedHead, EntryKind, Position, Request, RequestError, RequestKey, Role};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{sleep, timeout};
 
@@ -170,7 +168,7 @@ impl Handlers {
         self.pending.insert_request(request.clone(), ticket);
         match self.resolve_if_recorded(&request.get_key()) {
             Ok(true) => {}
-            Ok(false) if request.get_expires_at() < Timestamp::read_system_clock() => {
+            Ok(false) if request.get_expires_at() < self.context.clock.read_block_time() => {
                 self.pending.resolve_copy(&request, Decision::Rejected(Rejection::Expired));
             }
             Ok(false)

@@ -6,10 +6,11 @@ use std::sync::Arc;
 
 use hyper::header::HeaderValue;
 use kiravale_proto::{AccessClaims, TokenError};
-use kiravale_types::{PublicKey, Role, Timestamp};
+use kiravale_types::{PublicKey, Role};
 
 use super::Handlers;
 use super::limits::{Connection, LimitError};
+use crate::clock::ClockReading;
 
 /// After this many invalid signatures a connection's tokens are refused without verification.
 const MAX_FAILURE_COUNT: usize = 8;
@@ -49,11 +50,11 @@ impl Authenticator {
         header: Option<&HeaderValue>,
     ) -> Result<Caller, AuthenticationError> {
         let header = header.ok_or(TokenError::Malformed)?;
-        let now = Timestamp::read_system_clock();
+        let now = self.handlers.context.clock.read_time();
         if let Some((verified, claims)) = &self.last_token
             && verified == header
         {
-            claims.check_expiry(now)?;
+            check_expiry(claims, now)?;
             return Ok(self.find_caller(claims.caller)?);
         }
         let (claims, caller) = self.verify_token(header, now)?;
@@ -78,13 +79,13 @@ impl Authenticator {
     fn verify_token(
         &mut self,
         header: &HeaderValue,
-        now: Timestamp,
+        now: ClockReading,
     ) -> Result<(AccessClaims, Caller), TokenError> {
         let context = &self.handlers.context;
         let own_key = context.key.get_public_key();
         let (claims, signature) = AccessClaims::decode_header(header.as_bytes(), own_key)?;
         let caller = self.find_caller(claims.caller)?;
-        claims.check_expiry(now)?;
+        check_expiry(&claims, now)?;
         if self.failure_count >= MAX_FAILURE_COUNT {
             return Err(TokenError::Signature);
         }
@@ -92,4 +93,9 @@ impl Authenticator {
         verification.inspect_err(|_| self.failure_count += 1)?;
         Ok((claims, caller))
     }
+}
+
+/// While a step is held back either clock may be the right one, so a token may follow either.
+fn check_expiry(claims: &AccessClaims, now: ClockReading) -> Result<(), TokenError> {
+    claims.check_expiry(now.system_time).or_else(|_| claims.check_expiry(now.time))
 }

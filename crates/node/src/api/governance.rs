@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kiravale_ledger::LedgerReader;
 use kiravale_types::governance::RegistryView;
-use kiravale_types::{ChainState, CommitCertificate, Committee, PublicKey, Role, Timestamp};
+use kiravale_types::{ChainState, CommitCertificate, Committee, PublicKey, Role};
 use tokio::sync::watch;
 
 use super::Handlers;
@@ -94,7 +94,7 @@ impl Handlers {
         self.charge_call(caller, REGISTRY_COST_BYTES).await?;
         Ok(RegistryView::new(
             &self.authority.get_state(),
-            Timestamp::read_system_clock(),
+            self.context.clock.read_block_time(),
             clients_of,
         ))
     }

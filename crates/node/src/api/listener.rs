@@ -27,6 +27,7 @@ use super::authentication::{AuthenticationError, Authenticator};
 use super::grpc::build_retry_status;
 use super::limits::{Call, Connection, ConnectionTable, LimitError};
 use super::routing::Services;
+use crate::data_directory::find_own_descriptor;
 
 /// Clients assume 100 until they have the server's settings.
 const MAX_STREAM_COUNT: u32 = 128;
@@ -47,7 +48,9 @@ pub(super) async fn accept_connections<S: AsyncRead + AsyncWrite + Send + Unpin 
     listener: TcpListener,
     wrap_stream: impl Fn(TcpStream) -> S,
 ) {
-    let config = tls::Identity::new(&handlers.context.key).build_api_server_config();
+    let super::ApiContext { committee, key, .. } = &handlers.context;
+    let address = find_own_descriptor(committee, key).map(|it| it.api_address.as_str());
+    let config = tls::Identity::new(key).build_api_server_config(address);
     let acceptor = TlsAcceptor::from(config);
     let services = Arc::new(Services::new(handlers, service));
     let (table, mut tasks) = (Arc::<ConnectionTable>::default(), JoinSet::new());

@@ -24,6 +24,7 @@ mod session;
 mod tests;
 
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use kiravale_consensus::RefusalReason;
 use kiravale_ledger::{LedgerBlock, LedgerReader, TradeIndex};
@@ -43,7 +44,9 @@ use self::reads::ReadResources;
 #[cfg(any(test, feature = "fault-injection"))]
 pub use self::reads::false_history::FalseHistorySettings;
 use crate::catch_up::Responder;
+use crate::clock::WallClock;
 use crate::core_handle::CoreHandle;
+use crate::monitoring::check_readiness;
 use crate::verification::VerificationPool;
 
 /// What the API needs from the rest of the validator.
@@ -56,6 +59,8 @@ pub struct ApiContext {
     pub own_index: ValidatorIndex,
     /// Its key, which signs TLS handshakes.
     pub key: SecretKey,
+    /// Its clock.
+    pub clock: Arc<WallClock>,
     /// Its ledger.
     pub ledger: LedgerReader,
     /// Its lane and status.
@@ -145,6 +150,16 @@ impl Api {
         self.0.authority.wait_for_set_after(self.0.context.committee.get_number()).await;
     }
 
+    /// Returns how far the timestamp of the ledger's head is ahead of this validator's clock.
+    pub fn get_ledger_time_lead(&self) -> Duration {
+        self.0.get_ledger_time_lead()
+    }
+
+    /// Returns why clients should use another validator now.
+    pub fn check_readiness(&self) -> Result<(), &'static str> {
+        self.0.check_readiness()
+    }
+
     /// Returns the argument of the last [`Api::notify_state`].
     pub fn get_chain_state(&self) -> Arc<ChainState> {
         self.0.authority.get_state()
@@ -189,6 +204,15 @@ impl Api {
 }
 
 impl Handlers {
+    fn get_ledger_time_lead(&self) -> Duration {
+        let ledger_time = self.authority.get_state().header.timestamp;
+        ledger_time.duration_since(self.context.clock.read_block_time())
+    }
+
+    fn check_readiness(&self) -> Result<(), &'static str> {
+        check_readiness(&self.context.core.get_status(), self.get_ledger_time_lead())
+    }
+
     /// Runs the work that belongs to no connection. It never returns.
     async fn run_tasks(self: &Arc<Self>) {
         // It wakes for most requests, so it does not share a task.

@@ -13,7 +13,7 @@ use rustix::process::{Resource, getrlimit};
 use super::{Severity, Subject};
 use crate::DataDirectory;
 use crate::damage_reporter::DamageHistory;
-use crate::data_directory::measure_disk_space;
+use crate::data_directory::{UNMOVED_KEY_ADVICE, measure_disk_space};
 use crate::instance::bind_listeners;
 
 const DAMAGE_WARNING_HOURS: u64 = 30 * 24;
@@ -31,7 +31,7 @@ const TMPFS_TYPE: i64 = 0x0102_1994;
 
 /// The files have parsed. A stopped validator must also be able to bind its ports.
 pub(super) async fn check_configuration(subject: &Subject) -> Result<(Severity, String)> {
-    let Subject { directory, committee, key, own_index } = subject;
+    let Subject { directory, committee, key, own_index, is_key_unmoved } = subject;
     let DataDirectory { path, config, genesis, .. } = directory;
     if !directory.is_locked()? {
         bind_listeners(directory, committee, key, own_index.is_none()).await?;
@@ -40,6 +40,8 @@ pub(super) async fn check_configuration(subject: &Subject) -> Result<(Severity, 
     let public_address = config.metrics_listen_address.filter(|it| !it.ip().is_loopback());
     let warning = if own_index.is_none() && !config.is_replica {
         "its key is not in the validator set, so it only follows the ledger".to_owned()
+    } else if *is_key_unmoved {
+        UNMOVED_KEY_ADVICE.to_owned()
     } else if cfg!(feature = "fault-injection") {
         "this binary has the fault-injection feature, which is only for tests".to_owned()
     } else if !config.is_replica && !path.join(DataDirectory::VOTE_LOG_DIRECTORY).try_exists()? {

@@ -43,6 +43,8 @@ struct Subject {
     directory: DataDirectory,
     committee: Arc<Committee>,
     key: SecretKey,
+    /// Whether `key` is still in the file of the next key.
+    is_key_unmoved: bool,
     /// `None` if the key is not in the validator set.
     own_index: Option<ValidatorIndex>,
 }
@@ -74,7 +76,15 @@ impl Subject {
         let directory = DataDirectory::read_unlocked(path)?;
         let committee = directory.load_committee();
         let key = read_key_file(&path.join(DataDirectory::KEY_FILE))?;
-        Ok(Self { own_index: find_own_index(&committee, &key)?, directory, committee, key })
+        let rotated_key = directory.find_rotated_key(&committee, &key);
+        let (is_key_unmoved, key) = (rotated_key.is_some(), rotated_key.unwrap_or(key));
+        Ok(Self {
+            is_key_unmoved,
+            own_index: find_own_index(&committee, &key)?,
+            directory,
+            committee,
+            key,
+        })
     }
 }
 

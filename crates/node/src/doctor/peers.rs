@@ -6,17 +6,21 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use futures::future::join_all;
 use kiravale_client::{Client, ClientConfig, Consortium, ValidatorStatus};
+use kiravale_network::resolver::resolve_address;
 use kiravale_network::socket::connect_stream;
 use kiravale_types::{CommitteeMember, Timestamp, ValidatorIndex};
 use tokio::time::timeout;
 
 use super::{Finding, Severity, Subject};
-use crate::monitoring::check_readiness;
+use crate::clock::{MAX_STEP_MS, STEP_ADVICE};
+use crate::monitoring::{MAX_LEDGER_TIME_LEAD, check_readiness};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 const WARNING_CLOCK_OFFSET_MS: u64 = 1_000;
 /// Beyond it a validator counts as faulty (R5).
 const MAX_CLOCK_OFFSET_MS: u64 = 5_000;
+/// Twice the clock error that the protocol tolerates.
+const WARNING_LEDGER_TIME_LEAD: Duration = Duration::from_secs(10);
 
 struct Probe {
     status: ValidatorStatus,
@@ -25,11 +29,17 @@ struct Probe {
 }
 
 pub(super) async fn check_cluster(subject: &Subject) -> Result<Vec<Finding>> {
-    let Subject { directory, committee, key, own_index } = subject;
+    let Subject { directory, committee, key, own_index, .. } = subject;
     let consortium = Consortium::from_committee(directory.genesis.clone(), committee.clone());
     let client = Client::new(consortium, Arc::new(key.clone()), ClientConfig::default())?;
     let members: Vec<_> = committee.iter_validators().zip(committee.get_validators()).collect();
     let probes = members.iter().map(async |&(index, member)| {
+        // The resolver has its own timeouts, and its result serves the probe.
+        let validator = &member.validator;
+        tokio::try_join!(
+            resolve_address(&validator.peer_address),
+            resolve_address(&validator.api_address)
+        )?;
         let probe = timeout(PROBE_TIMEOUT, probe_validator(&client, index, member)).await;
         probe.with_context(|| format!("no answer within {PROBE_TIMEOUT:?}"))?
     });
@@ -72,6 +82,10 @@ pub(super) async fn check_cluster(subject: &Subject) -> Result<Vec<Finding>> {
     );
     findings.push(Finding::new("peers", Ok((severity, message))));
     findings.push(Finding::new("clock", Ok(check_clock(clock_offsets_ms))));
+    let leads_ms = probes.iter().flatten().map(|probe| probe.status.ledger_time_lead_ms);
+    if let Some(lead_ms) = find_median(leads_ms.collect()) {
+        findings.push(Finding::new("ledger time", Ok(check_ledger_time(lead_ms))));
+    }
     Ok(findings)
 }
 
@@ -104,21 +118,42 @@ fn check_own_state(
             bail!("its key answers from another data directory; never run a key twice")
         }
         (true, Err(error)) => bail!("it runs, but not at its public addresses: {error:#}"),
+        (true, Ok(Probe { clock_offset_ms, .. })) if *clock_offset_ms > MAX_STEP_MS => {
+            bail!("it holds back a clock step of {clock_offset_ms} ms; {STEP_ADVICE}")
+        }
         (true, Ok(probe)) => &probe.status,
     };
     if status.peers.get(own_index).is_some_and(|peer| peer.is_flagged) {
         bail!("committed evidence flags it; see docs/runbooks.md");
     }
-    Ok(match check_readiness(status) {
+    Ok(match check_readiness(status, Duration::from_millis(status.ledger_time_lead_ms)) {
         Ok(()) => (Severity::Ok, format!("it votes, at height {}", status.height)),
         Err(reason) => (Severity::Warning, format!("it is not ready: {reason}")),
     })
 }
 
-/// The median is within the range of the honest clocks while most of those that answer are honest.
-fn check_clock(mut offsets_ms: Vec<i64>) -> (Severity, String) {
-    offsets_ms.sort_unstable();
-    let Some(offset_ms) = offsets_ms.get(offsets_ms.len() / 2) else {
+/// The median is within the range of the honest values while most of those that answer are honest.
+fn find_median<T: Ord + Copy>(mut values: Vec<T>) -> Option<T> {
+    values.sort_unstable();
+    values.get(values.len() / 2).copied()
+}
+
+fn check_ledger_time(lead_ms: u64) -> (Severity, String) {
+    let severity = match Duration::from_millis(lead_ms) {
+        lead if lead > MAX_LEDGER_TIME_LEAD => Severity::Error,
+        lead if lead > WARNING_LEDGER_TIME_LEAD => Severity::Warning,
+        _ => return (Severity::Ok, "it is not ahead of the validators' clocks".to_owned()),
+    };
+    let message = format!(
+        "it is {} s ahead of the validators' clocks, so requests expire early; see \"A wrong clock\" \
+         in docs/runbooks.md",
+        lead_ms.div_ceil(1000)
+    );
+    (severity, message)
+}
+
+fn check_clock(offsets_ms: Vec<i64>) -> (Severity, String) {
+    let Some(offset_ms) = find_median(offsets_ms) else {
         return (Severity::Warning, "no peer answered, so it was not compared".to_owned());
     };
     let message = format!("it differs by {offset_ms:+} ms from the median of the peers' clocks");

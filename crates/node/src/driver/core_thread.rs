@@ -11,7 +11,6 @@ use kiravale_consensus::{
     Action, Backlogs, Config, Event, Now, Recipient, RecoveredState, Route, Status, Validator,
 };
 use kiravale_network::{Channel, Transport};
-use kiravale_types::Timestamp;
 use kiravale_types::encoding::encode;
 use tokio::sync::watch;
 
@@ -20,6 +19,7 @@ use super::log_thread::{LogCommand, LogQueue};
 use super::stage_trace::StageTrace;
 use crate::api::Api;
 use crate::catch_up::CatchUpGoal;
+use crate::clock::WallClock;
 use crate::core_handle::{CoreHandle, QueuedEvent};
 #[cfg(feature = "fault-injection")]
 use crate::faults::CoreFaults;
@@ -36,6 +36,7 @@ const BACKLOG_REPORT_INTERVAL: Duration = Duration::from_millis(20);
 pub struct CoreThread {
     validator: Validator,
     clock_origin: Instant,
+    wall_clock: Arc<WallClock>,
     #[cfg(feature = "fault-injection")]
     faults: CoreFaults,
 }
@@ -54,14 +55,14 @@ impl CoreThread {
     pub fn new(
         config: Config,
         recovered: RecoveredState,
+        wall_clock: Arc<WallClock>,
         #[cfg(feature = "fault-injection")] faults: CoreFaults,
     ) -> Self {
-        let now = Now { monotonic: Duration::ZERO, wall: Timestamp::read_system_clock() };
-        #[cfg(feature = "fault-injection")]
-        let now = faults.offset_clock(now);
+        let now = Now { monotonic: Duration::ZERO, wall: wall_clock.read_block_time() };
         Self {
             validator: Validator::new(config, recovered, now),
             clock_origin: Instant::now(),
+            wall_clock,
             #[cfg(feature = "fault-injection")]
             faults,
         }
@@ -146,11 +147,7 @@ impl CoreThread {
     }
 
     fn read_clocks(&self) -> Now {
-        let now =
-            Now { monotonic: self.clock_origin.elapsed(), wall: Timestamp::read_system_clock() };
-        #[cfg(feature = "fault-injection")]
-        let now = self.faults.offset_clock(now);
-        now
+        Now { monotonic: self.clock_origin.elapsed(), wall: self.wall_clock.read_block_time() }
     }
 }
 

@@ -33,7 +33,7 @@ pub enum LogCommand {
 /// The state that the core's thread shares with the log's.
 #[derive(Default)]
 pub struct LogQueue {
-    commands: WorkQueue<LogCommand>,
+    pub(crate) commands: Arc<WorkQueue<LogCommand>>,
     backlog_bytes: AtomicUsize,
     is_rotation_due: AtomicBool,
     renewal_waiters: Mutex<Vec<oneshot::Sender<()>>>,

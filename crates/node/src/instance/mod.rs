@@ -8,7 +8,7 @@ use std::io;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use kiravale_client::Consortium;
+use kiravale_client::{Client, ClientConfig, Consortium};
 use kiravale_consensus::{Config, Parameters, RecoveredState};
 use kiravale_ledger::Disk;
 use kiravale_network::{Transport, TransportConfig};
@@ -24,6 +24,7 @@ use crate::DataDirectory;
 use crate::api::{Api, ApiContext};
 use crate::catch_up::{CatchUpContext, CatchUpGoal, spawn_catch_up};
 use crate::challenges::challenge_peers;
+use crate::clock::WallClock;
 use crate::core_handle::CoreHandle;
 use crate::data_directory::find_own_index;
 use crate::driver::core_thread::{CoreThread, Dispatcher};
@@ -34,7 +35,7 @@ use crate::driver::peer_input::PeerInput;
 use crate::faults::{CoreFaults, FaultSettings, apply_fault_changes};
 use crate::identity_files::IdentityFiles;
 use crate::membership::{
-    Follower, SetWatcher, build_follower_status, create_client, request_blocks, submit_matches,
+    Follower, SetWatcher, build_follower_status, request_blocks, submit_matches,
 };
 use crate::monitoring::{Attachment, Monitor};
 use crate::queue::WorkQueue;
@@ -46,6 +47,7 @@ const MAX_BLOCKING_THREAD_COUNT: usize = 16;
 pub(crate) struct Environment {
     pub directory: DataDirectory,
     pub disk: Disk,
+    pub clock: Arc<WallClock>,
     pub monitor: Monitor,
     /// Called when a thread of an instance fails. That instance has stopped voting.
     pub report_failure: Arc<dyn Fn(anyhow::Error) + Send + Sync>,
@@ -68,7 +70,7 @@ pub(crate) struct Instance {
 impl Instance {
     /// Recovers the ledger and the vote log, and starts every thread.
     pub fn start(environment: &Environment) -> Result<Self> {
-        let Environment { directory, disk, .. } = environment;
+        let Environment { directory, disk, clock, .. } = environment;
         let runtime = build_runtime()?;
         let runtime_handle = runtime.handle().clone();
         let _runtime_context = runtime_handle.enter();
@@ -115,6 +117,7 @@ impl Instance {
             let core_thread = CoreThread::new(
                 config,
                 recovered,
+                clock.clone(),
                 #[cfg(feature = "fault-injection")]
                 core_faults,
             );
@@ -133,6 +136,7 @@ impl Instance {
         let trade_index = open_trade_index(directory, &committee, &key)?;
         let api = Api::new(ApiContext {
             initial_state: state,
+            clock: clock.clone(),
             committee: committee.clone(),
             own_index,
             key: key.clone(),
@@ -161,8 +165,15 @@ impl Instance {
         let ledger_queue = instance.spawn_ledger_threads(ledger, api.clone(), checks.clone())?;
         let (catch_up_goal, goal) = watch::channel(CatchUpGoal::default());
         let consortium = Consortium::from_committee(directory.genesis.clone(), committee.clone());
-        let client = create_client(consortium.clone(), &key)?;
         let log_queue = Arc::<LogQueue>::default();
+        let mut client_config = ClientConfig::default();
+        client_config.request_lifetime += directory.config.get_ledger_time_offset();
+        let client = Client::new(consortium.clone(), Arc::new(key.clone()), client_config)?;
+        tokio::spawn(clock.clone().track_steps(directory.path.clone(), client.clone()));
+        let probes = &environment.monitor.probes;
+        probes.watch_runtime("api");
+        probes.watch_consumer("core", core.inbox.clone());
+        probes.watch_consumer("ledger", ledger_queue.clone());
         if let Some((log, core_thread)) = voter {
             let dispatcher = Dispatcher {
                 transport: transport.clone(),
@@ -172,6 +183,7 @@ impl Instance {
                 catch_up_goal,
                 api: api.clone(),
             };
+            probes.watch_consumer("vote-log", dispatcher.log_queue.commands.clone());
             instance.spawn_consensus_threads(log, core_thread, dispatcher)?;
             tokio::spawn(challenge_peers(consortium, own_index, key.clone(), core.clone()));
         } else {

@@ -18,6 +18,7 @@ use tokio::runtime::Runtime;
 
 use super::Environment;
 use crate::DataDirectory;
+use crate::data_directory::find_own_descriptor;
 use crate::log_recovery::recover_log;
 use crate::membership::{create_client, poll_peers};
 
@@ -105,9 +106,7 @@ pub(crate) async fn bind_listeners(
         let listener = bind_listener(&address).await;
         listener.map(Some).with_context(|| format!("cannot listen on {address:?}"))
     };
-    let validators = committee.iter_sets().flat_map(Committee::get_validators);
-    let mut descriptors = validators.map(|member| &member.validator);
-    let descriptor = descriptors.find(|descriptor| descriptor.public_key == key.get_public_key());
+    let descriptor = find_own_descriptor(committee, key);
     let config = &directory.config;
     let peer_listener = match is_follower {
         true => None,

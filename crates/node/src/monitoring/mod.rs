@@ -6,12 +6,14 @@
 mod admission_metrics;
 mod event_metrics;
 mod http_server;
+mod progress;
 mod scrape;
 mod stages;
 
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 use std::{io, thread};
 
 use anyhow::{Context, Result};
@@ -28,11 +30,14 @@ use tokio::sync::oneshot;
 pub(crate) use self::admission_metrics::AdmissionOutcome;
 pub(crate) use self::event_metrics::EventMetrics;
 pub use self::http_server::serve_plain_http;
+use self::progress::ProgressProbes;
 pub(crate) use self::stages::{Stage, StageMetrics};
 use crate::api::Api;
 use crate::damage_reporter::DamageReporter;
 
 const DEFAULT_PORT: u16 = 7300;
+/// The default lifetime of a request, which then expires on arrival.
+pub(crate) const MAX_LEDGER_TIME_LEAD: Duration = Duration::from_secs(300);
 
 /// The state that the endpoints read. It outlives the validator's instances.
 #[derive(Clone)]
@@ -41,6 +46,8 @@ pub(crate) struct Monitor {
     pub damage_reporter: Arc<DamageReporter>,
     /// `None` while the validator recovers from its files.
     api: Arc<Mutex<Option<Api>>>,
+    /// The threads of that instance.
+    pub probes: Arc<ProgressProbes>,
 }
 
 /// Keeps an instance visible to the monitor.
@@ -54,7 +61,13 @@ pub(crate) struct MonitoringServer {
 
 /// Returns why clients should use another validator now. A full window is no such reason: it
 /// passes within a round trip, and a load balancer would move the overload to the next validator.
-pub(crate) fn check_readiness(status: &Status) -> Result<(), &'static str> {
+pub(crate) fn check_readiness(
+    status: &Status,
+    ledger_time_lead: Duration,
+) -> Result<(), &'static str> {
+    if ledger_time_lead > MAX_LEDGER_TIME_LEAD {
+        return Err("ledger time is over 5 minutes ahead of its clock");
+    }
     match (status.phase, status.refusal) {
         (Phase::Starting, _) => Err("starting"),
         (Phase::Rejoining, _) => Err("rejoining after state loss"),
@@ -70,6 +83,7 @@ impl Monitor {
             data_directory: Arc::new(data_directory),
             damage_reporter: Arc::new(damage_reporter),
             api: Arc::default(),
+            probes: Arc::default(),
         }
     }
 
@@ -80,6 +94,13 @@ impl Monitor {
 
     pub fn get_api(&self) -> Option<Api> {
         self.api.lock().clone()
+    }
+
+    fn check_readiness(&self) -> Result<(), &'static str> {
+        if self.probes.find_hung_thread().is_some() {
+            return Err("a thread hangs");
+        }
+        self.get_api().ok_or("recovering from its files")?.check_readiness()
     }
 
     /// Serves the endpoints at `configured_address`, or else on loopback.
@@ -95,7 +116,7 @@ impl Monitor {
         let listener = runtime.block_on(async { tokio::net::TcpListener::from_std(listener) })?;
         let router = Router::new()
             .route("/metrics", get(get_metrics))
-            .route("/healthz", get("ok\n"))
+            .route("/healthz", get(get_liveness))
             .route("/readyz", get(get_readiness))
             .with_state(self.clone());
         let (stop_sender, stop_receiver) = oneshot::channel();
@@ -111,6 +132,7 @@ impl Monitor {
 impl Drop for Attachment {
     fn drop(&mut self) {
         self.0.api.lock().take();
+        self.0.probes.clear();
     }
 }
 
@@ -127,21 +149,23 @@ fn bind_default_address() -> io::Result<TcpListener> {
 }
 
 async fn get_metrics(State(monitor): State<Monitor>) -> impl IntoResponse {
-    let text = scrape::encode_metrics(
-        &monitor.data_directory,
-        &monitor.damage_reporter,
-        monitor.get_api().as_ref(),
-    );
+    let text = scrape::encode_metrics(&monitor);
     let text = text.map_err(|error| (StatusCode::INTERNAL_SERVER_ERROR, error.to_string()));
     ([(CONTENT_TYPE, prometheus::TEXT_FORMAT)], text)
 }
 
+async fn get_liveness(State(monitor): State<Monitor>) -> (StatusCode, String) {
+    match monitor.probes.find_hung_thread() {
+        None => (StatusCode::OK, "ok\n".to_owned()),
+        Some((name, duration)) => (
+            StatusCode::SERVICE_UNAVAILABLE,
+            format!("the {name} thread has made no progress for {duration:.0?}\n"),
+        ),
+    }
+}
+
 async fn get_readiness(State(monitor): State<Monitor>) -> (StatusCode, String) {
-    let readiness = match monitor.get_api() {
-        Some(api) => check_readiness(&api.get_context().core.get_status()),
-        None => Err("recovering from its files"),
-    };
-    match readiness {
+    match monitor.check_readiness() {
         Ok(()) => (StatusCode::OK, "ready\n".to_owned()),
         Err(reason) => (StatusCode::SERVICE_UNAVAILABLE, format!("not ready: {reason}\n")),
     }

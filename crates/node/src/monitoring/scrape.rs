@@ -1,7 +1,5 @@
 //! The text of `/metrics`. `docs/monitoring.md` lists the metrics.
 
-use std::path::Path;
-
 use kiravale_consensus::{PeerStatus, Phase};
 use kiravale_network::Channel;
 use kiravale_network::uplink::TrafficClass;
@@ -9,29 +7,31 @@ use kiravale_types::Mode;
 use prometheus::process_collector::ProcessCollector;
 use prometheus::{Gauge, GaugeVec, IntCounter, IntCounterVec, Registry, Result, TextEncoder, opts};
 
-use super::check_readiness;
+use super::Monitor;
 use crate::api::Api;
-use crate::damage_reporter::DamageReporter;
 use crate::data_directory::measure_disk_space;
+use crate::logging::count_dropped_lines;
 
 /// The metrics of one scrape.
 struct Scrape(Registry);
 
-/// `api` is `None` while the validator recovers from its files.
-pub(super) fn encode_metrics(
-    data_directory: &Path,
-    damage: &DamageReporter,
-    api: Option<&Api>,
-) -> Result<String> {
+pub(super) fn encode_metrics(monitor: &Monitor) -> Result<String> {
+    let (api, damage) = (&monitor.get_api(), &monitor.damage_reporter);
     let scrape = Scrape(Registry::new_custom(Some("kiravale".to_owned()), None)?);
     let version = [([env!("CARGO_PKG_VERSION")], 1.0)];
     scrape.add_gauges("build_info", "The version of the binary.", ["version"], version)?;
-    let is_ready =
-        api.is_some_and(|api| check_readiness(&api.get_context().core.get_status()).is_ok());
-    scrape.add_gauge("ready", "1 if /readyz succeeds.", is_ready)?;
+    scrape.add_gauge("ready", "1 if /readyz succeeds.", monitor.check_readiness().is_ok())?;
+    let help = "How long the thread has been in its current step.";
+    let steps = monitor.probes.measure_steps().into_iter();
+    let steps = steps.map(|(name, duration)| ([name], duration.as_secs_f64()));
+    scrape.add_gauges("thread_step_seconds", help, ["thread"], steps)?;
+    let help = "The log lines that were dropped because standard error was blocked.";
+    let dropped_line_count = IntCounter::new("log_dropped_lines_total", help)?;
+    dropped_line_count.inc_by(count_dropped_lines());
+    scrape.0.register(Box::new(dropped_line_count))?;
     let help = "1 while it recovers from its files, at a start or after a disk failure.";
     scrape.add_gauge("recovering", help, api.is_none())?;
-    if let Ok(space) = measure_disk_space(data_directory) {
+    if let Ok(space) = measure_disk_space(&monitor.data_directory) {
         let help = "The free space of the data directory's file system.";
         scrape.add_gauge("disk_available_bytes", help, space.available_bytes as f64)?;
         let help = "The size of the data directory's file system.";
@@ -81,6 +81,11 @@ impl Scrape {
         });
         let help = "The ledger's records of damage that the member's validator found in its files.";
         self.add_gauges("damage_records", help, ["member"], counts)?;
+        let help = "How far the timestamp of the head is ahead of its clock.";
+        self.add_gauge("ledger_time_lead_seconds", help, api.get_ledger_time_lead().as_secs_f64())?;
+        let help = "The part of a forward step of the system clock that it holds back.";
+        let held_step = context.clock.read_time().get_held_step();
+        self.add_gauge("clock_held_step_seconds", help, held_step.as_secs_f64())?;
         let ledger_bytes = context.ledger.get_byte_count() as f64;
         self.add_gauge("ledger_bytes", "The size of the stored ledger.", ledger_bytes)
     }

@@ -123,7 +123,8 @@ pub async fn run_governance(mut arguments: Arguments) -> Result<()> {
         return offline::write_signed_entry(arguments, &path);
     }
     let mut connection = arguments.connection.open_connection()?;
-    let config = ClientConfig { request_lifetime: ENTRY_LIFETIME, ..connection.config.clone() };
+    let request_lifetime = arguments.connection.credentials.extend_lifetime(ENTRY_LIFETIME);
+    let config = ClientConfig { request_lifetime, ..connection.config.clone() };
     connection.client = connection.create_client(config)?;
     let clients_of = match &arguments.command {
         Command::List { clients } => clients.as_deref(),

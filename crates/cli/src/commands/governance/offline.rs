@@ -27,7 +27,8 @@ pub(super) fn write_signed_entry(arguments: Arguments, path: &Path) -> Result<()
             member.context("--key is not in the genesis file; name its member with --member")
         })?,
     };
-    let lifetime = Duration::from_secs(arguments.lifetime_s);
+    let lifetime =
+        arguments.connection.credentials.extend_lifetime(Duration::from_secs(arguments.lifetime_s));
     let content = RequestContent {
         request_id: RequestId::generate(),
         expires_at: Timestamp::read_system_clock().saturating_add(lifetime),

@@ -64,7 +64,7 @@ impl HealthService {
     fn get_serving_status(&self, service_name: &str) -> ServingStatus {
         if !["", ledger_server::SERVICE_NAME].contains(&service_name) {
             ServingStatus::ServiceUnknown
-        } else if crate::monitoring::check_readiness(&self.0.context.core.get_status()).is_ok() {
+        } else if self.0.check_readiness().is_ok() {
             ServingStatus::Serving
         } else {
             ServingStatus::NotServing

@@ -158,7 +158,7 @@ impl Handlers {
         };
         let mut reservation = self.reserve_call(call, class, MAX_REQUEST_BYTES as u64).await?;
         let deadline = Instant::now() + FRESH_HEAD_TIMEOUT;
-        let passed_expiry = expires_at.filter(|&time| time < Timestamp::read_system_clock());
+        let passed_expiry = expires_at.filter(|&time| time < self.context.clock.read_block_time());
         let mut head_changes = self.head_changes.subscribe();
         loop {
             let reading = self.find_request(key, class).await?;

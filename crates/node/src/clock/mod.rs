@@ -1,0 +1,174 @@
+//! A validator's wall clock: the system clock without its large forward steps.
+//!
+//! Ledger time never decreases, so one block with a timestamp in the future would expire every
+//! request until then. A large forward step therefore applies at once only if f + 1 other validators
+//! have that time already, and otherwise slowly. The state outlives a restart, but not a reboot.
+
+mod step_filter;
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+#[cfg(feature = "fault-injection")]
+use std::sync::atomic::{AtomicI64, Ordering};
+use std::time::Duration;
+use std::{fs, io};
+
+use futures::future::join_all;
+use kiravale_client::Client;
+use kiravale_ledger::Disk;
+use kiravale_types::Timestamp;
+use kiravale_types::encoding::{format_json, parse_json};
+use kiravale_types::text_file::parse_text_file;
+use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+
+pub(crate) use self::step_filter::MAX_STEP_MS;
+use self::step_filter::StepFilter;
+
+/// What an operator does about a step that is held back.
+pub(crate) const STEP_ADVICE: &str = "correct the system clock, or see \"A wrong clock\" in \
+    docs/runbooks.md if it is right";
+
+const FILE_NAME: &str = "clock.json";
+const FILE_VERSION: u8 = 1;
+const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
+/// The file is rewritten once the origin has moved by this much.
+const MAX_UNSTORED_CHANGE_MS: u64 = 1_000;
+
+/// The clock of one validator. It outlives its instances.
+pub struct WallClock {
+    filter: Mutex<StepFilter>,
+    /// `ledger_time_offset_s` of the configuration.
+    ledger_time_offset: Duration,
+    /// Added to the system clock.
+    #[cfg(feature = "fault-injection")]
+    injected_offset_ms: AtomicI64,
+}
+
+/// Two clocks at one instant.
+#[derive(Clone, Copy)]
+pub(crate) struct ClockReading {
+    /// The time without the steps that are held back. It is at most `system_time`.
+    pub time: Timestamp,
+    pub system_time: Timestamp,
+}
+
+#[derive(Serialize, Deserialize)]
+struct ClockFile {
+    version: u8,
+    /// The boot whose clock `filter` refers to.
+    boot_id: String,
+    filter: StepFilter,
+}
+
+impl ClockReading {
+    pub fn get_held_step(self) -> Duration {
+        self.system_time.duration_since(self.time)
+    }
+}
+
+impl WallClock {
+    /// Continues the clock of `data_directory`. Without one from this boot it trusts the system clock.
+    pub(crate) fn load(data_directory: &Path, ledger_time_offset: Duration) -> Self {
+        let (boot_ms, boot_id) = (read_boot_clock_ms(), fs::read_to_string(BOOT_ID_PATH).ok());
+        let filter = match parse_text_file(&data_directory.join(FILE_NAME), parse_json) {
+            Ok(ClockFile { version: FILE_VERSION, boot_id: stored_id, filter })
+                if Some(&stored_id) == boot_id.as_ref() =>
+            {
+                filter.resume_at(boot_ms)
+            }
+            _ => StepFilter::new(Timestamp::read_system_clock().0 as i64 - boot_ms, boot_ms),
+        };
+        Self {
+            filter: Mutex::new(filter),
+            ledger_time_offset,
+            #[cfg(feature = "fault-injection")]
+            injected_offset_ms: AtomicI64::new(0),
+        }
+    }
+
+    pub(crate) fn read_time(&self) -> ClockReading {
+        let mut filter = self.filter.lock();
+        // In this order, a pause between the two reads looks like a backward step, which is harmless.
+        let (system_time, boot_ms) = (self.read_system_clock(), read_boot_clock_ms());
+        filter.update_origin(system_time.0 as i64 - boot_ms, boot_ms);
+        let time = Timestamp((boot_ms as u64).saturating_add_signed(filter.origin_ms));
+        ClockReading { time, system_time }
+    }
+
+    /// Returns the time that a new block should have.
+    pub(crate) fn read_block_time(&self) -> Timestamp {
+        self.read_time().time.saturating_add(self.ledger_time_offset)
+    }
+
+    #[cfg(feature = "fault-injection")]
+    pub(crate) fn inject_offset(&self, offset_ms: i64) {
+        self.injected_offset_ms.store(offset_ms, Ordering::Relaxed);
+    }
+
+    /// Keeps the file in `data_directory` current, and applies each step that the validators of
+    /// `client` confirm. It never returns.
+    pub(crate) async fn track_steps(self: Arc<Self>, data_directory: PathBuf, client: Client) {
+        let (mut stored_origin_ms, mut was_held) = (i64::MIN, false);
+        loop {
+            let filter = *self.filter.lock();
+            if filter.origin_ms.abs_diff(stored_origin_ms) > MAX_UNSTORED_CHANGE_MS {
+                stored_origin_ms = filter.origin_ms;
+                let path = data_directory.join(FILE_NAME);
+                if let Ok(Err(error)) =
+                    tokio::task::spawn_blocking(move || store_filter(&path, filter)).await
+                {
+                    tracing::warn!(%error, "cannot write {FILE_NAME}");
+                }
+            }
+            let step = self.read_time().get_held_step();
+            if !std::mem::replace(&mut was_held, !step.is_zero()) && was_held {
+                tracing::warn!(?step, "holding back a step of the system clock; {STEP_ADVICE}");
+            }
+            if was_held {
+                self.confirm_step(&client).await;
+            }
+            sleep(CHECK_INTERVAL).await;
+        }
+    }
+
+    /// Validators report their filtered clocks, so those that share a step cannot confirm it.
+    async fn confirm_step(&self, client: &Client) {
+        let (system_time, boot_ms) = (self.read_system_clock(), read_boot_clock_ms());
+        let min_time = Timestamp(system_time.0.saturating_sub_signed(MAX_STEP_MS));
+        let committee = client.get_consortium().get_committee();
+        let queries = committee.iter_validators().map(async |validator| {
+            let client = client.select_validator(validator);
+            let status = timeout(QUERY_TIMEOUT, client.get_status()).await;
+            usize::from(matches!(status, Ok(Ok(status)) if status.wall_clock >= min_time))
+        });
+        if join_all(queries).await.iter().sum::<usize>() > committee.get_fault_limit() {
+            *self.filter.lock() = StepFilter::new(system_time.0 as i64 - boot_ms, boot_ms);
+            tracing::info!("other validators confirmed the step of the system clock");
+        }
+    }
+
+    fn read_system_clock(&self) -> Timestamp {
+        let time = Timestamp::read_system_clock();
+        #[cfg(feature = "fault-injection")]
+        let time = Timestamp(
+            time.0.saturating_add_signed(self.injected_offset_ms.load(Ordering::Relaxed)),
+        );
+        time
+    }
+}
+
+fn read_boot_clock_ms() -> i64 {
+    let time = clock_gettime(ClockId::Boottime);
+    time.tv_sec * 1_000 + time.tv_nsec / 1_000_000
+}
+
+fn store_filter(path: &Path, filter: StepFilter) -> io::Result<()> {
+    let boot_id = fs::read_to_string(BOOT_ID_PATH)?;
+    let file = ClockFile { version: FILE_VERSION, boot_id, filter };
+    Disk::default().replace_file(path, format_json(&file).as_bytes())
+}

@@ -1,0 +1,52 @@
+//! Finds the threads of an instance that hang.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+
+use crate::queue::WorkQueue;
+
+/// Twice the time in which commits must resume. Overload lengthens queues, but no single step.
+const MAX_STEP_DURATION: Duration = Duration::from_secs(10);
+const TICK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Returns how long a thread has been in its current step.
+type Probe = Box<dyn Fn() -> Duration + Send>;
+
+/// The watched threads, by name.
+#[derive(Default)]
+pub(crate) struct ProgressProbes(Mutex<Vec<(&'static str, Probe)>>);
+
+impl ProgressProbes {
+    /// Watches the only consumer of `queue`.
+    pub fn watch_consumer<T: Send + 'static>(&self, name: &'static str, queue: Arc<WorkQueue<T>>) {
+        self.0.lock().push((name, Box::new(move || queue.get_busy_duration())));
+    }
+
+    /// Watches the worker of the current runtime.
+    pub fn watch_runtime(&self, name: &'static str) {
+        let next_tick = Arc::new(Mutex::new(Instant::now()));
+        let deadline = next_tick.clone();
+        self.0.lock().push((name, Box::new(move || deadline.lock().elapsed())));
+        tokio::spawn(async move {
+            loop {
+                *next_tick.lock() = Instant::now() + TICK_INTERVAL;
+                tokio::time::sleep(TICK_INTERVAL).await;
+            }
+        });
+    }
+
+    pub(super) fn clear(&self) {
+        self.0.lock().clear();
+    }
+
+    pub(super) fn measure_steps(&self) -> Vec<(&'static str, Duration)> {
+        self.0.lock().iter().map(|(name, probe)| (*name, probe())).collect()
+    }
+
+    pub(super) fn find_hung_thread(&self) -> Option<(&'static str, Duration)> {
+        let longest = self.measure_steps().into_iter().max_by_key(|step| step.1);
+        longest.filter(|step| step.1 > MAX_STEP_DURATION)
+    }
+}

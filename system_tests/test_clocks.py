@@ -1,0 +1,92 @@
+"""Steps of the validators' clocks, and a ledger whose time is ahead."""
+
+import time
+from collections.abc import Iterator
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+
+from system_tests.support import Devnet, wait_until
+from system_tests.test_monitoring import run_doctor
+
+YEAR_S = 365 * 86_400
+SUBMIT_ARGUMENTS = ["submit", "--kind=letter_of_credit", "--trade-id=LC-1", "--payload=x"]
+
+
+class Cluster(Devnet):
+    """Runs the validators of a stopped devnet."""
+
+    def __init__(self, working_directory: Path) -> None:
+        super().__init__(working_directory)
+        self.processes = [ExitStack() for _ in range(4)]
+        self.metrics_address = ""
+
+    def restart_validators(self, count: int, script: str = "true") -> None:
+        """Stops the first `count`, runs `script` in their data directories, and starts them."""
+        self.stop_validators(count)
+        for index in reversed(range(count)):
+            self.run_script(f"cd {self.get_data_directory(index)}; {script}")
+            self.metrics_address = self.processes[index].enter_context(self.run_validator(index))[1]
+
+    def stop_validators(self, count: int) -> None:
+        for process in self.processes[:count]:
+            process.close()
+
+    def fetch_endpoint(self, path: str) -> str:
+        return self.run_command("curl", "-sS", "--noproxy", "*", self.metrics_address + path)
+
+    def measure_ledger_time_lead_s(self) -> float:
+        return float(self.submit_record("LC-1", "x")["entry"]["timestamp"] / 1000 - time.time())
+
+
+@pytest.fixture
+def cluster(tmp_path: Path) -> Iterator[Cluster]:
+    cluster = Cluster(tmp_path)
+    with cluster.start_command("Press Ctrl-C", "devnet", "--validators=4"):
+        pass
+    cluster.restart_validators(4)
+    yield cluster
+    cluster.stop_validators(4)
+
+
+@pytest.mark.parametrize(("count", "step_s"), [(3, 3600), (4, YEAR_S)])
+def test_a_step_on_a_quorum_leaves_ledger_time_right_across_restarts(
+    cluster: Cluster, count: int, step_s: int
+) -> None:
+    for validator in range(count):
+        cluster.inject_faults(validator, clock_offset_ms=1000 * step_s)
+    wait_until(lambda: "clock_held_step_seconds 3" in cluster.fetch_endpoint("/metrics"))
+    assert cluster.measure_ledger_time_lead_s() < 5
+    cluster.restart_validators(count)
+    assert cluster.measure_ledger_time_lead_s() < 5
+    for validator in range(count):
+        cluster.inject_faults(validator)
+    assert cluster.measure_ledger_time_lead_s() < 5
+
+
+def test_corrected_clocks_apply_once_f_plus_one_validators_have_them(cluster: Cluster) -> None:
+    slow_clock = "(.filter | .origin_ms, .max_origin_ms) -= 3600000"
+    cluster.restart_validators(4, f"jq '{slow_clock}' clock.json > slow; mv slow clock.json")
+    assert cluster.measure_ledger_time_lead_s() < -3000
+    assert "holds back a clock step" in run_doctor(cluster, 0)["validator"]["message"]
+    cluster.restart_validators(2, "rm clock.json")
+    assert abs(cluster.measure_ledger_time_lead_s()) < 60
+
+
+def test_ledger_time_that_is_ahead_is_diagnosed_and_has_a_remedy(cluster: Cluster) -> None:
+    set_offset = f"echo 'ledger_time_offset_s = {YEAR_S}' >> config.toml"
+    cluster.restart_validators(4, set_offset)
+    cluster.run_command("kiravale", *SUBMIT_ARGUMENTS, f"--ledger-time-offset-s={YEAR_S}")
+    cluster.restart_validators(4, "sed -i /ledger_time/d config.toml")
+    assert "s ahead of this machine's clock" in cluster.run_failing_command(*SUBMIT_ARGUMENTS)
+    assert run_doctor(cluster, 0)["ledger time"]["severity"] == "error"
+    assert "not ready: ledger time" in cluster.fetch_endpoint("/readyz")
+
+    cluster.environment["KIRAVALE_LEDGER_TIME_OFFSET_S"] = str(YEAR_S)
+    stopped_time = cluster.submit_record("LC-1", "x")["entry"]["timestamp"]
+    cluster.restart_validators(4, set_offset)
+    assert cluster.submit_record("LC-1", "x")["entry"]["timestamp"] > stopped_time
+    assert run_doctor(cluster, 0)["ledger time"]["severity"] == "ok"
+    with cluster.register_temporary_client():
+        wait_until(lambda: "kiravale_optimistic_mode 1\n" in cluster.fetch_endpoint("/metrics"))
