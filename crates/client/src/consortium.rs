@@ -18,6 +18,7 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::OnceCell;
 
 use crate::Error;
+use crate::status_reports::ReportCache;
 
 /// Heads per generation of the cache: about ten seconds at peak load.
 const CACHE_GENERATION_SIZE: usize = 1024;
@@ -30,6 +31,7 @@ pub struct Consortium {
     /// The number of `committee`, which every call and submission reads.
     set_number: AtomicU64,
     history_path: Option<PathBuf>,
+    pub(crate) status_reports: ReportCache,
     /// Recent heads, by header hash.
     heads: Mutex<GenerationalCache<HeadCell>>,
     /// The highest of them, which dates read receipts (T1).
@@ -165,6 +167,7 @@ impl Consortium {
         let (committee, newest_head) = (committee.into(), Mutex::default());
         let heads = Mutex::new(GenerationalCache::new(CACHE_GENERATION_SIZE));
         Self {
+            status_reports: ReportCache::default(),
             genesis,
             first_set,
             committee,

@@ -34,6 +34,7 @@ mod read_verifier;
 mod reads;
 pub mod record_file;
 mod status;
+mod status_reports;
 mod submission;
 mod subscription;
 mod timeline;

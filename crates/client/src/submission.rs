@@ -20,9 +20,10 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::reads::Reader;
+use crate::status_reports::query_report;
 use crate::token_refusals::TokenRefusals;
 use crate::verifier::{SubmitReply, check_content};
-use crate::{Error, Phase, RefusalReason, RejectionReason, RequestOutcome, ValidatorClient};
+use crate::{Error, RefusalReason, RejectionReason, RequestOutcome, ValidatorClient};
 
 const EXPIRY_RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -325,8 +326,10 @@ impl SubmissionTask {
             }
             Action::CloseStream(validator) => drop(self.streams.remove(&validator)),
             Action::QueryStatus(validator) => {
+                let is_home = validator == self.home.get_validator();
                 let limit = 2 * pool.identity.config.response_timeout;
-                let report = timeout(limit, query_status(pool.select_validator(validator)));
+                let report =
+                    timeout(limit, query_status(pool.select_validator(validator), is_home));
                 let event = report.map(move |it| Event::Status(validator, it.ok().flatten()));
                 self.status_queries.push(event.boxed());
             }
@@ -359,11 +362,10 @@ fn decode_refusal(reason: RefusalReason) -> RefusalCause {
     }
 }
 
-async fn query_status(client: ValidatorClient) -> Option<StatusReport> {
-    let status = client.get_status().await.ok()?;
-    let is_admitting = status.refusal.is_none_or(|it| RefusalReason::Overloaded == it.into());
-    let is_ready = status.phase == Phase::Voting && is_admitting;
-    Some(StatusReport { is_ready, is_overloaded: status.is_overloaded })
+/// A query to the home validator also tests this client's own path to it, so it is not shared.
+async fn query_status(client: ValidatorClient, is_home: bool) -> Option<StatusReport> {
+    let cache = &client.0.identity.consortium.status_reports;
+    if is_home { query_report(&client).await.ok() } else { cache.get_report(&client).await.ok() }
 }
 
 /// Waits for a certificate, or for f + 1 reports of absence after `expires_at` (R3).

@@ -19,7 +19,7 @@ _MAX_BUDGET = 8 * _HEDGE_COST
 #: What a timeout adds to an exhausted budget, so that a client with no new requests still hedges.
 _TIMEOUT_REFILL = 4
 #: How long an overload stays confirmed. The duration doubles with each repetition.
-_MIN_OVERLOAD_VALIDITY_S, _MAX_OVERLOAD_VALIDITY_S = 2.0, 16.0
+_MIN_OVERLOAD_VALIDITY_S, _MAX_OVERLOAD_VALIDITY_S = 3.0, 24.0
 #: It allows for the handshakes and the call over a long round trip.
 _SAMPLE_TIMEOUT_S = 1.0
 

@@ -58,10 +58,12 @@ class Router:
         self._change_count += 1
         self.resume_at = now + add_jitter(backoff)
 
-    def choose_validator(self, excluded: Validator | None = None) -> Validator:
+    def choose_validator(
+        self, excluded: Validator | None = None, follows_hints: bool = True
+    ) -> Validator:
         """Prefers the home validator, then a hinted one; an avoided one only if all are."""
         hints: Sequence[int] = ()
-        if not excluded and self._change_count <= _MAX_HINTED_CHANGE_COUNT:
+        if follows_hints and self._change_count <= _MAX_HINTED_CHANGE_COUNT:
             hints, self.hints = self.hints, ()
         ranks = {
             it: (self.is_avoided(it), not self._is_usable_home(it), index not in hints)

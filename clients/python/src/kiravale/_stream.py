@@ -33,7 +33,7 @@ class Stream:
         self.lookups: set[int] = set()
         #: Since when requests have waited for credit, or been refused, without a break.
         self.blocked_since = math.inf
-        self.hedged_at = -math.inf
+        self.hedged_at = self.probed_at = -math.inf
         #: Whether it has refused a request that unanswered ones may name in `after`.
         self.has_gap = False
         self._unsent_messages: list[bytes] = []
@@ -109,16 +109,16 @@ class Stream:
         return response
 
     def check_silence(self, timeout_s: float) -> bool:
-        """Sends a ping if one is due, and returns whether the last one has timed out."""
+        """Sends a ping if one is due, and returns whether the last one is overdue."""
         now = time.monotonic()
         if not self._is_awaited() or self._limit_bytes == math.inf:
             return False
         if self._ping_at is not None:
-            round_trip_s = math.inf if self._is_congested else self._opening_duration_s
-            limit_s = min(timeout_s / 4 + round_trip_s, timeout_s * 2 / 3)
+            limit_s = timeout_s / 12 + min(self._opening_duration_s, timeout_s / 3)
+            limit_s = timeout_s if self._is_congested else limit_s
             upload_s = self._largest_upload_bytes / _MIN_UPLOAD_BYTES_PER_S
             return now >= self._ping_at + limit_s + upload_s
-        if now >= self._silent_since + (timeout_s if self._is_congested else timeout_s / 3):
+        if now >= self._silent_since + (3 * timeout_s if self._is_congested else timeout_s / 3):
             message = ledger_pb2.SubmitRequest(demand=self._demand)
             message.demand.is_ping, self._ping_at = True, now
             self._queue_message(message)

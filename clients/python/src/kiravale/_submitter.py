@@ -39,6 +39,8 @@ _MAX_WINDOW = 4096
 _MIN_LOOKUP_BYTES = 16 << 10
 #: A shorter response timeout only hedges sooner: leaving sooner would follow every lost packet.
 _MIN_SILENCE_TIMEOUT_S = 1.2
+#: TCP's shortest retransmission timeout.
+_MIN_PROBE_DURATION_S = 0.2
 _MAX_TIMEOUT_EXPONENT = 3
 #: How much later than a hedge's target an honest validator may answer: a long round trip.
 _GRACE_PERIOD_S = 0.3
@@ -320,18 +322,36 @@ class Submitter:
                 self._expire_request(sequence, job)
             factor = 1 << min(max(self._timeout_count - 2, 0), _MAX_TIMEOUT_EXPONENT)
             for stream in list(self._streams.values()):
-                if stream.check_silence(
-                    factor * max(self._response_timeout_s, _MIN_SILENCE_TIMEOUT_S)
-                ):
-                    self._timeout_count += 1
-                    self._abandon_stream(stream, f"{stream.validator.member!r} is silent")
-                else:
+                self._check_silence(
+                    stream, factor * max(self._response_timeout_s, _MIN_SILENCE_TIMEOUT_S)
+                )
+                if not self._hedger.is_overloaded():
                     self._check_late_requests(stream, factor * self._response_timeout_s)
             home = self._router.get_usable_home()
             is_away = self._current and self._current.validator != home
             if home and is_away and (not self._home_check or self._home_check.done()):
                 self._home_check = self._start_task(self._check_home(home))
         self._is_watching = False
+
+    def _check_silence(self, stream: Stream, timeout_s: float) -> None:
+        now = time.monotonic()
+        if stream.check_silence(timeout_s) and now >= stream.probed_at + timeout_s * 2 / 3:
+            stream.probed_at = now
+            self._start_task(self._probe_alternative(stream, timeout_s))
+
+    async def _probe_alternative(self, stream: Stream, timeout_s: float) -> None:
+        """Moves only if the silence lasts twice as long as another validator takes to answer."""
+        target, started_at = self._router.choose_validator(stream.validator), time.monotonic()
+        if await self._hedger.query_overload(target) is None:
+            self._router.avoid_validator(target, FAULT_AVOIDANCE_S)
+            return
+        duration_s = time.monotonic() - started_at
+        await asyncio.sleep(max(duration_s, _MIN_PROBE_DURATION_S - duration_s))
+        if stream.check_silence(timeout_s):
+            self._timeout_count += 1
+            if self._current is stream:
+                self._switch_to(target)
+            self._abandon_stream(stream, f"{stream.validator.member!r} is silent")
 
     def _check_late_requests(self, stream: Stream, timeout_s: float) -> None:
         """Starts at most one hedge per timeout and stream."""
@@ -343,8 +363,7 @@ class Submitter:
             # Requests that need no answer any more would still fill the window.
             self._abandon_stream(stream, f"{stream.validator.member!r} leaves requests unanswered")
             return
-        # In a confirmed overload, a wait for credit is expected.
-        if stream.blocked_since < since and self._unsent and not self._hedger.is_overloaded():
+        if stream.blocked_since < since and self._unsent:
             since, sequence = stream.blocked_since, self._unsent[0]
         if now < since + timeout_s or not (job := self._jobs.get(sequence)):
             return
@@ -370,7 +389,8 @@ class Submitter:
 
     async def _hedge_request(self, stream: Stream, sequence: int, request: Request) -> None:
         """Sends one request elsewhere. Resending all would multiply the load of a slow cluster."""
-        target, started_at = self._router.choose_validator(stream.validator), time.monotonic()
+        target = self._router.choose_validator(stream.validator, follows_hints=False)
+        started_at = time.monotonic()
         try:
             certificate = await self._session.select_validator(target).submit_request(request)
         except (UnavailableError, SignerError):

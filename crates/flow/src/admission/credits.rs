@@ -22,8 +22,6 @@ const MIN_GRANT_BYTES: u64 = 8 << 10;
 const GRANT_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub(super) struct MemberCredits<S> {
-    /// Without it the allowances total only one window, because every client may have a backlog.
-    pub has_spare_capacity: bool,
     streams: BTreeMap<u64, Stream<S>>,
     /// Exactly the streams that have a `demand`, oldest first. It is empty unless congested.
     waiting_streams: VecDeque<u64>,
@@ -32,6 +30,9 @@ pub(super) struct MemberCredits<S> {
     granted_bytes: u64,
     /// When to look for unused grants. It is present exactly while the member is congested.
     expiry_check_at: Option<Duration>,
+    /// Whether half of the window was in use since the last such check. Congestion ends only after a
+    /// whole interval without: each change costs a message per stream, and lets any backlogs in.
+    was_busy: bool,
 }
 
 /// All limits count the bytes of requests since the stream opened.
@@ -54,7 +55,7 @@ impl<S> Default for MemberCredits<S> {
     fn default() -> Self {
         let (streams, waiting_streams) = Default::default();
         Self {
-            has_spare_capacity: true,
+            was_busy: false,
             streams,
             waiting_streams,
             backlog_bytes: 0,
@@ -108,9 +109,7 @@ impl<S: Clone> MemberCredits<S> {
         let used_bytes = byte_count.min(stream.granted_bytes);
         stream.granted_bytes -= used_bytes;
         self.granted_bytes -= used_bytes;
-        if stream.sent_limit_bytes.saturating_sub(stream.received_bytes)
-            < allowance_bytes.div_ceil(2)
-        {
+        if stream.sent_limit_bytes.saturating_sub(stream.received_bytes) < allowance_bytes / 2 {
             stream.notify_driver(notified);
         }
         is_covered
@@ -162,6 +161,7 @@ impl<S: Clone> MemberCredits<S> {
             if queued_bytes >= window_bytes || (is_input_delayed && !self.streams.is_empty()) {
                 self.set_congestion(Some(now + GRANT_TIMEOUT), notified);
             }
+            self.was_busy = true;
             return;
         };
         if expiry_check_at <= now {
@@ -188,7 +188,8 @@ impl<S: Clone> MemberCredits<S> {
             self.granted_bytes += stream.granted_bytes;
             self.backlog_bytes -= demand.backlog_bytes;
         }
-        if queued_bytes + self.granted_bytes < window_bytes / 2 && !is_input_delayed {
+        self.was_busy |= queued_bytes + self.granted_bytes >= window_bytes / 2 || is_input_delayed;
+        if expiry_check_at <= now && !std::mem::take(&mut self.was_busy) {
             self.set_congestion(None, notified);
         }
     }
@@ -215,11 +216,7 @@ impl<S: Clone> MemberCredits<S> {
 
     fn get_allowance_bytes(&self, window_bytes: u64) -> u64 {
         let share_bytes = window_bytes / self.streams.len().max(1) as u64;
-        if self.is_congested() {
-            0
-        } else {
-            share_bytes.max(if self.has_spare_capacity { MIN_ALLOWANCE_BYTES } else { 1 })
-        }
+        if self.is_congested() { 0 } else { share_bytes.max(MIN_ALLOWANCE_BYTES) }
     }
 
     /// No stream may be waiting.

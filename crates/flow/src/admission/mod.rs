@@ -192,7 +192,6 @@ impl<T, S: Clone> Admission<T, S> {
         let refused = cutoff.map_or_else(Vec::new, |cutoff| self.queue.pop_uncredited(cutoff));
         let mut backlog_bytes = self.queue.get_byte_count();
         for (member, credits) in (0..).map(ValidatorIndex).zip(&mut self.credits) {
-            credits.has_spare_capacity = now >= self.overloaded_until;
             let queued_bytes = self.queue.get_credited_bytes(member);
             let window_bytes = self.window.get_byte_count() / self.queue.get_share_divisor(member);
             credits.issue_credit(

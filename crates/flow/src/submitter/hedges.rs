@@ -11,6 +11,7 @@ use std::time::Duration;
 use kiravale_types::ValidatorIndex;
 
 use super::queue::build_tag;
+use super::stream::Stream;
 use super::survey::{Survey, Verdict};
 use super::{Action, PendingRequest, Submitter};
 use crate::{ClientMessage, Reply, StatusReport};
@@ -26,7 +27,7 @@ const MAX_BUDGET: u32 = 8 * HEDGE_COST;
 const TIMEOUT_REFILL: u32 = 4;
 /// How long an overload stays confirmed. The duration doubles with each repetition.
 const OVERLOAD_VALIDITY: RangeInclusive<Duration> =
-    Duration::from_secs(2)..=Duration::from_secs(16);
+    Duration::from_secs(3)..=Duration::from_secs(24);
 /// A check visits every pending request.
 const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -35,6 +36,8 @@ pub(super) struct Hedges {
     running: Vec<Hedge>,
     /// A hedge that has committed.
     suspicion: Option<(Hedge, Stage)>,
+    /// The target of the last hedge that met an overload. Its stream is still open.
+    last_target: Option<ValidatorIndex>,
     /// The units that the budget lacks of [`MAX_BUDGET`].
     spent_budget: u32,
     /// The hedges that committed since the last timely certificate. A validator that drops
@@ -96,6 +99,11 @@ impl Hedges {
         self.overload.is_some_and(|(until, _)| now < until)
     }
 
+    /// Returns for how long the last overload was confirmed, if this may be the same one.
+    fn get_last_validity(&self, now: Duration) -> Option<Duration> {
+        self.overload.and_then(|(until, duration)| (now < until + 2 * duration).then_some(duration))
+    }
+
     fn spend_budget(&mut self) -> bool {
         let is_available = self.spent_budget + HEDGE_COST <= MAX_BUDGET;
         if is_available {
@@ -115,9 +123,11 @@ impl<T: PendingRequest> Submitter<T> {
     /// Hedges the request that has waited longest, if it is late, and returns when to check again.
     pub(super) fn check_late_requests(&mut self, now: Duration) -> Duration {
         let timeout = self.scale_timeout(self.config.response_timeout);
+        if self.hedges.is_overloaded(now) {
+            return now + timeout;
+        }
         let held = self.queue.iter_held().map(|(sequence, it)| (it.since, sequence, it.validator));
-        // In a confirmed overload, a wait for credit is expected.
-        let blocked = self.current.filter(|_| !self.hedges.is_overloaded(now)).and_then(|it| {
+        let blocked = self.current.and_then(|it| {
             Some((self.streams[&it].blocked_since?, self.queue.get_first_unsent()?, it))
         });
         let Some((since, sequence, suspect)) = held.chain(blocked).min() else {
@@ -132,7 +142,11 @@ impl<T: PendingRequest> Submitter<T> {
                 running.remove(0);
             }
             let is_eligible = |it| it != suspect && running.iter().all(|hedge| hedge.target != it);
-            if let Some(target) = self.router.choose_hedge_target(is_eligible, now) {
+            if let Some(target) = self.router.choose_eligible(
+                is_eligible,
+                self.hedges.last_target.take().as_slice(),
+                now,
+            ) {
                 running.push(Hedge {
                     sequence,
                     suspect,
@@ -143,7 +157,9 @@ impl<T: PendingRequest> Submitter<T> {
                 });
             }
         }
-        now + self.router.add_jitter(timeout)
+        // Congestion may be that of the cluster, where each further hedge adds a handshake to it.
+        let is_congested = self.streams.get(&suspect).is_some_and(Stream::is_congested);
+        now + self.router.add_jitter(if is_congested { 2 * timeout } else { timeout })
     }
 
     pub(super) fn send_hedges(&mut self, now: Duration) {
@@ -198,7 +214,9 @@ impl<T: PendingRequest> Submitter<T> {
     /// Only a new fault of a hedge's target repeats the hedge at once, which bounds their rate.
     pub(super) fn record_fault(&mut self, validator: ValidatorIndex, now: Duration) {
         let failed_count = self.hedges.running.extract_if(.., |it| it.target == validator).count();
-        if failed_count > 0 && !self.router.is_avoided(validator, now) {
+        let is_new = !self.router.is_avoided(validator, now);
+        self.probe.iter_mut().for_each(|probe| probe.record_fault(validator, is_new, now));
+        if failed_count > 0 && is_new {
             self.next_check_at = Some(now);
         }
         self.hedges.running.retain(|hedge| hedge.suspect != validator);
@@ -221,8 +239,9 @@ impl<T: PendingRequest> Submitter<T> {
             None => self.hedges.suspicion = Some((hedge, Stage::Survey(survey))),
             Some(Verdict::Overloaded) => {
                 let (shortest, longest) = OVERLOAD_VALIDITY.into_inner();
-                let last = self.hedges.overload.filter(|&(until, _)| now < until + longest);
-                let duration = last.map_or(shortest, |(_, duration)| (2 * duration).min(longest));
+                let duration =
+                    self.hedges.get_last_validity(now).map_or(shortest, |it| (2 * it).min(longest));
+                self.hedges.last_target = Some(hedge.target);
                 self.hedges.overload = Some((now + self.router.add_jitter(duration), duration));
             }
             Some(Verdict::NotOverloaded) if self.is_suspect_late(&hedge) => {

@@ -7,7 +7,7 @@
 //! | Refusal for overload or a missing predecessor | It is resent to the same validator, after a pause. |
 //! | Any other refusal | It and all new requests go to another validator. The admitted ones stay. |
 //! | Disconnection, or a reply that is wrong | All of that validator's requests are resent. |
-//! | Silence | A ping. If that stays unanswered, all of that validator's requests are resent. |
+//! | Silence | A ping, and perhaps a change of validator: see `silence`. |
 //! | A request is late | A hedge, and perhaps a change of validator: see `hedges`. |
 //! | `expires_at` passes | f + 1 validators are asked for the outcome (R3). |
 //! | The validator set changes | All requests are resent, first to the home validator. |
@@ -16,6 +16,7 @@
 mod hedges;
 mod queue;
 mod router;
+mod silence;
 mod stream;
 mod survey;
 
@@ -27,11 +28,12 @@ use kiravale_types::{Timestamp, ValidatorIndex};
 use self::hedges::Hedges;
 use self::queue::{PendingQueue, get_sequence};
 use self::router::Router;
-use self::stream::{SilenceAction, Stream};
+use self::silence::Probe;
+use self::stream::Stream;
 use crate::{ClientMessage, Credit, Demand, Reply, StatusReport};
 
-/// A shorter response timeout only hedges sooner: leaving sooner would follow every lost packet.
-const MIN_SILENCE_TIMEOUT: Duration = Duration::from_millis(1200);
+/// An unused stream stays open for this long, which spares the next hedge or probe a handshake.
+const IDLE_STREAM_TIMEOUT: Duration = Duration::from_secs(40);
 const MAX_TIMEOUT_EXPONENT: u32 = 3;
 /// The most expired requests whose outcomes are queried at once.
 const MAX_EXPIRY_QUERY_COUNT: usize = 32;
@@ -86,6 +88,7 @@ pub struct Submitter<T> {
     /// The validator that gets new requests. It has a stream.
     current: Option<ValidatorIndex>,
     hedges: Hedges,
+    probe: Option<Probe>,
     /// The changes of validator that timeouts have caused since the last timely certificate. From
     /// the third on each doubles the timeouts, because the cause may be the client's own link.
     timeout_count: u32,
@@ -106,6 +109,7 @@ impl<T: PendingRequest> Submitter<T> {
             streams: BTreeMap::new(),
             current: None,
             hedges: Hedges::default(),
+            probe: None,
             timeout_count: 0,
             expiry_query_count: 0,
             is_checking_home: false,
@@ -148,6 +152,7 @@ impl<T: PendingRequest> Submitter<T> {
             self.handle_failure(validator, now);
             return None;
         }
+        self.probe.iter_mut().for_each(|probe| probe.record_message(validator, now));
         let sequence = get_sequence(tag);
         match (reply, self.queue.find_attempt(tag, validator)) {
             (Reply::Recorded, _) => return self.complete_recorded_request(sequence, now),
@@ -176,6 +181,7 @@ impl<T: PendingRequest> Submitter<T> {
         if !stream.record_credit(&credit, now) {
             return self.handle_failure(validator, now);
         }
+        self.probe.iter_mut().for_each(|probe| probe.record_message(validator, now));
         // Others could pass a client from one accomplice to the next.
         if validator == self.config.home && !credit.alternatives.is_empty() {
             self.router.set_hints(credit.alternatives);
@@ -226,6 +232,7 @@ impl<T: PendingRequest> Submitter<T> {
 
     /// Applies every rule, and returns what the driver must do, in order.
     pub fn poll_actions(&mut self, now: Duration, wall_time: Timestamp) -> Vec<Action> {
+        self.check_silence(now);
         self.check_suspicion(now);
         if self.queue.get_first_sequence().is_none() {
             self.next_check_at = None;
@@ -241,26 +248,26 @@ impl<T: PendingRequest> Submitter<T> {
         }
         self.send_hedges(now);
         self.send_requests(now);
-        while let Some(validator) = self.find_silent_validator(now) {
-            self.timeout_count += 1;
-            // An established stream stays open, because it may still deliver its certificates.
-            if self.streams[&validator].is_opening() {
-                self.handle_failure(validator, now);
-            } else {
-                self.abandon_validator(validator, now);
-            }
-            self.send_requests(now);
-        }
-        self.close_unused_streams();
+        self.send_pings(now);
+        self.close_unused_streams(now);
         std::mem::take(&mut self.actions)
     }
 
     /// Returns when to poll again if nothing else happens. `now` is the time of the last poll.
     pub fn get_deadline(&self, now: Duration) -> Option<Duration> {
-        let resume_at = Some(self.router.get_resume_time()).filter(|&time| time > now);
         let timeout = self.get_silence_timeout();
-        let deadlines = self.streams.values().map(|stream| stream.get_deadline(timeout));
-        deadlines.chain([resume_at, self.hedges.get_deadline(), self.next_check_at]).flatten().min()
+        let stream_deadlines = self.streams.iter().flat_map(|(&validator, stream)| {
+            let closes_at =
+                (self.current != Some(validator)).then_some(stream.used_at + IDLE_STREAM_TIMEOUT);
+            [stream.get_deadline(timeout), closes_at]
+        });
+        let deadlines = [
+            Some(self.router.get_resume_time()),
+            self.probe.as_ref().map(|probe| probe.deadline),
+            self.hedges.get_deadline(),
+            self.next_check_at,
+        ];
+        stream_deadlines.chain(deadlines).flatten().filter(|&time| time > now).min()
     }
 
     fn complete_recorded_request(&mut self, sequence: u64, now: Duration) -> Option<T> {
@@ -277,10 +284,6 @@ impl<T: PendingRequest> Submitter<T> {
 
     fn scale_timeout(&self, timeout: Duration) -> Duration {
         timeout * (1 << self.timeout_count.saturating_sub(2).min(MAX_TIMEOUT_EXPONENT))
-    }
-
-    fn get_silence_timeout(&self) -> Duration {
-        self.scale_timeout(self.config.response_timeout.max(MIN_SILENCE_TIMEOUT))
     }
 
     fn send_requests(&mut self, now: Duration) {
@@ -333,7 +336,9 @@ impl<T: PendingRequest> Submitter<T> {
             };
             self.actions.push(Action::Send(validator, message));
         }
-        None
+        // Replies that a validator owes for completed requests must not block the client unnoticed.
+        let (_, byte_count) = self.queue.get_next_upload(validator)?;
+        (!self.queue.has_sent_requests(validator)).then_some(byte_count)
     }
 
     fn declare_demand(
@@ -349,37 +354,19 @@ impl<T: PendingRequest> Submitter<T> {
         }
     }
 
-    /// Sends the pings that are due, and returns a validator that has not answered one.
-    fn find_silent_validator(&mut self, now: Duration) -> Option<ValidatorIndex> {
-        let timeout = self.get_silence_timeout();
-        for (&validator, stream) in &mut self.streams {
-            let is_blocked = stream.blocked_since.is_some();
-            let is_awaited = is_blocked || self.queue.has_sent_requests(validator);
-            match stream.check_silence(is_awaited, timeout, now) {
-                Some(SilenceAction::Leave) => return Some(validator),
-                Some(SilenceAction::Ping) => {
-                    let mut demand = Demand { is_ping: true, ..Demand::default() };
-                    if is_blocked
-                        && let Some((_, byte_count)) = self.queue.get_next_upload(validator)
-                    {
-                        demand.backlog_bytes = self.queue.get_unsent_bytes();
-                        demand.next_request_bytes = byte_count;
-                    }
-                    self.actions.push(Action::Send(validator, ClientMessage::Demand(demand)));
-                }
-                None => {}
-            }
-        }
-        None
-    }
-
-    fn close_unused_streams(&mut self) {
+    fn close_unused_streams(&mut self, now: Duration) {
         let first_sequence = self.queue.get_first_sequence().unwrap_or(u64::MAX);
         let unused = self.streams.extract_if(.., |&validator, stream| {
-            self.current != Some(validator)
-                && (stream.expected_reply_count == 0 || stream.last_sequence < first_sequence)
-                && !self.queue.has_sent_requests(validator)
-                && !self.hedges.uses_validator(validator)
+            let is_used = self.current == Some(validator)
+                || (stream.expected_reply_count > 0 && stream.last_sequence >= first_sequence)
+                || self.hedges.uses_validator(validator)
+                || self.probe.as_ref().is_some_and(|probe| probe.uses_validator(validator));
+            if is_used {
+                stream.used_at = now;
+            }
+            !is_used
+                && (self.router.is_avoided(validator, now)
+                    || now >= stream.used_at + IDLE_STREAM_TIMEOUT)
         });
         self.actions.extend(unused.map(|(validator, _)| Action::CloseStream(validator)));
     }

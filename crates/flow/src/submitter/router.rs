@@ -124,13 +124,15 @@ impl Router {
         self.choose_eligible(|_| true, hints, now).expect("every validator is eligible")
     }
 
-    /// Chooses likewise among those that are eligible, without the hints of the suspect.
-    pub fn choose_hedge_target(
+    /// Chooses likewise among those that are eligible. Only the first target follows the hints.
+    pub fn choose_probe_target(
         &mut self,
         is_eligible: impl Fn(ValidatorIndex) -> bool,
+        is_first: bool,
         now: Duration,
     ) -> Option<ValidatorIndex> {
-        self.choose_eligible(is_eligible, &[], now)
+        let hints = if is_first { self.hints.clone() } else { Vec::new() };
+        self.choose_eligible(is_eligible, &hints, now)
     }
 
     pub fn shuffle_validators(&mut self) -> Vec<ValidatorIndex> {
@@ -139,7 +141,7 @@ impl Router {
         validators
     }
 
-    fn choose_eligible(
+    pub fn choose_eligible(
         &mut self,
         is_eligible: impl Fn(ValidatorIndex) -> bool,
         hints: &[ValidatorIndex],

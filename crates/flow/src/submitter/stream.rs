@@ -13,9 +13,6 @@ const UPLOAD_DURATION_PER_BYTE: Duration = Duration::from_micros(2);
 const MAX_CREDITS_PER_S: u64 = 100;
 const CREDIT_BURST: Duration = Duration::from_secs(5);
 
-/// A ping and its answer wait this often for a busy client's own scheduler.
-const OWN_DELAY_COUNT: u32 = 4;
-
 pub(super) struct Stream {
     /// Limits the messages that answer no request.
     credit_limiter: TokenBucket,
@@ -27,6 +24,8 @@ pub(super) struct Stream {
     pub blocked_since: Option<Duration>,
     /// Whether the validator was told of the backlog after its last change of the limit.
     pub is_demand_declared: bool,
+    /// When it last had a purpose.
+    pub used_at: Duration,
     state: State,
     sent_bytes: u64,
     opened_at: Duration,
@@ -54,14 +53,6 @@ enum State {
 struct Silence {
     started_at: Duration,
     ping_at: Option<Duration>,
-    /// The most that the client itself was late for a deadline.
-    own_delay: Duration,
-}
-
-/// What silence calls for.
-pub(super) enum SilenceAction {
-    Ping,
-    Leave,
 }
 
 impl Stream {
@@ -75,6 +66,7 @@ impl Stream {
             state: State::Opening,
             sent_bytes: 0,
             opened_at: now,
+            used_at: now,
             round_trip: Duration::ZERO,
             silence: None,
             largest_upload_bytes: 0,
@@ -144,46 +136,42 @@ impl Stream {
         self.credit_limiter.get_balance(now) > 0
     }
 
-    /// The answer to a ping is timed from the ping itself, so a pause of the client is no silence.
-    pub fn check_silence(
-        &mut self,
-        is_awaited: bool,
-        timeout: Duration,
-        now: Duration,
-    ) -> Option<SilenceAction> {
-        let mut silence = self.silence.unwrap_or(Silence {
-            started_at: now,
-            ping_at: None,
-            own_delay: Duration::ZERO,
-        });
-        let own_delay = now.saturating_sub(self.get_deadline(timeout).unwrap_or(now));
-        silence.own_delay = silence.own_delay.max(own_delay.min(timeout));
-        self.silence = is_awaited.then_some(silence);
-        if self.get_deadline(timeout)? > now {
-            None
-        } else if silence.ping_at.is_none() {
-            self.silence = Some(Silence { ping_at: Some(now), ..silence });
-            Some(SilenceAction::Ping)
-        } else {
-            self.silence = None;
-            Some(SilenceAction::Leave)
-        }
+    pub fn is_congested(&self) -> bool {
+        matches!(self.state, State::Credited { is_congested: true, .. })
     }
 
-    /// A ping follows a third of `timeout`, which most commits take less than. Under congestion it
-    /// follows all of it, because every client is waiting. An opening stream needs its handshakes.
+    /// Returns whether to send a ping now.
+    pub fn poll_ping(&mut self, is_awaited: bool, timeout: Duration, now: Duration) -> bool {
+        let silence = self.silence.unwrap_or(Silence { started_at: now, ping_at: None });
+        self.silence = is_awaited.then_some(silence);
+        let is_due =
+            silence.ping_at.is_none() && self.get_deadline(timeout).is_some_and(|it| it <= now);
+        if is_due {
+            self.silence = Some(Silence { ping_at: Some(now), ..silence });
+        }
+        is_due
+    }
+
+    pub fn is_ping_overdue(&self, timeout: Duration, now: Duration) -> bool {
+        self.silence.is_some_and(|silence| silence.ping_at.is_some())
+            && self.get_deadline(timeout).is_some_and(|deadline| deadline <= now)
+    }
+
+    /// Returns when a ping is due, or its answer. Most commits take less than a third of `timeout`.
+    /// Under congestion every client waits, and frequent pings would cost more than the requests.
     pub fn get_deadline(&self, timeout: Duration) -> Option<Duration> {
-        let Silence { started_at, ping_at, own_delay } = self.silence?;
-        let local_delay = UPLOAD_DURATION_PER_BYTE * self.largest_upload_bytes as u32
-            + OWN_DELAY_COUNT * own_delay;
-        Some(match (self.state, ping_at) {
-            (State::Uncredited, _) => return None,
-            (State::Credited { is_congested: true, .. }, None) => started_at + timeout,
-            (_, None) => started_at + timeout / 3,
-            (State::Credited { is_congested: false, .. }, Some(ping_at)) => {
-                ping_at + timeout / 4 + self.round_trip.min(timeout / 2) + local_delay
+        let Silence { started_at, ping_at } = self.silence?;
+        let (ping_delay, answer_timeout) = match self.state {
+            State::Uncredited => return None,
+            State::Opening => (timeout / 3, timeout / 3),
+            State::Credited { is_congested: true, .. } => (3 * timeout, timeout),
+            State::Credited { .. } => {
+                (timeout / 3, timeout / 12 + self.round_trip.min(timeout / 2))
             }
-            (_, Some(ping_at)) => ping_at + timeout * 2 / 3 + local_delay,
-        })
+        };
+        let upload_duration = UPLOAD_DURATION_PER_BYTE * self.largest_upload_bytes as u32;
+        Some(
+            ping_at.map_or(started_at + ping_delay, |time| time + answer_timeout + upload_duration),
+        )
     }
 }

@@ -133,23 +133,11 @@ fn demand_counts_the_backlog_and_returns_to_zero() {
 fn allowances_are_revoked_while_the_driver_is_behind() {
     let mut admission = Admission::new(OWN_MEMBER, 4);
     let stream = admission.open_stream(OWN_MEMBER, 0);
-    for (delay_ms, expected) in [(10, true), (200, false), (10, true)] {
+    for (time_ms, delay_ms, expected) in
+        [(0, 10, true), (0, 200, false), (500, 10, false), (1000, 10, true)]
+    {
         admission.set_input_delay(Duration::from_millis(delay_ms));
-        poll_at(&mut admission, 1 << 20, 0);
-        assert_eq!(admission.take_credit(stream).unwrap().limit_bytes > 0, expected);
-    }
-}
-
-#[test]
-fn allowances_total_one_window_right_after_an_overload() {
-    let mut admission = Admission::new(OWN_MEMBER, 4);
-    let streams: Vec<_> =
-        (0..256).map(|handle| admission.open_stream(OWN_MEMBER, handle)).collect();
-    admission.set_input_delay(Duration::from_secs(1));
-    poll_at(&mut admission, 1 << 20, 0);
-    admission.set_input_delay(Duration::ZERO);
-    for (time_ms, expected) in [(10, 1 << 10), (2000, 64 << 10)] {
         poll_at(&mut admission, 1 << 20, time_ms);
-        assert_eq!(admission.take_credit(streams[0]).unwrap().limit_bytes, expected);
+        assert_eq!(admission.take_credit(stream).is_some_and(|it| it.limit_bytes > 0), expected);
     }
 }

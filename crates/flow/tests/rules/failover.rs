@@ -85,25 +85,45 @@ fn stall_moves_no_client_and_its_hedges_stay_within_the_budget() {
     assert!((80..=220).contains(&hedge_count), "{hedge_count} uploads to other validators");
 }
 
+/// Returns a submitter whose probe has started at 510 ms, its target, and the request's tag.
+fn start_probe() -> (Submitter<Request>, ValidatorIndex, u64) {
+    let (mut submitter, tag) = send_first_request();
+    submitter.handle_credit(
+        HOME,
+        Credit { alternatives: vec![ValidatorIndex(2)], ..CREDIT },
+        Duration::ZERO,
+    );
+    let actions = [0, 400, 510].map(|time_ms| poll_at(&mut submitter, time_ms)).concat();
+    let [
+        Action::Send(HOME, _),
+        Action::OpenStream(target @ ValidatorIndex(2)),
+        Action::Send(_, ClientMessage::Demand(_)),
+    ] = actions[..]
+    else {
+        panic!("expected two pings, got {actions:?}")
+    };
+    (submitter, target, tag)
+}
+
 #[test]
 fn stream_of_a_silent_validator_still_delivers_its_certificates() {
-    let (mut submitter, tag) = send_first_request();
-    submitter.handle_credit(HOME, CREDIT, Duration::ZERO);
-    let actions = [0, 400, 702, 704].map(|time_ms| poll_at(&mut submitter, time_ms)).concat();
-    assert!(matches!(
-        actions[..],
-        [Action::Send(HOME, _), Action::OpenStream(_), Action::Send(..)]
-    ));
+    let (mut submitter, target, tag) = start_probe();
+    submitter.handle_credit(target, CREDIT, Duration::from_millis(550));
+    assert_eq!(poll_at(&mut submitter, 700), []);
+    assert!(
+        matches!(poll_at(&mut submitter, 710)[..], [Action::Send(it, ClientMessage::Request { .. })] if it == target)
+    );
     assert!(submitter.handle_reply(HOME, tag, Reply::Recorded, Duration::from_secs(1)).is_some());
     assert_eq!(poll_at(&mut submitter, 1000), [Action::CloseStream(HOME)]);
 }
 
 #[test]
-fn pause_of_the_client_is_not_silence() {
-    let (mut submitter, _) = send_first_request();
-    submitter.handle_credit(HOME, CREDIT, Duration::ZERO);
-    let actions = [0, 750, 1150].map(|time_ms| poll_at(&mut submitter, time_ms)).concat();
-    assert!(matches!(actions[..], [Action::Send(HOME, ClientMessage::Demand(it))] if it.is_ping));
+fn client_stays_if_another_validator_is_about_as_slow_to_answer() {
+    let (mut submitter, target, _) = start_probe();
+    submitter.handle_credit(target, CREDIT, Duration::from_millis(850));
+    assert_eq!(poll_at(&mut submitter, 1100), []);
+    submitter.handle_credit(HOME, CREDIT, Duration::from_millis(1150));
+    assert_eq!(poll_at(&mut submitter, 1195), []);
 }
 
 #[test]

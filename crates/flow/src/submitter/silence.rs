@@ -1,0 +1,138 @@
+//! F2: the detection of a silent validator.
+//!
+//! An unanswered ping does not distinguish a stopped validator from a busy cluster or a busy client.
+//! So a *probe* pings another validator, and the client moves only once the silence has lasted twice
+//! as long as that one took to answer. By then its connection is open.
+
+use std::time::Duration;
+
+use kiravale_types::ValidatorIndex;
+
+use super::{Action, PendingRequest, Submitter};
+use crate::{ClientMessage, Demand};
+
+/// A shorter response timeout only hedges sooner: leaving sooner would follow every lost packet.
+const MIN_SILENCE_TIMEOUT: Duration = Duration::from_millis(1200);
+/// TCP's shortest retransmission timeout.
+const MIN_PROBE_DURATION: Duration = Duration::from_millis(200);
+/// A further target replaces the oldest.
+const MAX_TARGET_COUNT: usize = 4;
+
+pub(super) struct Probe {
+    suspect: ValidatorIndex,
+    /// Each with the time of its ping.
+    targets: Vec<(ValidatorIndex, Duration)>,
+    /// The first of them to answer.
+    successor: Option<ValidatorIndex>,
+    /// When to move to `successor`, or else to add a target.
+    pub deadline: Duration,
+}
+
+impl Probe {
+    pub fn uses_validator(&self, validator: ValidatorIndex) -> bool {
+        self.targets.iter().any(|&(target, _)| target == validator)
+    }
+
+    pub fn record_message(&mut self, validator: ValidatorIndex, now: Duration) {
+        let target = self.targets.iter().find(|&&(target, _)| target == validator);
+        if let (Some(&(_, ping_at)), None) = (target, self.successor) {
+            self.successor = Some(validator);
+            self.deadline = ping_at + (2 * (now - ping_at)).max(MIN_PROBE_DURATION);
+        }
+    }
+
+    /// Only a new fault adds the next target at once, which bounds their rate.
+    pub fn record_fault(&mut self, validator: ValidatorIndex, is_new: bool, now: Duration) {
+        self.successor.take_if(|successor| *successor == validator);
+        if is_new && self.uses_validator(validator) && self.successor.is_none() {
+            self.deadline = now;
+        }
+        self.targets.retain(|&(target, _)| target != validator);
+    }
+}
+
+impl<T: PendingRequest> Submitter<T> {
+    pub(super) fn get_silence_timeout(&self) -> Duration {
+        self.scale_timeout(self.config.response_timeout.max(MIN_SILENCE_TIMEOUT))
+    }
+
+    pub(super) fn send_pings(&mut self, now: Duration) {
+        let timeout = self.get_silence_timeout();
+        for (&validator, stream) in &mut self.streams {
+            let is_blocked = stream.blocked_since.is_some();
+            // Another hedge follows a slow one anyway.
+            let is_hedge = self.current != Some(validator) && self.hedges.uses_validator(validator);
+            let is_awaited = is_blocked || (self.queue.has_sent_requests(validator) && !is_hedge);
+            if stream.poll_ping(is_awaited, timeout, now) {
+                let mut demand = Demand { is_ping: true, ..Demand::default() };
+                if is_blocked && let Some((_, byte_count)) = self.queue.get_next_upload(validator) {
+                    demand.backlog_bytes = self.queue.get_unsent_bytes();
+                    demand.next_request_bytes = byte_count;
+                }
+                self.actions.push(Action::Send(validator, ClientMessage::Demand(demand)));
+            }
+        }
+    }
+
+    pub(super) fn check_silence(&mut self, now: Duration) {
+        let timeout = self.get_silence_timeout();
+        let is_silent = |it: &ValidatorIndex| {
+            self.streams.get(it).is_some_and(|stream| stream.is_ping_overdue(timeout, now))
+        };
+        let probe = self.probe.take().filter(|probe| is_silent(&probe.suspect)).or_else(|| {
+            let suspect = self.streams.keys().copied().find(is_silent)?;
+            Some(Probe { suspect, targets: Vec::new(), successor: None, deadline: now })
+        });
+        let Some(mut probe) = probe else { return };
+        if probe.deadline <= now {
+            match probe.successor {
+                Some(successor) => {
+                    return self.leave_silent_validator(probe.suspect, successor, now);
+                }
+                None => self.add_target(&mut probe, now),
+            }
+            probe.deadline = now + timeout * 2 / 3;
+        }
+        self.probe = Some(probe);
+    }
+
+    fn add_target(&mut self, probe: &mut Probe, now: Duration) {
+        let is_eligible = |it| it != probe.suspect && !probe.uses_validator(it);
+        let connected = self
+            .streams
+            .keys()
+            .copied()
+            .find(|&it| is_eligible(it) && !self.router.is_avoided(it, now));
+        let is_first = probe.targets.is_empty();
+        let Some(target) =
+            connected.or_else(|| self.router.choose_probe_target(is_eligible, is_first, now))
+        else {
+            return;
+        };
+        if probe.targets.len() == MAX_TARGET_COUNT {
+            probe.targets.remove(0);
+        }
+        probe.targets.push((target, now));
+        self.open_stream(target, now).is_demand_declared = false;
+        let ping = Demand { is_ping: true, ..Demand::default() };
+        self.actions.push(Action::Send(target, ClientMessage::Demand(ping)));
+    }
+
+    fn leave_silent_validator(
+        &mut self,
+        suspect: ValidatorIndex,
+        successor: ValidatorIndex,
+        now: Duration,
+    ) {
+        self.timeout_count += 1;
+        if self.current == Some(suspect) {
+            self.set_current_validator(successor, now);
+        }
+        // An established stream stays open, because it may still deliver its certificates.
+        if self.streams[&suspect].is_opening() {
+            self.handle_failure(suspect, now);
+        } else {
+            self.abandon_validator(suspect, now);
+        }
+    }
+}
