@@ -24,6 +24,7 @@ pub mod key_file;
 mod keys;
 pub mod limits;
 pub mod merkle;
+mod portable_batch;
 mod position_range;
 mod read_barrier;
 pub mod receipt;

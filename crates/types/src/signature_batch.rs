@@ -1,4 +1,4 @@
-//! Batch verification of Ed25519 signatures. Both libraries follow ZIP-215, so a batch accepts
+//! Batch verification of Ed25519 signatures. Both verifiers follow ZIP-215, so a batch accepts
 //! exactly what [`PublicKey::verify`] accepts (R4).
 
 use std::ops::Range;
@@ -7,8 +7,8 @@ use commonware_codec::{Copying, DecodeExt};
 use commonware_cryptography::{BatchEntry, BatchVerifier};
 use commonware_cryptography_curve25519::signing as vectorized;
 use commonware_parallel::Sequential;
-use ed25519_zebra::{VerificationKeyBytes, batch};
 
+use crate::portable_batch::verify_signatures;
 use crate::signed::frame_message;
 use crate::{PublicKey, Signature};
 
@@ -88,13 +88,9 @@ impl SignatureBatch {
     }
 
     fn verify_portable(&self) -> bool {
-        let mut verifier = batch::Verifier::new();
-        for item in &self.items {
-            let signature = ed25519_zebra::Signature::from_bytes(&item.signature.0);
-            let message = frame_message(item.domain, self.get_body(item));
-            verifier.queue((VerificationKeyBytes::from(item.key.0), signature, &message));
-        }
-        verifier.verify(rand::rng()).is_ok()
+        verify_signatures(self.items.iter().map(|item| {
+            (&item.key, &item.signature, frame_message(item.domain, self.get_body(item)))
+        }))
     }
 
     /// The library frames a namespace and a message as [`frame_message`] does.
