@@ -22,9 +22,11 @@ use crate::core_handle::CoreHandle;
 
 /// A round takes jobs up to this many signatures, and leaves the rest to the other workers.
 const ROUND_SIGNATURE_COUNT: usize = 384;
-/// The shortest time between the starts of two rounds of the primary worker. A job that finds the
-/// pool idle starts at once.
-const ROUND_INTERVAL: Duration = Duration::from_millis(6);
+/// The longest that the primary worker lets jobs accumulate. A job that finds it idle starts at once.
+const MAX_ROUND_INTERVAL: Duration = Duration::from_millis(6);
+/// Below that limit, the interval is this multiple of the last round's duration. So it is negligible
+/// on a fast and free processor (F8, `journal/round-intervals.md`).
+const INTERVAL_PER_ROUND_DURATION: u32 = 4;
 /// The limit of unverified admission work, as [`estimate_cost`] counts it: about 4,000 requests.
 const MAX_ADMISSION_BACKLOG: usize = 4096;
 
@@ -118,9 +120,11 @@ impl VerificationPool {
             signal.wait_while_until(&mut state, |state| !state.is_round_due(), next_round_at);
             state.is_accumulating = false;
             signal.wait_while(&mut state, |state| state.jobs.get_cost() == 0 && !state.is_closed);
-            next_round_at = Instant::now() + ROUND_INTERVAL;
+            let started_at = Instant::now();
             let Some(jobs) = self.0.take_round(state) else { return };
             self.0.run_round(jobs);
+            let interval = started_at.elapsed() * INTERVAL_PER_ROUND_DURATION;
+            next_round_at = started_at + interval.min(MAX_ROUND_INTERVAL);
         }
     }
 
