@@ -70,4 +70,5 @@ overflowed, and one 15 s run had 111 fallbacks with no loss configured. It now r
 ## Not measured
 
 Real paths lose packets in bursts, and the test network does not. A chunk's datagrams leave back to back, so
-a burst can take its parity too. Such a chunk is resent over TCP, and more than eight in a row cause a fallback.
+a burst can take its parity too. Such a chunk is resent over TCP, and more than eight in a row caused a fallback.
+`packet-count.md` later measured bursts, and `circuit-breaker.md` replaced that rule.

@@ -41,6 +41,26 @@ ed25519-zebra. No signature arithmetic is ours. Costs:
   scalar, errors that cancel, and flipped bits.
 - It brings many dependencies that we do not use.
 
+## Without IFMA
+
+On such processors signatures took 13 of 32 cores in `peak.toml`. commonware has no AVX2 backend, so dalek's is the only
+one. Microseconds per signature with that backend forced, on the same machine while it was oversubscribed. Each cell has three
+alternated runs, each the best of at least 15.
+
+| Signatures, keys | ed25519-zebra | Own equation, keys decompressed once |
+|---|---|---|
+| 1, 1 | 43, 44, 44 | 49, 49, 52 |
+| 4, 4 | 30, 29, 31 | 25, 27, 28 |
+| 21, 21 | 25, 25, 27 | 20, 21, 21 |
+| 90, 60 | 24, 25, 24 | 20, 20, 21 |
+| 256, 128 | 17.6, 18.4, 17.6 | 14.6, 14.3, 13.1 |
+| 384, 300 | 21.8, 16.1, 20.8 | 16.6, 13.3, 16.4 |
+| 1,024, 256 | 14.0, 17.1, 13.8 | 12.5, 15.7, 12.2 |
+
+So the own equation is back for two or more signatures where commonware does not apply. It saves about a fifth. A third of the rest
+is decompressing R, which dalek does not vectorize. Cutting the sum into pieces of 128 points for Straus's method was 10 to 20% slower
+from 256 signatures. The cost per signature cannot fall much further with this library; the number of verifications per request can.
+
 ## Shared against full verification, and batch size against delay
 
 Commit `7f072e2` selects each variant by an environment variable. The workload is its
