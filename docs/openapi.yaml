@@ -142,7 +142,7 @@ paths:
   /v1/follow:
     get:
       operationId: Follow
-      summary: Stream the head as it advances, and optionally all entries from a position
+      summary: Stream the head as it advances, and optionally all entries from a position, until the token expires
       parameters:
         - { name: start_position, in: query, schema: { $ref: "#/components/schemas/U64" } }
         - name: kinds

@@ -86,3 +86,15 @@ close the gap, but would miss their security updates. So the documented command 
 A test requires that each section of the users' pages that has an example is named by a test. Not run: the lines that need
 `sudo apt`, systemd or a Git server, and the examples that build or measure the project. For the latter a test checks only that
 their files, packages and targets exist.
+
+## Caveats in the manual
+
+A model-made review of every warning found one leak under default settings: a `Follow` stream outlived its token, so a stolen token
+read all future entries. It now ends. Two others described behavior that no longer exists. These stay, because no check can decide them:
+
+| Caveat | Why |
+|---|---|
+| An offline verifier without a set change trusts the retired set; a truncated ledger verifies as an older one | Nothing offline proves that no later block exists. |
+| A validator or replica that is cut off accepts a revoked key | It has no block from the revocation on, so the key reads only what it was entitled to. |
+| An old vote log, or a second `init` with one key, can vote twice | Only a peer can reveal it, and `restore` forces a rejoin. It needs an operator's action against the runbook. |
+| A Match misses an edit that follows its read | Any check has a last read. |

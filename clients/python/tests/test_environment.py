@@ -10,7 +10,7 @@ from typing import Any
 import pytest
 
 from devnet import Devnet
-from kiravale import EntryKind, ExpiredError, Record
+from kiravale import EntryKind, ExpiredError, Record, UnauthorizedError
 from kiravale._grpc import Connection
 
 
@@ -48,3 +48,16 @@ def test_a_slow_clock_is_named(devnet: Devnet, monkeypatch: pytest.MonkeyPatch) 
     monkeypatch.setattr(time, "time_ns", lambda: read_clock_ns() - 400 * 10**9)
     with devnet.open_client() as client, pytest.raises(ExpiredError, match="this machine's clock"):
         client.submit(Record(EntryKind.LETTER_OF_CREDIT, "LC-1", b"x"))
+
+
+def test_a_client_works_again_once_its_clock_is_corrected(
+    devnet: Devnet, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    read_clock_ns = time.time_ns
+    with devnet.open_client() as client:
+        monkeypatch.setattr(time, "time_ns", lambda: read_clock_ns() + 86_400 * 10**9)
+        with pytest.raises(UnauthorizedError, match="clock"):
+            client.get_latest_head()
+        monkeypatch.undo()
+        assert client.submit(Record(EntryKind.LETTER_OF_CREDIT, "LC-1", b"x"), timeout_s=60)
+        assert client.get_latest_head()

@@ -1,6 +1,7 @@
 //! One authenticated HTTP/2 connection to one validator, reopened when it fails.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -56,7 +57,8 @@ pub(crate) struct Channel {
     /// The set in which the connection's index names its server.
     pub set_number: u64,
     token: HeaderValue,
-    renew_token_at: Timestamp,
+    /// Outside it the token is renewed. A clock that is corrected backward leaves it too.
+    token_period: Range<Timestamp>,
 }
 
 impl Connection {
@@ -74,7 +76,7 @@ impl Connection {
             !channel.sender.is_closed() && channel.set_number == consortium.get_set_number()
         };
         let sender = match slot.take().filter(is_usable) {
-            Some(channel) if now < channel.renew_token_at => {
+            Some(channel) if channel.token_period.contains(&now) => {
                 return Ok(slot.insert(channel).clone());
             }
             channel => channel.map(|channel| channel.sender),
@@ -159,7 +161,7 @@ impl Connection {
             sender,
             set_number: committee.get_number(),
             token,
-            renew_token_at: now.saturating_add(TOKEN_LIFETIME / 2),
+            token_period: now..now.saturating_add(TOKEN_LIFETIME / 2),
         })
     }
 

@@ -102,7 +102,8 @@ class ValidatorClient:
         self._lock = asyncio.Lock()
         self._connection: Connection | None = None
         self._token = ""
-        self._renew_token_at = 0
+        #: Outside it the token is renewed. A clock that is corrected backward leaves it too.
+        self._token_period = range(0)
 
     async def submit_request(self, request: Request) -> CommitCertificate:
         """Returns the certificate of the request's id, which may hold other content."""
@@ -264,7 +265,7 @@ class ValidatorClient:
     async def open_call(self, method: str, message: Message | None = None) -> AsyncIterator[Call]:
         """Without a `message`, the caller streams its own."""
         async with self._lock:
-            if read_clock_ms() >= self._renew_token_at:
+            if read_clock_ms() not in self._token_period:
                 await self._renew_token()
             if not self._connection or self._connection.error:
                 self.session.check_open()
@@ -299,4 +300,4 @@ class ValidatorClient:
         message = build_statement("kiravale/access-token/v1", ledger_id, body)
         token = b"\1" + claims + await signer.sign_message(message)
         self._token = base64.urlsafe_b64encode(token).decode().rstrip("=")
-        self._renew_token_at = now + _TOKEN_LIFETIME_MS // 2
+        self._token_period = range(now, now + _TOKEN_LIFETIME_MS // 2)

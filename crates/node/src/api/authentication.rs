@@ -3,6 +3,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Instant;
 
 use hyper::header::HeaderValue;
 use kiravale_proto::{AccessClaims, TokenError};
@@ -20,6 +21,8 @@ const MAX_FAILURE_COUNT: usize = 8;
 pub(super) struct Caller {
     pub key: PublicKey,
     pub role: Role,
+    /// When its token expires.
+    pub deadline: Instant,
 }
 
 /// The authentication state of one connection.
@@ -54,8 +57,7 @@ impl Authenticator {
         if let Some((verified, claims)) = &self.last_token
             && verified == header
         {
-            check_expiry(claims, now)?;
-            return Ok(self.find_caller(claims.caller)?);
+            return Ok(self.check_claims(claims, now)?);
         }
         let (claims, caller) = self.verify_token(header, now)?;
         if self.last_token.is_none() {
@@ -71,9 +73,14 @@ impl Authenticator {
         self.callers.values().copied().collect()
     }
 
-    fn find_caller(&self, key: PublicKey) -> Result<Caller, TokenError> {
+    fn check_claims(&self, claims: &AccessClaims, now: ClockReading) -> Result<Caller, TokenError> {
+        let key = claims.caller;
         let role = self.handlers.authority.get_role(&key).ok_or(TokenError::UnknownKey(key))?;
-        Ok(Caller { key, role })
+        // While a step is held back either clock may be the right one, so a token may follow either.
+        let check_expiry =
+            |now| claims.check_expiry(now).map(|()| claims.expires_at.duration_since(now));
+        let lifetime = check_expiry(now.system_time).or_else(|_| check_expiry(now.time))?;
+        Ok(Caller { key, role, deadline: Instant::now() + lifetime })
     }
 
     fn verify_token(
@@ -84,8 +91,7 @@ impl Authenticator {
         let context = &self.handlers.context;
         let own_key = context.key.get_public_key();
         let (claims, signature) = AccessClaims::decode_header(header.as_bytes(), own_key)?;
-        let caller = self.find_caller(claims.caller)?;
-        check_expiry(&claims, now)?;
+        let caller = self.check_claims(&claims, now)?;
         if self.failure_count >= MAX_FAILURE_COUNT {
             return Err(TokenError::Signature);
         }
@@ -93,9 +99,4 @@ impl Authenticator {
         verification.inspect_err(|_| self.failure_count += 1)?;
         Ok((claims, caller))
     }
-}
-
-/// While a step is held back either clock may be the right one, so a token may follow either.
-fn check_expiry(claims: &AccessClaims, now: ClockReading) -> Result<(), TokenError> {
-    claims.check_expiry(now.system_time).or_else(|_| claims.check_expiry(now.time))
 }

@@ -9,7 +9,10 @@ fn open_connection(table: &Arc<ConnectionTable>, key_number: usize, role: Role) 
     let registration = table.add_connection([127, 0, 0, 1].into());
     let mut key = PublicKey([0; 32]);
     key.0[..size_of::<usize>()].copy_from_slice(&key_number.to_le_bytes());
-    registration.0.assign_caller(Caller { key, role }).unwrap();
+    registration
+        .0
+        .assign_caller(Caller { key, role, deadline: std::time::Instant::now() })
+        .unwrap();
     registration
 }
 

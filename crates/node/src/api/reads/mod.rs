@@ -217,6 +217,9 @@ impl Handlers {
             let reservation = handlers.reserve_range(call, max_count).await;
             head_changes.mark_unchanged();
             let response = handlers.serve_range(call, reservation, position, max_count).await?;
+            if call.caller.deadline < std::time::Instant::now() {
+                return Ok(None);
+            }
             let position = Position(position.0 + response.entries.len() as u64);
             let head = response.get_head();
             let is_behind =

@@ -226,3 +226,19 @@ async fn stream_sends_a_head_once_and_no_payload() {
         assert_eq!(certificate.head.is_empty(), index > 0);
     }
 }
+
+#[tokio::test]
+async fn a_stream_delivers_no_entry_after_its_token_has_expired() {
+    let cluster = Cluster::start().await;
+    let TestConsortium { client_keys, committee, .. } = &cluster.fixture;
+    let (mut stub, lifetime) = (open_stub(&cluster).await, Duration::from_secs(3));
+    let expires_at = Timestamp::read_system_clock().saturating_add(lifetime);
+    let claims = AccessClaims { expires_at, ..build_claims(&cluster) };
+    let token = sign_token(claims, &client_keys[0], committee.get_ledger_id());
+    let message = v1::FollowRequest { start_position: Some(0), ..Default::default() };
+    let mut responses = stub.follow(build_call(message, &token)).await.unwrap().into_inner();
+    assert!(wait_for(responses.message()).await.unwrap().is_some());
+    tokio::time::sleep(lifetime + Duration::from_millis(10)).await;
+    cluster.submit_records(&cluster.create_client(1), 1).await;
+    assert_eq!(wait_for(responses.message()).await.unwrap(), None);
+}
