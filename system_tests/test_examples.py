@@ -14,6 +14,7 @@ from system_tests.support import EXECUTABLE, REPOSITORY, Devnet, wait_until
 
 # Their examples build the project, or measure it for minutes, so only their references are checked.
 DEVELOPER_PAGES = {
+    "load-simulator",
     "benchmarks",
     "guarantees",
     "history-format",
