@@ -1,5 +1,7 @@
 # Retry and failover in the SDK
 
+[Credit and waiting](credit-and-waiting.md) replaced these rules. Its hedge is the probe of this entry.
+
 ## Problem
 
 A crashed, paused or lying validator may cost a client 2 to 3 s. A mode switch stops all commits for 2 to 5 s. To the

@@ -44,6 +44,7 @@ _MIN_PROBE_DURATION_S = 0.2
 _MAX_TIMEOUT_EXPONENT = 3
 #: How much later than a hedge's target an honest validator may answer: a long round trip.
 _GRACE_PERIOD_S = 0.3
+_OVERLOAD_GRACE_PERIOD_S = 3.0
 _WATCH_INTERVAL_S = 0.05
 #: After these refusals no other validator would do better.
 _PAUSING_REFUSALS = (
@@ -325,8 +326,7 @@ class Submitter:
                 self._check_silence(
                     stream, factor * max(self._response_timeout_s, _MIN_SILENCE_TIMEOUT_S)
                 )
-                if not self._hedger.is_overloaded():
-                    self._check_late_requests(stream, factor * self._response_timeout_s)
+                self._check_late_requests(stream, factor * self._response_timeout_s)
             home = self._router.get_usable_home()
             is_away = self._current and self._current.validator != home
             if home and is_away and (not self._home_check or self._home_check.done()):
@@ -363,7 +363,13 @@ class Submitter:
             # Requests that need no answer any more would still fill the window.
             self._abandon_stream(stream, f"{stream.validator.member!r} leaves requests unanswered")
             return
-        if stream.blocked_since < since and self._unsent:
+        is_home = self._current and self._current.validator.member == self._router.home_member
+        if is_home and stream is not self._current and now >= since + timeout_s:
+            self._abandon_stream(stream, f"{stream.validator.member!r} is late")
+            return
+        if self._hedger.is_overloaded():
+            timeout_s = max(timeout_s, _OVERLOAD_GRACE_PERIOD_S)
+        elif stream.blocked_since < since and self._unsent:
             since, sequence = stream.blocked_since, self._unsent[0]
         if now < since + timeout_s or not (job := self._jobs.get(sequence)):
             return
@@ -408,7 +414,12 @@ class Submitter:
             return since < started_at or self._hedger.committed_count > 1
 
         await asyncio.sleep(_GRACE_PERIOD_S)
-        if is_late() and not await self._hedger.survey_overload(stream.validator) and is_late():
+        if is_late() and await self._hedger.survey_overload(stream.validator):
+            # Faulty validators can cause an overload, so it excuses only a lack of credit.
+            await asyncio.sleep(_OVERLOAD_GRACE_PERIOD_S)
+            if self._find_oldest_request(stream)[0] >= started_at:
+                return
+        if is_late():
             logger.info("changing validators: %r holds requests", stream.validator.member)
             self._timeout_count, self._hedger.committed_count = self._timeout_count + 1, 0
             self._router.avoid_validator(stream.validator, FAULT_AVOIDANCE_S)

@@ -4,7 +4,11 @@
 //! client first *hedges*: it sends one request to another validator as well. Once that commits, the
 //! ledger works. If older requests are still late after a grace period, a *survey* asks other
 //! validators whether the cluster is overloaded, and the client leaves only if f + 1 deny it.
+//!
+//! Faulty validators can cause a real overload, so it excuses only what an honest validator does
+//! then: it gives credit late, but answers an uploaded request within seconds.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -18,6 +22,8 @@ use crate::{ClientMessage, Reply, StatusReport};
 
 /// How much later than a hedge's target an honest validator may answer: a long round trip.
 const GRACE_PERIOD: Duration = Duration::from_millis(300);
+/// The same under overload.
+const OVERLOAD_GRACE_PERIOD: Duration = Duration::from_secs(3);
 /// The most hedges in flight. A further one replaces the oldest.
 const MAX_HEDGE_COUNT: usize = 4;
 /// A hedge costs this many units of the budget, and each new request adds one.
@@ -63,12 +69,15 @@ struct Hedge {
 enum Stage {
     GracePeriod { ends_at: Duration },
     Survey(Survey),
+    OverloadGracePeriod { ends_at: Duration },
 }
 
 impl Hedges {
     pub fn get_deadline(&self) -> Option<Duration> {
         match &self.suspicion.as_ref()?.1 {
-            Stage::GracePeriod { ends_at } => Some(*ends_at),
+            Stage::GracePeriod { ends_at } | Stage::OverloadGracePeriod { ends_at } => {
+                Some(*ends_at)
+            }
             Stage::Survey(survey) => survey.get_deadline(),
         }
     }
@@ -123,11 +132,11 @@ impl<T: PendingRequest> Submitter<T> {
     /// Hedges the request that has waited longest, if it is late, and returns when to check again.
     pub(super) fn check_late_requests(&mut self, now: Duration) -> Duration {
         let timeout = self.scale_timeout(self.config.response_timeout);
-        if self.hedges.is_overloaded(now) {
-            return now + timeout;
-        }
+        self.recall_late_requests(timeout, now);
+        let is_overloaded = self.hedges.is_overloaded(now);
+        let timeout = if is_overloaded { timeout.max(OVERLOAD_GRACE_PERIOD) } else { timeout };
         let held = self.queue.iter_held().map(|(sequence, it)| (it.since, sequence, it.validator));
-        let blocked = self.current.and_then(|it| {
+        let blocked = self.current.filter(|_| !is_overloaded).and_then(|it| {
             Some((self.streams[&it].blocked_since?, self.queue.get_first_unsent()?, it))
         });
         let Some((since, sequence, suspect)) = held.chain(blocked).min() else {
@@ -160,6 +169,20 @@ impl<T: PendingRequest> Submitter<T> {
         // Congestion may be that of the cluster, where each further hedge adds a handshake to it.
         let is_congested = self.streams.get(&suspect).is_some_and(Stream::is_congested);
         now + self.router.add_jitter(if is_congested { 2 * timeout } else { timeout })
+    }
+
+    /// A client that is back at its home validator needs no survey to resend there what is late.
+    fn recall_late_requests(&mut self, timeout: Duration, now: Duration) {
+        let Some(home) = self.current.filter(|&it| it == self.config.home) else { return };
+        let running = &self.hedges.running;
+        let is_hedge_target =
+            |target| running.iter().any(|it| (it.suspect, it.target) == (home, target));
+        let late = self.queue.iter_held().filter(|(_, it)| {
+            it.validator != home && it.since + timeout <= now && !is_hedge_target(it.validator)
+        });
+        for validator in late.map(|(_, holder)| holder.validator).collect::<BTreeSet<_>>() {
+            self.abandon_validator(validator, now);
+        }
     }
 
     pub(super) fn send_hedges(&mut self, now: Duration) {
@@ -228,11 +251,18 @@ impl<T: PendingRequest> Submitter<T> {
         let Some((hedge, stage)) = self.hedges.suspicion.take() else { return };
         let mut survey = match stage {
             Stage::Survey(survey) => survey,
-            Stage::GracePeriod { ends_at } if now < ends_at => {
+            Stage::GracePeriod { ends_at } | Stage::OverloadGracePeriod { ends_at }
+                if now < ends_at =>
+            {
                 self.hedges.suspicion = Some((hedge, stage));
                 return;
             }
-            _ if self.hedges.is_overloaded(now) || !self.is_suspect_late(&hedge) => return,
+            Stage::OverloadGracePeriod { .. } if self.holds_older_request(&hedge) => {
+                return self.leave_suspect(&hedge, now);
+            }
+            Stage::OverloadGracePeriod { .. } => return,
+            _ if self.hedges.is_overloaded(now) => return self.extend_grace_period(hedge, now),
+            _ if !self.is_suspect_late(&hedge) => return,
             _ => Survey::new(self.router.shuffle_validators(), hedge.suspect, hedge.target, now),
         };
         match survey.poll_verdict(&mut self.actions, now) {
@@ -243,20 +273,30 @@ impl<T: PendingRequest> Submitter<T> {
                     self.hedges.get_last_validity(now).map_or(shortest, |it| (2 * it).min(longest));
                 self.hedges.last_target = Some(hedge.target);
                 self.hedges.overload = Some((now + self.router.add_jitter(duration), duration));
+                self.extend_grace_period(hedge, now);
             }
             Some(Verdict::NotOverloaded) if self.is_suspect_late(&hedge) => {
-                // A lane that is merely too slow for this client keeps what it has admitted.
-                if self.holds_older_request(&hedge) {
-                    self.queue.requeue_validator(hedge.suspect);
-                }
-                self.hedges.committed_count = 0;
-                self.timeout_count += 1;
-                self.record_fault(hedge.suspect, now);
-                if self.current == Some(hedge.suspect) {
-                    self.set_current_validator(hedge.target, now);
-                }
+                self.leave_suspect(&hedge, now);
             }
             Some(Verdict::NotOverloaded) => {}
+        }
+    }
+
+    fn extend_grace_period(&mut self, hedge: Hedge, now: Duration) {
+        let stage = Stage::OverloadGracePeriod { ends_at: now + OVERLOAD_GRACE_PERIOD };
+        self.hedges.suspicion = self.holds_older_request(&hedge).then_some((hedge, stage));
+    }
+
+    fn leave_suspect(&mut self, hedge: &Hedge, now: Duration) {
+        // A lane that is merely too slow for this client keeps what it has admitted.
+        if self.holds_older_request(hedge) {
+            self.queue.requeue_validator(hedge.suspect);
+        }
+        self.hedges.committed_count = 0;
+        self.timeout_count += 1;
+        self.record_fault(hedge.suspect, now);
+        if self.current == Some(hedge.suspect) {
+            self.set_current_validator(hedge.target, now);
         }
     }
 

@@ -206,6 +206,8 @@ impl<T: PendingRequest> Submitter<T> {
         self.hedges.record_status(validator, report);
         if validator == self.config.home && std::mem::take(&mut self.is_checking_home) {
             if report.is_some_and(|report| report.is_ready) {
+                // What is late elsewhere returns too.
+                self.next_check_at = Some(now);
                 self.set_current_validator(validator, now);
             } else {
                 self.router.record_fault(validator, now);
@@ -248,6 +250,7 @@ impl<T: PendingRequest> Submitter<T> {
         }
         self.send_hedges(now);
         self.send_requests(now);
+        self.check_home(now);
         self.send_pings(now);
         self.close_unused_streams(now);
         std::mem::take(&mut self.actions)
@@ -296,11 +299,6 @@ impl<T: PendingRequest> Submitter<T> {
                 blocked_validator = Some(validator);
                 self.declare_demand(validator, self.queue.get_unsent_bytes(), byte_count, now);
             }
-            let home = self.config.home;
-            if validator != home && !self.router.is_avoided(home, now) && !self.is_checking_home {
-                self.is_checking_home = true;
-                self.actions.push(Action::QueryStatus(home));
-            }
         } else if has_work {
             // The pause is the validator's doing, like a lack of credit.
             blocked_validator = self.current;
@@ -314,6 +312,17 @@ impl<T: PendingRequest> Submitter<T> {
                     .push(Action::Send(validator, ClientMessage::Demand(Demand::default())));
             }
             stream.blocked_since = is_blocked.then(|| stream.blocked_since.unwrap_or(now));
+        }
+    }
+
+    fn check_home(&mut self, now: Duration) {
+        let home = self.config.home;
+        if self.current.is_some_and(|current| current != home)
+            && self.next_check_at.is_some()
+            && !self.router.is_avoided(home, now)
+            && !std::mem::replace(&mut self.is_checking_home, true)
+        {
+            self.actions.push(Action::QueryStatus(home));
         }
     }
 

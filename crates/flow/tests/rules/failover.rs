@@ -71,6 +71,30 @@ fn accomplices_that_confirm_an_overload_do_not_keep_a_client_at_a_censor() {
 }
 
 #[test]
+fn overload_does_not_excuse_dropped_requests() {
+    let mut model = Model::new(4, LANE_RATE, vec![0; 20]);
+    model.is_overloaded = true;
+    model.validators[0].behavior = Behavior::DropRequests;
+    model.run_load(40_000, 200, 700);
+    let latency_ms = model.drain_requests();
+    assert!(latency_ms < 8000, "{latency_ms} ms");
+}
+
+#[test]
+fn overload_does_not_keep_requests_from_a_home_validator_that_has_recovered() {
+    for behavior in [Behavior::DropRequests, Behavior::WithholdCredit] {
+        let mut model = Model::new(4, LANE_RATE, vec![0; 20]);
+        model.is_overloaded = true;
+        model.validators.iter_mut().for_each(|validator| validator.behavior = behavior);
+        model.validators[0].behavior = Behavior::Silent;
+        model.run_load(2000, 200, 700);
+        model.validators[0].behavior = Behavior::Honest;
+        let latency_ms = model.drain_requests();
+        assert!(latency_ms < 10_000, "{behavior:?}: {latency_ms} ms");
+    }
+}
+
+#[test]
 fn stall_moves_no_client_and_its_hedges_stay_within_the_budget() {
     let mut model = Model::new(4, LANE_RATE, vec![0; 10]);
     model.run_load(1000, 1000, 700);

@@ -20,6 +20,8 @@ pub struct Model {
     pub requests: Vec<RequestState>,
     /// While set, no lane sends or commits.
     pub is_stalled: bool,
+    /// While set, every validator reports an overload.
+    pub is_overloaded: bool,
     /// What admission is told about the rate of a lane.
     pub granted_rate_bytes_s: u64,
     pub status_query_count: usize,
@@ -132,6 +134,7 @@ impl Model {
             validators: validators.collect(),
             requests: Vec::new(),
             is_stalled: false,
+            is_overloaded: false,
             granted_rate_bytes_s: lane_rate_bytes_s,
             status_query_count: 0,
             clients: clients.collect(),
@@ -235,6 +238,7 @@ impl Model {
             }
             Message::StatusQuery => {
                 let status = Status {
+                    is_overloaded: self.is_overloaded,
                     free_window_bytes: usize::from(!self.is_stalled),
                     ..Status::default()
                 };
