@@ -29,6 +29,17 @@ fn validator_that_grants_nothing_does_not_limit_a_busy_member() {
     require_peak_goodput("zero_grants");
 }
 
+#[test]
+fn demand_that_is_not_used_does_not_limit_a_busy_member() {
+    require_peak_goodput("false_demand");
+}
+
+/// A deadline that restarted with each leader would last ten times as long.
+#[test]
+fn ten_consecutive_leaders_that_propose_nothing_cost_no_goodput() {
+    require_peak_goodput("stalling_leaders");
+}
+
 pub fn read_strategy(name: &str) -> Strategy {
     let text = std::fs::read_to_string(get_path(&format!("strategies/{name}.toml"))).unwrap();
     toml::from_str(&text).unwrap()

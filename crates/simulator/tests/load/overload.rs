@@ -17,6 +17,21 @@ fn burst_of_documents_does_not_stop_commits() {
 }
 
 #[test]
+fn backlog_on_one_core_drains_at_the_goodput_of_the_overload() {
+    let settings = LoadSettings {
+        cores: 1.try_into().unwrap(),
+        shared_machine: true,
+        separate_generator: true,
+        ..LoadSettings::default()
+    };
+    let phases = [(2, 3000), (6, 15_000), (16, 10), (2, 100)];
+    let report = require_stable_overload("one_core_overload", phases, &settings);
+    let overload = &report.phases[1];
+    let expected_drain_ms = 6e3 * (overload.offered_tx_s / overload.goodput_tx_s - 1.0);
+    assert!(overload.latencies.max_ms <= 1.25 * expected_drain_ms);
+}
+
+#[test]
 fn seed_determines_the_report() {
     let mut workload = replace_load(read_workload("link_overload"), &[(1, 2000)]);
     let report = run_to_completion(&workload, &LoadSettings::default(), None);
