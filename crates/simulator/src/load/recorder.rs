@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use kiravale_consensus::{Action, Message, Status};
-use kiravale_types::{Digest, Epoch, Mode, ValidatorIndex};
+use kiravale_types::{Digest, Epoch, Mode, ValidatorIndex, VoteKind};
 
 use super::links::LinkId;
 use super::processors::Thread;
@@ -34,6 +34,8 @@ pub(super) struct Recorder {
     epoch: Epoch,
     mode_switches: Vec<ModeSwitch>,
     draws: BTreeMap<(Epoch, u64), OpenView>,
+    /// By honest validator: its accept and notarize votes since time 0.
+    vote_counts: BTreeMap<ValidatorIndex, usize>,
     samples: BTreeMap<Duration, Sample>,
 }
 
@@ -95,6 +97,11 @@ impl Environment {
             let switch = ModeSwitch { at_s, to: status.mode, cause };
             recorder.mode_switches.extend(recorder.origin.and(Some(switch)));
         }
+        let is_first_vote = |action: &&Action| matches!(action, Action::Send(_, Message::Vote(vote)) if matches!(vote.body.kind, VoteKind::Accept | VoteKind::Notarize));
+        if !is_faulty && recorder.origin.is_some() {
+            *recorder.vote_counts.entry(validator).or_default() +=
+                actions.iter().filter(is_first_vote).count();
+        }
         for action in actions.iter().filter(|_| status.mode == Mode::Bft) {
             if let Action::Send(_, Message::BftProposal(proposal)) = action
                 && let Some(proof) = proposal.vrf_proof
@@ -155,7 +162,10 @@ impl Environment {
         let draws = self.recorder.draws.values().filter_map(|view| {
             Some(Draw { at_s: view.at_s?, is_lost: *view.outputs.values().next()? })
         });
+        let vote_counts = self.recorder.vote_counts.values();
+        let max_vote_count = vote_counts.clone().copied().max().unwrap_or(0);
         LoadReport {
+            abstainer_count: vote_counts.filter(|&&count| 2 * count < max_vote_count).count(),
             colluders: self.coalition.members.clone(),
             longest_wait_s: longest_wait.start.as_secs_f64()..longest_wait.end.as_secs_f64(),
             draws: draws.collect(),

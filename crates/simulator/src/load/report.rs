@@ -29,6 +29,8 @@ pub struct LoadReport {
     pub branch_counts: BranchCounts,
     /// The members of the coalition. No other field counts their requests.
     pub colluders: Vec<ValidatorIndex>,
+    /// The honest validators that cast under half as many accept and notarize votes as another.
+    pub abstainer_count: usize,
     /// From the arrival of the slowest request to its certificate, or to the end of the run.
     pub longest_wait_s: Range<f64>,
     /// The open views in which an honest validator proposed (B6).

@@ -69,14 +69,22 @@ pub struct Finding {
 
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
 struct ExecutionClass {
-    /// The numbers of lost draws and of mode switches, each at most 2, and whether a draw occurred.
-    outline: (usize, usize, bool),
+    outline: Outline,
     /// The branches of the honest cores that it reached.
     branches: Vec<&'static str>,
 }
 
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Outline {
+    has_lost_draw: bool,
+    /// Whether a mode switch or a draw occurred.
+    is_detected: bool,
+    /// Whether a quorum needed the vote of a colluder. That does no harm by itself, but stalls follow from it.
+    has_abstainer: bool,
+}
+
 /// By outline, then by branches.
-type Archive = BTreeMap<(usize, usize, bool), BTreeMap<Vec<&'static str>, Finding>>;
+type Archive = BTreeMap<Outline, BTreeMap<Vec<&'static str>, Finding>>;
 
 /// Searches from `initial` strategies, and calls `report_progress` with the number and the result of
 /// each run. It returns the best finding, and the best one with no lost draw if that is
@@ -140,11 +148,11 @@ impl Finding {
         };
         let lost_draw_count = report.count_lost_draws();
         let class = ExecutionClass {
-            outline: (
-                lost_draw_count.min(2),
-                report.mode_switches.len().min(2),
-                !report.draws.is_empty(),
-            ),
+            outline: Outline {
+                has_lost_draw: lost_draw_count > 0,
+                is_detected: !report.mode_switches.is_empty() || !report.draws.is_empty(),
+                has_abstainer: report.abstainer_count > 0,
+            },
             branches: report.branch_counts.keys().copied().collect(),
         };
         Self { strategy, score, lost_draw_count, class }
