@@ -11,7 +11,7 @@ use kiravale_types::{Batch, Block, CertifiedHead, Header, Height, ValidatorIndex
 use super::Validator;
 use crate::fetcher::MAX_FETCH_ITEM_COUNT;
 use crate::instance::Context;
-use crate::policy::{MAX_CHAIN_LENGTH, TARGET_BACKLOG};
+use crate::policy::{COPY_BURST, MAX_CHAIN_LENGTH, TARGET_BACKLOG};
 use crate::{Action, FetchItem, Message, Recipient, Route};
 
 impl Validator {
@@ -132,10 +132,11 @@ impl Validator {
         let Context { env, lanes, .. } = &mut self.context;
         let mut lane_bytes = BTreeMap::<_, usize>::new();
         for item in items {
+            // The own lane waits for the same budget, so a batch that no proposal needs leaves it half.
+            let is_uplink_spare = env.backlog.reported.uplink < TARGET_BACKLOG
+                && env.grants.uplink_budget.get_refill_duration(env.get_time()) <= COPY_BURST / 2;
             let (id, ancestor_count, route) = match *item {
-                FetchItem::Batch(id) if env.backlog.reported.uplink < TARGET_BACKLOG => {
-                    (id, 0, Route::Direct)
-                }
+                FetchItem::Batch(id) if is_uplink_spare => (id, 0, Route::Direct),
                 FetchItem::Chain(id, ancestor_count) => {
                     (id, usize::from(ancestor_count), Route::Answer)
                 }
