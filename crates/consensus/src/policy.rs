@@ -102,6 +102,8 @@ pub const RELAY_PENALTY_DURATION: Duration = ms(10_000);
 
 /// The most batches of one lane in an honest proposal, and in the answer to one fetch.
 pub const MAX_CHAIN_LENGTH: usize = 64;
+/// The most bytes of one lane in such an answer. A voter may lack all that a full lane holds.
+pub const MAX_CHAIN_BYTES: usize = 2 << 20;
 /// The ordered batches that are not yet available, unless one round trip of traffic is more.
 pub const UNAVAILABLE_BYTES: usize = 4 << 20;
 /// What verification, pacing and queues add to an exchange of one round trip.

@@ -15,6 +15,7 @@ use kiravale_types::{
 use crate::environment::Environment;
 use crate::flow::Job;
 use crate::lane::Lanes;
+use crate::policy::FETCH_RETRY_DELAY;
 use crate::readiness::{NotReady, Readiness};
 use crate::recent_cache::RecentCache;
 use crate::{Action, BuildId, FetchItem, Parameters, Record, StateRecord};
@@ -31,6 +32,8 @@ pub(crate) struct BlockTree {
     recent: RecentCache<Digest, Arc<Block>>,
     builds: BTreeMap<BuildId, BuildTarget>,
     next_build_id: BuildId,
+    /// The earliest time of the next prefetch for the descendants of a block that lacks batches.
+    prefetch_at: Duration,
     /// This validator's latest proposal build, and its result.
     own_build: Option<(BuildId, Readiness<Arc<Block>>)>,
 }
@@ -67,6 +70,7 @@ impl BlockTree {
             builds: BTreeMap::new(),
             next_build_id: BuildId(0),
             own_build: None,
+            prefetch_at: Duration::ZERO,
         }
     }
 
@@ -133,6 +137,7 @@ impl BlockTree {
         if let Some(state) = self.get_state(&hash) {
             return Ok(state.clone());
         }
+        let mut unbuilt_blocks = Vec::new();
         loop {
             let Some(node) = self.nodes.get(&hash) else {
                 env.fetch(FetchItem::Block(hash), holders);
@@ -145,6 +150,7 @@ impl BlockTree {
                 Stage::Received | Stage::Mismatched => {}
             }
             let (block, is_known_valid) = (node.block.clone(), is_certified || node.is_logged);
+            unbuilt_blocks.push(block.clone());
             let Some(parent) = self.get_state(&block.header.parent).cloned() else {
                 if block.header.height <= self.root.header.height.next() {
                     return Err(NotReady::Invalid);
@@ -162,6 +168,13 @@ impl BlockTree {
                 if error == NotReady::Invalid {
                     env.count_branch("block_inputs_invalid");
                     self.set_stage(&hash, Stage::Invalid);
+                } else if is_certified
+                    && env.is_interval_due(&mut self.prefetch_at, FETCH_RETRY_DELAY)
+                {
+                    // F6: a lane may have been full when these blocks arrived.
+                    for block in unbuilt_blocks.iter().rev() {
+                        lanes.prefetch_tips(env, &block.inputs.tips, holders);
+                    }
                 }
             })?;
             let inputs = block.inputs.clone();

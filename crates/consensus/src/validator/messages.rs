@@ -11,7 +11,7 @@ use kiravale_types::{Batch, Block, CertifiedHead, Header, Height, ValidatorIndex
 use super::Validator;
 use crate::fetcher::MAX_FETCH_ITEM_COUNT;
 use crate::instance::Context;
-use crate::policy::{COPY_BURST, MAX_CHAIN_LENGTH, TARGET_BACKLOG};
+use crate::policy::{COPY_BURST, MAX_CHAIN_BYTES, MAX_CHAIN_LENGTH, TARGET_BACKLOG};
 use crate::{Action, FetchItem, Message, Recipient, Route};
 
 impl Validator {
@@ -142,15 +142,14 @@ impl Validator {
                 }
                 _ => continue,
             };
+            let max_bytes = if route == Route::Answer { MAX_CHAIN_BYTES } else { MAX_BATCH_BYTES };
             let sent_bytes = lane_bytes.entry(id.owner).or_default();
             let get_parent = |child: &&Batch| lanes.get_batch(&child.get_parent_id()?);
             let chain = std::iter::successors(lanes.get_batch(&id), get_parent);
             for batch in chain.take(MAX_CHAIN_LENGTH.min(1 + ancestor_count)) {
                 let byte_count = batch.as_bytes().len();
                 *sent_bytes += byte_count;
-                if *sent_bytes > MAX_BATCH_BYTES
-                    || !self.answer_budget.try_spend(env, peer, byte_count)
-                {
+                if *sent_bytes > max_bytes || !self.answer_budget.try_spend(env, peer, byte_count) {
                     break;
                 }
                 env.push_action(Action::SendBatch(Recipient::One(peer), batch.clone(), route));

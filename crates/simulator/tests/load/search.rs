@@ -5,6 +5,7 @@ use kiravale_simulator::load::coalition::{
     Finding, MoveClass, Objective, SearchSettings, search_strategies,
 };
 
+use crate::coalitions::{assert_no_stall, read_strategy};
 use crate::{read_workload, run_to_completion};
 
 #[test]
@@ -25,4 +26,25 @@ fn search_finds_a_harmful_strategy_whose_file_reproduces_its_score() {
         .map(|strategy| run_to_completion(&workload, &load_settings, strategy).longest_wait_s);
     assert_eq!(attacked_wait.end - attacked_wait.start, *score);
     assert!(*score > 3.0 * (honest_wait.end - honest_wait.start));
+}
+
+/// F6: the voter fetches the batches of all blocks of the init history at once.
+#[test]
+fn voter_whose_lanes_were_full_does_not_delay_the_handover() {
+    require_no_stall("full_lane_at_one_voter");
+}
+
+#[test]
+fn declared_overload_keeps_no_client_at_a_colluder() {
+    require_no_stall("false_overload");
+}
+
+#[test]
+fn announced_chains_do_not_delay_honest_lanes() {
+    require_no_stall("announced_chains");
+}
+
+fn require_no_stall(strategy_name: &str) {
+    let (workload, strategy) = (read_workload("search/seven"), read_strategy(strategy_name));
+    assert_no_stall(&run_to_completion(&workload, &LoadSettings::default(), Some(&strategy)));
 }
