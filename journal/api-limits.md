@@ -19,6 +19,9 @@ response counts until HTTP/2 drops it. The first draft missed a third buffer: a 
 stops reading, and HTTP/2 then holds up to 16 MiB per connection. The library does not report that, so the connection
 counts what it reads from the socket and no call consumes while a response waits.
 
+On a devnet, one key with 32 connections of 64 calls now raised a validator from 66 to at most 185 MB, with uploads that stall after
+240 KB and with unread followers (one run each).
+
 ## Time
 
 A timeout on silence would end the submission streams that released clients keep open for hours. So the wrapper follows the

@@ -11,7 +11,7 @@ The next round starts after four times the duration of the last one, at most aft
 busy behaves as before, and no shorter pause can make it busier than that.
 
 Four validators, a round trip of 40 ms and 3,000 tx/s for 10 s. The machine was oversubscribed, so the variants ran at the same time,
-three times. Each row adds to the one above.
+three times. Each row adds to the one above. The builds had no link-time optimization, which raises every CPU figure.
 
 | Variant | p50, ms | p99, ms | Validators, cores |
 |---|---|---|---|

@@ -59,7 +59,8 @@ alternated runs, each the best of at least 15.
 
 So the own equation is back for two or more signatures where commonware does not apply. It saves about a fifth. A third of the rest
 is decompressing R, which dalek does not vectorize. Cutting the sum into pieces of 128 points for Straus's method was 10 to 20% slower
-from 256 signatures. The cost per signature cannot fall much further with this library; the number of verifications per request can.
+from 256 signatures. One codegen unit per curve crate changed nothing.
+The cost per signature cannot fall much further with this library; the number of verifications per request can.
 
 ## Shared against full verification, and batch size against delay
 
