@@ -39,3 +39,7 @@ arrived, answers. A paused receiver costs its peers 13 bytes every 150 ms.
 The kernel counts a socket's drops (`SO_RXQ_OVFL`), but `quinn-udp` does not pass that on. The receiver instead assumes an
 overflow after it has read 4 MiB without finding the socket empty. With a small `rmem_max` that rarely happens, so
 drops count as loss and the links move to TCP, which suits such a host.
+
+In one run of 31 validators that got a third of the machine and took 80 s for 12 s of load, the 1,860 links had 20 fallbacks, none for loss.
+All 20 were reported blockages, although nothing was blocked. We assume that a starved thread let an announcement overtake its datagrams by
+a whole tick. The old rule was not run beside it.
