@@ -23,7 +23,8 @@ pub struct ClientConfig {
     pub is_ordered: bool,
     /// The time from signing a record to its `expires_at`.
     pub request_lifetime: Duration,
-    /// How long a request stays unanswered before a second validator is tried.
+    /// A request that stays unanswered for twice this time is sent to a second validator, and to
+    /// another one after each further such time.
     pub response_timeout: Duration,
     /// The most submissions without an outcome.
     pub max_pending_requests: usize,

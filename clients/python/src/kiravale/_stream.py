@@ -114,7 +114,7 @@ class Stream:
         if not self._is_awaited() or self._limit_bytes == math.inf:
             return False
         if self._ping_at is not None:
-            limit_s = timeout_s / 12 + min(self._opening_duration_s, timeout_s / 3)
+            limit_s = timeout_s / 6 + min(self._opening_duration_s, timeout_s / 3)
             limit_s = timeout_s if self._is_congested else limit_s
             upload_s = self._largest_upload_bytes / _MIN_UPLOAD_BYTES_PER_S
             return now >= self._ping_at + limit_s + upload_s

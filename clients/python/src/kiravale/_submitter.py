@@ -39,8 +39,8 @@ _MAX_WINDOW = 4096
 _MIN_LOOKUP_BYTES = 16 << 10
 #: A shorter response timeout only hedges sooner: leaving sooner would follow every lost packet.
 _MIN_SILENCE_TIMEOUT_S = 1.2
-#: TCP's shortest retransmission timeout.
-_MIN_PROBE_DURATION_S = 0.2
+#: With the wait for the ping, it outlasts one retransmission by TCP.
+_MIN_PROBE_DURATION_S = 0.1
 _MAX_TIMEOUT_EXPONENT = 3
 #: How much later than a hedge's target an honest validator may answer: a long round trip.
 _GRACE_PERIOD_S = 0.3
@@ -63,6 +63,7 @@ logger = logging.getLogger("kiravale")
 class _Job:
     request: Request
     outcome: "asyncio.Future[CommitCertificate]"
+    queued_at: float
     is_expired: bool = False
     #: It may have committed through a validator that failed, so a lookup precedes its upload.
     needs_lookup: bool = False
@@ -100,7 +101,7 @@ class Submitter:
 
     def queue_request(self, request: Request) -> "asyncio.Future[CommitCertificate]":
         sequence, outcome = next(self._sequence_numbers), asyncio.get_running_loop().create_future()
-        self._jobs[sequence] = _Job(request, outcome)
+        self._jobs[sequence] = _Job(request, outcome, time.monotonic())
         self.last_request = request
         self._hedger.refill_budget()
         self._requeue_request(sequence)
@@ -364,14 +365,16 @@ class Submitter:
             self._abandon_stream(stream, f"{stream.validator.member!r} leaves requests unanswered")
             return
         is_home = self._current and self._current.validator.member == self._router.home_member
-        if is_home and stream is not self._current and now >= since + timeout_s:
+        # It exceeds the delay of a mode switch, in which every client would hedge at once.
+        limit_s = 2 * timeout_s
+        if is_home and stream is not self._current and now >= since + limit_s:
             self._abandon_stream(stream, f"{stream.validator.member!r} is late")
             return
         if self._hedger.is_overloaded():
-            timeout_s = max(timeout_s, _OVERLOAD_GRACE_PERIOD_S)
+            limit_s = max(limit_s, _OVERLOAD_GRACE_PERIOD_S)
         elif stream.blocked_since < since and self._unsent:
             since, sequence = stream.blocked_since, self._unsent[0]
-        if now < since + timeout_s or not (job := self._jobs.get(sequence)):
+        if not (job := self._jobs.get(sequence)) or now < max(since, job.queued_at) + limit_s:
             return
         stream.hedged_at = now
         if not self._hedger.spend_budget():

@@ -16,6 +16,8 @@ use crate::{Credit, Demand, INITIAL_CREDIT_BYTES};
 
 /// Replies renew it in time for all but the fastest streams, so those need no separate credits.
 const MIN_ALLOWANCE_BYTES: u64 = 64 << 10;
+/// Two seconds of the busiest member at peak load.
+const MAX_PAUSE_BACKLOG_BYTES: u64 = 16 << 20;
 /// Smaller grants would cost a message in each direction for every few requests.
 const MIN_GRANT_BYTES: u64 = 8 << 10;
 /// An unused grant is revoked after once to twice this time, so a paused client holds no window.
@@ -33,6 +35,8 @@ pub(super) struct MemberCredits<S> {
     /// Whether half of the window was in use since the last such check. Congestion ends only after a
     /// whole interval without: each change costs a message per stream, and lets any backlogs in.
     was_busy: bool,
+    /// The part of the queue that a pause of the lane has left. It does not make the member congested.
+    pause_backlog_bytes: u64,
 }
 
 /// All limits count the bytes of requests since the stream opened.
@@ -56,6 +60,7 @@ impl<S> Default for MemberCredits<S> {
         let (streams, waiting_streams) = Default::default();
         Self {
             was_busy: false,
+            pause_backlog_bytes: 0,
             streams,
             waiting_streams,
             backlog_bytes: 0,
@@ -147,6 +152,13 @@ impl<S: Clone> MemberCredits<S> {
         is_due.then(|| Credit { limit_bytes, is_congested, alternatives: Vec::new() })
     }
 
+    /// A mode switch is no overload: grants would add messages while its backlog drains.
+    pub fn update_pause_backlog(&mut self, queued_bytes: u64, is_paused: bool) {
+        let limit_bytes =
+            if is_paused { MAX_PAUSE_BACKLOG_BYTES } else { self.pause_backlog_bytes };
+        self.pause_backlog_bytes = queued_bytes.min(limit_bytes);
+    }
+
     /// `queued_bytes` are those of this member's streams. If `is_input_delayed`, an unknown amount
     /// waits before the queue.
     pub fn issue_credit(
@@ -158,7 +170,9 @@ impl<S: Clone> MemberCredits<S> {
         notified: &mut Vec<S>,
     ) {
         let Some(expiry_check_at) = self.expiry_check_at else {
-            if queued_bytes >= window_bytes || (is_input_delayed && !self.streams.is_empty()) {
+            if queued_bytes >= window_bytes + self.pause_backlog_bytes
+                || (is_input_delayed && !self.streams.is_empty())
+            {
                 self.set_congestion(Some(now + GRANT_TIMEOUT), notified);
             }
             self.was_busy = true;

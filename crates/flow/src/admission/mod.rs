@@ -25,6 +25,8 @@ use crate::{Credit, Demand};
 /// With the time to answer, a retry hint leaves within 400 ms. An earlier one would only make the
 /// client upload its request more often.
 const MAX_UNCREDITED_DELAY: Duration = Duration::from_millis(350);
+/// A lane that is merely overloaded has room again sooner than this.
+const MIN_PAUSE_DURATION: Duration = Duration::from_millis(100);
 /// A validator reports overload while a request has waited for this long.
 const OVERLOAD_DELAY: Duration = Duration::from_millis(100);
 /// It goes on reporting that for this long, in which the requests that have waited commit.
@@ -41,6 +43,8 @@ pub struct Admission<T, S> {
     window: Window,
     input_delay: Duration,
     overloaded_until: Duration,
+    /// Since when the lane has been full without a break.
+    full_since: Option<Duration>,
     next_stream_number: u64,
     notified_streams: Vec<S>,
 }
@@ -108,6 +112,7 @@ impl<T, S: Clone> Admission<T, S> {
             window: Window::default(),
             input_delay: Duration::ZERO,
             overloaded_until: Duration::ZERO,
+            full_since: None,
             next_stream_number: 0,
             notified_streams: Vec::new(),
         }
@@ -190,10 +195,13 @@ impl<T, S: Clone> Admission<T, S> {
         self.window.record_poll(lane, queued_bytes - self.queue.get_byte_count(), delay, now);
         let cutoff = now.checked_sub(MAX_UNCREDITED_DELAY);
         let refused = cutoff.map_or_else(Vec::new, |cutoff| self.queue.pop_uncredited(cutoff));
+        self.full_since = lane.is_full.then(|| self.full_since.unwrap_or(now));
+        let is_paused = self.full_since.is_some_and(|time| time + MIN_PAUSE_DURATION <= now);
         let mut backlog_bytes = self.queue.get_byte_count();
         for (member, credits) in (0..).map(ValidatorIndex).zip(&mut self.credits) {
             let queued_bytes = self.queue.get_credited_bytes(member);
             let window_bytes = self.window.get_byte_count() / self.queue.get_share_divisor(member);
+            credits.update_pause_backlog(queued_bytes, is_paused);
             credits.issue_credit(
                 queued_bytes,
                 is_input_delayed,

@@ -131,16 +131,19 @@ impl Hedges {
 impl<T: PendingRequest> Submitter<T> {
     /// Hedges the request that has waited longest, if it is late, and returns when to check again.
     pub(super) fn check_late_requests(&mut self, now: Duration) -> Duration {
-        let timeout = self.scale_timeout(self.config.response_timeout);
+        let timeout = self.scale_timeout(self.request_timeout);
+        let interval = self.scale_timeout(self.config.response_timeout);
         self.recall_late_requests(timeout, now);
         let is_overloaded = self.hedges.is_overloaded(now);
         let timeout = if is_overloaded { timeout.max(OVERLOAD_GRACE_PERIOD) } else { timeout };
         let held = self.queue.iter_held().map(|(sequence, it)| (it.since, sequence, it.validator));
         let blocked = self.current.filter(|_| !is_overloaded).and_then(|it| {
-            Some((self.streams[&it].blocked_since?, self.queue.get_first_unsent()?, it))
+            let sequence = self.queue.get_first_unsent()?;
+            let since = self.streams[&it].blocked_since?.max(self.queue.get_queue_time(sequence)?);
+            Some((since, sequence, it))
         });
         let Some((since, sequence, suspect)) = held.chain(blocked).min() else {
-            return now + timeout;
+            return now + interval;
         };
         if now < since + timeout {
             return (since + timeout).max(now + MIN_CHECK_INTERVAL);
@@ -168,7 +171,7 @@ impl<T: PendingRequest> Submitter<T> {
         }
         // Congestion may be that of the cluster, where each further hedge adds a handshake to it.
         let is_congested = self.streams.get(&suspect).is_some_and(Stream::is_congested);
-        now + self.router.add_jitter(if is_congested { 2 * timeout } else { timeout })
+        now + self.router.add_jitter(if is_congested { 2 * interval } else { interval })
     }
 
     /// A client that is back at its home validator needs no survey to resend there what is late.

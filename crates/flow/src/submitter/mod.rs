@@ -45,7 +45,7 @@ pub struct SubmitterConfig {
     pub home: ValidatorIndex,
     /// The size of the validator set.
     pub validator_count: usize,
-    /// How long a request stays unanswered before a second validator is tried.
+    /// The time between two hedges. The first follows twice as long.
     pub response_timeout: Duration,
     /// The seed of all random choices.
     pub seed: u64,
@@ -88,6 +88,9 @@ pub struct Submitter<T> {
     /// The validator that gets new requests. It has a stream.
     current: Option<ValidatorIndex>,
     hedges: Hedges,
+    /// When a request is late. It exceeds the delay of a mode switch, in which every client would
+    /// hedge at once.
+    request_timeout: Duration,
     probe: Option<Probe>,
     /// The changes of validator that timeouts have caused since the last timely certificate. From
     /// the third on each doubles the timeouts, because the cause may be the client's own link.
@@ -102,10 +105,12 @@ pub struct Submitter<T> {
 impl<T: PendingRequest> Submitter<T> {
     /// Returns a submitter with no request and no stream.
     pub fn new(config: SubmitterConfig) -> Self {
+        let mut router = Router::new(&config);
         Self {
             config,
+            request_timeout: config.response_timeout + router.add_jitter(config.response_timeout),
             queue: PendingQueue::new(),
-            router: Router::new(&config),
+            router,
             streams: BTreeMap::new(),
             current: None,
             hedges: Hedges::default(),
@@ -234,6 +239,7 @@ impl<T: PendingRequest> Submitter<T> {
 
     /// Applies every rule, and returns what the driver must do, in order.
     pub fn poll_actions(&mut self, now: Duration, wall_time: Timestamp) -> Vec<Action> {
+        self.queue.set_queue_times(now);
         self.check_silence(now);
         self.check_suspicion(now);
         if self.queue.get_first_sequence().is_none() {

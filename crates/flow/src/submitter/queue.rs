@@ -45,6 +45,8 @@ struct Pending<T> {
     /// Always present in [`State::Sent`].
     holder: Option<Holder>,
     attempt: u16,
+    /// The time of the first poll after its submission.
+    queued_at: Option<Duration>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -82,13 +84,23 @@ impl<T: PendingRequest> PendingQueue<T> {
 
     pub fn push_request(&mut self, request: T) {
         self.last_sequence += 1;
-        let pending = Pending { request, state: State::Withdrawn, holder: None, attempt: 0 };
+        let pending =
+            Pending { request, state: State::Withdrawn, holder: None, attempt: 0, queued_at: None };
         self.requests.insert(self.last_sequence, pending);
         self.set_state(self.last_sequence, State::Unsent);
     }
 
     pub fn get_request(&self, sequence: u64) -> Option<&T> {
         Some(&self.requests.get(&sequence)?.request)
+    }
+
+    pub fn set_queue_times(&mut self, now: Duration) {
+        let new = self.requests.values_mut().rev().take_while(|it| it.queued_at.is_none());
+        new.for_each(|pending| pending.queued_at = Some(now));
+    }
+
+    pub fn get_queue_time(&self, sequence: u64) -> Option<Duration> {
+        self.requests.get(&sequence)?.queued_at
     }
 
     pub fn get_holder(&self, sequence: u64) -> Option<Holder> {

@@ -13,8 +13,8 @@ use crate::{ClientMessage, Demand};
 
 /// A shorter response timeout only hedges sooner: leaving sooner would follow every lost packet.
 const MIN_SILENCE_TIMEOUT: Duration = Duration::from_millis(1200);
-/// TCP's shortest retransmission timeout.
-const MIN_PROBE_DURATION: Duration = Duration::from_millis(200);
+/// With the wait for the ping, it outlasts one retransmission by TCP.
+const MIN_PROBE_DURATION: Duration = Duration::from_millis(100);
 /// A further target replaces the oldest.
 const MAX_TARGET_COUNT: usize = 4;
 

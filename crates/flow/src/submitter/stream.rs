@@ -165,9 +165,7 @@ impl Stream {
             State::Uncredited => return None,
             State::Opening => (timeout / 3, timeout / 3),
             State::Credited { is_congested: true, .. } => (3 * timeout, timeout),
-            State::Credited { .. } => {
-                (timeout / 3, timeout / 12 + self.round_trip.min(timeout / 2))
-            }
+            State::Credited { .. } => (timeout / 3, timeout / 6 + self.round_trip.min(timeout / 2)),
         };
         let upload_duration = UPLOAD_DURATION_PER_BYTE * self.largest_upload_bytes as u32;
         Some(

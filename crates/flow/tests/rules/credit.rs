@@ -75,3 +75,16 @@ fn queue_stays_short_when_a_validator_is_slower_than_its_granted_rate() {
     assert!(model.validators.iter().all(|validator| validator.max_queued_bytes < 1_000_000));
     assert!(model.get_upload_count() < model.requests.len() * 101 / 100);
 }
+
+#[test]
+fn pause_of_a_mode_switch_costs_no_hedge_no_survey_and_no_grant() {
+    let mut model = Model::new(4, 9_000_000, vec![0; 65]);
+    model.run_load(1000, 10_000, 700);
+    model.is_stalled = true;
+    model.run_load(1500, 10_000, 700);
+    model.is_stalled = false;
+    model.run_load(8000, 10_000, 700);
+    model.drain_requests();
+    assert_eq!(count_delayed_uploads(&model, Duration::ZERO), 0);
+    assert_eq!((model.get_upload_count(), model.status_query_count), (model.requests.len(), 0));
+}

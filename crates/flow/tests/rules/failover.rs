@@ -41,7 +41,7 @@ fn silent_validator_is_left_within_a_second() {
 }
 
 #[test]
-fn censoring_validator_that_claims_overload_holds_no_request_for_three_seconds() {
+fn censoring_validator_that_claims_overload_holds_no_request_for_long() {
     for behavior in [Behavior::DropRequests, Behavior::WithholdCredit] {
         for rate in [5, 1000] {
             let mut model = Model::new(31, LANE_RATE, vec![0; 20]);
@@ -50,7 +50,7 @@ fn censoring_validator_that_claims_overload_holds_no_request_for_three_seconds()
             model.validators[0].behavior = behavior;
             model.run_load(15_000, rate, 700);
             let latency_ms = model.drain_requests();
-            assert!(latency_ms < 3000, "{behavior:?}: {latency_ms} ms");
+            assert!(latency_ms < 4500, "{behavior:?}: {latency_ms} ms");
         }
     }
 }
@@ -64,7 +64,7 @@ fn accomplices_that_confirm_an_overload_do_not_keep_a_client_at_a_censor() {
         model.validators[0].behavior = behavior;
         model.run_load(4000, 1000, 700);
         model.drain_requests();
-        let limit = Some(Duration::from_secs(5));
+        let limit = Some(Duration::from_millis(6500));
         let late_count = model.requests.iter().filter(|request| request.latency > limit).count();
         assert!(late_count < model.requests.len() / 20, "{behavior:?}: {late_count} requests");
     }
@@ -109,7 +109,7 @@ fn stall_moves_no_client_and_its_hedges_stay_within_the_budget() {
     assert!((80..=220).contains(&hedge_count), "{hedge_count} uploads to other validators");
 }
 
-/// Returns a submitter whose probe has started at 510 ms, its target, and the request's tag.
+/// Returns a submitter whose probe has started at 610 ms, its target, and the request's tag.
 fn start_probe() -> (Submitter<Request>, ValidatorIndex, u64) {
     let (mut submitter, tag) = send_first_request();
     submitter.handle_credit(
@@ -117,7 +117,7 @@ fn start_probe() -> (Submitter<Request>, ValidatorIndex, u64) {
         Credit { alternatives: vec![ValidatorIndex(2)], ..CREDIT },
         Duration::ZERO,
     );
-    let actions = [0, 400, 510].map(|time_ms| poll_at(&mut submitter, time_ms)).concat();
+    let actions = [0, 400, 610].map(|time_ms| poll_at(&mut submitter, time_ms)).concat();
     let [
         Action::Send(HOME, _),
         Action::OpenStream(target @ ValidatorIndex(2)),
@@ -132,7 +132,7 @@ fn start_probe() -> (Submitter<Request>, ValidatorIndex, u64) {
 #[test]
 fn stream_of_a_silent_validator_still_delivers_its_certificates() {
     let (mut submitter, target, tag) = start_probe();
-    submitter.handle_credit(target, CREDIT, Duration::from_millis(550));
+    submitter.handle_credit(target, CREDIT, Duration::from_millis(650));
     assert_eq!(poll_at(&mut submitter, 700), []);
     assert!(
         matches!(poll_at(&mut submitter, 710)[..], [Action::Send(it, ClientMessage::Request { .. })] if it == target)
@@ -144,7 +144,7 @@ fn stream_of_a_silent_validator_still_delivers_its_certificates() {
 #[test]
 fn client_stays_if_another_validator_is_about_as_slow_to_answer() {
     let (mut submitter, target, _) = start_probe();
-    submitter.handle_credit(target, CREDIT, Duration::from_millis(850));
+    submitter.handle_credit(target, CREDIT, Duration::from_millis(900));
     assert_eq!(poll_at(&mut submitter, 1100), []);
     submitter.handle_credit(HOME, CREDIT, Duration::from_millis(1150));
     assert_eq!(poll_at(&mut submitter, 1195), []);
