@@ -151,3 +151,76 @@ pub const ANSWER_BYTES_PER_S: [u64; 2] = [1 << 20, 32 << 20];
 pub const ANSWER_BURST: Duration = ms(1000);
 /// The least that an answer costs, for its processing.
 pub const MIN_ANSWER_BYTES: usize = 4096;
+
+// Complaints (A1, A2).
+
+/// The time between two complaints of one cause.
+pub const COMPLAINT_INTERVAL: Duration = ms(500);
+/// A complaint counts for this long after it arrives, so that separate incidents do not add up.
+pub const COMPLAINT_LIFETIME: Duration = ms(1200);
+
+// Views (B5 to B7, H4).
+
+/// The part of the step timeout that does not depend on round trips: verification and fsync.
+pub const STEP_MARGIN: Duration = ms(520);
+/// The same for the collection of proposals or votes.
+pub const EXCHANGE_MARGIN: Duration = ms(90);
+/// The most that doubling adds to a timeout. The view that is under way when the network recovers
+/// can last a data timeout and a step timeout, and the next must commit within 5 s.
+pub const MAX_EXCHANGE_GROWTH: Duration = ms(200);
+/// The same for a step.
+pub const MAX_STEP_GROWTH: Duration = ms(600);
+/// The same after premature timeouts, which show that a quorum needs the time.
+pub const MAX_PREMATURE_STEP_GROWTH: Duration = ms(2600);
+/// None
+pub const FAILING_VIEW_DELAY: Duration = ms(250);
+/// How long one premature timeout keeps the timeouts doubled.
+pub const PREMATURE_TIMEOUT_MEMORY: Duration = ms(20_000);
+/// B5: the margin, beyond two round trips, before an available batch counts as omitted.
+pub const OMISSION_MARGIN: Duration = ms(380);
+/// H4: limits the sequencer's view, because round trips from before a network fault ended can make
+/// the progress timeout 4 s.
+pub const MAX_HANDOVER_DURATION: Duration = ms(1500);
+/// A failed leader is skipped for this long, doubled once per recent failure.
+pub const BASE_SKIP_DURATION: Duration = ms(15_000);
+/// The longest time for which a leader is skipped.
+pub const MAX_SKIP_DURATION: Duration = ms(1_800_000);
+
+// Switching back (S1 to S4).
+
+/// The time between two checks of the ledger, and between two statements.
+pub const CHECK_INTERVAL: Duration = ms(2000);
+/// A report is repeated, so that a peer that missed it or restarted learns of it.
+pub const DAMAGE_REPORT_INTERVAL: Duration = ms(1000);
+/// A check starts this long before the last observation window ends.
+pub const CHECK_LEAD_TIME: Duration = ms(500);
+/// The longest time for which a validator must keep up.
+pub const MAX_OBSERVATION_WINDOW: Duration = ms(600_000);
+/// S4: the minimum duration of a BFT epoch, doubled by each recent abort.
+pub const BASE_EPOCH_DURATION: Duration = ms(500);
+/// The limit of that doubling.
+pub const MAX_EPOCH_DURATION: Duration = ms(60_000);
+
+// Evidence and recovery (T2, D1, D3 to D5).
+
+/// How long evidence may stay uncommitted before this validator publishes it, or does so again.
+/// The delay doubles each time, up to the maximum.
+pub const PUBLISH_DELAY: Duration = ms(2000);
+/// That maximum.
+pub const MAX_PUBLISH_DELAY: Duration = ms(16_000);
+/// After invalid evidence from a peer, its next evidence is dropped unverified for this long. The
+/// peer is not counted as faulty, because it may know other validator sets.
+pub const INVALID_EVIDENCE_PENALTY: Duration = ms(1000);
+/// How long a validator, or a peer behind it, makes no progress before messages are resent. The
+/// quorum round trip is added.
+pub const RESEND_TIMEOUT: Duration = ms(400);
+/// The shortest time between two Rejoin entries that a lane carries for one peer.
+pub const MIN_REJOIN_INTERVAL: Duration = ms(500);
+/// The time between two start-up queries.
+pub const QUERY_INTERVAL: Duration = ms(500);
+/// The time between two submissions of the own Rejoin entry.
+pub const REJOIN_INTERVAL: Duration = ms(1000);
+/// How long the live path gets to reach a certified height.
+pub const LIVE_PATH_TIMEOUT: Duration = ms(300);
+/// The time between two requests for a download.
+pub const CATCH_UP_INTERVAL: Duration = ms(200);

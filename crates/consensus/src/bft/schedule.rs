@@ -1,17 +1,14 @@
 //! B5: the order of leaders.
 
 use std::cmp::Reverse;
-use std::time::Duration;
 
 use kiravale_types::{
     ChainState, Committee, Digest, Epoch, Timestamp, ValidatorIndex, ValidatorSet, View,
 };
 
-use super::TermLength;
+use crate::policy::{BASE_SKIP_DURATION, MAX_SKIP_DURATION};
 
-/// A failed leader is skipped for this long, doubled once per recent failure.
-const BASE_SKIP_DURATION: Duration = Duration::from_secs(15);
-const MAX_SKIP_DURATION: Duration = Duration::from_secs(1800);
+use super::TermLength;
 
 /// Returns the permutation through which the terms of `epoch` rotate, before any is skipped.
 pub fn get_leader_order(committee: &Committee, epoch: Epoch) -> Vec<ValidatorIndex> {

@@ -3,23 +3,15 @@
 use std::time::Duration;
 
 use crate::environment::Environment;
+use crate::policy::{
+    EXCHANGE_MARGIN, FAILING_VIEW_DELAY, MAX_EXCHANGE_GROWTH, MAX_PREMATURE_STEP_GROWTH,
+    MAX_STEP_GROWTH, PREMATURE_TIMEOUT_MEMORY, STEP_MARGIN,
+};
 
-/// The part of the step timeout that does not depend on round trips: verification and fsync.
-const STEP_MARGIN: Duration = Duration::from_millis(520);
-const EXCHANGE_MARGIN: Duration = Duration::from_millis(90);
-/// The most that doubling adds to a timeout. The view that is under way when the network recovers
-/// can last a data timeout and a step timeout, and the next must commit within 5 s.
-const MAX_EXCHANGE_GROWTH: Duration = Duration::from_millis(200);
-const MAX_STEP_GROWTH: Duration = Duration::from_millis(600);
-/// The same after premature timeouts, which show that a quorum needs the time.
-const MAX_PREMATURE_STEP_GROWTH: Duration = Duration::from_millis(2600);
 /// After this many nullified views beyond f, more than f validators are probably faulty. Each view
 /// then starts with [`FAILING_VIEW_DELAY`], because its certificate is kept until a finalization.
 const MAX_UNDELAYED_VIEW_COUNT: u32 = 16;
-const FAILING_VIEW_DELAY: Duration = Duration::from_millis(250);
 const MAX_DOUBLING_COUNT: u32 = 6;
-/// How long one premature timeout keeps the timeouts doubled.
-const PREMATURE_TIMEOUT_MEMORY: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
 pub(super) struct Timeouts {

@@ -1,7 +1,6 @@
 //! Collects what the kernel needs to check a proposal, and adds the conditions of R5, B5, S4 and S5.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use kiravale_kernel::{JustifiedProposal, Verified};
 use kiravale_types::{BatchId, ChainState, EntryKind, View};
@@ -9,11 +8,9 @@ use kiravale_types::{BatchId, ChainState, EntryKind, View};
 use super::Bft;
 use crate::BftProposal;
 use crate::instance::Context;
+use crate::policy::OMISSION_MARGIN;
 use crate::readiness::{NotReady, Readiness, require_condition};
 use crate::switch_policy::is_seal_acceptable;
-
-/// B5: the margin, beyond two round trips, before an available batch counts as omitted.
-const OMISSION_MARGIN: Duration = Duration::from_millis(380);
 
 /// The kernel's approval of a proposal, and the built state at its head.
 pub(super) type ValidProposal = (JustifiedProposal, Arc<ChainState>);

@@ -6,10 +6,7 @@ use kiravale_types::{Height, ValidatorIndex};
 
 use crate::Action;
 use crate::environment::Environment;
-
-/// How long the live path gets to reach a certified height.
-const LIVE_PATH_TIMEOUT: Duration = Duration::from_millis(300);
-const REPEAT_INTERVAL: Duration = Duration::from_millis(200);
+use crate::policy::{CATCH_UP_INTERVAL, LIVE_PATH_TIMEOUT};
 
 #[derive(Default)]
 pub(crate) struct CatchUp {
@@ -44,7 +41,7 @@ impl CatchUp {
         if self.last_request.0 != height {
             self.last_request = (height, Duration::ZERO);
         }
-        if self.is_active && env.is_interval_due(&mut self.last_request.1, REPEAT_INTERVAL) {
+        if self.is_active && env.is_interval_due(&mut self.last_request.1, CATCH_UP_INTERVAL) {
             let is_ahead = |&peer: &ValidatorIndex| {
                 env.peers.get_heartbeat(peer).is_some_and(|heartbeat| heartbeat.height > height)
             };

@@ -22,15 +22,9 @@ use kiravale_types::{
 pub(crate) use self::vote_history::VoteHistory;
 use crate::environment::Environment;
 use crate::lane::{Lanes, OwnLane};
+use crate::policy::{INVALID_EVIDENCE_PENALTY, MAX_PUBLISH_DELAY, PUBLISH_DELAY};
 use crate::{Config, Message, Recipient};
 
-/// How long evidence may stay uncommitted before this validator publishes it, or does so again.
-/// The delay doubles each time, up to the maximum.
-const PUBLISH_DELAY: Duration = Duration::from_secs(2);
-const MAX_PUBLISH_DELAY: Duration = Duration::from_secs(16);
-/// After invalid evidence from a peer, its next evidence is dropped unverified for this long. The
-/// peer is not counted as faulty, because it may know other validator sets.
-const INVALID_EVIDENCE_PENALTY: Duration = Duration::from_secs(1);
 /// The batches that one arriving batch is compared with. More than one exists only if some are
 /// not correctly signed.
 const MAX_COMPARED_BATCH_COUNT: usize = 4;

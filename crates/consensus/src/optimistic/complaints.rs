@@ -12,11 +12,8 @@ use kiravale_types::{
 
 use crate::environment::Environment;
 use crate::instance::Context;
+use crate::policy::{COMPLAINT_INTERVAL, COMPLAINT_LIFETIME};
 use crate::{Message, Recipient, tally};
-
-const REPEAT_INTERVAL: Duration = Duration::from_millis(500);
-/// A complaint counts for this long after it arrives, so that separate incidents do not add up.
-const COMPLAINT_LIFETIME: Duration = Duration::from_millis(1200);
 
 /// F5: since when the oldest uncommitted work of each kind has been pending.
 #[derive(Default, Clone, Copy)]
@@ -99,7 +96,7 @@ impl Complaints {
         }
         for cause in find_causes(context, sequencer, pending_work) {
             let env = &mut context.env;
-            if env.is_interval_due(self.repeat_at.entry(cause).or_default(), REPEAT_INTERVAL) {
+            if env.is_interval_due(self.repeat_at.entry(cause).or_default(), COMPLAINT_INTERVAL) {
                 let complaint = env.sign(Complaint { epoch, cause });
                 env.count_branch("complaint_sent");
                 env.send(Recipient::All, Message::Complaint(complaint));

@@ -22,10 +22,8 @@ pub use self::reconstruction::{
 pub(crate) use self::witness::Witness;
 use crate::environment::Environment;
 use crate::instance::Context;
+use crate::policy::{QUERY_INTERVAL, REJOIN_INTERVAL};
 use crate::{Message, Phase, Recipient, Record, StateRecord, SyncTicket};
-
-const QUERY_INTERVAL: Duration = Duration::from_millis(500);
-const REJOIN_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct Recovery {
     is_starting: bool,

@@ -7,9 +7,7 @@ use kiravale_types::{Committee, EntryKind, Request, Signed, ValidatorIndex, Vote
 
 use crate::Message;
 use crate::environment::Environment;
-
-/// The shortest time between two Rejoin entries that a lane carries for one peer.
-const MIN_REJOIN_INTERVAL: Duration = Duration::from_millis(500);
+use crate::policy::MIN_REJOIN_INTERVAL;
 
 pub(crate) struct Witness(Vec<PeerRecord>);
 

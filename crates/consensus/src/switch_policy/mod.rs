@@ -35,10 +35,8 @@ pub(crate) use self::set_change::build_set_change;
 use self::suspicion::Suspicions;
 use crate::chain::Chain;
 use crate::environment::Environment;
+use crate::policy::CHECK_LEAD_TIME;
 use crate::{DamageReport, Message, Recipient};
-
-/// A check starts this long before the last observation window ends.
-const CHECK_LEAD_TIME: Duration = Duration::from_millis(500);
 
 pub(crate) struct SwitchPolicy {
     pub observation: Observation,

@@ -5,8 +5,8 @@ use std::time::Duration;
 use kiravale_types::{ChainState, Committee, ValidatorIndex};
 
 use crate::environment::Environment;
+use crate::policy::MAX_OBSERVATION_WINDOW;
 
-const MAX_OBSERVATION_WINDOW: Duration = Duration::from_secs(600);
 /// One late sample outweighs this many timely ones, so that 5% of samples may be late.
 const LATE_SAMPLE_WEIGHT: u32 = 19;
 /// The lateness at which a window starts again: a stall of a few heartbeats stays below it.

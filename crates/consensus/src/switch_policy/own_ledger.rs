@@ -6,12 +6,8 @@ use kiravale_types::{ChainState, Epoch, Height, Position, PositionRange, Timesta
 
 use super::suspicion::MAX_RANGE_COUNT;
 use crate::environment::Environment;
+use crate::policy::{CHECK_INTERVAL, DAMAGE_REPORT_INTERVAL};
 use crate::{Action, DamageReport, Message, Recipient};
-
-/// The time between two checks of the ledger, and between two statements.
-const CHECK_INTERVAL: Duration = Duration::from_secs(2);
-/// A report is repeated, so that a peer that missed it or restarted learns of it.
-const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct OwnLedger {
@@ -91,7 +87,7 @@ impl OwnLedger {
 
     pub fn poll_report(&mut self, env: &mut Environment) {
         if let Some(report) = &self.report
-            && env.is_interval_due(&mut self.report_at, REPORT_INTERVAL)
+            && env.is_interval_due(&mut self.report_at, DAMAGE_REPORT_INTERVAL)
         {
             env.send(Recipient::All, Message::DamageReport(report.clone()));
         }

@@ -1,15 +1,10 @@
 //! S4, S5: the conditions on a seal beyond those that the kernel checks (S3).
 
-use std::time::Duration;
-
 use kiravale_types::{ChainState, LedgerMatch, Seal, Timestamp};
 
 use super::sequencer_choice::choose_sequencer;
 use crate::instance::Context;
-
-/// S4: the minimum duration of a BFT epoch, doubled by each recent abort.
-const BASE_EPOCH_DURATION: Duration = Duration::from_millis(500);
-const MAX_EPOCH_DURATION: Duration = Duration::from_secs(60);
+use crate::policy::{BASE_EPOCH_DURATION, MAX_EPOCH_DURATION};
 
 /// Returns whether to vote for `seal`, which satisfies S3, in a block on `parent` with `timestamp`.
 pub(crate) fn is_seal_acceptable(

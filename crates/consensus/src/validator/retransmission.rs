@@ -6,11 +6,9 @@ use kiravale_types::{Committee, Epoch, Height, ValidatorIndex, View, VoteKind};
 
 use super::Validator;
 use crate::instance::Context;
+use crate::policy::RESEND_TIMEOUT;
 use crate::{Heartbeat, Message, Recipient};
 
-/// How long a validator, or a peer behind it, makes no progress before messages are resent. The
-/// quorum round trip is added.
-const RESEND_TIMEOUT: Duration = Duration::from_millis(400);
 /// Older nullifications are not resent. A peer that lacks them fetches them (B1).
 const RESENT_TERM_COUNT: u64 = 16;
 
