@@ -110,6 +110,8 @@ pub struct FlowReport {
     pub grant_bytes_s: u32,
     /// The rate at which the sender forwards copies of the receiver's batches.
     pub relay_quota_bytes_s: u32,
+    /// What the sender's queues add to a batch that it forwards.
+    pub relay_delay_ms: u16,
     /// The incarnation and sequence number up to which the sender has the receiver's lane.
     pub received_slot: Option<(Incarnation, u64)>,
     /// Whether the sender uses others' verifications instead of verifying every batch (L4).

@@ -10,8 +10,8 @@ use super::relay_groups::{Group, select_groups};
 use crate::environment::Environment;
 use crate::peers::select_lowest;
 use crate::policy::{
-    COPY_BURST, MIN_COPY_COUNT, PREFERRED_COPY_FRACTION, RELAY_BURST, RELAY_LOSS_DELAY,
-    RELAY_PENALTY_DURATION, TOLERATED_COPY_FRACTION, WINDOW_DURATION,
+    COPY_BURST, HIDDEN_DETOUR, MIN_COPY_COUNT, PREFERRED_COPY_FRACTION, RELAY_BURST,
+    RELAY_LOSS_DELAY, RELAY_PENALTY_DURATION, TOLERATED_COPY_FRACTION, WINDOW_DURATION,
 };
 use crate::{Action, Heartbeat, Recipient, Route};
 
@@ -148,9 +148,18 @@ impl Dissemination {
         let mut groups: Vec<_> =
             leaders.map(|relay| Group { relay, members: ValidatorSet::default() }).collect();
         recipients.sort_by_key(|&peer| Reverse(peers.get_unloaded_round_trip(peer)));
+        let get_relay_delay = |relay| {
+            Duration::from_millis(
+                peers.get_flow_report(relay).map_or(0, |it| it.relay_delay_ms.into()),
+            )
+        };
         let get_detour = |relay, member| {
             let is_penalized = self.penalties.contains_key(&(relay, member));
-            peers.get_detour(relay, member) + RELAY_LOSS_DELAY * u32::from(is_penalized)
+            // A slow relay is worth using only where a detour would be.
+            let excess_delay = get_relay_delay(relay).saturating_sub(HIDDEN_DETOUR);
+            peers.get_detour(relay, member)
+                + excess_delay
+                + RELAY_LOSS_DELAY * u32::from(is_penalized)
         };
         // A relay near the owner is no detour for anyone, and is saved for those with no other.
         let get_round_trip = |peer| peers.get_unloaded_round_trip(peer);
@@ -163,7 +172,7 @@ impl Dissemination {
             let mut quota = self.relay_quotas[relay.as_usize()].clone();
             // A relay sends at the speed of its link, which is several times its quota.
             (is_responsive && quota.try_take_tokens(member_count * byte_count, now))
-                .then(|| quota.get_refill_duration(now) / 4)
+                .then(|| get_relay_delay(relay) + quota.get_refill_duration(now) / 4)
                 .filter(|&delay| delay <= RELAY_BURST)
                 .map(|delay| delay + get_proximity_cost(relay))
         };

@@ -71,10 +71,12 @@ impl Validator {
         let summary = self.instance.get_summary();
         let saturate_rate = |rate: u64| rate.try_into().unwrap_or(u32::MAX);
         let target_height = self.catch_up.get_target_height();
+        let relay_delay = env.get_congestion() + env.grants.uplink.backlog;
         let flow = FlowReport {
             demand_bytes_s: saturate_rate(self.own_demand),
             grant_bytes_s: saturate_rate(env.grants.own_grant),
             relay_quota_bytes_s: saturate_rate(self.forwarding.get_quota(peer)),
+            relay_delay_ms: relay_delay.as_millis().try_into().unwrap_or(u16::MAX),
             received_slot: lanes.find_received_slot(chain.get_committed(), peer),
             needs_statements: needs_statements(env),
             is_subscribed: !self.catch_up.is_active() || chain.tree.is_within_depth(target_height),
