@@ -47,6 +47,8 @@ pub const MIN_GRANTED_FRACTION: f64 = 0.25;
 pub const CAPACITY_DECAY_TIME: Duration = ms(1000);
 /// The time constant with which the estimate grows at no backlog, or sheds an unused part.
 pub const CAPACITY_GROWTH_TIME: Duration = ms(600);
+/// Above the rate of the last congestion, growth takes this long to regain its speed.
+pub const PROBING_TIME: Duration = ms(5000);
 /// The estimate grows to this multiple of the lanes' total rate.
 pub const CAPACITY_HEADROOM: f64 = 2.0;
 /// This many lanes can start a burst at the same time without exceeding the spare capacity.
@@ -55,6 +57,11 @@ pub const BURSTING_LANE_COUNT: u64 = 3;
 pub const NORMAL_SYNC_DURATION: Duration = ms(150);
 /// The part of the uplink for batches. The remainder is for parity, headers, votes and replies.
 pub const BATCH_UPLINK_FRACTION: f64 = 0.7;
+/// The part of the batches' uplink that all lanes together may use. No scheduler gives votes priority on
+/// a downlink, so it needs more slack.
+pub const DOWNLINK_FRACTION: f64 = 0.8;
+/// A lane may always grow by this factor between two heartbeats, within its grant.
+pub const MIN_LANE_GROWTH: f64 = 1.25;
 /// How far an owner may send ahead of its rate.
 pub const SEND_BURST: Duration = ms(50);
 /// How far a lane may be ahead of its rate at a receiver, whose link may have stalled.

@@ -5,7 +5,9 @@ use std::time::Duration;
 use kiravale_types::{Batch, Committee, TokenBucket, ValidatorIndex, ValidatorSet};
 
 use crate::environment::Environment;
-use crate::policy::{BURSTING_LANE_COUNT, MIN_COPY_COUNT, PREFERRED_COPY_FRACTION, RELAY_BURST};
+use crate::policy::{
+    BURSTING_LANE_COUNT, BUSY_BYTES_PER_S, MIN_COPY_COUNT, PREFERRED_COPY_FRACTION, RELAY_BURST,
+};
 use crate::{Action, Recipient, Route};
 
 pub(crate) struct Forwarding {
@@ -39,7 +41,7 @@ impl Forwarding {
         self.total.set_rate(spare_rate, now);
         let mean_rate = grants.get_total_rate() / size;
         let get_excess = |owner| grants.get_lane_rate(owner).saturating_sub(mean_rate);
-        let base_weight = 1 + mean_rate / 2;
+        let base_weight = mean_rate.max(BUSY_BYTES_PER_S) / 2;
         let peers = config.committee.iter_validators().filter(|&owner| owner != config.own_index);
         let total_weight = peers.map(get_excess).sum::<u64>() + BURSTING_LANE_COUNT * base_weight;
         for (owner, quota) in config.committee.iter_validators().zip(&mut self.quotas) {

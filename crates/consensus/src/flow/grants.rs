@@ -15,8 +15,8 @@ use super::compute_batch_cost;
 use crate::Config;
 use crate::peers::{Peers, select_lowest};
 use crate::policy::{
-    BATCH_UPLINK_FRACTION, BURSTING_LANE_COUNT, CAPACITY_HEADROOM, COPY_BURST, MIN_COPY_COUNT,
-    RESERVED_BYTES_PER_S,
+    BATCH_UPLINK_FRACTION, BURSTING_LANE_COUNT, COPY_BURST, DOWNLINK_FRACTION, MIN_COPY_COUNT,
+    MIN_LANE_GROWTH, RESERVED_BYTES_PER_S,
 };
 
 pub(crate) struct Grants {
@@ -38,6 +38,8 @@ pub(crate) struct Grants {
     pub is_overloaded: bool,
     /// Per lane, the cost that has arrived, decayed by half at each update.
     received_costs: Vec<usize>,
+    /// The time in which it arrived, decayed likewise.
+    received_duration: Duration,
     /// Per lane, the part of its demand that a quorum grants.
     lane_rates: Vec<u64>,
     updated_at: Duration,
@@ -47,13 +49,8 @@ impl Grants {
     pub fn new(config: &Config, peers: &Peers, now: Duration) -> Self {
         let uplink_mbit_s = config.parameters.uplink_mbit_s.map_or(u32::MAX, u32::from);
         let uplink_rate = f64::from(uplink_mbit_s) * 125e3 * BATCH_UPLINK_FRACTION;
-        // The link is assumed symmetric, and every lane but the own one arrives on it.
-        let size = config.committee.get_size() as f64;
         let mut grants = Self {
-            processor: Capacity::new(
-                RESERVED_BYTES_PER_S as f64,
-                uplink_rate * size / (size - 1.0),
-            ),
+            processor: Capacity::new(RESERVED_BYTES_PER_S as f64, f64::MAX),
             uplink: Capacity::new(uplink_rate, uplink_rate),
             sent_bytes: 0,
             uplink_budget: TokenBucket::new(0, COPY_BURST),
@@ -62,6 +59,7 @@ impl Grants {
             receive_rate: 0,
             is_overloaded: false,
             received_costs: vec![0; config.committee.get_size()],
+            received_duration: Duration::ZERO,
             lane_rates: Vec::new(),
             updated_at: now,
         };
@@ -79,25 +77,22 @@ impl Grants {
         now: Duration,
     ) {
         let committee = &config.committee;
+        let received_rates = self.take_received_rates(config, now);
         // A false demand would take capacity from the other lanes at no cost to its sender.
-        let sampled_duration =
-            2 * now.saturating_sub(self.updated_at).max(config.parameters.heartbeat_interval / 2);
-        let get_demand = |owner: ValidatorIndex| {
-            let declared: u64 =
-                peers.get_flow_report(owner).map_or(0, |it| it.demand_bytes_s.into());
-            let received_rate =
-                self.received_costs[owner.as_usize()] as f64 / sampled_duration.as_secs_f64();
-            let limit = ((CAPACITY_HEADROOM * received_rate) as u64).max(get_reserved_rate(config));
+        let get_demand = |(owner, &received_rate): (ValidatorIndex, &u64)| {
             if owner == config.own_index {
-                own_demand.min(u32::MAX.into())
-            } else {
-                declared.clamp(received_rate as u64, limit)
+                return own_demand.min(u32::MAX.into());
             }
+            let declared = peers.get_flow_report(owner).map_or(0, |it| it.demand_bytes_s);
+            u64::from(declared)
+                .clamp(received_rate, get_reserved_rate(config).max(2 * received_rate))
         };
-        let demands: Vec<_> = committee.iter_validators().map(get_demand).collect();
-        self.received_costs.iter_mut().for_each(|cost| *cost /= 2);
+        let demands: Vec<_> =
+            committee.iter_validators().zip(&received_rates).map(get_demand).collect();
         self.update_capacities(config, backlogs, now);
-        let granted_rate = self.processor.get_rate();
+        // The average validator sends as much as it receives, and the link is assumed symmetric.
+        let link_rate = self.uplink.get_rate() as f64 * DOWNLINK_FRACTION;
+        let granted_rate = self.processor.get_rate().min(link_rate as u64);
         self.own_grant = compute_grant(granted_rate, &demands);
         self.is_overloaded = demands.iter().sum::<u64>() > granted_rate;
 
@@ -114,7 +109,16 @@ impl Grants {
         let lowest_grant = get_highest(grants.len()).unwrap_or(self.own_grant);
         let common_grant = quorum_grant.min(lowest_grant.max(guaranteed));
         let copy_count = MIN_COPY_COUNT.min(committee.get_size() - 1) as u64;
-        self.send_rate = common_grant.min(self.uplink.get_rate() / copy_count);
+        // If all lanes grew at once, they would not exceed the capacity before the grants fall.
+        let headroom = granted_rate as f64 / (1 + received_rates.iter().sum::<u64>()) as f64;
+        let grown_rate = (1 + received_rates[config.own_index.as_usize()]) as f64
+            * headroom.max(MIN_LANE_GROWTH);
+        let growth_limit = if headroom > BURSTING_LANE_COUNT as f64 {
+            u64::MAX
+        } else {
+            get_reserved_rate(config).max(grown_rate as u64)
+        };
+        self.send_rate = common_grant.min(growth_limit).min(self.uplink.get_rate() / copy_count);
         // Faulty validators can tell an owner higher grants than they tell this validator.
         let weak_quorum_grant = get_highest(committee.get_weak_quorum()).unwrap_or(0);
         self.receive_rate = weak_quorum_grant.max(self.own_grant) * 5 / 4;
@@ -136,6 +140,17 @@ impl Grants {
 
     pub fn get_total_rate(&self) -> u64 {
         self.lane_rates.iter().sum()
+    }
+
+    /// Returns the moving average of each lane's rate.
+    fn take_received_rates(&mut self, config: &Config, now: Duration) -> Vec<u64> {
+        self.received_duration += now.saturating_sub(self.updated_at);
+        let duration = self.received_duration.max(config.parameters.heartbeat_interval / 2);
+        let get_rate = |&cost| (cost as f64 / duration.as_secs_f64()) as u64;
+        let rates = self.received_costs.iter().map(get_rate).collect();
+        self.received_costs.iter_mut().for_each(|cost| *cost /= 2);
+        self.received_duration /= 2;
+        rates
     }
 
     fn update_capacities(&mut self, config: &Config, backlogs: Backlogs, now: Duration) {

@@ -104,8 +104,9 @@ impl Lanes {
         first_sequence: u64,
         holders: ValidatorSet,
     ) {
-        // The nearest peer has probably received the batch too, though it has not said so.
-        let holders = holders.union(env.peers.get_nearest(tip.owner));
+        // A neighbor has probably received the batch too, though it has not said so.
+        let holders =
+            holders.union(env.peers.find_neighbor(tip.owner, env.timing.quorum_round_trip / 4));
         let mut next = Some(tip);
         while let Some(id) =
             next.filter(|id| id.sequence >= first_sequence && self.committed_cut.is_below(id))

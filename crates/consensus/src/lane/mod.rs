@@ -109,6 +109,7 @@ impl Lanes {
 
     /// Takes a batch that this validator signed, whose requests it verified at admission.
     pub fn insert_own_batch(&mut self, env: &mut Environment, batch: Batch) {
+        env.grants.record_received_batch(&batch);
         self.store(env, batch.clone());
         self.handle_verified(env, batch.get_id(), true);
         env.log(Record::Batch(batch));

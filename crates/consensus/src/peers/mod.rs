@@ -183,10 +183,18 @@ impl Peers {
         peers
     }
 
-    /// Returns the nearest live peer but `excluded`, as a set that is empty if there is none.
-    pub fn get_nearest(&self, excluded: ValidatorIndex) -> ValidatorSet {
+    /// Returns the nearest live peer but `excluded`, as a set that is empty beyond `max_round_trip`.
+    pub fn find_neighbor(
+        &self,
+        excluded: ValidatorIndex,
+        max_round_trip: Duration,
+    ) -> ValidatorSet {
         let peers = self.alive.iter().filter(|&peer| peer != self.own_index && peer != excluded);
-        peers.min_by_key(|&peer| self.get_round_trip(peer)).into_iter().collect()
+        peers
+            .min_by_key(|&peer| self.get_round_trip(peer))
+            .filter(|&peer| self.get_unloaded_round_trip(peer) <= max_round_trip)
+            .into_iter()
+            .collect()
     }
 
     pub fn get_alive(&self) -> ValidatorSet {

@@ -24,7 +24,7 @@ impl Validator {
             ("grant_bytes_per_second", "The rate that it grants to each lane.", grants.own_grant),
             (
                 "processor_capacity_bytes_per_second",
-                "The total that it grants.",
+                "The total that it can process.",
                 grants.processor.get_rate(),
             ),
             (

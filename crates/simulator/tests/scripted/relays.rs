@@ -77,7 +77,11 @@ fn faulty_owner_cannot_fill_the_uplink_of_a_relay() {
             script.run_for_ms(1)?;
         }
         let uplink_bytes = 3 * UPLINK_MBIT_S as usize * 125_000;
-        assert!((1..uplink_bytes / 2).contains(&(copy_count.get() * PAYLOAD_BYTES)));
+        assert!(
+            (1..uplink_bytes / 2).contains(&(copy_count.get() * PAYLOAD_BYTES)),
+            "{}",
+            copy_count.get()
+        );
         Ok(())
     });
 }
