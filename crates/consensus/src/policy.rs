@@ -44,7 +44,7 @@ pub const BACKLOG_DRAIN_TIME: Duration = ms(600);
 /// The lowest fraction of the capacity that is granted while a backlog drains.
 pub const MIN_GRANTED_FRACTION: f64 = 0.25;
 /// The time in which the capacity's estimate follows a reduction of the grants.
-pub const CAPACITY_DECAY_TIME: Duration = ms(1000);
+pub const CAPACITY_DECAY_TIME: Duration = ms(2000);
 /// The time constant with which the estimate grows at no backlog, or sheds an unused part.
 pub const CAPACITY_GROWTH_TIME: Duration = ms(600);
 /// Above the rate of the last congestion, growth takes this long to regain its speed.

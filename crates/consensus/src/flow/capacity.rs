@@ -3,9 +3,8 @@
 use std::time::Duration;
 
 use crate::policy::{
-    BACKLOG_DRAIN_TIME, BUSY_BYTES_PER_S, CAPACITY_DECAY_TIME, CAPACITY_GROWTH_TIME,
-    CAPACITY_HEADROOM, MIN_CAPACITY_BYTES_PER_S, MIN_GRANTED_FRACTION, PROBING_TIME,
-    TARGET_BACKLOG,
+    BACKLOG_DRAIN_TIME, CAPACITY_DECAY_TIME, CAPACITY_GROWTH_TIME, CAPACITY_HEADROOM,
+    MIN_CAPACITY_BYTES_PER_S, MIN_GRANTED_FRACTION, PROBING_TIME, TARGET_BACKLOG,
 };
 
 /// A proportional-integral controller that holds a backlog at [`TARGET_BACKLOG`].
@@ -14,8 +13,13 @@ pub(crate) struct Capacity {
     provisioned_rate: f64,
     max_rate: f64,
     estimate: f64,
-    /// The rate in use when the backlog last rose above its target, and the time since it fell.
-    congestion: (f64, Duration),
+    /// The mean rate in use during the last congestion. That began and ended with the same backlog,
+    /// so the resource worked at this rate.
+    congested_rate: f64,
+    /// The updates of the current congestion.
+    congested_count: u32,
+    /// The time since the last congestion.
+    calm_duration: Duration,
     last_sample: Duration,
     /// The lower of the last two samples.
     pub backlog: Duration,
@@ -28,7 +32,9 @@ impl Capacity {
             provisioned_rate,
             max_rate,
             estimate,
-            congestion: (f64::MAX, PROBING_TIME),
+            congested_rate: f64::MAX,
+            congested_count: 0,
+            calm_duration: PROBING_TIME,
             last_sample: Duration::ZERO,
             backlog: Duration::ZERO,
         }
@@ -46,12 +52,14 @@ impl Capacity {
         self.backlog = std::mem::replace(&mut self.last_sample, backlog).min(backlog);
         let backlog = self.backlog;
         let step = elapsed.div_duration_f64(CAPACITY_GROWTH_TIME);
-        let (congested_rate, calm_duration) = self.congestion;
         if backlog > TARGET_BACKLOG {
             // A backlog on an idle ledger is a stall, and says nothing of the capacity.
-            let rate = if used_rate < BUSY_BYTES_PER_S as f64 { f64::MAX } else { used_rate };
-            self.congestion =
-                (if calm_duration.is_zero() { congested_rate } else { rate }, Duration::ZERO);
+            if used_rate >= MIN_CAPACITY_BYTES_PER_S as f64 {
+                let weight = 1.0 / f64::from(self.congested_count + 1);
+                self.congested_rate = (1.0 - weight) * self.congested_rate + weight * used_rate;
+                (self.congested_count, self.calm_duration) =
+                    (self.congested_count + 1, Duration::ZERO);
+            }
             // An unused part of the estimate would delay the effect of the reduction.
             let reduction = self.compute_reduction();
             if (MIN_CAPACITY_BYTES_PER_S as f64..previous_rate).contains(&used_rate) {
@@ -62,13 +70,11 @@ impl Capacity {
             let slack = 1.0 - backlog.div_duration_f64(TARGET_BACKLOG);
             let limit = self.provisioned_rate.max(CAPACITY_HEADROOM * used_rate);
             // A link that drops packets shows no backlog until it is too late, so probing is slow.
-            self.congestion.1 = (calm_duration + elapsed).min(PROBING_TIME);
-            let is_probing = self.estimate >= congested_rate;
-            let speed = if is_probing {
-                slack * calm_duration.div_duration_f64(PROBING_TIME)
-            } else {
-                slack
-            };
+            let calm_fraction = self.calm_duration.div_duration_f64(PROBING_TIME);
+            let speed =
+                if self.estimate < self.congested_rate { slack } else { slack * calm_fraction };
+            self.congested_count = 0;
+            self.calm_duration = (self.calm_duration + elapsed).min(PROBING_TIME);
             let grown = self.estimate * (1.0 + step * speed * speed);
             self.estimate = limit.clamp(self.estimate / (1.0 + step), grown);
         }
