@@ -65,7 +65,7 @@ class ClientConfig:
     is_ordered: bool = False
     #: The time from signing a record to its `expires_at`.
     request_lifetime_s: float = 300
-    #: How long a request stays unanswered before a second validator is tried.
+    #: A request that stays unanswered for twice this time is sent to a second validator.
     response_timeout_s: float = 1.2
     #: The most submissions without an outcome.
     max_pending_requests: int = 4096

@@ -4,6 +4,7 @@
 //! client first *hedges*: it sends one request to another validator as well. Once that commits, the
 //! ledger works. If older requests are still late after a grace period, a *survey* asks other
 //! validators whether the cluster is overloaded, and the client leaves only if f + 1 deny it.
+//! If its validator reports congestion, overload is the likely cause, so the survey comes first.
 //!
 //! Faulty validators can cause a real overload, so it excuses only what an honest validator does
 //! then: it gives credit late, but answers an uploaded request within seconds.
@@ -40,10 +41,8 @@ const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 #[derive(Default)]
 pub(super) struct Hedges {
     running: Vec<Hedge>,
-    /// A hedge that has committed.
+    /// A hedge that has committed, or that waits for its survey.
     suspicion: Option<(Hedge, Stage)>,
-    /// The target of the last hedge that met an overload. Its stream is still open.
-    last_target: Option<ValidatorIndex>,
     /// The units that the budget lacks of [`MAX_BUDGET`].
     spent_budget: u32,
     /// The hedges that committed since the last timely certificate. A validator that drops
@@ -64,6 +63,8 @@ struct Hedge {
     is_sent: bool,
     /// Whether its cause is a wait for credit. It then takes whichever request waits next.
     is_for_credit: bool,
+    /// Whether the survey precedes it.
+    is_surveyed_first: bool,
 }
 
 enum Stage {
@@ -148,29 +149,34 @@ impl<T: PendingRequest> Submitter<T> {
         if now < since + timeout {
             return (since + timeout).max(now + MIN_CHECK_INTERVAL);
         }
+        let is_congested = self.streams.get(&suspect).is_some_and(Stream::is_congested);
         if self.hedges.suspicion.is_none() && self.hedges.spend_budget() {
             let running = &mut self.hedges.running;
             if running.len() >= MAX_HEDGE_COUNT.min(self.config.validator_count - 1).max(1) {
                 running.remove(0);
             }
             let is_eligible = |it| it != suspect && running.iter().all(|hedge| hedge.target != it);
-            if let Some(target) = self.router.choose_eligible(
-                is_eligible,
-                self.hedges.last_target.take().as_slice(),
-                now,
-            ) {
-                running.push(Hedge {
+            if let Some(target) = self.router.choose_eligible(is_eligible, &[], now) {
+                let hedge = Hedge {
                     sequence,
                     suspect,
                     target,
                     started_at: now,
                     is_sent: false,
                     is_for_credit: self.queue.get_holder(sequence).is_none(),
-                });
+                    is_surveyed_first: is_congested && !is_overloaded,
+                };
+                if hedge.is_surveyed_first {
+                    let survey =
+                        Survey::new(self.router.shuffle_validators(), suspect, target, now);
+                    self.hedges.suspicion = Some((hedge, Stage::Survey(survey)));
+                    self.check_suspicion(now);
+                } else {
+                    running.push(hedge);
+                }
             }
         }
         // Congestion may be that of the cluster, where each further hedge adds a handshake to it.
-        let is_congested = self.streams.get(&suspect).is_some_and(Stream::is_congested);
         now + self.router.add_jitter(if is_congested { 2 * interval } else { interval })
     }
 
@@ -266,6 +272,7 @@ impl<T: PendingRequest> Submitter<T> {
             Stage::OverloadGracePeriod { .. } => return,
             _ if self.hedges.is_overloaded(now) => return self.extend_grace_period(hedge, now),
             _ if !self.is_suspect_late(&hedge) => return,
+            _ if hedge.is_surveyed_first => return self.leave_suspect(&hedge, now),
             _ => Survey::new(self.router.shuffle_validators(), hedge.suspect, hedge.target, now),
         };
         match survey.poll_verdict(&mut self.actions, now) {
@@ -274,9 +281,13 @@ impl<T: PendingRequest> Submitter<T> {
                 let (shortest, longest) = OVERLOAD_VALIDITY.into_inner();
                 let duration =
                     self.hedges.get_last_validity(now).map_or(shortest, |it| (2 * it).min(longest));
-                self.hedges.last_target = Some(hedge.target);
                 self.hedges.overload = Some((now + self.router.add_jitter(duration), duration));
-                self.extend_grace_period(hedge, now);
+                if !hedge.is_surveyed_first {
+                    self.extend_grace_period(hedge, now);
+                }
+            }
+            Some(Verdict::NotOverloaded) if hedge.is_surveyed_first => {
+                self.hedges.running.push(hedge)
             }
             Some(Verdict::NotOverloaded) if self.is_suspect_late(&hedge) => {
                 self.leave_suspect(&hedge, now);

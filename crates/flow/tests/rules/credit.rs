@@ -33,7 +33,7 @@ fn new_streams_upload_before_their_first_credit() {
     assert_eq!(count_delayed_uploads(&model, Duration::ZERO), 0);
 }
 
-/// Hedges commit here, so a client that left whenever one does would resend and never settle.
+/// A hedge would commit here, so a client that left whenever one does would resend and never settle.
 #[test]
 fn overload_queues_at_the_clients_and_keeps_the_lanes_full() {
     for (lane_rate, rate, byte_count, delay_ms) in [
