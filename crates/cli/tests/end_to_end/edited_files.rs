@@ -80,15 +80,17 @@ async fn optimistic_mode_does_not_return_while_an_edit_is_on_disk() -> Result<()
     let mut mappings = paths.each_ref().map(|path| SharedMapping::open(path));
     // Both files pass the checks of one BFT epoch first.
     switch_modes(&mut cluster, VALIDATORS[1]).await?;
-    // In a segment it lies in a block's header, which no read of entries meets.
-    let offset = 20;
-    let originals = mappings.each_mut().map(|mapping| {
-        let original = mapping.get_bytes()[offset];
-        overwrite_bytes(mapping.get_bytes(), offset, &[!original]);
-        original
-    });
+    // No read of entries meets a block's header, and the scrub reaches late offsets last.
+    let set_hash = cluster.certificates[0].head.header.validator_set_hash.0;
+    let mut offsets = mappings.each_mut().map(|mapping| mapping.get_bytes().len() * 3 / 4);
+    offsets[0] += memmem::find(&mappings[0].get_bytes()[offsets[0]..], &set_hash).unwrap();
+    let read_bytes = || [0, 1].map(|index| fs::read(&paths[index]).unwrap()[offsets[index]]);
+    let originals = read_bytes();
+    for (index, mapping) in mappings.iter_mut().enumerate() {
+        overwrite_bytes(mapping.get_bytes(), offsets[index], &[!originals[index]]);
+    }
     switch_modes(&mut cluster, VALIDATORS[0]).await?;
-    assert_eq!(paths.map(|path| fs::read(path).unwrap()[offset]), originals, "an edit is on disk");
+    assert_eq!(read_bytes(), originals, "an edit is on disk");
     require_true_answers(cluster).await
 }
 
