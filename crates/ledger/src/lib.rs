@@ -25,9 +25,10 @@ pub use file_system::{
 };
 pub use storage_key::{MAC_BYTES, StorageKey};
 pub use store::{
-    CheckHandler, CheckReport, Corruption, Damage, EntryRange, ImportError, Ledger, LedgerChecker,
-    LedgerOptions, LedgerReader, LedgerScanner, LedgerSyncer, MissingSetChange, RangeHeader,
-    SEGMENT_DIRECTORY, ScanError, VerifiedHeader, VerifiedRange, load_committee, store_committee,
+    AppendedCommit, CheckHandler, CheckReport, Corruption, Damage, EntryRange, ImportError, Ledger,
+    LedgerChecker, LedgerOptions, LedgerReader, LedgerScanner, LedgerSyncer, MissingSetChange,
+    PendingCommit, RangeHeader, SEGMENT_DIRECTORY, ScanError, VerifiedHeader, VerifiedRange,
+    load_committee, store_committee,
 };
 #[cfg(feature = "fault-injection")]
 pub use store::{EditKind, HistoryEdit, edit_history};

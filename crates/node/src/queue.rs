@@ -109,6 +109,10 @@ impl<T> WorkQueue<T> {
         self.wake_signal.notify_all();
     }
 
+    pub fn get_length(&self) -> usize {
+        self.state.lock().items.len()
+    }
+
     pub fn is_closed(&self) -> bool {
         self.state.lock().is_closed
     }

@@ -6,6 +6,7 @@ mod pending;
 mod request_index;
 mod selection;
 
+use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 
@@ -31,6 +32,8 @@ pub struct BlockBuilder {
     frontier: Frontier,
     /// The uncommitted blocks by hash. Each descends from `head`.
     built: AHashMap<Digest, BuiltBlock>,
+    /// The last committed blocks, which the [`RequestIndex`] may lack. The newest is `head`.
+    unindexed: VecDeque<Arc<LedgerBlock>>,
     pending: PendingIndex,
 }
 
@@ -67,6 +70,7 @@ impl BlockBuilder {
             committee,
             frontier: Frontier::default(),
             built: AHashMap::new(),
+            unindexed: VecDeque::new(),
             pending: PendingIndex::default(),
         }
     }
@@ -110,8 +114,9 @@ impl BlockBuilder {
             None if draft.parent == self.head.head => (self.head.clone(), self.frontier.clone()),
             None => return Ok(None),
         };
-        let mut ancestors: Vec<_> =
-            iter_chain(&self.built, draft.parent).map(Arc::as_ref).collect();
+        let first_pending_position = self.get_first_pending_position();
+        let ancestors = iter_chain(&self.built, draft.parent).chain(self.unindexed.iter().rev());
+        let mut ancestors: Vec<_> = ancestors.map(Arc::as_ref).collect();
         ancestors.reverse();
         let height = parent.header.height.next();
         let committee = self.committee.get_set_at_height(height);
@@ -131,7 +136,7 @@ impl BlockBuilder {
             index,
             pending: &mut self.pending,
             ancestors,
-            first_uncommitted_position: Position(self.head.header.entry_count),
+            first_pending_position,
             first_position,
             entries: Vec::new(),
             skipped: Vec::new(),
@@ -165,6 +170,18 @@ impl BlockBuilder {
     /// blocks in order: none if the head is already at or above its height. Built blocks that do
     /// not descend from it are discarded. The caller adds the result to its [`RequestIndex`].
     pub fn commit(&mut self, header: &Header) -> Result<Vec<Arc<LedgerBlock>>, UnknownBlock> {
+        let blocks = self.commit_unindexed(header)?;
+        self.release_indexed(header.height);
+        Ok(blocks)
+    }
+
+    /// Like [`BlockBuilder::commit`], but the builder itself finds the entries of these blocks until
+    /// [`BlockBuilder::release_indexed`]. The index may gain them at any time before, also during
+    /// a build.
+    pub(crate) fn commit_unindexed(
+        &mut self,
+        header: &Header,
+    ) -> Result<Vec<Arc<LedgerBlock>>, UnknownBlock> {
         if header.height <= self.head.header.height {
             return Ok(Vec::new());
         }
@@ -173,8 +190,14 @@ impl BlockBuilder {
         let (state, frontier) = (built.state.clone(), built.block.tree.frontier.clone());
         let mut blocks: Vec<_> = iter_chain(&self.built, hash).cloned().collect();
         blocks.reverse();
+        self.unindexed.extend(blocks.iter().cloned());
         self.set_head(state, frontier);
         Ok(blocks)
+    }
+
+    /// Records that the index holds the committed blocks up to `height`.
+    pub(crate) fn release_indexed(&mut self, height: Height) {
+        self.unindexed.retain(|block| block.get_header().height > height);
     }
 
     /// Commits `block`, a certified child of the head that catch-up fetched (D5). Built blocks that
@@ -213,7 +236,13 @@ impl BlockBuilder {
                 self.built.remove(&hash);
             }
         }
-        self.pending.release_positions(self.head.header.entry_count);
+        self.pending.release_positions(self.get_first_pending_position().0);
+    }
+
+    /// Returns the first position that the index may lack.
+    fn get_first_pending_position(&self) -> Position {
+        let end = Position(self.head.header.entry_count);
+        self.unindexed.front().map_or(end, |block| block.get_first_position())
     }
 }
 

@@ -19,9 +19,9 @@ pub struct Selection<'a, Index> {
     pub evidence: EvidenceFilter<'a>,
     pub index: &'a Index,
     pub pending: &'a mut PendingIndex,
-    /// The uncommitted ancestors, the oldest first.
+    /// The ancestors that `index` may lack, the oldest first.
     pub ancestors: Vec<&'a LedgerBlock>,
-    pub first_uncommitted_position: Position,
+    pub first_pending_position: Position,
     pub first_position: Position,
     pub entries: Vec<&'a Request>,
     pub skipped: Vec<SkippedRequest>,
@@ -117,9 +117,9 @@ impl<'a, Index: RequestIndex> Selection<'a, Index> {
         }
     }
 
-    /// Looks `query` up in the uncommitted ancestors and this block.
+    /// Looks `query` up in `ancestors` and this block.
     fn find_pending(&self, query: IdQuery, hash: ShortHash) -> Option<Position> {
-        self.pending.find_position(hash, self.first_uncommitted_position, |position| {
+        self.pending.find_position(hash, self.first_pending_position, |position| {
             self.get_entry(position).map(Request::get_key).is_some_and(|key| {
                 key.request_id == query.key.request_id
                     && query.matches_signer(&key.client, &self.governance.registry)
@@ -127,7 +127,7 @@ impl<'a, Index: RequestIndex> Selection<'a, Index> {
         })
     }
 
-    /// `position` must be at least `first_uncommitted_position`.
+    /// `position` must be at least `first_pending_position`.
     fn get_entry(&self, Position(position): Position) -> Option<&'a Request> {
         if let Some(index) = position.checked_sub(self.first_position.0) {
             return self.entries.get(index as usize).copied();

@@ -4,23 +4,16 @@ use std::io;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
-use std::thread::JoinHandle;
 
 use kiravale_types::{BlockDraft, CertifiedHead, ChainState, Committee, Position};
 
-use super::block_codec::{count_block_bytes, encode_prefix};
+use super::appender::{Appender, PendingCommit};
 use super::catch_up::Commit;
-use super::certificates::StoredHead;
-use super::index::{MemberBounds, Memtable};
 use super::reader::LedgerReader;
 use super::recovery::recover_ledger;
-use super::scan::ScanStart;
 use super::set_history::load_complete_committee;
 use super::shared::Shared;
 use crate::{BlockBuilder, ImportError, LedgerBlock, LedgerOptions, VerifiedRange};
-
-/// A commit waits for the previous checkpoint once this many intervals of blocks follow it.
-pub const MAX_MEMTABLE_INTERVALS: u64 = 2;
 
 /// The single writer of a ledger directory. After an I/O error, here or in the background, every
 /// call fails: drop it and open the directory again.
@@ -29,7 +22,7 @@ pub struct Ledger {
     pub(super) shared: Arc<Shared>,
     pub(super) builder: BlockBuilder,
     pub(super) lost_positions: Option<Range<Position>>,
-    checkpoint_thread: Option<JoinHandle<()>>,
+    pub(super) appender: Arc<Appender>,
 }
 
 /// Syncs a [`Ledger`] from any thread, without blocking its appends.
@@ -47,7 +40,9 @@ impl Ledger {
         let committee = load_complete_committee(directory, committee)?;
         let ledger = recover_ledger(directory, committee, options.clone())?;
         // A crash between a seal and its record in the history file.
-        let Some(next_set) = ledger.store_set_change()? else { return Ok(ledger) };
+        let Some(next_set) = ledger.shared.store_set_change(&ledger.get_chain_state())? else {
+            return Ok(ledger);
+        };
         drop(ledger);
         recover_ledger(directory, next_set, options)
     }
@@ -57,7 +52,7 @@ impl Ledger {
         self.get_reader().get_head()
     }
 
-    /// Returns the state after the last block.
+    /// Returns the state after the last committed block, whose append may be pending.
     pub fn get_chain_state(&self) -> Arc<ChainState> {
         self.builder.get_chain_state().clone()
     }
@@ -81,6 +76,7 @@ impl Ledger {
     /// Builds a block without committing it; see [`BlockBuilder::build`].
     pub fn build(&mut self, draft: &BlockDraft) -> io::Result<Option<Arc<ChainState>>> {
         self.shared.check_usable()?;
+        self.release_appended();
         self.builder.build(draft, &*self.shared)
     }
 
@@ -89,18 +85,21 @@ impl Ledger {
     ///
     /// A head that was never built is [`io::ErrorKind::NotFound`], and the ledger stays usable.
     pub fn commit(&mut self, head: &Arc<CertifiedHead>) -> io::Result<Vec<Arc<LedgerBlock>>> {
+        self.start_commit(head)?.map_or(Ok(Vec::new()), |commit| Ok(commit.append_blocks()?.blocks))
+    }
+
+    /// Performs the part of [`Ledger::commit`] that later builds need, and returns the rest, which
+    /// another thread may perform meanwhile. It returns `None` if no block is new.
+    pub fn start_commit(&mut self, head: &Arc<CertifiedHead>) -> io::Result<Option<PendingCommit>> {
         self.shared.check_usable()?;
-        let blocks = self.builder.commit(&head.header);
+        self.release_appended();
+        let blocks = self.builder.commit_unindexed(&head.header);
         let blocks = blocks.map_err(|error| io::Error::new(io::ErrorKind::NotFound, error))?;
-        if !blocks.is_empty() {
-            self.append_blocks(&blocks, head)
-                .inspect_err(|error| self.shared.record_failure(error))?;
-        }
-        Ok(blocks)
+        Ok((!blocks.is_empty()).then(|| self.prepare_append(blocks, head.clone())))
     }
 
     /// Appends the blocks of `range` that are above the head, maybe none, and returns them (D5).
-    /// It does not fsync.
+    /// It does not fsync. Every [`PendingCommit`] must be appended first.
     pub fn import(&mut self, range: VerifiedRange) -> Result<Vec<Arc<LedgerBlock>>, ImportError> {
         self.import_commits(range.commits)
     }
@@ -127,93 +126,43 @@ impl Ledger {
                 }
             }
             if imported.len() > first_index {
-                let result = self.append_blocks(&imported[first_index..], &head);
-                result.inspect_err(|error| self.shared.record_failure(error))?;
+                self.prepare_append(imported[first_index..].to_vec(), head).append_blocks()?;
             }
         }
         Ok(imported)
     }
 
     pub(super) fn new(shared: Shared, builder: BlockBuilder) -> Self {
-        Self { shared: Arc::new(shared), builder, lost_positions: None, checkpoint_thread: None }
-    }
-
-    /// Freezes the active memtable, whose last block is the builder's head, and starts its
-    /// checkpoint. It first waits for the previous checkpoint.
-    pub(super) fn freeze_memtable(&mut self, last_block: &LedgerBlock) -> io::Result<()> {
-        self.wait_for_checkpoint();
-        self.shared.check_usable()?;
-        let state = self.shared.state.read();
-        let clients = state.clients.get_records().to_vec();
-        let (offset, entry_count) = (state.active.records.end_offset, state.active.keys.len());
-        drop(state);
-        let start = ScanStart::new_after(last_block, offset);
-        let active = Memtable::new(&start, entry_count + entry_count / 8);
-        let member_bounds = MemberBounds::new(&clients, &self.get_chain_state().registry);
-        let mut state = self.shared.state.write();
-        state.member_bounds = member_bounds;
-        let frozen = Arc::new(std::mem::replace(&mut state.active, active));
-        state.frozen = Some(frozen.clone());
-        let flushed = state.flushed.take();
-        drop(state);
-        drop(flushed);
-        let thread = self.shared.start_checkpoint(frozen, self.get_chain_state(), clients)?;
-        self.checkpoint_thread = Some(thread);
-        Ok(())
-    }
-
-    pub(super) fn wait_for_checkpoint(&mut self) {
-        if let Some(thread) = self.checkpoint_thread.take() {
-            self.shared.join_task(thread);
+        let shared = Arc::new(shared);
+        Self {
+            appender: Arc::new(Appender::new(shared.clone())),
+            shared,
+            builder,
+            lost_positions: None,
         }
     }
 
-    /// `blocks` is not empty, and ends at `head` and at the builder's head.
-    fn append_blocks(
-        &mut self,
-        blocks: &[Arc<LedgerBlock>],
-        head: &Arc<CertifiedHead>,
-    ) -> io::Result<()> {
-        let shared = &*self.shared;
-        let prefixes: Vec<_> = blocks.iter().map(|block| encode_prefix(block)).collect();
-        let parts = blocks.iter().zip(&prefixes).flat_map(|(block, prefix)| {
-            let entries = block.entries.iter().map(|entry| &entry.as_bytes()[..]);
-            std::iter::once(&prefix[..]).chain(entries)
-        });
-        let offset = shared.state.read().active.records.end_offset;
-        shared.segment_writer.append_parts(offset, parts)?;
-        let end_offset = offset + blocks.iter().map(|block| count_block_bytes(block)).sum::<u64>();
-        let head = StoredHead { end_offset, head: head.clone() };
-        shared.certificates.store_head(head.clone())?;
+    fn release_appended(&mut self) {
+        self.builder.release_indexed(self.shared.state.read().chain_state.header.height);
+    }
 
-        let mut guard = shared.state.write();
-        let state = &mut *guard;
-        for block in blocks {
-            state.active.append_block(block, &mut state.clients);
+    fn prepare_append(
+        &self,
+        blocks: Vec<Arc<LedgerBlock>>,
+        head: Arc<CertifiedHead>,
+    ) -> PendingCommit {
+        PendingCommit {
+            appender: self.appender.clone(),
+            blocks,
+            head,
+            chain_state: self.get_chain_state(),
         }
-        state.head = Some(head);
-        state.chain_state = self.builder.get_chain_state().clone();
-        state.cache.extend(blocks.iter().map(|block| (block.clone(), end_offset)));
-        let evicted_count = (state.cache)
-            .partition_point(|(_, offset)| end_offset - offset >= shared.options.cache_bytes);
-        let evicted: Vec<_> = state.cache.drain(..evicted_count).collect();
-        let interval_count =
-            state.active.records.get_byte_count() / shared.options.checkpoint_interval_bytes;
-        let is_checkpoint_running = state.frozen.is_some();
-        // Freeing the evicted blocks would otherwise hold up the readers.
-        drop(guard);
-        drop(evicted);
-
-        if interval_count >= if is_checkpoint_running { MAX_MEMTABLE_INTERVALS } else { 1 } {
-            self.freeze_memtable(&blocks[blocks.len() - 1])?;
-        }
-        self.store_set_change().map(drop)
     }
 }
 
 impl Drop for Ledger {
     fn drop(&mut self) {
-        self.wait_for_checkpoint();
+        self.appender.wait_for_checkpoint();
         self.shared.close_files();
     }
 }

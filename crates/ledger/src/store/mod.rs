@@ -4,6 +4,7 @@
 //! in-memory part of the indexes. Every `checkpoint_interval_bytes` a background thread syncs the
 //! segments and moves that part to the derived files. Opening replays the blocks since then.
 
+mod appender;
 mod block_codec;
 mod catch_up;
 mod certificates;
@@ -30,6 +31,7 @@ mod shared;
 mod unit;
 mod workers;
 
+pub use appender::{AppendedCommit, PendingCommit};
 pub use block_codec::Corruption;
 pub use catch_up::{ImportError, RangeHeader, VerifiedHeader, VerifiedRange};
 pub use check::{CheckHandler, CheckReport, Damage, LedgerChecker};

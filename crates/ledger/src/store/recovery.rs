@@ -9,6 +9,7 @@ use kiravale_types::merkle::Frontier;
 use kiravale_types::{Committee, Height, Position, Timestamp};
 use parking_lot::{Mutex, RwLock};
 
+use super::appender::MAX_MEMTABLE_INTERVALS;
 use super::certificates::{Certificates, StoredHead, find_last_head};
 use super::checkpoint::{Catalog, Checkpoint, MERGE_WIDTH};
 use super::fingerprints::SegmentFingerprints;
@@ -16,7 +17,6 @@ use super::index::{ClientTable, MemberBounds, Memtable, RunDirectory, Tables};
 use super::layout::{
     self, CHECKPOINT_FILE, INDEX_DIRECTORY, SEGMENT_DIRECTORY, is_damage, new_damage_error,
 };
-use super::ledger::MAX_MEMTABLE_INTERVALS;
 use super::scan::{BlockScan, HeadCursor, ScanStart};
 use super::segment_writer::SegmentWriter;
 use super::segments::Segments;
@@ -219,15 +219,15 @@ fn replay_blocks(
         drop(guard);
         if offsets.end - offsets.start >= max_memtable_bytes {
             shared.segment_writer.mark_unsynced(offsets)?;
-            ledger.freeze_memtable(&block)?;
+            ledger.appender.freeze_memtable(&block, ledger.builder.get_chain_state())?;
         }
     }
     Ok(cursor.finish()?)
 }
 
 /// Makes the replayed blocks and `head` durable, and drops everything after them.
-fn finish_recovery(mut ledger: Ledger, head: Option<StoredHead>) -> io::Result<Ledger> {
-    ledger.wait_for_checkpoint();
+fn finish_recovery(ledger: Ledger, head: Option<StoredHead>) -> io::Result<Ledger> {
+    ledger.appender.wait_for_checkpoint();
     let shared = &ledger.shared;
     let state = shared.state.read();
     let offsets = state.active.records.start_offset..state.active.records.end_offset;

@@ -6,10 +6,11 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use kiravale_types::encoding::format_json;
-use kiravale_types::{CertificateError, Committee, Position, ValidatorSetHistory};
+use kiravale_types::{CertificateError, ChainState, Committee, Position, ValidatorSetHistory};
 
 use super::certificates::read_newest_heads;
 use super::layout;
+use super::reader::LedgerReader;
 use super::shared::Shared;
 use crate::{Disk, FileSystem, Ledger};
 
@@ -83,25 +84,39 @@ impl Ledger {
 
     /// Returns the next set, if the head is the seal that retires [`Ledger::get_committee`].
     pub fn find_next_set(&self) -> io::Result<Option<Arc<Committee>>> {
-        if !self.builder.get_chain_state().is_set_retired {
+        self.shared.find_next_set(self.builder.get_chain_state())
+    }
+}
+
+impl Shared {
+    /// `chain_state` is that of the stored head.
+    fn find_next_set(
+        self: &Arc<Self>,
+        chain_state: &ChainState,
+    ) -> io::Result<Option<Arc<Committee>>> {
+        if !chain_state.is_set_retired {
             return Ok(None);
         }
-        let head = self.get_head().expect("a seal has a certificate");
+        let reader = LedgerReader(self.clone());
+        let head = reader.get_head().expect("a seal has a certificate");
         let position = Position(head.header.entry_count - 1);
-        let certificate = self.get_reader().read_certificate(position, &head)?;
+        let certificate = reader.read_certificate(position, &head)?;
         let certificate = certificate.expect("a head covers its last entry");
-        self.get_committee().apply_change(&certificate).map(Some).map_err(io::Error::other)
+        self.committee.apply_change(&certificate).map(Some).map_err(io::Error::other)
     }
 
     /// If the head is the seal that retires [`Ledger::get_committee`], adds its certificate to the
     /// history file and returns the next set. The ledger then accepts no block until it is reopened.
-    pub(super) fn store_set_change(&self) -> io::Result<Option<Arc<Committee>>> {
-        let Some(next_set) = self.find_next_set()? else { return Ok(None) };
+    pub(super) fn store_set_change(
+        self: &Arc<Self>,
+        chain_state: &ChainState,
+    ) -> io::Result<Option<Arc<Committee>>> {
+        let Some(next_set) = self.find_next_set(chain_state)? else { return Ok(None) };
         // A validator that knows the next set no longer replays its vote log, so if all lost the
         // seal in a power loss, none could restore it.
-        self.get_syncer().sync()?;
-        let _guard = self.shared.repair_lock.lock();
-        store_committee(&self.shared.options.disk, &self.shared.directory, next_set.clone())?;
+        self.sync_head()?;
+        let _guard = self.repair_lock.lock();
+        store_committee(&self.options.disk, &self.directory, next_set.clone())?;
         Ok(Some(next_set))
     }
 }

@@ -3,7 +3,7 @@
 use std::io::ErrorKind;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use kiravale_ledger::{Ledger, LedgerOptions, SkipReason};
+use kiravale_ledger::{Ledger, LedgerOptions, PendingCommit, SkipReason};
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::{Digest, Position};
 
@@ -39,6 +39,47 @@ fn retries_of_entries_of_any_age_are_duplicates_and_new_ids_are_not() {
     ledger.blocks.push(block);
     let ledger = ledger.reopen_ledger();
     assert_contents(&ledger.ledger, &ledger.blocks);
+}
+
+#[test]
+fn builds_find_duplicates_however_far_the_appends_lag() {
+    let TestLedger { mut ledger, directory: _directory, .. } = TestLedger::new(0);
+    let (sender, receiver) = std::sync::mpsc::sync_channel::<Vec<PendingCommit>>(0);
+    let append = |commit: PendingCommit| commit.append_blocks().unwrap().blocks;
+    let thread = std::thread::spawn(move || receiver.iter().flatten().flat_map(append).collect());
+    let requests: Vec<_> = (0..330).map(sign_request_at).collect();
+    for lag in 1..=10 {
+        let start_commit = |_| {
+            let parent = ledger.get_chain_state();
+            let entry_count = parent.header.entry_count + 6;
+            let draft = build_draft(&parent, &requests[..entry_count as usize]);
+            let state = ledger.build(&draft).unwrap().unwrap();
+            assert_eq!(state.header.entry_count, entry_count);
+            ledger.start_commit(&certify_state(&state)).unwrap().unwrap()
+        };
+        sender.send((0..lag).map(start_commit).collect()).unwrap();
+    }
+    drop(sender);
+    let blocks: Vec<_> = thread.join().unwrap();
+    assert_contents(&ledger, &blocks);
+    for block in blocks {
+        let expected = (0..block.get_first_position().0).map(Position).map(SkipReason::Duplicate);
+        assert!(block.skipped.iter().map(|skipped| skipped.reason).eq(expected));
+    }
+}
+
+#[test]
+fn append_out_of_order_fails_and_stores_nothing() {
+    let mut test = TestLedger::new(2);
+    let [first, second] = [(); 2].map(|()| {
+        let parent = test.ledger.get_chain_state();
+        let state = build_next_block(&mut test.ledger, &parent);
+        test.ledger.start_commit(&certify_state(&state)).unwrap().unwrap()
+    });
+    assert!(second.append_blocks().unwrap_err().to_string().contains("before its parent"));
+    assert!(first.append_blocks().is_err());
+    let test = test.reopen_ledger();
+    assert_contents(&test.ledger, &test.blocks);
 }
 
 #[test]

@@ -1,12 +1,12 @@
-//! The ledger's single writer, and the thread that prunes the vote log behind it.
+//! The threads that build blocks, append them, and prune the vote log behind them.
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use kiravale_consensus::{BuildId, Event};
-use kiravale_ledger::{ImportError, Ledger, LedgerSyncer, LogPruner, VerifiedRange};
-use kiravale_types::{BlockDraft, CertifiedHead};
+use kiravale_ledger::{ImportError, Ledger, LedgerSyncer, LogPruner, PendingCommit, VerifiedRange};
+use kiravale_types::{BlockDraft, CertifiedHead, ChainState, Committee};
 use tokio::sync::oneshot;
 
 use crate::api::Api;
@@ -18,6 +18,8 @@ use crate::queue::WorkQueue;
 const IMPORT_GAP: Duration = Duration::from_millis(2);
 /// The core hears of an import after at most this long.
 const MAX_REPORT_DELAY: Duration = Duration::from_millis(500);
+/// Builds, and therefore votes, wait for the disk once this many jobs do.
+const MAX_APPEND_JOB_COUNT: usize = 16;
 
 /// The core's windows bound its length: the core waits for the result of each build.
 pub type LedgerQueue = WorkQueue<LedgerCommand>;
@@ -43,11 +45,20 @@ pub struct Pruning {
     pub waiters: Vec<oneshot::Sender<()>>,
 }
 
-/// The thread that builds, commits and imports blocks.
+/// The work of the thread `ledger-append`, in the order of the commands.
+pub enum AppendJob {
+    Append(PendingCommit, Arc<CertifiedHead>, Instant),
+    /// Runs once the earlier commits are appended.
+    Notify(Box<dyn FnOnce() + Send>),
+}
+
+/// The thread that builds and imports blocks. A second one appends the commits, so that a vote does
+/// not wait for their writes (`journal/ledger-pipeline.md`).
 pub struct LedgerThread {
     pub ledger: Ledger,
     pub core: CoreHandle,
     pub api: Api,
+    pub append_jobs: Arc<WorkQueue<AppendJob>>,
     pub log_pruners: Arc<WorkQueue<Pruning>>,
     /// The `reread_number` of each requested check.
     pub checks: Arc<WorkQueue<u64>>,
@@ -70,6 +81,7 @@ impl LedgerThread {
                 None => {}
             }
         }
+        self.wait_for_appends()?;
         self.ledger.get_syncer().sync()
     }
 
@@ -83,17 +95,15 @@ impl LedgerThread {
                 self.core.push_event(Event::BlockBuilt(id, self.ledger.build(&draft)?));
             }
             LedgerCommand::Commit(head, committed_at) => {
-                let blocks = self.ledger.commit(&head)?;
-                if !blocks.is_empty() {
-                    self.publish_registry()?;
-                    self.api.notify_committed(&head, &blocks);
-                    self.core
-                        .metrics
-                        .stages
-                        .record_stage(Stage::IngressAppend, committed_at.elapsed());
+                if let Some(commit) = self.ledger.start_commit(&head)? {
+                    self.append_jobs.push(AppendJob::Append(commit, head, committed_at));
+                }
+                if self.append_jobs.get_length() >= MAX_APPEND_JOB_COUNT {
+                    self.wait_for_appends()?;
                 }
             }
             LedgerCommand::Import(range, reply) => {
+                self.wait_for_appends()?;
                 let blocks = match self.ledger.import(*range) {
                     Ok(blocks) => Some(blocks),
                     Err(ImportError::Disconnected(_)) => None,
@@ -106,8 +116,14 @@ impl LedgerThread {
                     self.api.notify_state(self.ledger.get_chain_state());
                 }
             }
-            LedgerCommand::Check { reread_number } => self.checks.push(reread_number),
-            LedgerCommand::PruneLog(pruner) => self.log_pruners.push(pruner),
+            LedgerCommand::Check { reread_number } => {
+                let checks = self.checks.clone();
+                self.run_after_appends(move || checks.push(reread_number));
+            }
+            LedgerCommand::PruneLog(pruning) => {
+                let pruners = self.log_pruners.clone();
+                self.run_after_appends(move || pruners.push(pruning));
+            }
         }
         Ok(())
     }
@@ -117,17 +133,51 @@ impl LedgerThread {
         self.ledger.get_syncer().sync()?;
         let head = self.ledger.get_head().expect("an import has set the head");
         self.core.push_event(Event::CaughtUp(head, self.ledger.get_chain_state()));
-        self.publish_registry()?;
+        publish_registry(&self.api, self.ledger.get_chain_state(), self.ledger.find_next_set()?);
         self.api.notify_caught_up();
         Ok(())
     }
 
-    fn publish_registry(&self) -> io::Result<()> {
-        self.api.notify_state(self.ledger.get_chain_state());
-        if let Some(next_set) = self.ledger.find_next_set()? {
-            self.api.notify_next_set(next_set);
+    fn run_after_appends(&self, callback: impl FnOnce() + Send + 'static) {
+        self.append_jobs.push(AppendJob::Notify(Box::new(callback)));
+    }
+
+    fn wait_for_appends(&self) -> io::Result<()> {
+        let (sender, receiver) = mpsc::channel();
+        self.run_after_appends(move || _ = sender.send(()));
+        receiver.recv().map_err(|_| io::Error::other("the ledger-append thread has failed"))
+    }
+}
+
+/// Performs `jobs` in order until the queue is closed.
+pub fn run_append_thread(jobs: &WorkQueue<AppendJob>, api: &Api) -> io::Result<()> {
+    let result = perform_append_jobs(jobs, api);
+    // Dropping the remaining callbacks ends `wait_for_appends`.
+    jobs.close();
+    jobs.take_all(None);
+    result
+}
+
+fn perform_append_jobs(jobs: &WorkQueue<AppendJob>, api: &Api) -> io::Result<()> {
+    let stages = &api.get_context().core.metrics.stages;
+    while let Some(job) = jobs.take_first(None) {
+        match job {
+            AppendJob::Append(commit, head, committed_at) => {
+                let appended = commit.append_blocks()?;
+                publish_registry(api, appended.chain_state, appended.next_set);
+                api.notify_committed(&head, &appended.blocks);
+                stages.record_stage(Stage::IngressAppend, committed_at.elapsed());
+            }
+            AppendJob::Notify(callback) => callback(),
         }
-        Ok(())
+    }
+    Ok(())
+}
+
+fn publish_registry(api: &Api, state: Arc<ChainState>, next_set: Option<Arc<Committee>>) {
+    api.notify_state(state);
+    if let Some(next_set) = next_set {
+        api.notify_next_set(next_set);
     }
 }
 

@@ -5,6 +5,7 @@
 //! | `core` | events | actions, status |
 //! | `vote-log` | `Log`, `Sync`, `RotateLog` | `Synced` |
 //! | `ledger` | `Build`, `Commit`, imports | `BlockBuilt`, `CaughtUp` |
+//! | `ledger-append` | the commits of `ledger` | decisions for the API |
 //! | `log-pruner` | completed rotations | |
 //! | `ledger-check` | `CheckLedger` | `LedgerChecked` |
 //! | `ledger-scrub` | failed reads, changed files | `DamageFound`, `DamageRepaired` |

@@ -162,7 +162,13 @@ impl Instance {
             _attachment: environment.monitor.attach_instance(api.clone()),
         };
         let (checks, lost_positions) = (Arc::new(WorkQueue::new()), ledger.get_lost_positions());
-        let ledger_queue = instance.spawn_ledger_threads(ledger, api.clone(), checks.clone())?;
+        let append_jobs = Arc::new(WorkQueue::new());
+        let ledger_queue = instance.spawn_ledger_threads(
+            ledger,
+            api.clone(),
+            checks.clone(),
+            append_jobs.clone(),
+        )?;
         let (catch_up_goal, goal) = watch::channel(CatchUpGoal::default());
         let consortium = Consortium::from_committee(directory.genesis.clone(), committee.clone());
         let log_queue = Arc::<LogQueue>::default();
@@ -174,6 +180,7 @@ impl Instance {
         probes.watch_runtime("api");
         probes.watch_consumer("core", core.inbox.clone());
         probes.watch_consumer("ledger", ledger_queue.clone());
+        probes.watch_consumer("ledger-append", append_jobs);
         if let Some((log, core_thread)) = voter {
             let dispatcher = Dispatcher {
                 transport: transport.clone(),

@@ -13,7 +13,9 @@ use crate::api::Api;
 use crate::core_handle::CoreHandle;
 use crate::driver::core_thread::{CoreThread, Dispatcher};
 use crate::driver::integrity::IntegrityContext;
-use crate::driver::ledger_thread::{LedgerQueue, LedgerThread, run_pruner_thread};
+use crate::driver::ledger_thread::{
+    AppendJob, LedgerQueue, LedgerThread, run_append_thread, run_pruner_thread,
+};
 use crate::driver::log_thread::run_log_thread;
 use crate::queue::WorkQueue;
 use crate::verification::VerificationPool;
@@ -57,16 +59,24 @@ impl Instance {
         ledger: Ledger,
         api: Api,
         checks: Arc<WorkQueue<u64>>,
+        append_jobs: Arc<WorkQueue<AppendJob>>,
     ) -> io::Result<Arc<LedgerQueue>> {
         let (log_pruners, syncer) = (Arc::new(WorkQueue::new()), ledger.get_syncer());
         let queue = Arc::new(LedgerQueue::new());
         let thread = LedgerThread {
             ledger,
             core: self.core.clone(),
-            api,
+            api: api.clone(),
+            append_jobs: append_jobs.clone(),
             log_pruners: log_pruners.clone(),
             checks,
         };
+        self.spawn_worker(
+            "ledger-append",
+            append_jobs,
+            |jobs| jobs.close(),
+            move |jobs| run_append_thread(&jobs, &api),
+        )?;
         self.spawn_worker(
             "ledger",
             queue.clone(),
