@@ -1,7 +1,7 @@
 //! F2: the detection of a silent validator.
 //!
 //! An unanswered ping does not distinguish a stopped validator from a busy cluster or a busy client.
-//! So a *probe* pings another validator, and the client moves only once the silence has lasted twice
+//! So a *probe* pings another validator, and the client moves only once its first ping has waited twice
 //! as long as that one took to answer. By then its connection is open.
 
 use std::time::Duration;
@@ -20,6 +20,7 @@ const MAX_TARGET_COUNT: usize = 4;
 
 pub(super) struct Probe {
     suspect: ValidatorIndex,
+    suspect_ping_at: Duration,
     /// Each with the time of its ping.
     targets: Vec<(ValidatorIndex, Duration)>,
     /// The first of them to answer.
@@ -37,7 +38,8 @@ impl Probe {
         let target = self.targets.iter().find(|&&(target, _)| target == validator);
         if let (Some(&(_, ping_at)), None) = (target, self.successor) {
             self.successor = Some(validator);
-            self.deadline = ping_at + (2 * (now - ping_at)).max(MIN_PROBE_DURATION);
+            self.deadline =
+                (self.suspect_ping_at + 2 * (now - ping_at)).max(ping_at + MIN_PROBE_DURATION);
         }
     }
 
@@ -81,7 +83,14 @@ impl<T: PendingRequest> Submitter<T> {
         };
         let probe = self.probe.take().filter(|probe| is_silent(&probe.suspect)).or_else(|| {
             let suspect = self.streams.keys().copied().find(is_silent)?;
-            Some(Probe { suspect, targets: Vec::new(), successor: None, deadline: now })
+            let suspect_ping_at = self.streams[&suspect].get_ping_time()?;
+            Some(Probe {
+                suspect,
+                suspect_ping_at,
+                targets: Vec::new(),
+                successor: None,
+                deadline: now,
+            })
         });
         let Some(mut probe) = probe else { return };
         if probe.deadline <= now {

@@ -152,8 +152,12 @@ impl Stream {
         is_due
     }
 
+    pub fn get_ping_time(&self) -> Option<Duration> {
+        self.silence?.ping_at
+    }
+
     pub fn is_ping_overdue(&self, timeout: Duration, now: Duration) -> bool {
-        self.silence.is_some_and(|silence| silence.ping_at.is_some())
+        self.get_ping_time().is_some()
             && self.get_deadline(timeout).is_some_and(|deadline| deadline <= now)
     }
 

@@ -144,7 +144,7 @@ fn stream_of_a_silent_validator_still_delivers_its_certificates() {
 #[test]
 fn client_stays_if_another_validator_is_about_as_slow_to_answer() {
     let (mut submitter, target, _) = start_probe();
-    submitter.handle_credit(target, CREDIT, Duration::from_millis(900));
+    submitter.handle_credit(target, CREDIT, Duration::from_millis(1000));
     assert_eq!(poll_at(&mut submitter, 1100), []);
     submitter.handle_credit(HOME, CREDIT, Duration::from_millis(1150));
     assert_eq!(poll_at(&mut submitter, 1195), []);
