@@ -1,8 +1,6 @@
 //! SHA-256 digests.
 
 use borsh::BorshSerialize;
-use commonware_cryptography::Hasher as _;
-use commonware_parallel::Sequential;
 use sha2::block_api::compress256;
 use sha2::{Digest as _, Sha256};
 
@@ -10,10 +8,6 @@ use crate::encoding::{define_byte_array, encode};
 
 /// The number of messages whose compressions alternate.
 const LANE_COUNT: usize = 4;
-/// AVX-512 hashes this many messages of one length at a time.
-const VECTOR_LANE_COUNT: usize = 16;
-/// This many messages are grouped by length together. Their copies fit the first-level cache.
-const VECTOR_CHUNK_LENGTH: usize = 128;
 const BLOCK_BYTES: usize = 64;
 /// FIPS 180-4, section 5.3.3.
 const INITIAL_STATE: [u32; 8] = [
@@ -45,53 +39,9 @@ impl Digest {
         Self(hasher.finalize().into())
     }
 
-    /// Returns [`Digest::hash_parts`] of each of `messages`. It is faster for many short messages.
+    /// Returns [`Digest::hash_parts`] of each of `messages`. It is faster for many short messages:
+    /// one compression is bound by instruction latency, so the processor overlaps those of several.
     pub fn hash_messages<'a, const PART_COUNT: usize>(
-        messages: impl ExactSizeIterator<Item = [&'a [u8]; PART_COUNT]>,
-    ) -> Vec<Self> {
-        // A message of one part is hashed without a copy, and such messages rarely share a length.
-        if PART_COUNT > 1 && messages.len() >= VECTOR_LANE_COUNT && has_avx512() {
-            Self::hash_vectorized(messages)
-        } else {
-            Self::hash_interleaved(messages)
-        }
-    }
-
-    fn hash_vectorized<'a, const PART_COUNT: usize>(
-        messages: impl ExactSizeIterator<Item = [&'a [u8]; PART_COUNT]>,
-    ) -> Vec<Self> {
-        let mut digests = vec![Self::ZERO; messages.len()];
-        let mut messages = messages.enumerate();
-        let (mut buffer, mut ranges) = (Vec::new(), Vec::with_capacity(VECTOR_CHUNK_LENGTH));
-        while messages.len() > 0 {
-            buffer.clear();
-            ranges.clear();
-            for (index, parts) in messages.by_ref().take(VECTOR_CHUNK_LENGTH) {
-                let start = buffer.len();
-                parts.into_iter().for_each(|part| buffer.extend_from_slice(part));
-                ranges.push((index, start..buffer.len()));
-            }
-            ranges.sort_unstable_by_key(|(_, range)| range.len());
-            let runs = ranges.chunk_by(|first, second| first.1.len() == second.1.len());
-            let mut remainder = Vec::new();
-            for group in runs.flat_map(|run| run.chunks(VECTOR_LANE_COUNT)) {
-                if group.len() <= VECTOR_LANE_COUNT / 2 {
-                    remainder.extend(group);
-                    continue;
-                }
-                let slices: Vec<_> = group.iter().map(|(_, it)| &buffer[it.clone()]).collect();
-                let results = commonware_cryptography::Sha256::hash_many(&slices, &Sequential);
-                group.iter().zip(results).for_each(|((index, _), it)| digests[*index] = Self(it.0));
-            }
-            let results =
-                Self::hash_interleaved(remainder.iter().map(|(_, it)| [&buffer[it.clone()]]));
-            remainder.iter().zip(results).for_each(|((index, _), it)| digests[*index] = it);
-        }
-        digests
-    }
-
-    /// One compression is bound by instruction latency, so the processor overlaps those of several.
-    fn hash_interleaved<'a, const PART_COUNT: usize>(
         messages: impl ExactSizeIterator<Item = [&'a [u8]; PART_COUNT]>,
     ) -> Vec<Self> {
         let mut digests = vec![Self::ZERO; messages.len()];
@@ -120,7 +70,7 @@ impl Digest {
     }
 }
 
-/// The state of one message of [`Digest::hash_interleaved`].
+/// The state of one message of [`Digest::hash_messages`].
 #[derive(Default)]
 struct Lane<'a> {
     message_index: Option<usize>,
@@ -169,33 +119,9 @@ impl<'a> Lane<'a> {
     }
 }
 
-fn has_avx512() -> bool {
-    std::cfg_select! {
-        target_arch = "x86_64" => is_x86_feature_detected!("avx512bw"),
-        _ => false,
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn both_methods_equal_hash_parts_for_any_mix_of_lengths() {
-        let bytes: Vec<u8> = (0..20).flat_map(|seed| Digest::hash_bytes(&[seed]).0).collect();
-        for first_length in 0..260 {
-            let length_count = 1 + first_length % 17;
-            let get_message = |index: usize| {
-                let length = first_length + index % length_count;
-                bytes[index..][..length].split_at(length / 3).into()
-            };
-            let messages: Vec<[&[u8]; 2]> =
-                (0..2 * VECTOR_CHUNK_LENGTH + 11).map(get_message).collect();
-            let expected: Vec<_> = messages.iter().map(|parts| Digest::hash_parts(parts)).collect();
-            assert_eq!(Digest::hash_vectorized(messages.iter().copied()), expected);
-            assert_eq!(Digest::hash_interleaved(messages.iter().copied()), expected);
-        }
-    }
 
     #[test]
     fn hash_messages_equals_hash_parts_for_every_padding_length_and_lane_count() {
