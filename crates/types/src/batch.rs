@@ -144,11 +144,18 @@ impl Batch {
         let summary =
             BatchSummary::compute(header, requests, &bytes[bytes.len() - request_bytes..]);
         bytes.extend_from_slice(&key.sign(&summary.get_signing_message(ledger_id)).0);
-        Self::parse(bytes.into()).expect("the requests fit a batch")
+        Self::parse_with_summary(bytes.into(), |_, _, _| summary).expect("the requests fit a batch")
     }
 
     /// Parses and hashes `bytes` without a copy.
     pub fn parse(bytes: Bytes) -> Result<Self, DecodeError> {
+        Self::parse_with_summary(bytes, BatchSummary::compute)
+    }
+
+    fn parse_with_summary(
+        bytes: Bytes,
+        get_summary: impl FnOnce(BatchHeader, &[Request], &[u8]) -> BatchSummary,
+    ) -> Result<Self, DecodeError> {
         let length = bytes.len();
         let Some((signed_bytes, signature)) =
             bytes.split_last_chunk().filter(|_| length <= MAX_BATCH_BYTES)
@@ -169,7 +176,7 @@ impl Batch {
             let request = Request::parse_prefix(&mut input);
             requests.push(request.map_err(|error| DecodeError(error.to_string()))?);
         }
-        let summary = BatchSummary::compute(header, &requests, remainder);
+        let summary = get_summary(header, &requests, remainder);
         let signature = Signature(*signature);
         let digest = Digest::hash_value("kiravale/batch-id/v1", &(&summary, signature));
         let id = BatchId { owner, incarnation, sequence, digest };

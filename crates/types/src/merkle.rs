@@ -51,13 +51,16 @@ pub fn build_inclusion_proof<E>(
     leaf_count: u64,
     mut get_hash: impl FnMut(Subtree) -> Result<Digest, E>,
 ) -> Result<Vec<Digest>, E> {
-    iter_siblings(index, leaf_count)
-        .map(|sibling| {
-            let end = sibling.end;
-            let hashes = split_range(sibling.start, end).map(&mut get_hash);
-            Ok(fold_right(&hashes.collect::<Result<Vec<_>, E>>()?))
-        })
-        .collect()
+    let mut path = Vec::with_capacity(iter_siblings(index, leaf_count).count());
+    let mut hashes = Vec::new();
+    for sibling in iter_siblings(index, leaf_count) {
+        hashes.clear();
+        for subtree in split_range(sibling.start, sibling.end) {
+            hashes.push(get_hash(subtree)?);
+        }
+        path.push(fold_right(&hashes));
+    }
+    Ok(path)
 }
 
 /// Returns whether `path` proves `leaf_hash` at `index` in the tree of `leaf_count` and `root`.
