@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kiravale_types::{
-    Block, BlockDraft, BlockInputs, ChainState, Digest, Epoch, Header, Height, Timestamp,
+    BatchId, Block, BlockDraft, BlockInputs, ChainState, Digest, Epoch, Header, Height, Timestamp,
     ValidatorSet,
 };
 
@@ -103,6 +103,17 @@ impl BlockTree {
     pub fn iter_ancestors(&self, hash: Digest) -> impl Iterator<Item = (Digest, &Header)> {
         let get_entry = |hash: Digest| Some((hash, &self.nodes.get(&hash)?.block.header));
         std::iter::successors(get_entry(hash), move |(_, header)| get_entry(header.parent))
+    }
+
+    /// Iterates over the tips of the blocks that are in the vote log or are being built.
+    pub fn iter_built_tips(&self) -> impl Iterator<Item = BatchId> {
+        let is_built = |node: &&Node| node.is_logged || matches!(node.stage, Stage::Building);
+        let own_inputs = self.builds.values().filter_map(|target| match target {
+            BuildTarget::OwnProposal(inputs) => Some(inputs),
+            BuildTarget::ReceivedBlock { .. } => None,
+        });
+        let inputs = self.nodes.values().filter(is_built).map(|node| &node.block.inputs);
+        inputs.chain(own_inputs).flat_map(|inputs| inputs.tips.iter().copied())
     }
 
     /// Keeps a well-formed block whose header hash is `hash`.

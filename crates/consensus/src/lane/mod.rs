@@ -22,6 +22,7 @@ pub(crate) use self::own_lane::OwnLane;
 use self::slots::{Lane, Slot};
 use self::verification::is_designated_verifier;
 pub(crate) use self::verification::needs_statements;
+use crate::chain::BlockTree;
 use crate::environment::Environment;
 use crate::instance::InstanceSummary;
 use crate::policy::{AVAILABLE_ONLY_DURATION, PROCESSING_MARGIN, REANNOUNCE_INTERVAL};
@@ -161,6 +162,15 @@ impl Lanes {
         }
         self.committed_cut = state.cut.clone();
         env.fetcher.retain(|item| !matches!(item, FetchItem::Batch(id) | FetchItem::Chain(id, _) if !state.cut.is_below(id)));
+    }
+
+    /// F6: a full lane keeps only the batches of blocks that may have this validator's vote and can
+    /// still commit. Those of a failed proposal would otherwise fill its reserve permanently.
+    pub fn release_unused_batches(&mut self, tree: &BlockTree) {
+        let lanes = (0..).map(ValidatorIndex).zip(&mut self.lanes);
+        for (owner, lane) in lanes.filter(|(_, lane)| !lane.has_room()) {
+            lane.release_batches(tree.iter_built_tips().filter(|tip| tip.owner == owner));
+        }
     }
 
     /// Runs the timers, and updates each lane's pending tip for `committed`.

@@ -1,6 +1,6 @@
 //! The bounded store of one lane's uncommitted batches.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use kiravale_types::{Batch, BatchId, TokenBucket, ValidatorIndex, ValidatorSet};
@@ -147,6 +147,20 @@ impl Lane {
             self.is_pruned = true;
         }
         true
+    }
+
+    /// Makes each batch evictable that is neither one of `tips` nor an ancestor of one.
+    pub fn release_batches(&mut self, tips: impl Iterator<Item = BatchId>) {
+        let mut retained = BTreeSet::new();
+        for tip in tips {
+            let mut next = Some(tip);
+            while let Some(id) = next.filter(|&id| retained.insert(id)) {
+                next = self.slots.get(&id).and_then(|slot| slot.batch.as_ref()?.get_parent_id());
+            }
+        }
+        for (_, slot) in self.slots.iter_mut().filter(|(id, _)| !retained.contains(id)) {
+            (slot.is_ordered, slot.is_restored) = (false, false);
+        }
     }
 
     pub fn has_honest_holder(&self, env: &Environment, id: &BatchId) -> bool {

@@ -51,6 +51,7 @@ impl Validator {
             replay.apply_record(&mut context, record);
         }
         let tree = &context.chain.tree;
+        context.lanes.release_unused_batches(tree);
         context.voter.restore_accepted(|hash| tree.get_block(hash).map(|block| block.header));
         let mut validator = Self {
             instance: create_committed_instance(&context),

@@ -1,0 +1,193 @@
+//! F3, F6 and F7 on one core, whose peers fill a lane or report extreme values.
+
+use std::num::NonZeroU32;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kiravale_consensus::{
+    Action, BftProposal, Config, Event, FetchItem, FlowReport, Heartbeat, Message, Now, Parameters,
+    Record, RecoveredState, StateRecord, Validator,
+};
+use kiravale_types::fixtures::TestConsortium;
+use kiravale_types::limits::DEFAULT_LANE_QUOTA_BYTES;
+use kiravale_types::{
+    Batch, BatchHeader, Block, BlockInputs, ChainState, Digest, Epoch, Header, Height, Incarnation,
+    Timestamp, ValidatorIndex, View, Vote, VoteKind,
+};
+
+const NONCE: [u8; 16] = [1; 16];
+const OWNER: ValidatorIndex = ValidatorIndex(1);
+/// More than a lane and its reserve hold.
+const FULL_LANE_BATCH_COUNT: usize = 1100;
+
+#[test]
+fn restored_batches_of_no_block_are_evicted_for_a_proposal() {
+    let consortium = TestConsortium::new(4, 0);
+    let batches = sign_chain(&consortium, 9, FULL_LANE_BATCH_COUNT);
+    let mut core = Core::start(consortium, None, batches.into_iter().map(Record::Batch).collect());
+    let parent = core.genesis.header;
+    assert!(core.is_proposed_batch_admitted(parent, ValidatorIndex(2)));
+}
+
+#[test]
+fn batches_of_a_built_block_are_evicted_only_after_a_conflicting_commit() {
+    let consortium = TestConsortium::new(4, 0);
+    let genesis = ChainState::new_genesis(&consortium.committee);
+    let batches = sign_chain(&consortium, 9, FULL_LANE_BATCH_COUNT);
+    let block = build_block(genesis.header, &batches[FULL_LANE_BATCH_COUNT - 1]);
+    let header = Header { inputs_digest: Digest::ZERO, ..block.header };
+    let records = batches.into_iter().map(Record::Batch);
+    let records = records.chain([Record::State(StateRecord::Block(block))]);
+    let mut core = Core::start(consortium, None, records.collect());
+    assert!(!core.is_proposed_batch_admitted(genesis.header, ValidatorIndex(2)));
+    assert!(!core.validator.get_diagnostics().branch_counts.contains_key("batch_evicted"));
+
+    let head = core.consortium.certify_header(header);
+    let state = ChainState { header, head: header.compute_hash(), ..genesis };
+    core.run_step([Event::CaughtUp(head.into(), state.into())]);
+    assert!(core.is_proposed_batch_admitted(header, ValidatorIndex(3)));
+}
+
+#[test]
+fn extreme_reports_and_configurations_cause_no_panic() {
+    for (size, uplink_mbit_s) in [(4, 1), (4, u32::MAX), (31, 100), (256, 1), (256, 1000)] {
+        let consortium = TestConsortium::new(size, 1);
+        let batch = sign_chain(&consortium, u64::MAX, 1).remove(0);
+        let request = consortium.sign_request(0, &TestConsortium::build_content(0, &[0; 2000]));
+        let mut core = Core::start(consortium, NonZeroU32::new(uplink_mbit_s), Vec::new());
+        let mut own_batch_count = 0;
+        for step in 0..40u8 {
+            let mut events = vec![
+                Event::Requests(vec![request.clone(); 16]),
+                Event::Demand(if step % 2 == 0 { u64::MAX } else { 0 }),
+                Event::RelayRequest(OWNER, batch.clone(), (0..256).map(ValidatorIndex).collect()),
+            ];
+            for peer in (1..size as u16).map(ValidatorIndex) {
+                let choices = Digest::hash_value("test", &(step, peer)).0;
+                let values = choices.map(|it| [0, 1, u64::MAX - 1, u64::MAX][usize::from(it % 4)]);
+                let messages = [
+                    Message::RecoveryAnswer { nonce: NONCE, head: None, votes: Vec::new() },
+                    Message::Heartbeat(build_heartbeat(values)),
+                    Message::RoundTrips(vec![values[20] as u16; size]),
+                    Message::Fetch(vec![FetchItem::Chain(*batch.get_id(), values[21] as u8)]),
+                ];
+                events.extend(messages.map(|message| Event::Message(peer, message)));
+            }
+            let logged = list_logged_batches(core.run_step(events));
+            own_batch_count += logged.iter().filter(|it| it.get_id().owner != OWNER).count();
+        }
+        assert!(own_batch_count > 0, "size {size}, uplink_mbit_s {uplink_mbit_s}");
+    }
+}
+
+/// Validator 0.
+struct Core {
+    consortium: TestConsortium,
+    genesis: Arc<ChainState>,
+    validator: Validator,
+    now: Now,
+}
+
+impl Core {
+    fn start(
+        consortium: TestConsortium,
+        uplink_mbit_s: Option<NonZeroU32>,
+        records: Vec<Record>,
+    ) -> Self {
+        let config = Config {
+            parameters: Parameters { uplink_mbit_s, ..Parameters::default() },
+            start_nonce: NONCE,
+            own_index: ValidatorIndex(0),
+            key: consortium.validator_keys[0].clone().into(),
+            committee: consortium.committee.clone(),
+            lane_quota_bytes: DEFAULT_LANE_QUOTA_BYTES as usize,
+        };
+        let genesis = Arc::new(ChainState::new_genesis(&consortium.committee));
+        let recovered =
+            RecoveredState { chain_state: genesis.clone(), head: None, records: Some(records) };
+        let now = Now { monotonic: Duration::ZERO, wall: Timestamp(1) };
+        Self { consortium, genesis, validator: Validator::new(config, recovered, now), now }
+    }
+
+    /// Advances the time by 100 ms, handles `events`, and polls once.
+    fn run_step(&mut self, events: impl IntoIterator<Item = Event>) -> Vec<Action> {
+        self.now.monotonic += Duration::from_millis(100);
+        events.into_iter().for_each(|event| self.validator.handle_event(event, self.now));
+        let actions = self.validator.poll_actions(self.now);
+        for action in &actions {
+            if let Action::Sync(ticket) = action {
+                self.validator.handle_event(Event::Synced(*ticket), self.now);
+            }
+        }
+        actions
+    }
+
+    /// Waits until the held batches are old enough for eviction. Then `proposer` proposes a batch of
+    /// [`OWNER`], and answers the fetch.
+    fn is_proposed_batch_admitted(&mut self, parent: Header, proposer: ValidatorIndex) -> bool {
+        (0..11).for_each(|_| drop(self.run_step([])));
+        let batch = sign_chain(&self.consortium, 1, 1).remove(0);
+        let block = build_block(parent, &batch);
+        let (parent_view, head) = (View(0), block.header.compute_hash());
+        let digest = BftProposal::compute_digest(parent_view, head, true, None);
+        let vote = Vote { kind: VoteKind::Propose, epoch: Epoch(0), round: 1, digest };
+        let vote = self.consortium.sign(vote, proposer);
+        let proposal = BftProposal { parent_view, head, block: Some(block), vrf_proof: None, vote };
+        let message = Message::BftProposal(proposal.into());
+        let events = [Event::Message(proposer, message), Event::Batch(proposer, batch.clone())];
+        list_logged_batches(self.run_step(events)).contains(&batch)
+    }
+}
+
+fn list_logged_batches(actions: Vec<Action>) -> Vec<Batch> {
+    let get_batch = |action| match action {
+        Action::Log(Record::Batch(batch)) => Some(batch),
+        _ => None,
+    };
+    actions.into_iter().filter_map(get_batch).collect()
+}
+
+/// Returns the first `batch_count` batches of an incarnation of [`OWNER`].
+fn sign_chain(consortium: &TestConsortium, start_counter: u64, batch_count: usize) -> Vec<Batch> {
+    let (key, mut parent) = (&consortium.validator_keys[OWNER.as_usize()], Digest::ZERO);
+    let incarnation = Incarnation { rejoin_position: None, start_counter };
+    let sign_batch = |sequence| {
+        let clearance_head = Digest::ZERO;
+        let header = BatchHeader { owner: OWNER, incarnation, sequence, parent, clearance_head };
+        let batch = Batch::sign(header, &[], consortium.committee.get_ledger_id(), key);
+        parent = batch.get_id().digest;
+        batch
+    };
+    (0..batch_count as u64).map(sign_batch).collect()
+}
+
+fn build_block(parent: Header, tip: &Batch) -> Arc<Block> {
+    let inputs = BlockInputs { tips: vec![*tip.get_id()], ..BlockInputs::default() };
+    let (height, inputs_digest) = (parent.height.next(), inputs.compute_digest());
+    let header = Header { height, parent: parent.compute_hash(), inputs_digest, ..parent };
+    Arc::new(Block { header, inputs })
+}
+
+fn build_heartbeat(values: [u64; 32]) -> Heartbeat {
+    let incarnation = Incarnation { rejoin_position: None, start_counter: values[0] };
+    Heartbeat {
+        epoch: Epoch(values[1]),
+        view: View(values[2]),
+        height: Height(values[3]),
+        is_voting: values[4] > 0,
+        flow: FlowReport {
+            demand_bytes_s: values[5] as u32,
+            grant_bytes_s: values[6] as u32,
+            relay_quota_bytes_s: values[7] as u32,
+            relay_delay_ms: values[8] as u16,
+            received_slot: Some((incarnation, values[9])),
+            needs_statements: values[10] > 1,
+            is_subscribed: values[11] > 0,
+        },
+        verifier_round_trip_us: values[12] as u32,
+        quorum_round_trip_us: values[13] as u32,
+        wall_clock: Timestamp(values[14]),
+        sent_at_us: values[15],
+        echo_us: Some(values[16]),
+    }
+}
