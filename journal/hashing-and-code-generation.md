@@ -40,3 +40,9 @@ AWS-LC hashes 16 KB as fast as `sha2`, and one node in 0.10 us instead of 0.15.
 
 A batch of 21 vote signatures takes about 150 us, and the other 10 of a unanimous certificate take 110. With a commit certificate that is 0.4 ms
 per block. Tables for each validator's key would need about 64 point additions per signature, by estimate no less than the batch. Not built.
+
+## The API and the load generator
+
+In one run each, an own request cost the `api` thread 210 us at 400 requests/s over 65 streams, and 45 us at 12,500 over 50. At the low rate
+38% is the kernel, mostly wake-ups and sockets, and no function in user space has 2%. The generator's profile is as flat, at 60 us per
+request: a third is the kernel, and 6% SHA-256. Neither was changed.
