@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kiravale_kernel::{AbortedEpoch, Voter};
-use kiravale_types::{Epoch, Mode, ValidatorIndex, View};
+use kiravale_types::{Epoch, Mode, ValidatorIndex, ValidatorSet, View};
 
 use crate::chain::Chain;
 use crate::environment::Environment;
@@ -55,6 +55,8 @@ pub(crate) struct InstanceSummary {
     pub mode: Mode,
     pub view: View,
     pub leader: Option<ValidatorIndex>,
+    /// L3: the validators that may soon propose, and so need to know who holds each batch.
+    pub proposers: ValidatorSet,
 }
 
 /// What an aborted optimistic epoch passes to the next epoch.

@@ -119,6 +119,8 @@ pub const PROCESSING_MARGIN: Duration = ms(100);
 pub const AVAILABLE_ONLY_DURATION: Duration = ms(5000);
 /// The range of the same for one lane after late data. It doubles with each repetition.
 pub const LATE_LANE_PENALTIES: [Duration; 2] = [ms(500), ms(16_000)];
+/// A validator that catches up over more blocks leaves the bandwidth of new batches to that (F4).
+pub const SUBSCRIBED_BLOCK_COUNT: u64 = 128;
 /// How long a batch that nothing uses is safe from eviction out of a full lane.
 pub const EVICTION_AGE: Duration = ms(1000);
 /// A batch that stays missing or invalid for this long is forgotten.

@@ -195,7 +195,20 @@ impl Bft {
         let is_excluded =
             !has_voted && !context.voter.can_cast(VoteKind::Notarize, self.epoch, view.0);
         let is_syncing = context.voter.iter_unreleased().any(|(_, kind)| kind == VoteKind::Propose);
-        let batch_deadline = get_batch_deadline(context, self.current.leading_since);
+        // Voters do not tell one another that they hold the batches of a block.
+        let voted_head = context
+            .voter
+            .get_last_vote(VoteKind::Notarize, self.epoch)
+            .filter(|vote| vote.round >= self.terms.get_first_view(view).0)
+            .map(|vote| vote.digest);
+        let block_since = voted_head.and_then(|head| context.chain.tree.get_oldest_arrival(head));
+        let block_deadline = block_since.and_then(|since| {
+            context.env.get_commit_deadline(since.max(self.current.leading_since))
+        });
+        let batch_deadline = get_batch_deadline(context, self.current.leading_since)
+            .into_iter()
+            .chain(block_deadline)
+            .min();
         let env = &mut context.env;
         // Without the validators that have given up, no quorum is left to finalize in this term.
         let reachable = if env.peers.has_quorum() {

@@ -116,6 +116,11 @@ impl BlockTree {
         inputs.chain(own_inputs).flat_map(|inputs| inputs.tips.iter().copied())
     }
 
+    /// Returns when the lowest uncommitted ancestor of the block `hash` arrived from a peer.
+    pub fn get_oldest_arrival(&self, hash: Digest) -> Option<Duration> {
+        self.nodes[&self.iter_ancestors(hash).last()?.0].received_at
+    }
+
     /// Keeps a well-formed block whose header hash is `hash`.
     pub fn insert_block(&mut self, env: &mut Environment, hash: Digest, block: &Arc<Block>) {
         if self.is_within_depth(block.header.height) {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use kiravale_types::{BatchId, ValidatorIndex};
+use kiravale_types::{BatchId, ValidatorSet};
 
 use crate::environment::Environment;
 use crate::{Announcement, Message, Recipient};
@@ -14,7 +14,7 @@ const MAX_ANNOUNCEMENTS_PER_MESSAGE: usize = 4096;
 pub(super) struct Announcer {
     /// Held batches to announce to every peer.
     broadcasts: BTreeSet<BatchId>,
-    /// Held batches to announce to the sequencer alone.
+    /// Held batches to announce to the proposers alone.
     receipts: BTreeSet<BatchId>,
     /// Verified batches, for the peers that need statements.
     statements: BTreeSet<BatchId>,
@@ -35,12 +35,7 @@ impl Announcer {
     }
 
     /// Sends at once if `is_broadcasting`, because the announcements then share a packet with a vote.
-    pub fn flush(
-        &mut self,
-        env: &mut Environment,
-        sequencer: Option<ValidatorIndex>,
-        is_broadcasting: bool,
-    ) {
+    pub fn flush(&mut self, env: &mut Environment, proposers: ValidatorSet, is_broadcasting: bool) {
         if self.count_items() == 0 || !(is_broadcasting || env.is_due(self.announce_at)) {
             return;
         }
@@ -48,19 +43,18 @@ impl Announcer {
         let announce_at = env.get_time() + env.timing.pacing_interval * 5 / 4;
         let Self { broadcasts, receipts, statements, .. } =
             std::mem::replace(self, Self { announce_at, ..Self::default() });
-        // By whether the peer is the sequencer, and whether it needs statements.
+        // By whether the peer is a proposer, and whether it needs statements.
         let mut entry_lists = BTreeMap::new();
         for peer in env.get_committee().iter_validators() {
-            let is_sequencer = Some(peer) == sequencer;
+            let is_proposer = proposers.contains(peer);
             let needs_statements =
                 env.peers.get_flow_report(peer).is_some_and(|it| it.needs_statements);
-            let entries =
-                entry_lists.entry((is_sequencer, needs_statements)).or_insert_with(|| {
-                    let held = broadcasts.iter().chain(receipts.iter().filter(|_| is_sequencer));
-                    let verified = statements.iter().filter(|_| needs_statements);
-                    let entries = held.map(|&id| (id, false)).chain(verified.map(|&id| (id, true)));
-                    Vec::from_iter(BTreeMap::from_iter(entries))
-                });
+            let entries = entry_lists.entry((is_proposer, needs_statements)).or_insert_with(|| {
+                let held = broadcasts.iter().chain(receipts.iter().filter(|_| is_proposer));
+                let verified = statements.iter().filter(|_| needs_statements);
+                let entries = held.map(|&id| (id, false)).chain(verified.map(|&id| (id, true)));
+                Vec::from_iter(BTreeMap::from_iter(entries))
+            });
             send_announcements(env, Recipient::One(peer), entries.iter().copied());
         }
     }

@@ -15,7 +15,7 @@ mod verification;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use kiravale_types::{Batch, BatchId, ChainState, Cut, Digest, Mode, ValidatorIndex, ValidatorSet};
+use kiravale_types::{Batch, BatchId, ChainState, Cut, Digest, ValidatorIndex, ValidatorSet};
 
 use self::announcer::{Announcer, send_announcements};
 pub(crate) use self::own_lane::OwnLane;
@@ -43,9 +43,8 @@ pub(crate) struct Lanes {
     reannounce_at: Duration,
     /// When to verify a batch locally if its validity is still unknown.
     verification_deadlines: BTreeSet<(Duration, BatchId)>,
-    /// In optimistic mode a batch is announced to the sequencer alone, because the accept votes for
-    /// a block show who holds its batches.
-    is_optimistic: bool,
+    /// A batch is announced to these alone, because the votes for a block show who holds its batches.
+    proposers: ValidatorSet,
     /// The sequencer or leader verifies and fetches every batch at once, because all others wait
     /// for it.
     leader: Option<ValidatorIndex>,
@@ -71,7 +70,7 @@ impl Lanes {
             arrivals: VecDeque::new(),
             reannounce_at: Duration::ZERO,
             verification_deadlines: BTreeSet::new(),
-            is_optimistic: false,
+            proposers: ValidatorSet::default(),
             leader: None,
             is_designated_verifier: false,
             active_voters: ValidatorSet::default(),
@@ -87,10 +86,10 @@ impl Lanes {
     ) {
         (self.leader, env.fetcher.selector.leader) = (instance.leader, instance.leader);
         self.is_designated_verifier = is_designated_verifier(env, instance.leader);
-        if self.is_optimistic && instance.mode == Mode::Bft {
-            self.announce_held(env, Recipient::All, Duration::ZERO);
+        let previous = std::mem::replace(&mut self.proposers, instance.proposers);
+        for proposer in instance.proposers.difference(previous).iter() {
+            self.announce_held(env, Recipient::One(proposer), Duration::ZERO);
         }
-        self.is_optimistic = instance.mode != Mode::Bft;
         self.is_catching_up = is_catching_up;
     }
 
@@ -190,8 +189,7 @@ impl Lanes {
     pub fn flush(&mut self, env: &mut Environment, is_broadcasting: bool) {
         self.expedite_overdue_batches(env);
         self.start_due_verifications(env);
-        let sequencer = self.leader.filter(|_| self.is_optimistic);
-        self.announcer.flush(env, sequencer, is_broadcasting);
+        self.announcer.flush(env, self.proposers, is_broadcasting);
     }
 
     /// Verifies each batch whose statements are late, and announces to everyone each that no block
@@ -200,9 +198,8 @@ impl Lanes {
         while let Some(&(deadline, id)) = self.arrivals.front() {
             let slot = self.get_slot(&id).filter(|slot| slot.batch.is_some());
             let is_unverified = slot.is_some_and(|slot| !slot.is_valid());
-            // The sequencer's block may have reached no one.
-            let is_unannounced = self.is_optimistic
-                && slot.is_some_and(|slot| !slot.is_ordered || self.is_leader(env));
+            // The leader's block may have reached no one.
+            let is_unannounced = slot.is_some_and(|slot| !slot.is_ordered || self.is_leader(env));
             if (is_unverified || is_unannounced) && !env.is_due(deadline) {
                 break;
             }
@@ -247,11 +244,7 @@ impl Lanes {
         if is_new {
             let delay = env.timing.quorum_round_trip + PROCESSING_MARGIN + 3 * env.get_congestion();
             self.arrivals.push_back((env.get_time() + delay, id));
-            if self.is_optimistic {
-                self.announcer.add_receipt(id);
-            } else {
-                self.announcer.add_broadcast(id);
-            }
+            self.announcer.add_receipt(id);
         }
         is_new
     }

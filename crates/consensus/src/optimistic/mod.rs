@@ -189,7 +189,13 @@ impl Optimistic {
 impl Instance for Optimistic {
     fn get_summary(&self) -> InstanceSummary {
         let mode = Mode::Optimistic { sequencer: self.sequencer };
-        InstanceSummary { epoch: self.epoch, mode, view: View(0), leader: Some(self.sequencer) }
+        InstanceSummary {
+            epoch: self.epoch,
+            mode,
+            view: View(0),
+            leader: Some(self.sequencer),
+            proposers: [self.sequencer].into_iter().collect(),
+        }
     }
 
     fn handle_message(&mut self, context: &mut Context, from: ValidatorIndex, message: Message) {

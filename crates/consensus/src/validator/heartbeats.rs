@@ -7,7 +7,9 @@ use kiravale_types::ValidatorIndex;
 use super::Validator;
 use crate::instance::Context;
 use crate::lane::needs_statements;
-use crate::policy::{BUSY_BYTES_PER_S, PROCESSING_MARGIN, ROUND_TRIP_REPORT_INTERVAL};
+use crate::policy::{
+    BUSY_BYTES_PER_S, PROCESSING_MARGIN, ROUND_TRIP_REPORT_INTERVAL, SUBSCRIBED_BLOCK_COUNT,
+};
 use crate::{FlowReport, Heartbeat, Message, Recipient};
 
 #[derive(Default)]
@@ -79,7 +81,8 @@ impl Validator {
             relay_delay_ms: relay_delay.as_millis().try_into().unwrap_or(u16::MAX),
             received_slot: lanes.find_received_slot(chain.get_committed(), peer),
             needs_statements: needs_statements(env),
-            is_subscribed: !self.catch_up.is_active() || chain.tree.is_within_depth(target_height),
+            is_subscribed: !self.catch_up.is_active()
+                || target_height.0 <= chain.get_height().0 + SUBSCRIBED_BLOCK_COUNT,
         };
         let heartbeat = Heartbeat {
             epoch: summary.epoch,
