@@ -193,5 +193,11 @@ fn get_copy_rates(env: &Environment) -> [u64; 2] {
     let max = env.grants.uplink.get_rate();
     let [preferred, tolerated] = [PREFERRED_COPY_FRACTION, TOLERATED_COPY_FRACTION]
         .map(|fraction| (max as f64 * fraction) as u64);
-    [preferred, tolerated.max(env.grants.get_total_rate() * 9 / 8)]
+    let total_rate = env.grants.get_total_rate();
+    let direct_rate =
+        env.grants.get_lane_rate(env.config.own_index) * env.get_committee().get_size() as u64;
+    [
+        preferred,
+        if direct_rate > 2 * total_rate { tolerated } else { tolerated.max(total_rate * 9 / 8) },
+    ]
 }

@@ -105,7 +105,10 @@ impl Grants {
         let quorum_grant = get_highest(quorum_rank).unwrap_or(self.own_grant);
         // A slow validator that fell behind could not serve its own clients. The lowest grant
         // prevents that, and can take neither the reservations nor half of a quorum's grant.
-        let guaranteed = compute_grant(RESERVED_BYTES_PER_S, &demands).max(quorum_grant / 2);
+        let mut competing_rates = received_rates.clone();
+        competing_rates[config.own_index.as_usize()] = RESERVED_BYTES_PER_S;
+        let guaranteed =
+            compute_grant(RESERVED_BYTES_PER_S, &competing_rates).max(quorum_grant / 2);
         let lowest_grant = get_highest(grants.len()).unwrap_or(self.own_grant);
         let common_grant = quorum_grant.min(lowest_grant.max(guaranteed));
         let copy_count = MIN_COPY_COUNT.min(committee.get_size() - 1) as u64;
