@@ -45,8 +45,14 @@ impl CatchUp {
             let is_ahead = |&peer: &ValidatorIndex| {
                 env.peers.get_heartbeat(peer).is_some_and(|heartbeat| heartbeat.height > height)
             };
-            let sources =
+            let mut sources =
                 env.peers.sort_by_distance(env.peers.get_alive().iter().filter(is_ahead).collect());
+            // The owner of a busy lane has no uplink to spare.
+            let is_spare = |&peer: &ValidatorIndex| !env.grants.is_lane_busy(peer);
+            if sources.iter().copied().filter(is_spare).count() >= env.get_committee().get_quorum()
+            {
+                sources.retain(is_spare);
+            }
             if !sources.is_empty() {
                 env.count_branch("catch_up_requested");
                 env.push_action(Action::CatchUp { target_height: self.target_height, sources });

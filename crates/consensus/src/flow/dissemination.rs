@@ -193,11 +193,7 @@ fn get_copy_rates(env: &Environment) -> [u64; 2] {
     let max = env.grants.uplink.get_rate();
     let [preferred, tolerated] = [PREFERRED_COPY_FRACTION, TOLERATED_COPY_FRACTION]
         .map(|fraction| (max as f64 * fraction) as u64);
-    let total_rate = env.grants.get_total_rate();
-    let direct_rate =
-        env.grants.get_lane_rate(env.config.own_index) * env.get_committee().get_size() as u64;
-    [
-        preferred,
-        if direct_rate > 2 * total_rate { tolerated } else { tolerated.max(total_rate * 9 / 8) },
-    ]
+    let is_busy = env.grants.is_lane_busy(env.config.own_index);
+    let average_copy_rate = if is_busy { 0 } else { env.grants.get_total_rate() * 9 / 8 };
+    [preferred, tolerated.max(average_copy_rate)]
 }

@@ -15,8 +15,8 @@ use super::compute_batch_cost;
 use crate::Config;
 use crate::peers::{Peers, select_lowest};
 use crate::policy::{
-    BATCH_UPLINK_FRACTION, BURSTING_LANE_COUNT, COPY_BURST, DOWNLINK_FRACTION, MIN_COPY_COUNT,
-    MIN_LANE_GROWTH, RESERVED_BYTES_PER_S,
+    BATCH_UPLINK_FRACTION, BURSTING_LANE_COUNT, BUSY_BYTES_PER_S, COPY_BURST, DOWNLINK_FRACTION,
+    MIN_COPY_COUNT, MIN_LANE_GROWTH, RESERVED_BYTES_PER_S,
 };
 
 pub(crate) struct Grants {
@@ -84,8 +84,13 @@ impl Grants {
                 return own_demand.min(u32::MAX.into());
             }
             let declared = peers.get_flow_report(owner).map_or(0, |it| it.demand_bytes_s);
-            u64::from(declared)
-                .clamp(received_rate, get_reserved_rate(config).max(2 * received_rate))
+            // Only a lane that uses its grant can be short of one.
+            let is_limited = 3 * received_rate >= 2 * self.own_grant;
+            if is_limited {
+                u64::from(declared).clamp(received_rate, 2 * received_rate)
+            } else {
+                received_rate
+            }
         };
         let demands: Vec<_> =
             committee.iter_validators().zip(&received_rates).map(get_demand).collect();
@@ -139,6 +144,12 @@ impl Grants {
 
     pub fn get_lane_rate(&self, owner: ValidatorIndex) -> u64 {
         self.lane_rates[owner.as_usize()]
+    }
+
+    /// Returns whether the lane of `owner` has a high rate, and over twice the mean.
+    pub fn is_lane_busy(&self, owner: ValidatorIndex) -> bool {
+        let mean_rate = self.get_total_rate() / self.lane_rates.len() as u64;
+        self.get_lane_rate(owner) > BUSY_BYTES_PER_S.max(2 * mean_rate)
     }
 
     pub fn get_total_rate(&self) -> u64 {

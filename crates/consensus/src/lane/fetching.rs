@@ -12,8 +12,14 @@ use crate::policy::{
 use crate::{Announcement, FetchItem, Record};
 
 impl Lanes {
-    /// Takes a batch that was fetched, or that its owner signed, if the lane admits it.
-    pub fn handle_batch(&mut self, env: &mut Environment, from: ValidatorIndex, batch: &Batch) {
+    /// Takes a batch that was fetched, or that its owner signed, if the lane admits it. It returns
+    /// whether the batch is new and was stored.
+    pub fn handle_batch(
+        &mut self,
+        env: &mut Environment,
+        from: ValidatorIndex,
+        batch: &Batch,
+    ) -> bool {
         let (id, now, is_leader) = (*batch.get_id(), env.get_time(), self.is_leader(env));
         let chain_fetch = env.fetcher.complete_chain(id);
         let was_announced = env.fetcher.complete(&FetchItem::Batch(id));
@@ -24,7 +30,7 @@ impl Lanes {
             || self.get_slot(&id).is_some_and(|slot| !slot.is_missing())
             || !(is_expected || batch.verify_owner(env.get_committee()))
         {
-            return;
+            return false;
         }
         let lane = &mut self.lanes[id.owner.as_usize()];
         let is_admitted = if chain_fetch.is_some() {
@@ -40,7 +46,8 @@ impl Lanes {
                 env.fetcher
                     .retain(|item| !matches!(item, FetchItem::Batch(it) if it.owner == id.owner));
             }
-            return env.count_branch("batch_refused");
+            env.count_branch("batch_refused");
+            return false;
         }
         if chain_fetch.is_some() {
             env.fetcher.record_answer(id.owner, now);
@@ -62,6 +69,7 @@ impl Lanes {
             self.expedite_chain(env, parent, id.sequence - u64::from(ancestor_count), holders);
         }
         self.handle_unverified_batch(env, &id);
+        true
     }
 
     pub fn handle_announcement(

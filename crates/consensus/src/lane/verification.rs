@@ -7,7 +7,7 @@ use super::slots::Validity;
 use crate::Action;
 use crate::environment::Environment;
 use crate::flow::Job;
-use crate::policy::{BUSY_BYTES_PER_S, IDLE_BACKLOG, STATEMENT_WAIT_GAIN};
+use crate::policy::{IDLE_BACKLOG, STATEMENT_WAIT_GAIN};
 
 impl Lanes {
     /// Starts or schedules the verification of a batch that has just arrived.
@@ -65,10 +65,7 @@ pub(crate) fn needs_statements(env: &Environment) -> bool {
 /// at about the same time. Validators need not agree on them, because any f + 1 statements count.
 /// The leader is the spare, and the owners of busy lanes come last.
 pub(super) fn is_designated_verifier(env: &Environment, leader: Option<ValidatorIndex>) -> bool {
-    let size = env.get_committee().get_size() as u64;
-    let busy_rate = (2 * env.grants.get_total_rate() / size).max(BUSY_BYTES_PER_S);
-    let get_key =
-        |peer, round_trip_us| (env.grants.get_lane_rate(peer) > busy_rate, round_trip_us, peer);
+    let get_key = |peer, round_trip_us| (env.grants.is_lane_busy(peer), round_trip_us, peer);
     let own_key = get_key(env.config.own_index, env.timing.verifier_round_trip.as_micros() as u32);
     let candidates = env.peers.get_healthy().difference(leader.into_iter().collect());
     let is_nearer = |&peer: &ValidatorIndex| {

@@ -130,13 +130,14 @@ impl Validator {
     /// recognizes each ancestor by its child.
     fn send_batches(&mut self, peer: ValidatorIndex, items: &[FetchItem]) {
         let Context { env, lanes, .. } = &mut self.context;
+        let is_leader = self.instance.get_summary().leader == Some(peer);
         let mut lane_bytes = BTreeMap::<_, usize>::new();
         for item in items {
             // The own lane waits for the same budget, so a batch that no proposal needs leaves it half.
             let is_uplink_spare = env.backlog.reported.uplink < TARGET_BACKLOG
                 && env.grants.uplink_budget.get_refill_duration(env.get_time()) <= COPY_BURST / 2;
             let (id, ancestor_count, route) = match *item {
-                FetchItem::Batch(id) if is_uplink_spare => (id, 0, Route::Direct),
+                FetchItem::Batch(id) if is_uplink_spare || is_leader => (id, 0, Route::Direct),
                 FetchItem::Chain(id, ancestor_count) => {
                     (id, usize::from(ancestor_count), Route::Answer)
                 }

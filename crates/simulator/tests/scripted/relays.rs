@@ -66,10 +66,11 @@ fn faulty_owner_cannot_fill_the_uplink_of_a_relay() {
     run_with_relays(|script, [relay, z, ..]| {
         script.mark_faulty(z);
         let request = script.create_request();
-        let batch = sign_batch(script, z, None, &[request]);
+        let mut batch = sign_batch(script, z, None, &[]);
         let recipients: ValidatorSet = (0..256).map(ValidatorIndex).collect();
         let copy_count = count_batches(script, move |it| it.source == relay, |_| true);
         for _ in 0..3000 {
+            batch = sign_batch(script, z, Some(&batch), std::slice::from_ref(&request));
             script.push_event(
                 relay,
                 Event::RelayRequest(ValidatorIndex(z as u16), batch.clone(), recipients),
