@@ -21,13 +21,16 @@ pub(super) struct Header {
     is_padded: bool,
 }
 
-/// Distinguishes a row above the header from a title: it has a kind, a further value and at least
-/// three cells. A spreadsheet pads a title with empty cells.
+/// Distinguishes a row above the header from a title. A row has at least three cells, and either a
+/// kind and a further value, or three values. A spreadsheet pads a title with empty cells, and prose
+/// has a space after each comma.
 pub(super) fn is_row_like(line: &str) -> bool {
     let cells = line.split(SEPARATORS).map(|cell| cell.trim().trim_matches('"'));
-    cells.clone().count() >= 3
-        && cells.clone().filter(|cell| !cell.is_empty()).count() >= 2
-        && cells.clone().any(|cell| parse_kind(cell).is_ok())
+    let value_count = cells.clone().filter(|cell| !cell.is_empty()).count();
+    let has_kind = cells.clone().any(|cell| parse_kind(cell).is_ok());
+    let mut later_cells = line.split(SEPARATORS).skip(1);
+    let is_prose = later_cells.all(|cell| cell.starts_with(' ') || cell.trim().is_empty());
+    cells.count() >= 3 && ((has_kind && value_count >= 2) || (!is_prose && value_count >= 3))
 }
 
 /// Returns whether `text` ends inside a quoted cell.

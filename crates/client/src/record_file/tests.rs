@@ -93,6 +93,7 @@ fn each_bad_row_is_reported_with_its_line() {
 fn a_file_that_cannot_be_read_unambiguously_is_refused() {
     let long_line = vec![b'{'; MAX_ROW_BYTES + 1];
     let cases: [(&[u8], &str); _] = [
+        (b"Title\npaymnet_release,A,x\nkind,trade_id,payload\n", "line 2: expected"),
         (b"Title\npayment_release,A,x\nkind,trade_id,payload\n", "line 2: expected one JSON"),
         (b"payment_release,\"a\n\nb\",A\nkind,payload,trade_id\n", "line 3: expected one JSON"),
         (b"5\" pipes\nA;\"a\nb\";payment_release\ntrade_id;payload;kind\n", "line 3: expected one"),
@@ -128,7 +129,12 @@ fn a_file_that_cannot_be_read_unambiguously_is_refused() {
 
 #[test]
 fn a_title_may_name_a_kind() {
-    for title in ["Payment release", "Payment release,,", "Letter of credit, January", "a,b,c"] {
+    for title in [
+        "Payment release",
+        "Payment release,,",
+        "Letter of credit, January",
+        "Payments, January 5, 2027,,",
+    ] {
         assert_eq!(read_records(&format!("{title}\n{CLEAN_CSV}")), read_records(CLEAN_CSV));
     }
 }
