@@ -43,12 +43,13 @@ that are 9.7 to 9.9 s old, late proposals for exactly f voters, and paced votes.
 | After | `full_lane_at_one_voter` | 10.3 s, now 3.4 | A full lane prefetched nothing, so the init history arrived one block per round trip. Larger answers alone changed nothing |
 | After | `stalling_leaders`, written | Over 9 s at peak, now 2.3 | The scheduled leader took over after each open view. Now its winner leads |
 | After | `false_demand`, written | 83% of goodput | Demand counted although nothing was sent |
-| After | `withholding`, written | **Over 7.5 s at peak; not fixed** | See below |
+| After | `withholding`, written | **9.4 s at peak; not fixed** | See below |
 
 ### Withholding at peak load
 
 Ten central colluders hide their batches from ten honest validators, answer no fetch and never vote. Honest leaders then lose their term
-after about 1.9 s. Tried, with the bytes of the peak load in 1,000 tx/s, one run each:
+after about 1.9 s. In 18 s at 40,000 tx/s, 92% of the honest requests were certified, with a p50 of 2.8 s. That is the lowest lasting
+goodput that we saw; the search for a lower one finished only 48 runs. Tried, with the bytes of the peak load in 1,000 tx/s, one run each:
 
 | Change | Result |
 |---|---|
@@ -71,5 +72,5 @@ nothing, and show their proposals to one honest validator each. Replayed with 10
 | Longest wait, s | 2.2 | 3.2 | 5.6 | 5.7 | 7.5 |
 
 Three seeds of 100 exceed 5 s. Fewer than a thousand strategies ran on 31 validators. Those with chains take up to 50 s each, so they
-were searched on seven and only replayed on 31, where two of them wait 1.2 and 2.6 s. The search with chains has not converged: each
-time that we ran it, it found a wait above 5 s within 200 runs. The last such strategy, 6.2 s at `62c4f88`, waits 2.7 s at `6888209`.
+were searched on seven and only replayed on 31, where two of them wait 1.2 and 2.6 s. The search with chains has not converged. The last
+one, about 1,800 runs on seven validators at `9d7a038`, reached 5.2 s under a colluder that had just won a draw. It is not diagnosed.
