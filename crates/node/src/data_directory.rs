@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use kiravale_ledger::load_committee;
+use kiravale_ledger::{StorageKey, load_committee};
 use kiravale_types::key_file::{read_key_file, write_key_file};
 use kiravale_types::text_file::parse_text_file;
 use kiravale_types::{Committee, Genesis, Role, SecretKey, ValidatorDescriptor, ValidatorIndex};
@@ -169,6 +169,14 @@ impl DataDirectory {
         }
         File::open(&self.path)?.sync_all()?;
         Ok(next_key)
+    }
+
+    /// Returns the storage key of the validator's current key, and changes no file.
+    pub(crate) fn read_storage_key(&self) -> Result<StorageKey> {
+        let (committee, key) =
+            (self.load_committee(), read_key_file(&self.path.join(Self::KEY_FILE))?);
+        let key = self.find_rotated_key(&committee, &key).unwrap_or(key);
+        Ok(StorageKey::new(&key, committee.get_ledger_id()))
     }
 
     /// Returns the next key if `committee` has it instead of `key`.

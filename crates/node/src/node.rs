@@ -57,8 +57,9 @@ impl Node {
             data_directory.to_owned(),
             DamageReporter::open(disk.clone(), data_directory),
         );
-        let clock =
-            Arc::new(WallClock::load(data_directory, directory.config.get_ledger_time_offset()));
+        let (storage_key, offset) =
+            (directory.read_storage_key()?, directory.config.get_ledger_time_offset());
+        let clock = Arc::new(WallClock::load(data_directory, &storage_key, offset));
         let mut node = Self {
             _monitoring_server: monitor.start_server(directory.config.metrics_listen_address)?,
             monitor: monitor.clone(),

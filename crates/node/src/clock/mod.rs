@@ -15,13 +15,14 @@ use std::{fs, io};
 
 use futures::future::join_all;
 use kiravale_client::Client;
-use kiravale_ledger::Disk;
+use kiravale_ledger::{Disk, MAC_BYTES, StorageKey};
 use kiravale_types::Timestamp;
 use kiravale_types::encoding::{format_json, parse_json};
 use kiravale_types::text_file::parse_text_file;
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
+use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 pub(crate) use self::step_filter::MAX_STEP_MS;
@@ -57,12 +58,22 @@ pub(crate) struct ClockReading {
     pub system_time: Timestamp,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 struct ClockFile {
     version: u8,
     /// The boot whose clock `filter` refers to.
     boot_id: String,
     filter: StepFilter,
+    mac: [u8; MAC_BYTES],
+}
+
+impl ClockFile {
+    fn new(filter: StepFilter, key: &StorageKey) -> io::Result<Self> {
+        let boot_id = fs::read_to_string(BOOT_ID_PATH)?;
+        let key = key.derive_key("kiravale/clock-file/v1", &boot_id);
+        let mac = key.compute_mac(0, &[format_json(&filter).as_bytes()]);
+        Ok(Self { version: FILE_VERSION, boot_id, filter, mac })
+    }
 }
 
 impl ClockReading {
@@ -73,15 +84,15 @@ impl ClockReading {
 
 impl WallClock {
     /// Continues the clock of `data_directory`. Without one from this boot it trusts the system clock.
-    pub(crate) fn load(data_directory: &Path, ledger_time_offset: Duration) -> Self {
-        let (boot_ms, boot_id) = (read_boot_clock_ms(), fs::read_to_string(BOOT_ID_PATH).ok());
-        let filter = match parse_text_file(&data_directory.join(FILE_NAME), parse_json) {
-            Ok(ClockFile { version: FILE_VERSION, boot_id: stored_id, filter })
-                if Some(&stored_id) == boot_id.as_ref() =>
-            {
-                filter.resume_at(boot_ms)
-            }
-            _ => StepFilter::new(Timestamp::read_system_clock().0 as i64 - boot_ms, boot_ms),
+    pub(crate) fn load(
+        data_directory: &Path,
+        key: &StorageKey,
+        ledger_time_offset: Duration,
+    ) -> Self {
+        let boot_ms = read_boot_clock_ms();
+        let filter = match load_filter(&data_directory.join(FILE_NAME), key) {
+            Some(filter) => filter.resume_at(boot_ms),
+            None => StepFilter::new(Timestamp::read_system_clock().0 as i64 - boot_ms, boot_ms),
         };
         Self {
             filter: Mutex::new(filter),
@@ -112,19 +123,21 @@ impl WallClock {
 
     /// Keeps the file in `data_directory` current, and applies each step that the validators of
     /// `client` confirm. It never returns.
-    pub(crate) async fn track_steps(self: Arc<Self>, data_directory: PathBuf, client: Client) {
-        let (mut stored_origin_ms, mut was_held) = (i64::MIN, false);
+    pub(crate) async fn track_steps(
+        self: Arc<Self>,
+        data_directory: PathBuf,
+        key: StorageKey,
+        client: Client,
+    ) {
+        let (mut was_stored, mut was_held) = (true, false);
         loop {
-            let filter = *self.filter.lock();
-            if filter.origin_ms.abs_diff(stored_origin_ms) > MAX_UNSTORED_CHANGE_MS {
-                stored_origin_ms = filter.origin_ms;
-                let path = data_directory.join(FILE_NAME);
-                if let Ok(Err(error)) =
-                    tokio::task::spawn_blocking(move || store_filter(&path, filter)).await
-                {
-                    tracing::warn!(%error, "cannot write {FILE_NAME}");
-                }
+            let (path, filter, key) =
+                (data_directory.join(FILE_NAME), *self.filter.lock(), key.clone());
+            let result = spawn_blocking(move || store_filter(&path, filter, &key)).await;
+            if let (true, Ok(Err(error))) = (was_stored, &result) {
+                tracing::warn!(%error, "cannot write {FILE_NAME}");
             }
+            was_stored = matches!(result, Ok(Ok(())));
             let step = self.read_time().get_held_step();
             if !std::mem::replace(&mut was_held, !step.is_zero()) && was_held {
                 tracing::warn!(?step, "holding back a step of the system clock; {STEP_ADVICE}");
@@ -167,8 +180,17 @@ fn read_boot_clock_ms() -> i64 {
     time.tv_sec * 1_000 + time.tv_nsec / 1_000_000
 }
 
-fn store_filter(path: &Path, filter: StepFilter) -> io::Result<()> {
-    let boot_id = fs::read_to_string(BOOT_ID_PATH)?;
-    let file = ClockFile { version: FILE_VERSION, boot_id, filter };
-    Disk::default().replace_file(path, format_json(&file).as_bytes())
+/// Returns the filter that the owner of `key` stored at `path` since the boot.
+fn load_filter(path: &Path, key: &StorageKey) -> Option<StepFilter> {
+    let file: ClockFile = parse_text_file(path, parse_json).ok()?;
+    (ClockFile::new(file.filter, key).ok()? == file).then_some(file.filter)
+}
+
+/// Writes `filter` unless the file at `path` is valid and has nearly its origin.
+fn store_filter(path: &Path, filter: StepFilter, key: &StorageKey) -> io::Result<()> {
+    let change_ms = load_filter(path, key).map(|it| it.origin_ms.abs_diff(filter.origin_ms));
+    if change_ms.is_some_and(|change_ms| change_ms <= MAX_UNSTORED_CHANGE_MS) {
+        return Ok(());
+    }
+    Disk::default().replace_file(path, format_json(&ClockFile::new(filter, key)?).as_bytes())
 }

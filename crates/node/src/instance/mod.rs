@@ -10,7 +10,7 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use kiravale_client::{Client, ClientConfig, Consortium};
 use kiravale_consensus::{Config, Parameters, RecoveredState};
-use kiravale_ledger::Disk;
+use kiravale_ledger::{Disk, StorageKey};
 use kiravale_network::{Transport, TransportConfig};
 use kiravale_types::{Committee, SecretKey, ValidatorIndex};
 use tokio::net::TcpListener;
@@ -175,7 +175,12 @@ impl Instance {
         let mut client_config = ClientConfig::default();
         client_config.request_lifetime += directory.config.get_ledger_time_offset();
         let client = Client::new(consortium.clone(), Arc::new(key.clone()), client_config)?;
-        tokio::spawn(clock.clone().track_steps(directory.path.clone(), client.clone()));
+        let storage_key = StorageKey::new(&key, committee.get_ledger_id());
+        tokio::spawn(clock.clone().track_steps(
+            directory.path.clone(),
+            storage_key,
+            client.clone(),
+        ));
         let probes = &environment.monitor.probes;
         probes.watch_runtime("api");
         probes.watch_consumer("core", core.inbox.clone());

@@ -195,7 +195,11 @@ impl FakeValidator {
         let worker = verification.clone();
         thread::spawn(move || worker.run_primary_worker());
         let api = Api::new(ApiContext {
-            clock: Arc::new(crate::clock::WallClock::load(directory, Duration::ZERO)),
+            clock: Arc::new(crate::clock::WallClock::load(
+                directory,
+                &kiravale_ledger::StorageKey::PUBLIC,
+                Duration::ZERO,
+            )),
             initial_state: Arc::new(kiravale_types::ChainState::new_genesis(&fixture.committee)),
             committee: fixture.committee.clone(),
             own_index,
