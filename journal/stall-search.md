@@ -73,4 +73,5 @@ nothing, and show their proposals to one honest validator each. Replayed with 10
 
 Three seeds of 100 exceed 5 s. Fewer than a thousand strategies ran on 31 validators. Those with chains take up to 50 s each, so they
 were searched on seven and only replayed on 31, where two of them wait 1.2 and 2.6 s. The search with chains has not converged. The last
-one, about 1,800 runs on seven validators at `9d7a038`, reached 5.2 s under a colluder that had just won a draw. It is not diagnosed.
+one, about 1,800 runs on seven validators at `9d7a038`, reached 5.2 s under a colluder that had just won a draw. **On `world`
+that strategy, `relayed_chains`, waits 5.7 s with no lost draw, and is not fixed.** Without its relay requests it waits 2.1 s.
