@@ -2,7 +2,7 @@
 
 A model that wrote none of the code read the policy at 381f3ed: `flow`, `fetcher`, `lane`, `peers` and `optimistic` in
 `crates/consensus`, and most of `validator` and `bft`. Of `crates/flow` and the transport it read only the module
-comments and constants, for the count below. Findings 2 to 8 come from reading alone; none was reproduced.
+comments and constants, for the count below. Findings 2 to 8 come from reading alone; the review reproduced none.
 
 ## Findings
 
@@ -14,8 +14,8 @@ No batch that a vote vouches for can be evicted: a vote needs a built block, and
 |---|---|---|
 | 1 | That protection never ended. Batches of a failed proposal, and all batches in the vote log at a restart, stayed until the lane committed past them. With 1,024 empty batches of a high incarnation, a faulty owner filled a voter's reserve permanently. That voter could build no later block with the lane, so f silent validators left no quorum | Fixed: a full lane protects only the batches of blocks that can still commit. Two tests fail without the fix. No test had asserted anything about eviction |
 | 2 | Between two commits the reserve can still be filled by a built block that fails. Voters accept any number of batches per lane, although honest leaders propose at most 64 | Open. Commits resume when a leader omits that lane, such as the affected voter |
-| 3 | A relay forwards before it admits or deduplicates a batch. An owner can replay one batch with 30 recipients, outside any grant, and three owners can use every relay's spare uplink | Open |
-| 4 | A leader fetches a missing available batch in the background, which no holder answers while its uplink is busy. An owner that skips only the leader then has it replaced after one deadline | Open |
+| 3 | A relay forwards before it admits or deduplicates a batch. An owner can replay one batch with 30 recipients, outside any grant, and three owners can use every relay's spare uplink | Fixed in cf04b70: a relay forwards only what its lane has just admitted |
+| 4 | A leader fetches a missing available batch in the background, which no holder answers while its uplink is busy. An owner that skips only the leader then has it replaced after one deadline | Fixed by 9febf3b: the leader is always answered |
 | 5 | The unloaded round trip is a minimum over 4.8 s under load. A longer queue raises the deadline, to at most 4 s, and hides itself from pacing | Open, and now specified |
 | 6 | Each peer may announce 1,024 invented ids per lane, and `select_tip` visits them all. Ten peers make 317,000 slots at n = 31; 85 make 22 million at n = 256 | Open |
 | 7 | A build's backlog counts from the block's arrival, so a leader that delays the data lowers the voters' grants | Open |

@@ -128,3 +128,58 @@ It read the changes to `crates/consensus` and to existing fault tests, scripts a
 | The resumed validator's memory limit was raised for 64 MiB ranges | The limit and the 32 MiB ranges are restored |
 
 The other replacements are as strict as the originals. No safety bug was found.
+
+## Third check
+
+A model-made check after the redesign of flow control, by a reviewer whose only code in it is
+[one fix](flow-control-review.md). Its gaps use the corrected measure. No workload, seed or limit was changed.
+
+| Promise | Check |
+|---|---|
+| A certified entry keeps its position on every honest validator, across crashes | certified_position, valid_certificate |
+| Honest ledgers are prefixes of one another, in a linearizable order | ledger_prefix, ledger_integrity, linearizability |
+| A switch or partition delays or refuses a request, and never loses or repeats it | no_silent_drop, retry_hint, exactly_once |
+| Commits resume within 5 s | commit_gap |
+| A false history is flagged within 30 s, with evidence, and no honest validator is | divergence_flagged, valid_evidence, no_honest_flag |
+| Optimistic mode returns only when all ledgers match, and not rapidly | match_before_return, switch_backoff |
+| New: a request id is recorded once per member | exactly_once indexes by member, but **no workload repeats an id under a second key** |
+| New: overload causes no switch | The switch count of `workloads/link_overload.toml` |
+
+docs/guarantees.md maps the other promises to checks. Each workload ran once on 9febf3b, up to four at a time on a busy
+machine, and passed both checkers. `link_overload` had no switch, and `tampering` flagged the liar after 0.31 s.
+
+| Workload | Certified | Longest gap with at most f faults, s | Resume time, s | Gap with any faults, s |
+|---|---|---|---|---|
+| `byzantine_equivocation` | all | 1.06 | 0.12 | 1.06 |
+| `byzantine_omission` | all | 0.25 | 0.12 | 0.25 |
+| `crashes` | all | 0.50 | 0.67 | 0.50 |
+| `deadlines` | 84%; the rest proven expired | 0.20 | 0.17 | 3.71 |
+| `faults_at_switches` | all | 0.32 | 0.70 | 3.36 |
+| `link_overload` | all | 0.41 | 0.00 | 0.41 |
+| `partitions` | all | 0.72 | 0.78 | 5.04 |
+| `power_loss` | all | 0.49 | 0.20 | 3.97 |
+| `set_changes` | all | 1.80 | 1.82 | 3.39 |
+| `slow_validators` | all | 0.80 | 0.80 | 0.80 |
+| `state_loss` | all | 0.28 | 0.43 | 0.28 |
+| `state_loss_with_outage` | all | 0.37 | 0.39 | 3.71 |
+| `tampering` | all | 0.15 | 0.23 | 0.15 |
+| `ten_faulty` | all | 1.14 | 1.42 | 4.03 |
+| `ten_stalling` | 89%; the rest proven expired | 1.73 | 2.02 | 5.46 |
+| `wrong_clocks` | all | 0.18 | 0.43 | 0.18 |
+
+### Earlier runs that failed
+
+The 13 small workloads also ran shortly before 7c8b220, at a load average of 70 to 150 on 32 cores. None had a safety
+violation. Six were invalid, with a schedule lag of 0.3 to 2.3 s. One of those, `deadlines`, also violated commit_gap,
+and did so again in a second invalid run. With free processors the same binary passed.
+
+| `deadlines` | Schedule lag, p99 | Certified of 99,753 | Gap |
+|---|---|---|---|
+| First run | 2,328 ms | 28,344 | 33.4 s |
+| Second run | 265 ms | 58,831 | 18.1 s |
+| 9913da4, beside the second | 444 ms | 66,067 | 3.4 s by the old measure; its last certificates came 14 s after the load |
+| Free processors | 5 ms | 86,685 | 0.18 s |
+
+Both gaps began after the load had ended and every pending request had expired, so nothing could commit. The checkers
+count such a request as pending until the SDK has proven its expiry. That takes f + 1 signed lookups per request, and the
+starved generator completed 800 to 3,300 proofs per second. This is not fixed. One lookup for many ids would shorten it.
