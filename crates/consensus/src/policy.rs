@@ -24,6 +24,10 @@ pub const ROUND_TRIP_REPORT_INTERVAL: Duration = ms(1000);
 pub const NORMAL_QUEUEING_DELAY: Duration = ms(3);
 /// The pacing interval grows by this multiple of the queueing delay beyond the normal one.
 pub const PACING_GAIN: u32 = 2;
+/// The queueing delay above which processors are saturated.
+pub const SATURATED_QUEUEING_DELAY: Duration = ms(11);
+/// The pacing interval also grows by this multiple of the queueing delay beyond that.
+pub const SATURATED_PACING_GAIN: u32 = 6;
 /// The longest pacing interval.
 pub const MAX_PACING_INTERVAL: Duration = ms(100);
 /// Above this total rate of the lanes, heartbeats are twice as frequent, because they carry grants.
@@ -88,6 +92,9 @@ pub const EMPTY_BATCH_INTERVAL: Duration = ms(1000);
 pub const PREFERRED_COPY_FRACTION: f64 = 0.3;
 /// The part above which the lane uses relays with any detour.
 pub const TOLERATED_COPY_FRACTION: f64 = 0.5;
+/// One thread encrypts all copies, so in those parts an uplink counts as at most this multiple of the
+/// lanes' total rate, which is what the average validator sends.
+pub const MAX_UPLINK_FACTOR: u64 = 4;
 /// How far the copies may run ahead of those rates.
 pub const COPY_BURST: Duration = ms(30);
 /// The fewest copies of a batch that its owner sends: one to the leader, and three to relays.
@@ -129,8 +136,12 @@ pub const MISSING_BATCH_LIFETIME: Duration = ms(10_000);
 pub const REANNOUNCE_INTERVAL: Duration = ms(1000);
 /// Up to this processor backlog and pacing growth, a validator verifies every batch on receipt.
 pub const IDLE_BACKLOG: Duration = ms(40);
+/// Above this pacing growth it uses statements at any backlog, which they keep short.
+pub const SATURATED_PACING_GROWTH: Duration = ms(20);
 /// A needed batch waits for statements for this multiple of the pacing interval's growth.
 pub const STATEMENT_WAIT_GAIN: u32 = 3;
+/// It also waits for this multiple of the growth beyond [`SATURATED_PACING_GROWTH`].
+pub const SATURATED_WAIT_GAIN: u32 = 4;
 
 // Fetches (L3, F6).
 

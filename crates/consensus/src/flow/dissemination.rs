@@ -190,7 +190,7 @@ impl Dissemination {
 /// Returns the rates of the own copies above which the lane uses relays with hidden detours, and any
 /// relays. A visible detour helps only a lane that is busier than the average one.
 fn get_copy_rates(env: &Environment) -> [u64; 2] {
-    let max = env.grants.uplink.get_rate();
+    let max = env.grants.get_copy_capacity();
     let [preferred, tolerated] = [PREFERRED_COPY_FRACTION, TOLERATED_COPY_FRACTION]
         .map(|fraction| (max as f64 * fraction) as u64);
     let is_busy = env.grants.is_lane_busy(env.config.own_index);

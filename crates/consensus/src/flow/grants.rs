@@ -16,7 +16,7 @@ use crate::Config;
 use crate::peers::{Peers, select_lowest};
 use crate::policy::{
     BATCH_UPLINK_FRACTION, BURSTING_LANE_COUNT, BUSY_BYTES_PER_S, COPY_BURST, DOWNLINK_FRACTION,
-    MIN_COPY_COUNT, MIN_LANE_GROWTH, RESERVED_BYTES_PER_S,
+    MAX_UPLINK_FACTOR, MIN_COPY_COUNT, MIN_LANE_GROWTH, RESERVED_BYTES_PER_S,
 };
 
 pub(crate) struct Grants {
@@ -154,6 +154,12 @@ impl Grants {
 
     pub fn get_total_rate(&self) -> u64 {
         self.lane_rates.iter().sum()
+    }
+
+    /// F7: returns the rate that the uplink and the transport thread have for the own lane's copies.
+    pub fn get_copy_capacity(&self) -> u64 {
+        let total_rate = self.get_total_rate().max(RESERVED_BYTES_PER_S);
+        self.uplink.get_rate().min(MAX_UPLINK_FACTOR * total_rate)
     }
 
     /// Returns the moving average of each lane's rate.

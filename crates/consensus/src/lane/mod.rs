@@ -116,9 +116,12 @@ impl Lanes {
     }
 
     pub fn handle_verified(&mut self, env: &mut Environment, id: &BatchId, is_valid: bool) {
-        // The statement of any other validator would arrive after the f + 1 that its peers need.
-        let is_statement_useful =
-            self.is_designated_verifier || self.is_leader(env) || id.owner == env.config.own_index;
+        // The statement of any other validator would arrive after the f + 1 that its peers need,
+        // unless the verifiers are saturated.
+        let is_statement_useful = self.is_designated_verifier
+            || self.is_leader(env)
+            || id.owner == env.config.own_index
+            || !env.get_saturation().is_zero();
         let lane = self.lanes.get_mut(id.owner.as_usize());
         let is_held = lane.is_some_and(|lane| lane.set_verified(env, id, is_valid));
         if is_held && is_valid && is_statement_useful {

@@ -210,7 +210,8 @@ impl Lane {
             (env.get_committee().get_quorum(), env.get_committee().get_weak_quorum());
         if slot.holders.insert(holder) && slot.holders.len() == quorum {
             self.has_changed = true;
-            let expected_delay = 2 * (env.timing.quorum_round_trip + PROCESSING_MARGIN);
+            let expected_delay =
+                2 * (env.timing.quorum_round_trip + PROCESSING_MARGIN + env.get_saturation());
             let now = env.get_time();
             if slot.batch.is_some()
                 && slot.updated_at + expected_delay < now

@@ -7,7 +7,7 @@ use super::slots::Validity;
 use crate::Action;
 use crate::environment::Environment;
 use crate::flow::Job;
-use crate::policy::{IDLE_BACKLOG, STATEMENT_WAIT_GAIN};
+use crate::policy::{IDLE_BACKLOG, SATURATED_WAIT_GAIN, STATEMENT_WAIT_GAIN};
 
 impl Lanes {
     /// Starts or schedules the verification of a batch that has just arrived.
@@ -27,7 +27,8 @@ impl Lanes {
     pub(super) fn mark_needed(&mut self, env: &Environment, id: &BatchId) {
         let Some(slot) = self.lanes[id.owner.as_usize()].slots.get_mut(id) else { return };
         if slot.needed_at.replace(env.get_time()).is_none() && slot.validity == Validity::Unknown {
-            let timeout = STATEMENT_WAIT_GAIN * env.get_congestion();
+            let timeout = STATEMENT_WAIT_GAIN * env.get_congestion()
+                + SATURATED_WAIT_GAIN * env.get_saturation();
             self.verification_deadlines.insert((env.get_time() + timeout, *id));
         }
     }
@@ -59,6 +60,7 @@ impl Lanes {
 /// Statements save processor time and cost latency and bytes, so only a loaded validator uses them.
 pub(crate) fn needs_statements(env: &Environment) -> bool {
     env.grants.processor.backlog + env.get_congestion() > IDLE_BACKLOG
+        || !env.get_saturation().is_zero()
 }
 
 /// The verifiers are the healthy validators of the densest region, whose statements reach the others

@@ -8,6 +8,7 @@ use super::round_trips::{compute_median, select_lowest};
 use crate::Config;
 use crate::policy::{
     DEFAULT_ROUND_TRIP, MAX_PACING_INTERVAL, MAX_ROUND_TRIP, NORMAL_QUEUEING_DELAY, PACING_GAIN,
+    SATURATED_PACING_GAIN, SATURATED_QUEUEING_DELAY,
 };
 
 pub(crate) struct Timing {
@@ -63,7 +64,8 @@ impl Timing {
         }
         let queueing_delay = compute_median(alive().map(|peer| peers.get_queueing_delay(peer)));
         let target = parameters.min_pacing_interval
-            + PACING_GAIN * queueing_delay.saturating_sub(NORMAL_QUEUEING_DELAY);
+            + PACING_GAIN * queueing_delay.saturating_sub(NORMAL_QUEUEING_DELAY)
+            + SATURATED_PACING_GAIN * queueing_delay.saturating_sub(SATURATED_QUEUEING_DELAY);
         self.pacing_interval = ((3 * self.pacing_interval + target) / 4).min(MAX_PACING_INTERVAL);
     }
 }

@@ -29,6 +29,8 @@ use crate::verification::VerificationPool;
 /// The shortest time between the starts of two rounds. Under load the thread then wakes once for
 /// many messages; an event that finds it idle is handled at once.
 const ROUND_INTERVAL: Duration = Duration::from_millis(2);
+/// On saturated processors the rounds lengthen with the pacing interval (F8), to this many in each.
+const ROUNDS_PER_PACING_INTERVAL: u32 = 14;
 /// The shortest time between two reports of the backlog (F3). A report starts no round.
 const BACKLOG_REPORT_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -105,7 +107,8 @@ impl CoreThread {
             log_status_change(&handle.get_status(), &status);
             handle.publish_status(Arc::new(status));
             handle.metrics.stages.record_stage(Stage::CoreRound, started_at.elapsed());
-            handle.inbox.pause_until(started_at + ROUND_INTERVAL);
+            let paced_interval = self.validator.get_pacing_interval() / ROUNDS_PER_PACING_INTERVAL;
+            handle.inbox.pause_until(started_at + ROUND_INTERVAL.max(paced_interval));
             while dispatcher.log_queue.is_full() && !handle.inbox.is_closed() {
                 thread::sleep(ROUND_INTERVAL);
             }
