@@ -66,6 +66,8 @@ pub const BATCH_UPLINK_FRACTION: f64 = 0.7;
 pub const DOWNLINK_FRACTION: f64 = 0.8;
 /// A lane may always grow by this factor between two heartbeats, within its grant.
 pub const MIN_LANE_GROWTH: f64 = 1.25;
+/// The times that a relayed batch waits for a thread: twice at its owner, relay and recipient.
+pub const DELIVERY_STEP_COUNT: u32 = 6;
 /// How far an owner may send ahead of its rate.
 pub const SEND_BURST: Duration = ms(50);
 /// How far a lane may be ahead of its rate at a receiver, whose link may have stalled.

@@ -8,7 +8,8 @@ use super::Validator;
 use crate::instance::Context;
 use crate::lane::needs_statements;
 use crate::policy::{
-    BUSY_BYTES_PER_S, PROCESSING_MARGIN, ROUND_TRIP_REPORT_INTERVAL, SUBSCRIBED_BLOCK_COUNT,
+    BUSY_BYTES_PER_S, DELIVERY_STEP_COUNT, PROCESSING_MARGIN, ROUND_TRIP_REPORT_INTERVAL,
+    SUBSCRIBED_BLOCK_COUNT,
 };
 use crate::{FlowReport, Heartbeat, Message, Recipient};
 
@@ -35,7 +36,10 @@ impl Validator {
         }
         env.timing.update_times(&env.config, &env.peers);
         let mut backlogs = env.backlog.take_means();
-        backlogs.uplink = backlogs.uplink.max(self.dissemination.get_backlog(env));
+        // Saturated processors delay deliveries too, which a lower uplink estimate would not cure.
+        let processor_delay = DELIVERY_STEP_COUNT * backlogs.processor.min(env.get_saturation());
+        let link_delay = self.dissemination.get_backlog(env).saturating_sub(processor_delay);
+        backlogs.uplink = backlogs.uplink.max(link_delay);
         self.own_demand = self.own_lane.measure_demand(env);
         env.grants.update_rates(&env.config, &env.peers, self.own_demand, backlogs, env.get_time());
         self.own_lane.update_rate(env);
