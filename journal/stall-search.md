@@ -75,3 +75,7 @@ Three seeds of 100 exceed 5 s. Fewer than a thousand strategies ran on 31 valida
 were searched on seven and only replayed on 31, where two of them wait 1.2 and 2.6 s. The search with chains has not converged. The last
 one, about 1,800 runs on seven validators at `9d7a038`, reached 5.2 s under a colluder that had just won a draw. **On `world`
 that strategy, `relayed_chains`, waits 5.7 s with no lost draw, and is not fixed.** Without its relay requests it waits 2.1 s.
+The first guess was that relays forwarded replays. After `cf04b70` stopped that, it waited 7.3 s. The traffic table shows the cause:
+each of 21 honest relays forwards the same new batch to all others, within its quota, so every honest downlink is full. A recipient
+cannot blame the owner for a duplicate, because a faulty relay can send one unasked. A recipient list that the owner signs would
+make two overlapping lists proof of its fault. That is not built.
