@@ -145,6 +145,11 @@ pub const STATEMENT_WAIT_GAIN: u32 = 3;
 /// It also waits for this multiple of the growth beyond [`SATURATED_PACING_GROWTH`].
 pub const SATURATED_WAIT_GAIN: u32 = 4;
 
+// Validator sets (G5).
+
+/// How long a core may take to commit a seal whose certificate came from a peer's API.
+pub const SEAL_COMMIT_TIMEOUT: Duration = ms(2000);
+
 // Fetches (L3, F6).
 
 /// How long a proposal, block or certificate may be overtaken by a message that names it.

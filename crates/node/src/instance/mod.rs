@@ -245,6 +245,7 @@ impl Instance {
             client,
             api: api.clone(),
             core: core.clone(),
+            voting_index: set_index.filter(|_| !is_follower),
             is_waiting_to_vote: set_index.is_some() && is_ledger_behind,
         };
         let request_replacement = environment.request_replacement.clone();

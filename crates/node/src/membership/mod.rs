@@ -7,7 +7,7 @@
 //! | Event | Reaction |
 //! |---|---|
 //! | The ledger commits a seal that changes the set | After a delay, a new instance starts |
-//! | A peer is silent, and its API knows a later set | A new instance starts with that set |
+//! | A peer is silent, and its API knows a later set | The core commits the seal if it can, and a new instance starts with that set |
 //! | A follower's ledger reaches a set that has its key | A new instance starts, and votes |
 //! | The registry awaits this validator's Match | It re-reads its ledger, and submits the Match |
 
@@ -21,6 +21,7 @@ use std::time::Duration;
 use anyhow::Result;
 use futures::future::join_all;
 use kiravale_client::{Client, ClientConfig, Consortium};
+use kiravale_consensus::{Event, Message, SEAL_COMMIT_TIMEOUT};
 use kiravale_types::{Committee, SecretKey, ValidatorIndex};
 use rand::seq::{IndexedRandom, IteratorRandom};
 use tokio::time::{sleep, timeout};
@@ -50,6 +51,8 @@ pub(crate) struct SetWatcher {
     pub client: Client,
     pub api: Api,
     pub core: CoreHandle,
+    /// The index of the instance, unless it is a follower.
+    pub voting_index: Option<ValidatorIndex>,
     /// For a follower, whether it will vote once its ledger reaches `committee`.
     pub is_waiting_to_vote: bool,
 }
@@ -77,9 +80,13 @@ impl SetWatcher {
             self.api.wait_for_next_set().await;
             sleep(RETIREMENT_DELAY).await;
         };
+        let discovery = async {
+            self.wait_for_later_set().await;
+            self.offer_seal().await;
+        };
         tokio::select! {
             () = retirement => {}
-            () = self.wait_for_later_set() => {}
+            () = discovery => {}
             () = self.wait_for_own_set(), if self.is_waiting_to_vote => {}
         }
         self.client.get_consortium().get_committee()
@@ -109,6 +116,17 @@ impl SetWatcher {
             let clients: Vec<_> = next_client.iter().chain([&self.client]).collect();
             let client = *clients.choose(&mut rand::rng()).expect("there is a client");
             poll_peers(client, silent).await;
+        }
+    }
+
+    /// G5: lets the core commit the seal. Its uncommitted blocks may be the only honest copies, and
+    /// a follower would lack them.
+    async fn offer_seal(&self) {
+        let newest = self.client.get_consortium().get_committee();
+        let changes = newest.get_changes_after(self.committee.get_number());
+        if let Some((own_index, seal)) = self.voting_index.zip(changes.first()) {
+            self.core.push_event(Event::Message(own_index, Message::Head(seal.head.clone())));
+            sleep(SEAL_COMMIT_TIMEOUT).await;
         }
     }
 

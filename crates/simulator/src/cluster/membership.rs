@@ -5,6 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use kiravale_consensus::{Event, Message, SEAL_COMMIT_TIMEOUT};
 use kiravale_types::governance::{GovernanceAction, GovernanceEntry, Proposal, ValidatorKeys};
 use kiravale_types::{Addresses, ChainState, Committee, Request, SecretKey, ValidatorIndex};
 use rand::RngExt;
@@ -130,7 +131,15 @@ impl Cluster {
     }
 
     fn run_membership_step(&mut self, node: NodeId) -> Result<(), Violation> {
-        if self.get_chain_state(node).is_some_and(|state| state.is_set_retired) {
+        let is_retired = self.get_chain_state(node).is_some_and(|state| state.is_set_retired);
+        if let Some((number, deadline)) = self.nodes[node].learned_set {
+            if !is_retired && self.get_now() < deadline {
+                return Ok(());
+            }
+            self.nodes[node].disk.set_number = number;
+            return self.replace_instance(node);
+        }
+        if is_retired {
             return self.replace_instance(node);
         }
         let is_reachable = |&peer: &NodeId| {
@@ -145,8 +154,16 @@ impl Cluster {
         let known_number = self.nodes[peer].disk.set_number;
         if known_number > self.nodes[node].disk.set_number {
             *self.world.branch_counts.entry("set_learned_from_peer").or_default() += 1;
-            self.nodes[node].disk.set_number = known_number;
-            return self.replace_instance(node);
+            let mut deadline = self.get_now();
+            if let Some(membership) = self.nodes[node].get_membership() {
+                let changes = self.get_newest_set().get_changes_after(membership.set.get_number());
+                let message = Message::Head(changes[0].head.clone());
+                let event = Event::Message(membership.own_index, message);
+                self.nodes[node].push_event(event, &mut self.world);
+                deadline += SEAL_COMMIT_TIMEOUT;
+            }
+            self.nodes[node].learned_set = Some((known_number, deadline));
+            return self.run_membership_step(node);
         }
         if self.nodes[node].is_following && known_number == self.nodes[node].disk.set_number {
             let block_count = self.nodes[node].disk.get_blocks().len();

@@ -30,6 +30,8 @@ pub(crate) struct Node {
     pub(crate) index: ValidatorIndex,
     /// Whether it is up without a process, because it cannot vote in the newest set that it knows.
     pub(crate) is_following: bool,
+    /// G5: the number of a later set that a peer revealed, and the deadline for committing the seal.
+    pub(crate) learned_set: Option<(u64, Duration)>,
     pub(crate) disk: Disk,
     pub(crate) clock_offset_ms: i64,
     /// Whether the disk was replaced and the validator has not voted since.
@@ -64,6 +66,7 @@ impl Node {
             disk,
             clock_offset_ms: 0,
             is_following: false,
+            learned_set: None,
             is_state_lost: false,
             is_serving_false_history: false,
             crash_trigger: None,
@@ -112,7 +115,7 @@ impl Node {
 
     /// Ends the process. Its queued log writes are interrupted at a random file operation.
     pub(crate) fn kill(&mut self, world: &mut World) {
-        self.is_following = false;
+        (self.is_following, self.learned_set) = (false, None);
         if let Some(process) = self.process.take() {
             add_branch_counts(
                 &mut world.branch_counts,

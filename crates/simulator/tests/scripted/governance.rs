@@ -107,6 +107,27 @@ fn seal_that_only_a_removed_validator_saw_still_reaches_the_others() {
     );
 }
 
+/// G5: the only validator that committed the seal reveals the new set, and then serves no block.
+#[test]
+fn seal_commits_without_the_only_validator_that_saw_it_finalized() {
+    run_bft(|script| {
+        let (witness, others) = (1, [0, 2, 3]);
+        let action = script.prepare_rotation(0);
+        pass_action(script, action, &[0])?;
+        script.drop_packets(move |packet| {
+            let is_head = matches!(packet.get_message(), Some(Message::Head(_)));
+            (is_head || has_kind(packet, VoteKind::Finalize)) && packet.destination != witness
+        });
+        script.wait_until("a peer learns of the new set", |script| {
+            script.count_branch("set_learned_from_peer") > 0
+        })?;
+        script.kill_node(witness);
+        wait_for_set(script, &others, 1)?;
+        script.deliver_all();
+        script.require_progress(&others)
+    });
+}
+
 /// D4: neither a change of the set nor of the key may end a state loss, or cause one.
 #[test]
 fn state_loss_outlasts_a_set_change() {
