@@ -18,7 +18,8 @@ const BURST_RECORD_COUNT: usize = 40;
 #[tokio::test]
 async fn a_paused_validator_keeps_memory_bounded_everywhere() -> Result<()> {
     const WARM_UP_BURST_COUNT: usize = 15;
-    const BURST_COUNT: usize = 20;
+    // Half of these bursts must exceed the 160 MiB of ranges that a catch-up may buffer.
+    const BURST_COUNT: usize = 34;
     let mut cluster = LoadedCluster::start(ModeKind::Bft).await?;
     cluster.processes.pause_validators(&[AFFECTED])?;
     // The warm-up fills every cache and send queue.
