@@ -66,11 +66,22 @@ def test_a_step_on_a_quorum_leaves_ledger_time_right_across_restarts(
 
 
 def test_corrected_clocks_apply_once_f_plus_one_validators_have_them(cluster: Cluster) -> None:
-    slow_clock = "(.filter | .origin_ms, .max_origin_ms) -= 3600000"
-    cluster.restart_validators(4, f"jq '{slow_clock}' clock.json > slow; mv slow clock.json")
-    assert cluster.measure_ledger_time_lead_s() < -3000
+    for validator in range(4):
+        cluster.inject_faults(validator, clock_offset_ms=-360_000)
+    cluster.restart_validators(4, "rm clock.json")
+    assert cluster.measure_ledger_time_lead_s() < -300
+    for validator in range(4):
+        cluster.inject_faults(validator)
+    wait_until(lambda: "clock_held_step_seconds 3" in cluster.fetch_endpoint("/metrics"))
+    assert cluster.measure_ledger_time_lead_s() < -300
     assert "holds back a clock step" in run_doctor(cluster, 0)["validator"]["message"]
     cluster.restart_validators(2, "rm clock.json")
+    assert abs(cluster.measure_ledger_time_lead_s()) < 60
+
+
+def test_an_edited_clock_file_is_ignored(cluster: Cluster) -> None:
+    slow_clock = "(.filter | .origin_ms, .max_origin_ms) -= 3600000"
+    cluster.restart_validators(4, f"jq '{slow_clock}' clock.json > slow; mv slow clock.json")
     assert abs(cluster.measure_ledger_time_lead_s()) < 60
 
 

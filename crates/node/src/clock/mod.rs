@@ -89,17 +89,20 @@ impl WallClock {
         key: &StorageKey,
         ledger_time_offset: Duration,
     ) -> Self {
-        let boot_ms = read_boot_clock_ms();
-        let filter = match load_filter(&data_directory.join(FILE_NAME), key) {
-            Some(filter) => filter.resume_at(boot_ms),
-            None => StepFilter::new(Timestamp::read_system_clock().0 as i64 - boot_ms, boot_ms),
-        };
-        Self {
-            filter: Mutex::new(filter),
+        let clock = Self {
+            filter: Mutex::new(StepFilter::new(0, 0)),
             ledger_time_offset,
             #[cfg(feature = "fault-injection")]
-            injected_offset_ms: AtomicI64::new(0),
-        }
+            injected_offset_ms: crate::FaultSettings::read_file(data_directory)
+                .map_or(0, |faults| faults.clock_offset_ms)
+                .into(),
+        };
+        let (system_time, boot_ms) = (clock.read_system_clock(), read_boot_clock_ms());
+        *clock.filter.lock() = match load_filter(&data_directory.join(FILE_NAME), key) {
+            Some(filter) => filter.resume_at(boot_ms),
+            None => StepFilter::new(system_time.0 as i64 - boot_ms, boot_ms),
+        };
+        clock
     }
 
     pub(crate) fn read_time(&self) -> ClockReading {
