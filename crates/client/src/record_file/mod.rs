@@ -133,6 +133,8 @@ impl<R: BufRead> RecordReader<R> {
                     title += line;
                     match Header::parse(line).map_err(build_error)? {
                         Some(header) => (self.format, has_title) = (Format::Csv(header), false),
+                        // UTF-16 without a byte-order mark, or a workbook.
+                        None if line.contains('\0') => return Err(build_format_error()),
                         None if [line, &title].into_iter().any(is_row_like)
                             || parse_json_row(line).is_ok() =>
                         {
