@@ -66,7 +66,15 @@ pub struct LedgerThread {
 
 impl LedgerThread {
     /// Performs the commands of `queue` in order until it is closed.
-    pub fn run(mut self, queue: &LedgerQueue) -> io::Result<()> {
+    pub fn run(self, queue: &LedgerQueue) -> io::Result<()> {
+        match self.perform_commands(queue) {
+            // The thread `ledger-append` has failed, and reports the cause.
+            Err(error) if error.get_ref().is_some_and(|it| it.is::<mpsc::RecvError>()) => Ok(()),
+            result => result,
+        }
+    }
+
+    fn perform_commands(mut self, queue: &LedgerQueue) -> io::Result<()> {
         // The time of the first import that the core has not heard of.
         let mut imported_at: Option<Instant> = None;
         loop {
@@ -145,7 +153,7 @@ impl LedgerThread {
     fn wait_for_appends(&self) -> io::Result<()> {
         let (sender, receiver) = mpsc::channel();
         self.run_after_appends(move || _ = sender.send(()));
-        receiver.recv().map_err(|_| io::Error::other("the ledger-append thread has failed"))
+        receiver.recv().map_err(io::Error::other)
     }
 }
 
