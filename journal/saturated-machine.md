@@ -104,3 +104,15 @@ verifications in the runs without a switch in groups B and C, which bounds the g
   time, and the deadline of 1 s expires before the grants have fallen.
 - A switch makes an overload worse. The ledger's re-read takes 1.7 to 3.5 cores, and relay penalties and refused batches
   multiply. Optimistic mode then returns while the overload lasts, and aborts again after 4 to 11 s.
+
+## On separate machines
+
+Single runs on one cluster of 31 noisy machines, p50 / p99 in ms. They suggest that these rules steady the tail at peak load and cost
+latency during a failure. One run each cannot separate that from the hosts' noise, so alternate the two commits before building on them.
+
+| | Before, about `9febf3b` | `97ab834` |
+|---|---|---|
+| `machines_peak.toml`, sustained | 328 / 711 | 351 / 562, the median of three |
+| `machines_failure.toml`, the 10 s after the pause | 531 / 1,378 | 634 / 2,280 |
+| The same, in BFT mode | 391 / 796 | 476 / 2,050 |
+| The same, after the restart | 550 / 2,214 | 479 / 844 |

@@ -33,6 +33,20 @@ threads of a machine with a load average of about 60, so single runs vary by 25%
 
 The build without any look-up, which is the same code in both, moved from 0.79 to 0.86 in these runs.
 
+### On `peak.toml`
+
+Three alternated pairs on an otherwise idle 32-thread machine: 0.1.0, and 0.1.0 with the eleven commits that first fixed the wrong
+answers. Flow control, and the fixes that followed the review, are in neither. Sustained phase, no switch:
+
+| Pair | 0.1.0: p50 / p99, cores | With the fixes | Change of p99 | Change of CPU |
+|---|---|---|---|---|
+| 1 | 338 / 438, 23.3 | 354 / 456, 23.3 | +4.1% | 0% |
+| 2 | 402 / 604, 22.1 | 390 / 587, 23.1 | -2.8% | +4.5% |
+| 3 | 353 / 458, 23.4 | 361 / 459, 23.8 | +0.2% | +1.7% |
+
+The median pair costs 0.2% of p99 and 1.7% of CPU, and the largest validator about 30 MB. Two single figures exceed 3%, but the
+host's speed moved p99 by 38% between pairs. An earlier attempt overlapped other load, and was discarded.
+
 ## Decisions
 
 - **Older copies.** A checkpoint is a function of the chain up to its header, and opening links that header to a certificate, so an older
