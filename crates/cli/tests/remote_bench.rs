@@ -71,7 +71,8 @@ fn merges_and_checks_the_results_of_several_machines() {
     let shares = ["0,1", "2,3 --share-count 2", "2,3 --share-count 2 --share-index 1"];
     let drivers = shares.map(|share| spawn(&format!("{drive} --members {share}")));
     drivers.into_iter().for_each(wait_for_success);
-    validators.into_iter().chain([sampler]).for_each(wait_for_success);
+    // `--history` needs the longest ledger, so validator 0 stops last.
+    validators.into_iter().rev().chain([sampler]).for_each(wait_for_success);
 
     let build_arguments = |index: usize| {
         format!("--validator {index} {} --results-directory results", data_arguments[index])
