@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use clap::Parser;
 use kiravale_network::emulation::{LinkConditions, NetworkConditions};
+use kiravale_network::session::LinkEvent;
 use kiravale_network::uplink::TrafficClass;
 use kiravale_network::{Channel, FrameHandler, Transport, TransportConfig, socket};
 use kiravale_types::ValidatorIndex;
@@ -116,15 +117,14 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     std::thread::sleep(Duration::from_secs(1));
     let cpu_s = read_cpu_seconds()? - start_cpu_s;
 
-    let compute_rate = |count: fn(&Transport) -> u64| {
+    let compute_rate = |count: &dyn Fn(&Transport) -> u64| {
         transports.iter().map(count).sum::<u64>() as f64
             / (validator_count * arguments.duration_s) as f64
     };
     print!(
-        "{:.2} cores; per validator {:.0} datagrams/s, {:.1} Mbit/s",
+        "{:.2} cores; per validator {:.1} Mbit/s",
         cpu_s / arguments.duration_s as f64,
-        compute_rate(Transport::get_sent_datagram_count),
-        compute_rate(|it| TrafficClass::ALL
+        compute_rate(&|it| TrafficClass::ALL
             .map(|class| it.get_uplink().get_sent_bytes(class))
             .iter()
             .sum())
@@ -138,7 +138,11 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         let count = latencies_ms.len();
         let [p50, p99, p999] =
             [500, 990, 999].map(|rank| latencies_ms.get(count * rank / 1000).unwrap_or(&f64::NAN));
-        print!("; {channel:?}: {count} frames, {p50:.1} / {p99:.1} / {p999:.1} ms");
+        let [data, parity, requested] =
+            [LinkEvent::DataDatagram, LinkEvent::ParityDatagram, LinkEvent::RequestedChunk]
+                .map(|event| compute_rate(&|it| it.get_counters(channel).get_count(event)));
+        print!("; {channel:?}: {data:.0} + {parity:.0} datagrams/s, {requested:.2} requests/s, ");
+        print!("{count} frames, {p50:.1} / {p99:.1} / {p999:.1} ms");
     }
     println!(" (p50 / p99 / p99.9 above the delay)");
     Ok(())

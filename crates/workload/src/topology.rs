@@ -25,6 +25,12 @@ pub struct Topology {
     /// The packet loss between sites, each way.
     #[serde(default)]
     pub loss_percent: Percent,
+    /// The mean number of consecutive datagrams that one loss takes. Up to 1, losses are independent.
+    #[serde(default)]
+    pub loss_burst_length: NonNegative,
+    /// Whether no datagram passes between validators.
+    #[serde(default)]
+    pub is_udp_blocked: bool,
     /// The bandwidth of each validator, each way.
     pub validator_mbit_s: Option<NonNegative>,
 }

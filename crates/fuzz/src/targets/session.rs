@@ -30,7 +30,7 @@ impl Target for SessionTarget {
         let confirmation =
             Record::Status { feedback, probe: ProbeReceipt { attempt: 1, datagram_bytes: 0 } }
                 .encode();
-        let mut peer = Session::new(OPTIONS);
+        let mut peer = Session::new(OPTIONS, Default::default());
         peer.handle_record(&confirmation).unwrap();
         let mut steps = vec![Step::Record(confirmation), Step::Send(9), Step::Send(9), Step::Tick];
         for chunk_bytes in [1300, 10] {
@@ -50,7 +50,7 @@ impl Target for SessionTarget {
 
     fn process_input(&mut self, input: &[u8]) -> bool {
         let Ok(steps) = decode::<Vec<Step>>(input) else { return false };
-        let mut session = Session::new(OPTIONS);
+        let mut session = Session::new(OPTIONS, Default::default());
         steps.into_iter().try_for_each(|step| run_step(&mut session, step)).is_ok()
     }
 }

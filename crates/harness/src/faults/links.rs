@@ -134,6 +134,8 @@ pub(super) fn compute_conditions(
         delay_ms: round_trip.as_secs_f64() * 1e3 / 2.0,
         jitter_ms: if is_within_member { 0.0 } else { topology.jitter_ms.0 / 2.0 },
         loss_percent: if is_within_site { 0.0 } else { topology.loss_percent.0 },
+        loss_burst_length: topology.loss_burst_length.0,
+        is_udp_blocked: topology.is_udp_blocked,
         ..LinkConditions::default()
     };
     for fault in faults {

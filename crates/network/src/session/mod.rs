@@ -20,6 +20,7 @@
 //! The fallback to TCP is the circuit breaker (RFC 8084): a congested path is handed over to BBR. It
 //! acts only on the receiver's report, so a peer that is merely slow causes no additional work.
 
+mod counters;
 mod parity;
 mod receiver;
 mod sender;
@@ -34,6 +35,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kiravale_types::encoding::decode;
 
+pub use counters::{LinkCounters, LinkEvent};
 pub use receiver::ReceivedChunk;
 use receiver::Receiver;
 use sender::Sender;
@@ -71,6 +73,7 @@ pub struct SessionOptions {
 pub struct Session {
     sender: Sender,
     receiver: Receiver,
+    counters: LinkCounters,
     ticks_since_output: u32,
     ticks_since_input: u32,
 }
@@ -89,10 +92,11 @@ impl SessionOptions {
 
 impl Session {
     /// Creates a session that uses TCP.
-    pub fn new(options: SessionOptions) -> Self {
+    pub fn new(options: SessionOptions, counters: LinkCounters) -> Self {
         Self {
-            sender: Sender::new(options),
-            receiver: Receiver::new(options.window_bytes),
+            sender: Sender::new(options, counters.clone()),
+            receiver: Receiver::new(options.window_bytes, counters.clone()),
+            counters,
             ticks_since_output: 0,
             ticks_since_input: 0,
         }
@@ -119,12 +123,16 @@ impl Session {
 
     /// Returns the next record to write to the TCP connection.
     pub fn poll_record(&mut self) -> Option<Record> {
-        if self.receiver.is_status_due() || self.ticks_since_output >= KEEPALIVE_TICK_COUNT {
+        let is_keepalive_due = self.ticks_since_output >= KEEPALIVE_TICK_COUNT;
+        let record = if self.receiver.is_status_due() || is_keepalive_due {
             self.ticks_since_output = 0;
-            return Some(self.receiver.take_status());
-        }
-        let report = self.receiver.take_blockage_report().or_else(|| self.receiver.take_request());
-        report.or_else(|| self.sender.take_record())
+            self.receiver.take_status()
+        } else {
+            let report = self.receiver.take_blockage_report();
+            report.or_else(|| self.receiver.take_request()).or_else(|| self.sender.take_record())?
+        };
+        self.counters.add_events(LinkEvent::TcpRecord, 1);
+        Some(record)
     }
 
     /// Returns the bytes of the chunks that [`Session::poll_record`] has yielded since the last

@@ -9,8 +9,8 @@ use bytes::Bytes;
 use super::parity::{Layout, MAX_PARITY_COUNT};
 use super::wire::BASE_SHARD_BYTES;
 use super::{
-    CHUNK_OVERHEAD_BYTES, Feedback, MAX_CHUNK_BYTES, ProbeReceipt, Record, ShardHeader,
-    build_violation,
+    CHUNK_OVERHEAD_BYTES, Feedback, LinkCounters, LinkEvent, MAX_CHUNK_BYTES, ProbeReceipt, Record,
+    ShardHeader, build_violation,
 };
 
 /// The loss estimate covers between half this many datagrams and this many.
@@ -28,6 +28,7 @@ const WINDOW_ACKNOWLEDGEMENT_DIVISOR: usize = 16;
 
 pub(super) struct Receiver {
     window_bytes: usize,
+    counters: LinkCounters,
     consumed_count: u64,
     /// The chunks from `consumed_count` of which something has arrived.
     chunks: BTreeMap<u64, ReceivedChunk>,
@@ -72,9 +73,10 @@ pub struct ReceivedChunk {
 }
 
 impl Receiver {
-    pub fn new(window_bytes: usize) -> Self {
+    pub fn new(window_bytes: usize, counters: LinkCounters) -> Self {
         Self {
             window_bytes,
+            counters,
             consumed_count: 0,
             chunks: BTreeMap::new(),
             buffered_bytes: 0,
@@ -135,6 +137,7 @@ impl Receiver {
         let end = next_complete.map_or(self.lost_end, |(&sequence, _)| sequence);
         self.requested_end = end;
         self.skip_complete_chunks();
+        self.counters.add_events(LinkEvent::RequestedChunk, (end - start) as usize);
         Some(Record::Request { start, end })
     }
 
@@ -170,6 +173,10 @@ impl Receiver {
     pub fn count_packet(&mut self, packet_number: u64) -> bool {
         let Some(gap) = packet_number.checked_sub(self.next_packet_number) else { return false };
         self.next_packet_number = packet_number.saturating_add(1);
+        if gap > 0 {
+            self.counters.add_events(LinkEvent::LostDatagram, gap.min(LOSS_SAMPLE_COUNT) as usize);
+            self.counters.add_events(LinkEvent::LossBurst, 1);
+        }
         let gap = if self.overflow_tick_count > 0 { 0 } else { gap.min(MAX_COUNTED_GAP) };
         self.lost_count += gap;
         self.sample_count += gap + 1;
@@ -233,6 +240,7 @@ impl Receiver {
 
     pub fn handle_socket_overflow(&mut self) {
         self.overflow_tick_count = OVERFLOW_TICK_COUNT;
+        self.counters.add_events(LinkEvent::SocketOverflow, 1);
     }
 
     /// A chunk gets a whole tick to arrive, also after an announcement, which may have overtaken it.

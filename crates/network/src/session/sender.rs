@@ -11,8 +11,8 @@ use super::parity::Layout;
 use super::shard_cache::get_shards;
 use super::wire::{BASE_SHARD_BYTES, SHARD_OVERHEAD_BYTES};
 use super::{
-    CHUNK_OVERHEAD_BYTES, ETHERNET_MTU, Feedback, MAX_CHUNK_BYTES, PacketHeader, Packets,
-    ProbeReceipt, Record, SessionOptions, ShardHeader, build_violation,
+    CHUNK_OVERHEAD_BYTES, ETHERNET_MTU, Feedback, LinkCounters, LinkEvent, MAX_CHUNK_BYTES,
+    PacketHeader, Packets, ProbeReceipt, Record, SessionOptions, ShardHeader, build_violation,
 };
 
 /// The interval between announcements, and between copies to TCP.
@@ -42,6 +42,7 @@ const MAX_BACKOFF_TICK_COUNT: u64 = 640;
 
 pub(super) struct Sender {
     options: SessionOptions,
+    counters: LinkCounters,
     max_datagram_bytes: usize,
     /// The unacknowledged chunks, from `first_sequence`.
     chunks: VecDeque<SentChunk>,
@@ -88,9 +89,10 @@ enum Path {
 }
 
 impl Sender {
-    pub fn new(options: SessionOptions) -> Self {
+    pub fn new(options: SessionOptions, counters: LinkCounters) -> Self {
         let mut sender = Self {
             options,
+            counters,
             max_datagram_bytes: BASE_DATAGRAM_BYTES,
             chunks: VecDeque::new(),
             first_sequence: 0,
@@ -155,11 +157,17 @@ impl Sender {
             (self.datagram_end, self.feedback) = (sequence + 1, take_feedback());
             let layout = Layout::fit_path(chunk_bytes, self.max_datagram_bytes);
             let parity_count = layout.choose_parity_count(self.loss_probability);
-            Some(match self.can_repeat_with(chunk_bytes) {
+            let packets = match self.can_repeat_with(chunk_bytes) {
                 true => self.send_small_chunk(chunk.parts.concat().into(), 1 + parity_count),
                 false => chunk.build_packets(sequence, layout, self.feedback, parity_count),
-            })
+            };
+            self.counters.add_events(LinkEvent::DataDatagram, layout.data_count);
+            self.counters
+                .add_events(LinkEvent::ParityDatagram, packets.get_count() - layout.data_count);
+            Some(packets)
         };
+        self.counters.add_events(LinkEvent::SentChunk, 1);
+        self.counters.add_events(LinkEvent::SentByte, chunk_bytes);
         self.unacknowledged_bytes += chunk_bytes + CHUNK_OVERHEAD_BYTES;
         self.chunks.push_back(chunk);
         datagrams
@@ -171,7 +179,10 @@ impl Sender {
         }
         let sequence = self.tcp_queue.pop_first()?;
         let chunk = &self.chunks[(sequence - self.first_sequence) as usize];
-        self.resent_bytes += if chunk.is_in_datagrams { chunk.chunk_bytes } else { 0 };
+        if chunk.is_in_datagrams {
+            self.resent_bytes += chunk.chunk_bytes;
+            self.counters.add_events(LinkEvent::ResentChunk, 1);
+        }
         Some(Record::Chunk { sequence, bytes: chunk.parts.concat().into() })
     }
 
@@ -302,6 +313,7 @@ impl Sender {
     fn flush_repetitions(&mut self) {
         if let Some(copy_count) = self.repeated_chunks.iter().map(|&(_, count)| count).max() {
             let packets = self.repeat_chunks(copy_count);
+            self.counters.add_events(LinkEvent::ParityDatagram, copy_count);
             self.pending_packets.push_back(packets);
         }
     }
@@ -347,6 +359,7 @@ impl Sender {
         self.backoff_tick_count = tick_count.clamp(MIN_BACKOFF_TICK_COUNT, MAX_BACKOFF_TICK_COUNT);
         self.path = Path::Tcp { next_probe_tick: self.tick + self.backoff_tick_count };
         self.probe_attempt += 1;
+        self.counters.add_events(LinkEvent::Fallback, 1);
         tracing::debug!(cause, self.backoff_tick_count, "a link falls back from datagrams to TCP");
     }
 }

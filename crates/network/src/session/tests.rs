@@ -29,8 +29,8 @@ impl Pair {
 
     fn start(options: SessionOptions, path_mtu: usize) -> Self {
         let mut pair = Self {
-            sender: Session::new(options),
-            receiver: Session::new(options),
+            sender: Session::new(options, LinkCounters::default()),
+            receiver: Session::new(options, LinkCounters::default()),
             path_mtu,
             random: ChaCha8Rng::seed_from_u64(1),
             loss_probability: 0.0,
@@ -293,7 +293,8 @@ fn records_outside_the_window_end_the_session() {
         vec![Record::Status { feedback, probe: ProbeReceipt::default() }],
     ];
     for mut records in scripts {
-        let (mut session, last) = (Session::new(OPTIONS), records.pop().unwrap());
+        let (mut session, last) =
+            (Session::new(OPTIONS, LinkCounters::default()), records.pop().unwrap());
         records.iter().for_each(|record| session.handle_record(&record.encode()).unwrap());
         let error = session.handle_record(&last.encode()).unwrap_err();
         assert_eq!(error.kind(), io::ErrorKind::InvalidData);

@@ -38,6 +38,7 @@ use tokio::task::JoinSet;
 
 #[cfg(feature = "fault-injection")]
 use crate::emulation::NetworkEmulator;
+use crate::session::LinkCounters;
 use crate::tls::Identity;
 use crate::uplink::Uplink;
 pub use handshake::PROTOCOL_VERSION;
@@ -92,6 +93,9 @@ pub trait FrameHandler: Send + Sync + 'static {
 
     /// Reports that the connection was closed or has failed. It must not block.
     fn handle_disconnected(&self, _peer: ValidatorIndex, _channel: Channel) {}
+
+    /// Reports the time from the queueing of a control or lane frame until a chunk of it left.
+    fn record_send_delay(&self, _channel: Channel, _delay: Duration) {}
 }
 
 /// A handle to the links of one validator. Clones share the links.
@@ -122,6 +126,7 @@ struct Shared {
     /// By validator index, then channel. This validator's own queues are never connected.
     queues: Vec<[SendQueue; Channel::ALL.len()]>,
     endpoint: endpoint::Endpoint,
+    counters: [LinkCounters; Channel::ALL.len()],
     uplink: Uplink,
     /// By validator index, the address to dial.
     addresses: Vec<watch::Sender<String>>,
@@ -184,6 +189,7 @@ impl Transport {
         Self(Arc::new(Shared {
             addresses: addresses.map(watch::Sender::new).collect(),
             endpoint: endpoint::Endpoint::default(),
+            counters: Default::default(),
             uplink: Uplink::new(config.uplink_mbit_s),
             queues: config.validators.iter().map(|_| Channel::ALL.map(SendQueue::new)).collect(),
             #[cfg(feature = "fault-injection")]
@@ -276,9 +282,9 @@ impl Transport {
         self.0.endpoint.get_datagram_peers(channel)
     }
 
-    /// Returns the number of datagrams that all links have sent.
-    pub fn get_sent_datagram_count(&self) -> u64 {
-        self.0.endpoint.get_sent_datagram_count()
+    /// Returns the totals of the sessions of `channel`.
+    pub fn get_counters(&self, channel: Channel) -> &LinkCounters {
+        &self.0.counters[channel as usize]
     }
 
     /// Returns the scheduler of the uplink, which the validator's other connections must share.

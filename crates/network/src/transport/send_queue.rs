@@ -1,6 +1,7 @@
 //! The byte-bounded queue between senders and one connection's writer.
 
 use std::collections::VecDeque;
+use std::time::Instant;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -36,6 +37,7 @@ struct State {
     /// What the writer has not taken of the frame that it has started.
     remainder: Bytes,
     is_remainder_urgent: bool,
+    last_queue_time: Option<Instant>,
     urgent: Frames,
     ordinary: Frames,
     /// The bytes that have accumulated while the peer's window was full, or `usize::MAX` meanwhile.
@@ -49,7 +51,8 @@ struct State {
 
 #[derive(Default)]
 struct Frames {
-    frames: VecDeque<Bytes>,
+    /// Each with the time when it was queued.
+    frames: VecDeque<(Bytes, Instant)>,
     /// With the length prefixes.
     wire_bytes: usize,
 }
@@ -152,6 +155,11 @@ impl OpenQueue<'_> {
         self.0.state.lock().remainder.is_empty()
     }
 
+    /// Returns when the last frame that the writer has started was queued.
+    pub(super) fn get_last_queue_time(&self) -> Option<Instant> {
+        self.0.state.lock().last_queue_time
+    }
+
     pub(super) async fn wait_until_urgent(&self) {
         while !self.is_urgent() {
             self.0.writer_notify.notified().await;
@@ -209,9 +217,9 @@ impl State {
             if self.remainder.is_empty() {
                 let is_urgent = !self.urgent.frames.is_empty();
                 let max_frame_bytes = if parts.is_empty() { usize::MAX } else { free_bytes };
-                let Some(frame) = self.get_frames(is_urgent).take_frame(max_frame_bytes) else {
-                    break;
-                };
+                let frames = self.get_frames(is_urgent);
+                let Some((frame, queued_at)) = frames.take_frame(max_frame_bytes) else { break };
+                self.last_queue_time = Some(queued_at);
                 parts.push(Bytes::copy_from_slice(&(frame.len() as u32).to_le_bytes()));
                 free_bytes -= HEADER_BYTES;
                 (self.remainder, self.is_remainder_urgent) = (frame, is_urgent);
@@ -232,13 +240,14 @@ impl Frames {
 
     fn append_frame(&mut self, frame: Bytes) {
         self.wire_bytes += HEADER_BYTES + frame.len();
-        self.frames.push_back(frame);
+        self.frames.push_back((frame, Instant::now()));
     }
 
-    fn take_frame(&mut self, max_wire_bytes: usize) -> Option<Bytes> {
-        let frame = self.frames.pop_front_if(|it| HEADER_BYTES + it.len() <= max_wire_bytes)?;
+    fn take_frame(&mut self, max_wire_bytes: usize) -> Option<(Bytes, Instant)> {
+        let (frame, queued_at) =
+            self.frames.pop_front_if(|(it, _)| HEADER_BYTES + it.len() <= max_wire_bytes)?;
         self.wire_bytes -= HEADER_BYTES + frame.len();
-        Some(frame)
+        Some((frame, queued_at))
     }
 }
 

@@ -82,14 +82,14 @@ impl<H: FrameHandler> Link<H> {
         let Self { peer, channel, .. } = *self;
         let SessionSetup { sealer, opener, peer_address, is_dialer, mtu } = setup;
         let (id, peer_ip) = (opener.get_id(), peer_address.ip().to_canonical());
-        let session = Session::new(SessionOptions {
+        let options = SessionOptions {
             window_bytes: channel.get_window_bytes(),
             has_tcp_copies: channel == Channel::Control,
             mtu,
             header_bytes: UDP_HEADER_BYTES + if peer_ip.is_ipv6() { IPV6_EXTRA_BYTES } else { 0 },
-        });
+        };
         let state = State {
-            session,
+            session: Session::new(options, self.transport.get_counters(channel).clone()),
             opener,
             destination: is_dialer.then_some(peer_address),
             error: None,
@@ -156,6 +156,7 @@ impl<H: FrameHandler> Link<H> {
             let class = self.get_traffic_class(queue.is_urgent());
             let is_frame_start = queue.is_between_frames();
             let parts = queue.take_chunk(max_chunk_bytes);
+            let queued_at = queue.get_last_queue_time();
             let is_unordered =
                 self.channel == Channel::Lane && is_frame_start && queue.is_between_frames();
             let chunk_bytes = parts.iter().map(Bytes::len).sum();
@@ -174,6 +175,9 @@ impl<H: FrameHandler> Link<H> {
             uplink.charge_overhead(class, wire_bytes - chunk_bytes);
             if let Some(packets) = packets {
                 self.send_packets(shared, sealer, packets).await;
+            }
+            if let Some(queued_at) = queued_at {
+                self.handler.record_send_delay(self.channel, queued_at.elapsed());
             }
         }
     }

@@ -13,6 +13,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::catch_up::BulkRouter;
 use crate::core_handle::CoreHandle;
+use crate::monitoring::Stage;
 
 /// The input that one connection may have waiting for the core. Past it the connection is not
 /// read, so a flooding peer gets a bounded share of each of the core's rounds.
@@ -102,6 +103,11 @@ impl FrameHandler for PeerInput {
         if channel == Channel::Control {
             self.core.push_event(Event::PeerDisconnected(peer));
         }
+    }
+
+    fn record_send_delay(&self, channel: Channel, delay: Duration) {
+        let stage = if channel == Channel::Control { Stage::ControlSend } else { Stage::LaneSend };
+        self.core.metrics.stages.record_stage(stage, delay);
     }
 }
 

@@ -2,10 +2,12 @@
 
 use kiravale_consensus::{PeerStatus, Phase};
 use kiravale_network::Channel;
+use kiravale_network::session::LinkEvent;
 use kiravale_network::uplink::TrafficClass;
 use kiravale_types::Mode;
 use prometheus::process_collector::ProcessCollector;
 use prometheus::{Gauge, GaugeVec, IntCounter, IntCounterVec, Registry, Result, TextEncoder, opts};
+use strum::IntoEnumIterator;
 
 use super::Monitor;
 use crate::api::Api;
@@ -146,8 +148,14 @@ impl Scrape {
     fn add_link_metrics(&self, api: &Api) -> Result<()> {
         let context = api.get_context();
         let Some(transport) = &context.transport else { return Ok(()) };
+        let help = "What its links to validators have sent, lost and repaired.";
+        let events = IntCounterVec::new(opts!("link_events_total", help), &["channel", "event"])?;
         let mut paths = Vec::new();
         for (channel, channel_name) in [(Channel::Control, "control"), (Channel::Lane, "lane")] {
+            for event in LinkEvent::iter() {
+                let count = transport.get_counters(channel).get_count(event);
+                events.with_label_values(&[channel_name, event.into()]).inc_by(count);
+            }
             let datagram_peers = transport.get_datagram_peers(channel);
             for peer in transport.get_connected_peers(channel).iter() {
                 let member = context.committee.get_validators()[peer.as_usize()].name.as_str();
@@ -156,6 +164,7 @@ impl Scrape {
                 paths.push(([member, channel_name, "tcp"], f64::from(!is_udp)));
             }
         }
+        self.0.register(Box::new(events))?;
         let help = "1 for the path on which it sends to a connected validator.";
         self.add_gauges("link_path", help, ["member", "channel", "path"], paths)?;
         let help = "How long the uplink takes for the queued batches.";
@@ -164,10 +173,6 @@ impl Scrape {
         let help = "How late the transport thread is.";
         let backlog = transport.get_thread_backlog();
         self.add_gauge("transport_backlog_seconds", help, backlog.as_secs_f64())?;
-        let datagram_count =
-            IntCounter::new("sent_datagrams_total", "The datagrams to validators.")?;
-        datagram_count.inc_by(transport.get_sent_datagram_count());
-        self.0.register(Box::new(datagram_count))?;
         let help = "The bytes that it has sent, with parity and packet headers.";
         let sent_bytes = IntCounterVec::new(opts!("uplink_sent_bytes_total", help), &["class"])?;
         for class in TrafficClass::ALL {

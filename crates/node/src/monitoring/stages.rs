@@ -35,6 +35,8 @@ pub(crate) enum Stage {
     VoterSecondSync,
     CoreQueue,
     CoreRound,
+    ControlSend,
+    LaneSend,
 }
 
 pub(crate) struct StageMetrics {

@@ -6,7 +6,6 @@ mod emulated;
 use std::collections::HashMap;
 use std::io::{self, IoSliceMut};
 use std::net::SocketAddr;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -39,7 +38,6 @@ pub(super) struct Endpoint {
     sessions: Mutex<HashMap<SessionId, Arc<SharedSession>>>,
     /// The buffer of the last transmission, for the next.
     send_buffer: Mutex<Datagrams>,
-    sent_datagram_count: AtomicU64,
     tick_lateness: Mutex<Duration>,
     #[cfg(feature = "fault-injection")]
     delay_queues: emulated::DelayQueues,
@@ -65,10 +63,6 @@ impl Endpoint {
         let sessions = self.sessions.lock();
         let matching = sessions.values().filter(|it| it.channel == channel);
         matching.filter(|it| it.is_using_datagrams()).map(|session| session.peer).collect()
-    }
-
-    pub fn get_sent_datagram_count(&self) -> u64 {
-        self.sent_datagram_count.load(Ordering::Relaxed)
     }
 
     pub fn get_tick_lateness(&self) -> Duration {
@@ -136,8 +130,7 @@ impl Transport {
         peer: ValidatorIndex,
         transmission: Transmission,
     ) {
-        let (endpoint, packet_count) = (&self.0.endpoint, transmission.packets.get_count());
-        endpoint.sent_datagram_count.fetch_add(packet_count as u64, Ordering::Relaxed);
+        let endpoint = &self.0.endpoint;
         #[cfg(feature = "fault-injection")]
         if let link = self.get_emulator().get_peer_link(peer)
             && !link.is_perfect()
