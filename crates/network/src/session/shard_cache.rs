@@ -13,6 +13,7 @@ const CACHED_CHUNK_COUNT: usize = 16;
 
 struct CachedChunk {
     parts: Vec<Bytes>,
+    layout: Layout,
     parity_count: usize,
     shards: Bytes,
 }
@@ -29,7 +30,8 @@ pub(super) fn get_shards(parts: &[Bytes], layout: Layout, parity_count: usize) -
         // The cache keeps its parts alive, so equal addresses imply equal bytes.
         let is_same = |(old, new): (&Bytes, &Bytes)| std::ptr::eq(&old[..], &new[..]) || old == new;
         let is_match = |chunk: &&CachedChunk| {
-            (chunk.parity_count, chunk.parts.len()) == (parity_count, parts.len())
+            (chunk.layout, chunk.parity_count, chunk.parts.len())
+                == (layout, parity_count, parts.len())
                 && chunk.parts.iter().zip(parts).all(is_same)
         };
         if let Some(chunk) = chunks.iter().find(is_match) {
@@ -39,6 +41,7 @@ pub(super) fn get_shards(parts: &[Bytes], layout: Layout, parity_count: usize) -
         chunks.truncate(CACHED_CHUNK_COUNT - 1);
         chunks.push_front(CachedChunk {
             parts: parts.to_vec(),
+            layout,
             parity_count,
             shards: shards.clone(),
         });

@@ -309,3 +309,14 @@ fn parity_count_follows_the_loss_and_the_length() {
     assert_eq!(choose_counts(300), [1, 2, 3]);
     assert_eq!(choose_counts(45_000), [2, 5, 8]);
 }
+
+#[test]
+fn broadcast_over_paths_with_different_mtus_is_restored_on_each() {
+    // Both pairs have the same seed, and so send the same bytes.
+    for path_mtu in [1500, 1400] {
+        let mut pair = Pair::start(OPTIONS, path_mtu);
+        let packets = pair.create_packets(5400).split_off(1);
+        pair.deliver_packets(packets);
+        pair.assert_delivered();
+    }
+}
