@@ -1,11 +1,11 @@
 //! The byte-bounded queue between senders and one connection's writer.
 
 use std::collections::VecDeque;
-use std::time::Instant;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
+use tokio::time::Instant;
 
 use super::Channel;
 use super::framing::HEADER_BYTES;
@@ -156,8 +156,13 @@ impl OpenQueue<'_> {
     }
 
     /// Returns when the last frame that the writer has started was queued.
-    pub(super) fn get_last_queue_time(&self) -> Option<Instant> {
-        self.0.state.lock().last_queue_time
+    pub(super) fn get_last_queue_time(&self) -> Instant {
+        self.0.state.lock().last_queue_time.unwrap_or_else(Instant::now)
+    }
+
+    /// Returns whether the queue has not been empty since the peer's window was full.
+    pub(super) fn has_window_backlog(&self) -> bool {
+        self.0.state.lock().window_blocked_bytes > 0
     }
 
     pub(super) async fn wait_until_urgent(&self) {

@@ -27,7 +27,7 @@ use crate::session::{
     UDP_HEADER_BYTES,
 };
 use crate::socket::read_path_mtu;
-use crate::uplink::{TrafficClass, add_tcp_headers};
+use crate::uplink::{TrafficClass, TurnRequest, add_tcp_headers};
 
 /// An IPv6 header is this much longer than an IPv4 header.
 const IPV6_EXTRA_BYTES: usize = 20;
@@ -155,20 +155,27 @@ impl<H: FrameHandler> Link<H> {
             }
             let class = self.get_traffic_class(queue.is_urgent());
             let is_frame_start = queue.is_between_frames();
+            let has_window_backlog = queue.has_window_backlog();
             let parts = queue.take_chunk(max_chunk_bytes);
             let queued_at = queue.get_last_queue_time();
             let is_unordered =
                 self.channel == Channel::Lane && is_frame_start && queue.is_between_frames();
             let chunk_bytes = parts.iter().map(Bytes::len).sum();
+            let mut request = TurnRequest::new(class, chunk_bytes);
+            // A peer can age its own queue by fetching or by not reading, so that earns no priority.
+            if class == TrafficClass::Batch && !has_window_backlog {
+                request.queued_at = queued_at;
+            }
             let class = tokio::select! {
-                biased;
-                () = uplink.wait_for_turn(class, chunk_bytes) => class,
-                // An urgent frame waits for this chunk, which therefore inherits its priority.
-                () = queue.wait_until_urgent(), if class == TrafficClass::Batch => {
-                    uplink.wait_for_turn(TrafficClass::UrgentBatch, chunk_bytes).await;
-                    TrafficClass::UrgentBatch
-                }
-            };
+                            biased;
+                            () = uplink.wait_for_turn(request) => class,
+                            // An urgent frame waits for this chunk, which therefore inherits its priority.
+                            () = queue.wait_until_urgent(), if class == TrafficClass::Batch => {
+            let class = TrafficClass::UrgentBatch;
+            uplink.wait_for_turn(TurnRequest::new(class, chunk_bytes)).await;
+            class
+                            }
+                        };
             let packets = shared.state.lock().session.send_chunk(parts, is_unordered);
             let wire_bytes =
                 packets.as_ref().map_or(add_tcp_headers(chunk_bytes), Packets::get_wire_bytes);
@@ -176,9 +183,7 @@ impl<H: FrameHandler> Link<H> {
             if let Some(packets) = packets {
                 self.send_packets(shared, sealer, packets).await;
             }
-            if let Some(queued_at) = queued_at {
-                self.handler.record_send_delay(self.channel, queued_at.elapsed());
-            }
+            self.handler.record_send_delay(self.channel, queued_at.elapsed());
         }
     }
 
@@ -208,7 +213,7 @@ impl<H: FrameHandler> Link<H> {
                 if resent_bytes > 0 {
                     let (uplink, class) =
                         (self.transport.get_uplink(), self.get_traffic_class(true));
-                    uplink.wait_for_turn(class, resent_bytes).await;
+                    uplink.wait_for_turn(TurnRequest::new(class, resent_bytes)).await;
                 }
                 write_frame(&mut writer, &record.encode()).await?;
                 next_record = take_record(&mut shared.state.lock());

@@ -2,15 +2,17 @@
 //!
 //! It releases bytes slightly below the link's speed, so the queue forms here, where a vote can
 //! pass it, and not in the network (`journal/uplink-scheduler.md`). A sender waits for one quantum at
-//! a time, so the senders of a [`TrafficClass`] take turns, and one that cannot send delays no other.
+//! a time, so one that cannot send delays no other. Within a [`TrafficClass`] the oldest bytes go first.
 
 mod stream;
 #[cfg(test)]
 mod tests;
 
 use std::collections::VecDeque;
+use std::future::poll_fn;
 use std::num::NonZeroU32;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -24,6 +26,9 @@ const LINK_UTILIZATION: f64 = 0.95;
 /// How far sending may run ahead of the pace. It covers the error of Tokio's timers, and bounds the
 /// queue in front of a vote together with [`QUANTUM_DURATION`].
 const SEND_LEAD: Duration = Duration::from_millis(3);
+/// How far sending may fall behind the pace and still catch up, after the thread has waited for a
+/// processor. The network then queues up to this much more.
+const MAX_SEND_LAG: Duration = Duration::from_millis(12);
 /// Control frames wait only if they exceed the pace by themselves.
 const CONTROL_SEND_LEAD: Duration = Duration::from_millis(50);
 /// The transmission time of one turn, within [`QUANTUM_BYTES`]. Shorter chunks need more parity.
@@ -54,6 +59,14 @@ pub enum TrafficClass {
 #[derive(Clone)]
 pub struct Uplink(Arc<Shared>);
 
+/// Bytes that wait for the uplink.
+#[derive(Clone, Copy)]
+pub(crate) struct TurnRequest {
+    pub class: TrafficClass,
+    pub byte_count: usize,
+    pub queued_at: Instant,
+}
+
 struct Shared {
     bytes_per_s: f64,
     state: Mutex<State>,
@@ -68,8 +81,8 @@ struct State {
 
 #[derive(Default)]
 struct ClassState {
-    /// The requested byte counts, oldest first.
-    waiters: VecDeque<(usize, oneshot::Sender<()>)>,
+    /// Oldest first.
+    waiters: VecDeque<(TurnRequest, oneshot::Sender<()>)>,
     /// What its minimum share has earned while it waited.
     credit_bytes: f64,
     sent_bytes: u64,
@@ -106,6 +119,13 @@ impl TrafficClass {
     }
 }
 
+impl TurnRequest {
+    /// The bytes count as queued now, so the senders of `class` take turns.
+    pub fn new(class: TrafficClass, byte_count: usize) -> Self {
+        Self { class, byte_count, queued_at: Instant::now() }
+    }
+}
+
 impl Uplink {
     pub(crate) fn new(mbit_s: NonZeroU32) -> Self {
         Self(Arc::new(Shared {
@@ -130,24 +150,24 @@ impl Uplink {
         Duration::from_secs_f64(byte_count as f64 / self.0.bytes_per_s)
     }
 
-    /// Waits until `class` may send `byte_count` bytes.
-    pub(crate) async fn wait_for_turn(&self, class: TrafficClass, byte_count: usize) {
-        if let Some(turn) = self.request_turn(class, byte_count) {
+    /// Waits until the bytes of `request` may leave.
+    pub(crate) async fn wait_for_turn(&self, request: TurnRequest) {
+        if let Some(turn) = self.request_turn(request) {
             turn.await.expect("`self` holds the sender");
         }
     }
 
     /// Counts bytes that were sent in addition to those of a turn.
     pub(crate) fn charge_overhead(&self, class: TrafficClass, byte_count: usize) {
-        self.charge_bytes(&mut self.0.state.lock(), class, byte_count, Instant::now());
+        self.charge_bytes(&mut self.0.state.lock(), class, byte_count);
     }
 
     /// Ends the waits of [`Uplink::wait_for_turn`]. The future never completes.
     pub(crate) async fn run_scheduler(self) {
         loop {
-            match self.release_waiters() {
-                // The released senders may request their next turns before a lower class gets one.
-                SchedulerStep::Yield => tokio::task::yield_now().await,
+            match self.release_waiter() {
+                // The released sender may request its next turn before younger bytes get one.
+                SchedulerStep::Yield => yield_to_ready_tasks().await,
                 SchedulerStep::WaitUntil(deadline) => tokio::select! {
                     () = sleep_until(deadline) => {}
                     () = self.0.waiter_notify.notified() => {}
@@ -158,58 +178,54 @@ impl Uplink {
     }
 
     /// Returns `None` if the bytes may leave at once.
-    fn request_turn(
-        &self,
-        class: TrafficClass,
-        byte_count: usize,
-    ) -> Option<oneshot::Receiver<()>> {
-        let (state, now) = (&mut *self.0.state.lock(), Instant::now());
+    fn request_turn(&self, request: TurnRequest) -> Option<oneshot::Receiver<()>> {
+        let (state, now, class) = (&mut *self.0.state.lock(), Instant::now(), request.class);
         // Control frames queue only behind one another.
         let is_first = match class {
             TrafficClass::Control => state.classes[class as usize].waiters.is_empty(),
             _ => state.find_waiting_class().is_none(),
         };
         if is_first && state.drained_at <= now + class.get_send_lead() {
-            self.charge_bytes(state, class, byte_count, now);
+            self.start_turn(state, request, now);
             return None;
         }
         let (sender, receiver) = oneshot::channel();
-        state.classes[class as usize].waiters.push_back((byte_count, sender));
+        let waiters = &mut state.classes[class as usize].waiters;
+        let index = waiters.partition_point(|(other, _)| other.queued_at <= request.queued_at);
+        waiters.insert(index, (request, sender));
         if is_first {
             self.0.waiter_notify.notify_one();
         }
         Some(receiver)
     }
 
-    /// Releases the waiters that are due, until a class has none left.
-    fn release_waiters(&self) -> SchedulerStep {
+    /// Releases the next waiter, if it is due.
+    fn release_waiter(&self) -> SchedulerStep {
         let (state, now) = (&mut *self.0.state.lock(), Instant::now());
-        while let Some(first_class) = state.find_waiting_class() {
-            let lead = first_class.get_send_lead();
-            if state.drained_at > now + lead {
-                return SchedulerStep::WaitUntil(state.drained_at - lead);
-            }
-            let class = state.find_class_below_its_share().unwrap_or(first_class);
-            if let Some((byte_count, sender)) = state.classes[class as usize].waiters.pop_front()
-                && sender.send(()).is_ok()
-            {
-                self.charge_bytes(state, class, byte_count, now);
-            }
-            if state.classes[class as usize].waiters.is_empty() {
-                return SchedulerStep::Yield;
-            }
+        let Some(first_class) = state.find_waiting_class() else { return SchedulerStep::Idle };
+        let lead = first_class.get_send_lead();
+        if state.drained_at > now + lead {
+            return SchedulerStep::WaitUntil(state.drained_at - lead);
         }
-        SchedulerStep::Idle
+        let class = state.find_class_below_its_share().unwrap_or(first_class);
+        if let Some((request, sender)) = state.classes[class as usize].waiters.pop_front()
+            && sender.send(()).is_ok()
+        {
+            self.start_turn(state, request, now);
+        }
+        SchedulerStep::Yield
     }
 
-    fn charge_bytes(
-        &self,
-        state: &mut State,
-        class: TrafficClass,
-        byte_count: usize,
-        now: Instant,
-    ) {
-        state.drained_at = state.drained_at.max(now) + self.compute_duration(byte_count);
+    /// The link counts as idle only while nothing was queued, however late this thread runs.
+    fn start_turn(&self, state: &mut State, request: TurnRequest, now: Instant) {
+        let waiters = state.classes.iter().filter_map(|class| class.waiters.front());
+        let busy_since = waiters.fold(request.queued_at, |time, (it, _)| time.min(it.queued_at));
+        state.drained_at = state.drained_at.max(now - (now - busy_since).min(MAX_SEND_LAG));
+        self.charge_bytes(state, request.class, request.byte_count);
+    }
+
+    fn charge_bytes(&self, state: &mut State, class: TrafficClass, byte_count: usize) {
+        state.drained_at += self.compute_duration(byte_count);
         for (other_class, other) in TrafficClass::ALL.into_iter().zip(&mut state.classes) {
             if other_class == class || !other.waiters.is_empty() {
                 other.credit_bytes += byte_count as f64 * other_class.get_minimum_share();
@@ -229,9 +245,22 @@ impl State {
     fn find_class_below_its_share(&self) -> Option<TrafficClass> {
         TrafficClass::ALL.into_iter().find(|&class| {
             let ClassState { waiters, credit_bytes, .. } = &self.classes[class as usize];
-            waiters.front().is_some_and(|(byte_count, _)| *credit_bytes >= *byte_count as f64)
+            waiters.front().is_some_and(|(request, _)| *credit_bytes >= request.byte_count as f64)
         })
     }
+}
+
+/// Unlike `tokio::task::yield_now`, it makes no system call to poll for I/O.
+async fn yield_to_ready_tasks() {
+    let mut has_yielded = false;
+    poll_fn(|context| {
+        if std::mem::replace(&mut has_yielded, true) {
+            return Poll::Ready(());
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await
 }
 
 /// Returns `payload_bytes` with the headers of their TCP packets.

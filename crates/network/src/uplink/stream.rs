@@ -7,7 +7,7 @@ use std::task::{Context, Poll, ready};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::oneshot;
 
-use super::{TrafficClass, Uplink, add_tcp_headers};
+use super::{TrafficClass, TurnRequest, Uplink, add_tcp_headers};
 
 /// Paces the writes to `S`, in the class that `C` returns for each. Reads pass unchanged.
 pub struct PacedStream<S, C> {
@@ -32,8 +32,8 @@ impl<S, C: Fn() -> TrafficClass> PacedStream<S, C> {
             None => self.turn_bytes = byte_count,
             Some(uplink) if self.turn_bytes == 0 && byte_count > 0 => {
                 self.turn_bytes = byte_count.min(uplink.get_quantum_bytes());
-                self.turn =
-                    uplink.request_turn((self.get_class)(), add_tcp_headers(self.turn_bytes));
+                let wire_bytes = add_tcp_headers(self.turn_bytes);
+                self.turn = uplink.request_turn(TurnRequest::new((self.get_class)(), wire_bytes));
             }
             Some(_) => {}
         }

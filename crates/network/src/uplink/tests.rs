@@ -57,6 +57,39 @@ async fn control_frame_leaves_at_once_and_finds_a_short_queue_on_a_full_uplink()
         sleep(Duration::from_millis(7)).await;
         let queueing_delay = uplink.0.state.lock().drained_at - Instant::now();
         assert!(queueing_delay < Duration::from_millis(7), "{queueing_delay:?}");
-        assert!(uplink.wait_for_turn(Control, 300).now_or_never().is_some());
+        assert!(uplink.wait_for_turn(TurnRequest::new(Control, 300)).now_or_never().is_some());
+    }
+}
+
+/// Takes 40 turns of 1 ms for bytes that were queued at `queued_at`, and returns when it got the last.
+async fn send_backlog(uplink: Uplink, queued_at: Instant) -> Instant {
+    let byte_count = uplink.0.bytes_per_s as usize / 1000;
+    for _ in 0..40 {
+        uplink.wait_for_turn(TurnRequest { class: Batch, byte_count, queued_at }).await;
+    }
+    Instant::now()
+}
+
+#[tokio::test(start_paused = true)]
+async fn oldest_bytes_leave_first_however_many_senders_wait() {
+    let (uplink, start_time) = (start_uplink(), Instant::now());
+    sleep(Duration::from_millis(1)).await;
+    for _ in 0..30 {
+        tokio::spawn(send_backlog(uplink.clone(), Instant::now()));
+    }
+    let duration = tokio::spawn(send_backlog(uplink, start_time)).await.unwrap() - start_time;
+    assert!(duration <= Duration::from_millis(45), "{duration:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn late_thread_loses_no_link_time_and_catches_up_by_a_bounded_burst() {
+    for (lateness_ms, expected_ms) in [(0, 36), (15, 36), (100, 121)] {
+        let (uplink, start_time) = (start_uplink(), Instant::now());
+        let sender = tokio::spawn(send_backlog(uplink.clone(), start_time));
+        sleep(Duration::from_millis(5)).await;
+        tokio::time::advance(Duration::from_millis(lateness_ms)).await;
+        uplink.wait_for_turn(TurnRequest::new(Control, 1)).await;
+        let duration_ms = (sender.await.unwrap() - start_time).as_millis();
+        assert!(duration_ms.abs_diff(expected_ms) <= 2, "{duration_ms} ms, expected {expected_ms}");
     }
 }
