@@ -22,7 +22,7 @@ So a disk that loses its last synced group *in* a power loss is still found only
 The ledger's last segment, `certificates` and `head` also rewrite sectors that hold synced bytes. They are unchanged: segments have the same
 bytes on every validator, which syncs at its own times, so they cannot be padded. Unlike a vote, their content is on other validators, and a
 ledger that is shorter than its `durable-length` is repaired from them. Loss needs the same sector destroyed at every honest holder
-after each has pruned its log. Files that are replaced by a rename do not have the flaw.
+after each has pruned its log. Files that are replaced by a rename do not have the flaw. [torn-sectors.md](torn-sectors.md) closed this gap later.
 
 ## The MAC
 

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use rustix::io::Errno;
 
 /// Direct I/O needs offsets, lengths and addresses that are multiples of the device's block size.
-pub(super) const BLOCK_BYTES: usize = 4096;
+pub const BLOCK_BYTES: usize = 4096;
 
 /// Returns the bytes at `offsets` of the file that `path` names now, up to the first that is missing.
 /// The kernel first writes modified pages back, so an edit through a shared mapping is included.

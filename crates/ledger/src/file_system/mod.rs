@@ -12,7 +12,7 @@ use std::path::Path;
 
 use bytes::Bytes;
 pub use device::read_from_device;
-pub(crate) use device::{has_content, is_media_error, read_available};
+pub(crate) use device::{BLOCK_BYTES, has_content, is_media_error, read_available};
 pub use disk::{Disk, DiskFile};
 pub(crate) use disk::{disable_read_ahead, ignore_not_found};
 #[cfg(feature = "fault-injection")]

@@ -246,13 +246,13 @@ impl Certificates {
     }
 
     /// Copies the head to the sparse file, where later commits do not overwrite it, and returns its
-    /// `end_offset`. It returns `None` during recovery.
-    pub fn pin_head(&self) -> io::Result<Option<u64>> {
+    /// `end_offset` and the number of sparse records. It returns `None` during recovery.
+    pub fn pin_head(&self) -> io::Result<Option<(u64, u64)>> {
         let Some(writer) = &mut *self.writer.lock() else { return Ok(None) };
         if let Some(head) = writer.unpinned_head.clone() {
             self.append_sparse(writer, &head)?;
         }
-        Ok(Some(writer.sparse_end_offset))
+        Ok(Some((writer.sparse_end_offset, writer.sparse_count)))
     }
 
     /// Makes the next sync store `head` again, unless a later head will be stored anyway. An edit

@@ -119,10 +119,15 @@ impl Shared {
         self.check_usable()?;
         let table_header = || self.state.read().active.records.parent;
         let restore_durable_length =
-            || self.durable_length.restore_values(&[*self.sync_lock.lock()]);
+            || self.durable_length.restore_values(&[self.sync_lock.lock().durable_bytes]);
+        let restore_tail_copy = || {
+            let path = self.directory.join(layout::TAIL_COPY_FILE);
+            layout::restore_file(&self.options.disk, path, &self.sync_lock.lock().tail_copy)
+        };
         let restored_paths = [
             layout::restore_format(&self.directory, &self.committee, &self.options)?,
             restore_durable_length()?,
+            restore_tail_copy()?,
             self.restore_checkpoint_file()?,
             self.restore_set_history()?,
             self.certificates.restore_head_file()?,
@@ -134,7 +139,7 @@ impl Shared {
         Ok(())
     }
 
-    fn record_restored_file(&self, path: &Path) {
+    pub fn record_restored_file(&self, path: &Path) {
         tracing::error!(?path, "restored a file that another program or the disk had changed");
         self.options.damage_log.record_file(path);
         self.integrity.request_full_check();

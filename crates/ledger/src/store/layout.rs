@@ -20,6 +20,7 @@ pub const DISCARDED_DIRECTORY: &str = "discarded";
 pub const CERTIFICATE_FILE: &str = "certificates";
 pub const HEAD_FILE: &str = "head";
 pub const CHECKPOINT_FILE: &str = "index/checkpoint";
+pub const TAIL_COPY_FILE: &str = "tail-copy";
 /// Files that only version 1 has.
 const OBSOLETE_FILES: [&str; 2] = ["index/fingerprints", "unverified"];
 const DURABLE_LENGTH_FILE: &str = "durable-length";

@@ -28,6 +28,7 @@ mod segment_writer;
 mod segments;
 mod set_history;
 mod shared;
+mod tail_copy;
 mod unit;
 mod workers;
 

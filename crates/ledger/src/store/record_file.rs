@@ -230,7 +230,7 @@ impl RecordFile {
         Ok(())
     }
 
-    fn get_offset(&self, index: u64) -> u64 {
+    pub fn get_offset(&self, index: u64) -> u64 {
         index.saturating_mul(self.get_record_bytes() as u64)
     }
 

@@ -21,6 +21,7 @@ use super::scan::{BlockScan, HeadCursor, ScanStart};
 use super::segment_writer::SegmentWriter;
 use super::segments::Segments;
 use super::shared::{Shared, State, read_header};
+use super::tail_copy::restore_tails;
 use super::workers::Workers;
 use crate::{BlockBuilder, FileSystem, Ledger, LedgerOptions, ScanError};
 
@@ -49,6 +50,7 @@ pub fn recover_ledger(
     for name in [SEGMENT_DIRECTORY, INDEX_DIRECTORY] {
         options.disk.create_directory(&directory.join(name))?;
     }
+    let restored_paths = restore_tails(directory, &options)?;
     let recovery = Recovery { directory, committee, options };
     let durable_bytes = layout::read_durable_length(directory)?;
     let (mut height_limit, mut damaged_position, mut edit) = (Height(u64::MAX), None, None);
@@ -67,6 +69,7 @@ pub fn recover_ledger(
                     recovery.options.damage_log.record_positions(&(start..end));
                     ledger.lost_positions = Some(start..end);
                 }
+                restored_paths.iter().for_each(|path| ledger.shared.record_restored_file(path));
                 return finish_recovery(ledger, target);
             }
             Err(ScanError::Io(error)) => return Err(error),
@@ -238,7 +241,7 @@ fn finish_recovery(ledger: Ledger, head: Option<StoredHead>) -> io::Result<Ledge
     shared.options.disk.sync_directory(&shared.directory)?;
     shared.segment_writer.truncate_stream(offsets.end)?;
     shared.durable_length.restore_values(&[offsets.end])?;
-    *shared.sync_lock.lock() = offsets.end;
+    shared.sync_head()?;
     shared.restore_set_history()?;
     shared.state.write().chain_state = ledger.get_chain_state();
     shared.state.write().head = head;

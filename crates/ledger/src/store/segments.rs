@@ -119,7 +119,7 @@ impl Segments {
                 let last = (first..expected.len()).rfind(differs).unwrap_or(first);
                 if keeps_replaced_bytes {
                     let replaced = &found[first.min(found.len())..found.len().min(last + 1)];
-                    self.keep_bytes(index, start + first as u64, replaced);
+                    self.keep_bytes(&self.get_path(index), start + first as u64, replaced);
                 }
                 let file = self.open_private_file(disk, index)?;
                 file.write_at(&expected[first..=last], start + first as u64)?;
@@ -145,11 +145,12 @@ impl Segments {
 
     /// Keeps the bytes of segment `index` from `start` for forensics, if the disk has room.
     pub fn keep_suffix(&self, index: u64, start: u64) {
-        self.write_discarded_file(index, start..self.segment_bytes.max(start), |destination| {
+        let path = &self.get_path(index);
+        self.write_discarded_file(path, start..self.segment_bytes.max(start), |destination| {
             if start == 0 {
-                return fs::hard_link(self.get_path(index), destination);
+                return fs::hard_link(path, destination);
             }
-            let mut file = File::open(self.get_path(index))?;
+            let mut file = File::open(path)?;
             file.seek(SeekFrom::Start(start))?;
             io::copy(&mut file, &mut File::create_new(destination)?).map(drop)
         });
@@ -174,9 +175,10 @@ impl Segments {
         Ok(bytes.into())
     }
 
-    fn keep_bytes(&self, index: u64, start: u64, bytes: &[u8]) {
+    /// Keeps `bytes`, which the file `source` held from `start`, for forensics, if the disk has room.
+    pub fn keep_bytes(&self, source: &Path, start: u64, bytes: &[u8]) {
         if !bytes.is_empty() {
-            self.write_discarded_file(index, start..start + bytes.len() as u64, |destination| {
+            self.write_discarded_file(source, start..start + bytes.len() as u64, |destination| {
                 let mut file = File::create_new(destination)?;
                 file.write_all(bytes).and_then(|()| file.sync_all())
             });
@@ -185,13 +187,14 @@ impl Segments {
 
     fn write_discarded_file(
         &self,
-        index: u64,
+        source: &Path,
         Range { start, end }: Range<u64>,
         write: impl FnOnce(&Path) -> io::Result<()>,
     ) {
         let directory = self.directory.with_file_name(DISCARDED_DIRECTORY);
         let now = Timestamp::read_system_clock();
-        let path = directory.join(format!("{now}-{index:08}.segment-from-{start}"));
+        let name = source.file_name().unwrap_or_default().display();
+        let path = directory.join(format!("{now}-{name}-from-{start}"));
         let write_file = || {
             let space = rustix::fs::statvfs(&self.directory)?;
             if space.f_bavail.saturating_mul(space.f_frsize) / MIN_FREE_FACTOR < end - start {

@@ -39,8 +39,8 @@ pub struct Shared {
     pub catalog: Mutex<Catalog>,
     pub integrity: Integrity,
     pub durable_length: RecordFile,
-    /// Held for the whole of a sync. It has the record of `durable_length`.
-    pub sync_lock: Mutex<u64>,
+    /// Held for the whole of a sync.
+    pub sync_lock: Mutex<SyncState>,
     /// Held while a repair writes.
     pub repair_lock: Mutex<()>,
     /// The first error after which the files may not match memory.
@@ -48,6 +48,16 @@ pub struct Shared {
     /// Set when the `Ledger` is dropped. Another one may then own the files, so remaining handles
     /// must not write.
     pub is_closed: AtomicBool,
+}
+
+/// What the last sync has made durable.
+#[derive(Debug, Default)]
+pub struct SyncState {
+    /// The record of `durable_length`.
+    pub durable_bytes: u64,
+    pub certificate_count: u64,
+    /// The content of the file that `tail_copy.rs` describes.
+    pub tail_copy: Vec<u8>,
 }
 
 #[derive(Debug)]
@@ -109,14 +119,15 @@ impl Shared {
 
     /// Makes the head at the time of the call durable.
     pub fn sync_head(&self) -> io::Result<()> {
-        let mut durable_bytes = self.sync_lock.lock();
+        let mut synced = self.sync_lock.lock();
         self.check_usable()?;
         let mut sync_files = || {
-            let length = self.certificates.pin_head()?;
+            let pinned = self.certificates.pin_head()?;
             self.segment_writer.sync_files()?;
             self.certificates.sync_data()?;
-            let Some(length) = length else { return Ok(()) };
-            *durable_bytes = length;
+            let Some((length, certificate_count)) = pinned else { return Ok(()) };
+            (synced.durable_bytes, synced.certificate_count) = (length, certificate_count);
+            self.update_tail_copy(&mut synced)?;
             self.durable_length.write_values(0, &[length])
         };
         sync_files().inspect_err(|error| self.record_failure(error))

@@ -139,6 +139,39 @@ fn power_loss_keeps_everything_up_to_the_last_sync() {
     assert!(lost_count > 0);
 }
 
+/// The appends after a sync rewrite the last synced sector of each file.
+#[test]
+fn torn_last_sectors_lose_no_synced_block() {
+    const SECTOR_BYTES: usize = 4096;
+    let options = LedgerOptions { segment_bytes: 1 << 20, ..build_options() };
+    for (block_count, fill_byte) in [(1, 0), (7, 0xff), (40, 0), (41, 0x55), (150, 0)] {
+        // Opening syncs the ledger after the last checkpoint has ended.
+        let (directory, mut blocks) =
+            TestLedger::with_options(block_count, options.clone()).close_ledger();
+        let options = LedgerOptions { checkpoint_interval_bytes: 1 << 20, ..options.clone() };
+        let mut ledger = open_ledger(directory.path(), options.clone());
+        if block_count % 2 == 1 {
+            blocks.extend(commit_blocks(&mut ledger, 2));
+            ledger.get_syncer().sync().unwrap();
+        }
+        drop(ledger);
+        let names = ["certificates", "head", "index/blocks", "index/entries", "index/tree-00"];
+        let paths = names.map(|name| directory.path().join(name));
+        for path in paths.into_iter().chain([get_segment_path(directory.path(), 0)]) {
+            let mut bytes = fs::read(&path).unwrap();
+            bytes.as_chunks_mut::<SECTOR_BYTES>().1.fill(fill_byte);
+            fs::write(path, bytes).unwrap();
+        }
+
+        let ledger = open_ledger(directory.path(), options);
+        assert_contents(&ledger, &blocks);
+        ledger.get_reader().check_ledger().unwrap();
+        let record = ledger.get_reader().get_damage_log().take_record().unwrap();
+        assert_eq!(record.positions, None);
+        assert!(record.files.contains(&"00000000.segment".to_owned()), "{record:?}");
+    }
+}
+
 /// A validator that knows the next set can only download the seal, so some ledger must keep it.
 #[test]
 fn power_loss_keeps_the_seal_that_the_history_file_names() {

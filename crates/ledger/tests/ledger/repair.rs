@@ -145,7 +145,9 @@ fn every_edit_of_a_stopped_ledger_is_reported_offline_and_recovered() {
         let distance = position.0.checked_sub(corruption.position.0);
         assert!(distance.is_some_and(|it| it <= max_distance), "{edit:?}: {corruption}");
         let ledger = open_ledger(directory.path(), build_options());
-        let is_reported = ledger.get_lost_positions().is_some();
+        let record = ledger.get_reader().get_damage_log().take_record();
+        let is_restored = record.iter().flat_map(|it| &it.files).any(|it| it.ends_with(".segment"));
+        let is_reported = is_restored || ledger.get_lost_positions().is_some();
         assert!(is_reported || ledger.get_reader().check_ledger().is_err(), "{edit:?}");
         assert_recovery(TestLedger { ledger, directory, blocks }, &source, &edit);
     }

@@ -137,7 +137,7 @@ impl Tables {
     }
 
     /// Iterates over the files, each with its number of records up to `header`.
-    fn iter_counts(&self, header: &Header) -> impl Iterator<Item = (&RecordFile, u64)> {
+    pub fn iter_counts(&self, header: &Header) -> impl Iterator<Item = (&RecordFile, u64)> {
         let level_counts = iter_levels().map(|level| header.entry_count >> level);
         self.iter_files().zip([header.height.0, header.entry_count].into_iter().chain(level_counts))
     }
