@@ -17,7 +17,6 @@ use crate::fetcher::Fetcher;
 use crate::flow::{BacklogMeter, Grants, Job};
 use crate::peers::{Peers, Timing};
 use crate::policy::FETCH_DELAY;
-use crate::policy::SATURATED_PACING_GROWTH;
 use crate::{Action, Config, FetchItem, Message, Now, Recipient, Record, Route, SyncTicket};
 
 /// Counters for tests and operators. No rule reads them.
@@ -104,11 +103,6 @@ impl Environment {
     /// Returns by how much saturated processors have lengthened the pacing interval.
     pub fn get_congestion(&self) -> Duration {
         self.timing.pacing_interval.saturating_sub(self.config.parameters.min_pacing_interval)
-    }
-
-    /// Returns the pacing interval's growth beyond [`SATURATED_PACING_GROWTH`].
-    pub fn get_saturation(&self) -> Duration {
-        self.get_congestion().saturating_sub(SATURATED_PACING_GROWTH)
     }
 
     pub fn push_action(&mut self, action: Action) {

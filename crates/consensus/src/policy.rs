@@ -136,14 +136,9 @@ pub const EVICTION_AGE: Duration = ms(1000);
 pub const MISSING_BATCH_LIFETIME: Duration = ms(10_000);
 /// The time between repeated announcements of batches that stay uncommitted.
 pub const REANNOUNCE_INTERVAL: Duration = ms(1000);
-/// Up to this processor backlog and pacing growth, a validator verifies every batch on receipt.
+/// A validator verifies every batch on receipt while its processor backlog plus twice the pacing
+/// interval's growth is at most this.
 pub const IDLE_BACKLOG: Duration = ms(40);
-/// Above this pacing growth it uses statements at any backlog, which they keep short.
-pub const SATURATED_PACING_GROWTH: Duration = ms(20);
-/// A needed batch waits for statements for this multiple of the pacing interval's growth.
-pub const STATEMENT_WAIT_GAIN: u32 = 3;
-/// It also waits for this multiple of the growth beyond [`SATURATED_PACING_GROWTH`].
-pub const SATURATED_WAIT_GAIN: u32 = 4;
 
 // Validator sets (G5).
 

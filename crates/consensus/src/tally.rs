@@ -48,6 +48,12 @@ impl Tally {
             .map_or(0, Vec::len)
     }
 
+    /// Returns whether f + 1 validators have sent `vote`. Their links authenticate them, so the
+    /// signatures need no check.
+    pub fn has_honest_vote(&self, env: &Environment, vote: &Vote) -> bool {
+        self.count_votes(vote) >= env.get_committee().get_weak_quorum()
+    }
+
     /// Returns the number of votes for the most voted digest of `round`.
     pub fn get_leading_count(&self, round: u64) -> usize {
         let signatures =

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kiravale_kernel::{JustifiedProposal, Verified};
-use kiravale_types::{BatchId, ChainState, EntryKind, View};
+use kiravale_types::{BatchId, ChainState, EntryKind, View, Vote, VoteKind};
 
 use super::Bft;
 use crate::BftProposal;
@@ -59,7 +59,9 @@ impl Bft {
         }
         let Context { env, lanes, chain, .. } = context;
         chain.tree.insert_block(env, head, block);
-        Ok((justified, chain.tree.resolve_block(env, lanes, head, holders, false)?))
+        let notarize_vote = Vote { kind: VoteKind::Notarize, digest: head, ..vote.body };
+        let is_voted = self.certificates.get_notarize_votes().has_honest_vote(env, &notarize_vote);
+        Ok((justified, chain.tree.resolve_block(env, lanes, head, holders, is_voted)?))
     }
 
     /// B5. The age counts up to the view's start, so a proposer's build time does not add to it.

@@ -2,7 +2,7 @@
 //!
 //! - A batch arrives: log it, announce it, and verify it if this validator is designated (L4).
 //! - An announcement arrives: count the holder and the verifier, and fetch a missing batch (L3).
-//! - The statements of f + 1 verifiers are late: verify locally (L4).
+//! - Neither f + 1 statements nor f + 1 votes show its validity in time: verify locally (L4).
 //! - A block commits: drop the batches at or below its cut.
 
 mod announcer;
@@ -12,14 +12,14 @@ mod own_lane;
 mod slots;
 mod verification;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use kiravale_types::{Batch, BatchId, ChainState, Cut, Digest, ValidatorIndex, ValidatorSet};
 
 use self::announcer::{Announcer, send_announcements};
 pub(crate) use self::own_lane::OwnLane;
-use self::slots::{Lane, Slot};
+use self::slots::{Lane, Slot, Validity};
 use self::verification::is_designated_verifier;
 pub(crate) use self::verification::needs_statements;
 use crate::chain::BlockTree;
@@ -41,8 +41,6 @@ pub(crate) struct Lanes {
     /// The stored batches, each with the time by which it should be valid and in a block.
     arrivals: VecDeque<(Duration, BatchId)>,
     reannounce_at: Duration,
-    /// When to verify a batch locally if its validity is still unknown.
-    verification_deadlines: BTreeSet<(Duration, BatchId)>,
     /// A batch is announced to these alone, because the votes for a block show who holds its batches.
     proposers: ValidatorSet,
     /// The sequencer or leader verifies and fetches every batch at once, because all others wait
@@ -69,7 +67,6 @@ impl Lanes {
             announcer: Announcer::default(),
             arrivals: VecDeque::new(),
             reannounce_at: Duration::ZERO,
-            verification_deadlines: BTreeSet::new(),
             proposers: ValidatorSet::default(),
             leader: None,
             is_designated_verifier: false,
@@ -121,7 +118,7 @@ impl Lanes {
         let is_statement_useful = self.is_designated_verifier
             || self.is_leader(env)
             || id.owner == env.config.own_index
-            || !env.get_saturation().is_zero();
+            || needs_statements(env);
         let lane = self.lanes.get_mut(id.owner.as_usize());
         let is_held = lane.is_some_and(|lane| lane.set_verified(env, id, is_valid));
         if is_held && is_valid && is_statement_useful {
@@ -191,7 +188,6 @@ impl Lanes {
     /// `is_broadcasting` tells whether this poll sends a vote.
     pub fn flush(&mut self, env: &mut Environment, is_broadcasting: bool) {
         self.expedite_overdue_batches(env);
-        self.start_due_verifications(env);
         self.announcer.flush(env, self.proposers, is_broadcasting);
     }
 
@@ -200,15 +196,17 @@ impl Lanes {
     fn expedite_overdue_batches(&mut self, env: &mut Environment) {
         while let Some(&(deadline, id)) = self.arrivals.front() {
             let slot = self.get_slot(&id).filter(|slot| slot.batch.is_some());
-            let is_unverified = slot.is_some_and(|slot| !slot.is_valid());
+            let is_unverified = slot.is_some_and(|slot| slot.validity == Validity::Unknown);
             // The leader's block may have reached no one.
             let is_unannounced = slot.is_some_and(|slot| !slot.is_ordered || self.is_leader(env));
-            if (is_unverified || is_unannounced) && !env.is_due(deadline) {
+            let is_postponed = is_unverified && self.is_catching_up;
+            if is_postponed || (is_unverified || is_unannounced) && !env.is_due(deadline) {
                 break;
             }
             self.arrivals.pop_front();
             if is_unverified {
-                self.verification_deadlines.insert((deadline, id));
+                env.count_branch("verification_statements_late");
+                self.verify_locally(env, &id, true);
             }
             if is_unannounced {
                 self.announcer.add_broadcast(id);
@@ -228,10 +226,7 @@ impl Lanes {
 
     pub fn count_items(&self) -> usize {
         let slot_count: usize = self.lanes.iter().map(|lane| lane.slots.len()).sum();
-        slot_count
-            + self.announcer.count_items()
-            + self.arrivals.len()
-            + self.verification_deadlines.len()
+        slot_count + self.announcer.count_items() + self.arrivals.len()
     }
 
     pub fn append_records(&self, records: &mut Vec<Record>) {

@@ -211,7 +211,7 @@ impl Lane {
         if slot.holders.insert(holder) && slot.holders.len() == quorum {
             self.has_changed = true;
             let expected_delay =
-                2 * (env.timing.quorum_round_trip + PROCESSING_MARGIN + env.get_saturation());
+                2 * (env.timing.quorum_round_trip + PROCESSING_MARGIN + env.get_congestion());
             let now = env.get_time();
             if slot.batch.is_some()
                 && slot.updated_at + expected_delay < now
@@ -258,6 +258,13 @@ impl Lane {
                 Slot { validity: Validity::Invalid, updated_at: env.get_time(), ..Slot::default() };
         }
         true
+    }
+
+    /// Records that a block with the held batch is being built, which requires that it is valid.
+    pub fn set_ordered(&mut self, id: &BatchId) {
+        let slot = self.slots.get_mut(id).expect("the batch is held");
+        self.has_changed |= !slot.is_valid();
+        (slot.is_ordered, slot.validity) = (true, Validity::Valid);
     }
 
     /// Removes the slots up to and including that of `tip`, and returns their batches.

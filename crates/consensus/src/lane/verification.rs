@@ -1,4 +1,4 @@
-//! L4: who verifies a batch on receipt, and when the others stop waiting for their statements.
+//! L4: who verifies a batch on receipt. The others wait for their statements or votes.
 
 use kiravale_types::{BatchId, ValidatorIndex};
 
@@ -7,49 +7,30 @@ use super::slots::Validity;
 use crate::Action;
 use crate::environment::Environment;
 use crate::flow::Job;
-use crate::policy::{IDLE_BACKLOG, SATURATED_WAIT_GAIN, STATEMENT_WAIT_GAIN};
+use crate::policy::IDLE_BACKLOG;
 
 impl Lanes {
-    /// Starts or schedules the verification of a batch that has just arrived.
+    /// Verifies a held batch, unless this validator relies on others for that.
     pub(super) fn handle_unverified_batch(&mut self, env: &mut Environment, id: &BatchId) {
-        if self.is_catching_up {
-            return;
-        }
-        let is_needed = self.lanes[id.owner.as_usize()].is_needed(id);
-        if self.is_leader(env) || self.is_designated_verifier || !needs_statements(env) {
-            self.verify_locally(env, id, is_needed || self.is_leader(env));
-        } else if is_needed {
-            self.mark_needed(env, id);
+        let is_leader = self.is_leader(env);
+        let is_verifier = is_leader || self.is_designated_verifier || !needs_statements(env);
+        if is_verifier && !self.is_catching_up {
+            let is_needed = self.lanes[id.owner.as_usize()].is_needed(id);
+            self.verify_locally(env, id, is_needed || is_leader);
         }
     }
 
-    /// Records that a proposal needs a held batch, which limits the wait for statements about it.
-    pub(super) fn mark_needed(&mut self, env: &Environment, id: &BatchId) {
+    /// Records that a proposal needs a held batch. This validator may have become a verifier since
+    /// the batch arrived.
+    pub(super) fn mark_needed(&mut self, env: &mut Environment, id: &BatchId) {
         let Some(slot) = self.lanes[id.owner.as_usize()].slots.get_mut(id) else { return };
-        if slot.needed_at.replace(env.get_time()).is_none() && slot.validity == Validity::Unknown {
-            let timeout = STATEMENT_WAIT_GAIN * env.get_congestion()
-                + SATURATED_WAIT_GAIN * env.get_saturation();
-            self.verification_deadlines.insert((env.get_time() + timeout, *id));
+        slot.needed_at = Some(env.get_time());
+        if slot.validity == Validity::Unknown {
+            self.handle_unverified_batch(env, id);
         }
     }
 
-    /// Verifies the batches whose statements are late.
-    pub(super) fn start_due_verifications(&mut self, env: &mut Environment) {
-        while let Some(&(deadline, id)) = self.verification_deadlines.first() {
-            let is_unknown =
-                self.get_slot(&id).is_some_and(|slot| slot.validity == Validity::Unknown);
-            if is_unknown && (self.is_catching_up || !env.is_due(deadline)) {
-                break;
-            }
-            self.verification_deadlines.pop_first();
-            if is_unknown {
-                env.count_branch("verification_statements_late");
-                self.verify_locally(env, &id, true);
-            }
-        }
-    }
-
-    fn verify_locally(&mut self, env: &mut Environment, id: &BatchId, is_urgent: bool) {
+    pub(super) fn verify_locally(&mut self, env: &mut Environment, id: &BatchId, is_urgent: bool) {
         if let Some(batch) = self.lanes[id.owner.as_usize()].start_verification(id) {
             env.backlog.start_job(Job::Verification(*id), env.get_time());
             env.push_action(Action::VerifyBatch { batch, is_urgent });
@@ -59,8 +40,7 @@ impl Lanes {
 
 /// Statements save processor time and cost latency and bytes, so only a loaded validator uses them.
 pub(crate) fn needs_statements(env: &Environment) -> bool {
-    env.grants.processor.backlog + env.get_congestion() > IDLE_BACKLOG
-        || !env.get_saturation().is_zero()
+    env.grants.processor.backlog + 2 * env.get_congestion() > IDLE_BACKLOG
 }
 
 /// The verifiers are the healthy validators of the densest region, whose statements reach the others

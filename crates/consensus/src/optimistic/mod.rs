@@ -119,7 +119,9 @@ impl Optimistic {
         }
         let mut holders = self.accept_votes.get_voters(vote.body.round);
         holders.insert(self.sequencer);
-        let built = chain.tree.resolve_block(env, lanes, vote.body.digest, holders, false).ok()?;
+        let is_voted = self.accept_votes.has_honest_vote(env, &vote.body);
+        let built =
+            chain.tree.resolve_block(env, lanes, vote.body.digest, holders, is_voted).ok()?;
         let parent_timestamp = chain.tree.get_state(&tip)?.header.timestamp;
         let is_current = env.is_timestamp_current(block.header.timestamp, parent_timestamp);
         (is_current && voter.vote_accept(env, proposal, &built)).then_some(())

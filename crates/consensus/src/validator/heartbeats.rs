@@ -37,7 +37,7 @@ impl Validator {
         env.timing.update_times(&env.config, &env.peers);
         let mut backlogs = env.backlog.take_means();
         // Saturated processors delay deliveries too, which a lower uplink estimate would not cure.
-        let processor_delay = DELIVERY_STEP_COUNT * backlogs.processor.min(env.get_saturation());
+        let processor_delay = DELIVERY_STEP_COUNT * backlogs.processor.min(env.get_congestion());
         let link_delay = self.dissemination.get_backlog(env).saturating_sub(processor_delay);
         backlogs.uplink = backlogs.uplink.max(link_delay);
         self.own_demand = self.own_lane.measure_demand(env);
