@@ -27,6 +27,12 @@ impl Forwarding {
         self.quotas[owner.as_usize()].get_rate()
     }
 
+    /// Returns how far the forwarded copies are ahead of the spare uplink. Owners avoid a relay by
+    /// its delay, and so leave this one before it must drop a batch.
+    pub fn get_delay(&self, now: Duration) -> Duration {
+        self.total.get_refill_duration(now)
+    }
+
     /// Divides the uplink that the own lane leaves, in proportion to each lane's rate above the mean.
     pub fn update_quotas(&mut self, env: &Environment) {
         let Environment { config, grants, .. } = env;

@@ -77,7 +77,8 @@ impl Validator {
         let summary = self.instance.get_summary();
         let saturate_rate = |rate: u64| rate.try_into().unwrap_or(u32::MAX);
         let target_height = self.catch_up.get_target_height();
-        let relay_delay = env.get_congestion() + env.grants.uplink.backlog;
+        let relay_delay = env.get_congestion()
+            + env.grants.uplink.backlog.max(self.forwarding.get_delay(env.get_time()));
         let flow = FlowReport {
             demand_bytes_s: saturate_rate(self.own_demand),
             grant_bytes_s: saturate_rate(env.grants.own_grant),
