@@ -580,6 +580,7 @@ components:
             properties:
               is_alive: { type: boolean }
               is_flagged: { type: boolean }
+              is_distant: { type: boolean, description: Whether it is too far from a quorum to be scheduled as a leader }
               round_trip_ms: { type: [number, "null"] }
               height: { $ref: "#/components/schemas/U64" }
               lag_ms: { $ref: "#/components/schemas/U64" }

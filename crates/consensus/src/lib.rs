@@ -34,7 +34,7 @@ mod tally;
 mod validator;
 
 pub use adversary::{Adversary, Behavior};
-pub use bft::get_leader_order;
+pub use bft::{get_leader_order, predict_leaders};
 pub use config::{Config, Parameters};
 pub use environment::Diagnostics;
 pub use flow::Backlogs;

@@ -207,6 +207,7 @@ fn encode_peer(peer: &PeerStatus) -> v1::PeerStatus {
         lag_ms: peer.lag.as_millis() as u64,
         remaining_observation_ms: peer.remaining_observation.as_millis() as u64,
         is_flagged: peer.is_flagged,
+        is_distant: peer.is_distant,
         required_range: peer.required_range.map(Into::into),
     }
 }
@@ -219,6 +220,7 @@ fn decode_peer(peer: &v1::PeerStatus) -> PeerStatus {
         lag: Duration::from_millis(peer.lag_ms),
         remaining_observation: Duration::from_millis(peer.remaining_observation_ms),
         is_flagged: peer.is_flagged,
+        is_distant: peer.is_distant,
         required_range: peer.required_range.map(Into::into),
     }
 }

@@ -98,6 +98,9 @@ pub struct ValidatorRecord {
     pub conduct: ConductRecord,
     /// Whether it was suspended at the last seal into optimistic mode. That epoch ignores it (S6).
     pub is_exempt: bool,
+    /// Whether that seal's round trips put it far from a quorum, so that it leads no term (B5). At
+    /// least f + 1 validators are not.
+    pub is_distant: bool,
 }
 
 /// A committed Rejoin entry.
@@ -198,7 +201,7 @@ impl ChainState {
         let previous_indexes = registry.start_next_set();
         let records = (0..).map(ValidatorIndex).zip(&previous_indexes).map(|(index, previous)| {
             let previous = previous.map(|previous| self.validators[previous.as_usize()]);
-            let mut record = previous.unwrap_or_default();
+            let mut record = ValidatorRecord { is_distant: false, ..previous.unwrap_or_default() };
             record.conduct.flag.iter_mut().for_each(|flag| flag.validator = index);
             record
         });
@@ -276,8 +279,10 @@ impl ChainState {
             self.validators.get_mut(statement.signer.as_usize())?.conduct.clear_flag(&self.header);
         }
         let suspended = self.registry.get_suspended();
+        let distant = seal.find_distant_validators(self.validators.len());
         for (validator, record) in (0..).map(ValidatorIndex).zip(&mut self.validators) {
             record.is_exempt = suspended.contains(validator);
+            record.is_distant = distant.contains(validator);
         }
         self.seed = seal.seed_proof.get_output();
         self.start_epoch(Mode::Optimistic { sequencer: seal.sequencer });

@@ -117,6 +117,8 @@ pub struct PeerStatus {
     pub remaining_observation: Duration,
     /// Whether the committed ledger flags it (T2).
     pub is_flagged: bool,
+    /// Whether it is too far from a quorum to be scheduled as a leader (B5).
+    pub is_distant: bool,
     /// The next positions that it must serve correctly before the observer is Ready (S2).
     pub required_range: Option<PositionRange>,
 }

@@ -3,9 +3,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use crate::committee::compute_quorum;
 use crate::{
     Committee, Digest, Epoch, Height, Signable, Signed, SignedByMany, Timestamp, ValidatorIndex,
-    VrfProof,
+    ValidatorSet, VrfProof,
 };
 
 /// The first entry of a BFT epoch that follows an abort (H1).
@@ -43,6 +44,38 @@ pub struct LedgerMatch {
     pub is_ready: bool,
     /// The signer's measured round trip to each validator.
     pub round_trips_ms: Vec<u16>,
+}
+
+impl LedgerMatch {
+    /// Returns the round trips between the signers of `matches`, by their indexes in it. A link counts
+    /// with the larger of its two reports, so a false one lengthens only its signer's links.
+    pub fn combine_round_trips(matches: &[Signed<Self>]) -> Vec<Vec<u32>> {
+        let get_report = |from: &Signed<Self>, to: &Signed<Self>| {
+            from.body.round_trips_ms.get(to.signer.as_usize()).map_or(0, |&ms| u32::from(ms))
+        };
+        let list_links = |from| {
+            matches.iter().map(|to| get_report(from, to).max(get_report(to, from))).collect()
+        };
+        matches.iter().map(list_links).collect()
+    }
+}
+
+impl Seal {
+    /// B5: returns the signers whose sum of round trips to their nearest quorum is over a quarter
+    /// above the (f + 1)-th lowest.
+    pub(crate) fn find_distant_validators(&self, validator_count: usize) -> ValidatorSet {
+        let quorum = compute_quorum(validator_count);
+        let sum_nearest = |mut links: Vec<u32>| {
+            links.sort_unstable();
+            links.iter().take(quorum).sum::<u32>()
+        };
+        let round_trips = LedgerMatch::combine_round_trips(&self.matches);
+        let signers = self.matches.iter().map(|statement| statement.signer);
+        let mut sums: Vec<_> = round_trips.into_iter().map(sum_nearest).zip(signers).collect();
+        sums.sort_unstable();
+        let limit = sums.get(validator_count - quorum).map_or(u32::MAX, |&(sum, _)| sum + sum / 4);
+        sums.into_iter().filter(|&(sum, _)| sum > limit).map(|(_, signer)| signer).collect()
+    }
 }
 
 /// The proof that an optimistic epoch must end (A2).

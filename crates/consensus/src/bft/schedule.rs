@@ -6,6 +6,7 @@ use kiravale_types::{
     ChainState, Committee, Digest, Epoch, Timestamp, ValidatorIndex, ValidatorSet, View,
 };
 
+use crate::Status;
 use crate::policy::{BASE_SKIP_DURATION, MAX_SKIP_DURATION};
 
 use super::TermLength;
@@ -20,6 +21,20 @@ pub fn get_leader_order(committee: &Committee, epoch: Epoch) -> Vec<ValidatorInd
         )
     });
     order
+}
+
+/// Returns all validators in the order in which they lead the terms of `epoch` from that of `view`,
+/// if none fails. The distant ones come last.
+pub fn predict_leaders(
+    committee: &Committee,
+    status: &Status,
+    (epoch, view): (Epoch, View),
+) -> Vec<ValidatorIndex> {
+    let (distant, mut leaders): (Vec<_>, Vec<_>) = (get_leader_order(committee, epoch).into_iter())
+        .partition(|leader| status.peers.get(leader.as_usize()).is_some_and(|it| it.is_distant));
+    let offset = TermLength::DEFAULT.get_term(view) % leaders.len().max(1) as u64;
+    leaders.rotate_left(offset as usize);
+    [leaders, distant].concat()
 }
 
 pub(super) struct LeaderSchedule {
@@ -58,8 +73,10 @@ impl LeaderSchedule {
         let skipped =
             skip_ends.iter().take(self.max_skipped_count).map(|&(_, validator)| validator);
         let skipped: ValidatorSet = skipped.collect();
-        let leaders: Vec<_> =
-            self.order.iter().filter(|&&leader| !skipped.contains(leader)).collect();
+        let is_eligible = |&&leader: &&ValidatorIndex| {
+            !skipped.contains(leader) && !parent.validators[leader.as_usize()].is_distant
+        };
+        let leaders: Vec<_> = self.order.iter().filter(is_eligible).collect();
         *leaders[(self.terms.get_term(view) % leaders.len() as u64) as usize]
     }
 }

@@ -11,13 +11,7 @@ pub(super) fn choose_sequencer(
     matches: &[Signed<LedgerMatch>],
 ) -> ValidatorIndex {
     let size = matches.len();
-    // A link counts with the larger of its two reports, so a false one lengthens only its own links.
-    let get_report = |from: usize, to: usize| {
-        u32::from(matches[from].body.round_trips_ms[matches[to].signer.as_usize()])
-    };
-    let round_trips: Vec<Vec<_>> = (0..size)
-        .map(|from| (0..size).map(|to| get_report(from, to).max(get_report(to, from))).collect())
-        .collect();
+    let round_trips = LedgerMatch::combine_round_trips(matches);
     let get_rank = |&candidate: &usize| {
         let record = &parent.validators[matches[candidate].signer.as_usize()];
         let latency = predict_latency(&round_trips, candidate, committee.get_quorum());

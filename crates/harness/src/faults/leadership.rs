@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::Result;
-use kiravale_consensus::{TermLength, get_leader_order};
+use kiravale_consensus::{TermLength, predict_leaders};
 use kiravale_types::{Mode, ValidatorIndex, View, VrfInput};
 use kiravale_workload::Leadership;
 
@@ -33,10 +33,7 @@ impl Injector<'_> {
                 .push((key.prove_vrf(committee.get_ledger_id(), &input).get_output(), validator));
         }
         outputs.sort();
-        let mut rotation = get_leader_order(committee, epoch);
-        rotation.rotate_left(
-            (TermLength::DEFAULT.get_term(view) % committee.get_size() as u64) as usize,
-        );
+        let rotation = predict_leaders(committee, &status, (epoch, view));
         let vrf_order = outputs.into_iter().map(|(_, validator)| validator).collect();
         Ok(Leadership { leader: status.leader, vrf_order, rotation })
     }

@@ -10,8 +10,8 @@ use std::collections::{HashMap, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
-use kiravale_consensus::{Heartbeat, Message, Status, TermLength, get_leader_order};
-use kiravale_types::{Committee, Epoch, Mode, ValidatorIndex, ValidatorSet};
+use kiravale_consensus::{Heartbeat, Message, Status, predict_leaders};
+use kiravale_types::{Committee, Epoch, Mode, ValidatorIndex, ValidatorSet, View};
 use kiravale_workload::Arrival;
 
 use self::chains::Chains;
@@ -66,13 +66,12 @@ impl Members {
         match order {
             MemberOrder::Adjacent => {}
             MemberOrder::Spread => candidates.sort_by_key(|validator| validator.0 % 3),
-            MemberOrder::NextLeaders if status.mode == Mode::Bft => {
-                candidates = get_leader_order(committee, status.epoch);
-                let term = TermLength::DEFAULT.get_term(status.view) as usize;
-                candidates.rotate_left(term % committee.get_size());
-            }
             MemberOrder::NextLeaders => {
-                candidates = get_leader_order(committee, status.epoch.next())
+                let next = match status.mode {
+                    Mode::Bft => (status.epoch, status.view),
+                    Mode::Optimistic { .. } => (status.epoch.next(), View(1)),
+                };
+                candidates = predict_leaders(committee, status, next);
             }
         }
         candidates.retain(|&validator| Some(validator) != status.leader);
