@@ -9,6 +9,9 @@ use crate::{
     ValidatorSet, VrfProof,
 };
 
+/// B5: a smaller difference between round trips is no reason to rotate through fewer leaders.
+const DISTANCE_TOLERANCE_MS: u32 = 10;
+
 /// The first entry of a BFT epoch that follows an abort (H1).
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Handover {
@@ -61,20 +64,21 @@ impl LedgerMatch {
 }
 
 impl Seal {
-    /// B5: returns the signers whose sum of round trips to their nearest quorum is over a quarter
-    /// above the (f + 1)-th lowest.
+    /// B5: returns the signers whose mean round trip to their nearest quorum is more than
+    /// [`DISTANCE_TOLERANCE_MS`] above the (f + 1)-th lowest.
     pub(crate) fn find_distant_validators(&self, validator_count: usize) -> ValidatorSet {
         let quorum = compute_quorum(validator_count);
-        let sum_nearest = |mut links: Vec<u32>| {
+        let compute_mean = |mut links: Vec<u32>| {
             links.sort_unstable();
-            links.iter().take(quorum).sum::<u32>()
+            links.iter().take(quorum).sum::<u32>() / quorum as u32
         };
         let round_trips = LedgerMatch::combine_round_trips(&self.matches);
         let signers = self.matches.iter().map(|statement| statement.signer);
-        let mut sums: Vec<_> = round_trips.into_iter().map(sum_nearest).zip(signers).collect();
-        sums.sort_unstable();
-        let limit = sums.get(validator_count - quorum).map_or(u32::MAX, |&(sum, _)| sum + sum / 4);
-        sums.into_iter().filter(|&(sum, _)| sum > limit).map(|(_, signer)| signer).collect()
+        let mut means: Vec<_> = round_trips.into_iter().map(compute_mean).zip(signers).collect();
+        means.sort_unstable();
+        let central = means.get(validator_count - quorum);
+        let limit = central.map_or(u32::MAX, |&(mean, _)| mean + DISTANCE_TOLERANCE_MS);
+        means.into_iter().filter(|&(mean, _)| mean > limit).map(|(_, signer)| signer).collect()
     }
 }
 
