@@ -10,10 +10,10 @@ use kiravale_consensus::Behavior;
 use kiravale_ledger::DiskFaults;
 use kiravale_node::FaultSettings;
 use kiravale_types::fixtures::TestConsortium;
-use kiravale_types::{EntryKind, Request, RequestContent, RequestId};
+use kiravale_types::{EntryKind, Request, RequestContent, RequestId, ValidatorIndex};
 
 use crate::loaded_cluster::{AFFECTED, LARGE_PAYLOAD_BYTES, LoadedCluster, VALIDATORS};
-use crate::support::TIMEOUT;
+use crate::support::{TIMEOUT, poll_until};
 
 const DISK_FAILURE_LINE: &str = "stopped voting after a disk failure";
 const CATCH_UP_LINE: &str = "catch-up session ended";
@@ -26,6 +26,14 @@ async fn service_resumes_when_full_disks_have_space() -> Result<()> {
 #[tokio::test]
 async fn service_resumes_when_failing_fsyncs_succeed() -> Result<()> {
     fail_one_disk_then_all(DiskFaults { is_fsync_failing: true, ..DiskFaults::default() }).await
+}
+
+#[tokio::test]
+async fn a_disk_that_fills_without_a_quorum_stops_its_validator_at_the_next_vote() -> Result<()> {
+    let cluster = LoadedCluster::start(ModeKind::Optimistic).await?;
+    let disk = DiskFaults { is_full: true, ..DiskFaults::default() };
+    let failing = FaultSettings { disk, ..FaultSettings::default() };
+    fail_and_repair_all_disks(cluster, &failing, &VALIDATORS[..2]).await
 }
 
 #[tokio::test]
@@ -98,18 +106,41 @@ async fn fail_one_disk_then_all(disk: DiskFaults) -> Result<()> {
     cluster.require_votes_of_affected().await?;
     cluster.processes.wait_for_all_voting(TIMEOUT, |_, _| true).await?;
 
-    let failure_counts = VALIDATORS.map(|index| cluster.count_log_lines(index, DISK_FAILURE_LINE));
-    cluster.set_faults(&VALIDATORS, &failing)?;
-    for (validator, failure_count) in VALIDATORS.into_iter().zip(failure_counts) {
-        cluster.wait_for_log_line(validator, DISK_FAILURE_LINE, failure_count).await;
-    }
+    fail_and_repair_all_disks(cluster, &failing, &VALIDATORS).await
+}
+
+/// Fails the disks of `first_validators`, which are more than f, and the other disks once the
+/// quorum is lost.
+///
+/// A validator that hears no quorum casts no vote, so it may not write to its failed disk until its
+/// peers return. Each disk is therefore repaired only after its validator has reported the failure.
+async fn fail_and_repair_all_disks(
+    mut cluster: LoadedCluster,
+    failing: &FaultSettings,
+    first_validators: &[ValidatorIndex],
+) -> Result<()> {
+    let count_failures = |validator| cluster.count_log_lines(validator, DISK_FAILURE_LINE);
+    let earlier_counts = VALIDATORS.map(count_failures);
+    let has_failed = |it: &ValidatorIndex| count_failures(*it) > earlier_counts[it.as_usize()];
+    cluster.set_faults(first_validators, failing)?;
+    let is_quorum_lost = || VALIDATORS.into_iter().filter(has_failed).count() >= 2;
+    poll_until("more than f validators report a disk failure", is_quorum_lost).await;
+    cluster.set_faults(&VALIDATORS, failing)?;
+
     let client = cluster.create_client(AFFECTED)?;
     let mut submission =
         Box::pin(client.submit(Record::new(EntryKind::PaymentRelease, "LC-1", "paid")));
     // This spans several attempts of each validator to recover.
     let early_result = tokio::time::timeout(Duration::from_millis(2500), &mut submission).await;
     assert!(early_result.is_err(), "an outcome without a working disk: {early_result:?}");
-    cluster.set_faults(&VALIDATORS, &FaultSettings::default())?;
+
+    let mut unrepaired = VALIDATORS.to_vec();
+    while !unrepaired.is_empty() {
+        let description = format!("one of {unrepaired:?} reports a disk failure");
+        poll_until(&description, || unrepaired.iter().any(has_failed)).await;
+        let failed: Vec<_> = unrepaired.extract_if(.., |it| has_failed(it)).collect();
+        cluster.set_faults(&failed, &FaultSettings::default())?;
+    }
     cluster.certificates.push(tokio::time::timeout(TIMEOUT, submission).await??);
     for validator in VALIDATORS {
         assert_eq!(cluster.count_log_lines(validator, "Rejoining"), 0, "validator {validator}");

@@ -10,9 +10,8 @@ use kiravale_cluster::{
     BackgroundLoad, ClusterDirectory, ClusterOptions, LocalCluster, ModeKind, check_ledgers,
 };
 use kiravale_types::{CommitCertificate, EntryKind, ValidatorIndex};
-use tokio::time::{Duration, Instant};
 
-use crate::support::{EXECUTABLE, TIMEOUT, Workspace, lock_cluster_tests};
+use crate::support::{EXECUTABLE, TIMEOUT, Workspace, lock_cluster_tests, poll_until};
 
 pub const VALIDATORS: [ValidatorIndex; 4] =
     [ValidatorIndex(0), ValidatorIndex(1), ValidatorIndex(2), ValidatorIndex(3)];
@@ -101,11 +100,8 @@ impl LoadedCluster {
         text: &str,
         earlier_count: usize,
     ) {
-        let deadline = Instant::now() + TIMEOUT;
-        while self.count_log_lines(validator, text) <= earlier_count {
-            assert!(Instant::now() < deadline, "validator {validator} did not log {text:?}");
-            tokio::time::sleep(Duration::from_millis(50)).await;
-        }
+        let is_logged = || self.count_log_lines(validator, text) > earlier_count;
+        poll_until(&format!("validator {validator} logs {text:?}"), is_logged).await;
     }
 
     /// Replaces the injected faults of `validators`.

@@ -1,6 +1,6 @@
 //! Runs the binary in a temporary working directory.
 
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
@@ -12,6 +12,9 @@ use tempfile::TempDir;
 pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_kiravale");
 /// Only bounds a test that would otherwise hang.
 pub const TIMEOUT: Duration = Duration::from_secs(120);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// Two clusters would starve each other on two cores.
+const CORES_PER_CLUSTER: usize = 6;
 
 /// A temporary working directory.
 pub struct Workspace(TempDir);
@@ -22,12 +25,30 @@ pub struct BackgroundCommand {
     output_path: PathBuf,
 }
 
-/// Excludes other cluster tests, in this process and in others, until the result is dropped. Two
-/// clusters would starve each other on two cores.
+/// Holds one of the locks that limit the concurrent cluster tests, in this process and in others,
+/// until the result is dropped.
 pub fn lock_cluster_tests() -> File {
-    let file = File::create(Path::new(env!("CARGO_TARGET_TMPDIR")).join("cluster.lock")).unwrap();
-    file.lock().unwrap();
-    file
+    let core_count = std::thread::available_parallelism().unwrap().get();
+    loop {
+        for index in 0..core_count.div_ceil(CORES_PER_CLUSTER) {
+            let path = format!("{}/cluster-{index}.lock", env!("CARGO_TARGET_TMPDIR"));
+            let file = File::create(path).unwrap();
+            match file.try_lock() {
+                Err(TryLockError::WouldBlock) => {}
+                result => return result.map(|()| file).unwrap(),
+            }
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    }
+}
+
+/// Like [`wait_until`], but the other tasks of the runtime continue.
+pub async fn poll_until(description: &str, mut is_reached: impl FnMut() -> bool) {
+    let deadline = Instant::now() + TIMEOUT;
+    while !is_reached() {
+        assert!(Instant::now() < deadline, "timeout while waiting until {description}");
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
 }
 
 #[track_caller]
@@ -35,7 +56,7 @@ pub fn wait_until(description: &str, mut is_reached: impl FnMut() -> bool) {
     let deadline = Instant::now() + TIMEOUT;
     while !is_reached() {
         assert!(Instant::now() < deadline, "timeout while waiting until {description}");
-        std::thread::sleep(Duration::from_millis(50));
+        std::thread::sleep(POLL_INTERVAL);
     }
 }
 
