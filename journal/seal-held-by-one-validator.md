@@ -11,7 +11,9 @@ validators built the seal before they voted for it, so they commit it with no me
 | Alternative | Why not |
 |---|---|
 | Leave only once f + 1 peers report the set | With four validators, a rotated key and a crash, only one peer can report it |
-| Keep the core until the ledger has the seal, and download through the API beside it | It needs no timeout, and is the better design. Catch-up has one source of blocks per instance, so it is a larger change |
+| Give the core 2 s | The first fix. The halt remained if every honest voter needed longer to rebuild and append its blocks |
+| Keep the core until the ledger has the seal, and download through the API beside it | A range can extend into the next set, and its receipts have that set's keys, so catch-up would need two committees |
+| Keep it if the seal's chain is in its vote log | A logged block whose batches a full lane has dropped would hold the validator in the old set for ever |
+| **Keep it until the ledger has the seal, or until it has the certificate and builds nothing** | No timeout. A core that builds nothing waits for peers, and a follower can do that too |
 
-The halt remains possible if every honest voter needs more than 2 s to append blocks that it has already built.
-The scripted test runs the real core, but the simulator's model of the node. No test forces this order on real processes.
+`commits_a_seal_that_no_peer_serves` forces the order on whole validators, with real sockets and files.

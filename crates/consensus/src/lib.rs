@@ -47,7 +47,6 @@ pub use kiravale_kernel::{
 pub use kiravale_types::status::{PeerStatus, Phase, RefusalReason, Status};
 pub use message::{Announcement, DamageReport, FetchItem, FlowReport, Heartbeat, Message};
 #[cfg(feature = "fault-injection")]
-pub use policy::SEAL_COMMIT_TIMEOUT;
 pub use record::{LogError, Record, StateRecord, decode_log};
 pub use recovery::{ReconstructionError, is_state_lost, reconstruct_log, verify_logged_message};
 pub use route::{Route, decode_lane_frame};

@@ -140,11 +140,6 @@ pub const REANNOUNCE_INTERVAL: Duration = ms(1000);
 /// interval's growth is at most this.
 pub const IDLE_BACKLOG: Duration = ms(40);
 
-// Validator sets (G5).
-
-/// How long a core may take to commit a seal whose certificate came from a peer's API.
-pub const SEAL_COMMIT_TIMEOUT: Duration = ms(2000);
-
 // Fetches (L3, F6).
 
 /// How long a proposal, block or certificate may be overtaken by a message that names it.

@@ -17,7 +17,9 @@ use kiravale_ledger::{
 use kiravale_types::text_file::parse_text_file;
 use kiravale_types::{Committee, Genesis, Header, SecretKey, Timestamp};
 
-use crate::data_directory::{check_layout_version, create_data_directory, write_layout_version};
+use crate::data_directory::{
+    OwnKeys, check_layout_version, create_data_directory, write_layout_version,
+};
 use crate::directory_lock::is_directory_locked;
 use crate::volumes::{
     REPLACED_PREFIX, create_private_directory, deny_access_to_others, is_unused_directory,
@@ -116,14 +118,14 @@ pub fn restore_backup(
     let directory = DataDirectory::open(data_path)?;
     let (found, expected) = (genesis.compute_ledger_id(), directory.genesis.compute_ledger_id());
     ensure!(found == expected, "{backup_path:?} holds ledger {found}, expected {expected}");
-    let own_key = directory.load_key(&directory.load_committee())?;
+    let OwnKeys { secret: own_key, storage: storage_key } =
+        directory.load_keys(&directory.load_committee())?;
     ensure!(
         key.is_none_or(|key| key.get_public_key() == own_key.get_public_key()),
         "{data_path:?} has another key than --key"
     );
     let replaced_paths = move_state_aside(data_path)
         .with_context(|| format!("cannot move the ledger and the vote log in {data_path:?}"))?;
-    let storage_key = StorageKey::new(&own_key, &expected);
     let header = copy_ledger(&source_ledger, data_path, &genesis, storage_key, handle_progress)?;
     Ok(RestoreReport { header, replaced_paths })
 }

@@ -30,6 +30,18 @@ pub struct DataDirectory {
     lock: Option<DirectoryLock>,
 }
 
+/// A validator's private key, and the key of its files that derives from it.
+pub(crate) struct OwnKeys {
+    pub secret: SecretKey,
+    pub storage: StorageKey,
+}
+
+impl OwnKeys {
+    pub fn new(secret: SecretKey, committee: &Committee) -> Self {
+        Self { storage: StorageKey::new(&secret, committee.get_ledger_id()), secret }
+    }
+}
+
 /// The size and the free space of a file system.
 pub(crate) struct DiskSpace {
     pub size_bytes: u64,
@@ -157,18 +169,21 @@ impl DataDirectory {
     }
 
     /// Reads the validator's key. If `committee` has its next key, that first replaces it.
-    pub(crate) fn load_key(&self, committee: &Committee) -> Result<SecretKey> {
+    pub(crate) fn load_keys(&self, committee: &Committee) -> Result<OwnKeys> {
         let key_path = self.path.join(Self::KEY_FILE);
-        let key = read_key_file(&key_path)?;
-        let Some(next_key) = self.find_rotated_key(committee, &key) else { return Ok(key) };
-        replace_log_key(&self.path, (&key, &next_key), committee.get_ledger_id())?;
+        let keys = OwnKeys::new(read_key_file(&key_path)?, committee);
+        let Some(next_key) = self.find_rotated_key(committee, &keys.secret) else {
+            return Ok(keys);
+        };
+        let next_keys = OwnKeys::new(next_key, committee);
+        replace_log_key(&self.path, &keys.storage, &next_keys.storage)?;
         // A mount point cannot be renamed or replaced. Each start then finds the next key again.
         match fs::rename(self.path.join(Self::NEXT_KEY_FILE), &key_path) {
             Ok(()) => tracing::info!("rotated the validator key"),
             Err(error) => tracing::warn!(%error, "{UNMOVED_KEY_ADVICE}"),
         }
         File::open(&self.path)?.sync_all()?;
-        Ok(next_key)
+        Ok(next_keys)
     }
 
     /// Returns the storage key of the validator's current key, and changes no file.

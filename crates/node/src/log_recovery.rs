@@ -9,6 +9,7 @@ use kiravale_ledger::{Disk, Recovery, StorageKey, UnauthenticatedLog, VoteLog};
 use kiravale_types::{Committee, Digest, SecretKey};
 
 use crate::DataDirectory;
+use crate::data_directory::OwnKeys;
 
 /// Exists once the data directory has had an authenticated log. A version-1 log is then refused.
 /// It is outside the log's directory, so replacing that does not remove it.
@@ -30,12 +31,11 @@ pub(crate) fn recover_log(
     disk: &Disk,
     data_path: &Path,
     committee: &Committee,
-    key: &SecretKey,
+    keys: &OwnKeys,
 ) -> io::Result<(VoteLog, Option<Vec<Record>>)> {
     let path = data_path.join(DataDirectory::VOTE_LOG_DIRECTORY);
-    let storage_key = StorageKey::new(key, committee.get_ledger_id());
     let is_upgraded = data_path.join(UPGRADE_FILE).try_exists()?;
-    let (mut log, recovery) = VoteLog::open(disk.clone(), &path, &storage_key)?;
+    let (mut log, recovery) = VoteLog::open(disk.clone(), &path, &keys.storage)?;
     let mut records = match recovery {
         Recovery::Records(payloads) => decode_records(payloads, committee)?,
         Recovery::Lost(reason) => Err(reason),
@@ -45,9 +45,9 @@ pub(crate) fn recover_log(
             UnauthenticatedLog::read(disk.clone(), &path)?
         {
             records = decode_records(payloads.clone(), committee)?
-                .and_then(|records| verify_signatures(records, committee, key));
+                .and_then(|records| verify_signatures(records, committee, &keys.secret));
             if records.is_ok() {
-                log.rewrite_records(&storage_key, payloads)?;
+                log.rewrite_records(&keys.storage, payloads)?;
                 tracing::warn!("converted a version-1 vote log, as expected once after an upgrade");
             }
         }
@@ -64,14 +64,12 @@ pub(crate) fn recover_log(
 /// authenticate as it is, so it can be repeated after a crash.
 pub(crate) fn replace_log_key(
     data_path: &Path,
-    (key, next_key): (&SecretKey, &SecretKey),
-    ledger_id: &Digest,
+    key: &StorageKey,
+    next_key: &StorageKey,
 ) -> io::Result<()> {
     let path = data_path.join(DataDirectory::VOTE_LOG_DIRECTORY);
-    match VoteLog::open(Disk::default(), &path, &StorageKey::new(key, ledger_id))? {
-        (mut log, Recovery::Records(payloads)) => {
-            log.rewrite_records(&StorageKey::new(next_key, ledger_id), payloads)
-        }
+    match VoteLog::open(Disk::default(), &path, key)? {
+        (mut log, Recovery::Records(payloads)) => log.rewrite_records(next_key, payloads),
         (_, Recovery::Lost(_)) => Ok(()),
     }
 }
@@ -120,21 +118,22 @@ mod tests {
     #[test]
     fn log_survives_a_key_rotation_also_after_a_crash_before_the_key_is_replaced() {
         let TestConsortium { genesis, committee, validator_keys, .. } = TestConsortium::new(4, 1);
-        let (key, next_key) = (&SecretKey::generate(), &validator_keys[0]);
+        let [key, next_key] = &[SecretKey::generate(), validator_keys[0].clone()]
+            .map(|secret| OwnKeys::new(secret, &committee));
         let record = Record::State(StateRecord::Started(7));
         for is_interrupted in [false, true] {
             let directory = tempfile::tempdir().unwrap();
             let path = directory.path();
             let open_log = |key| recover_log(&Disk::default(), path, &committee, key).unwrap();
-            init_data_directory(path, &genesis, key, &NodeConfig::default()).unwrap();
+            init_data_directory(path, &genesis, &key.secret, &NodeConfig::default()).unwrap();
             open_log(key).0.rotate([record.encode()]).unwrap();
             assert_eq!(open_log(next_key).1, None);
 
-            write_key_file(&path.join(DataDirectory::NEXT_KEY_FILE), next_key).unwrap();
+            write_key_file(&path.join(DataDirectory::NEXT_KEY_FILE), &next_key.secret).unwrap();
             if is_interrupted {
-                replace_log_key(path, (key, next_key), committee.get_ledger_id()).unwrap();
+                replace_log_key(path, &key.storage, &next_key.storage).unwrap();
             }
-            DataDirectory::open(path).unwrap().load_key(&committee).unwrap();
+            DataDirectory::open(path).unwrap().load_keys(&committee).unwrap();
             assert_eq!(open_log(next_key).1, Some(vec![record.clone()]));
             assert_eq!(open_log(key).1, None);
         }

@@ -82,8 +82,8 @@ impl Node {
                 Arc::new(move |committee| drop(commands.send(Command::Replace(committee))))
             },
             report_failure: Arc::new(move |error| {
-                let error = format!("{error:#}");
-                tracing::error!(error, "stopped voting {}", describe_failure(&error));
+                let description = describe_failure(&error);
+                tracing::error!(error = format!("{error:#}"), "stopped voting {description}");
                 let _ = commands.send(Command::Recover);
             }),
             #[cfg(feature = "fault-injection")]
@@ -134,9 +134,9 @@ impl Drop for Node {
     }
 }
 
-/// It takes the error's text, because an `io::Error` loses its code when a path is added to it.
-fn describe_failure(error: &str) -> String {
-    if [Errno::MFILE, Errno::NFILE].iter().any(|code| error.contains(&code.to_string())) {
+fn describe_failure(error: &anyhow::Error) -> String {
+    let code = error.root_cause().downcast_ref().and_then(Errno::from_io_error);
+    if matches!(code, Some(Errno::MFILE | Errno::NFILE)) {
         let limit = get_open_file_limit();
         format!(
             "because no file descriptor is left; raise LimitNOFILE or `ulimit -n` above {limit}"

@@ -16,12 +16,13 @@ use crate::log_recovery::recover_log;
 pub fn reconstruct_vote_log(data_directory: &Path, donor_paths: &[PathBuf]) -> Result<()> {
     let directory = DataDirectory::open(data_directory)?;
     let committee = directory.load_committee();
-    let key = directory.load_key(&committee)?;
+    let keys = directory.load_keys(&committee)?;
     let own_index =
-        find_own_index(&committee, &key)?.context("the key is not in the validator set")?;
+        find_own_index(&committee, &keys.secret)?.context("the key is not in the validator set")?;
     let log_path = data_directory.join(DataDirectory::VOTE_LOG_DIRECTORY);
-    let (mut log, own_records) = recover_log(&Disk::default(), data_directory, &committee, &key)
-        .with_context(|| format!("cannot open the vote log in {}", log_path.display()))?;
+    let (mut log, own_records) =
+        recover_log(&Disk::default(), data_directory, &committee, &keys)
+            .with_context(|| format!("cannot open the vote log in {}", log_path.display()))?;
     ensure!(
         own_records.is_none_or(|records| is_state_lost(&records)),
         "{} records no state loss; if it is from a backup, move it away first",
@@ -37,7 +38,7 @@ pub fn reconstruct_vote_log(data_directory: &Path, donor_paths: &[PathBuf]) -> R
         read_records().with_context(|| format!("{} holds no intact vote log", path.display()))
     };
     let donor_logs = donor_paths.iter().map(read_donor_log).collect::<Result<Vec<_>>>()?;
-    let records = reconstruct_log(&committee, (own_index, &key), &donor_logs)
+    let records = reconstruct_log(&committee, (own_index, &keys.secret), &donor_logs)
         .with_context(|| format!("cannot use the donor logs {donor_paths:?}"))?;
     log.mark_lost();
     log.rotate(records.iter().map(Record::encode))

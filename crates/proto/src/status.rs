@@ -145,6 +145,7 @@ impl TryFrom<&v1::ValidatorStatus> for Status {
             entry_count: message.entry_count,
             refusal: message.refusal.map(|_| message.refusal().try_into()).transpose()?,
             free_window_bytes: message.free_window_bytes as usize,
+            missing_height: None,
             read_barrier: Default::default(),
             lane_rate_bytes_s: 0,
             reserved_rate_bytes_s: 0,

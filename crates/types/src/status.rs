@@ -30,6 +30,10 @@ pub struct Status {
     pub height: Height,
     /// The number of entries at that height.
     pub entry_count: u64,
+    /// The highest certified height, if it needs data from its peers to commit that (G5). It is not
+    /// reported to clients.
+    #[serde(skip)]
+    pub missing_height: Option<Height>,
     /// What a linearizable read waits for (T5). It is not reported to clients.
     #[serde(skip)]
     pub read_barrier: crate::ReadBarrier,

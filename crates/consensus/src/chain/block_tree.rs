@@ -95,6 +95,10 @@ impl BlockTree {
         self.nodes.get(hash).is_some_and(|node| matches!(node.stage, Stage::Building))
     }
 
+    pub fn has_builds(&self) -> bool {
+        !self.builds.is_empty()
+    }
+
     pub fn is_within_depth(&self, height: Height) -> bool {
         (1..=MAX_DEPTH).contains(&height.0.saturating_sub(self.root.header.height.0))
     }

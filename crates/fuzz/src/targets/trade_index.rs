@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use kiravale_ledger::TradeIndex;
+use kiravale_ledger::{StorageKey, TradeIndex};
 use kiravale_types::Position;
 use tempfile::TempDir;
 
@@ -23,7 +23,8 @@ impl TradeIndexTarget {
 
     fn open_index(&self) -> TradeIndex {
         let ledger_id = CONSORTIUM.committee.get_ledger_id();
-        TradeIndex::open(self.0.path(), ledger_id, &CONSORTIUM.validator_keys[0], 1).unwrap()
+        let key = StorageKey::new(&CONSORTIUM.validator_keys[0], ledger_id);
+        TradeIndex::open(self.0.path(), key, 1).unwrap()
     }
 }
 

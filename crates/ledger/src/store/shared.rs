@@ -44,7 +44,7 @@ pub struct Shared {
     /// Held while a repair writes.
     pub repair_lock: Mutex<()>,
     /// The first error after which the files may not match memory.
-    pub failure: OnceLock<(io::ErrorKind, String)>,
+    pub failure: OnceLock<io::Error>,
     /// Set when the `Ledger` is dropped. Another one may then own the files, so remaining handles
     /// must not write.
     pub is_closed: AtomicBool,
@@ -100,12 +100,14 @@ impl State {
     }
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("ledger must be reopened")]
+struct UnusableLedger(#[source] io::Error);
+
 impl Shared {
     pub fn check_usable(&self) -> io::Result<()> {
         match self.failure.get() {
-            Some((kind, cause)) => {
-                Err(io::Error::new(*kind, format!("ledger must be reopened after: {cause}")))
-            }
+            Some(cause) => Err(io::Error::new(cause.kind(), UnusableLedger(copy_error(cause)))),
             None if self.is_closed.load(Ordering::SeqCst) => {
                 Err(io::Error::other("ledger is closed"))
             }
@@ -114,7 +116,7 @@ impl Shared {
     }
 
     pub fn record_failure(&self, error: &io::Error) {
-        self.failure.get_or_init(|| (error.kind(), error.to_string()));
+        self.failure.get_or_init(|| copy_error(error));
     }
 
     /// Makes the head at the time of the call durable.
@@ -254,4 +256,9 @@ impl RequestIndex for Shared {
 pub fn read_header(segments: &Segments, offset: u64) -> io::Result<Header> {
     let start = offset.saturating_add(LENGTH_BYTES as u64);
     Ok(decode(&segments.read_exact(start..start.saturating_add(HEADER_BYTES as u64))?)?)
+}
+
+fn copy_error(error: &io::Error) -> io::Error {
+    let copy_text = || io::Error::new(error.kind(), error.to_string());
+    error.raw_os_error().map_or_else(copy_text, io::Error::from_raw_os_error)
 }

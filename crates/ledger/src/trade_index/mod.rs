@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::{fs, io};
 
 use itertools::Itertools;
-use kiravale_types::{Digest, Entry, EntryKind, Position, Request, SecretKey};
+use kiravale_types::{Digest, Entry, EntryKind, Position, Request};
 use parking_lot::{Mutex, RwLock};
 
 use self::run::{Record, Run};
@@ -53,14 +53,8 @@ impl TradeIndex {
     pub const DEFAULT_RECENT_COUNT: usize = 1 << 17;
 
     /// Opens or creates the index, and deletes the files that are not part of it. It writes a run
-    /// once `max_recent_count` entries are in memory. `key` is the validator's.
-    pub fn open(
-        directory: &Path,
-        ledger_id: &Digest,
-        key: &SecretKey,
-        max_recent_count: usize,
-    ) -> io::Result<Self> {
-        let key = StorageKey::new(key, ledger_id);
+    /// once `max_recent_count` entries are in memory.
+    pub fn open(directory: &Path, key: StorageKey, max_recent_count: usize) -> io::Result<Self> {
         fs::create_dir_all(directory)?;
         let mut files = Vec::new();
         for entry in fs::read_dir(directory)? {

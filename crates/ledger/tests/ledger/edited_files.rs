@@ -215,8 +215,7 @@ impl Store {
             ledger: Ledger::open(directory, committee.clone(), options)?,
             trade_index: TradeIndex::open(
                 &directory.join("trade-index"),
-                committee.get_ledger_id(),
-                key,
+                kiravale_ledger::StorageKey::new(key, committee.get_ledger_id()),
                 32,
             )?,
         })

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use kiravale_ledger::TradeIndex;
+use kiravale_ledger::{StorageKey, TradeIndex};
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::{Digest, Entry, Height, Position, RequestContent, SecretKey, Timestamp};
 
@@ -16,7 +16,8 @@ fn get_trade_number(position: u64) -> u32 {
 }
 
 fn open_index(directory: &Path) -> TradeIndex {
-    TradeIndex::open(directory, &LEDGER_ID, &SecretKey::from_seed([1; 32]), 64).unwrap()
+    TradeIndex::open(directory, StorageKey::new(&SecretKey::from_seed([1; 32]), &LEDGER_ID), 64)
+        .unwrap()
 }
 
 fn fill_index(index: &TradeIndex) {
@@ -99,7 +100,8 @@ fn the_files_of_another_ledger_or_key_are_discarded() {
     for (ledger_id, seed) in [(Digest::ZERO, [1; 32]), (LEDGER_ID, [2; 32])] {
         let directory = tempfile::tempdir().unwrap();
         fill_index(&open_index(directory.path()));
-        let index = TradeIndex::open(directory.path(), &ledger_id, &SecretKey::from_seed(seed), 64);
+        let key = StorageKey::new(&SecretKey::from_seed(seed), &ledger_id);
+        let index = TradeIndex::open(directory.path(), key, 64);
         assert_eq!(index.unwrap().get_entry_count(), 0);
     }
 }
@@ -107,8 +109,8 @@ fn the_files_of_another_ledger_or_key_are_discarded() {
 #[test]
 fn an_omission_by_an_editor_without_the_key_is_an_error() {
     let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
-    let editor_key = SecretKey::from_seed([2; 32]);
-    let forged = TradeIndex::open(directories[1].path(), &LEDGER_ID, &editor_key, 64).unwrap();
+    let editor_key = StorageKey::new(&SecretKey::from_seed([2; 32]), &LEDGER_ID);
+    let forged = TradeIndex::open(directories[1].path(), editor_key, 64).unwrap();
     fill_index_with(&forged, |position| get_trade_number(position).max(1));
     assert_eq!(forged.find_positions(b"LC-0", 0..ENTRY_COUNT, 1).unwrap(), Some(Vec::new()));
     let index = open_index(directories[0].path());

@@ -8,9 +8,9 @@ use std::io;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use kiravale_client::{Client, ClientConfig, Consortium};
+use kiravale_client::Consortium;
 use kiravale_consensus::{Config, Parameters, RecoveredState};
-use kiravale_ledger::{Disk, StorageKey};
+use kiravale_ledger::Disk;
 use kiravale_network::{Transport, TransportConfig};
 use kiravale_types::{Committee, SecretKey, ValidatorIndex};
 use tokio::net::TcpListener;
@@ -35,7 +35,7 @@ use crate::driver::peer_input::PeerInput;
 use crate::faults::{CoreFaults, FaultSettings, apply_fault_changes};
 use crate::identity_files::IdentityFiles;
 use crate::membership::{
-    Follower, SetWatcher, build_follower_status, request_blocks, submit_matches,
+    Follower, SetWatcher, build_follower_status, create_client, request_blocks, submit_matches,
 };
 use crate::monitoring::{Attachment, Monitor};
 use crate::queue::WorkQueue;
@@ -74,23 +74,23 @@ impl Instance {
         let runtime = build_runtime()?;
         let runtime_handle = runtime.handle().clone();
         let _runtime_context = runtime_handle.enter();
-        let ledger = open_ledger(environment, &runtime)?;
+        let (ledger, keys) = open_ledger(environment, &runtime)?;
         let (committee, state) = (ledger.get_committee().clone(), ledger.get_chain_state());
-        let key = directory.load_key(&committee)?;
-        let set_index = find_own_index(&committee, &key)?;
+        let key = &keys.secret;
+        let set_index = find_own_index(&committee, key)?;
         ensure!(
             !directory.config.is_replica || set_index.is_none(),
             "is_replica is set, but the key is a validator's"
         );
         let is_ledger_behind = state.registry.get_set_number() < committee.get_number();
         let vote_log = match set_index.filter(|_| !is_ledger_behind) {
-            Some(_) => open_vote_log(disk, directory, &committee, &key)?,
+            Some(_) => open_vote_log(disk, directory, &committee, &keys)?,
             None => None,
         };
         let is_follower = vote_log.is_none();
         // A follower opens no peer connection and admits no request, so its index is not used.
         let own_index = set_index.unwrap_or_default();
-        let listeners = bind_listeners(directory, &committee, &key, is_follower);
+        let listeners = bind_listeners(directory, &committee, key, is_follower);
         let (peer_listener, api_listener) = runtime.block_on(listeners)?;
         let (set_number, height) = (committee.get_number(), state.header.height);
         if is_follower {
@@ -133,7 +133,7 @@ impl Instance {
             ..TransportConfig::from_committee(&committee, own_index, key.clone())
         });
         let reader = ledger.get_reader();
-        let trade_index = open_trade_index(directory, &committee, &key)?;
+        let trade_index = open_trade_index(directory, &keys.storage)?;
         let api = Api::new(ApiContext {
             initial_state: state,
             clock: clock.clone(),
@@ -172,13 +172,10 @@ impl Instance {
         let (catch_up_goal, goal) = watch::channel(CatchUpGoal::default());
         let consortium = Consortium::from_committee(directory.genesis.clone(), committee.clone());
         let log_queue = Arc::<LogQueue>::default();
-        let mut client_config = ClientConfig::default();
-        client_config.request_lifetime += directory.config.get_ledger_time_offset();
-        let client = Client::new(consortium.clone(), Arc::new(key.clone()), client_config)?;
-        let storage_key = StorageKey::new(&key, committee.get_ledger_id());
+        let client = create_client(consortium.clone(), key, &directory.config)?;
         tokio::spawn(clock.clone().track_steps(
             directory.path.clone(),
-            storage_key,
+            keys.storage.clone(),
             client.clone(),
         ));
         let probes = &environment.monitor.probes;
@@ -241,6 +238,7 @@ impl Instance {
         tokio::spawn(reporter.report_findings(client.clone(), key.get_public_key(), api.clone()));
         let watcher = SetWatcher {
             data_directory: directory.path.clone(),
+            config: directory.config.clone(),
             committee: committee.clone(),
             client,
             api: api.clone(),

@@ -18,41 +18,39 @@ use tokio::runtime::Runtime;
 
 use super::Environment;
 use crate::DataDirectory;
-use crate::data_directory::find_own_descriptor;
+use crate::data_directory::{OwnKeys, find_own_descriptor};
 use crate::log_recovery::recover_log;
 use crate::membership::{create_client, poll_peers};
 
-/// Opens the ledger. If its validator-set history is damaged, the peers supply the changes.
+/// Opens the ledger, and returns it with the validator's keys in its newest validator set. If its
+/// validator-set history is damaged, the peers supply the changes.
 pub(super) fn open_ledger(
     Environment { directory, disk, monitor, .. }: &Environment,
     runtime: &Runtime,
-) -> Result<Ledger> {
+) -> Result<(Ledger, OwnKeys)> {
     let path = directory.path.join(DataDirectory::LEDGER_DIRECTORY);
     let committee = directory.load_committee();
-    let load_key = |committee: &Committee| {
-        let key = directory.load_key(committee).map_err(io::Error::other)?;
-        io::Result::Ok(StorageKey::new(&key, committee.get_ledger_id()))
-    };
-    // Opening may find the seal of a later set, which rotates the key.
     let open = |mut committee: Arc<Committee>| loop {
-        let key = load_key(&committee)?;
+        let keys = directory.load_keys(&committee).map_err(io::Error::other)?;
         let options = LedgerOptions {
-            key: key.clone(),
+            key: keys.storage.clone(),
             disk: disk.clone(),
             damage_log: monitor.damage_reporter.log.clone(),
             ..LedgerOptions::default()
         };
         let ledger = Ledger::open(&path, committee, options)?;
         committee = ledger.get_committee().clone();
-        if load_key(&committee)? == key {
-            return io::Result::Ok(ledger);
+        // Opening may find the seal of a later set, which rotates the key.
+        if directory.find_rotated_key(&committee, &keys.secret).is_none() {
+            return io::Result::Ok((ledger, keys));
         }
     };
     let result = match open(committee.clone()) {
         Err(error) if has_cause::<MissingSetChange>(&error) => {
             let consortium =
                 Consortium::from_committee(directory.genesis.clone(), committee.clone());
-            let client = create_client(consortium.clone(), &directory.load_key(&committee)?)?;
+            let key = directory.load_keys(&committee)?.secret;
+            let client = create_client(consortium.clone(), &key, &directory.config)?;
             runtime.block_on(poll_peers(&client, committee.iter_validators()));
             store_committee(disk, &path, consortium.get_committee())?;
             open(consortium.get_committee())
@@ -64,11 +62,10 @@ pub(super) fn open_ledger(
 
 pub(super) fn open_trade_index(
     directory: &DataDirectory,
-    committee: &Committee,
-    key: &SecretKey,
+    key: &StorageKey,
 ) -> Result<Arc<TradeIndex>> {
     let path = directory.path.join(DataDirectory::TRADE_INDEX_DIRECTORY);
-    TradeIndex::open(&path, committee.get_ledger_id(), key, TradeIndex::DEFAULT_RECENT_COUNT)
+    TradeIndex::open(&path, key.clone(), TradeIndex::DEFAULT_RECENT_COUNT)
         .map(Arc::new)
         .with_context(|| format!("cannot open the trade index in {}", path.display()))
 }
@@ -79,11 +76,11 @@ pub(super) fn open_vote_log(
     disk: &Disk,
     directory: &DataDirectory,
     committee: &Committee,
-    key: &SecretKey,
+    keys: &OwnKeys,
 ) -> Result<Option<(VoteLog, Option<Vec<Record>>)>> {
     let path = directory.path.join(DataDirectory::VOTE_LOG_DIRECTORY);
     disk.create_directory(&path).with_context(|| format!("cannot create {}", path.display()))?;
-    match recover_log(disk, &directory.path, committee, key) {
+    match recover_log(disk, &directory.path, committee, keys) {
         Err(error) if has_cause::<LogError>(&error) => Ok(None),
         result => result
             .map(Some)

@@ -7,7 +7,7 @@
 //! | Event | Reaction |
 //! |---|---|
 //! | The ledger commits a seal that changes the set | After a delay, a new instance starts |
-//! | A peer is silent, and its API knows a later set | The core commits the seal if it can, and a new instance starts with that set |
+//! | A peer is silent, and its API knows a later set | A new instance starts with that set, once the ledger has the seal or the core lacks its data |
 //! | A follower's ledger reaches a set that has its key | A new instance starts, and votes |
 //! | The registry awaits this validator's Match | It re-reads its ledger, and submits the Match |
 
@@ -21,13 +21,14 @@ use std::time::Duration;
 use anyhow::Result;
 use futures::future::join_all;
 use kiravale_client::{Client, ClientConfig, Consortium};
-use kiravale_consensus::{Event, Message, SEAL_COMMIT_TIMEOUT};
+use kiravale_consensus::{Event, Message};
 use kiravale_types::{Committee, SecretKey, ValidatorIndex};
 use rand::seq::{IndexedRandom, IteratorRandom};
 use tokio::time::{sleep, timeout};
 
 pub(crate) use self::follower::{Follower, build_follower_status, request_blocks};
 pub(crate) use self::ledger_match::submit_matches;
+use crate::NodeConfig;
 use crate::api::Api;
 use crate::core_handle::CoreHandle;
 use crate::data_directory::read_next_key;
@@ -40,11 +41,12 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const POLLED_PEER_COUNT: usize = 3;
 /// A connection, a handshake and a call across the world.
 const POLL_TIMEOUT: Duration = Duration::from_secs(2);
-const FOLLOWER_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+const STATUS_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Decides when an instance must be replaced.
 pub(crate) struct SetWatcher {
     pub data_directory: PathBuf,
+    pub config: NodeConfig,
     /// The set of the instance.
     pub committee: Arc<Committee>,
     /// Calls the validators with the key of the instance.
@@ -58,8 +60,14 @@ pub(crate) struct SetWatcher {
 }
 
 /// Returns a client that calls the validators of `consortium` with a validator's key.
-pub(crate) fn create_client(consortium: Arc<Consortium>, key: &SecretKey) -> Result<Client> {
-    Ok(Client::new(consortium, Arc::new(key.clone()), ClientConfig::default())?)
+pub(crate) fn create_client(
+    consortium: Arc<Consortium>,
+    key: &SecretKey,
+    config: &NodeConfig,
+) -> Result<Client> {
+    let mut client_config = ClientConfig::default();
+    client_config.request_lifetime += config.get_ledger_time_offset();
+    Ok(Client::new(consortium, Arc::new(key.clone()), client_config)?)
 }
 
 /// Asks each of `peers` for validator-set changes, which the consortium of `client` then adopts.
@@ -112,7 +120,8 @@ impl SetWatcher {
             {
                 return;
             }
-            let next_client = next_key.and_then(|key| create_client(consortium.clone(), &key).ok());
+            let next_client =
+                next_key.and_then(|key| create_client(consortium.clone(), &key, &self.config).ok());
             let clients: Vec<_> = next_client.iter().chain([&self.client]).collect();
             let client = *clients.choose(&mut rand::rng()).expect("there is a client");
             poll_peers(client, silent).await;
@@ -120,19 +129,20 @@ impl SetWatcher {
     }
 
     /// G5: lets the core commit the seal. Its uncommitted blocks may be the only honest copies, and
-    /// a follower would lack them.
+    /// a follower would lack them. It returns only if the core lacks data to commit the seal.
     async fn offer_seal(&self) {
         let newest = self.client.get_consortium().get_committee();
         let changes = newest.get_changes_after(self.committee.get_number());
-        if let Some((own_index, seal)) = self.voting_index.zip(changes.first()) {
+        let Some((own_index, seal)) = self.voting_index.zip(changes.first()) else { return };
+        while self.core.get_status().missing_height < Some(seal.head.header.height) {
             self.core.push_event(Event::Message(own_index, Message::Head(seal.head.clone())));
-            sleep(SEAL_COMMIT_TIMEOUT).await;
+            sleep(STATUS_CHECK_INTERVAL).await;
         }
     }
 
     async fn wait_for_own_set(&self) {
         while self.api.get_chain_state().registry.get_set_number() < self.committee.get_number() {
-            sleep(FOLLOWER_CHECK_INTERVAL).await;
+            sleep(STATUS_CHECK_INTERVAL).await;
         }
     }
 }

@@ -34,13 +34,12 @@ fn resumes_when_every_full_disk_has_space_again() {
     for index in 0..VALIDATOR_COUNT {
         cluster.get_node(index).set_faults(FaultSettings { disk, ..FaultSettings::default() });
     }
-    // The view that would commit the first seal makes them write.
-    cluster.wait_until(|| {
-        (0..VALIDATOR_COUNT).any(|index| cluster.get_node(index).get_status().is_none())
+    // An idle validator writes nothing.
+    cluster.submit_record_during(|cluster| {
+        let nodes = (0..VALIDATOR_COUNT).map(|index| cluster.get_node(index));
+        cluster.wait_until(|| nodes.clone().any(|node| node.get_status().is_none()));
+        nodes.for_each(|node| node.set_faults(FaultSettings::default()));
     });
-    for index in 0..VALIDATOR_COUNT {
-        cluster.get_node(index).set_faults(FaultSettings::default());
-    }
     cluster.submit_records(40, 512);
     cluster.assert_ledgers_match_certificates();
 }

@@ -17,6 +17,7 @@ pub const VALIDATOR_COUNT: usize = 4;
 const TIMEOUT: Duration = Duration::from_secs(90);
 
 pub struct Cluster {
+    pub consortium: TestConsortium,
     /// By validator index. A stopped validator is `None`.
     nodes: Vec<Option<Node>>,
     /// Client `i` has validator `i` as its home.
@@ -55,16 +56,19 @@ impl Cluster {
         let clients = consortium.client_keys.iter().map(|key| {
             Client::new(shared.clone(), Arc::new(key.clone()), ClientConfig::default()).unwrap()
         });
+        consortium.committee = shared.get_committee();
         let mut cluster = Self {
             nodes: (0..VALIDATOR_COUNT).map(|_| None).collect(),
             clients: clients.collect(),
+            consortium,
             certificates: Vec::new(),
             runtime,
             directory: tempfile::tempdir().unwrap(),
             _port_reservations: port_reservations,
         };
-        for (index, key) in consortium.validator_keys.iter().enumerate() {
-            init_data_directory(&cluster.get_path(index), &consortium.genesis, key, &config)
+        for index in 0..VALIDATOR_COUNT {
+            let TestConsortium { genesis, validator_keys, .. } = &cluster.consortium;
+            init_data_directory(&cluster.get_path(index), genesis, &validator_keys[index], &config)
                 .unwrap();
             cluster.start_node(index);
         }
@@ -95,6 +99,15 @@ impl Cluster {
         });
         let certificates = self.run_with_timeout(futures::future::try_join_all(submissions));
         self.certificates.extend(certificates.unwrap());
+    }
+
+    /// Queues one record, calls `action`, and then waits for the certificate.
+    #[cfg(feature = "fault-injection")]
+    pub fn submit_record_during(&mut self, action: impl FnOnce(&Self)) {
+        let record = Record::new(EntryKind::LetterOfCredit, "LC-1", "issued");
+        let submission = self.run_with_timeout(self.clients[0].start_submission(record)).unwrap();
+        action(self);
+        self.certificates.push(self.run_with_timeout(submission).unwrap());
     }
 
     /// Waits until every running validator has a status that satisfies `condition`.
@@ -159,7 +172,7 @@ impl Cluster {
         }
     }
 
-    fn run_with_timeout<T>(&self, future: impl Future<Output = T>) -> T {
+    pub fn run_with_timeout<T>(&self, future: impl Future<Output = T>) -> T {
         let result = self.runtime.block_on(async { tokio::time::timeout(TIMEOUT, future).await });
         result.unwrap_or_else(|_| panic!("timeout with statuses {:?}", self.get_statuses()))
     }

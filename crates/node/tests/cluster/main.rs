@@ -3,6 +3,8 @@
 #[cfg(feature = "fault-injection")]
 mod faults;
 mod fixture;
+#[cfg(feature = "fault-injection")]
+mod set_change;
 
 use std::fs;
 

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use kiravale_consensus::{Event, Message, SEAL_COMMIT_TIMEOUT};
+use kiravale_consensus::{Event, Message};
 use kiravale_types::governance::{GovernanceAction, GovernanceEntry, Proposal, ValidatorKeys};
 use kiravale_types::{Addresses, ChainState, Committee, Request, SecretKey, ValidatorIndex};
 use rand::RngExt;
@@ -132,8 +132,8 @@ impl Cluster {
 
     fn run_membership_step(&mut self, node: NodeId) -> Result<(), Violation> {
         let is_retired = self.get_chain_state(node).is_some_and(|state| state.is_set_retired);
-        if let Some((number, deadline)) = self.nodes[node].learned_set {
-            if !is_retired && self.get_now() < deadline {
+        if let Some(number) = self.nodes[node].learned_set {
+            if !is_retired && self.offer_seal(node) {
                 return Ok(());
             }
             self.nodes[node].disk.set_number = number;
@@ -154,15 +154,7 @@ impl Cluster {
         let known_number = self.nodes[peer].disk.set_number;
         if known_number > self.nodes[node].disk.set_number {
             *self.world.branch_counts.entry("set_learned_from_peer").or_default() += 1;
-            let mut deadline = self.get_now();
-            if let Some(membership) = self.nodes[node].get_membership() {
-                let changes = self.get_newest_set().get_changes_after(membership.set.get_number());
-                let message = Message::Head(changes[0].head.clone());
-                let event = Event::Message(membership.own_index, message);
-                self.nodes[node].push_event(event, &mut self.world);
-                deadline += SEAL_COMMIT_TIMEOUT;
-            }
-            self.nodes[node].learned_set = Some((known_number, deadline));
+            self.nodes[node].learned_set = Some(known_number);
             return self.run_membership_step(node);
         }
         if self.nodes[node].is_following && known_number == self.nodes[node].disk.set_number {
@@ -174,6 +166,16 @@ impl Cluster {
         }
         self.submit_match(node, peer);
         Ok(())
+    }
+
+    /// Gives the core of `node` the seal of its set, unless it has no core or lacks the seal's data.
+    fn offer_seal(&mut self, node: NodeId) -> bool {
+        let Some(membership) = self.nodes[node].get_membership() else { return false };
+        let changes = self.get_newest_set().get_changes_after(membership.set.get_number());
+        let missing_height = self.get_status(node).and_then(|status| status.missing_height);
+        let event = Event::Message(membership.own_index, Message::Head(changes[0].head.clone()));
+        missing_height < Some(changes[0].head.header.height)
+            && self.nodes[node].push_event(event, &mut self.world)
     }
 
     fn replace_instance(&mut self, node: NodeId) -> Result<(), Violation> {

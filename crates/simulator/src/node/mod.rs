@@ -30,8 +30,8 @@ pub(crate) struct Node {
     pub(crate) index: ValidatorIndex,
     /// Whether it is up without a process, because it cannot vote in the newest set that it knows.
     pub(crate) is_following: bool,
-    /// G5: the number of a later set that a peer revealed, and the deadline for committing the seal.
-    pub(crate) learned_set: Option<(u64, Duration)>,
+    /// G5: the number of a later set that a peer revealed.
+    pub(crate) learned_set: Option<u64>,
     pub(crate) disk: Disk,
     pub(crate) clock_offset_ms: i64,
     /// Whether the disk was replaced and the validator has not voted since.

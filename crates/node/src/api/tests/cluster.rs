@@ -210,13 +210,7 @@ impl FakeValidator {
             transport: None,
             read_limits: crate::NodeConfig::default().get_read_limits(),
             trade_index: Arc::new(
-                TradeIndex::open(
-                    &index_path,
-                    fixture.committee.get_ledger_id(),
-                    &fixture.validator_keys[0],
-                    64,
-                )
-                .unwrap(),
+                TradeIndex::open(&index_path, kiravale_ledger::StorageKey::PUBLIC, 64).unwrap(),
             ),
         });
         let behavior = Mutex::new(LaneBehavior::Order);

@@ -1,0 +1,83 @@
+//! A change of the validator set that only one validator has committed (G5).
+
+use std::fs;
+use std::sync::Arc;
+
+use kiravale_client::{Client, ClientConfig, Consortium};
+use kiravale_consensus::{Message, Phase, Record, StateRecord, decode_log};
+use kiravale_ledger::{Disk, Recovery, StorageKey, VoteLog};
+use kiravale_node::{DataDirectory, FaultSettings, NodeConfig};
+use kiravale_types::VoteKind;
+use kiravale_types::fixtures::TestConsortium;
+use kiravale_types::governance::{Addresses, GovernanceAction, GovernanceEntry};
+use kiravale_types::key_file::write_key_file;
+
+use crate::fixture::Cluster;
+
+const WITNESS: usize = 0;
+const VOTERS: [usize; 2] = [1, 2];
+/// It is down during the change, so that each of `VOTERS` must vote for the seal.
+const ABSENT: usize = 3;
+
+#[test]
+fn commits_a_seal_that_no_peer_serves() {
+    let mut cluster = Cluster::start(NodeConfig { pin_bft_mode: true, ..NodeConfig::default() });
+    cluster.submit_records(4, 512);
+    cluster.stop_node(ABSENT);
+    // Without its key file a validator starts no instance of the new set, which would clear its log.
+    let key_paths = VOTERS.map(|index| cluster.get_path(index).join(DataDirectory::KEY_FILE));
+    key_paths.iter().for_each(|path| fs::remove_file(path).unwrap());
+    change_validator_set(&cluster);
+    cluster.wait_until(|| {
+        let get_phase = |index| cluster.get_node(index).get_status().map(|status| status.phase);
+        get_phase(WITNESS) == Some(Phase::Starting) && VOTERS.map(get_phase) == [None; 2]
+    });
+    let corrupting = FaultSettings { corrupt_catch_up_percent: 100.0, ..FaultSettings::default() };
+    cluster.get_node(WITNESS).set_faults(corrupting);
+    let seal_height = cluster.get_node(WITNESS).get_status().unwrap().height;
+
+    VOTERS.into_iter().for_each(|index| cluster.stop_node(index));
+    for (index, key_path) in VOTERS.into_iter().zip(key_paths) {
+        write_key_file(&key_path, &cluster.consortium.validator_keys[index]).unwrap();
+        remove_commits(&cluster, index);
+        cluster.start_node(index);
+    }
+    cluster.wait_for_status(|status| status.height >= seal_height);
+    cluster.get_node(WITNESS).set_faults(FaultSettings::default());
+    cluster.start_node(ABSENT);
+    cluster.submit_records(4, 512);
+    cluster.assert_ledgers_match_certificates();
+}
+
+/// Registers the API address of the first member under a host name.
+fn change_validator_set(cluster: &Cluster) {
+    let TestConsortium { genesis, governance_keys, .. } = &cluster.consortium;
+    let member = &genesis.members[0];
+    let addresses = Addresses {
+        peer_address: member.validator.peer_address.clone(),
+        api_address: member.validator.api_address.replace("127.0.0.1", "localhost"),
+    };
+    let action = GovernanceAction::ChangeAddresses { member: member.name.clone(), addresses };
+    cluster.run_with_timeout(async {
+        let key = Arc::new(governance_keys[0].clone());
+        let client = Client::new(Consortium::new(genesis.clone()), key, ClientConfig::default());
+        client.unwrap().submit_governance(&GovernanceEntry::Propose(action)).await.unwrap();
+    });
+}
+
+/// Leaves a stopped validator with its blocks and votes, but with no ledger and no finalization.
+fn remove_commits(cluster: &Cluster, index: usize) {
+    let TestConsortium { committee, validator_keys, .. } = &cluster.consortium;
+    let path = cluster.get_path(index);
+    fs::remove_dir_all(path.join(DataDirectory::LEDGER_DIRECTORY)).unwrap();
+    let key = StorageKey::new(&validator_keys[index], committee.get_ledger_id());
+    let log_path = path.join(DataDirectory::VOTE_LOG_DIRECTORY);
+    let (mut log, recovery) = VoteLog::open(Disk::default(), &log_path, &key).unwrap();
+    let Recovery::Records(payloads) = recovery else { panic!("{recovery:?}") };
+    let mut records = decode_log(payloads, committee).unwrap();
+    records.retain(|record| {
+        !matches!(record, Record::State(StateRecord::Message(Message::Certificate(certificate)))
+            if certificate.body.kind == VoteKind::Finalize)
+    });
+    log.rotate(records.iter().map(Record::encode)).unwrap().prune().unwrap();
+}
