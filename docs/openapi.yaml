@@ -102,11 +102,12 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [expires_at]
+                required: [expires_at, after]
                 properties:
                   expires_at:
                     type: array
                     items: { oneOf: [{ $ref: "#/components/schemas/U64" }, { type: "null" }] }
+                  after: { type: array, items: { type: [string, "null"], format: uuid } }
         default: { $ref: "#/components/responses/Error" }
   /v1/entries/{position}:
     get:

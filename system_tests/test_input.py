@@ -1,9 +1,11 @@
 """The command records its input exactly, or refuses it."""
 
+import itertools
 import json
 import re
 import zipfile
 from concurrent.futures import ThreadPoolExecutor
+from hashlib import sha256
 from uuid import uuid4
 
 import pytest
@@ -11,6 +13,7 @@ import pytest
 from system_tests.support import REPOSITORY, Devnet
 
 HEADER = "kind,trade_id,payload\n"
+TAG_MODULUS = 2**20
 TRADE_IDS = json.loads((REPOSITORY / "test-vectors/trade-ids.json").read_text())
 
 
@@ -36,6 +39,26 @@ class Trade:
         assert "--matching-rows existing" in error
         return list(map(int, re.findall(r"line (\d+):", error)))
 
+    def compute_file_id(self, *payloads: str) -> int:
+        """Follows docs/bulk.md, for distinct `payloads`."""
+        file_id = 0
+        for payload in payloads:
+            content = f"kiravale/row-id/v1\0\3{chr(len(self.id))}{self.id}{payload}".encode()
+            request_id = bytearray(sha256(content + bytes(8)).digest()[:16])
+            request_id[6] = request_id[6] & 0x0F | 0x80
+            request_id[8] = request_id[8] & 0x3F | 0x80
+            file_id += int.from_bytes(sha256(request_id).digest()[:16], "little")
+        return file_id
+
+    def find_colliding_payloads(self) -> tuple[str, str]:
+        """Returns two payloads that give a file the same tag."""
+        payloads: dict[int, str] = {}
+        for payload in map(str, itertools.count()):
+            earlier = payloads.setdefault(self.compute_file_id(payload) % TAG_MODULUS, payload)
+            if earlier != payload:
+                break
+        return earlier, payload
+
     def count_entries(self) -> int:
         command = ["kiravale", "timeline", "--linearizable", "--json", self.id]
         return len(self.devnet.run_command(*command).splitlines())
@@ -58,6 +81,30 @@ def test_a_row_of_another_file_is_ambiguous(trade: Trade, other_payloads: list[s
     march = trade.write_file("instalment", "instalment", "march")
     assert trade.submit_file(march, "--matching-rows=new") == (3, 0)
     assert trade.count_entries() == 5 + row_count
+
+
+def test_a_file_with_the_same_tag_is_not_taken_for_the_recorded_one(trade: Trade) -> None:
+    first, second = trade.find_colliding_payloads()
+    first_path, second_path = (trade.write_file("instalment", it) for it in [first, second])
+    assert trade.submit_file(first_path, "--results-output=tag.jsonl") == (2, 0)
+    result = (trade.devnet.working_directory / "tag.jsonl").read_text().splitlines()[0]
+    entry = trade.devnet.run_json_command("get", f"--position={json.loads(result)['position']}")
+    expires_at = entry["entry"]["request"]["envelope"]["expires_at"]
+    assert (expires_at - trade.compute_file_id("instalment", second)) % TAG_MODULUS == 0
+    for options in [[], ["--matching-rows=new"]]:
+        error = trade.devnet.run_failing_command("submit", "--file", second_path, *options)
+        assert "line 2: an identical row is already recorded from a file that cannot" in error
+    assert trade.submit_file(first_path) == (0, 2)
+    assert trade.submit_file(second_path, "--matching-rows=existing") == (1, 1)
+
+
+def test_a_row_after_a_recorded_request_id_is_the_files_own(trade: Trade) -> None:
+    envelope = trade.devnet.submit_record(trade.id, "issued")["entry"]["request"]["envelope"]
+    row = {"kind": "letter_of_credit", "trade_id": trade.id, "payload": "issued"}
+    rows = [row, row | {"request_id": envelope["request_id"]}, row]
+    (trade.devnet.working_directory / "mixed.jsonl").write_text("\n".join(map(json.dumps, rows)))
+    assert trade.submit_file("mixed.jsonl") == (2, 1)
+    assert trade.submit_file("mixed.jsonl") == (0, 3)
 
 
 def test_an_extended_file_records_only_its_further_rows(trade: Trade) -> None:

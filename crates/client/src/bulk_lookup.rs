@@ -6,36 +6,52 @@ use std::collections::HashMap;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use kiravale_proto::{MAX_LOOKUP_ID_COUNT, v1};
-use kiravale_types::{Position, RequestId, Timestamp};
+use kiravale_types::{Position, Request, RequestId, Timestamp};
 use tokio::time::timeout;
 
 use crate::reads::Reader;
 use crate::{Client, Error, ValidatorClient};
 
+/// The fields of a recorded request that a retry may change, and that therefore show its origin.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+#[allow(missing_docs)]
+pub struct RequestOrigin {
+    pub expires_at: Timestamp,
+    pub after: Option<RequestId>,
+}
+
+type Page = Vec<Option<RequestOrigin>>;
+
+impl From<&Request> for RequestOrigin {
+    fn from(request: &Request) -> Self {
+        Self { expires_at: request.get_expires_at(), after: request.get_after() }
+    }
+}
+
 impl Client {
-    /// Returns for each of `request_ids` the `expires_at` of the request that a submission of that id
+    /// Returns for each of `request_ids` the origin of the request that a submission of that id
     /// by this client would find before position `end`, or `None`.
     pub async fn find_requests(
         &self,
         request_ids: &[RequestId],
         end: Position,
-    ) -> Result<Vec<Option<Timestamp>>, Error> {
-        let (reader, mut expiries) = (self.get_reader(), Vec::new());
-        while let Some(ids) = request_ids[expiries.len()..].chunks(MAX_LOOKUP_ID_COUNT).next() {
+    ) -> Result<Vec<Option<RequestOrigin>>, Error> {
+        let (reader, mut origins) = (self.get_reader(), Vec::new());
+        while let Some(ids) = request_ids[origins.len()..].chunks(MAX_LOOKUP_ID_COUNT).next() {
             let message = v1::FindRequestsRequest {
                 request_ids: ids.iter().flat_map(|id| id.0).collect(),
                 end_position: end.0,
             };
             let page = reader.read_within_one_set(|| reader.find_agreed_page(&message)).await?;
-            expiries.extend(page.into_iter().map(|time| (time != 0).then_some(Timestamp(time))));
+            origins.extend(page);
         }
-        Ok(expiries)
+        Ok(origins)
     }
 }
 
 impl Reader {
     /// A failed, slow or differing call starts another, to a further validator.
-    async fn find_agreed_page(&self, message: &v1::FindRequestsRequest) -> Result<Vec<u64>, Error> {
+    async fn find_agreed_page(&self, message: &v1::FindRequestsRequest) -> Result<Page, Error> {
         let identity = &self.pool.identity;
         let weak_quorum = identity.consortium.get_committee().get_weak_quorum();
         let mut validators = self.order_validators().into_iter();
@@ -73,11 +89,16 @@ impl Reader {
 }
 
 impl ValidatorClient {
-    async fn query_page(&self, message: &v1::FindRequestsRequest) -> Result<Vec<u64>, Error> {
+    async fn query_page(&self, message: &v1::FindRequestsRequest) -> Result<Page, Error> {
         let call = self.call(|mut stub| async move { stub.find_requests(message.clone()).await });
-        let (page, id_count) = (call.await?.expires_at_ms, message.request_ids.len() / 16);
+        let v1::FindRequestsResponse { expires_at_ms, after } = call.await?;
+        let page = Vec::from_iter(expires_at_ms.into_iter().zip(after).map(|(time, after)| {
+            let after = after[..].try_into().ok().map(RequestId);
+            (time != 0).then_some(RequestOrigin { expires_at: Timestamp(time), after })
+        }));
+        let id_count = message.request_ids.len() / 16;
         if !(1..=id_count).contains(&page.len()) {
-            let cause = format!("expires_at_ms has {} items, expected 1 to {id_count}", page.len());
+            let cause = format!("the response has {} items, expected 1 to {id_count}", page.len());
             return Err(Error::new_invalid_response(self.get_validator(), cause));
         }
         Ok(page)

@@ -17,6 +17,7 @@ use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use crate::connection::Identity;
 use crate::evidence::submit_evidence;
 use crate::reads::Reader;
+use crate::record_file::FileId;
 use crate::submission::{Chain, Job, SubmissionTask};
 use crate::validator_client::ConnectionPool;
 use crate::{
@@ -118,19 +119,30 @@ impl Client {
     /// Signs and queues `record` like [`Client::submit`], without waiting for its outcome. It
     /// waits while `max_pending_requests` submissions are pending.
     pub async fn start_submission(&self, record: Record) -> Result<Submission, Error> {
-        self.start_submission_until(record, std::convert::identity).await
+        self.queue_record(record, None, true).await
     }
 
-    /// Like [`Client::start_submission`]. `choose_expiry` maps the default `expires_at` to the signed one.
-    pub async fn start_submission_until(
+    /// Like [`Client::start_submission`], for a row of the file `file_id`. A row that
+    /// `is_recorded` may be another file's, so the next row does not name it in `after`.
+    pub async fn start_row_submission(
         &self,
         record: Record,
-        choose_expiry: impl FnOnce(Timestamp) -> Timestamp,
+        file_id: FileId,
+        is_recorded: bool,
+    ) -> Result<Submission, Error> {
+        self.queue_record(record, Some(file_id), !is_recorded).await
+    }
+
+    async fn queue_record(
+        &self,
+        record: Record,
+        file_id: Option<FileId>,
+        is_predecessor: bool,
     ) -> Result<Submission, Error> {
         let permit = self.0.capacity.clone().acquire_owned().await.map_err(|_| Error::Closed)?;
         if !self.get_identity().config.is_ordered {
             return Ok(self.queue_job(
-                self.sign_record(record, None, choose_expiry).await?,
+                self.sign_record(record, None, file_id).await?,
                 None,
                 permit,
             ));
@@ -141,10 +153,11 @@ impl Client {
         let predecessor = last_record.clone().filter(|(_, chain)| !chain.is_broken());
         let (after, chain) = predecessor.unzip();
         let chain = chain.unwrap_or_default();
-        let request = self
-            .sign_record(record, after.filter(|&after| after != request_id), choose_expiry)
-            .await?;
-        *last_record = Some((request_id, chain.clone()));
+        let after = after.filter(|&after| after != request_id);
+        let request = self.sign_record(record, after, file_id).await?;
+        if is_predecessor {
+            *last_record = Some((request_id, chain.clone()));
+        }
         Ok(self.queue_job(request, Some(chain), permit))
     }
 
@@ -237,12 +250,13 @@ impl Client {
         &self,
         record: Record,
         after: Option<RequestId>,
-        choose_expiry: impl FnOnce(Timestamp) -> Timestamp,
+        file_id: Option<FileId>,
     ) -> Result<Request, Error> {
         let Identity { consortium, signer, config, .. } = self.get_identity();
         let Record { request_id, kind, trade_id, payload } = record;
-        let expires_at =
-            choose_expiry(Timestamp::read_system_clock().saturating_add(config.request_lifetime));
+        let min_expiry = Timestamp::read_system_clock().saturating_add(config.request_lifetime);
+        let expires_at = file_id.map_or(min_expiry, |id| id.tag_expiry(min_expiry));
+        let after = after.or(file_id.map(FileId::get_label));
         let content = RequestContent { request_id, expires_at, after, kind, trade_id, payload };
         let ledger_id = *consortium.get_ledger_id();
         consortium.check_author(signer.get_public_key(), kind)?;

@@ -29,7 +29,7 @@ impl Client {
     /// Signs `entry` with a new request id.
     pub async fn sign_governance(&self, entry: &GovernanceEntry) -> Result<Request, Error> {
         let record = Record::new(EntryKind::Governance, "", entry.encode());
-        self.sign_record(record, None, std::convert::identity).await
+        self.sign_record(record, None, None).await
     }
 
     /// Like [`Client::submit_governance`], for an entry that any governance key has signed.

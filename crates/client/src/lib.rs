@@ -42,6 +42,7 @@ mod token_refusals;
 mod validator_client;
 mod verifier;
 
+pub use bulk_lookup::RequestOrigin;
 pub use client::{Client, Record, Submission};
 pub use config::{ClientConfig, Connector, ReadObserver, Replica, Signer, TcpConnector, Transport};
 pub use consortium::Consortium;

@@ -92,7 +92,7 @@ impl PendingRequest for Job {
     }
 
     fn has_predecessor(&self) -> bool {
-        self.request.get_after().is_some()
+        self.request.get_predecessor().is_some()
     }
 
     fn get_expires_at(&self) -> Timestamp {

@@ -108,6 +108,20 @@ impl Timestamp {
 }
 
 impl RequestId {
+    /// Bytes 4 to 8 of a label. The last one is a reserved UUID variant.
+    const LABEL_MARKER: [u8; 5] = *b"labl\xff";
+
+    /// Returns a label with 88 bits of `bytes`. As an `after`, a label names no request (R1).
+    pub fn new_label(mut bytes: [u8; 16]) -> Self {
+        bytes[4..9].copy_from_slice(&Self::LABEL_MARKER);
+        Self(bytes)
+    }
+
+    /// Returns whether this is a result of [`RequestId::new_label`].
+    pub fn is_label(&self) -> bool {
+        *self == Self::new_label(self.0)
+    }
+
     /// Generates a UUIDv7. The ids that one process generates increase (R2).
     pub fn generate() -> Self {
         Uuid::now_v7().into()

@@ -213,7 +213,7 @@ def _find_request_defect(set_history: SetHistory, request: Request, header: Head
 
 def _check_after_fields(ledger: Ledger, findings: Findings) -> None:
     for position, entry in enumerate(ledger.entries):
-        if entry.after is None:
+        if entry.after is None or entry.after[4:9] == b"labl\xff":  # A label names no request.
             continue
         findings.statistics["entries with `after`"] += 1
         predecessor = entry.key[:32] + entry.after

@@ -5,9 +5,9 @@ use sha2::{Digest, Sha256};
 
 use super::finish_request_id;
 
-/// A row's `expires_at` modulo this is the tag of its file. Two files have the same tag with
-/// probability 2^-24, and a tag delays the expiry by less than 4.7 hours.
-const TAG_MODULUS_MS: u64 = 1 << 24;
+/// A row's `expires_at` modulo this is the tag of its file, which delays the expiry by less than 18
+/// minutes. Another tag proves another file. The same tag proves nothing.
+const TAG_MODULUS_MS: u64 = 1 << 20;
 
 /// A hash of the set of a file's request ids. It does not depend on the file's name, format or
 /// order of rows, or on the key that submits it.
@@ -20,6 +20,12 @@ impl FileId {
         let digest = Sha256::digest(request_id.0);
         let summand = u128::from_le_bytes(digest[..16].try_into().expect("a digest has 32 bytes"));
         self.0 = self.0.wrapping_add(summand);
+    }
+
+    /// Returns the `after` of this file's rows that have no predecessor.
+    pub fn get_label(self) -> RequestId {
+        // The label's marker replaces the bytes that hold the tag.
+        RequestId::new_label(self.0.rotate_left(32).to_le_bytes())
     }
 
     /// Returns the first time from `min_expiry` that has this file's tag.

@@ -3,6 +3,7 @@
 mod csv;
 mod file_id;
 mod lines;
+mod own_rows;
 #[cfg(test)]
 mod tests;
 
@@ -19,6 +20,7 @@ use sha2::{Digest, Sha256};
 use self::csv::{Header, has_open_quote, is_row_like};
 pub use self::file_id::FileId;
 use self::lines::LineReader;
+pub use self::own_rows::OwnRows;
 use crate::Record;
 
 /// The most rows of one file. The reader keeps about 50 bytes per row.

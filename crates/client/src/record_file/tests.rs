@@ -159,10 +159,35 @@ fn the_tag_and_the_scoped_ids_of_a_file_are_frozen() {
     let mut file_id = FileId::default();
     file_id.add_row(request_id);
     let expires_at = file_id.tag_expiry(Timestamp(1 << 40));
-    assert_eq!(expires_at, Timestamp(1_099_523_770_187));
+    assert_eq!(expires_at, Timestamp(1_099_512_235_851));
     assert!(file_id.has_tagged(expires_at) && !FileId::default().has_tagged(expires_at));
     assert_eq!(
         file_id.derive_scoped_id(request_id).to_string(),
         "24eb0a83-2655-8aa1-b6a8-edfd48a6c430"
     );
+}
+
+#[test]
+fn only_a_chain_to_the_label_proves_a_row_in_any_order() {
+    let [first, second, third, foreign, orphan, colliding] =
+        [1, 2, 3, 4, 5, 6].map(|byte| RequestId([byte; 16]));
+    let file_id = FileId::default();
+    let mut rows = [
+        (first, 0, file_id.get_label()),
+        (second, 0, first),
+        (third, 0, second),
+        (foreign, 1, first),
+        (orphan, 0, foreign),
+        (colliding, 0, RequestId::new_label([1; 16])),
+    ];
+    for _ in 0..rows.len() {
+        rows.rotate_left(1);
+        let mut own_rows = OwnRows::new(file_id);
+        for (request_id, tag, after) in rows {
+            let origin = crate::RequestOrigin { expires_at: Timestamp(tag), after: Some(after) };
+            assert_eq!(own_rows.add_row(request_id, origin), request_id != foreign);
+        }
+        assert!([first, second, third].iter().all(|&id| own_rows.is_proven(id)));
+        assert!(![foreign, orphan, colliding].iter().any(|&id| own_rows.is_proven(id)));
+    }
 }

@@ -86,7 +86,7 @@ impl<'a, Index: RequestIndex> Selection<'a, Index> {
                 SkipReason::Unauthorized
             } else if request.get_expires_at() < draft.timestamp {
                 SkipReason::Expired
-            } else if let Some(request_id) = request.get_after()
+            } else if let Some(request_id) = request.get_predecessor()
                 && self
                     .find_position(IdQuery { key: RequestKey { request_id, ..key }, member })?
                     .is_none()

@@ -49,7 +49,7 @@ impl EntryLog {
         if !request.get_kind().is_system() && !self.submitted.contains(&key) {
             return Err(Violation::ForgedEntry(position));
         }
-        let predecessor = request.get_after().map(|request_id| (owner, request_id));
+        let predecessor = request.get_predecessor().map(|request_id| (owner, request_id));
         if predecessor.is_some_and(|predecessor| !self.positions.contains_key(&predecessor)) {
             return Err(Violation::ClientOrder(position));
         }

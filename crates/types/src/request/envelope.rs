@@ -22,7 +22,8 @@ pub struct Envelope {
     pub request_id: RequestId,
     /// No block with a later timestamp records the request.
     pub expires_at: Timestamp,
-    /// An earlier request of this client that must precede this one in the ledger.
+    /// An earlier request of this client that must precede this one in the ledger, or a
+    /// [label](RequestId::new_label).
     pub after: Option<RequestId>,
     /// The kind of record.
     pub kind: EntryKind,

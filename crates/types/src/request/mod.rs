@@ -291,6 +291,11 @@ impl Request {
             .then(|| RequestId(read_array(&self.bytes, AFTER_OFFSET + 1)))
     }
 
+    /// Returns the request that must precede this one in the ledger (R1).
+    pub fn get_predecessor(&self) -> Option<RequestId> {
+        self.get_after().filter(|after| !after.is_label())
+    }
+
     /// Returns [`Envelope::kind`].
     pub fn get_kind(&self) -> EntryKind {
         self.kind

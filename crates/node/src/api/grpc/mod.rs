@@ -77,9 +77,13 @@ impl Ledger for GrpcService {
         let v1::FindRequestsRequest { request_ids, end_position } = call.get_ref();
         let ids = request_ids.chunks(16).map(|id| decode_array("request_ids", id).map(RequestId));
         let (read, ids) = (decode_read_call(&call, &[])?, ids.collect::<Result<_>>()?);
-        let expiries = self.0.find_requests(read, ids, Position(*end_position)).await?;
-        let expires_at_ms = expiries.into_iter().map(|it| it.unwrap_or_default().0).collect();
-        Ok(Response::new(v1::FindRequestsResponse { expires_at_ms }))
+        let fields = self.0.find_requests(read, ids, Position(*end_position)).await?;
+        let encode_id = |id: RequestId| id.0.to_vec().into();
+        let fields = fields.into_iter().map(|(expires_at, after)| {
+            (expires_at.unwrap_or_default().0, after.map(encode_id).unwrap_or_default())
+        });
+        let (expires_at_ms, after) = fields.unzip::<u64, bytes::Bytes, _, _>();
+        Ok(Response::new(v1::FindRequestsResponse { expires_at_ms, after }))
     }
 
     async fn get_entry(

@@ -16,43 +16,44 @@ const ID_COST_BYTES: u64 = 128;
 const MAX_READ_BYTES: u64 = 4 << 20;
 
 impl Handlers {
-    /// Returns, for a prefix of `request_ids`, the `expires_at` of each one recorded before `end`.
+    /// Returns, for a prefix of `request_ids`, the `expires_at` and `after` of each one recorded
+    /// before `end`.
     pub(in crate::api) async fn find_requests(
         &self,
         call: ReadCall,
         request_ids: Vec<RequestId>,
         end: Position,
-    ) -> Result<Vec<Option<Timestamp>>, ReadError> {
+    ) -> Result<Vec<(Option<Timestamp>, Option<RequestId>)>, ReadError> {
         if request_ids.len() > MAX_LOOKUP_ID_COUNT {
             return Err(ReadError::TooManyIds(request_ids.len()));
         }
         let Some(head) = self.wait_for_head(end).await? else {
-            return Ok(vec![None; request_ids.len()]);
+            return Ok(vec![(None, None); request_ids.len()]);
         };
         let index_cost_bytes = ID_COST_BYTES * request_ids.len() as u64;
         let mut reservation = self.reserve_call(call, ReadClass::Bulk, index_cost_bytes).await?;
         let (ledger, client) = (self.context.ledger.clone(), call.caller.key);
         let read = move || {
-            let (mut expiries, mut byte_count) = (Vec::new(), 0);
+            let (mut fields, mut byte_count) = (Vec::new(), 0);
             for request_id in request_ids {
                 let position =
                     ledger.find_request(&RequestKey { client, request_id }, &head.header)?;
                 let Some(position) = position.filter(|&position| position < end) else {
-                    expiries.push(None);
+                    fields.push((None, None));
                     continue;
                 };
                 let certificate = ledger.read_certificate(position, &head)?;
                 let request = certificate.ok_or(io::ErrorKind::NotFound)?.entry.request;
-                expiries.push(Some(request.get_expires_at()));
+                fields.push((Some(request.get_expires_at()), request.get_after()));
                 byte_count += request.as_bytes().len() as u64;
                 if byte_count >= MAX_READ_BYTES {
                     break;
                 }
             }
-            Ok((expiries, byte_count))
+            Ok((fields, byte_count))
         };
-        let (expiries, byte_count) = self.reads.threads.run_read(ReadClass::Bulk, read).await?;
+        let (fields, byte_count) = self.reads.threads.run_read(ReadClass::Bulk, read).await?;
         reservation.settle_cost(RESPONSE_COST_BYTES + index_cost_bytes + byte_count);
-        Ok(expiries)
+        Ok(fields)
     }
 }

@@ -312,7 +312,7 @@ async fn a_bulk_look_up_outvotes_a_false_response_and_continues_a_full_one() {
         let record = Record::new(EntryKind::PaymentRelease, "LC-1", vec![0; MAX_PAYLOAD_BYTES]);
         request_ids.extend([RequestId::generate(), record.request_id]);
         let certificate = wait_for(writer.submit(record)).await.unwrap();
-        expected.extend([None, Some(certificate.entry.request.get_expires_at())]);
+        expected.extend([None, Some((&certificate.entry.request).into())]);
     }
     let end = Position(cluster.get_entry_count() - 1);
     *expected.last_mut().unwrap() = None;

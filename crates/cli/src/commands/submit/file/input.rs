@@ -21,10 +21,16 @@ pub struct RowErrors {
 #[derive(Default)]
 pub struct CheckedFile {
     pub id: FileId,
-    pub row_count: u64,
     pub payload_bytes: u64,
-    /// The line and the id of each row that has no `request_id` of its own.
-    pub derived_ids: Vec<(u64, RequestId)>,
+    pub rows: Vec<RowId>,
+}
+
+/// A [`Row`] without its content.
+#[derive(Clone, Copy)]
+pub struct RowId {
+    pub line_number: u64,
+    pub request_id: RequestId,
+    pub has_derived_id: bool,
 }
 
 /// Copies a pipe to a temporary file, because the rows are read twice.
@@ -51,17 +57,18 @@ pub fn check_rows(file: &File) -> Result<CheckedFile> {
         match row {
             Ok(Row { line_number, record, has_derived_id }) => {
                 checked.id.add_row(record.request_id);
-                checked.row_count += 1;
                 checked.payload_bytes += record.payload.len() as u64;
-                checked
-                    .derived_ids
-                    .extend(has_derived_id.then_some((line_number, record.request_id)));
+                checked.rows.push(RowId {
+                    line_number,
+                    request_id: record.request_id,
+                    has_derived_id,
+                });
             }
             Err(error) => errors.push_error(&error),
         }
     }
     errors.into_result()?;
-    ensure!(checked.row_count > 0, "the file has no rows");
+    ensure!(!checked.rows.is_empty(), "the file has no rows");
     Ok(checked)
 }
 

@@ -11,15 +11,15 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use kiravale_client::record_file::{FileId, Row, RowError};
-use kiravale_client::{Client, ClientConfig, Error};
+use kiravale_client::record_file::{FileId, RowError};
+use kiravale_client::{Client, ClientConfig, Error, Record};
 use kiravale_types::{CommitCertificate, Position, RequestId, ValidatorIndex};
 use serde::Serialize;
 use tokio::sync::mpsc;
 
 use self::input::{CheckedFile, RowErrors, check_rows, open_seekable_file, read_rows};
 pub use self::matches::MatchMeaning;
-use self::matches::{Matches, build_match_error, find_matches};
+use self::matches::Matches;
 use self::scheduler::{Assignment, Scheduler};
 use crate::commands::connection::Connection;
 use crate::output::{OutputFile, create_progress_bar, print_json, print_line};
@@ -50,8 +50,15 @@ struct RowResult {
     is_new: bool,
 }
 
-/// The line of a row, its assignment and the outcome of its submission.
-type Outcome = (u64, Assignment, Result<CommitCertificate, Error>);
+struct RowJob {
+    index: usize,
+    record: Record,
+    is_recorded: bool,
+    assignment: Assignment,
+}
+
+/// The index of a row, its assignment and the outcome of its submission.
+type Outcome = (usize, Assignment, Result<CommitCertificate, Error>);
 
 pub async fn submit_file(
     path: &Path,
@@ -64,12 +71,12 @@ pub async fn submit_file(
     let file = open_seekable_file(path).with_context(|| format!("cannot read {path:?}"))?;
     let describe_refusal = || format!("{path:?} was not submitted");
     let checked = check_rows(&file).with_context(describe_refusal)?;
-    let matches =
-        find_matches(connection, &checked, meaning).await.with_context(describe_refusal)?;
-    let row_count = checked.row_count;
+    let mut matches =
+        Matches::find_rows(connection, &checked, meaning).await.with_context(describe_refusal)?;
+    let row_count = checked.rows.len() as u64;
     let mut summary = Summary { row_count, ..Summary::default() };
     let mut errors = RowErrors::default();
-    let result = submit_rows(&file, connection, &checked, &matches, |outcome| {
+    let result = submit_rows(&file, connection, &checked, &mut matches, |outcome| {
         match outcome {
             Ok(result) => {
                 *if result.is_new {
@@ -89,7 +96,10 @@ pub async fn submit_file(
     let result = result.await;
     let Summary { new_count, existing_count, .. } = summary;
     let certified_count = new_count + existing_count;
-    result.and_then(|()| errors.into_result()).with_context(|| {
+    // Another file, submitted at the same time, may have recorded a row since the look-up.
+    let result =
+        result.and_then(|()| errors.into_result()).and_then(|()| matches.check_ambiguity());
+    result.with_context(|| {
         format!(
             "{certified_count} of {row_count} rows are certified; repeating the command records no \
              row twice"
@@ -111,7 +121,7 @@ async fn submit_rows(
     file: &File,
     connection: &Connection,
     checked: &CheckedFile,
-    matches: &Matches,
+    matches: &mut Matches<'_>,
     mut handle_outcome: impl FnMut(Result<RowResult, RowError>) -> Result<()>,
 ) -> Result<()> {
     let config = ClientConfig { is_ordered: true, ..connection.config.clone() };
@@ -126,23 +136,28 @@ async fn submit_rows(
     let window_bytes = row_senders.len().min(2)
         * connection.get_consortium().get_genesis().lane_quota_bytes as usize;
     let mut scheduler = Scheduler::new(row_senders.len(), window_bytes);
-    let mut rows = read_rows(file)?.fuse();
+    let mut rows = read_rows(file)?.enumerate().fuse();
 
     let mut signals = StopSignals::install()?;
-    let progress_bar = create_progress_bar(checked.row_count);
-    let mut submitted_id = FileId::default();
+    let progress_bar = create_progress_bar(checked.rows.len() as u64);
+    let mut checked_rows = checked.rows.iter();
     loop {
         while scheduler.has_capacity()
-            && let Some(row) = rows.next()
+            && let Some((index, row)) = rows.next()
         {
-            let mut row = row.context(FILE_CHANGE_MESSAGE)?;
-            submitted_id.add_row(row.record.request_id);
-            if matches.scoped_lines.contains(&row.line_number) {
-                row.record.request_id = checked.id.derive_scoped_id(row.record.request_id);
-            }
-            let assignment = scheduler.assign_row(&row.record);
+            let mut record = row.context(FILE_CHANGE_MESSAGE)?.record;
+            let checked_id = checked_rows.next().map(|row| row.request_id);
+            ensure!(checked_id == Some(record.request_id), FILE_CHANGE_MESSAGE);
+            record.request_id = matches.get_request_id(index);
+            let assignment = scheduler.assign_row(&record);
+            let sender = &row_senders[assignment.client_index];
             // A client that has ended has sent its failure, which ends this loop.
-            let _ = row_senders[assignment.client_index].send((row, assignment));
+            let _ = sender.send(RowJob {
+                index,
+                record,
+                is_recorded: matches.is_recorded(index),
+                assignment,
+            });
         }
         if scheduler.is_idle() {
             break;
@@ -151,19 +166,12 @@ async fn submit_rows(
             outcome = connection.limit_wait(outcomes.recv()) => outcome?,
             name = signals.receive_signal() => bail!("interrupted by {name}"),
         };
-        let (line_number, assignment, outcome) = outcome.expect("`outcome_sender` is not dropped");
+        let (index, assignment, outcome) = outcome.expect("`outcome_sender` is not dropped");
+        let line_number = checked.rows[index].line_number;
+        if let Ok(certificate) = &outcome {
+            matches.add_certified_row(index, &certificate.entry.request);
+        }
         handle_outcome(match outcome {
-            // Another file, submitted at the same time, has recorded the row since the look-up.
-            Ok(CommitCertificate { entry, .. })
-                if entry.position >= matches.end
-                    && !checked.id.has_tagged(entry.request.get_expires_at())
-                    && checked
-                        .derived_ids
-                        .binary_search_by_key(&line_number, |it| it.0)
-                        .is_ok() =>
-            {
-                Err(build_match_error(line_number))
-            }
             Ok(CommitCertificate { entry, .. }) => Ok(RowResult {
                 line: line_number,
                 request_id: entry.request.get_key().request_id,
@@ -178,13 +186,13 @@ async fn submit_rows(
         scheduler.complete_row(assignment);
         progress_bar.inc(1);
     }
-    ensure!(submitted_id == checked.id, FILE_CHANGE_MESSAGE);
+    ensure!(checked_rows.len() == 0, FILE_CHANGE_MESSAGE);
     Ok(())
 }
 
 /// Returns each client's home validator. A small file uses only the default one.
 fn choose_homes(connection: &Connection, checked: &CheckedFile) -> Vec<Option<ValidatorIndex>> {
-    let client_count = (checked.row_count / MIN_ROWS_PER_CLIENT)
+    let client_count = (checked.rows.len() as u64 / MIN_ROWS_PER_CLIENT)
         .max(checked.payload_bytes / MIN_PAYLOAD_BYTES_PER_CLIENT);
     if client_count <= 1 {
         return vec![connection.validator];
@@ -199,7 +207,7 @@ fn choose_homes(connection: &Connection, checked: &CheckedFile) -> Vec<Option<Va
 async fn run_client(
     client: Client,
     file_id: FileId,
-    mut rows: mpsc::UnboundedReceiver<(Row, Assignment)>,
+    mut rows: mpsc::UnboundedReceiver<RowJob>,
     outcomes: mpsc::UnboundedSender<Outcome>,
 ) {
     let mut submissions = FuturesUnordered::new();
@@ -207,14 +215,13 @@ async fn run_client(
         let outcome: Outcome = tokio::select! {
             biased;
             Some(outcome) = submissions.next() => outcome,
-            Some((row, assignment)) = rows.recv() => {
-                let Row { line_number, record, .. } = row;
-                match client.start_submission_until(record, |time| file_id.tag_expiry(time)).await {
+            Some(RowJob { index, record, is_recorded, assignment }) = rows.recv() => {
+                match client.start_row_submission(record, file_id, is_recorded).await {
                     Ok(submission) => {
-                        submissions.push(submission.map(move |it| (line_number, assignment, it)));
+                        submissions.push(submission.map(move |it| (index, assignment, it)));
                         continue;
                     }
-                    Err(error) => (line_number, assignment, Err(error)),
+                    Err(error) => (index, assignment, Err(error)),
                 }
             }
             else => return,
