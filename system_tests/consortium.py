@@ -3,7 +3,6 @@
 import json
 import os
 import random
-import re
 import signal
 import socket
 import subprocess
@@ -12,18 +11,10 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any
 
-from system_tests.support import REPOSITORY, TIMEOUT_S, Devnet, wait_until
+from system_tests.examples import read_examples
+from system_tests.support import TIMEOUT_S, Devnet, wait_until
 
 ROWS_PER_FILE = 300
-
-
-def read_examples(page: str, heading: str, language: str = "sh") -> list[str]:
-    """Returns the code blocks of one section of a page in docs/."""
-    sections = re.split(r"(?m)\A# |^##+ ", (REPOSITORY / "docs" / page).read_text())
-    (section,) = (text for text in sections if text.startswith(heading + "\n"))
-    examples = re.findall(rf"```{language}\n(.*?)```", section, re.DOTALL)
-    assert examples, f"{page} has no example under {heading!r}"
-    return examples
 
 
 def find_port_prefix() -> int:
@@ -63,7 +54,7 @@ class Consortium(Devnet):
         self.process_groups.append(process.pid)
         assert process.wait(TIMEOUT_S) == 0, output_path.read_text()
 
-    def run_section(self, heading: str, page: str = "governance.md") -> None:
+    def run_section(self, page: str, heading: str) -> None:
         for script in read_examples(page, heading):
             self.run_example(script)
 

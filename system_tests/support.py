@@ -16,6 +16,8 @@ from typing import Any, TypeVar
 
 REPOSITORY = Path(__file__).resolve().parent.parent
 EXECUTABLE = Path(os.getenv("KIRAVALE_EXECUTABLE", REPOSITORY / "target/debug/kiravale")).resolve()
+# clients/python/check installs the SDK's wheel there.
+SDK_PYTHON = str(REPOSITORY / "target/python-venv/bin/python")
 # It only turns a hang into a failure.
 TIMEOUT_S = 120
 

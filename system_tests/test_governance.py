@@ -9,18 +9,16 @@ from pathlib import Path
 
 import pytest
 
-from system_tests.consortium import Consortium, Load, read_examples
-from system_tests.support import REPOSITORY, wait_until
-
-# clients/python/check installs the SDK's wheel there.
-SDK_PYTHON = str(REPOSITORY / "target/python-venv/bin/python")
+from system_tests.consortium import Consortium, Load
+from system_tests.examples import read_examples
+from system_tests.support import SDK_PYTHON, wait_until
 
 
 @pytest.fixture
 def consortium(tmp_path: Path) -> Iterator[Consortium]:
     consortium = Consortium(tmp_path)
     try:
-        consortium.run_section("Founding")
+        consortium.run_section("governance.md", "Founding")
         yield consortium
     finally:
         consortium.stop_all_validators()
@@ -55,14 +53,14 @@ def back_up_wipe_and_restore(consortium: Consortium, bank: int) -> None:
 def test_documented_life_cycle_loses_no_record(consortium: Consortium) -> None:
     process_ids = [consortium.find_validator_process(bank) for bank in (1, 2, 3, 4)]
     with Load(consortium, bank=3) as load:
-        consortium.run_section("With curl", page="http.md")
+        consortium.run_section("http.md", "With curl")
         submit_with_python(consortium)
-        consortium.run_section("Client keys")
-        consortium.run_section("Signing offline")
-        consortium.run_section("Adding a member")
-        consortium.run_section("Rotating a validator key")
-        consortium.run_section("Verifying across changes")
-        consortium.run_section("Without a cluster", page="auditing.md")
+        consortium.run_section("governance.md", "Client keys")
+        consortium.run_section("governance.md", "Signing offline")
+        consortium.run_section("governance.md", "Adding a member")
+        consortium.run_section("governance.md", "Rotating a validator key")
+        consortium.run_section("governance.md", "Verifying across changes")
+        consortium.run_section("auditing.md", "Without a cluster")
         assert [consortium.find_validator_process(bank) for bank in (1, 2, 3, 4)] == process_ids
         submit_with_python(consortium)
         # Its key is the rotated one, which the genesis file lacks.
@@ -93,14 +91,14 @@ def test_documented_life_cycle_loses_no_record(consortium: Consortium) -> None:
 
 
 def test_the_rotation_example_also_works_with_four_members(consortium: Consortium) -> None:
-    consortium.run_section("Rotating a validator key")
+    consortium.run_section("governance.md", "Rotating a validator key")
     consortium.run_script('kiravale governance list --json | grep "$(jq -r .public_key keys.json)"')
 
 
 def test_validators_that_miss_changes_catch_up_across_them(consortium: Consortium) -> None:
     directory = consortium.working_directory
     with Load(consortium, bank=3) as load:
-        consortium.run_section("Adding a member")
+        consortium.run_section("governance.md", "Adding a member")
         # Bank 5 is down while its own key is rotated, and while a removal shifts its index.
         consortium.stop_validator(5)
         keys = consortium.run_json_command("keygen", "bank-5/data/next-validator.key")
@@ -138,7 +136,7 @@ def test_the_examples_for_members_and_auditors_run(consortium: Consortium) -> No
         " && { echo kind,trade_id,payload; seq -f payment_release,LC-7,%g 12; }"
         " | kiravale submit --key bank-3/payments.key --file -"
     )
-    consortium.run_section("Submitting and reading", page="cli.md")
+    consortium.run_section("cli.md", "Submitting and reading")
 
     (example,) = read_examples("auditing.md", "Auditing")
     # These two commands run until a signal, so they get one after their first line.

@@ -13,6 +13,7 @@ import openapi_spec_validator
 import pytest
 import yaml
 
+from system_tests.examples import read_examples
 from system_tests.support import REPOSITORY, Devnet, wait_until
 
 OPENAPI = yaml.safe_load((REPOSITORY / "docs/openapi.yaml").read_text())
@@ -46,7 +47,7 @@ def sign_request(devnet: Devnet, *options: str) -> Any:
 
 
 def test_documented_examples_work(devnet: Devnet) -> None:
-    scripts = re.findall(r"```sh\n(.*?)```", (REPOSITORY / "docs/http.md").read_text(), re.DOTALL)
+    scripts = read_examples("http.md")
     curl_output, _, openssl_output = map(devnet.run_script, scripts)
     assert "| MT700 issued" in curl_output
     assert '"trade_id": "LC-7"' in curl_output

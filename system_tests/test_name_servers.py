@@ -12,7 +12,8 @@ from pathlib import Path
 
 import pytest
 
-from system_tests.consortium import Consortium, read_examples
+from system_tests.consortium import Consortium
+from system_tests.examples import read_examples
 from system_tests.support import REPOSITORY, TIMEOUT_S
 from system_tests.test_monitoring import run_doctor
 

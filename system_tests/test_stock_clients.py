@@ -7,7 +7,7 @@ from pathlib import Path
 import grpc
 import pytest
 
-from system_tests.consortium import read_examples
+from system_tests.examples import read_examples
 from system_tests.support import TIMEOUT_S, Devnet
 
 JAVA_PROGRAM = """

@@ -31,7 +31,8 @@ const READ_COUNT: u64 = 20_000;
 
 fn main() -> Result<(), Box<dyn Error>> {
     let arguments: Vec<_> = std::env::args().skip(1).collect();
-    let [parent_directory, id_order, block_count] = &arguments[..] else {
+    let arguments = Vec::from_iter(arguments.iter().map(String::as_str));
+    let [parent_directory, id_order @ ("uuid7" | "random"), block_count] = arguments[..] else {
         return Err("usage: store_benchmark PARENT_DIRECTORY uuid7|random BLOCK_COUNT".into());
     };
     let consortium = TestConsortium::new(31, CLIENT_COUNT);
@@ -68,7 +69,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     }
     let (reader, head) = (ledger.get_reader(), ledger.get_head().ok_or("no head")?);
     let entry_count = head.header.entry_count;
-    let background_time = read_background_time() - background_start;
+    let background_time = read_background_time().saturating_sub(background_start);
     print_cost("build", build_time, entry_count);
     print_cost("build without look-ups", unindexed_time, entry_count);
     print_cost("commit", commit_time, entry_count);
