@@ -33,6 +33,7 @@ mod switch_policy;
 mod tally;
 mod validator;
 
+#[cfg(feature = "fault-injection")]
 pub use adversary::{Adversary, Behavior};
 pub use bft::{get_leader_order, predict_leaders};
 pub use config::{Config, Parameters};
@@ -46,7 +47,6 @@ pub use kiravale_kernel::{
 };
 pub use kiravale_types::status::{PeerStatus, Phase, RefusalReason, Status};
 pub use message::{Announcement, DamageReport, FetchItem, FlowReport, Heartbeat, Message};
-#[cfg(feature = "fault-injection")]
 pub use record::{LogError, Record, StateRecord, decode_log};
 pub use recovery::{ReconstructionError, is_state_lost, reconstruct_log, verify_logged_message};
 pub use route::{Route, decode_lane_frame};
