@@ -6,10 +6,10 @@ use std::time::Duration;
 use kiravale_types::evidence::Evidence;
 use kiravale_types::{
     Batch, BatchId, BlockDraft, CertifiedHead, ChainState, Digest, Height, PositionRange, Request,
-    Timestamp, ValidatorIndex, ValidatorSet,
+    Timestamp, ValidatorIndex,
 };
 
-use crate::{Backlogs, Message, Record, RefusalReason, Route, SyncTicket};
+use crate::{Backlogs, Message, Record, RefusalReason, RelayHeader, Route, SyncTicket};
 
 /// The driver's clocks.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -36,10 +36,10 @@ pub struct RecoveredState {
 pub enum Event {
     /// A control message arrived on the authenticated link from a peer.
     Message(ValidatorIndex, Message),
-    /// A batch arrived on the authenticated link from a peer, its owner or a relay.
+    /// A batch arrived on the authenticated link from its owner, or from a holder that was asked.
     Batch(ValidatorIndex, Batch),
-    /// A batch arrived from its owner, which asks for copies to these validators (F7).
-    RelayRequest(ValidatorIndex, Batch, ValidatorSet),
+    /// A batch arrived from its owner, which asks for copies, or as such a copy from a relay (F7).
+    RelayedBatch(ValidatorIndex, Batch, RelayHeader),
     /// The peer closed its control connection.
     PeerDisconnected(ValidatorIndex),
     /// The state of the driver's queues (F3). It holds until the next report.

@@ -7,8 +7,8 @@ use kiravale_kernel::{BftProposal, OptimisticProposal, SignedHistory};
 use kiravale_types::evidence::Evidence;
 use kiravale_types::{
     AbortCertificate, BatchId, Block, CertifiedHead, Complaint, Digest, Epoch, Height, Incarnation,
-    LedgerMatch, PositionRange, Request, Signed, Timestamp, ValidatorIndex, View, Vote,
-    VoteCertificate,
+    LedgerMatch, PositionRange, Request, Signed, Timestamp, ValidatorIndex, ValidatorSet, View,
+    Vote, VoteCertificate,
 };
 
 /// A control message, in the canonical encoding on the wire. Nothing in it is verified yet. The vote
@@ -112,6 +112,8 @@ pub struct FlowReport {
     pub relay_quota_bytes_s: u32,
     /// What the sender's queues add to a batch that it forwards.
     pub relay_delay_ms: u16,
+    /// The owners whose batches no relay may forward to the sender.
+    pub refused_lanes: ValidatorSet,
     /// The incarnation and sequence number up to which the sender has the receiver's lane.
     pub received_slot: Option<(Incarnation, u64)>,
     /// Whether the sender uses others' verifications instead of verifying every batch (L4).

@@ -1,25 +1,58 @@
 //! Why a batch is sent, and its frame on a lane link.
 
-use borsh::BorshDeserialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use kiravale_types::encoding::encode;
-use kiravale_types::{Batch, DecodeError, ValidatorIndex, ValidatorSet};
+use kiravale_types::{
+    Batch, BatchId, Committee, DecodeError, RelayAssignment, Signature, Signed, ValidatorIndex,
+    ValidatorSet,
+};
 
-use crate::Event;
+use crate::{Event, ValidatorKey};
 
-/// The first byte of a frame for a relay. That of a batch is its version.
+/// The first byte of a frame to or from a relay. That of a batch is its version.
 const RELAY_TAG: u8 = u8::MAX;
 
 /// The purpose of one copy of a batch.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
 pub enum Route {
-    /// From the owner or a relay, for the receiver alone.
+    /// From the owner, or the answer to a background fetch.
     #[default]
     Direct,
-    /// From the owner, and the receiver forwards it to these validators (F7).
-    Relay(ValidatorSet),
+    /// From the owner to a relay, or from that relay to one of the recipients (F7).
+    Relay(RelayHeader),
     /// The answer to a fetch for a proposal. It precedes the other batches on a link (F4).
     Answer,
+}
+
+/// The parts of a signed [`RelayAssignment`] that the batch and the link do not imply.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RelayHeader {
+    pub(crate) recipients: ValidatorSet,
+    signature: Signature,
+}
+
+impl RelayHeader {
+    /// Signs `assignment` with `key`, which belongs to the owner of its batch.
+    pub fn sign_assignment(
+        assignment: RelayAssignment,
+        committee: &Committee,
+        key: &ValidatorKey,
+    ) -> Self {
+        let signed =
+            key.sign_statement(assignment, committee.get_ledger_id(), assignment.batch.owner);
+        Self { recipients: assignment.recipients, signature: signed.signature }
+    }
+
+    pub(crate) fn verify_assignment(
+        &self,
+        committee: &Committee,
+        batch: BatchId,
+        relay: ValidatorIndex,
+    ) -> bool {
+        let body = RelayAssignment { batch, relay, recipients: self.recipients };
+        committee.verify(&Signed { body, signer: batch.owner, signature: self.signature })
+    }
 }
 
 impl Route {
@@ -27,8 +60,8 @@ impl Route {
     pub fn encode_frame(self, batch: &Batch) -> Bytes {
         match self {
             Self::Direct | Self::Answer => batch.as_bytes().clone(),
-            Self::Relay(recipients) => {
-                [&encode(&(RELAY_TAG, recipients))[..], batch.as_bytes()].concat().into()
+            Self::Relay(header) => {
+                [&encode(&(RELAY_TAG, header))[..], batch.as_bytes()].concat().into()
             }
         }
     }
@@ -39,6 +72,6 @@ pub fn decode_lane_frame(peer: ValidatorIndex, frame: Bytes) -> Result<Event, De
     let Some(mut remainder) = frame.strip_prefix(&[RELAY_TAG]) else {
         return Ok(Event::Batch(peer, Batch::parse(frame)?));
     };
-    let recipients = ValidatorSet::deserialize_reader(&mut remainder)?;
-    Ok(Event::RelayRequest(peer, Batch::parse(frame.slice_ref(remainder))?, recipients))
+    let header = RelayHeader::deserialize_reader(&mut remainder)?;
+    Ok(Event::RelayedBatch(peer, Batch::parse(frame.slice_ref(remainder))?, header))
 }

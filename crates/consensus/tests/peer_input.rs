@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use kiravale_consensus::{
     Action, BftProposal, Config, Event, FetchItem, FlowReport, Heartbeat, Message, Now, Parameters,
-    Record, RecoveredState, StateRecord, Validator,
+    Record, RecoveredState, RelayHeader, StateRecord, Validator,
 };
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::limits::DEFAULT_LANE_QUOTA_BYTES;
 use kiravale_types::{
     Batch, BatchHeader, Block, BlockInputs, ChainState, Digest, Epoch, Header, Height, Incarnation,
-    Timestamp, ValidatorIndex, View, Vote, VoteKind,
+    RelayAssignment, Timestamp, ValidatorIndex, View, Vote, VoteKind,
 };
 
 const NONCE: [u8; 16] = [1; 16];
@@ -54,13 +54,14 @@ fn extreme_reports_and_configurations_cause_no_panic() {
         let consortium = TestConsortium::new(size, 1);
         let batch = sign_chain(&consortium, u64::MAX, 1).remove(0);
         let request = consortium.sign_request(0, &TestConsortium::build_content(0, &[0; 2000]));
+        let header = sign_relay_header(&consortium, &batch, ValidatorIndex(0));
         let mut core = Core::start(consortium, NonZeroU32::new(uplink_mbit_s), Vec::new());
         let mut own_batch_count = 0;
         for step in 0..40u8 {
             let mut events = vec![
                 Event::Requests(vec![request.clone(); 16]),
                 Event::Demand(if step % 2 == 0 { u64::MAX } else { 0 }),
-                Event::RelayRequest(OWNER, batch.clone(), (0..256).map(ValidatorIndex).collect()),
+                Event::RelayedBatch(OWNER, batch.clone(), header),
             ];
             for peer in (1..size as u16).map(ValidatorIndex) {
                 let choices = Digest::hash_value("test", &(step, peer)).0;
@@ -78,6 +79,33 @@ fn extreme_reports_and_configurations_cause_no_panic() {
         }
         assert!(own_batch_count > 0, "size {size}, uplink_mbit_s {uplink_mbit_s}");
     }
+}
+
+#[test]
+fn relayed_lane_is_refused_only_for_two_assignments_of_its_owner() {
+    let mut core = Core::start(TestConsortium::new(7, 0), None, Vec::new());
+    let batch = sign_chain(&core.consortium, 1, 1).remove(0);
+    let relays = [2, 3].map(ValidatorIndex);
+    let headers = relays.map(|relay| sign_relay_header(&core.consortium, &batch, relay));
+    let build_copy = |relay, header| Event::RelayedBatch(relay, batch.clone(), header);
+    assert!(!core.is_lane_refused_after(vec![build_copy(relays[0], headers[0]); 2]));
+    assert!(!core.is_lane_refused_after(vec![build_copy(relays[1], headers[0])]));
+    assert!(core.is_lane_refused_after(vec![build_copy(relays[1], headers[1])]));
+}
+
+/// Each batch is the first of its incarnation, so no relay can tell that the others exist.
+#[test]
+fn relayed_lane_is_refused_while_its_forks_exceed_the_grant() {
+    let mut core = Core::start(TestConsortium::new(7, 0), NonZeroU32::new(1), Vec::new());
+    let build_copy = |start_counter: u16| {
+        let batch = sign_chain(&core.consortium, start_counter.into(), 1).remove(0);
+        let relay = ValidatorIndex(2 + start_counter % 5);
+        let header = sign_relay_header(&core.consortium, &batch, relay);
+        Event::RelayedBatch(relay, batch, header)
+    };
+    let copies = (0..400).map(build_copy).collect();
+    assert!(core.is_lane_refused_after(copies));
+    assert!((0..20).any(|_| !core.is_lane_refused_after(Vec::new())));
 }
 
 /// Validator 0.
@@ -122,6 +150,17 @@ impl Core {
         actions
     }
 
+    /// Handles `events`, and returns whether the next heartbeats refuse the lane of [`OWNER`].
+    fn is_lane_refused_after(&mut self, events: Vec<Event>) -> bool {
+        let heartbeat = Heartbeat { is_voting: true, ..build_heartbeat([0; 32]) };
+        let peers = self.consortium.committee.iter_validators().skip(1);
+        let heartbeats = peers.map(|peer| Event::Message(peer, Message::Heartbeat(heartbeat)));
+        let actions = [self.run_step(heartbeats.chain(events)), self.run_step([])];
+        actions.iter().flatten().any(|action| {
+            matches!(action, Action::Send(_, Message::Heartbeat(it)) if it.flow.refused_lanes.contains(OWNER))
+        })
+    }
+
     /// Waits until the held batches are old enough for eviction. Then `proposer` proposes a batch of
     /// [`OWNER`], and answers the fetch.
     fn is_proposed_batch_admitted(&mut self, parent: Header, proposer: ValidatorIndex) -> bool {
@@ -137,6 +176,17 @@ impl Core {
         let events = [Event::Message(proposer, message), Event::Batch(proposer, batch.clone())];
         list_logged_batches(self.run_step(events)).contains(&batch)
     }
+}
+
+fn sign_relay_header(
+    consortium: &TestConsortium,
+    batch: &Batch,
+    relay: ValidatorIndex,
+) -> RelayHeader {
+    let recipients = (0..256).map(ValidatorIndex).collect();
+    let assignment = RelayAssignment { batch: *batch.get_id(), relay, recipients };
+    let key = consortium.validator_keys[OWNER.as_usize()].clone().into();
+    RelayHeader::sign_assignment(assignment, &consortium.committee, &key)
 }
 
 fn list_logged_batches(actions: Vec<Action>) -> Vec<Batch> {
@@ -180,6 +230,7 @@ fn build_heartbeat(values: [u64; 32]) -> Heartbeat {
             grant_bytes_s: values[6] as u32,
             relay_quota_bytes_s: values[7] as u32,
             relay_delay_ms: values[8] as u16,
+            refused_lanes: (0..u16::from(values[17] as u8)).map(ValidatorIndex).collect(),
             received_slot: Some((incarnation, values[9])),
             needs_statements: values[10] > 1,
             is_subscribed: values[11] > 0,

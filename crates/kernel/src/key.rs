@@ -1,8 +1,9 @@
 //! A validator's private key. Outside this crate it signs everything except votes.
 
 use kiravale_types::{
-    Batch, BatchHeader, Complaint, Digest, FaultReport, LedgerMatch, Request, RequestContent,
-    RequestError, SecretKey, Signable, Signed, ValidatorIndex, Vote, VrfInput, VrfProof,
+    Batch, BatchHeader, Complaint, Digest, FaultReport, LedgerMatch, RelayAssignment, Request,
+    RequestContent, RequestError, SecretKey, Signable, Signed, ValidatorIndex, Vote, VrfInput,
+    VrfProof,
 };
 
 /// Each signed type has its own domain tag (R4), so no public method yields the signature of a vote.
@@ -25,6 +26,7 @@ trait Sealed {}
 impl Sealed for Complaint {}
 impl Sealed for FaultReport {}
 impl Sealed for LedgerMatch {}
+impl Sealed for RelayAssignment {}
 impl<T: Signable + Sealed> UnloggedStatement for T {}
 
 impl From<SecretKey> for ValidatorKey {

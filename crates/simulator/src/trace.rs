@@ -46,7 +46,7 @@ impl Trace {
 pub(crate) fn describe_event(event: &Event) -> Option<String> {
     Some(match event {
         Event::Message(peer, message) => format!("  <- v{peer} {}", describe_message(message)?),
-        Event::Batch(peer, batch) | Event::RelayRequest(peer, batch, _) => {
+        Event::Batch(peer, batch) | Event::RelayedBatch(peer, batch, _) => {
             format!("  <- v{peer} {}", describe_batch(batch.get_id()))
         }
         Event::Requests(requests) => format!("  receives {} requests", requests.len()),

@@ -14,7 +14,7 @@ use crate::evidence::Statement;
 use crate::limits::MAX_BATCH_BYTES;
 use crate::{
     Committee, DecodeError, Digest, Position, Request, SecretKey, Signable, Signature,
-    SignatureBatch, ValidatorIndex,
+    SignatureBatch, ValidatorIndex, ValidatorSet,
 };
 
 const VERSION: u8 = 1;
@@ -115,6 +115,21 @@ pub struct RunDigests {
 
 impl Signable for BatchSummary {
     const DOMAIN: &str = "kiravale/batch/v1";
+}
+
+/// The statement of a batch's owner that `relay` sends the batch to `recipients` (F7).
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize)]
+pub struct RelayAssignment {
+    /// The batch.
+    pub batch: BatchId,
+    /// The validator that forwards it.
+    pub relay: ValidatorIndex,
+    /// An honest owner names each validator in at most one assignment of a batch.
+    pub recipients: ValidatorSet,
+}
+
+impl Signable for RelayAssignment {
+    const DOMAIN: &str = "kiravale/relay-assignment/v1";
 }
 
 impl BatchId {

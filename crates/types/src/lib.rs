@@ -39,7 +39,9 @@ mod validator_set;
 mod vote;
 mod vrf;
 
-pub use batch::{Batch, BatchHeader, BatchId, BatchSummary, Incarnation, RunDigests};
+pub use batch::{
+    Batch, BatchHeader, BatchId, BatchSummary, Incarnation, RelayAssignment, RunDigests,
+};
 pub use block::{Block, BlockDraft, BlockInputs, Cut, Entry, Header};
 pub use certificate::{CertificateError, CertifiedHead, CommitCertificate};
 pub use chain_state::{Backoff, ChainState, Mode, RejoinRecord, ValidatorRecord};

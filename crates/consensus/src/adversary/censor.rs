@@ -22,7 +22,7 @@ impl Censor {
 impl Strategy for Censor {
     fn filter_event(&mut self, event: Event, _context: &mut Context) -> Option<Event> {
         self.rebuilder.observe_event(&event);
-        let is_censored = matches!(&event, Event::Batch(_, batch)
+        let is_censored = matches!(&event, Event::Batch(_, batch) | Event::RelayedBatch(_, batch, _)
             if self.is_sequencer && self.censored_validators.contains(&batch.get_id().owner));
         (!is_censored).then_some(event)
     }

@@ -7,7 +7,8 @@ use kiravale_types::{Batch, BatchHeader, BatchId, Digest};
 
 use super::rebuilder::push_bounded;
 use super::{Context, Strategy};
-use crate::{Action, Recipient};
+use crate::flow::sign_route;
+use crate::{Action, Recipient, RelayHeader, Route};
 
 const MAX_VARIANT_COUNT: usize = 256;
 
@@ -45,6 +46,12 @@ impl Strategy for EquivocateLane {
                 let variant = variant.unwrap_or_else(|| self.sign_variant(&batch, context));
                 for peer in context.list_peers(recipient) {
                     let batch = if context.is_in_first_half(peer) { &batch } else { &variant };
+                    let route = match route {
+                        Route::Relay(RelayHeader { recipients, .. }) => {
+                            sign_route(&context.config, *batch.get_id(), peer, recipients)
+                        }
+                        route => route,
+                    };
                     context.emit(Action::SendBatch(Recipient::One(peer), batch.clone(), route));
                 }
             }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use kiravale_types::{Batch, Incarnation, TokenBucket, ValidatorIndex, ValidatorSet};
 
+use super::forwarding::sign_route;
 use super::relay_groups::{Group, select_groups};
 use crate::environment::Environment;
 use crate::peers::select_lowest;
@@ -124,7 +125,7 @@ impl Dissemination {
         };
         for &Group { relay, members } in &groups {
             self.relay_quotas[relay.as_usize()].take_tokens(members.len() * byte_count, now);
-            let route = if members.is_empty() { Route::Direct } else { Route::Relay(members) };
+            let route = sign_route(&env.config, *batch.get_id(), relay, members);
             env.push_action(Action::SendBatch(Recipient::One(relay), batch.clone(), route));
         }
         self.deliveries.push_back(Delivery {

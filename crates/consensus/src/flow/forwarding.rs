@@ -1,26 +1,96 @@
-//! F7: this validator as a relay. It forwards within a quota for each owner.
+//! F7: a relay forwards within a quota for each owner, and a recipient limits the sum over all relays.
 
 use std::time::Duration;
 
-use kiravale_types::{Batch, Committee, TokenBucket, ValidatorIndex, ValidatorSet};
+use kiravale_types::{
+    Batch, BatchId, Committee, Cut, RelayAssignment, TokenBucket, ValidatorIndex, ValidatorSet,
+};
 
 use crate::environment::Environment;
 use crate::policy::{
-    BURSTING_LANE_COUNT, BUSY_BYTES_PER_S, MIN_COPY_COUNT, PREFERRED_COPY_FRACTION, RELAY_BURST,
+    BURSTING_LANE_COUNT, BUSY_BYTES_PER_S, MIN_COPY_COUNT, PREFERRED_COPY_FRACTION, RECEIVE_BURST,
+    RELAY_BURST, WINDOW_BATCH_COUNT,
 };
-use crate::{Action, Recipient, Route};
+use crate::recent_cache::RecentCache;
+use crate::{Action, Config, Recipient, RelayHeader, Route};
 
 pub(crate) struct Forwarding {
     /// By owner. Those of lanes that need no relay yet add up to more than `total`.
     quotas: Vec<TokenBucket>,
     total: TokenBucket,
+    /// By owner.
+    received_copies: Vec<ReceivedCopies>,
+}
+
+/// What the relays of one lane have sent to this validator.
+struct ReceivedCopies {
+    /// The relay of each of as many batches as a lane holds.
+    relays: RecentCache<BatchId, ValidatorIndex>,
+    /// Copies that the lane does not admit overdraw it.
+    rate: TokenBucket,
+}
+
+/// Returns the route of the owner's copy for `relay`.
+pub(crate) fn sign_route(
+    config: &Config,
+    batch: BatchId,
+    relay: ValidatorIndex,
+    recipients: ValidatorSet,
+) -> Route {
+    if recipients.is_empty() {
+        return Route::Direct;
+    }
+    let assignment = RelayAssignment { batch, relay, recipients };
+    Route::Relay(RelayHeader::sign_assignment(assignment, &config.committee, &config.key))
 }
 
 impl Forwarding {
     pub fn new(committee: &Committee) -> Self {
         // An owner learns of a lower quota only after a heartbeat and a message delay.
         let bucket = TokenBucket::new(0, 4 * RELAY_BURST);
-        Self { quotas: vec![bucket.clone(); committee.get_size()], total: bucket }
+        let create_copies = |_| ReceivedCopies {
+            relays: RecentCache::new(2 * WINDOW_BATCH_COUNT),
+            rate: TokenBucket::new(0, RECEIVE_BURST),
+        };
+        Self {
+            quotas: vec![bucket.clone(); committee.get_size()],
+            total: bucket,
+            received_copies: committee.iter_validators().map(create_copies).collect(),
+        }
+    }
+
+    /// Records a copy with a verified assignment. One that `relay` replays does not count, so only the
+    /// owner can cause its lane to be refused.
+    pub fn record_received_copy(
+        &mut self,
+        env: &mut Environment,
+        committed_cut: &Cut,
+        relay: ValidatorIndex,
+        batch: &Batch,
+    ) {
+        let (id, now) = (*batch.get_id(), env.get_time());
+        let copies = &mut self.received_copies[id.owner.as_usize()];
+        match copies.relays.get(&id) {
+            Some(&first_relay) if first_relay != relay => {
+                env.count_branch("relay_assigned_twice");
+                env.report_faulty(id.owner);
+            }
+            None if committed_cut.is_below(&id) => {
+                copies.relays.insert(id, relay, 1);
+                copies.rate.set_rate(env.grants.receive_rate, now);
+                copies.rate.take_tokens(batch.as_bytes().len(), now);
+            }
+            _ => {}
+        }
+    }
+
+    /// Returns [`crate::FlowReport::refused_lanes`].
+    pub fn list_refused_lanes(&self, env: &Environment) -> ValidatorSet {
+        let is_refused = |&owner: &ValidatorIndex| {
+            env.peers.is_ignored(owner)
+                || self.received_copies[owner.as_usize()].rate.get_ready_time() > env.get_time()
+        };
+        env.get_committee().iter_validators().filter(is_refused).collect()
     }
 
     pub fn get_quota(&self, owner: ValidatorIndex) -> u64 {
@@ -56,22 +126,27 @@ impl Forwarding {
         }
     }
 
-    /// Sends `batch` to `recipients`, the farthest first, unless its owner's quota is used up.
-    pub fn forward_batch(
-        &mut self,
-        env: &mut Environment,
-        batch: &Batch,
-        recipients: ValidatorSet,
-    ) {
-        let members = env.get_committee().iter_validators().collect();
-        let recipients = env.peers.sort_by_distance(recipients.intersection(members));
+    /// Sends `batch` to the recipients of `header` that accept its lane, the farthest first, unless its
+    /// owner's quota is used up.
+    pub fn forward_batch(&mut self, env: &mut Environment, batch: &Batch, header: RelayHeader) {
+        let is_recipient = |&peer: &ValidatorIndex| {
+            let report = env.peers.get_flow_report(peer);
+            header.recipients.contains(peer)
+                && report.is_none_or(|it| !it.refused_lanes.contains(batch.get_id().owner))
+        };
+        let recipients = env.get_committee().iter_validators().filter(is_recipient).collect();
+        let recipients = env.peers.sort_by_distance(recipients);
         let byte_count = recipients.len() * batch.as_bytes().len();
         if !self.try_charge(batch.get_id().owner, byte_count, env.get_time()) {
             return env.count_branch("relay_quota_exceeded");
         }
         env.count_branch("batch_forwarded");
         for peer in recipients.into_iter().rev() {
-            env.push_action(Action::SendBatch(Recipient::One(peer), batch.clone(), Route::Direct));
+            env.push_action(Action::SendBatch(
+                Recipient::One(peer),
+                batch.clone(),
+                Route::Relay(header),
+            ));
         }
     }
 

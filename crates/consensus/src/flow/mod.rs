@@ -12,7 +12,7 @@ use kiravale_types::Batch;
 pub use self::backlog::Backlogs;
 pub(crate) use self::backlog::{BacklogMeter, Job};
 pub(crate) use self::dissemination::Dissemination;
-pub(crate) use self::forwarding::Forwarding;
+pub(crate) use self::forwarding::{Forwarding, sign_route};
 pub(crate) use self::grants::{Grants, get_reserved_rate};
 use crate::policy::SIGNATURE_COST_BYTES;
 

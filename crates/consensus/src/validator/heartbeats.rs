@@ -84,6 +84,7 @@ impl Validator {
             grant_bytes_s: saturate_rate(env.grants.own_grant),
             relay_quota_bytes_s: saturate_rate(self.forwarding.get_quota(peer)),
             relay_delay_ms: relay_delay.as_millis().try_into().unwrap_or(u16::MAX),
+            refused_lanes: self.forwarding.list_refused_lanes(env),
             received_slot: lanes.find_received_slot(chain.get_committed(), peer),
             needs_statements: needs_statements(env),
             is_subscribed: !self.catch_up.is_active()

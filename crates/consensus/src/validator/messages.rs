@@ -1,4 +1,4 @@
-//! Routes a peer's control message to the part of the core that handles it.
+//! Routes a peer's control messages and batches to the part of the core that handles them.
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
@@ -12,7 +12,7 @@ use super::Validator;
 use crate::fetcher::MAX_FETCH_ITEM_COUNT;
 use crate::instance::Context;
 use crate::policy::{COPY_BURST, MAX_CHAIN_BYTES, MAX_CHAIN_LENGTH, TARGET_BACKLOG};
-use crate::{Action, FetchItem, Message, Recipient, Route};
+use crate::{Action, FetchItem, Message, Recipient, RelayHeader, Route};
 
 impl Validator {
     pub(super) fn handle_peer_message(&mut self, from: ValidatorIndex, message: Message) {
@@ -81,6 +81,43 @@ impl Validator {
             }
             Message::Vote(vote) if vote.signer != from => env.report_faulty(from),
             message => self.route_to_instance(from, message),
+        }
+    }
+
+    /// Returns whether the batch is new and was stored. `is_assigned` states that its owner has made
+    /// `from` its relay.
+    pub(super) fn handle_batch(
+        &mut self,
+        from: ValidatorIndex,
+        batch: &Batch,
+        is_assigned: bool,
+    ) -> bool {
+        let Context { env, lanes, chain, evidence, .. } = &mut self.context;
+        evidence.inspect_batch(env, chain.get_committed(), lanes, batch);
+        lanes.handle_batch(env, from, batch, is_assigned)
+    }
+
+    /// F7: this validator is the relay if `from` is the owner, and otherwise a recipient.
+    pub(super) fn handle_relayed_batch(
+        &mut self,
+        from: ValidatorIndex,
+        batch: &Batch,
+        header: RelayHeader,
+    ) {
+        let Context { env, chain, .. } = &mut self.context;
+        let (id, own_index) = (*batch.get_id(), env.config.own_index);
+        let relay = if from == id.owner { own_index } else { from };
+        let is_valid = (relay == own_index || header.recipients.contains(own_index))
+            && header.verify_assignment(env.get_committee(), id, relay);
+        if !env.require_valid(from, is_valid) {
+            return;
+        }
+        if relay == from {
+            self.forwarding.record_received_copy(env, &chain.get_committed().cut, relay, batch);
+            self.handle_batch(from, batch, true);
+        } else if self.handle_batch(from, batch, false) {
+            // A repeated batch, or one beyond the grant, would use the uplink at no cost to its owner.
+            self.forwarding.forward_batch(&mut self.context.env, batch, header);
         }
     }
 

@@ -290,8 +290,8 @@ impl Cluster {
         };
         let event = match (Rc::unwrap_or_clone(payload), route) {
             (Payload::Message(message), _) => Event::Message(sender, message),
-            (Payload::Batch(batch), Route::Relay(peers)) => {
-                Event::RelayRequest(sender, batch, peers)
+            (Payload::Batch(batch), Route::Relay(header)) => {
+                Event::RelayedBatch(sender, batch, header)
             }
             (Payload::Batch(batch), _) => Event::Batch(sender, batch),
         };

@@ -53,9 +53,7 @@ impl Item {
     pub(super) fn into_event(self, sender: ValidatorIndex) -> Event {
         match self {
             Self::Message(message) => Event::Message(sender, Rc::unwrap_or_clone(message)),
-            Self::Batch(batch, Route::Relay(recipients)) => {
-                Event::RelayRequest(sender, batch, recipients)
-            }
+            Self::Batch(batch, Route::Relay(header)) => Event::RelayedBatch(sender, batch, header),
             Self::Batch(batch, _) => Event::Batch(sender, batch),
         }
     }

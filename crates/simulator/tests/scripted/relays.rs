@@ -4,9 +4,9 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use kiravale_consensus::{Event, Route};
+use kiravale_consensus::{Event, RelayHeader, Route};
 use kiravale_simulator::{NodeId, Packet, Payload, Settings, Verdict};
-use kiravale_types::{Batch, Epoch, ValidatorIndex, ValidatorSet};
+use kiravale_types::{Batch, Epoch, RelayAssignment, ValidatorIndex, ValidatorSet};
 
 use crate::invalid_blocks::sign_batch;
 use crate::script::{Outcome, Script, run_with_settings};
@@ -40,7 +40,7 @@ fn relay_that_forwards_nothing_is_avoided() {
         let relay = Rc::new(Cell::new(None));
         let last_relay = relay.clone();
         script.set_filter(move |packet| {
-            if matches!(packet.route, Route::Relay(_)) {
+            if packet.source == owner && matches!(packet.route, Route::Relay(_)) {
                 last_relay.set(Some(packet.destination));
             }
             Verdict::Deliver
@@ -49,8 +49,9 @@ fn relay_that_forwards_nothing_is_avoided() {
         let z = relay.get().unwrap();
         let mut request_counts = Vec::new();
         for _ in 0..2 {
-            let is_request =
-                move |it: &Packet| it.destination == z && matches!(it.route, Route::Relay(_));
+            let is_request = move |it: &Packet| {
+                (it.source, it.destination) == (owner, z) && matches!(it.route, Route::Relay(_))
+            };
             let request_count = count_batches(script, is_request, move |it| it.source == z);
             send_busy_load(script, owner, 200)?;
             request_counts.push(request_count.get());
@@ -67,13 +68,21 @@ fn faulty_owner_cannot_fill_the_uplink_of_a_relay() {
         script.mark_faulty(z);
         let request = script.create_request();
         let mut batch = sign_batch(script, z, None, &[]);
+        let key = script.get_consortium().validator_keys[z].clone().into();
         let recipients: ValidatorSet = (0..256).map(ValidatorIndex).collect();
         let copy_count = count_batches(script, move |it| it.source == relay, |_| true);
         for _ in 0..3000 {
             batch = sign_batch(script, z, Some(&batch), std::slice::from_ref(&request));
+            let assignment = RelayAssignment {
+                batch: *batch.get_id(),
+                relay: ValidatorIndex(relay as u16),
+                recipients,
+            };
+            let header =
+                RelayHeader::sign_assignment(assignment, &script.get_consortium().committee, &key);
             script.push_event(
                 relay,
-                Event::RelayRequest(ValidatorIndex(z as u16), batch.clone(), recipients),
+                Event::RelayedBatch(ValidatorIndex(z as u16), batch.clone(), header),
             );
             script.run_for_ms(1)?;
         }

@@ -79,7 +79,7 @@ impl<'a> StageTrace<'a> {
             Event::Requests(requests) if !requests.is_empty() => {
                 self.queued_requests.push_back((requests.len(), queued_at));
             }
-            Event::Batch(_, batch) | Event::RelayRequest(_, batch, _) => {
+            Event::Batch(_, batch) | Event::RelayedBatch(_, batch, _) => {
                 self.arrivals.entry(batch.get_id().digest).or_insert(queued_at);
             }
             Event::BatchVerified { id, .. } => {

@@ -4,9 +4,9 @@ use std::collections::HashMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use kiravale_consensus::{Announcement, FetchItem, Message, Route};
+use kiravale_consensus::{Announcement, FetchItem, Message, RelayHeader, Route};
 use kiravale_types::{
-    Batch, BatchHeader, BatchId, Digest, Incarnation, ValidatorIndex, ValidatorSet,
+    Batch, BatchHeader, BatchId, Digest, Incarnation, RelayAssignment, ValidatorIndex, ValidatorSet,
 };
 
 use super::{Audience, Chain, Delivery, Effect, Item, Padding, Succession, convert_ms};
@@ -88,10 +88,17 @@ impl Process {
             Delivery::WithoutFirst => drop(batches.remove(0)),
             Delivery::OnlyLast => drop(batches.drain(..batches.len() - 1)),
         }
-        for target in targets.iter() {
-            let others = env.coalition.honest.iter().copied().filter(|&it| it != target).collect();
-            let route = if chain.is_relayed { Route::Relay(others) } else { Route::Direct };
-            self.queue_batches([target].into_iter().collect(), &batches, route, env);
+        let key = env.consortium.validator_keys[actor.validator.as_usize()].clone().into();
+        for relay in targets.iter() {
+            let recipients =
+                env.coalition.honest.iter().copied().filter(|&it| it != relay).collect();
+            for batch in batches.chunks(1) {
+                let assignment = RelayAssignment { batch: *batch[0].get_id(), relay, recipients };
+                let sign_header =
+                    || RelayHeader::sign_assignment(assignment, &env.consortium.committee, &key);
+                let route = chain.is_relayed.then(sign_header).map_or(Route::Direct, Route::Relay);
+                self.queue_batches([relay].into_iter().collect(), batch, route, env);
+            }
         }
         self.flush_outbox(env);
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kiravale_consensus::{
     Action, Adversary, Backlogs, Config, Event, Message, Now, Recipient, Record, RecoveredState,
-    Status, Validator,
+    Route, Status, Validator,
 };
 use kiravale_types::{Timestamp, ValidatorIndex};
 
@@ -114,7 +114,7 @@ impl Process {
         }
         let mut cost = costs::CORE_ROUND.compute_time(core.events.len(), 0);
         for (event, arrived_at) in std::mem::take(&mut core.events) {
-            if matches!(event, Event::Batch(..)) {
+            if matches!(event, Event::Batch(..) | Event::RelayedBatch(..)) {
                 core.input_backlog = core.input_backlog.max(time - arrived_at);
             }
             cost += compute_verification_time(&event, env);
@@ -186,6 +186,7 @@ fn compute_verification_time(event: &Event, env: &Environment) -> Duration {
         Event::Batch(sender, batch) if *sender != batch.get_id().owner => {
             return costs::VERIFY_SINGLE;
         }
+        Event::RelayedBatch(..) => return costs::VERIFY_SINGLE,
         _ => return Duration::ZERO,
     };
     // A relayed copy is in the cache of verified signatures.
@@ -204,6 +205,9 @@ fn compute_signing_time(action: &Action, own_index: ValidatorIndex) -> Duration 
         }
         Action::Log(Record::Batch(batch)) if batch.get_id().owner == own_index => {
             costs::SIGN.compute_time(1, batch.as_bytes().len())
+        }
+        Action::SendBatch(_, batch, Route::Relay(_)) if batch.get_id().owner == own_index => {
+            costs::SIGN.compute_time(1, 0)
         }
         _ => Duration::ZERO,
     }
