@@ -114,6 +114,8 @@ pub struct FlowReport {
     pub relay_delay_ms: u16,
     /// The owners whose batches no relay may forward to the sender.
     pub refused_lanes: ValidatorSet,
+    /// The owners whose batches the sender has recently fetched, and whose holders it needs to know (L3).
+    pub fetched_lanes: ValidatorSet,
     /// The incarnation and sequence number up to which the sender has the receiver's lane.
     pub received_slot: Option<(Incarnation, u64)>,
     /// Whether the sender uses others' verifications instead of verifying every batch (L4).

@@ -126,8 +126,6 @@ pub const UNAVAILABLE_BYTES: usize = 4 << 20;
 pub const PROCESSING_MARGIN: Duration = ms(100);
 /// How long leaders order only available batches, after a missed deadline.
 pub const AVAILABLE_ONLY_DURATION: Duration = ms(5000);
-/// The range of the same for one lane after late data. It doubles with each repetition.
-pub const LATE_LANE_PENALTIES: [Duration; 2] = [ms(500), ms(16_000)];
 /// A validator that catches up over more blocks leaves the bandwidth of new batches to that (F4).
 pub const SUBSCRIBED_BLOCK_COUNT: u64 = 128;
 /// How long a batch that nothing uses is safe from eviction out of a full lane.
@@ -154,16 +152,20 @@ pub const OWNER_FETCH_DELAY: Duration = ms(400);
 pub const MAX_FETCH_DELAY_FACTOR: u32 = 6;
 /// The wait for an answer, beyond the holder's round trip.
 pub const FETCH_MARGIN: Duration = ms(50);
+/// The penalty of a holder that did not answer decays in this multiple of its length.
+pub const HOLDER_PENALTY_DECAY_FACTOR: u32 = 50;
 /// How many holders are asked for a chain at once, after the nearest one and the leader.
 pub const CHAIN_FAN_OUT: usize = 3;
 /// The pause before holders that did not answer are asked again.
 pub const FETCH_RETRY_DELAY: Duration = ms(200);
+/// How long heartbeats report a lane after a fetch has delivered one of its batches.
+pub const FETCH_REPORT_DURATION: Duration = ms(1000);
 /// A fetch that no rule requests again within this time is dropped.
 pub const FETCH_LIFETIME: Duration = ms(2000);
 /// The part of the batches' uplink that f peers together can use by fetching.
 pub const ANSWER_UPLINK_FRACTION: f64 = 0.5;
-/// The range of what one peer may fetch. The highest rate repairs all lanes at peak load.
-pub const ANSWER_BYTES_PER_S: [u64; 2] = [1 << 20, 32 << 20];
+/// The most that one peer may fetch. It repairs all lanes at peak load.
+pub const MAX_ANSWER_BYTES_PER_S: u64 = 32 << 20;
 /// How far a peer may fetch ahead of that rate.
 pub const ANSWER_BURST: Duration = ms(1000);
 /// The least that an answer costs, for its processing.
@@ -193,8 +195,6 @@ pub const MAX_PREMATURE_STEP_GROWTH: Duration = ms(2600);
 pub const FAILING_VIEW_DELAY: Duration = ms(250);
 /// How long one premature timeout keeps the timeouts doubled.
 pub const PREMATURE_TIMEOUT_MEMORY: Duration = ms(20_000);
-/// B5: the margin, beyond two round trips, before an available batch counts as omitted.
-pub const OMISSION_MARGIN: Duration = ms(380);
 /// H4: limits the sequencer's view, because round trips from before a network fault ended can make
 /// the progress timeout 4 s.
 pub const MAX_HANDOVER_DURATION: Duration = ms(1500);

@@ -5,14 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kiravale_consensus::{
-    Action, BftProposal, Config, Event, FetchItem, FlowReport, Heartbeat, Message, Now, Parameters,
-    Record, RecoveredState, RelayHeader, StateRecord, Validator,
+    Action, Announcement, BftProposal, Config, Event, FetchItem, FlowReport, Heartbeat, Message,
+    Now, Parameters, Record, RecoveredState, RelayHeader, StateRecord, Validator,
 };
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::limits::DEFAULT_LANE_QUOTA_BYTES;
 use kiravale_types::{
-    Batch, BatchHeader, Block, BlockInputs, ChainState, Digest, Epoch, Header, Height, Incarnation,
-    RelayAssignment, Timestamp, ValidatorIndex, View, Vote, VoteKind,
+    Batch, BatchHeader, BatchId, Block, BlockInputs, ChainState, Digest, Epoch, Header, Height,
+    Incarnation, RelayAssignment, Timestamp, ValidatorIndex, View, Vote, VoteKind,
 };
 
 const NONCE: [u8; 16] = [1; 16];
@@ -46,6 +46,63 @@ fn batches_of_a_built_block_are_evicted_only_after_a_conflicting_commit() {
     let state = ChainState { header, head: header.compute_hash(), ..genesis };
     core.run_step([Event::CaughtUp(head.into(), state.into())]);
     assert!(core.is_proposed_batch_admitted(header, ValidatorIndex(3)));
+}
+
+/// The built block has failed, and no conflicting one can commit without this validator.
+#[test]
+fn full_reserve_admits_a_limited_part_of_the_next_block() {
+    let consortium = TestConsortium::new(4, 0);
+    let genesis = ChainState::new_genesis(&consortium.committee).header;
+    let [held, needed] = [9, 1].map(|it| sign_chain(&consortium, it, FULL_LANE_BATCH_COUNT));
+    let [built_block, block] = [&held, &needed].map(|it| build_block(genesis, it.last().unwrap()));
+    let records = held.into_iter().map(Record::Batch);
+    let records = records.chain([Record::State(StateRecord::Block(built_block))]);
+    let mut core = Core::start(consortium, None, records.collect());
+    let head = Message::Head(core.consortium.certify_header(block.header).into());
+    for message in [head, Message::Block(block)] {
+        core.run_step([Event::Message(OWNER, message)]);
+    }
+    let actions = core.run_step(needed.into_iter().rev().map(|it| Event::Batch(OWNER, it)));
+    let admitted_count = list_logged_batches(actions).len();
+    assert!((64..200).contains(&admitted_count), "admitted_count is {admitted_count}");
+}
+
+#[test]
+fn ids_that_f_peers_invent_take_at_most_one_full_lane() {
+    let mut core = Core::start(TestConsortium::new(31, 0), None, Vec::new());
+    let id = *sign_chain(&core.consortium, 1, 1)[0].get_id();
+    let item_count = core.validator.count_buffered_items();
+    core.run_step((2..12).map(|peer: u16| {
+        let sequences = (u64::from(peer) << 16..).take(2 * FULL_LANE_BATCH_COUNT);
+        let announce =
+            |sequence| Announcement { id: BatchId { sequence, ..id }, is_verified: true };
+        Event::Message(
+            ValidatorIndex(peer),
+            Message::Announcements(sequences.map(announce).collect()),
+        )
+    }));
+    let added_count = core.validator.count_buffered_items() - item_count;
+    assert!((1..=FULL_LANE_BATCH_COUNT).contains(&added_count), "added_count is {added_count}");
+}
+
+#[test]
+fn fetches_of_one_or_f_peers_get_up_to_half_of_a_slow_uplink() {
+    for peer_count in [1, 10] {
+        let consortium = TestConsortium::new(31, 0);
+        let batches = sign_chain(&consortium, 1, 64);
+        let fetch = Message::Fetch(vec![FetchItem::Chain(*batches[63].get_id(), 63)]);
+        let records = batches.into_iter().map(Record::Batch).collect();
+        let mut core = Core::start(consortium, NonZeroU32::new(1), records);
+        let events = (1..=peer_count).map(|it| Event::Message(ValidatorIndex(it), fetch.clone()));
+        let get_sent_bytes = |action| match action {
+            Action::SendBatch(_, batch, _) => batch.as_bytes().len(),
+            _ => 0,
+        };
+        let actions = (0..80).flat_map(|_| core.run_step(events.clone()));
+        // The uplink carries 1,000,000 bytes in these 8 s.
+        let sent_bytes: usize = actions.map(get_sent_bytes).sum();
+        assert!((250_000..500_000).contains(&sent_bytes), "sent_bytes is {sent_bytes}");
+    }
 }
 
 #[test]
@@ -231,6 +288,7 @@ fn build_heartbeat(values: [u64; 32]) -> Heartbeat {
             relay_quota_bytes_s: values[7] as u32,
             relay_delay_ms: values[8] as u16,
             refused_lanes: (0..u16::from(values[17] as u8)).map(ValidatorIndex).collect(),
+            fetched_lanes: (0..u16::from(values[18] as u8)).map(ValidatorIndex).collect(),
             received_slot: Some((incarnation, values[9])),
             needs_statements: values[10] > 1,
             is_subscribed: values[11] > 0,

@@ -6,7 +6,9 @@ use crate::ValidatorIndex;
 use crate::limits::MAX_VALIDATOR_COUNT;
 
 /// A set of validators. Inserted indexes must be below [`MAX_VALIDATOR_COUNT`].
-#[derive(Default, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
 pub struct ValidatorSet([u64; MAX_VALIDATOR_COUNT / 64]);
 
 impl ValidatorSet {

@@ -3,12 +3,11 @@
 use std::sync::Arc;
 
 use kiravale_kernel::{JustifiedProposal, Verified};
-use kiravale_types::{BatchId, ChainState, EntryKind, View, Vote, VoteKind};
+use kiravale_types::{ChainState, EntryKind, View, Vote, VoteKind};
 
 use super::Bft;
 use crate::BftProposal;
 use crate::instance::Context;
-use crate::policy::OMISSION_MARGIN;
 use crate::readiness::{NotReady, Readiness, require_condition};
 use crate::switch_policy::is_seal_acceptable;
 
@@ -44,7 +43,7 @@ impl Bft {
         let justified =
             context.voter.check_proposal(&self.certificates, proposal, &parent, init_history)?;
         let Some(block) = block else {
-            return self.check_omission(context, &parent, &[]).map(|()| (justified, parent));
+            return Ok((justified, parent));
         };
         let timestamp = block.header.timestamp;
         let failed_leader = self.get_failed_leader((parent_view, view), &parent);
@@ -54,35 +53,11 @@ impl Bft {
         )?;
         if let Ok(seal) = proposal.decode_system_entry(EntryKind::Seal) {
             require_condition(is_seal_acceptable(context, &parent, timestamp, &seal))?;
-        } else if block.inputs.system_entry.is_none() || init_history.is_some() {
-            self.check_omission(context, &parent, &block.inputs.tips)?;
         }
         let Context { env, lanes, chain, .. } = context;
         chain.tree.insert_block(env, head, block);
         let notarize_vote = Vote { kind: VoteKind::Notarize, digest: head, ..vote.body };
         let is_voted = self.certificates.get_notarize_votes().has_honest_vote(env, &notarize_vote);
         Ok((justified, chain.tree.resolve_block(env, lanes, head, holders, is_voted)?))
-    }
-
-    /// B5. The age counts up to the view's start, so a proposer's build time does not add to it.
-    /// An open view is exempt (B6): voters that disagree about one proposal would split their votes.
-    fn check_omission(
-        &self,
-        context: &mut Context,
-        parent: &ChainState,
-        tips: &[BatchId],
-    ) -> Readiness<()> {
-        let peers = &context.env.peers;
-        let margin = 2 * context.env.timing.quorum_round_trip + OMISSION_MARGIN;
-        let available_at = self.current.entered_at.checked_sub(margin);
-        let is_omitted = !self.current.is_open
-            && !self.is_chain_closed(context, parent)
-            && available_at.is_some_and(|time| {
-                context.lanes.is_batch_omitted(&parent.cut, tips, time, peers.get_healthy())
-            });
-        if is_omitted {
-            context.env.count_branch("proposal_omits_batch");
-        }
-        require_condition(!is_omitted)
     }
 }

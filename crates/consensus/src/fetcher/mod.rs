@@ -34,6 +34,8 @@ type LaneKey = (ValidatorIndex, bool);
 struct Fetch {
     holders: ValidatorSet,
     asked: ValidatorSet,
+    /// The holders that were asked last, until their timeout.
+    awaited: ValidatorSet,
     request_count: u32,
     /// The shortest delay that a rule has asked for, and since when it counts.
     delay: (Duration, Duration),
@@ -70,6 +72,7 @@ impl Fetcher {
         let fetch = self.fetches.entry(item).or_insert(Fetch {
             holders,
             asked: ValidatorSet::default(),
+            awaited: ValidatorSet::default(),
             request_count: 0,
             delay: (delay, now),
             due_at: now + delay,
@@ -108,9 +111,9 @@ impl Fetcher {
         }
     }
 
-    /// Records that the answer for a chain in the lane of `owner` is arriving.
-    pub fn record_answer(&mut self, owner: ValidatorIndex, now: Duration) {
-        let timeout_at = self.lane_timeouts.entry((owner, true)).or_default();
+    /// Records that the answer to the request for `lane` is arriving.
+    pub fn record_answer(&mut self, lane: LaneKey, now: Duration) {
+        let timeout_at = self.lane_timeouts.entry(lane).or_default();
         *timeout_at = (now + FETCH_DELAY).min(*timeout_at);
         self.deadline = self.deadline.min(now + FETCH_DELAY);
     }
@@ -148,6 +151,9 @@ impl Fetcher {
         }
         self.fetches.retain(|_, fetch| now < fetch.expires_at);
         self.deadline = Duration::MAX;
+        let timed_out = self.fetches.values_mut().filter(|fetch| fetch.timeout_at <= now);
+        let silent_holders = timed_out.flat_map(|fetch| std::mem::take(&mut fetch.awaited).iter());
+        self.selector.record_timeouts(peers, silent_holders.collect(), now);
         let mut new_timeouts = BTreeMap::new();
         for (item, fetch) in &mut self.fetches {
             let lane = get_lane_key(item);
@@ -157,7 +163,7 @@ impl Fetcher {
                 self.deadline = self.deadline.min(fetch.due_at.max(timeout_at));
                 continue;
             }
-            for peer in fetch.select_holders(item, peers, &mut self.selector, max_round_trip, now) {
+            for peer in fetch.select_holders(item, peers, &self.selector, max_round_trip, now) {
                 if let Some(lane) = lane {
                     let timeout_at = new_timeouts.entry(lane).or_insert(fetch.timeout_at);
                     *timeout_at = fetch.timeout_at.min(*timeout_at);
@@ -185,7 +191,7 @@ impl Fetch {
         &mut self,
         item: &FetchItem,
         peers: &Peers,
-        selector: &mut HolderSelector,
+        selector: &HolderSelector,
         max_round_trip: Duration,
         now: Duration,
     ) -> Vec<ValidatorIndex> {
@@ -193,12 +199,11 @@ impl Fetch {
             return Vec::new();
         }
         let candidates = self.holders.difference(self.asked);
-        let holders = selector.select_holders(peers, item, candidates, self.request_count);
+        let holders = selector.select_holders(peers, item, candidates, self.request_count, now);
         let round_trip = holders.iter().map(|&peer| peers.get_round_trip(peer)).max();
         let margin = match item {
-            FetchItem::Batch(_) => FETCH_RETRY_DELAY,
             // An answer that is late because it is large still arrives.
-            FetchItem::Chain(..) => {
+            FetchItem::Batch(_) | FetchItem::Chain(..) => {
                 (FETCH_MARGIN * (self.request_count + 1)).min(FETCH_RETRY_DELAY)
             }
             _ => FETCH_MARGIN,
@@ -212,7 +217,8 @@ impl Fetch {
             return Vec::new();
         }
         if let Some(timeout) = timeout {
-            self.asked = self.asked.union(holders.iter().copied().collect());
+            self.awaited = holders.iter().copied().collect();
+            self.asked = self.asked.union(self.awaited);
             self.request_count += 1;
             (self.due_at, self.timeout_at) = (now + timeout, now + timeout);
         } else {

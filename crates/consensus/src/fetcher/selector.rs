@@ -1,60 +1,74 @@
 //! F6: which holders a request goes to.
 
-use kiravale_types::{Digest, ValidatorIndex, ValidatorSet};
+use std::time::Duration;
+
+use kiravale_types::{ValidatorIndex, ValidatorSet};
 
 use crate::peers::Peers;
-use crate::policy::CHAIN_FAN_OUT;
+use crate::policy::{CHAIN_FAN_OUT, FETCH_MARGIN, HOLDER_PENALTY_DECAY_FACTOR, MAX_ROUND_TRIP};
 use crate::{Config, FetchItem};
 
 pub(crate) struct HolderSelector {
     pub leader: Option<ValidatorIndex>,
     weak_quorum: usize,
-    /// The state of the random draws.
-    seed: Digest,
+    /// By peer, when the penalty for its unanswered requests has decayed to zero.
+    penalties_expire_at: Vec<Duration>,
 }
 
 impl HolderSelector {
-    pub fn new(config: &Config) -> Self {
-        let seed = Digest::hash_bytes(&config.start_nonce);
-        Self { leader: None, weak_quorum: config.committee.get_weak_quorum(), seed }
+    pub fn new(Config { committee, .. }: &Config) -> Self {
+        Self {
+            leader: None,
+            weak_quorum: committee.get_weak_quorum(),
+            penalties_expire_at: vec![Duration::ZERO; committee.get_size()],
+        }
+    }
+
+    /// Makes each of `holders` count as farther away. Near holders that never answer would otherwise
+    /// delay every fetch.
+    pub(super) fn record_timeouts(&mut self, peers: &Peers, holders: ValidatorSet, now: Duration) {
+        for holder in holders.iter() {
+            let penalty =
+                2 * self.get_penalty(holder, now) + peers.get_round_trip(holder) + FETCH_MARGIN;
+            self.penalties_expire_at[holder.as_usize()] =
+                now + HOLDER_PENALTY_DECAY_FACTOR * penalty.min(MAX_ROUND_TRIP);
+        }
     }
 
     /// Returns those of `candidates` to ask for `item` after `request_count` unanswered requests.
     ///
     /// The first two requests go to one holder each. A small item is then asked of f + 1, so of an
-    /// honest one. That many copies of batches would fill the link and make every later answer late,
-    /// so their holders are drawn at random, and over half of a quorum's are honest.
+    /// honest one. That many copies of batches would fill the link and make every later answer late.
     pub(super) fn select_holders(
-        &mut self,
+        &self,
         peers: &Peers,
         item: &FetchItem,
         candidates: ValidatorSet,
         request_count: u32,
+        now: Duration,
     ) -> Vec<ValidatorIndex> {
-        let mut holders = peers.sort_by_distance(candidates);
-        let fan_out = match item {
-            FetchItem::Batch(id) | FetchItem::Chain(id, _) => {
-                if request_count == 0 {
-                    // A batch is late because its owner is faulty, or because that uplink is full.
-                    holders.sort_by_key(|&holder| holder == id.owner);
-                } else {
-                    self.shuffle_holders(peers, &mut holders);
-                }
-                if matches!(item, FetchItem::Chain(..)) { CHAIN_FAN_OUT } else { 1 }
+        // A batch is late because its owner is faulty, or because that uplink is full. An honest leader
+        // holds all that it proposes.
+        let (first, last, fan_out) = match item {
+            FetchItem::Batch(id) => (None, Some(id.owner), 1),
+            FetchItem::Chain(id, _) => {
+                (self.leader.filter(|_| request_count > 0), Some(id.owner), CHAIN_FAN_OUT)
             }
-            _ => self.weak_quorum,
+            _ => (None, None, self.weak_quorum),
         };
+        let mut holders = peers.sort_by_distance(candidates);
+        holders.sort_by_key(|&holder| {
+            let penalty = self.get_penalty(holder, now);
+            let is_usable = peers.get_alive().contains(holder) && !peers.is_ignored(holder);
+            let is_first = Some(holder) == first && penalty.is_zero();
+            (!is_usable, !is_first, Some(holder) == last, peers.get_round_trip(holder) + penalty)
+        });
         holders.truncate(if request_count < 2 { 1 } else { fan_out });
         holders
     }
 
-    /// The leader comes first, because it holds all that it proposes. Peers see the start nonce, so the
-    /// arrival times of their messages make the order unpredictable.
-    fn shuffle_holders(&mut self, peers: &Peers, holders: &mut [ValidatorIndex]) {
-        holders.sort_by_cached_key(|&holder| {
-            let heard_at = peers.get_heard_at(holder).as_nanos().to_le_bytes();
-            self.seed = Digest::hash_parts(&[&self.seed.0, &heard_at]);
-            (!peers.get_alive().contains(holder), Some(holder) != self.leader, self.seed)
-        });
+    fn get_penalty(&self, holder: ValidatorIndex, now: Duration) -> Duration {
+        self.penalties_expire_at[holder.as_usize()].saturating_sub(now)
+            / HOLDER_PENALTY_DECAY_FACTOR
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use kiravale_types::{BatchId, ValidatorSet};
 
 use crate::environment::Environment;
-use crate::{Announcement, Message, Recipient};
+use crate::{Announcement, FlowReport, Message, Recipient};
 
 const MAX_ANNOUNCEMENTS_PER_MESSAGE: usize = 4096;
 
@@ -14,7 +14,7 @@ const MAX_ANNOUNCEMENTS_PER_MESSAGE: usize = 4096;
 pub(super) struct Announcer {
     /// Held batches to announce to every peer.
     broadcasts: BTreeSet<BatchId>,
-    /// Held batches to announce to the proposers alone.
+    /// Held batches to announce to the proposers, and to the peers that fetch their lane.
     receipts: BTreeSet<BatchId>,
     /// Verified batches, for the peers that need statements.
     statements: BTreeSet<BatchId>,
@@ -43,14 +43,16 @@ impl Announcer {
         let announce_at = env.get_time() + env.timing.pacing_interval * 5 / 4;
         let Self { broadcasts, receipts, statements, .. } =
             std::mem::replace(self, Self { announce_at, ..Self::default() });
-        // By whether the peer is a proposer, and whether it needs statements.
+        // By the lanes whose receipts the peer gets, and whether it needs statements.
         let mut entry_lists = BTreeMap::new();
+        let all_lanes: ValidatorSet = env.get_committee().iter_validators().collect();
         for peer in env.get_committee().iter_validators() {
-            let is_proposer = proposers.contains(peer);
-            let needs_statements =
-                env.peers.get_flow_report(peer).is_some_and(|it| it.needs_statements);
-            let entries = entry_lists.entry((is_proposer, needs_statements)).or_insert_with(|| {
-                let held = broadcasts.iter().chain(receipts.iter().filter(|_| is_proposer));
+            let FlowReport { fetched_lanes, needs_statements, .. } =
+                env.peers.get_flow_report(peer).copied().unwrap_or_default();
+            let lanes = if proposers.contains(peer) { all_lanes } else { fetched_lanes };
+            let entries = entry_lists.entry((lanes, needs_statements)).or_insert_with(|| {
+                let held =
+                    broadcasts.iter().chain(receipts.iter().filter(|id| lanes.contains(id.owner)));
                 let verified = statements.iter().filter(|_| needs_statements);
                 let entries = held.map(|&id| (id, false)).chain(verified.map(|&id| (id, true)));
                 Vec::from_iter(BTreeMap::from_iter(entries))

@@ -7,7 +7,8 @@ use kiravale_types::{Batch, BatchId, Digest, ValidatorIndex, ValidatorSet};
 use super::Lanes;
 use crate::environment::Environment;
 use crate::policy::{
-    BATCH_FETCH_DELAY, MAX_CHAIN_LENGTH, NEEDED_BATCH_FETCH_DELAY, OWNER_FETCH_DELAY,
+    BATCH_FETCH_DELAY, FETCH_REPORT_DURATION, MAX_CHAIN_LENGTH, NEEDED_BATCH_FETCH_DELAY,
+    OWNER_FETCH_DELAY,
 };
 use crate::{Announcement, FetchItem, Record};
 
@@ -35,7 +36,7 @@ impl Lanes {
         }
         let lane = &mut self.lanes[id.owner.as_usize()];
         let is_admitted = if chain_fetch.is_some() {
-            lane.make_room(env) || lane.has_reserve()
+            lane.make_room(env) || lane.try_use_reserve(env, batch)
         } else if was_announced && is_leader && lane.has_honest_holder(env, &id) {
             lane.make_room(env)
         } else {
@@ -50,8 +51,8 @@ impl Lanes {
             env.count_branch("batch_refused");
             return false;
         }
-        if chain_fetch.is_some() {
-            env.fetcher.record_answer(id.owner, now);
+        if chain_fetch.is_some() || (was_announced && from != id.owner && !is_assigned) {
+            env.fetcher.record_answer((id.owner, chain_fetch.is_some()), now);
         }
         env.grants.record_received_batch(batch);
         self.store(env, batch.clone());
@@ -60,9 +61,13 @@ impl Lanes {
             env.count_branch("batch_relayed");
         }
         // The lane's route delivers, so its later batches are queued behind this one and not lost.
-        let (last, due_at) = (BatchId { sequence: u64::MAX, ..id }, now + BATCH_FETCH_DELAY);
-        env.fetcher.postpone(FetchItem::Batch(id)..=FetchItem::Batch(last), due_at);
-        env.fetcher.postpone(FetchItem::Chain(id, 0)..=FetchItem::Chain(last, 0), due_at);
+        if from == id.owner || is_assigned {
+            let (last, due_at) = (BatchId { sequence: u64::MAX, ..id }, now + BATCH_FETCH_DELAY);
+            env.fetcher.postpone(FetchItem::Batch(id)..=FetchItem::Batch(last), due_at);
+            env.fetcher.postpone(FetchItem::Chain(id, 0)..=FetchItem::Chain(last, 0), due_at);
+        } else {
+            self.lanes[id.owner.as_usize()].fetched_until = now + FETCH_REPORT_DURATION;
+        }
         // The parent is probably the next frame of this answer.
         if let Some(((ancestor_count @ 1.., holders), parent)) =
             chain_fetch.zip(batch.get_parent_id())
@@ -71,6 +76,13 @@ impl Lanes {
         }
         self.handle_unverified_batch(env, &id);
         true
+    }
+
+    /// Returns [`crate::FlowReport::fetched_lanes`].
+    pub fn list_fetched_lanes(&self, env: &Environment) -> ValidatorSet {
+        let is_fetched =
+            |owner: &ValidatorIndex| env.get_time() < self.lanes[owner.as_usize()].fetched_until;
+        env.get_committee().iter_validators().filter(is_fetched).collect()
     }
 
     pub fn handle_announcement(

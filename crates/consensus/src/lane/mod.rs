@@ -48,7 +48,11 @@ pub(crate) struct Lanes {
     leader: Option<ValidatorIndex>,
     is_designated_verifier: bool,
     /// F6: the validators that have voted for the recent blocks. A quorum needs none of the others.
-    pub active_voters: ValidatorSet,
+    active_voters: ValidatorSet,
+    /// F6: the lanes that reach no quorum of active voters without fetches.
+    late_lanes: ValidatorSet,
+    /// F6: until this time a leader orders only available batches.
+    available_only_until: Duration,
     /// While this validator is far behind, most batches commit before it needs them.
     is_catching_up: bool,
 }
@@ -71,6 +75,8 @@ impl Lanes {
             leader: None,
             is_designated_verifier: false,
             active_voters: ValidatorSet::default(),
+            late_lanes: ValidatorSet::default(),
+            available_only_until: Duration::ZERO,
             is_catching_up: false,
         }
     }
@@ -92,8 +98,7 @@ impl Lanes {
 
     /// F6: after a missed deadline, a leader orders only available batches for a while.
     pub fn handle_missed_deadline(&mut self, env: &Environment) {
-        let late_until = env.get_time() + AVAILABLE_ONLY_DURATION;
-        self.lanes.iter_mut().for_each(|lane| lane.late_until = lane.late_until.max(late_until));
+        self.available_only_until = env.get_time() + AVAILABLE_ONLY_DURATION;
     }
 
     /// Takes a batch from the vote log.

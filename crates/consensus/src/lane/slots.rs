@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use kiravale_types::limits::MAX_BATCH_BYTES;
 use kiravale_types::{Batch, BatchId, TokenBucket, ValidatorIndex, ValidatorSet};
 
 use super::get_window_bytes;
@@ -10,12 +11,12 @@ use crate::Config;
 use crate::environment::Environment;
 use crate::flow::compute_batch_cost;
 use crate::policy::{
-    EVICTION_AGE, LATE_LANE_PENALTIES, MISSING_BATCH_LIFETIME, PROCESSING_MARGIN, RECEIVE_BURST,
-    WINDOW_BATCH_COUNT,
+    EVICTION_AGE, MAX_CHAIN_LENGTH, MISSING_BATCH_LIFETIME, RECEIVE_BURST, WINDOW_BATCH_COUNT,
 };
 
-/// The most batches of a lane that one peer can be the first to announce while they are missing.
-const MAX_MISSING_PER_ANNOUNCER: usize = 2 * WINDOW_BATCH_COUNT;
+/// The most missing batches of a lane that f + 1 peers together can be the first to announce. That many
+/// honest peers hold an available batch, and every selection of a tip visits the ids that the others invent.
+const MAX_MISSING_COUNT: usize = 2 * WINDOW_BATCH_COUNT;
 
 pub(super) struct Lane {
     pub slots: BTreeMap<BatchId, Slot>,
@@ -25,13 +26,14 @@ pub(super) struct Lane {
     pub has_changed: bool,
     /// Whether the committed tip has moved since `pending_tips` was checked against it.
     pub is_pruned: bool,
-    /// Until this time the sequencer orders only available batches of this lane (O1).
-    pub late_until: Duration,
-    late_penalty: Duration,
+    /// Until when heartbeats report that this validator fetches the lane.
+    pub fetched_until: Duration,
     /// The last tip that a proposal named.
     pub needed_tip: Option<BatchId>,
     /// F3: what the owner may still send.
     rate: TokenBucket,
+    /// F6: what proposals may still add to a full reserve.
+    excess_rate: TokenBucket,
     held_count: usize,
     held_bytes: usize,
     window_bytes: usize,
@@ -57,6 +59,8 @@ pub(super) struct Slot {
     pub validity: Validity,
     /// When the batch arrived, or before that, when it was first announced.
     pub updated_at: Duration,
+    /// When `holders` became a quorum.
+    pub quorum_reached_at: Duration,
     /// When a proposal last waited for the held batch.
     pub needed_at: Option<Duration>,
     /// Whether this validator has started to build a block that holds the batch.
@@ -89,6 +93,16 @@ impl Slot {
     pub fn is_available(&self, quorum: usize) -> bool {
         self.is_valid() && self.holders.len() >= quorum
     }
+
+    /// Returns whether `holder` completes a quorum.
+    fn insert_holder(&mut self, env: &Environment, holder: ValidatorIndex) -> bool {
+        let is_quorum =
+            self.holders.insert(holder) && self.holders.len() == env.get_committee().get_quorum();
+        if is_quorum {
+            self.quorum_reached_at = env.get_time();
+        }
+        is_quorum
+    }
 }
 
 impl Lane {
@@ -98,10 +112,10 @@ impl Lane {
             pending_tips: VecDeque::new(),
             has_changed: false,
             is_pruned: false,
-            late_until: Duration::ZERO,
-            late_penalty: Duration::ZERO,
+            fetched_until: Duration::ZERO,
             needed_tip: None,
             rate: TokenBucket::new(0, RECEIVE_BURST),
+            excess_rate: TokenBucket::new(2 * MAX_BATCH_BYTES as u64, EVICTION_AGE),
             held_count: 0,
             held_bytes: 0,
             window_bytes: get_window_bytes(config),
@@ -114,9 +128,11 @@ impl Lane {
         self.is_below_windows(1.5)
     }
 
-    /// Returns whether the lane can take a batch that a proposal needs, even if it has no room.
-    pub fn has_reserve(&self) -> bool {
-        self.is_below_windows(2.0)
+    /// Returns whether the lane takes `batch`, which a proposal needs, although it has no room. Failed
+    /// blocks can fill the reserve until the next commit, so an open view's proposal may exceed it.
+    pub fn try_use_reserve(&mut self, env: &Environment, batch: &Batch) -> bool {
+        let cost = batch.as_bytes().len().max(MAX_BATCH_BYTES / MAX_CHAIN_LENGTH);
+        self.is_below_windows(2.0) || self.excess_rate.try_take_tokens(cost, env.get_time())
     }
 
     /// Returns whether the lane has room, and its owner is within its rate.
@@ -185,7 +201,7 @@ impl Lane {
         self.held_bytes += batch.as_bytes().len();
         self.has_changed = true;
         slot.batch = Some(batch);
-        slot.holders.insert(env.config.own_index);
+        slot.insert_holder(env, env.config.own_index);
         slot.updated_at = env.get_time();
         true
     }
@@ -193,37 +209,21 @@ impl Lane {
     /// Records an announcement. It returns `None` if `holder` has announced too many missing batches.
     pub fn add_holder(
         &mut self,
-        env: &mut Environment,
+        env: &Environment,
         id: BatchId,
         holder: ValidatorIndex,
         is_verified: bool,
     ) -> Option<&Slot> {
         let missing_count = &mut self.missing_counts[holder.as_usize()];
-        if *missing_count >= MAX_MISSING_PER_ANNOUNCER && !self.slots.contains_key(&id) {
+        let weak_quorum = env.get_committee().get_weak_quorum();
+        if *missing_count >= MAX_MISSING_COUNT / weak_quorum && !self.slots.contains_key(&id) {
             return None;
         }
         let slot = self.slots.entry(id).or_insert_with(|| {
             *missing_count += 1;
             Slot { announcer: Some(holder), updated_at: env.get_time(), ..Slot::default() }
         });
-        let (quorum, weak_quorum) =
-            (env.get_committee().get_quorum(), env.get_committee().get_weak_quorum());
-        if slot.holders.insert(holder) && slot.holders.len() == quorum {
-            self.has_changed = true;
-            let expected_delay =
-                2 * (env.timing.quorum_round_trip + PROCESSING_MARGIN + env.get_congestion());
-            let now = env.get_time();
-            if slot.batch.is_some()
-                && slot.updated_at + expected_delay < now
-                && self.late_until <= now
-            {
-                env.count_branch("batch_available_late");
-                let is_repeated = now < self.late_until + LATE_LANE_PENALTIES[1];
-                let doubled = if is_repeated { 2 * self.late_penalty } else { Duration::ZERO };
-                self.late_penalty = doubled.clamp(LATE_LANE_PENALTIES[0], LATE_LANE_PENALTIES[1]);
-                self.late_until = now + self.late_penalty;
-            }
-        }
+        self.has_changed |= slot.insert_holder(env, holder);
         if is_verified
             && slot.verifiers.insert(holder)
             && slot.verifiers.len() == weak_quorum

@@ -53,7 +53,8 @@ impl Validator {
             let lag = chain.compute_lag(env.peers.get_voted_height(peer), env.get_time());
             peer == env.config.own_index || lag <= env.timing.quorum_round_trip + PROCESSING_MARGIN
         };
-        lanes.active_voters = env.get_committee().iter_validators().filter(is_active).collect();
+        let active_voters = env.get_committee().iter_validators().filter(is_active).collect();
+        lanes.set_active_voters(env, active_voters);
         switch_policy.observation.sample_peers(env);
         if self.heartbeat_timers.round_trips_at <= env.get_time() {
             self.heartbeat_timers.round_trips_at = env.get_time() + ROUND_TRIP_REPORT_INTERVAL;
@@ -85,6 +86,7 @@ impl Validator {
             relay_quota_bytes_s: saturate_rate(self.forwarding.get_quota(peer)),
             relay_delay_ms: relay_delay.as_millis().try_into().unwrap_or(u16::MAX),
             refused_lanes: self.forwarding.list_refused_lanes(env),
+            fetched_lanes: lanes.list_fetched_lanes(env),
             received_slot: lanes.find_received_slot(chain.get_committed(), peer),
             needs_statements: needs_statements(env),
             is_subscribed: !self.catch_up.is_active()

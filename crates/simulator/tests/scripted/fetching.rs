@@ -2,9 +2,10 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use kiravale_consensus::{Announcement, FetchItem, Message};
-use kiravale_simulator::{NodeId, Packet};
+use kiravale_simulator::{LinkFaults, NodeId, Packet};
 use kiravale_types::VoteKind::Finalize;
 use kiravale_types::{Batch, View};
 
@@ -59,6 +60,32 @@ fn missing_batches_that_the_proposer_announced_are_fetched_together() {
         script.inject_message(leader, &[a], Message::BftProposal(Arc::new(proposal)));
         script.run_for_ms(100)?;
         assert_eq!(collect_fetched(script, a), [FetchItem::Chain(*batches[3].get_id(), 3)].into());
+        Ok(())
+    });
+}
+
+/// `z` sends its lane only to `b` and the leader. `b` is the nearest holder, and answers no fetch.
+#[test]
+fn holder_that_does_not_answer_is_passed_over() {
+    run_bft(|script| {
+        let [a, b, z, leader] = script.assign_roles();
+        let faults = LinkFaults { added_delay: Duration::from_millis(40), ..Default::default() };
+        script.set_link_faults(&[leader, z], &[a], faults);
+        script.run_for_ms(2000)?;
+        script.hold_packets(move |packet| {
+            let is_chain = |item: &FetchItem| matches!(item, FetchItem::Chain(..));
+            let is_fetch =
+                matches!(packet.get_message(), Some(Message::Fetch(it)) if it.iter().any(is_chain));
+            (is_fetch && packet.destination == b)
+                || (packet.get_message().is_none() && (packet.source, packet.destination) == (z, a))
+        });
+        (0..8).try_for_each(|_| {
+            let key = script.submit_new_request(z).get_key();
+            script.wait_until("a commits", |script| script.find_position(a, &key).is_some())
+        })?;
+        let fetches = script.get_held_packets().iter().filter(|packet| packet.source == a);
+        let fetch_count = fetches.count();
+        assert!((1..=3).contains(&fetch_count), "fetch_count is {fetch_count}");
         Ok(())
     });
 }

@@ -122,7 +122,7 @@ fn batch_that_one_validator_counts_as_available_blocks_no_proposal() {
         script.inject_message(z, &[a], Message::Announcements(vec![announcement]));
         script.run_for(Duration::from_secs(1))?;
         (0..5).try_for_each(|_| script.require_progress(&[b, c, a]))?;
-        assert_eq!(script.count_branch("proposal_omits_batch"), 0);
+        assert_eq!(script.count_branch("proposal_rejected"), 0);
         Ok(())
     });
 }
