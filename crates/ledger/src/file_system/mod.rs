@@ -20,6 +20,10 @@ pub use faults::{DiskFaults, emulate_power_loss, emulate_unreadable_block};
 #[cfg(feature = "fault-injection")]
 pub use memory::{MemoryFile, MemoryFileSystem};
 
+/// A long write is synced after each this many bytes. The vote log's fsync queues at the disk behind
+/// whatever is written back at once (`journal/write-back.md`).
+pub(crate) const WRITE_BACK_BYTES: u64 = 1 << 20;
+
 /// A file system. Clones share it. A change to a directory is durable only after
 /// [`FileSystem::sync_directory`].
 pub trait FileSystem: Clone {

@@ -13,6 +13,7 @@ use super::index::{MemberBounds, Memtable};
 use super::scan::ScanStart;
 use super::shared::Shared;
 use crate::LedgerBlock;
+use crate::file_system::WRITE_BACK_BYTES;
 
 /// A commit waits for the previous checkpoint once this many intervals of blocks follow it.
 pub const MAX_MEMTABLE_INTERVALS: u64 = 2;
@@ -43,6 +44,7 @@ pub struct AppendedCommit {
 pub struct Appender {
     shared: Arc<Shared>,
     checkpoint_thread: Mutex<Option<JoinHandle<()>>>,
+    write_back_thread: Mutex<Option<JoinHandle<()>>>,
 }
 
 impl PendingCommit {
@@ -56,7 +58,7 @@ impl PendingCommit {
 
 impl Appender {
     pub fn new(shared: Arc<Shared>) -> Self {
-        Self { shared, checkpoint_thread: Mutex::default() }
+        Self { shared, checkpoint_thread: Mutex::default(), write_back_thread: Mutex::default() }
     }
 
     /// Freezes the active memtable, whose last block leads to `chain_state`, and starts its
@@ -91,6 +93,17 @@ impl Appender {
         if let Some(thread) = self.checkpoint_thread.lock().take() {
             self.shared.join_task(thread);
         }
+    }
+
+    /// Starts to sync the last segment, unless that is in progress.
+    fn start_write_back(&self) -> io::Result<()> {
+        let mut thread = self.write_back_thread.lock();
+        if thread.as_ref().is_none_or(JoinHandle::is_finished) {
+            *thread = Some(self.shared.spawn_task("ledger-flush", |shared| {
+                shared.run_sync(|_| shared.segment_writer.sync_last_file())
+            })?);
+        }
+        Ok(())
     }
 
     fn append_commit(&self, commit: &PendingCommit) -> io::Result<Option<Arc<Committee>>> {
@@ -132,6 +145,9 @@ impl Appender {
         drop(guard);
         drop(evicted);
 
+        if end_offset / WRITE_BACK_BYTES > offset / WRITE_BACK_BYTES {
+            self.start_write_back()?;
+        }
         if interval_count >= if is_checkpoint_running { MAX_MEMTABLE_INTERVALS } else { 1 } {
             self.freeze_memtable(&blocks[blocks.len() - 1], chain_state)?;
         }

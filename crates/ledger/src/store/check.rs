@@ -194,9 +194,7 @@ impl<Handler: CheckHandler> LedgerChecker<Handler> {
             shared.integrity.complete_full_check(generation);
         }
         // The last sync may have copied an edit that has been reverted since.
-        let mut synced = shared.sync_lock.lock();
-        shared.check_usable()?;
-        Ok(shared.update_tail_copy(&mut synced)?)
+        Ok(shared.run_sync(|synced| shared.update_tail_copy(synced))?)
     }
 
     fn check_certificates(&mut self, start_offset: u64) -> Result<(), ScanError> {

@@ -218,7 +218,7 @@ impl Shared {
         self.start_merges(&mut catalog)
     }
 
-    fn spawn_task(
+    pub fn spawn_task(
         self: &Arc<Self>,
         name: &str,
         task: impl FnOnce(&Arc<Self>) -> io::Result<()> + Send + 'static,

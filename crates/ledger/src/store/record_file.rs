@@ -11,10 +11,9 @@ use parking_lot::RwLock;
 use super::fingerprints::Fingerprint;
 use super::layout::new_damage_error;
 use crate::checksum::{CHECKSUM_BYTES, append_checksum, verify_checksum};
-use crate::file_system::{has_content, read_from_device};
+use crate::file_system::{WRITE_BACK_BYTES, has_content, read_from_device};
 use crate::{AppendFile, Disk, DiskFile, MAC_BYTES, StorageKey};
 
-const WRITE_BUFFER_BYTES: usize = 256 << 10;
 const CHECK_READ_BYTES: usize = 1 << 20;
 
 #[derive(Debug)]
@@ -247,7 +246,11 @@ impl RecordWriter<'_> {
     pub fn push_value(&mut self, value: &impl BorshSerialize) -> io::Result<()> {
         self.file.append_record(&mut self.buffer, self.next_index, value)?;
         self.next_index += 1;
-        if self.buffer.len() >= WRITE_BUFFER_BYTES { self.write_buffer() } else { Ok(()) }
+        if self.buffer.len() as u64 >= WRITE_BACK_BYTES {
+            self.write_buffer()?;
+            self.file.sync_data()?;
+        }
+        Ok(())
     }
 
     pub fn write_buffer(&mut self) -> io::Result<()> {

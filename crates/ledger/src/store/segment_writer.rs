@@ -80,6 +80,12 @@ impl SegmentWriter {
         Ok(())
     }
 
+    /// Syncs only the last segment's bytes. It must not overlap with [`SegmentWriter::sync_files`].
+    pub fn sync_last_file(&self) -> io::Result<()> {
+        let last = self.unsynced.lock().last().cloned();
+        last.map_or(Ok(()), |(_, file)| file.sync_data())
+    }
+
     /// Durably cuts the stream to `length` bytes. The rest is kept aside for forensics if the disk
     /// has room.
     pub fn truncate_stream(&self, length: u64) -> io::Result<()> {

@@ -121,18 +121,23 @@ impl Shared {
 
     /// Makes the head at the time of the call durable.
     pub fn sync_head(&self) -> io::Result<()> {
-        let mut synced = self.sync_lock.lock();
-        self.check_usable()?;
-        let mut sync_files = || {
+        self.run_sync(|synced| {
             let pinned = self.certificates.pin_head()?;
             self.segment_writer.sync_files()?;
             self.certificates.sync_data()?;
             let Some((length, certificate_count)) = pinned else { return Ok(()) };
             (synced.durable_bytes, synced.certificate_count) = (length, certificate_count);
-            self.update_tail_copy(&mut synced)?;
+            self.update_tail_copy(synced)?;
             self.durable_length.write_values(0, &[length])
-        };
-        sync_files().inspect_err(|error| self.record_failure(error))
+        })
+    }
+
+    /// Runs one `sync` at a time. The kernel reports a failed write-back once, so the failure is
+    /// recorded before the next one starts.
+    pub fn run_sync(&self, sync: impl FnOnce(&mut SyncState) -> io::Result<()>) -> io::Result<()> {
+        let mut synced = self.sync_lock.lock();
+        self.check_usable()?;
+        sync(&mut synced).inspect_err(|error| self.record_failure(error))
     }
 
     pub fn get_byte_count(&self) -> u64 {

@@ -8,7 +8,7 @@ use std::io::{self, BufWriter, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
-use crate::file_system::read_from_device;
+use crate::file_system::{WRITE_BACK_BYTES, read_from_device};
 use crate::{Disk, DiskFile, MAC_BYTES, StorageKey};
 
 const RECORD_BYTES: usize = 16;
@@ -72,6 +72,9 @@ impl Run {
                 key.append_mac(&mut page, 0, index);
                 writer.write_all(&page)?;
                 index += 1;
+                if index % (WRITE_BACK_BYTES / page.len() as u64) == 0 {
+                    writer.get_ref().sync_data()?;
+                }
             }
             writer.into_inner()?.sync_data()
         };
