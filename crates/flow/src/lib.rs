@@ -9,7 +9,7 @@ mod submitter;
 
 pub use admission::{
     Admission, AdmissionOutput, AdmissionStatistics, Lane, MAX_TRANSIT_BYTES, Source, StreamId,
-    choose_alternatives, find_failure,
+    UploadPacer, choose_alternatives, find_failure,
 };
 pub use messages::{
     ClientMessage, Credit, Demand, INITIAL_CREDIT_BYTES, MAX_STREAM_REQUEST_COUNT, RefusalCause,

@@ -7,8 +7,6 @@ use kiravale_types::ValidatorIndex;
 
 /// The bytes that a member may send per round.
 const QUANTUM_BYTES: u64 = 4 << 10;
-/// Beyond this total a member may hold only an equal part of it, so twice as much is never queued.
-const MAX_QUEUE_BYTES: u64 = 64 << 20;
 
 pub(super) struct FairQueue<T> {
     own_member: usize,
@@ -16,6 +14,8 @@ pub(super) struct FairQueue<T> {
     /// Exactly the members with a request. The first is being served.
     active_members: VecDeque<usize>,
     byte_count: u64,
+    /// Beyond this total a member may hold only an equal part of it, so twice as much is never queued.
+    max_bytes: u64,
 }
 
 /// A member's two classes alternate. In one queue, the class with the longer wait would starve the
@@ -42,7 +42,7 @@ struct Queued<T> {
 }
 
 impl<T> FairQueue<T> {
-    pub fn new(own_member: ValidatorIndex, member_count: usize) -> Self {
+    pub fn new(own_member: ValidatorIndex, member_count: usize, max_bytes: u64) -> Self {
         let members = (0..member_count).map(|_| MemberQueue {
             requests: Default::default(),
             byte_counts: [0; 2],
@@ -50,7 +50,7 @@ impl<T> FairQueue<T> {
             deficit_bytes: 0,
         });
         let (own_member, members) = (own_member.as_usize(), members.collect());
-        Self { own_member, members, active_members: VecDeque::new(), byte_count: 0 }
+        Self { own_member, members, active_members: VecDeque::new(), byte_count: 0, max_bytes }
     }
 
     pub fn get_byte_count(&self) -> u64 {
@@ -88,10 +88,9 @@ impl<T> FairQueue<T> {
         request: T,
         now: Duration,
     ) -> Result<(), T> {
-        let share_bytes = MAX_QUEUE_BYTES / self.members.len() as u64;
+        let share_bytes = self.max_bytes / self.members.len() as u64;
         let queue = &mut self.members[member.as_usize()];
-        if self.byte_count >= MAX_QUEUE_BYTES
-            && queue.byte_counts.iter().sum::<u64>() >= share_bytes
+        if self.byte_count >= self.max_bytes && queue.byte_counts.iter().sum::<u64>() >= share_bytes
         {
             return Err(request);
         }

@@ -7,6 +7,7 @@
 mod credits;
 mod demand;
 mod fair_queue;
+mod pacer;
 mod status;
 mod window;
 
@@ -18,10 +19,12 @@ use kiravale_types::status::Status;
 use self::credits::MemberCredits;
 use self::demand::DemandEstimator;
 use self::fair_queue::{Class, FairQueue};
+pub use self::pacer::UploadPacer;
 pub use self::status::{Lane, MAX_TRANSIT_BYTES, choose_alternatives, find_failure};
 use self::window::Window;
 use crate::{Credit, Demand};
 
+const MAX_QUEUE_BYTES: u64 = 64 << 20;
 /// With the time to answer, a retry hint leaves within 400 ms. An earlier one would only make the
 /// client upload its request more often.
 const MAX_UNCREDITED_DELAY: Duration = Duration::from_millis(350);
@@ -106,7 +109,7 @@ impl<T, S: Clone> Admission<T, S> {
     /// Returns the state of the validator of `own_member`.
     pub fn new(own_member: ValidatorIndex, member_count: usize) -> Self {
         Self {
-            queue: FairQueue::new(own_member, member_count),
+            queue: FairQueue::new(own_member, member_count, MAX_QUEUE_BYTES),
             credits: (0..member_count).map(|_| MemberCredits::default()).collect(),
             demand: DemandEstimator::default(),
             window: Window::default(),

@@ -3,41 +3,43 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::TryFutureExt;
-use hyper::server::conn::{http1, http2};
+use futures::{Stream, TryFutureExt, stream};
+use hyper::Request;
+use hyper::body::Incoming;
+use hyper::server::conn::http1;
 use hyper::service::service_fn;
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
-use kiravale_network::uplink::{PacedStream, TrafficClass, Uplink};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use kiravale_flow::INITIAL_CREDIT_BYTES;
+use kiravale_network::uplink::{PacedStream, TrafficClass};
 use kiravale_network::{socket, tls};
+use kiravale_proto::STREAM_WINDOW_BYTES;
 use kiravale_proto::v1::ledger_server::Ledger;
-use kiravale_proto::{CONNECTION_WINDOW_BYTES, STREAM_WINDOW_BYTES};
 use kiravale_types::Role;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 use tokio_util::io::InspectReader;
+use tonic::body::Body;
 use tonic::{Code, Status};
 
 use super::Handlers;
 use super::authentication::{AuthenticationError, Authenticator};
-use super::grpc::build_retry_status;
+use super::grpc::{build_retry_status, negotiates_credit};
+use super::http2::serve_http2;
 use super::limits::{Call, Connection, ConnectionTable, LimitError};
 use super::routing::Services;
 use crate::data_directory::find_own_descriptor;
 
-/// Clients assume 100 until they have the server's settings.
-const MAX_STREAM_COUNT: u32 = 128;
 /// Four times the largest request, so that an oversized one is rejected without ending its stream.
 pub(super) const MAX_MESSAGE_BYTES: usize = 1 << 20;
 const MAX_HTTP1_HEADER_BYTES: usize = 64 << 10;
 /// An HTTP/1.1 connection is closed if the next request's headers take longer to arrive.
 const HTTP1_IDLE_TIMEOUT: Duration = Duration::from_secs(75);
-/// A silent connection is sent a ping after this long, and closed if that stays unanswered.
-const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(20);
 /// `accept` fails while the process has no free file descriptor.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -71,10 +73,10 @@ pub(super) async fn accept_connections<S: AsyncRead + AsyncWrite + Send + Unpin 
             let authenticator =
                 Mutex::new(Authenticator::new(handlers.clone(), connection.clone()));
             let list_callers = || authenticator.lock().list_callers();
-            let uplink = handlers.context.transport.as_ref().map(|it| it.get_uplink().clone());
             let serve = async {
                 if let Ok(stream) = handshake.await {
-                    serve_connection(stream, connection, uplink, &services, &authenticator).await;
+                    serve_connection(stream, connection, &handlers, &services, &authenticator)
+                        .await;
                 }
             };
             // Closing the connection ends its open streams.
@@ -102,15 +104,21 @@ pub(crate) async fn accept_stream(listener: &TcpListener) -> TcpStream {
 async fn serve_connection(
     stream: TlsStream<impl AsyncRead + AsyncWrite + Send + Unpin + 'static>,
     connection: &Arc<Connection>,
-    uplink: Option<Uplink>,
+    handlers: &Handlers,
     services: &Services<impl Ledger>,
     authenticator: &Mutex<Authenticator>,
 ) {
-    let service = service_fn(|request| {
+    let (exemption, is_exempt) = watch::channel(false);
+    let start_call = |request: Request<Body>| {
+        let has_credit = negotiates_credit(request.headers());
         let call = Call::open(connection.clone());
         let response = services.route_call(&mut authenticator.lock(), call.clone(), request);
+        if connection.get_role().is_some_and(|it| has_credit || matches!(it, Role::Validator(_))) {
+            exemption.send_if_modified(|it| !std::mem::replace(it, true));
+        }
         response.map_ok(|response| response.map(|body| call.wrap_response(body)))
-    });
+    };
+    let uplink = handlers.context.transport.as_ref().map(|it| it.get_uplink().clone());
     let is_http2 = stream.get_ref().1.alpn_protocol() == Some(tls::HTTP2_PROTOCOL);
     let get_class = || match connection.get_role() {
         Some(Role::Validator(_)) => TrafficClass::CatchUp,
@@ -119,30 +127,45 @@ async fn serve_connection(
     };
     let stream = PacedStream::new(stream, uplink, get_class);
     let stream = InspectReader::new(stream, |bytes: &[u8]| connection.record_input(bytes.len()));
-    let result = if is_http2 {
-        http2::Builder::new(TokioExecutor::new())
-            .timer(TokioTimer::new())
-            .max_concurrent_streams(MAX_STREAM_COUNT)
-            // With the default of 20, cancelling all calls at once could close the connection.
-            .max_pending_accept_reset_streams(MAX_STREAM_COUNT as usize)
-            .initial_stream_window_size(STREAM_WINDOW_BYTES)
-            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-            .keep_alive_interval(KEEP_ALIVE_INTERVAL)
-            .keep_alive_timeout(KEEP_ALIVE_INTERVAL)
-            .auto_date_header(false)
-            .serve_connection(TokioIo::new(stream), service)
-            .await
+    let result: Result<(), axum::BoxError> = if is_http2 {
+        let windows = watch_window(handlers.uploads.watch_throttling(), is_exempt);
+        serve_http2(stream, windows, start_call).err_into().await
     } else {
+        let service = service_fn(|request: Request<Incoming>| start_call(request.map(Body::new)));
         http1::Builder::new()
             .timer(TokioTimer::new())
             .header_read_timeout(HTTP1_IDLE_TIMEOUT)
             .max_buf_size(MAX_HTTP1_HEADER_BYTES)
             .serve_connection(TokioIo::new(stream), service)
+            .err_into()
             .await
     };
     if let Err(error) = result {
         tracing::debug!(%error, "API connection failed");
     }
+}
+
+/// Yields the receive window of a connection's streams, at once and after each change. Throttling
+/// spares a connection that `is_exempt`, because credit limits it or a validator owns it.
+fn watch_window(
+    is_throttled: watch::Receiver<bool>,
+    is_exempt: watch::Receiver<bool>,
+) -> impl Stream<Item = u32> {
+    let state = (is_throttled, is_exempt, 0);
+    stream::unfold(state, |(mut is_throttled, mut is_exempt, last_bytes)| async move {
+        loop {
+            let is_small = *is_throttled.borrow_and_update() & !*is_exempt.borrow_and_update();
+            let byte_count =
+                if is_small { INITIAL_CREDIT_BYTES as u32 } else { STREAM_WINDOW_BYTES };
+            if byte_count != last_bytes {
+                return Some((byte_count, (is_throttled, is_exempt, byte_count)));
+            }
+            tokio::select! {
+                change = is_throttled.changed() => change.ok()?,
+                change = is_exempt.changed() => change.ok()?,
+            }
+        }
+    })
 }
 
 impl From<AuthenticationError> for Status {

@@ -14,6 +14,7 @@ mod flow_control;
 mod governance;
 mod grpc;
 mod http;
+mod http2;
 mod limits;
 mod listener;
 mod pending;
@@ -22,7 +23,9 @@ mod routing;
 mod session;
 #[cfg(test)]
 mod tests;
+mod uploads;
 
+use std::num::NonZeroU32;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -43,6 +46,7 @@ pub use self::reads::ReadLimits;
 use self::reads::ReadResources;
 #[cfg(any(test, feature = "fault-injection"))]
 pub use self::reads::false_history::FalseHistorySettings;
+use self::uploads::Uploads;
 use crate::catch_up::Responder;
 use crate::clock::WallClock;
 use crate::core_handle::CoreHandle;
@@ -69,6 +73,8 @@ pub struct ApiContext {
     pub verification: VerificationPool,
     /// The links whose uplink the responses share. A follower has none.
     pub transport: Option<Transport>,
+    /// The speed of its link, in each direction.
+    pub link_mbit_s: NonZeroU32,
     /// The read budget.
     pub read_limits: ReadLimits,
     /// The index of timelines, which the API builds.
@@ -84,6 +90,7 @@ struct Handlers {
     authority: Authority,
     catch_up_server: OnceLock<Arc<Responder>>,
     flow_control: FlowControl,
+    uploads: Arc<Uploads>,
     pending: PendingTable,
     reads: ReadResources,
     head_changes: watch::Sender<()>,
@@ -103,6 +110,11 @@ impl Api {
             ),
             catch_up_server: OnceLock::new(),
             flow_control: FlowControl::new(context.own_index, context.committee.get_size()),
+            uploads: Arc::new(Uploads::new(
+                context.own_index,
+                context.committee.get_size(),
+                context.link_mbit_s,
+            )),
             pending: PendingTable::default(),
             reads: ReadResources::new(context.read_limits, context.trade_index.clone()),
             head_changes: watch::Sender::new(()),
@@ -218,6 +230,11 @@ impl Handlers {
         // It wakes for most requests, so it does not share a task.
         let (handlers, mut task) = (self.clone(), JoinSet::new());
         task.spawn(async move { handlers.run_flow_control().await });
-        tokio::join!(task.join_all(), self.supervise_pending_requests(), self.build_trade_index());
+        tokio::join!(
+            task.join_all(),
+            self.uploads.issue_permits(),
+            self.supervise_pending_requests(),
+            self.build_trade_index()
+        );
     }
 }

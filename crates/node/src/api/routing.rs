@@ -7,7 +7,6 @@ use axum::Router;
 use axum::response::IntoResponse;
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryFutureExt, future};
-use hyper::body::Incoming;
 use hyper::header::CONTENT_TYPE;
 use hyper::{Request, Response};
 use kiravale_proto::v1::governance_server::GovernanceServer;
@@ -17,7 +16,7 @@ use tonic::Status;
 use tonic::body::Body;
 use tonic::codegen::Service;
 
-use super::authentication::Authenticator;
+use super::authentication::{Authenticator, Caller};
 use super::grpc::GovernanceService;
 use super::limits::Call;
 use super::listener::MAX_MESSAGE_BYTES;
@@ -53,7 +52,7 @@ impl<L: Ledger> Services<L> {
         &self,
         authenticator: &mut Authenticator,
         call: Arc<Call>,
-        mut request: Request<Incoming>,
+        mut request: Request<Body>,
     ) -> BoxFuture<'static, Result<Response<Body>, Infallible>> {
         let path = request.uri().path();
         let is_public = http::is_public_path(path) || grpc::is_health_path(path);
@@ -79,15 +78,19 @@ impl<L: Ledger> Services<L> {
     fn dispatch_call(
         &self,
         call: Arc<Call>,
-        request: Request<Incoming>,
+        request: Request<Body>,
     ) -> BoxFuture<'static, Result<Response<Body>, Infallible>> {
         let (path, is_grpc) = (request.uri().path(), is_grpc_call(&request));
         let is_ledger_service = path.starts_with(LEDGER_PATH_PREFIX);
         let is_known_service = is_ledger_service
             || path.starts_with("/grpc.")
             || path.starts_with(GOVERNANCE_PATH_PREFIX);
+        let uploader =
+            request.extensions().get::<Caller>().filter(|_| is_uncredited_submission(&request));
+        let member = uploader.and_then(|caller| self.handlers.find_submitting_member(caller.role));
+        let pacer = member.map(|member| (self.handlers.uploads.clone(), member));
         let (head, body) = request.into_parts();
-        let request = match call.wrap_request(body, is_known_service) {
+        let request = match call.wrap_request(body, is_known_service, pacer) {
             Ok(body) => Request::from_parts(head, body),
             Err(error) => return future::ok(refuse_call(is_grpc, error.into())).boxed(),
         };
@@ -110,7 +113,15 @@ fn refuse_call(is_grpc: bool, status: Status) -> Response<Body> {
     }
 }
 
-fn is_grpc_call(request: &Request<Incoming>) -> bool {
+fn is_uncredited_submission(request: &Request<Body>) -> bool {
+    match request.uri().path().strip_prefix(LEDGER_PATH_PREFIX) {
+        Some("SubmitStream") => !grpc::negotiates_credit(request.headers()),
+        Some(method) => method == "Submit",
+        None => http::is_submission_path(request.uri().path()),
+    }
+}
+
+fn is_grpc_call(request: &Request<Body>) -> bool {
     let content_type = request.headers().get(CONTENT_TYPE);
     content_type.is_some_and(|value| value.as_bytes().starts_with(b"application/grpc"))
 }

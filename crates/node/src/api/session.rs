@@ -123,19 +123,25 @@ pub(super) enum Rejection {
     Absent,
 }
 
+impl Handlers {
+    /// Returns the member whose share the submissions of `role` use.
+    pub(super) fn find_submitting_member(&self, role: Role) -> Option<ValidatorIndex> {
+        let member = match role {
+            Role::Client { member } | Role::Governance { member } | Role::Validator(member) => {
+                member
+            }
+            Role::Candidate => self.context.own_index,
+            Role::Auditor => return None,
+        };
+        // A follower's registry may name members that its validator set lacks.
+        self.context.committee.contains(member).then_some(member)
+    }
+}
+
 impl Session {
     pub fn new(handlers: Arc<Handlers>, role: Role) -> Self {
         let (sender, receiver) = mpsc::unbounded_channel();
-        let member = match role {
-            Role::Client { member } | Role::Governance { member } | Role::Validator(member) => {
-                Some(member)
-            }
-            Role::Candidate => Some(handlers.context.own_index),
-            Role::Auditor => None,
-        };
-        // A follower's registry may name members that its validator set lacks.
-        let source =
-            member.filter(|&it| handlers.context.committee.contains(it)).map(Source::Uncredited);
+        let source = handlers.find_submitting_member(role).map(Source::Uncredited);
         Self {
             handlers,
             role,

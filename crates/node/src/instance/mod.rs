@@ -144,6 +144,7 @@ impl Instance {
             core: core.clone(),
             verification: verification_pool.clone(),
             transport: (!is_follower).then(|| transport.clone()),
+            link_mbit_s: directory.config.get_uplink_mbit_s(),
             read_limits: directory.config.get_read_limits(),
             trade_index: trade_index.clone(),
         });

@@ -30,6 +30,11 @@ use super::session::Session;
 
 pub(super) struct GrpcService(pub Arc<Handlers>);
 
+/// Returns whether a call of `SubmitStream` with `headers` uses credit (F1).
+pub(super) fn negotiates_credit(headers: &hyper::HeaderMap) -> bool {
+    headers.get(FLOW_CONTROL_HEADER).is_some_and(|version| version == "1")
+}
+
 #[tonic::async_trait]
 impl Ledger for GrpcService {
     type SubmitStreamStream = BoxStream<'static, Result<v1::SubmitResponse>>;
@@ -52,7 +57,7 @@ impl Ledger for GrpcService {
     ) -> Result<Response<Self::SubmitStreamStream>> {
         let mut session = self.open_session(&call)?;
         let mut encoder = ResponseEncoder::default();
-        if call.metadata().get(FLOW_CONTROL_HEADER).is_some_and(|version| version == "1") {
+        if negotiates_credit(call.metadata().as_ref()) {
             session.enable_credit();
             encoder.enable_path_sharing();
         }

@@ -22,6 +22,8 @@ use axum::routing::{get, post};
 pub(super) use self::error::HttpError;
 use super::Handlers;
 
+const REQUESTS_PATH: &str = "/v1/requests";
+const BATCHES_PATH: &str = "/v1/batches";
 const OPENAPI_PATH: &str = "/openapi.yaml";
 const OPENAPI_DOCUMENT: &str = include_str!("../../../../../docs/openapi.yaml");
 
@@ -32,11 +34,15 @@ pub(super) fn is_public_path(path: &str) -> bool {
     path == OPENAPI_PATH
 }
 
+pub(super) fn is_submission_path(path: &str) -> bool {
+    [REQUESTS_PATH, BATCHES_PATH].contains(&path)
+}
+
 /// Builds the routes. The listener has authenticated each request, and added its `Caller`.
 pub(super) fn build_router(handlers: Arc<Handlers>) -> Router {
     Router::new()
-        .route("/v1/requests", post(submission::submit_request))
-        .route("/v1/batches", post(submission::submit_batch))
+        .route(REQUESTS_PATH, post(submission::submit_request))
+        .route(BATCHES_PATH, post(submission::submit_batch))
         .route("/v1/requests/{client}/{request_id}", get(reads::get_outcome))
         .route("/v1/lookups", post(reads::find_requests))
         .route("/v1/entries", get(reads::read_range))

@@ -2,16 +2,18 @@
 
 use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, Bytes};
 use http_body_util::BodyExt;
-use hyper::body::{Body, Frame, Incoming, SizeHint};
+use hyper::body::{Body, Frame};
+use kiravale_types::ValidatorIndex;
 use tokio::time::Instant;
 use tonic::Status;
 
 use super::{CallState, Connection, LimitError};
 use crate::api::listener::MAX_MESSAGE_BYTES;
+use crate::api::uploads::{UploadPermit, Uploads};
 
 /// About the task and the initial buffers of a call.
 const CALL_OVERHEAD_BYTES: usize = 16 << 10;
@@ -25,11 +27,26 @@ pub(in crate::api) struct Call {
 }
 
 pub(in crate::api) struct RequestBody {
-    inner: Incoming,
+    inner: tonic::body::Body,
     call: Arc<Call>,
     framing: Framing,
     /// The largest message so far, because the decoder keeps its buffer.
     reserved_bytes: usize,
+    /// Present if its messages need permits, with the member whose share they use.
+    pacer: Option<(Arc<Uploads>, ValidatorIndex)>,
+    /// The rest of the last frame. The end of a message does not wait for the permit of the next.
+    unscanned_data: Bytes,
+    paused_data: Option<(UploadPermit, ScannedData)>,
+}
+
+#[derive(Default)]
+struct ScannedData {
+    bytes: Bytes,
+    /// The largest message length that it reveals.
+    message_bytes: usize,
+    /// The total length of the messages that start in it.
+    started_bytes: usize,
+    has_ended_message: bool,
 }
 
 enum Framing {
@@ -40,9 +57,11 @@ enum Framing {
 }
 
 /// A part of a response that the connection has not written yet.
+#[derive(Default)]
 struct UnsentData {
     bytes: Bytes,
-    call: Arc<Call>,
+    /// `None` for the empty part that ends a stream.
+    call: Option<Arc<Call>>,
     allocated_bytes: usize,
 }
 
@@ -59,15 +78,24 @@ impl Call {
     /// owner at its limit is also refused a call with no body.
     pub fn wrap_request(
         self: Arc<Self>,
-        inner: Incoming,
+        inner: tonic::body::Body,
         is_grpc: bool,
+        pacer: Option<(Arc<Uploads>, ValidatorIndex)>,
     ) -> Result<RequestBody, LimitError> {
         let framing = match is_grpc {
             true => Framing::Grpc { prefix: Vec::new(), missing_bytes: 0 },
             false => Framing::Http { received_bytes: 0 },
         };
         let declared_bytes = inner.size_hint().lower().try_into().unwrap_or(usize::MAX);
-        let mut body = RequestBody { inner, call: self, framing, reserved_bytes: 0 };
+        let mut body = RequestBody {
+            inner,
+            call: self,
+            framing,
+            reserved_bytes: 0,
+            pacer,
+            unscanned_data: Bytes::new(),
+            paused_data: None,
+        };
         body.reserve_message(declared_bytes.max(1))?;
         Ok(body)
     }
@@ -75,7 +103,7 @@ impl Call {
     pub fn wrap_response(
         self: Arc<Self>,
         body: tonic::body::Body,
-    ) -> impl Body<Data = impl Buf + Send, Error = Status> + Send {
+    ) -> impl Body<Data = impl Buf + Default + Send, Error = Status> + Send {
         self.connection.update_state(|state| state.calls[self.index].has_response = true);
         body.map_frame(move |frame| frame.map_data(|bytes| UnsentData::new(bytes, self.clone())))
     }
@@ -121,6 +149,47 @@ impl RequestBody {
         });
     }
 
+    /// Returns the next data that has its permit.
+    fn poll_data(
+        &mut self,
+        context: &mut Context<'_>,
+    ) -> Poll<Result<Option<ScannedData>, Status>> {
+        loop {
+            if let Some((permit, _)) = &mut self.paused_data {
+                ready!(Pin::new(permit).poll(context)).expect("`self.pacer` holds the sender");
+                return Poll::Ready(Ok(self.take_paused_data()));
+            }
+            while self.unscanned_data.is_empty() {
+                match Pin::new(&mut self.inner).poll_frame(context)? {
+                    Poll::Ready(Some(frame)) => {
+                        self.unscanned_data = frame.into_data().unwrap_or_default()
+                    }
+                    Poll::Ready(None) => return Poll::Ready(Ok(None)),
+                    Poll::Pending => {
+                        self.record_wait();
+                        return Poll::Pending;
+                    }
+                }
+            }
+            let data = self.framing.scan_data(&mut self.unscanned_data, self.reserved_bytes);
+            let Some((uploads, member)) = &self.pacer else { return Poll::Ready(Ok(Some(data))) };
+            let Some(permit) = uploads.request_permit(*member, data.started_bytes)? else {
+                return Poll::Ready(Ok(Some(data)));
+            };
+            self.paused_data = Some((permit, data));
+            self.call.connection.update_state(|state| {
+                state.paused_call_count += 1;
+                state.calls[self.call.index].upload_waits_since = None;
+            });
+        }
+    }
+
+    fn take_paused_data(&mut self) -> Option<ScannedData> {
+        let (_, data) = self.paused_data.take()?;
+        self.call.connection.update_state(|state| state.paused_call_count -= 1);
+        Some(data)
+    }
+
     /// Only a stream responds before its request has ended, and it may be idle between messages.
     fn record_wait(&self) {
         self.call.connection.update_state(|state| {
@@ -134,38 +203,29 @@ impl RequestBody {
 
 impl Body for RequestBody {
     type Data = Bytes;
-    type Error = axum::BoxError;
+    type Error = Status;
 
     fn poll_frame(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, Self::Error>>> {
-        let Poll::Ready(frame) = Pin::new(&mut self.inner).poll_frame(context)? else {
-            self.record_wait();
-            return Poll::Pending;
+        let Some(data) = ready!(self.poll_data(context))? else {
+            self.record_progress(0, true);
+            return Poll::Ready(None);
         };
-        match frame.as_ref().and_then(Frame::data_ref) {
-            Some(data) => {
-                let (message_bytes, has_ended_message) = self.framing.scan_data(data);
-                self.record_progress(data.len(), has_ended_message);
-                self.reserve_message(message_bytes).map_err(Status::from)?;
-            }
-            None => self.record_progress(0, true),
-        }
-        Poll::Ready(frame.map(Ok))
+        self.record_progress(data.bytes.len(), data.has_ended_message);
+        self.reserve_message(data.message_bytes)?;
+        Poll::Ready(Some(Ok(Frame::data(data.bytes))))
     }
 
     fn is_end_stream(&self) -> bool {
-        self.inner.is_end_stream()
-    }
-
-    fn size_hint(&self) -> SizeHint {
-        self.inner.size_hint()
+        self.inner.is_end_stream() && self.unscanned_data.is_empty() && self.paused_data.is_none()
     }
 }
 
 impl Drop for RequestBody {
     fn drop(&mut self) {
+        self.take_paused_data();
         self.record_progress(0, true);
         self.call.connection.update_state(|state| state.request_bytes -= self.reserved_bytes);
     }
@@ -176,16 +236,25 @@ impl Framing {
         matches!(self, Self::Grpc { prefix, missing_bytes: 0 } if prefix.is_empty())
     }
 
-    /// Returns the largest message length that `data` reveals, and whether it ends a message.
-    fn scan_data(&mut self, mut data: &[u8]) -> (usize, bool) {
+    /// Takes the rest of the current message from `input`, or else everything. `reserved_bytes`
+    /// covers the declared length of an HTTP body.
+    fn scan_data(&mut self, input: &mut Bytes, reserved_bytes: usize) -> ScannedData {
+        let mut scanned = ScannedData::default();
         let (prefix, missing_bytes) = match self {
             Self::Grpc { prefix, missing_bytes } => (prefix, missing_bytes),
             Self::Http { received_bytes } => {
-                *received_bytes += data.len();
-                return (*received_bytes, false);
+                let counted_bytes =
+                    if *received_bytes == 0 { 0 } else { reserved_bytes.max(*received_bytes) };
+                *received_bytes += input.len();
+                scanned.started_bytes = reserved_bytes.max(*received_bytes) - counted_bytes;
+                (scanned.bytes, scanned.message_bytes) = (std::mem::take(input), *received_bytes);
+                return scanned;
             }
         };
-        let (mut message_bytes, mut has_ended_message) = (0, false);
+        let byte_count =
+            if *missing_bytes > 0 { input.len().min(*missing_bytes) } else { input.len() };
+        scanned.bytes = input.split_to(byte_count);
+        let mut data = &scanned.bytes[..];
         while data.has_remaining() {
             if *missing_bytes == 0 {
                 prefix.push(data.get_u8());
@@ -193,22 +262,23 @@ impl Framing {
                     continue;
                 }
                 *missing_bytes = (&prefix[1..]).get_u32() as usize;
-                message_bytes = message_bytes.max(*missing_bytes);
+                scanned.message_bytes = scanned.message_bytes.max(*missing_bytes);
+                scanned.started_bytes += GRPC_PREFIX_BYTES + MAX_MESSAGE_BYTES.min(*missing_bytes);
                 prefix.clear();
             }
             let skipped_bytes = data.len().min(*missing_bytes);
             data.advance(skipped_bytes);
             *missing_bytes -= skipped_bytes;
-            has_ended_message |= *missing_bytes == 0;
+            scanned.has_ended_message |= *missing_bytes == 0;
         }
-        (message_bytes, has_ended_message)
+        scanned
     }
 }
 
 impl UnsentData {
     fn new(bytes: Bytes, call: Arc<Call>) -> Self {
         call.update_response(0, bytes.len());
-        Self { allocated_bytes: bytes.len(), bytes, call }
+        Self { allocated_bytes: bytes.len(), bytes, call: Some(call) }
     }
 }
 
@@ -223,14 +293,14 @@ impl Buf for UnsentData {
 
     fn advance(&mut self, byte_count: usize) {
         self.bytes.advance(byte_count);
-        if !self.bytes.is_empty() {
-            self.call.update_response(0, 0);
+        if let Some(call) = self.call.as_ref().filter(|_| !self.bytes.is_empty()) {
+            call.update_response(0, 0);
         }
     }
 }
 
 impl Drop for UnsentData {
     fn drop(&mut self) {
-        self.call.update_response(self.allocated_bytes, 0);
+        self.call.iter().for_each(|call| call.update_response(self.allocated_bytes, 0));
     }
 }

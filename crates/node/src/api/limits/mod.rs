@@ -75,6 +75,8 @@ pub(super) enum LimitError {
     Connections(PublicKey),
     #[error("the caller's open requests and unread responses exceed {0} bytes")]
     Bytes(usize),
+    #[error("too many uploads of the caller's member wait for this validator")]
+    Uploads,
 }
 
 #[derive(Default)]
@@ -115,9 +117,11 @@ struct ConnectionState {
     /// The bytes of all calls, without `unsent_bytes`.
     request_bytes: usize,
     unsent_bytes: usize,
-    /// The input that no call has read since a response started to wait. A stream whose responses
-    /// are unread stops reading, and HTTP/2 then buffers its input.
+    /// The input that no call has read since a response or an upload started to wait. Such a call
+    /// stops reading, and HTTP/2 then buffers its input.
     unread_bytes: usize,
+    /// The calls that wait for an upload permit.
+    paused_call_count: usize,
 }
 
 #[derive(Default)]
@@ -142,6 +146,7 @@ impl ConnectionTable {
             request_bytes: 0,
             unsent_bytes: 0,
             unread_bytes: 0,
+            paused_call_count: 0,
         };
         let (state, close_notify) = (Mutex::new(state), Notify::new());
         let connection = Arc::new(Connection { table: self.clone(), state, close_notify });
@@ -277,7 +282,8 @@ impl Connection {
         let mut state = self.state.lock();
         let old_bytes = state.count_bytes();
         let result = update(&mut state);
-        let max_unread_bytes = if state.unsent_bytes > 0 { CONNECTION_WINDOW_BYTES } else { 0 };
+        let is_waiting = state.unsent_bytes > 0 || state.paused_call_count > 0;
+        let max_unread_bytes = if is_waiting { CONNECTION_WINDOW_BYTES } else { 0 };
         state.unread_bytes = state.unread_bytes.min(max_unread_bytes as usize);
         let new_bytes = state.count_bytes();
         if state.slot.is_none() || new_bytes == old_bytes {

@@ -208,6 +208,7 @@ impl FakeValidator {
             core,
             verification,
             transport: None,
+            link_mbit_s: crate::NodeConfig::default().get_uplink_mbit_s(),
             read_limits: crate::NodeConfig::default().get_read_limits(),
             trade_index: Arc::new(
                 TradeIndex::open(&index_path, kiravale_ledger::StorageKey::PUBLIC, 64).unwrap(),
