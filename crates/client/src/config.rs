@@ -23,8 +23,8 @@ pub struct ClientConfig {
     pub is_ordered: bool,
     /// The time from signing a record to its `expires_at`.
     pub request_lifetime: Duration,
-    /// A request that stays unanswered for twice this time is sent to a second validator, and to
-    /// another one after each further such time.
+    /// A request that stays unanswered for 1.6 times this long is sent to a second validator too,
+    /// and then to further ones at growing intervals.
     pub response_timeout: Duration,
     /// The most submissions without an outcome.
     pub max_pending_requests: usize,

@@ -13,11 +13,6 @@ from kiravale.committee import Validator
 from kiravale.errors import SignerError, UnavailableError
 from kiravale.v1 import status_pb2
 
-#: A hedge costs this many units of the budget, and each new request adds one.
-_HEDGE_COST = 10
-_MAX_BUDGET = 8 * _HEDGE_COST
-#: What a timeout adds to an exhausted budget, so that a client with no new requests still hedges.
-_TIMEOUT_REFILL = 4
 #: How long an overload stays confirmed. The duration doubles with each repetition.
 _MIN_OVERLOAD_VALIDITY_S, _MAX_OVERLOAD_VALIDITY_S = 3.0, 24.0
 #: It allows for the handshakes and the call over a long round trip.
@@ -27,19 +22,10 @@ _SAMPLE_TIMEOUT_S = 1.0
 class Hedger:
     def __init__(self, session: Session, response_timeout_s: float) -> None:
         self._session, self._response_timeout_s = session, response_timeout_s
-        self._budget = _MAX_BUDGET
         self._overloaded_until, self._overload_validity_s = -math.inf, 0.0
         #: The hedges that committed since the last timely certificate. A validator that drops
         #: requests, and answers them once a hedge commits them, shows only in this count.
         self.committed_count = 0
-
-    def refill_budget(self, unit_count: int = 1) -> None:
-        self._budget = min(self._budget + unit_count, _MAX_BUDGET)
-
-    def spend_budget(self) -> bool:
-        is_available = self._budget >= _HEDGE_COST
-        self.refill_budget(-_HEDGE_COST if is_available else _TIMEOUT_REFILL)
-        return is_available
 
     def is_overloaded(self) -> bool:
         return time.monotonic() < self._overloaded_until

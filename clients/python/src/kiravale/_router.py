@@ -17,6 +17,7 @@ _BACKOFF_RESET_INTERVAL_S = 3.0
 _MAX_HINTED_CHANGE_COUNT = 1
 #: The first pause after a refusal that is no failure of the validator.
 _MIN_PAUSE_S = 0.15
+_MAX_RETRY_FACTOR = 4
 
 
 class Router:
@@ -82,3 +83,8 @@ class Router:
 def add_jitter(duration: float) -> float:
     """Keeps clients that failed together from retrying together."""
     return duration * random.uniform(1, 1.25)
+
+
+def compute_retry_interval(min_interval_s: float, elapsed_s: float) -> float:
+    """Returns the time to the next hedge or probe, of which the first is `elapsed_s` ago."""
+    return min(max(elapsed_s, min_interval_s), _MAX_RETRY_FACTOR * min_interval_s)

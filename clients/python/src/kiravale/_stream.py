@@ -15,6 +15,7 @@ _INITIAL_CREDIT_BYTES = 16 << 10
 _MIN_UPLOAD_BYTES_PER_S = 500_000
 #: An honest validator sends far fewer consecutive responses without an outcome in one second.
 _MAX_CREDITS_PER_S = 500
+_MAX_PING_LEAD_S = 0.2
 _HASH_BYTES = 32
 #: One hash per bit of a position.
 _MAX_PATH_BYTES = 64 * _HASH_BYTES
@@ -33,7 +34,9 @@ class Stream:
         self.lookups: set[int] = set()
         #: Since when requests have waited for credit, or been refused, without a break.
         self.blocked_since = math.inf
-        self.hedged_at = self.probed_at = -math.inf
+        self.hedged_at = self.next_probe_at = -math.inf
+        #: When it last delivered the certificate of a request that was not hedged.
+        self.certified_at = -math.inf
         #: Whether it has refused a request that unanswered ones may name in `after`.
         self.has_gap = False
         self._unsent_messages: list[bytes] = []
@@ -43,7 +46,7 @@ class Stream:
         self._is_congested = False
         self._demand = ledger_pb2.Demand()
         self._is_demand_declared = False
-        self._opened_at = self._silent_since = self._credits_since = time.monotonic()
+        self._opened_at = self.silent_since = self._credits_since = time.monotonic()
         self._credit_count = 0
         self._merkle_path = b""
         self._opening_duration_s = math.inf
@@ -87,7 +90,10 @@ class Stream:
     def decode_response(self, data: bytes) -> ledger_pb2.SubmitResponse:
         """Applies its credit, and completes its Merkle path. The tag 0 answers no request."""
         response, now = ledger_pb2.SubmitResponse.FromString(data), time.monotonic()
-        self._silent_since, self._ping_at = now, None
+        # A request that has already waited for most of a commit is answered soon after the last.
+        others = (it for tag, it in self.sending_times.items() if tag != response.tag)
+        sent_at = next(others, now) if response.tag else now
+        self.silent_since, self._ping_at = max(sent_at, now - _MAX_PING_LEAD_S), None
         self._opening_duration_s = min(self._opening_duration_s, now - self._opened_at)
         if response.HasField("credit"):
             credit = (response.credit.limit_bytes, response.credit.is_congested)
@@ -118,7 +124,7 @@ class Stream:
             limit_s = timeout_s if self._is_congested else limit_s
             upload_s = self._largest_upload_bytes / _MIN_UPLOAD_BYTES_PER_S
             return now >= self._ping_at + limit_s + upload_s
-        if now >= self._silent_since + (3 * timeout_s if self._is_congested else timeout_s / 3):
+        if now >= self.silent_since + (3 * timeout_s if self._is_congested else timeout_s / 3):
             message = ledger_pb2.SubmitRequest(demand=self._demand)
             message.demand.is_ping, self._ping_at = True, now
             self._queue_message(message)
@@ -131,7 +137,7 @@ class Stream:
     def _queue_message(self, message: ledger_pb2.SubmitRequest) -> None:
         now = time.monotonic()
         if not self._is_awaited():
-            self._silent_since, self._ping_at = now, None
+            self.silent_since, self._ping_at = now, None
         if message.tag:
             self.sending_times[message.tag] = now
         self._unsent_messages.append(message.SerializeToString())

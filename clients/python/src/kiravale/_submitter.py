@@ -13,7 +13,13 @@ from typing import Any
 from kiravale._hedger import Hedger
 from kiravale._reader import Reader, cancel_tasks
 from kiravale._responses import ResponseVerifier
-from kiravale._router import FAULT_AVOIDANCE_S, REFUSAL_AVOIDANCE_S, Router, add_jitter
+from kiravale._router import (
+    FAULT_AVOIDANCE_S,
+    REFUSAL_AVOIDANCE_S,
+    Router,
+    add_jitter,
+    compute_retry_interval,
+)
 from kiravale._stream import Stream, get_certificate_message
 from kiravale._validator import CALL_TIMEOUT_S
 from kiravale.certificate import CommitCertificate
@@ -42,8 +48,9 @@ _MIN_SILENCE_TIMEOUT_S = 1.2
 #: With the wait for the ping, it outlasts one retransmission by TCP.
 _MIN_PROBE_DURATION_S = 0.1
 _MAX_TIMEOUT_EXPONENT = 3
-#: How much later than a hedge's target an honest validator may answer: a long round trip.
-_GRACE_PERIOD_S = 0.3
+#: How much later than a hedge's target an honest validator may answer. After a pause of commits
+#: they differ more, so the period is a third of the time for which the request was late.
+_MIN_GRACE_PERIOD_S, _MAX_GRACE_PERIOD_S = 0.15, 0.4
 _OVERLOAD_GRACE_PERIOD_S = 3.0
 _WATCH_INTERVAL_S = 0.05
 #: After these refusals no other validator would do better.
@@ -65,6 +72,7 @@ class _Job:
     outcome: "asyncio.Future[CommitCertificate]"
     queued_at: float
     is_expired: bool = False
+    first_hedged_at: float | None = None
     #: It may have committed through a validator that failed, so a lookup precedes its upload.
     needs_lookup: bool = False
 
@@ -88,6 +96,7 @@ class Submitter:
         #: The pending requests that the current validator has refused without failing.
         self._refused: set[int] = set()
         self._home_check: asyncio.Task[None] | None = None
+        self._credit_survey: asyncio.Task[None] | None = None
         self._send_timer: asyncio.Handle | None = None
         self._tasks: set[asyncio.Task[None]] = set()
         self._is_watching = False
@@ -103,7 +112,6 @@ class Submitter:
         sequence, outcome = next(self._sequence_numbers), asyncio.get_running_loop().create_future()
         self._jobs[sequence] = _Job(request, outcome, time.monotonic())
         self.last_request = request
-        self._hedger.refill_budget()
         self._requeue_request(sequence)
         if not self._is_watching:
             self._is_watching = True
@@ -234,6 +242,8 @@ class Submitter:
             if job:
                 certificate = await verifier.verify_submission(message, job.request)
                 self._complete_request(sequence, certificate)
+                if job.first_hedged_at is None:
+                    stream.certified_at = time.monotonic()
             else:
                 await verifier.update_head(message.head)
         elif not job:
@@ -336,8 +346,9 @@ class Submitter:
 
     def _check_silence(self, stream: Stream, timeout_s: float) -> None:
         now = time.monotonic()
-        if stream.check_silence(timeout_s) and now >= stream.probed_at + timeout_s * 2 / 3:
-            stream.probed_at = now
+        if stream.check_silence(timeout_s) and now >= stream.next_probe_at:
+            elapsed_s = (now - stream.silent_since) / 2
+            stream.next_probe_at = now + compute_retry_interval(timeout_s * 2 / 3, elapsed_s)
             self._start_task(self._probe_alternative(stream, timeout_s))
 
     async def _probe_alternative(self, stream: Stream, timeout_s: float) -> None:
@@ -355,10 +366,8 @@ class Submitter:
             self._abandon_stream(stream, f"{stream.validator.member!r} is silent")
 
     def _check_late_requests(self, stream: Stream, timeout_s: float) -> None:
-        """Starts at most one hedge per timeout and stream."""
+        """Starts the hedge and the survey that are due."""
         now = time.monotonic()
-        if now < stream.hedged_at + timeout_s:
-            return
         since, sequence = self._find_oldest_request(stream)
         if not sequence and now - next(iter(stream.sending_times.values()), now) > CALL_TIMEOUT_S:
             # Requests that need no answer any more would still fill the window.
@@ -366,28 +375,32 @@ class Submitter:
             return
         is_home = self._current and self._current.validator.member == self._router.home_member
         # It exceeds the delay of a mode switch, in which every client would hedge at once.
-        limit_s = 2 * timeout_s
+        limit_s = 1.6 * timeout_s
         if is_home and stream is not self._current and now >= since + limit_s:
             self._abandon_stream(stream, f"{stream.validator.member!r} is late")
             return
-        if self._hedger.is_overloaded():
-            limit_s = max(limit_s, _OVERLOAD_GRACE_PERIOD_S)
-        elif stream.blocked_since < since and self._unsent:
-            since, sequence = stream.blocked_since, self._unsent[0]
-        if not (job := self._jobs.get(sequence)) or now < max(since, job.queued_at) + limit_s:
+        job = self._jobs.get(self._unsent[0]) if self._unsent else None
+        is_blocked = job and now >= max(stream.blocked_since, job.queued_at) + limit_s
+        if is_blocked and not self._credit_survey and not self._hedger.is_overloaded():
+            self._credit_survey = self._start_task(self._survey_for_credit(stream))
+        if not sequence:
             return
-        stream.hedged_at = now
-        if not self._hedger.spend_budget():
-            return
-        self._start_task(self._hedge_request(stream, sequence, job.request))
-        if sequence not in stream.sending_times and not job.request.envelope.after:
-            # It stays out of the queue meanwhile, which spares the cluster a duplicate.
-            heapq.heappop(self._unsent)
-            asyncio.get_running_loop().call_later(timeout_s, self._requeue_hedged_request, sequence)
+        late_at = since + limit_s
+        # A validator that delivers a backlog, as after a mode switch, gets one more timeout.
+        first_at = min(max(stream.certified_at + timeout_s, late_at), late_at + timeout_s)
+        interval_s = compute_retry_interval(timeout_s * 3 / 4, stream.hedged_at - late_at)
+        if now >= max(first_at, stream.hedged_at + interval_s):
+            stream.hedged_at = now
+            self._start_task(self._hedge_request(stream, sequence, self._jobs[sequence]))
 
-    def _requeue_hedged_request(self, sequence: int) -> None:
-        if sequence in self._jobs:
-            self._requeue_request(sequence)
+    async def _survey_for_credit(self, stream: Stream) -> None:
+        """Moves the requests that wait for credit, unless the cluster is overloaded."""
+        blocked_since = stream.blocked_since
+        is_overloaded = await self._hedger.survey_overload(stream.validator)
+        self._credit_survey = None
+        if not is_overloaded and stream.blocked_since == blocked_since < math.inf:
+            target = self._router.choose_validator(stream.validator, follows_hints=False)
+            self._leave_suspect(stream, target)
 
     def _find_oldest_request(self, stream: Stream) -> tuple[float, int]:
         """Returns its sending time and sequence number, or infinity and 0."""
@@ -396,12 +409,13 @@ class Submitter:
                 return sent_at, sequence
         return math.inf, 0
 
-    async def _hedge_request(self, stream: Stream, sequence: int, request: Request) -> None:
+    async def _hedge_request(self, stream: Stream, sequence: int, job: _Job) -> None:
         """Sends one request elsewhere. Resending all would multiply the load of a slow cluster."""
         target = self._router.choose_validator(stream.validator, follows_hints=False)
         started_at = time.monotonic()
+        first_hedged_at = job.first_hedged_at = job.first_hedged_at or started_at
         try:
-            certificate = await self._session.select_validator(target).submit_request(request)
+            certificate = await self._session.select_validator(target).submit_request(job.request)
         except (UnavailableError, SignerError):
             self._router.avoid_validator(target, REFUSAL_AVOIDANCE_S)
             return
@@ -416,21 +430,26 @@ class Submitter:
             since = min(stream.blocked_since, self._find_oldest_request(stream)[0])
             return since < started_at or self._hedger.committed_count > 1
 
-        await asyncio.sleep(_GRACE_PERIOD_S)
-        if is_late() and await self._hedger.survey_overload(stream.validator):
+        grace_period_s = (time.monotonic() - first_hedged_at) / 3
+        await asyncio.sleep(min(max(grace_period_s, _MIN_GRACE_PERIOD_S), _MAX_GRACE_PERIOD_S))
+        needs_survey = stream.certified_at >= started_at or self._hedger.is_overloaded()
+        if is_late() and needs_survey and await self._hedger.survey_overload(stream.validator):
             # Faulty validators can cause an overload, so it excuses only a lack of credit.
             await asyncio.sleep(_OVERLOAD_GRACE_PERIOD_S)
             if self._find_oldest_request(stream)[0] >= started_at:
                 return
         if is_late():
-            logger.info("changing validators: %r holds requests", stream.validator.member)
-            self._timeout_count, self._hedger.committed_count = self._timeout_count + 1, 0
-            self._router.avoid_validator(stream.validator, FAULT_AVOIDANCE_S)
-            if self._current is stream:
-                self._switch_to(target)
+            self._leave_suspect(stream, target)
             # A lane that is merely too slow for this client keeps what it has admitted.
             if self._find_oldest_request(stream)[0] < started_at:
                 self._close_stream(stream)
+
+    def _leave_suspect(self, stream: Stream, successor: Validator) -> None:
+        logger.info("changing validators: %r holds requests", stream.validator.member)
+        self._timeout_count, self._hedger.committed_count = self._timeout_count + 1, 0
+        self._router.avoid_validator(stream.validator, FAULT_AVOIDANCE_S)
+        if self._current is stream:
+            self._switch_to(successor)
 
     async def _check_home(self, home: Validator) -> None:
         """Returns to the home validator if it admits requests."""

@@ -65,7 +65,7 @@ class ClientConfig:
     is_ordered: bool = False
     #: The time from signing a record to its `expires_at`.
     request_lifetime_s: float = 300
-    #: A request that stays unanswered for twice this time is sent to a second validator.
+    #: A request that stays unanswered for 1.6 times this long is sent to a second validator.
     response_timeout_s: float = 1.2
     #: The most submissions without an outcome.
     max_pending_requests: int = 4096

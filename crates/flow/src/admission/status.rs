@@ -14,6 +14,8 @@ use crate::RefusalCause;
 pub const MAX_TRANSIT_BYTES: usize = 768 << 10;
 /// A hint names this many validators.
 const ALTERNATIVE_COUNT: usize = 3;
+/// The most that a hinted peer's round trip exceeds the nearest one's. A failover takes four.
+const MAX_ALTERNATIVE_DETOUR: Duration = Duration::from_millis(25);
 /// A peer that lags more than this is not named in a hint.
 const MAX_ALTERNATIVE_LAG: Duration = Duration::from_secs(1);
 
@@ -49,8 +51,7 @@ pub fn find_failure(status: &Status) -> Option<RefusalCause> {
     }
 }
 
-/// Draws from the nearest quarter of the live peers, so that clients spread out without crossing
-/// the world.
+/// Draws from the live peers that are about as near as the nearest, so that clients spread out.
 pub fn choose_alternatives(
     status: &Status,
     own_index: ValidatorIndex,
@@ -64,7 +65,7 @@ pub fn choose_alternatives(
         })
         .map(|(index, peer)| (peer.round_trip.unwrap_or(Duration::MAX), index))
         .collect();
-    peers.sort_unstable();
-    peers.truncate((peers.len() / 4).max(ALTERNATIVE_COUNT));
+    let nearest = peers.iter().min().map_or(Duration::ZERO, |&(round_trip, _)| round_trip);
+    peers.retain(|&(round_trip, _)| round_trip - nearest <= MAX_ALTERNATIVE_DETOUR);
     peers.sample(rng, ALTERNATIVE_COUNT).map(|&(_, index)| index).collect()
 }

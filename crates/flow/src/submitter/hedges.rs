@@ -2,9 +2,13 @@
 //!
 //! A late request does not distinguish a faulty validator from a mode switch or an overload. So the
 //! client first *hedges*: it sends one request to another validator as well. Once that commits, the
-//! ledger works. If older requests are still late after a grace period, a *survey* asks other
-//! validators whether the cluster is overloaded, and the client leaves only if f + 1 deny it.
-//! If its validator reports congestion, overload is the likely cause, so the survey comes first.
+//! ledger works. A *survey* asks other validators whether the cluster is overloaded.
+//!
+//! | Observation | Reaction |
+//! |---|---|
+//! | A hedge commits, and the suspect has delivered no other certificate | The client leaves. |
+//! | A hedge commits, and the suspect delivers late | It leaves if f + 1 deny an overload. |
+//! | Requests wait for credit | The same, with no hedge, for those that are not uploaded. |
 //!
 //! Faulty validators can cause a real overload, so it excuses only what an honest validator does
 //! then: it gives credit late, but answers an uploaded request within seconds.
@@ -15,24 +19,21 @@ use std::time::Duration;
 
 use kiravale_types::ValidatorIndex;
 
+use super::backoff::{Backoff, compute_retry_interval};
 use super::queue::build_tag;
-use super::stream::Stream;
 use super::survey::{Survey, Verdict};
 use super::{Action, PendingRequest, Submitter};
 use crate::{ClientMessage, Reply, StatusReport};
 
-/// How much later than a hedge's target an honest validator may answer: a long round trip.
-const GRACE_PERIOD: Duration = Duration::from_millis(300);
+/// How much later than a hedge's target an honest validator may answer. After a pause of commits
+/// they differ more, so the period is at least a third of the time since the first hedge.
+const GRACE_PERIOD: RangeInclusive<Duration> =
+    Duration::from_millis(150)..=Duration::from_millis(400);
 /// The same under overload.
 const OVERLOAD_GRACE_PERIOD: Duration = Duration::from_secs(3);
 /// The most hedges in flight. A further one replaces the oldest.
 const MAX_HEDGE_COUNT: usize = 4;
-/// A hedge costs this many units of the budget, and each new request adds one.
-const HEDGE_COST: u32 = 10;
-const MAX_BUDGET: u32 = 8 * HEDGE_COST;
-/// What a timeout adds to an exhausted budget, so that a client with no new requests still hedges.
-const TIMEOUT_REFILL: u32 = 4;
-/// How long an overload stays confirmed. The duration doubles with each repetition.
+/// How long an overload stays confirmed.
 const OVERLOAD_VALIDITY: RangeInclusive<Duration> =
     Duration::from_secs(3)..=Duration::from_secs(24);
 /// A check visits every pending request.
@@ -41,15 +42,15 @@ const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 #[derive(Default)]
 pub(super) struct Hedges {
     running: Vec<Hedge>,
-    /// A hedge that has committed, or that waits for its survey.
-    suspicion: Option<(Hedge, Stage)>,
-    /// The units that the budget lacks of [`MAX_BUDGET`].
-    spent_budget: u32,
+    last_started_at: Duration,
+    suspicion: Option<(Suspicion, Stage)>,
     /// The hedges that committed since the last timely certificate. A validator that drops
     /// requests, and answers them once a hedge commits them, shows only in this count.
     committed_count: u32,
-    /// Until when the cluster counts as overloaded, and the duration without jitter.
-    overload: Option<(Duration, Duration)>,
+    /// The target of the last hedge if that committed. Using it again saves a handshake.
+    proven_target: Option<ValidatorIndex>,
+    /// While it is active, the cluster counts as overloaded.
+    overload: Backoff,
 }
 
 /// A request that goes to `target` too, because `suspect` was late at `started_at`.
@@ -61,10 +62,14 @@ struct Hedge {
     started_at: Duration,
     /// It needs credit like any upload.
     is_sent: bool,
-    /// Whether its cause is a wait for credit. It then takes whichever request waits next.
-    is_for_credit: bool,
-    /// Whether the survey precedes it.
-    is_surveyed_first: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Suspicion {
+    suspect: ValidatorIndex,
+    successor: ValidatorIndex,
+    /// The start of the hedge that committed, or `None` if the cause is a wait for credit.
+    hedged_at: Option<Duration>,
 }
 
 enum Stage {
@@ -84,8 +89,8 @@ impl Hedges {
     }
 
     pub fn uses_validator(&self, validator: ValidatorIndex) -> bool {
-        let committed = self.suspicion.iter().map(|(hedge, _)| hedge);
-        self.running.iter().chain(committed).any(|hedge| hedge.target == validator)
+        self.running.iter().any(|hedge| hedge.target == validator)
+            || self.suspicion.as_ref().is_some_and(|(it, _)| it.successor == validator)
     }
 
     pub fn record_status(&mut self, validator: ValidatorIndex, report: Option<StatusReport>) {
@@ -94,101 +99,91 @@ impl Hedges {
         }
     }
 
-    /// Either validator may deliver the certificate of a hedged request.
-    pub fn record_certificate(&mut self, sequence: u64, is_timely: bool, now: Duration) {
-        if let Some(&hedge) = self.running.iter().rfind(|hedge| hedge.sequence == sequence) {
+    /// Returns whether the request was hedged. Either validator may then deliver its certificate.
+    pub fn record_certificate(&mut self, sequence: u64, is_timely: bool, now: Duration) -> bool {
+        let hedge = self.running.iter().rfind(|hedge| hedge.sequence == sequence).copied();
+        if let Some(Hedge { suspect, target, started_at, .. }) = hedge {
+            let ends_at = now
+                + ((now - self.running[0].started_at) / 3)
+                    .clamp(*GRACE_PERIOD.start(), *GRACE_PERIOD.end());
+            let suspicion = Suspicion { suspect, successor: target, hedged_at: Some(started_at) };
+            self.suspicion = Some((suspicion, Stage::GracePeriod { ends_at }));
             self.running.clear();
             self.committed_count += 1;
-            self.suspicion = Some((hedge, Stage::GracePeriod { ends_at: now + GRACE_PERIOD }));
+            self.proven_target = Some(target);
         } else if is_timely {
             self.committed_count = 0;
         }
-    }
-
-    fn is_overloaded(&self, now: Duration) -> bool {
-        self.overload.is_some_and(|(until, _)| now < until)
-    }
-
-    /// Returns for how long the last overload was confirmed, if this may be the same one.
-    fn get_last_validity(&self, now: Duration) -> Option<Duration> {
-        self.overload.and_then(|(until, duration)| (now < until + 2 * duration).then_some(duration))
-    }
-
-    fn spend_budget(&mut self) -> bool {
-        let is_available = self.spent_budget + HEDGE_COST <= MAX_BUDGET;
-        if is_available {
-            self.spent_budget += HEDGE_COST;
-        } else {
-            self.refill_budget(TIMEOUT_REFILL);
-        }
-        is_available
-    }
-
-    pub fn refill_budget(&mut self, unit_count: u32) {
-        self.spent_budget = self.spent_budget.saturating_sub(unit_count);
+        hedge.is_some()
     }
 }
 
 impl<T: PendingRequest> Submitter<T> {
-    /// Hedges the request that has waited longest, if it is late, and returns when to check again.
+    /// Starts the hedge and the survey that are due, and returns when to check again.
     pub(super) fn check_late_requests(&mut self, now: Duration) -> Duration {
         let timeout = self.scale_timeout(self.request_timeout);
-        let interval = self.scale_timeout(self.config.response_timeout);
         self.recall_late_requests(timeout, now);
-        let is_overloaded = self.hedges.is_overloaded(now);
-        let timeout = if is_overloaded { timeout.max(OVERLOAD_GRACE_PERIOD) } else { timeout };
-        let held = self.queue.iter_held().map(|(sequence, it)| (it.since, sequence, it.validator));
-        let blocked = self.current.filter(|_| !is_overloaded).and_then(|it| {
-            let sequence = self.queue.get_first_unsent()?;
-            let since = self.streams[&it].blocked_since?.max(self.queue.get_queue_time(sequence)?);
-            Some((since, sequence, it))
-        });
-        let Some((since, sequence, suspect)) = held.chain(blocked).min() else {
-            return now + interval;
-        };
-        if now < since + timeout {
-            return (since + timeout).max(now + MIN_CHECK_INTERVAL);
+        let times = [self.check_uploaded(timeout, now), self.check_blocked(timeout, now)];
+        let latest = now + self.config.response_timeout;
+        times.into_iter().flatten().fold(latest, Duration::min).max(now + MIN_CHECK_INTERVAL)
+    }
+
+    /// Hedges the oldest uploaded request, or returns when that is due.
+    fn check_uploaded(&mut self, timeout: Duration, now: Duration) -> Option<Duration> {
+        let interval = self.scale_timeout(self.config.response_timeout);
+        let (sequence, holder) = self.queue.iter_held().min_by_key(|(_, it)| it.since)?;
+        let (suspect, late_at) = (holder.validator, holder.since + timeout);
+        // A validator that delivers a backlog, as after a mode switch, gets one more interval.
+        let first_at =
+            (self.get_certificate_time(suspect) + interval).clamp(late_at, late_at + interval);
+        let Hedges { running, suspicion, proven_target, last_started_at, .. } = &mut self.hedges;
+        let interval =
+            compute_retry_interval(interval * 3 / 4, last_started_at.saturating_sub(late_at));
+        let due_at = first_at.max(*last_started_at + interval);
+        if now < due_at || suspicion.is_some() {
+            return Some(due_at).filter(|&time| now < time);
         }
-        let is_congested = self.streams.get(&suspect).is_some_and(Stream::is_congested);
-        if self.hedges.suspicion.is_none() && self.hedges.spend_budget() {
-            let running = &mut self.hedges.running;
-            if running.len() >= MAX_HEDGE_COUNT.min(self.config.validator_count - 1).max(1) {
-                running.remove(0);
-            }
-            let is_eligible = |it| it != suspect && running.iter().all(|hedge| hedge.target != it);
-            if let Some(target) = self.router.choose_eligible(is_eligible, &[], now) {
-                let hedge = Hedge {
-                    sequence,
-                    suspect,
-                    target,
-                    started_at: now,
-                    is_sent: false,
-                    is_for_credit: self.queue.get_holder(sequence).is_none(),
-                    is_surveyed_first: is_congested && !is_overloaded,
-                };
-                if hedge.is_surveyed_first {
-                    let survey =
-                        Survey::new(self.router.shuffle_validators(), suspect, target, now);
-                    self.hedges.suspicion = Some((hedge, Stage::Survey(survey)));
-                    self.check_suspicion(now);
-                } else {
-                    running.push(hedge);
-                }
-            }
+        if running.len() >= MAX_HEDGE_COUNT.min(self.config.validator_count - 1).max(1) {
+            running.remove(0);
         }
-        // Congestion may be that of the cluster, where each further hedge adds a handshake to it.
-        now + self.router.add_jitter(if is_congested { 2 * interval } else { interval })
+        let is_eligible = |it| it != suspect && running.iter().all(|hedge| hedge.target != it);
+        let target =
+            self.router.choose_eligible(is_eligible, proven_target.take().as_slice(), now)?;
+        running.push(Hedge { sequence, suspect, target, started_at: now, is_sent: false });
+        *last_started_at = now;
+        None
+    }
+
+    /// Starts a survey for the requests that wait for credit, or returns when that is due.
+    fn check_blocked(&mut self, timeout: Duration, now: Duration) -> Option<Duration> {
+        let is_excused = self.hedges.suspicion.is_some() || self.hedges.overload.is_active(now);
+        let suspect = self.current.filter(|_| !is_excused)?;
+        let due_at = self.get_blocking_time(suspect)? + timeout;
+        if now < due_at {
+            return Some(due_at);
+        }
+        let successor = self.router.choose_eligible(|it| it != suspect, &[], now)?;
+        self.start_survey(Suspicion { suspect, successor, hedged_at: None }, now);
+        None
+    }
+
+    /// Returns since when the first unsent request has waited for `validator`.
+    fn get_blocking_time(&self, validator: ValidatorIndex) -> Option<Duration> {
+        let queued_at = self.queue.get_queue_time(self.queue.get_first_unsent()?)?;
+        Some(self.streams.get(&validator)?.blocked_since?.max(queued_at))
+    }
+
+    fn get_certificate_time(&self, validator: ValidatorIndex) -> Duration {
+        self.streams.get(&validator).map_or(Duration::ZERO, |stream| stream.certified_at)
     }
 
     /// A client that is back at its home validator needs no survey to resend there what is late.
     fn recall_late_requests(&mut self, timeout: Duration, now: Duration) {
         let Some(home) = self.current.filter(|&it| it == self.config.home) else { return };
-        let running = &self.hedges.running;
-        let is_hedge_target =
-            |target| running.iter().any(|it| (it.suspect, it.target) == (home, target));
-        let late = self.queue.iter_held().filter(|(_, it)| {
-            it.validator != home && it.since + timeout <= now && !is_hedge_target(it.validator)
-        });
+        let late = self
+            .queue
+            .iter_held()
+            .filter(|(_, it)| it.validator != home && it.since + timeout <= now);
         for validator in late.map(|(_, holder)| holder.validator).collect::<BTreeSet<_>>() {
             self.abandon_validator(validator, now);
         }
@@ -202,22 +197,13 @@ impl<T: PendingRequest> Submitter<T> {
 
     /// Returns `None` if the hedge has no request any more.
     fn send_hedge(&mut self, hedge: &mut Hedge, now: Duration) -> Option<()> {
-        if hedge.is_for_credit && !hedge.is_sent {
-            hedge.sequence = self.queue.get_first_unsent()?;
-        }
         let Hedge { sequence, target, .. } = *hedge;
-        let request = self.queue.get_request(sequence)?;
-        // A request that the suspect has not seen is moved, which costs the cluster no duplicate.
-        let is_moved = hedge.is_for_credit && !request.has_predecessor();
-        let byte_count = request.get_byte_count();
+        let byte_count = self.queue.get_request(sequence)?.get_byte_count();
         let stream = self.open_stream(target, now);
         if !hedge.is_sent && stream.has_credit(byte_count) {
             hedge.is_sent = true;
             stream.record_transmission(sequence, byte_count);
-            let tag = match is_moved {
-                true => self.queue.mark_sent(sequence, target, false, now),
-                false => build_tag(sequence, 0),
-            };
+            let tag = build_tag(sequence, 0);
             self.actions.push(Action::Send(target, ClientMessage::Request { tag }));
         } else if !hedge.is_sent {
             self.declare_demand(target, byte_count, byte_count, now);
@@ -249,81 +235,88 @@ impl<T: PendingRequest> Submitter<T> {
         let is_new = !self.router.is_avoided(validator, now);
         self.probe.iter_mut().for_each(|probe| probe.record_fault(validator, is_new, now));
         if failed_count > 0 && is_new {
-            self.next_check_at = Some(now);
+            (self.next_check_at, self.hedges.last_started_at) = (Some(now), Duration::ZERO);
         }
         self.hedges.running.retain(|hedge| hedge.suspect != validator);
-        self.hedges.suspicion.take_if(|(hedge, _)| hedge.suspect == validator);
+        self.hedges.suspicion.take_if(|(it, _)| it.suspect == validator);
         self.router.record_fault(validator, now);
     }
 
     pub(super) fn check_suspicion(&mut self, now: Duration) {
-        let Some((hedge, stage)) = self.hedges.suspicion.take() else { return };
-        let mut survey = match stage {
-            Stage::Survey(survey) => survey,
+        let Some((suspicion, stage)) = self.hedges.suspicion.take() else { return };
+        match stage {
             Stage::GracePeriod { ends_at } | Stage::OverloadGracePeriod { ends_at }
                 if now < ends_at =>
             {
-                self.hedges.suspicion = Some((hedge, stage));
-                return;
+                self.hedges.suspicion = Some((suspicion, stage));
             }
-            Stage::OverloadGracePeriod { .. } if self.holds_older_request(&hedge) => {
-                return self.leave_suspect(&hedge, now);
+            Stage::GracePeriod { .. } if !self.is_suspect_late(suspicion, now) => {}
+            Stage::GracePeriod { .. } if self.hedges.overload.is_active(now) => {
+                self.extend_grace_period(suspicion, now);
             }
-            Stage::OverloadGracePeriod { .. } => return,
-            _ if self.hedges.is_overloaded(now) => return self.extend_grace_period(hedge, now),
-            _ if !self.is_suspect_late(&hedge) => return,
-            _ if hedge.is_surveyed_first => return self.leave_suspect(&hedge, now),
-            _ => Survey::new(self.router.shuffle_validators(), hedge.suspect, hedge.target, now),
-        };
-        match survey.poll_verdict(&mut self.actions, now) {
-            None => self.hedges.suspicion = Some((hedge, Stage::Survey(survey))),
-            Some(Verdict::Overloaded) => {
-                let (shortest, longest) = OVERLOAD_VALIDITY.into_inner();
-                let duration =
-                    self.hedges.get_last_validity(now).map_or(shortest, |it| (2 * it).min(longest));
-                self.hedges.overload = Some((now + self.router.add_jitter(duration), duration));
-                if !hedge.is_surveyed_first {
-                    self.extend_grace_period(hedge, now);
+            Stage::GracePeriod { .. }
+                if Some(self.get_certificate_time(suspicion.suspect)) < suspicion.hedged_at =>
+            {
+                self.leave_suspect(suspicion, now);
+            }
+            Stage::GracePeriod { .. } => self.start_survey(suspicion, now),
+            Stage::Survey(mut survey) => match survey.poll_verdict(&mut self.actions, now) {
+                None => self.hedges.suspicion = Some((suspicion, Stage::Survey(survey))),
+                Some(Verdict::Overloaded) => {
+                    self.hedges.overload.extend_period(
+                        OVERLOAD_VALIDITY,
+                        now,
+                        &mut self.router.rng,
+                    );
+                    self.extend_grace_period(suspicion, now);
                 }
+                Some(Verdict::NotOverloaded) if self.is_suspect_late(suspicion, now) => {
+                    self.leave_suspect(suspicion, now);
+                }
+                Some(Verdict::NotOverloaded) => {}
+            },
+            Stage::OverloadGracePeriod { .. } if self.holds_older_request(suspicion) => {
+                self.leave_suspect(suspicion, now);
             }
-            Some(Verdict::NotOverloaded) if hedge.is_surveyed_first => {
-                self.hedges.running.push(hedge)
-            }
-            Some(Verdict::NotOverloaded) if self.is_suspect_late(&hedge) => {
-                self.leave_suspect(&hedge, now);
-            }
-            Some(Verdict::NotOverloaded) => {}
+            Stage::OverloadGracePeriod { .. } => {}
         }
     }
 
-    fn extend_grace_period(&mut self, hedge: Hedge, now: Duration) {
+    fn start_survey(&mut self, suspicion: Suspicion, now: Duration) {
+        let Suspicion { suspect, successor, .. } = suspicion;
+        let survey = Survey::new(self.router.shuffle_validators(), suspect, successor, now);
+        self.hedges.suspicion = Some((suspicion, Stage::Survey(survey)));
+        self.check_suspicion(now);
+    }
+
+    fn extend_grace_period(&mut self, suspicion: Suspicion, now: Duration) {
         let stage = Stage::OverloadGracePeriod { ends_at: now + OVERLOAD_GRACE_PERIOD };
-        self.hedges.suspicion = self.holds_older_request(&hedge).then_some((hedge, stage));
+        self.hedges.suspicion = self.holds_older_request(suspicion).then_some((suspicion, stage));
     }
 
-    fn leave_suspect(&mut self, hedge: &Hedge, now: Duration) {
-        // A lane that is merely too slow for this client keeps what it has admitted.
-        if self.holds_older_request(hedge) {
-            self.queue.requeue_validator(hedge.suspect);
-        }
+    fn leave_suspect(&mut self, suspicion: Suspicion, now: Duration) {
+        let Suspicion { suspect, successor, .. } = suspicion;
         self.hedges.committed_count = 0;
         self.timeout_count += 1;
-        self.record_fault(hedge.suspect, now);
-        if self.current == Some(hedge.suspect) {
-            self.set_current_validator(hedge.target, now);
+        if self.current == Some(suspect) {
+            self.set_current_validator(successor, now);
+        }
+        // A lane that is merely too slow for this client keeps what it has admitted.
+        if self.holds_older_request(suspicion) {
+            self.abandon_validator(suspect, now);
+        } else {
+            self.router.record_fault(suspect, now);
         }
     }
 
-    fn is_suspect_late(&self, hedge: &Hedge) -> bool {
-        let blocked_since = self.streams.get(&hedge.suspect).and_then(|it| it.blocked_since);
+    fn is_suspect_late(&self, suspicion: Suspicion, now: Duration) -> bool {
+        let blocked_since = self.get_blocking_time(suspicion.suspect);
         self.hedges.committed_count > 1
-            || blocked_since.is_some_and(|time| time < hedge.started_at)
-            || self.holds_older_request(hedge)
+            || blocked_since.is_some_and(|time| time + self.request_timeout <= now)
+            || self.holds_older_request(suspicion)
     }
 
-    fn holds_older_request(&self, hedge: &Hedge) -> bool {
-        self.queue
-            .iter_held()
-            .any(|(_, it)| it.validator == hedge.suspect && it.since < hedge.started_at)
+    fn holds_older_request(&self, Suspicion { suspect, hedged_at, .. }: Suspicion) -> bool {
+        self.queue.iter_held().any(|(_, it)| it.validator == suspect && Some(it.since) < hedged_at)
     }
 }

@@ -13,6 +13,7 @@
 //! | The validator set changes | All requests are resent, first to the home validator. |
 //! | The home validator is no longer avoided | If it is ready, new requests go there. |
 
+mod backoff;
 mod hedges;
 mod queue;
 mod router;
@@ -25,6 +26,7 @@ use std::time::Duration;
 
 use kiravale_types::{Timestamp, ValidatorIndex};
 
+use self::backoff::add_jitter;
 use self::hedges::Hedges;
 use self::queue::{PendingQueue, get_sequence};
 use self::router::Router;
@@ -32,7 +34,7 @@ use self::silence::Probe;
 use self::stream::Stream;
 use crate::{ClientMessage, Credit, Demand, Reply, StatusReport};
 
-/// An unused stream stays open for this long, which spares the next hedge or probe a handshake.
+/// One unused stream stays open for this long, which spares the next hedge or probe a handshake.
 const IDLE_STREAM_TIMEOUT: Duration = Duration::from_secs(40);
 const MAX_TIMEOUT_EXPONENT: u32 = 3;
 /// The most expired requests whose outcomes are queried at once.
@@ -45,7 +47,7 @@ pub struct SubmitterConfig {
     pub home: ValidatorIndex,
     /// The size of the validator set.
     pub validator_count: usize,
-    /// The time between two hedges. The first follows twice as long.
+    /// A request is late after 1.6 times this long.
     pub response_timeout: Duration,
     /// The seed of all random choices.
     pub seed: u64,
@@ -108,7 +110,8 @@ impl<T: PendingRequest> Submitter<T> {
         let mut router = Router::new(&config);
         Self {
             config,
-            request_timeout: config.response_timeout + router.add_jitter(config.response_timeout),
+            request_timeout: config.response_timeout * 7 / 6
+                + add_jitter(config.response_timeout * 3 / 8, &mut router.rng),
             queue: PendingQueue::new(),
             router,
             streams: BTreeMap::new(),
@@ -126,7 +129,6 @@ impl<T: PendingRequest> Submitter<T> {
     /// Queues `request` behind all earlier ones.
     pub fn push_request(&mut self, request: T) {
         self.queue.push_request(request);
-        self.hedges.refill_budget(1);
     }
 
     /// Returns the request that was sent with `tag`, if it is still pending.
@@ -160,7 +162,9 @@ impl<T: PendingRequest> Submitter<T> {
         self.probe.iter_mut().for_each(|probe| probe.record_message(validator, now));
         let sequence = get_sequence(tag);
         match (reply, self.queue.find_attempt(tag, validator)) {
-            (Reply::Recorded, _) => return self.complete_recorded_request(sequence, now),
+            (Reply::Recorded, _) => {
+                return self.complete_recorded_request(validator, sequence, now);
+            }
             (reply, None) => self.handle_hedge_reply(validator, sequence, &reply, now),
             (_, Some(true)) => self.queue.mark_absent(sequence),
             (Reply::Invalid, _) => return self.queue.remove_request(sequence),
@@ -279,14 +283,21 @@ impl<T: PendingRequest> Submitter<T> {
         stream_deadlines.chain(deadlines).flatten().filter(|&time| time > now).min()
     }
 
-    fn complete_recorded_request(&mut self, sequence: u64, now: Duration) -> Option<T> {
+    fn complete_recorded_request(
+        &mut self,
+        validator: ValidatorIndex,
+        sequence: u64,
+        now: Duration,
+    ) -> Option<T> {
         let holder = self.queue.get_holder(sequence);
         let request = self.queue.remove_request(sequence)?;
         let is_timely = holder.is_some_and(|it| now < it.since + self.config.response_timeout);
         if is_timely {
             self.timeout_count = 0;
         }
-        self.hedges.record_certificate(sequence, is_timely, now);
+        if !self.hedges.record_certificate(sequence, is_timely, now) {
+            self.streams.entry(validator).and_modify(|stream| stream.certified_at = now);
+        }
         self.router.record_certificate();
         Some(request)
     }
@@ -371,19 +382,28 @@ impl<T: PendingRequest> Submitter<T> {
 
     fn close_unused_streams(&mut self, now: Duration) {
         let first_sequence = self.queue.get_first_sequence().unwrap_or(u64::MAX);
-        let unused = self.streams.extract_if(.., |&validator, stream| {
+        let mut unused = Vec::new();
+        for (&validator, stream) in &mut self.streams {
             let is_used = self.current == Some(validator)
-                || (stream.expected_reply_count > 0 && stream.last_sequence >= first_sequence)
+                || self.queue.has_sent_requests(validator)
                 || self.hedges.uses_validator(validator)
                 || self.probe.as_ref().is_some_and(|probe| probe.uses_validator(validator));
             if is_used {
                 stream.used_at = now;
+            } else {
+                let may_deliver =
+                    stream.expected_reply_count > 0 && stream.last_sequence >= first_sequence;
+                let is_useful = (may_deliver || !self.router.is_avoided(validator, now))
+                    && now < stream.used_at + IDLE_STREAM_TIMEOUT;
+                unused.push((is_useful, stream.used_at, validator));
             }
-            !is_used
-                && (self.router.is_avoided(validator, now)
-                    || now >= stream.used_at + IDLE_STREAM_TIMEOUT)
-        });
-        self.actions.extend(unused.map(|(validator, _)| Action::CloseStream(validator)));
+        }
+        unused.sort_unstable();
+        unused.pop_if(|(is_useful, ..)| *is_useful);
+        for (.., validator) in unused {
+            self.streams.remove(&validator);
+            self.actions.push(Action::CloseStream(validator));
+        }
     }
 
     fn open_stream(&mut self, validator: ValidatorIndex, now: Duration) -> &mut Stream {

@@ -5,22 +5,20 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use kiravale_types::ValidatorIndex;
+use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::{IteratorRandom, SliceRandom};
-use rand::{RngExt, SeedableRng};
 
 use super::SubmitterConfig;
+use super::backoff::Backoff;
 
-/// The delay before the second consecutive change of validator. The first has none.
-const MIN_BACKOFF: Duration = Duration::from_millis(20);
-const MAX_BACKOFF: Duration = Duration::from_secs(1);
+/// The pause before a consecutive change of validator. The first change has none.
+const CHANGE_PAUSE: RangeInclusive<Duration> = Duration::from_millis(20)..=Duration::from_secs(1);
+/// The pause after a refusal that is no failure of the validator.
+const REFUSAL_PAUSE: RangeInclusive<Duration> = Duration::from_millis(150)..=Duration::from_secs(1);
 /// Changes of validator further apart than this are not consecutive.
-const BACKOFF_RESET_INTERVAL: Duration = Duration::from_secs(3);
-/// Hints can name accomplices, so only this many consecutive changes follow them.
-const MAX_HINTED_CHANGE_COUNT: u32 = 1;
-/// The first pause after a refusal that is no failure of the validator.
-const MIN_PAUSE: Duration = Duration::from_millis(150);
-/// How long a validator is avoided after a fault. The duration doubles with each repetition.
+const CHANGE_INTERVAL: Duration = Duration::from_secs(3);
+/// How long a validator is avoided after a fault.
 const FAULT_AVOIDANCE: RangeInclusive<Duration> = Duration::from_secs(4)..=Duration::from_secs(64);
 /// The same after a refusal. It bounds the effect of a hint's delay.
 const REFUSAL_AVOIDANCE: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(8);
@@ -28,23 +26,13 @@ const REFUSAL_AVOIDANCE: RangeInclusive<Duration> = Duration::from_secs(1)..=Dur
 pub(super) struct Router {
     home: ValidatorIndex,
     validator_count: u16,
-    avoided: BTreeMap<ValidatorIndex, Avoidance>,
+    avoided: BTreeMap<ValidatorIndex, Backoff>,
     /// The alternatives that the current or the last validator named.
     hints: Vec<ValidatorIndex>,
-    /// The number of consecutive changes of validator.
-    change_count: u32,
-    /// The number of pauses since the last certificate.
-    pause_count: u32,
-    /// No request is sent before this time.
-    resume_at: Duration,
-    rng: Xoshiro256PlusPlus,
-}
-
-#[derive(Clone, Copy)]
-struct Avoidance {
-    until: Duration,
-    /// Without jitter.
-    duration: Duration,
+    changed_at: Option<Duration>,
+    /// No request is sent while it is active. A certificate ends its growth.
+    pause: Backoff,
+    pub rng: Xoshiro256PlusPlus,
 }
 
 impl Router {
@@ -54,19 +42,18 @@ impl Router {
             validator_count: config.validator_count as u16,
             avoided: BTreeMap::new(),
             hints: Vec::new(),
-            change_count: 0,
-            pause_count: 0,
-            resume_at: Duration::ZERO,
+            changed_at: None,
+            pause: Backoff::default(),
             rng: Xoshiro256PlusPlus::seed_from_u64(config.seed),
         }
     }
 
     pub fn get_resume_time(&self) -> Duration {
-        self.resume_at
+        self.pause.get_end_time()
     }
 
     pub fn is_avoided(&self, validator: ValidatorIndex, now: Duration) -> bool {
-        self.avoided.get(&validator).is_some_and(|avoidance| now < avoidance.until)
+        self.avoided.get(&validator).is_some_and(|avoidance| avoidance.is_active(now))
     }
 
     /// Records that `validator` was unreachable, silent or wrong.
@@ -87,7 +74,7 @@ impl Router {
     }
 
     pub fn record_certificate(&mut self) {
-        self.pause_count = 0;
+        self.pause.reset_duration();
     }
 
     pub fn set_hints(&mut self, alternatives: Vec<ValidatorIndex>) {
@@ -96,32 +83,25 @@ impl Router {
 
     /// Delays sending, exponentially longer while no certificate arrives.
     pub fn pause_sending(&mut self, now: Duration) {
-        if self.resume_at <= now {
-            let duration = (MIN_PAUSE * (1 << self.pause_count.min(8))).min(MAX_BACKOFF);
-            self.pause_count += 1;
-            self.resume_at = now + self.add_jitter(duration);
+        if !self.pause.is_active(now) {
+            self.pause.extend_period(REFUSAL_PAUSE, now, &mut self.rng);
         }
     }
 
-    /// Delays sending, exponentially longer while changes of validator follow one another.
+    /// Delays sending, exponentially longer while changes of validator follow one another. Hints can
+    /// name accomplices, so only the first change follows them.
     pub fn start_backoff(&mut self, now: Duration) {
-        if now > self.resume_at + BACKOFF_RESET_INTERVAL {
-            self.change_count = 0;
+        if self.changed_at.replace(now).is_some_and(|time| now <= time + CHANGE_INTERVAL) {
+            self.hints.clear();
+            self.pause.extend_period(CHANGE_PAUSE, now, &mut self.rng);
         }
-        let backoff = match self.change_count.checked_sub(1) {
-            Some(exponent) => (MIN_BACKOFF * (1 << exponent.min(8))).min(MAX_BACKOFF),
-            None => Duration::ZERO,
-        };
-        self.change_count = self.change_count.saturating_add(1);
-        self.resume_at = now + self.add_jitter(backoff);
     }
 
     /// Returns the home validator, a hinted one or a random one, and one that is avoided only if
     /// all are.
     pub fn choose_validator(&mut self, now: Duration) -> ValidatorIndex {
         let hints = std::mem::take(&mut self.hints);
-        let hints = if self.change_count <= MAX_HINTED_CHANGE_COUNT { &hints[..] } else { &[] };
-        self.choose_eligible(|_| true, hints, now).expect("every validator is eligible")
+        self.choose_eligible(|_| true, &hints, now).expect("every validator is eligible")
     }
 
     /// Chooses likewise among those that are eligible. Only the first target follows the hints.
@@ -156,22 +136,12 @@ impl Router {
             .or_else(|| eligible.choose(rng))
     }
 
-    /// A failure is a repetition if it comes within the longest duration after the last avoidance.
     fn avoid_validator(
         &mut self,
         validator: ValidatorIndex,
         durations: RangeInclusive<Duration>,
         now: Duration,
     ) {
-        let (shortest, longest) = durations.into_inner();
-        let last = self.avoided.get(&validator).filter(|last| now < last.until + longest);
-        let duration = last.map_or(shortest, |last| (last.duration * 2).clamp(shortest, longest));
-        let until = last.map_or(now, |last| last.until).max(now + self.add_jitter(duration));
-        self.avoided.insert(validator, Avoidance { until, duration });
-    }
-
-    /// Returns 1 to 1.25 times `duration`, so that clients that failed together do not retry together.
-    pub fn add_jitter(&mut self, duration: Duration) -> Duration {
-        duration.mul_f64(self.rng.random_range(1.0..1.25))
+        self.avoided.entry(validator).or_default().extend_period(durations, now, &mut self.rng);
     }
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use kiravale_types::ValidatorIndex;
 
+use super::backoff::compute_retry_interval;
 use super::{Action, PendingRequest, Submitter};
 use crate::{ClientMessage, Demand};
 
@@ -60,12 +61,15 @@ impl<T: PendingRequest> Submitter<T> {
 
     pub(super) fn send_pings(&mut self, now: Duration) {
         let timeout = self.get_silence_timeout();
+        let first_holder = self.queue.get_first_sequence().and_then(|it| self.queue.get_holder(it));
         for (&validator, stream) in &mut self.streams {
             let is_blocked = stream.blocked_since.is_some();
             // Another hedge follows a slow one anyway.
             let is_hedge = self.current != Some(validator) && self.hedges.uses_validator(validator);
             let is_awaited = is_blocked || (self.queue.has_sent_requests(validator) && !is_hedge);
-            if stream.poll_ping(is_awaited, timeout, now) {
+            let sent_at =
+                first_holder.filter(|it| it.validator == validator).map_or(now, |it| it.since);
+            if stream.poll_ping(is_awaited, sent_at, timeout, now) {
                 let mut demand = Demand { is_ping: true, ..Demand::default() };
                 if is_blocked && let Some((_, byte_count)) = self.queue.get_next_upload(validator) {
                     demand.backlog_bytes = self.queue.get_unsent_bytes();
@@ -100,7 +104,8 @@ impl<T: PendingRequest> Submitter<T> {
                 }
                 None => self.add_target(&mut probe, now),
             }
-            probe.deadline = now + timeout * 2 / 3;
+            probe.deadline =
+                now + compute_retry_interval(timeout * 2 / 3, (now - probe.suspect_ping_at) / 2);
         }
         self.probe = Some(probe);
     }

@@ -26,6 +26,8 @@ pub(super) struct Stream {
     pub is_demand_declared: bool,
     /// When it last had a purpose.
     pub used_at: Duration,
+    /// When it last delivered the certificate of a request that was not hedged.
+    pub certified_at: Duration,
     state: State,
     sent_bytes: u64,
     opened_at: Duration,
@@ -33,6 +35,8 @@ pub(super) struct Stream {
     round_trip: Duration,
     /// Present while the client waits for a reply or for credit.
     silence: Option<Silence>,
+    /// Whether the last message was a reply.
+    has_replied: bool,
     /// The largest upload since the validator last owed nothing.
     largest_upload_bytes: u64,
 }
@@ -67,6 +71,8 @@ impl Stream {
             sent_bytes: 0,
             opened_at: now,
             used_at: now,
+            certified_at: Duration::ZERO,
+            has_replied: false,
             round_trip: Duration::ZERO,
             silence: None,
             largest_upload_bytes: 0,
@@ -113,7 +119,7 @@ impl Stream {
         let &Credit { limit_bytes, is_congested, .. } = credit;
         let state = State::Credited { limit_bytes, is_congested };
         self.is_demand_declared &= std::mem::replace(&mut self.state, state) == state;
-        self.record_message(now)
+        self.record_message(false, now)
     }
 
     /// Returns whether a reply was due.
@@ -127,22 +133,27 @@ impl Stream {
             self.expected_reply_count = count;
             self.credit_limiter.return_tokens(3, now);
         }
-        self.record_message(now)
+        self.record_message(true, now)
     }
 
-    fn record_message(&mut self, now: Duration) -> bool {
-        self.silence = None;
+    fn record_message(&mut self, is_reply: bool, now: Duration) -> bool {
+        (self.silence, self.has_replied) = (None, is_reply);
         self.credit_limiter.take_tokens(1, now);
         self.credit_limiter.get_balance(now) > 0
     }
 
-    pub fn is_congested(&self) -> bool {
-        matches!(self.state, State::Credited { is_congested: true, .. })
-    }
-
-    /// Returns whether to send a ping now.
-    pub fn poll_ping(&mut self, is_awaited: bool, timeout: Duration, now: Duration) -> bool {
-        let silence = self.silence.unwrap_or(Silence { started_at: now, ping_at: None });
+    /// Returns whether to send a ping now. The oldest request was sent at `sent_at`.
+    pub fn poll_ping(
+        &mut self,
+        is_awaited: bool,
+        sent_at: Duration,
+        timeout: Duration,
+        now: Duration,
+    ) -> bool {
+        // A request that has already waited for most of a commit is answered soon after the last.
+        let started_at =
+            if self.has_replied { sent_at.max(now.saturating_sub(timeout / 6)) } else { now };
+        let silence = self.silence.unwrap_or(Silence { started_at, ping_at: None });
         self.silence = is_awaited.then_some(silence);
         let is_due =
             silence.ping_at.is_none() && self.get_deadline(timeout).is_some_and(|it| it <= now);

@@ -2,8 +2,14 @@
 
 use std::time::Duration;
 
-use kiravale_flow::{Admission, AdmissionOutput, Demand, INITIAL_CREDIT_BYTES, Lane, Source};
+use kiravale_flow::{
+    Admission, AdmissionOutput, Demand, INITIAL_CREDIT_BYTES, Lane, Source, UploadPacer,
+    choose_alternatives,
+};
 use kiravale_types::ValidatorIndex;
+use kiravale_types::status::{PeerStatus, Status};
+use rand::SeedableRng;
+use rand::rngs::Xoshiro256PlusPlus;
 
 const REQUEST_BYTES: u64 = 512;
 const OWN_MEMBER: ValidatorIndex = ValidatorIndex(0);
@@ -140,4 +146,40 @@ fn allowances_are_revoked_while_the_driver_is_behind() {
         poll_at(&mut admission, 1 << 20, time_ms);
         assert_eq!(admission.take_credit(stream).is_some_and(|it| it.limit_bytes > 0), expected);
     }
+}
+
+#[test]
+fn alternatives_are_at_the_nearest_site() {
+    let build_peer = |round_trip_ms| PeerStatus {
+        is_alive: true,
+        round_trip: Some(Duration::from_millis(round_trip_ms)),
+        ..PeerStatus::default()
+    };
+    let status = Status { peers: [0, 72, 3, 86, 2].map(build_peer).into(), ..Status::default() };
+    let mut alternatives =
+        choose_alternatives(&status, OWN_MEMBER, &mut Xoshiro256PlusPlus::seed_from_u64(0));
+    alternatives.sort();
+    assert_eq!(alternatives, [2, 4].map(ValidatorIndex));
+}
+
+#[test]
+fn members_share_the_rate_of_uploads_and_cancelled_ones_use_none_of_it() {
+    const CANCELLING_MEMBER: usize = 3;
+    let mut pacer = UploadPacer::new(OWN_MEMBER, 4, 10_000_000);
+    for member in (0..4).cycle().take(4000) {
+        pacer.push_upload(ValidatorIndex(member), 10_000, member.into(), Duration::ZERO).unwrap();
+    }
+    assert!(!pacer.try_start_upload(1, Duration::ZERO));
+    let (mut started_counts, mut now) = ([0; 4], Duration::ZERO);
+    while let Some(deadline) = pacer.poll_uploads(now, |member: usize| {
+        started_counts[member] += u32::from(now < Duration::from_millis(900));
+        member != CANCELLING_MEMBER
+    }) {
+        now = deadline;
+    }
+    for (count, expected) in started_counts.into_iter().zip([180, 60, 60]) {
+        assert!(count.abs_diff(expected) <= 2, "{started_counts:?}");
+    }
+    assert!((10_800..11_000).contains(&now.as_millis()), "throttling ended at {now:?}");
+    assert!(pacer.try_start_upload(1, now));
 }

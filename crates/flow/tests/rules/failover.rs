@@ -50,7 +50,7 @@ fn censoring_validator_that_claims_overload_holds_no_request_for_long() {
             model.validators[0].behavior = behavior;
             model.run_load(15_000, rate, 700);
             let latency_ms = model.drain_requests();
-            assert!(latency_ms < 4500, "{behavior:?}: {latency_ms} ms");
+            assert!(latency_ms < 3000, "{behavior:?}: {latency_ms} ms");
         }
     }
 }
@@ -64,7 +64,7 @@ fn accomplices_that_confirm_an_overload_do_not_keep_a_client_at_a_censor() {
         model.validators[0].behavior = behavior;
         model.run_load(4000, 1000, 700);
         model.drain_requests();
-        let limit = Some(Duration::from_millis(6500));
+        let limit = Some(Duration::from_millis(5000));
         let late_count = model.requests.iter().filter(|request| request.latency > limit).count();
         assert!(late_count < model.requests.len() / 20, "{behavior:?}: {late_count} requests");
     }
@@ -107,6 +107,27 @@ fn stall_moves_no_client_and_its_hedges_stay_within_the_budget() {
     // Each client had 45 timeouts.
     let hedge_count = model.get_upload_count() - model.validators[0].upload_count;
     assert!((80..=220).contains(&hedge_count), "{hedge_count} uploads to other validators");
+}
+
+/// Hedges go to random validators, and an open stream holds a file descriptor at both ends.
+#[test]
+fn long_stall_leaves_few_streams_open() {
+    let mut model = Model::new(31, LANE_RATE, vec![0; 10]);
+    model.is_stalled = true;
+    model.run_load(30_000, 100, 700);
+    assert!(model.get_stream_count() <= 10 * 6, "{} streams", model.get_stream_count());
+}
+
+#[test]
+fn ping_follows_a_reply_sooner_if_an_old_request_is_pending() {
+    let (mut submitter, tag) = send_first_request();
+    submitter.handle_credit(HOME, CREDIT, Duration::ZERO);
+    submitter.push_request(Request { index: 1, byte_count: 700 });
+    assert_eq!(poll_at(&mut submitter, 20).len(), 1);
+    submitter.handle_reply(HOME, tag, Reply::Recorded, Duration::from_millis(300));
+    assert_eq!([300, 490, 500].map(|time_ms| poll_at(&mut submitter, time_ms).len()), [0, 0, 1]);
+    submitter.handle_credit(HOME, CREDIT, Duration::from_millis(500));
+    assert_eq!([500, 890, 900].map(|time_ms| poll_at(&mut submitter, time_ms).len()), [0, 0, 1]);
 }
 
 /// Returns a submitter whose probe has started at 610 ms, its target, and the request's tag.

@@ -180,6 +180,10 @@ impl Model {
         self.validators.iter().map(|validator| validator.upload_count).sum()
     }
 
+    pub fn get_stream_count(&self) -> usize {
+        self.clients.iter().map(|client| client.streams.len()).sum()
+    }
+
     fn run_step(&mut self) {
         while let Some((_, client, validator, message)) =
             self.messages.pop_front_if(|it| it.0 <= self.now)

@@ -1,6 +1,8 @@
 //! Callers that stall their uploads, leave responses unread or hold connections open.
 
 use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,12 +14,13 @@ use hyper::{Request, Response, StatusCode};
 use kiravale_proto::AUTHORIZATION_HEADER;
 use kiravale_proto::v1::{self, submit_response::Outcome};
 use kiravale_types::ValidatorIndex;
+use kiravale_types::limits::MAX_PAYLOAD_BYTES;
 use tokio::net::TcpStream;
 use tonic::body::Body;
 use tonic::codegen::Service;
 
 use super::authentication::{build_call, build_claims, open_channel, open_stub, sign_token};
-use super::cluster::{Cluster, build_config, wait_for};
+use super::cluster::{Cluster, build_config, wait_for, wait_until};
 use crate::api::limits::{IDLE_TIMEOUT, MAX_KEY_BYTES, MAX_UNAUTHENTICATED_COUNT, STALL_TIMEOUT};
 
 const UPLOAD_BYTES: usize = 1_000_000;
@@ -124,6 +127,38 @@ async fn idle_connection_is_closed_and_idle_submission_stream_is_not() {
         assert!(matches!(outcome, Some(Outcome::Committed(_))), "{outcome:?}");
     }
     assert!(idle_stub.get_status(build_call(v1::GetStatusRequest {}, &token)).await.is_err());
+}
+
+#[tokio::test]
+async fn uploads_beyond_the_rate_wait_at_a_client_without_credit_and_delay_none_with_it() {
+    const DOCUMENT_COUNT: usize = 16;
+    let cluster = Cluster::start().await;
+    let (token, taken_count) = (build_token(&cluster), Arc::new(AtomicUsize::new(0)));
+    let (sender, requests) = futures::channel::mpsc::unbounded();
+    let counter = taken_count.clone();
+    let requests = requests.inspect(move |_| _ = counter.fetch_add(1, Ordering::Relaxed));
+    let mut stub = open_stub(&cluster).await;
+    let responses = stub.submit_stream(build_call(requests, &token)).await.unwrap().into_inner();
+
+    // The first upload takes the rate of 80 s, and the second starts the throttling.
+    let uploads = &cluster.validators[0].api.0.uploads;
+    let _permits = [3_000_000_000, 1].map(|it| uploads.request_permit(ValidatorIndex(1), it));
+    wait_until(|| *uploads.watch_throttling().borrow()).await;
+    stub.get_status(build_call(v1::GetStatusRequest {}, &token)).await.unwrap();
+    let sign_document = |number: u64| cluster.sign_request(number.into(), &[1; MAX_PAYLOAD_BYTES]);
+    for tag in 0..DOCUMENT_COUNT as u64 {
+        let request = sign_document(tag).as_bytes().clone();
+        sender.unbounded_send(v1::SubmitRequest { tag, request, ..Default::default() }).unwrap();
+    }
+    let client = cluster.create_client_without_timeout(0);
+    wait_for(client.submit_signed(sign_document(u64::MAX))).await.unwrap();
+    assert_eq!(cluster.get_entry_count(), 1);
+    assert!(taken_count.load(Ordering::Relaxed) <= 3, "{taken_count:?} documents left the client");
+
+    skip_time(Duration::from_secs(80)).await;
+    let responses: Vec<_> = wait_for(responses.take(DOCUMENT_COUNT).collect()).await;
+    assert!(responses.into_iter().all(|it| it.unwrap().outcome.is_some()));
+    wait_until(|| !*uploads.watch_throttling().borrow()).await;
 }
 
 #[tokio::test]
