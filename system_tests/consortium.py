@@ -19,8 +19,11 @@ ROWS_PER_FILE = 300
 
 def find_port_prefix() -> int:
     """Returns a number p for which the 20 loopback ports from 10 * p are free."""
+    # Parallel workers draw from disjoint sets, because the ports are not reserved.
+    worker = int(os.getenv("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
+    prefixes = range(1000, 1198, 2)[worker :: int(os.getenv("PYTEST_XDIST_WORKER_COUNT", "1"))]
     while True:
-        prefix = random.randrange(1000, 1198, 2)
+        prefix = random.choice(prefixes)
         with suppress(OSError), ExitStack() as stack:
             for port in range(10 * prefix, 10 * prefix + 20):
                 stack.enter_context(socket.create_server(("127.0.0.1", port)))
