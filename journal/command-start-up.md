@@ -15,4 +15,4 @@ use, in code that must be compiled without optimization.
 A timeline of 100 entries among 10 million went from 68 to 31 ms, in 100 alternating runs of each binary.
 
 Long-term keys never came from that generator; they come from the kernel. The crate has no Cargo feature for the setting, so it is
-in `.cargo/config.toml`, which `cargo install --git` ignores. The manual gives the variable.
+in `.cargo/config.toml`, which `cargo install --git` ignores. The manual therefore installs from a clone.

@@ -28,20 +28,19 @@ manual pages 6.03. It was done by reading; only the first and the fourth correct
 | Keepalive probes only idle connections. With unacknowledged data TCP takes 13 to 30 minutes to fail, so the application's own timeouts are needed | tcp(7) |
 | The vote log syncs its directory after each creation and rename, before it reports the step; so do `replace_file`, new directories, segments and index runs | fsync(2), against each call site in `crates/ledger` |
 
-## Left open
+## Left open at first
 
-Neither hyper nor tonic limits the time for a request body. A registered key can therefore hold 64 incomplete bodies of 1 MiB on each
-of its 32 connections, 2 GiB per validator, until it is revoked.
+Neither hyper nor tonic limits the time for a request body; [api-limits.md](api-limits.md) has the limits that were added.
 
-After a failed fsync the ledger evicts the file's pages with `POSIX_FADV_DONTNEED`, so that recovery reads the disk.
-posix_fadvise(2) promises only an attempt. If a page stays cached, recovery can take unwritten bytes for durable. After a
-real disk error, reboot before trusting the validator; `docs/runbooks.md` says so.
+After a failed fsync the file's pages are evicted with `POSIX_FADV_DONTNEED`, but posix_fadvise(2) promises only an attempt. If a page stayed
+cached, recovery could take an unwritten vote for durable. It now reads the vote log with `O_DIRECT`. The ledger's own check does the same, and peers
+have its content.
 
 ## Packaging
 
 | Assumption | Check | Result |
 |---|---|---|
-| `cargo install --git` builds what a checkout builds | `cargo install -v`, and the binary's symbols | It has `lto=thin`, but it ignores `.cargo/config.toml`: no IFMA symbol of curve25519-dalek, against 19. A manifest cannot set that flag on stable Rust, so the manual gives `RUSTFLAGS`, and the package is built in the checkout |
+| `cargo install --git` builds what a checkout builds | `cargo install -v`, and the binary's symbols | It has `lto=thin`, but it ignores `.cargo/config.toml`: no IFMA symbol of curve25519-dalek, against 19. A manifest cannot set that flag on stable Rust, so the manual installs from a clone, and the package is built in the checkout |
 | The unit's sandbox permits what a validator does | `strace -f` of a start, a commit, a scrape, a rejoin and a stop, as the package's user | All 73 system calls are in the filter. No mapping is writable and executable, and no file is written outside the data directory. The unit has not run under systemd itself |
 
 ## Storage

@@ -70,7 +70,8 @@ QEMU's baseline processor, so it also covers every other library.
 
 Batches of five or more signatures use another library, and are not affected. Neither crate has a feature for its setting, and
 a manifest cannot set flags or variables for a dependency on stable Rust. Patched copies of two cryptographic libraries would
-close the gap, but would miss their security updates. So the documented command uses `--path`, and `--git` remains slower.
+close the gap, but would miss their security updates. So the documented command uses `--path`, and `--git` remains slower. Refusing to compile
+would also stop builds that need their own flags, such as a distribution's, so `doctor` reports such a binary instead.
 
 ## The console
 
@@ -83,9 +84,16 @@ close the gap, but would miss their security updates. So the documented command 
 
 ## Examples
 
-A test requires that each section of the users' pages that has an example is named by a test. Not run: the lines that need
-`sudo apt`, systemd or a Git server, and the examples that build or measure the project. For the latter a test checks only that
-their files, packages and targets exist.
+A test compares the code blocks of the README and of `docs/` with the calls that read them in the system tests. It also refuses commands in
+a block without a language. Its first version looked only for a heading's text, and skipped the README and the developers' pages.
+
+| Examples | How they run | Not covered |
+|---|---|---|
+| `git clone`, `cargo install`, the README, `deploy/debian/build` | Unchanged, with one release build for all. No test had run a binary without `fault-injection` before | |
+| `sudo`, `apt`, `systemctl` | Unchanged, in a chroot on an overlay of the root file system. The test starts the installed unit's `ExecStart` with its user and limits | systemd's sandbox. Booting systemd would need the machine's control groups, and its sysctl service would change the machine |
+| Benchmarks, searches and campaigns | With the test build, four validators and a workload of one second | `cargo build` and `cargo test` only resolve their packages and features. The fuzzer and the mutants need builds of their own |
+
+Running them showed that the documented storage benchmark had an argument that its usage no longer listed, and that it panicked on a short run.
 
 ## Caveats in the manual
 
@@ -96,5 +104,5 @@ read all future entries. It now ends. Two others described behavior that no long
 |---|---|
 | An offline verifier without a set change trusts the retired set; a truncated ledger verifies as an older one | Nothing offline proves that no later block exists. |
 | A validator or replica that is cut off accepts a revoked key | It has no block from the revocation on, so the key reads only what it was entitled to. |
-| An old vote log, or a second `init` with one key, can vote twice | Only a peer can reveal it, and `restore` forces a rejoin. It needs an operator's action against the runbook. |
+| An old vote log, or a second `init` with one key, can vote twice | It is one of the f faults ([why](vote-log-rollback.md)), and `restore` forces a rejoin. |
 | A Match misses an edit that follows its read | Any check has a last read. |

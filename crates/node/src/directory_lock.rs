@@ -84,6 +84,13 @@ impl DirectoryLock {
     }
 }
 
+impl Drop for DirectoryLock {
+    /// Closing is not enough: a child that another thread is starting holds copies of the descriptors.
+    fn drop(&mut self) {
+        self.locked_files.get_mut().values().for_each(|file| drop(file.unlock()));
+    }
+}
+
 /// Returns whether a process, normally a validator, has locked the directory `path`.
 pub(crate) fn is_directory_locked(path: &Path) -> io::Result<bool> {
     let is_locked = |path: &Path| match File::open(path).map(|file| file.try_lock_shared()) {

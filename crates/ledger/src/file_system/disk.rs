@@ -7,7 +7,7 @@ use std::path::Path;
 
 use bytes::Bytes;
 
-use super::device::{change_blocks, read_available, write_all};
+use super::device::{change_blocks, read_available, read_from_device, write_all};
 #[cfg(feature = "fault-injection")]
 use super::faults::{DiskFaults, SyncMarker};
 use super::{AppendFile, FileSystem};
@@ -112,10 +112,11 @@ impl FileSystem for Disk {
         }
     }
 
+    /// It reads the device, because the page cache may hold bytes whose write has failed.
     fn read_file(&self, path: &Path) -> io::Result<Bytes> {
-        #[cfg(feature = "fault-injection")]
-        super::faults::check_block_read(&File::open(path)?, 0..u64::MAX)?;
-        Ok(fs::read(path)?.into())
+        let length = fs::metadata(path)?.len();
+        let bytes = read_from_device(path, 0..length)?;
+        if bytes.len() as u64 == length { Ok(bytes) } else { Err(rustix::io::Errno::IO.into()) }
     }
 
     fn open_file(&self, path: &Path, length: u64) -> io::Result<DiskFile> {

@@ -50,6 +50,12 @@ pub(super) async fn check_configuration(subject: &Subject) -> Result<(Severity, 
         "pin_bft_mode holds the whole ledger in BFT mode".to_owned()
     } else if let Some(address) = public_address {
         format!("metrics_listen_address {address} is not loopback and needs no credential")
+    } else if option_env!("AWS_LC_SYS_NO_JITTER_ENTROPY").is_none()
+        || cfg!(all(target_arch = "x86_64", not(curve25519_dalek_backend = "avx512")))
+    {
+        "this binary was built without .cargo/config.toml, so it is slower; reinstall it as \
+         docs/operations.md says"
+            .to_owned()
     } else {
         return Ok((Severity::Ok, summary));
     };
