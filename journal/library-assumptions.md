@@ -56,3 +56,19 @@ Also model-made, against the manual pages, the kernel's `mm/fadvise.c`, and smal
 | The trade index needs no directory sync | fsync(2), `trade_index/mod.rs` | Confirmed. A run is synced before its rename, and a lost name leaves a gap from which it is rebuilt |
 | `POSIX_FADV_RANDOM` affects only its own open file | posix_fadvise(2), `mm/fadvise.c` | Confirmed, so a scan beside a look-up keeps its read-ahead |
 | `POSIX_FADV_WILLNEED` does not wait for the data, and covers partial pages | The same | Confirmed |
+
+## Locks, direct reads, clocks and the log
+
+Model-made, by reading the manual pages 6.03 and the source of tracing-appender.
+
+| Assumption | Source | Result |
+|---|---|---|
+| Closing a descriptor releases its lock | flock(2) | **Wrong** while another thread starts a child, which holds a copy until its exec. A process that initializes a directory and then starts its validator could be refused. The lock is now released explicitly |
+| An exclusive lock works on any descriptor | flock(2) | On NFS it needs one that is open for writing, as that of `lock` is. Locks of directories on NFS were not checked |
+| `O_DIRECT` can be set after the open | fcntl(2) | Confirmed |
+| A direct read may use a heap buffer | open(2) | Only if the process does not fork meanwhile. A validator starts no child |
+| A rename fails between two mounts of one file system | rename(2) | Confirmed, with `EXDEV`, which `restore` handles |
+| The dumpable flag stays cleared | prctl(2) | Confirmed unless the process changes its user or group, which it does not |
+| `IP_MTU` needs a connected socket | ip(7) | Confirmed |
+| `CLOCK_BOOTTIME` counts a suspend, and cannot be set | clock_getres(2) | Confirmed |
+| Closing the log cannot block | tracing-appender `non_blocking.rs` | It waits at most 1.1 s, but prints to standard output if its queue is full. The exit timer of 2 s covers both |

@@ -90,7 +90,7 @@ a block without a language. Its first version looked only for a heading's text, 
 | Examples | How they run | Not covered |
 |---|---|---|
 | `git clone`, `cargo install`, the README, `deploy/debian/build` | Unchanged, with one release build for all. No test had run a binary without `fault-injection` before | |
-| `sudo`, `apt`, `systemctl` | Unchanged, in a chroot on an overlay of the root file system. The test starts the installed unit's `ExecStart` with its user and limits | systemd's sandbox. Booting systemd would need the machine's control groups, and its sysctl service would change the machine |
+| `sudo`, `apt`, `systemctl` | In a chroot on an overlay of the root file system. In place of `--now`, the test starts the installed unit's `ExecStart` with its user and limits | systemd's sandbox. Booting systemd would need the machine's control groups, and its sysctl service would change the machine |
 | Benchmarks, searches and campaigns | With the test build, four validators and a workload of one second | `cargo build` and `cargo test` only resolve their packages and features. The fuzzer and the mutants need builds of their own |
 
 Running them showed that the documented storage benchmark had an argument that its usage no longer listed, and that it panicked on a short run.

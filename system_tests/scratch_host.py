@@ -2,6 +2,7 @@
 
 import configparser
 import os
+import resource
 import shlex
 import signal
 import subprocess
@@ -51,6 +52,9 @@ class ScratchHost:
         unit.read_string(self.run_script(f"cat /lib/systemd/system/{name}.service"))
         self.run_script(f"test -e {unit['Unit']['ConditionPathExists']}")
         service = unit["Service"]
+        # A container may not raise its hard limit.
+        hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+        service["LimitNOFILE"] = str(min(int(service["LimitNOFILE"]), hard_limit))
         command = shlex.split(
             "{Environment} prlimit --nofile={LimitNOFILE} --core={LimitCORE}"
             " setpriv --reuid={User} --regid={Group} --init-groups --no-new-privs"

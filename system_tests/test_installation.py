@@ -20,13 +20,13 @@ BUILD_TIMEOUT_S = 3600
 MAX_EXPOSURE = 20
 
 
-def run_build_script(script: str, directory: Path) -> str:
+def run_build_script(script: str, directory: Path, niceness: int = 0) -> str:
     variables = {
         "CARGO_BUILD_BUILD_DIR": str(BUILD_DIRECTORY / "build"),
         "CARGO_INSTALL_ROOT": str(directory),
     }
     return subprocess.check_output(
-        ["nice", "bash", "-euxo", "pipefail", "-c", script],
+        ["nice", "-n", str(niceness), "bash", "-euxo", "pipefail", "-c", script],
         cwd=directory,
         env=os.environ | variables,
         text=True,
@@ -43,7 +43,7 @@ def tolerate_findings(script: str) -> str:
 def checkout(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
     directory = tmp_path_factory.mktemp("installation")
     (example,) = read_examples("operations.md", "Installing with Cargo")
-    run_build_script(fill_placeholders(example, {"URL": REPOSITORY}), directory)
+    run_build_script(fill_placeholders(example, {"URL": REPOSITORY}), directory, niceness=19)
     yield directory / "kiravale"
     shutil.rmtree(directory)
 
@@ -57,7 +57,7 @@ def host(tmp_path: Path) -> Iterator[ScratchHost]:
 def test_cargo_installs_the_binary_that_the_readme_runs(checkout: Path) -> None:
     # `.ci/run` is the caller of this test.
     script = re.sub(r"(?m)^\.ci/run.*", "", "".join(read_examples("README.md")))
-    assert "valid certificate" in run_build_script(script, checkout)
+    assert '"event":"paid"' in run_build_script(script, checkout)
     run_build_script("cmp target/release/kiravale ../bin/kiravale", checkout)
 
 
@@ -89,6 +89,8 @@ def test_the_package_installs_runs_and_restores_a_validator(
         f"; cp -a backup {path}/{{validator.key,genesis.json,config.toml}} {host.working_directory}"
     )
     host.run_script("chown -R kiravale: .")
+    # Without a running systemd, `run_service` starts the unit.
+    first_start = first_start.replace("enable --now", "enable")
     copy_config = "cp -p config.toml /var/lib/kiravale"
     assert "Initialized" in host.run_script(tolerate_findings(first_start) + copy_config)
     with host.run_service("kiravale"):
