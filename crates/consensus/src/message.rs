@@ -118,6 +118,10 @@ pub struct FlowReport {
     pub fetched_lanes: ValidatorSet,
     /// The incarnation and sequence number up to which the sender has the receiver's lane.
     pub received_slot: Option<(Incarnation, u64)>,
+    /// How many of the last of those batches wait for their validity, or behind older work (F3).
+    pub unprocessed_count: u16,
+    /// Whether the sender's lane has for seconds been far busier than the average one (L4).
+    pub is_lane_dominant: bool,
     /// Whether the sender uses others' verifications instead of verifying every batch (L4).
     pub needs_statements: bool,
     /// False while the sender is so far behind that it has no use for new batches (F4).

@@ -42,17 +42,23 @@ pub const MIN_CAPACITY_BYTES_PER_S: u64 = 200_000;
 /// A signature counts as at least this many bytes, for its verification.
 pub const SIGNATURE_COST_BYTES: usize = 512;
 /// The backlog at which the grants neither grow nor shrink.
-pub const TARGET_BACKLOG: Duration = ms(50);
+pub const TARGET_BACKLOG: Duration = ms(100);
+/// The backlog of a lane above which its send window shrinks.
+pub const SEND_WINDOW_BACKLOG: Duration = ms(150);
+/// What relays and verification add to a lane's delay with no backlog, besides a pacing interval.
+pub const NORMAL_LANE_DELAY: Duration = ms(30);
+/// The range of the factor by which a send window changes in the time of one acknowledgement.
+pub const SEND_WINDOW_FACTORS: [f64; 2] = [0.5, 4.0];
+/// The smallest send window.
+pub const MIN_SEND_WINDOW_BYTES: usize = 16 << 10;
 /// The time in which the grants drain the backlog above the target.
-pub const BACKLOG_DRAIN_TIME: Duration = ms(600);
+pub const BACKLOG_DRAIN_TIME: Duration = ms(800);
 /// The lowest fraction of the capacity that is granted while a backlog drains.
 pub const MIN_GRANTED_FRACTION: f64 = 0.25;
-/// The time in which the capacity's estimate follows a reduction of the grants.
-pub const CAPACITY_DECAY_TIME: Duration = ms(2000);
-/// The time constant with which the estimate grows at no backlog, or sheds an unused part.
-pub const CAPACITY_GROWTH_TIME: Duration = ms(600);
-/// Above the rate of the last congestion, growth takes this long to regain its speed.
-pub const PROBING_TIME: Duration = ms(5000);
+/// The time over which the capacity's estimate averages the rate of a congested validator.
+pub const CAPACITY_AVERAGING_TIME: Duration = ms(2000);
+/// Each period of this length without a backlog adds the estimate's initial speed of growth again.
+pub const PROBING_TIME: Duration = ms(500);
 /// The estimate grows to this multiple of the lanes' total rate.
 pub const CAPACITY_HEADROOM: f64 = 2.0;
 /// This many lanes can start a burst at the same time without exceeding the spare capacity.
@@ -66,8 +72,6 @@ pub const BATCH_UPLINK_FRACTION: f64 = 0.7;
 pub const DOWNLINK_FRACTION: f64 = 0.8;
 /// A lane may always grow by this factor between two heartbeats, within its grant.
 pub const MIN_LANE_GROWTH: f64 = 1.25;
-/// The times that a relayed batch waits for a thread: twice at its owner, relay and recipient.
-pub const DELIVERY_STEP_COUNT: u32 = 6;
 /// How far an owner may send ahead of its rate.
 pub const SEND_BURST: Duration = ms(50);
 /// How far a lane may be ahead of its rate at a receiver, whose link may have stalled.
@@ -137,6 +141,12 @@ pub const REANNOUNCE_INTERVAL: Duration = ms(1000);
 /// A validator verifies every batch on receipt while its processor backlog plus twice the pacing
 /// interval's growth is at most this.
 pub const IDLE_BACKLOG: Duration = ms(40);
+/// A verifier that loses its designation continues for this long, until its successor has started.
+pub const VERIFIER_OVERLAP: Duration = ms(500);
+/// A batch with late statements waits in the core while the driver verifies this many signatures.
+pub const MAX_OVERDUE_SIGNATURE_COUNT: usize = 512;
+/// The multiples of the mean rate below which a lane stops being dominant, and above which it starts.
+pub const DOMINANT_LANE_FACTORS: [f64; 2] = [1.7, 2.2];
 
 // Fetches (L3, F6).
 

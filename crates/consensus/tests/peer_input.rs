@@ -290,6 +290,8 @@ fn build_heartbeat(values: [u64; 32]) -> Heartbeat {
             refused_lanes: (0..u16::from(values[17] as u8)).map(ValidatorIndex).collect(),
             fetched_lanes: (0..u16::from(values[18] as u8)).map(ValidatorIndex).collect(),
             received_slot: Some((incarnation, values[9])),
+            is_lane_dominant: false,
+            unprocessed_count: values[8] as u16,
             needs_statements: values[10] > 1,
             is_subscribed: values[11] > 0,
         },

@@ -34,6 +34,8 @@ pub(crate) struct BlockTree {
     next_build_id: BuildId,
     /// The earliest time of the next prefetch for the descendants of a block that lacks batches.
     prefetch_at: Duration,
+    /// When a build last waited for batches or their validity.
+    blocked_at: Duration,
     /// This validator's latest proposal build, and its result.
     own_build: Option<(BuildId, Readiness<Arc<Block>>)>,
 }
@@ -71,6 +73,7 @@ impl BlockTree {
             next_build_id: BuildId(0),
             own_build: None,
             prefetch_at: Duration::ZERO,
+            blocked_at: Duration::ZERO,
         }
     }
 
@@ -160,6 +163,7 @@ impl BlockTree {
         let mut unbuilt_blocks = Vec::new();
         loop {
             let Some(node) = self.nodes.get(&hash) else {
+                self.blocked_at = env.get_time();
                 env.fetch(FetchItem::Block(hash), holders);
                 return Err(NotReady::Pending);
             };
@@ -185,6 +189,7 @@ impl BlockTree {
                 lanes.expand_tips(env, &parent, &block.inputs.tips, holders, is_known_valid)
             };
             let batches = batches.inspect_err(|&error| {
+                self.blocked_at = env.get_time();
                 if error == NotReady::Invalid {
                     env.count_branch("block_inputs_invalid");
                     self.set_stage(&hash, Stage::Invalid);
@@ -316,12 +321,14 @@ impl BlockTree {
     ) -> BuildId {
         let id = self.next_build_id;
         self.next_build_id.0 += 1;
-        // A block that waited for the builds of its ancestors is part of the backlog.
+        // A block that waited for the builds of its ancestors is part of the backlog. The wait for
+        // data is not, because a leader or an owner can cause it.
         let received_at = match &target {
             BuildTarget::ReceivedBlock { hash, .. } => self.nodes[hash].received_at,
             BuildTarget::OwnProposal(_) => None,
         };
-        env.backlog.start_job(Job::Build(id), received_at.unwrap_or(env.get_time()));
+        let waiting_since = received_at.unwrap_or(env.get_time()).max(self.blocked_at);
+        env.backlog.start_job(Job::Build(id), waiting_since);
         self.builds.insert(id, target);
         env.push_action(Action::Build(id, draft));
         id

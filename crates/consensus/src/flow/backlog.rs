@@ -32,8 +32,10 @@ pub(crate) struct BacklogMeter {
     syncs: JobQueue,
     /// The last [`crate::Event::Backlog`].
     pub reported: Backlogs,
-    /// The sums of the samples, each weighted by its duration in seconds.
-    sums: Backlogs,
+    /// The sum of the samples, each weighted by its duration in seconds.
+    sum: Duration,
+    /// The result of the last [`BacklogMeter::update_mean`].
+    pub mean: Duration,
     sampled_duration: Duration,
 }
 
@@ -56,21 +58,26 @@ impl BacklogMeter {
     pub fn record_interval(&mut self, start: Duration, end: Duration) {
         let Some(duration) = end.checked_sub(start).filter(|it| !it.is_zero()) else { return };
         let middle = start + duration / 2;
-        let backlog = (self.verifications.get_age(middle) + self.builds.get_age(middle))
-            .max(self.syncs.get_age(middle).saturating_sub(NORMAL_SYNC_DURATION))
-            .max(self.reported.processor);
-        self.sums.processor += backlog.mul_f64(duration.as_secs_f64());
-        self.sums.uplink += self.reported.uplink.mul_f64(duration.as_secs_f64());
+        self.sum += self.get_backlog(middle).mul_f64(duration.as_secs_f64());
         self.sampled_duration += duration;
     }
 
-    /// Returns the means since the last call.
-    pub fn take_means(&mut self) -> Backlogs {
+    /// Returns how long the oldest unfinished work has waited.
+    pub fn get_backlog(&self, now: Duration) -> Duration {
+        (self.verifications.get_age(now) + self.builds.get_age(now))
+            .max(self.syncs.get_age(now).saturating_sub(NORMAL_SYNC_DURATION))
+            .max(self.reported.processor)
+    }
+
+    pub fn get_verification_backlog(&self, now: Duration) -> Duration {
+        self.verifications.get_age(now)
+    }
+
+    /// Sets `mean` to that of the time since the last call, and returns that time.
+    pub fn update_mean(&mut self) -> Duration {
         let duration = std::mem::take(&mut self.sampled_duration).max(Duration::from_micros(1));
-        let Backlogs { processor, uplink } = std::mem::take(&mut self.sums);
-        let [processor, uplink] =
-            [processor, uplink].map(|sum| sum.div_f64(duration.as_secs_f64()));
-        Backlogs { processor, uplink }
+        self.mean = std::mem::take(&mut self.sum).div_f64(duration.as_secs_f64());
+        duration
     }
 
     fn get_queue(&mut self, job: Job) -> &mut JobQueue {

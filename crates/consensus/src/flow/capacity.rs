@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use crate::policy::{
-    BACKLOG_DRAIN_TIME, CAPACITY_DECAY_TIME, CAPACITY_GROWTH_TIME, CAPACITY_HEADROOM,
-    MIN_CAPACITY_BYTES_PER_S, MIN_GRANTED_FRACTION, PROBING_TIME, TARGET_BACKLOG,
+    BACKLOG_DRAIN_TIME, CAPACITY_AVERAGING_TIME, CAPACITY_HEADROOM, MIN_CAPACITY_BYTES_PER_S,
+    MIN_GRANTED_FRACTION, PROBING_TIME, TARGET_BACKLOG,
 };
 
 /// A proportional-integral controller that holds a backlog at [`TARGET_BACKLOG`].
@@ -13,12 +13,7 @@ pub(crate) struct Capacity {
     provisioned_rate: f64,
     max_rate: f64,
     estimate: f64,
-    /// The mean rate in use during the last congestion. That began and ended with the same backlog,
-    /// so the resource worked at this rate.
-    congested_rate: f64,
-    /// The updates of the current congestion.
-    congested_count: u32,
-    /// The time since the last congestion.
+    /// For how long the backlog has been below half of the target.
     calm_duration: Duration,
     last_sample: Duration,
     /// The lower of the last two samples.
@@ -27,14 +22,11 @@ pub(crate) struct Capacity {
 
 impl Capacity {
     pub fn new(provisioned_rate: f64, max_rate: f64) -> Self {
-        let estimate = provisioned_rate.min(max_rate);
         Self {
             provisioned_rate,
             max_rate,
-            estimate,
-            congested_rate: f64::MAX,
-            congested_count: 0,
-            calm_duration: PROBING_TIME,
+            estimate: provisioned_rate.min(max_rate),
+            calm_duration: Duration::ZERO,
             last_sample: Duration::ZERO,
             backlog: Duration::ZERO,
         }
@@ -42,48 +34,32 @@ impl Capacity {
 
     /// Returns the rate to use now, which is below the estimate while a backlog drains.
     pub fn get_rate(&self) -> u64 {
-        (self.estimate * (1.0 - self.compute_reduction())) as u64
+        (self.estimate * self.compute_gain()).min(self.max_rate) as u64
     }
 
     /// `backlog` and `used_rate` are the means over the time that has `elapsed`.
     pub fn update_estimate(&mut self, backlog: Duration, used_rate: f64, elapsed: Duration) {
-        let previous_rate = self.get_rate() as f64;
+        let target = TARGET_BACKLOG;
         // One sample may be a stall, after which the backlog disappears at any rate.
         self.backlog = std::mem::replace(&mut self.last_sample, backlog).min(backlog);
-        let backlog = self.backlog;
-        let step = elapsed.div_duration_f64(CAPACITY_GROWTH_TIME);
-        if backlog > TARGET_BACKLOG {
-            // A backlog on an idle ledger is a stall, and says nothing of the capacity.
-            if used_rate >= MIN_CAPACITY_BYTES_PER_S as f64 {
-                let weight = 1.0 / f64::from(self.congested_count + 1);
-                self.congested_rate = (1.0 - weight) * self.congested_rate + weight * used_rate;
-                (self.congested_count, self.calm_duration) =
-                    (self.congested_count + 1, Duration::ZERO);
-            }
-            // An unused part of the estimate would delay the effect of the reduction.
-            let reduction = self.compute_reduction();
-            if (MIN_CAPACITY_BYTES_PER_S as f64..previous_rate).contains(&used_rate) {
-                self.estimate *= (used_rate / previous_rate).powf(reduction);
-            }
-            self.estimate *= 1.0 - reduction * elapsed.div_duration_f64(CAPACITY_DECAY_TIME);
+        let is_calm = self.backlog < target / 2;
+        self.calm_duration = if is_calm { self.calm_duration + elapsed } else { Duration::ZERO };
+        let step = elapsed.div_duration_f64(CAPACITY_AVERAGING_TIME).min(1.0);
+        if self.backlog > target {
+            // Send windows bound the backlog, so the mean rate of arrival is the rate of the resource.
+            self.estimate += step * (used_rate.min(self.estimate) - self.estimate);
         } else {
-            let slack = 1.0 - backlog.div_duration_f64(TARGET_BACKLOG);
+            let speed = 1.0 + self.calm_duration.div_duration_f64(PROBING_TIME).min(16.0);
+            let grown = self.estimate * (1.0 + step * speed * (self.compute_gain() - 1.0));
             let limit = self.provisioned_rate.max(CAPACITY_HEADROOM * used_rate);
-            // A link that drops packets shows no backlog until it is too late, so probing is slow.
-            let calm_fraction = self.calm_duration.div_duration_f64(PROBING_TIME);
-            let speed =
-                if self.estimate < self.congested_rate { slack } else { slack * calm_fraction };
-            self.congested_count = 0;
-            self.calm_duration = (self.calm_duration + elapsed).min(PROBING_TIME);
-            let grown = self.estimate * (1.0 + step * speed * speed);
-            self.estimate = limit.clamp(self.estimate / (1.0 + step), grown);
+            self.estimate = limit.clamp(self.estimate * (1.0 - step), grown);
         }
         self.estimate = self.estimate.max(MIN_CAPACITY_BYTES_PER_S as f64).min(self.max_rate);
     }
 
-    fn compute_reduction(&self) -> f64 {
-        let excess = self.backlog.saturating_sub(TARGET_BACKLOG);
-        excess.div_duration_f64(BACKLOG_DRAIN_TIME).min(1.0 - MIN_GRANTED_FRACTION)
+    fn compute_gain(&self) -> f64 {
+        let slack_s = TARGET_BACKLOG.as_secs_f64() - self.backlog.as_secs_f64();
+        (1.0 + slack_s / BACKLOG_DRAIN_TIME.as_secs_f64()).max(MIN_GRANTED_FRACTION)
     }
 }
 

@@ -9,7 +9,6 @@ use kiravale_types::{Batch, Incarnation, TokenBucket, ValidatorIndex, ValidatorS
 use super::forwarding::sign_route;
 use super::relay_groups::{Group, select_groups};
 use crate::environment::Environment;
-use crate::peers::select_lowest;
 use crate::policy::{
     COPY_BURST, HIDDEN_DETOUR, MIN_COPY_COUNT, PREFERRED_COPY_FRACTION, RELAY_BURST,
     RELAY_LOSS_DELAY, RELAY_PENALTY_DURATION, TOLERATED_COPY_FRACTION, WINDOW_DURATION,
@@ -23,8 +22,6 @@ pub(crate) struct Dissemination {
     relay_quotas: Vec<TokenBucket>,
     /// The recent batches, oldest first.
     deliveries: VecDeque<Delivery>,
-    /// By peer, how much later than a heartbeat the batches reach it, without any detour.
-    delivery_delays: Vec<Duration>,
     /// Until when a relay is avoided for a member.
     penalties: BTreeMap<(ValidatorIndex, ValidatorIndex), Duration>,
 }
@@ -42,7 +39,6 @@ impl Dissemination {
             copy_budgets: get_copy_rates(env).map(|rate| TokenBucket::new(rate, COPY_BURST)),
             relay_quotas: vec![TokenBucket::new(0, RELAY_BURST); size],
             deliveries: VecDeque::new(),
-            delivery_delays: vec![Duration::ZERO; size],
             penalties: BTreeMap::new(),
         }
     }
@@ -57,14 +53,6 @@ impl Dissemination {
         self.deliveries.retain(|delivery| now < delivery.sent_at + WINDOW_DURATION);
     }
 
-    /// F3: returns how long batches queue on their way to all but f peers. It reveals an uplink that
-    /// is slower than configured.
-    pub fn get_backlog(&self, env: &Environment) -> Duration {
-        let peers = env.peers.get_healthy().iter().filter(|&peer| peer != env.config.own_index);
-        let delays = peers.map(|peer| self.delivery_delays[peer.as_usize()]);
-        select_lowest(delays, env.get_committee().get_weak_quorum()).unwrap_or_default()
-    }
-
     /// A batch that left at the time of the heartbeat's echo would have arrived just as `peer` sent
     /// the heartbeat. So each earlier batch that `peer` lacks is late by the difference.
     pub fn handle_heartbeat(
@@ -76,15 +64,14 @@ impl Dissemination {
         let now = env.get_time();
         self.relay_quotas[peer.as_usize()].set_rate(flow.relay_quota_bytes_s.into(), now);
         let index = self.deliveries.partition_point(|it| Some(it.slot) <= flow.received_slot);
-        let delay = &mut self.delivery_delays[peer.as_usize()];
-        *delay = Duration::ZERO;
         let Some((missing, echo_us)) = self.deliveries.get(index).zip(*echo_us) else { return };
         let group = missing.groups.iter().find(|group| group.members.contains(peer));
         let detour = group.map_or(Duration::ZERO, |group| env.peers.get_detour(group.relay, peer));
-        *delay = Duration::from_micros(echo_us).min(now).saturating_sub(missing.sent_at + detour);
-        if let Some(group) =
-            group.filter(|_| *delay > RELAY_LOSS_DELAY + 2 * env.grants.uplink.backlog)
-            && self.penalties.insert((group.relay, peer), now + RELAY_PENALTY_DURATION).is_none()
+        let delay =
+            Duration::from_micros(echo_us).min(now).saturating_sub(missing.sent_at + detour);
+        if let Some(group) = group.filter(|_| {
+            delay > RELAY_LOSS_DELAY + env.get_congestion() + env.grants.capacity.backlog
+        }) && self.penalties.insert((group.relay, peer), now + RELAY_PENALTY_DURATION).is_none()
         {
             env.count_branch("relay_penalized");
         }

@@ -109,8 +109,7 @@ impl Forwarding {
         let (size, now) = (self.quotas.len() as u64, env.get_time());
         // The replies to the own lane's clients take about as much as the fewest copies.
         let lane_rate = grants.get_lane_rate(config.own_index);
-        let (uplink_rate, min_copy_rate) =
-            (grants.uplink.get_rate(), lane_rate * MIN_COPY_COUNT as u64);
+        let (uplink_rate, min_copy_rate) = (grants.uplink_rate, lane_rate * MIN_COPY_COUNT as u64);
         let copy_rate = ((uplink_rate as f64 * PREFERRED_COPY_FRACTION) as u64).max(min_copy_rate);
         let own_rate = copy_rate.min(lane_rate * (size - 1)) + min_copy_rate;
         let spare_rate = uplink_rate.saturating_sub(own_rate);

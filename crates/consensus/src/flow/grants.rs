@@ -9,37 +9,43 @@ use std::time::Duration;
 
 use kiravale_types::{Batch, TokenBucket, ValidatorIndex};
 
-use super::backlog::Backlogs;
 use super::capacity::Capacity;
 use super::compute_batch_cost;
 use crate::Config;
 use crate::peers::{Peers, select_lowest};
 use crate::policy::{
-    BATCH_UPLINK_FRACTION, BURSTING_LANE_COUNT, BUSY_BYTES_PER_S, COPY_BURST, DOWNLINK_FRACTION,
-    MAX_UPLINK_FACTOR, MIN_COPY_COUNT, MIN_LANE_GROWTH, RESERVED_BYTES_PER_S,
+    BATCH_UPLINK_FRACTION, BURSTING_LANE_COUNT, BUSY_BYTES_PER_S, CAPACITY_AVERAGING_TIME,
+    COPY_BURST, DOMINANT_LANE_FACTORS, DOWNLINK_FRACTION, MAX_UPLINK_FACTOR, MIN_COPY_COUNT,
+    MIN_LANE_GROWTH, RESERVED_BYTES_PER_S, TARGET_BACKLOG,
 };
 
 pub(crate) struct Grants {
     /// The total rate of all lanes that this validator can process.
-    pub processor: Capacity,
-    /// The rate at which it can send copies of batches.
-    pub uplink: Capacity,
-    /// The bytes of those copies since the last update.
-    sent_bytes: usize,
+    pub capacity: Capacity,
+    /// The rate at which it may send copies of batches.
+    pub uplink_rate: u64,
     /// Forwarded copies use it up too, and the own lane waits for it.
     pub uplink_budget: TokenBucket,
     /// What this validator grants to each lane.
     pub own_grant: u64,
+    /// What the validators together grant to each lane.
+    pub common_grant: u64,
     /// The rate of the own lane.
     pub send_rate: u64,
     /// The rate that no honest owner exceeds.
     pub receive_rate: u64,
     /// Whether the lanes demand more than this validator grants.
     pub is_overloaded: bool,
+    /// [`crate::FlowReport::is_lane_dominant`].
+    pub is_own_lane_dominant: bool,
+    /// The slow moving averages of the own lane's rate and of the mean lane's.
+    average_rates: [f64; 2],
     /// Per lane, the cost that has arrived, decayed by half at each update.
     received_costs: Vec<usize>,
     /// The time in which it arrived, decayed likewise.
     received_duration: Duration,
+    /// The total rate that has arrived.
+    received_rate: u64,
     /// Per lane, the part of its demand that a quorum grants.
     lane_rates: Vec<u64>,
     updated_at: Duration,
@@ -49,21 +55,26 @@ impl Grants {
     pub fn new(config: &Config, peers: &Peers, now: Duration) -> Self {
         let uplink_mbit_s = config.parameters.uplink_mbit_s.map_or(u32::MAX, u32::from);
         let uplink_rate = f64::from(uplink_mbit_s) * 125e3 * BATCH_UPLINK_FRACTION;
+        // The average validator sends as much as it receives, and the link is assumed symmetric.
+        let downlink_rate = uplink_rate * DOWNLINK_FRACTION;
         let mut grants = Self {
-            processor: Capacity::new(RESERVED_BYTES_PER_S as f64, f64::MAX),
-            uplink: Capacity::new(uplink_rate, uplink_rate),
-            sent_bytes: 0,
-            uplink_budget: TokenBucket::new(0, COPY_BURST),
+            capacity: Capacity::new(RESERVED_BYTES_PER_S as f64, downlink_rate),
+            uplink_rate: uplink_rate as u64,
+            uplink_budget: TokenBucket::new(uplink_rate as u64, COPY_BURST),
+            common_grant: 0,
+            received_rate: 0,
             own_grant: 0,
             send_rate: 0,
             receive_rate: 0,
             is_overloaded: false,
+            is_own_lane_dominant: false,
+            average_rates: [0.0; 2],
             received_costs: vec![0; config.committee.get_size()],
             received_duration: Duration::ZERO,
             lane_rates: Vec::new(),
             updated_at: now,
         };
-        grants.update_rates(config, peers, 0, Backlogs::default(), now);
+        grants.update_rates(config, peers, 0, Duration::ZERO, now);
         grants
     }
 
@@ -73,7 +84,7 @@ impl Grants {
         config: &Config,
         peers: &Peers,
         own_demand: u64,
-        backlogs: Backlogs,
+        backlog: Duration,
         now: Duration,
     ) {
         let committee = &config.committee;
@@ -94,12 +105,14 @@ impl Grants {
         };
         let demands: Vec<_> =
             committee.iter_validators().zip(&received_rates).map(get_demand).collect();
-        self.update_capacities(config, backlogs, now);
-        // The average validator sends as much as it receives, and the link is assumed symmetric.
-        let link_rate = self.uplink.get_rate() as f64 * DOWNLINK_FRACTION;
-        let granted_rate = self.processor.get_rate().min(link_rate as u64);
+        let elapsed = now.saturating_sub(std::mem::replace(&mut self.updated_at, now));
+        self.received_rate = received_rates.iter().sum();
+        self.capacity.update_estimate(backlog, self.received_rate as f64, elapsed);
+        self.update_dominance(received_rates[config.own_index.as_usize()], elapsed);
+        let granted_rate = self.capacity.get_rate();
         self.own_grant = compute_grant(granted_rate, &demands);
-        self.is_overloaded = demands.iter().sum::<u64>() > granted_rate;
+        self.is_overloaded =
+            demands.iter().sum::<u64>() > granted_rate || self.capacity.backlog > TARGET_BACKLOG;
 
         let reports = peers.get_healthy().iter().filter_map(|peer| peers.get_flow_report(peer));
         let peer_grants = reports.map(|report| report.grant_bytes_s.into());
@@ -116,9 +129,10 @@ impl Grants {
             compute_grant(RESERVED_BYTES_PER_S, &competing_rates).max(quorum_grant / 2);
         let lowest_grant = get_highest(grants.len()).unwrap_or(self.own_grant);
         let common_grant = quorum_grant.min(lowest_grant.max(guaranteed));
+        self.common_grant = common_grant;
         let copy_count = MIN_COPY_COUNT.min(committee.get_size() - 1) as u64;
         // If all lanes grew at once, they would not exceed the capacity before the grants fall.
-        let headroom = granted_rate as f64 / (1 + received_rates.iter().sum::<u64>()) as f64;
+        let headroom = granted_rate as f64 / (1 + self.received_rate) as f64;
         let grown_rate = (1 + received_rates[config.own_index.as_usize()]) as f64
             * headroom.max(MIN_LANE_GROWTH);
         let growth_limit = if headroom > BURSTING_LANE_COUNT as f64 {
@@ -126,7 +140,7 @@ impl Grants {
         } else {
             get_reserved_rate(config).max(grown_rate as u64)
         };
-        self.send_rate = common_grant.min(growth_limit).min(self.uplink.get_rate() / copy_count);
+        self.send_rate = common_grant.min(growth_limit).min(self.uplink_rate / copy_count);
         // Faulty validators can tell an owner higher grants than they tell this validator.
         let weak_quorum_grant = get_highest(committee.get_weak_quorum()).unwrap_or(0);
         self.receive_rate = weak_quorum_grant.max(self.own_grant) * 5 / 4;
@@ -134,7 +148,6 @@ impl Grants {
     }
 
     pub fn record_sent_copies(&mut self, byte_count: usize, now: Duration) {
-        self.sent_bytes += byte_count;
         self.uplink_budget.take_tokens(byte_count, now);
     }
 
@@ -152,6 +165,10 @@ impl Grants {
         self.get_lane_rate(owner) > BUSY_BYTES_PER_S.max(2 * mean_rate)
     }
 
+    pub fn get_mean_received_rate(&self) -> u64 {
+        self.received_rate / self.received_costs.len() as u64
+    }
+
     pub fn get_total_rate(&self) -> u64 {
         self.lane_rates.iter().sum()
     }
@@ -159,7 +176,19 @@ impl Grants {
     /// F7: returns the rate that the uplink and the transport thread have for the own lane's copies.
     pub fn get_copy_capacity(&self) -> u64 {
         let total_rate = self.get_total_rate().max(RESERVED_BYTES_PER_S);
-        self.uplink.get_rate().min(MAX_UPLINK_FACTOR * total_rate)
+        self.uplink_rate.min(MAX_UPLINK_FACTOR * total_rate)
+    }
+
+    fn update_dominance(&mut self, own_rate: u64, elapsed: Duration) {
+        let weight = elapsed.div_duration_f64(CAPACITY_AVERAGING_TIME).min(1.0);
+        let rates =
+            [own_rate, self.received_rate.max(BUSY_BYTES_PER_S) / self.received_costs.len() as u64];
+        for (average, rate) in self.average_rates.iter_mut().zip(rates) {
+            *average += weight * (rate as f64 - *average);
+        }
+        let [own_rate, mean_rate] = self.average_rates;
+        let factor = DOMINANT_LANE_FACTORS[usize::from(!self.is_own_lane_dominant)];
+        self.is_own_lane_dominant = own_rate > factor * mean_rate;
     }
 
     /// Returns the moving average of each lane's rate.
@@ -171,17 +200,6 @@ impl Grants {
         self.received_costs.iter_mut().for_each(|cost| *cost /= 2);
         self.received_duration /= 2;
         rates
-    }
-
-    fn update_capacities(&mut self, config: &Config, backlogs: Backlogs, now: Duration) {
-        let elapsed = now.saturating_sub(std::mem::replace(&mut self.updated_at, now));
-        let interval = config.parameters.heartbeat_interval;
-        let sent_rate =
-            std::mem::take(&mut self.sent_bytes) as f64 / elapsed.max(interval / 2).as_secs_f64();
-        let total_rate = self.get_total_rate() as f64;
-        self.processor.update_estimate(backlogs.processor, total_rate, elapsed.min(interval));
-        self.uplink.update_estimate(backlogs.uplink, sent_rate, elapsed.min(interval));
-        self.uplink_budget.set_rate(self.uplink.get_rate(), now);
     }
 }
 

@@ -9,10 +9,11 @@ mod announcer;
 mod fetching;
 mod ordering;
 mod own_lane;
+mod send_window;
 mod slots;
 mod verification;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use kiravale_types::{Batch, BatchId, ChainState, Cut, Digest, ValidatorIndex, ValidatorSet};
@@ -25,7 +26,9 @@ pub(crate) use self::verification::needs_statements;
 use crate::chain::BlockTree;
 use crate::environment::Environment;
 use crate::instance::InstanceSummary;
-use crate::policy::{AVAILABLE_ONLY_DURATION, PROCESSING_MARGIN, REANNOUNCE_INTERVAL};
+use crate::policy::{
+    AVAILABLE_ONLY_DURATION, PROCESSING_MARGIN, REANNOUNCE_INTERVAL, VERIFIER_OVERLAP,
+};
 use crate::recent_cache::RecentCache;
 use crate::{Config, FetchItem, Recipient, Record};
 
@@ -41,12 +44,17 @@ pub(crate) struct Lanes {
     /// The stored batches, each with the time by which it should be valid and in a block.
     arrivals: VecDeque<(Duration, BatchId)>,
     reannounce_at: Duration,
+    /// The batches whose statements are late, oldest first.
+    overdue_batches: VecDeque<BatchId>,
+    /// The request count of each of those that the driver is verifying.
+    overdue_jobs: BTreeMap<BatchId, usize>,
     /// A batch is announced to these alone, because the votes for a block show who holds its batches.
     proposers: ValidatorSet,
     /// The sequencer or leader verifies and fetches every batch at once, because all others wait
     /// for it.
     leader: Option<ValidatorIndex>,
-    is_designated_verifier: bool,
+    /// Until this time this validator is a designated verifier.
+    designated_until: Duration,
     /// F6: the validators that have voted for the recent blocks. A quorum needs none of the others.
     active_voters: ValidatorSet,
     /// F6: the lanes that reach no quorum of active voters without fetches.
@@ -71,9 +79,11 @@ impl Lanes {
             announcer: Announcer::default(),
             arrivals: VecDeque::new(),
             reannounce_at: Duration::ZERO,
+            overdue_batches: VecDeque::new(),
+            overdue_jobs: BTreeMap::new(),
             proposers: ValidatorSet::default(),
             leader: None,
-            is_designated_verifier: false,
+            designated_until: Duration::ZERO,
             active_voters: ValidatorSet::default(),
             late_lanes: ValidatorSet::default(),
             available_only_until: Duration::ZERO,
@@ -88,7 +98,9 @@ impl Lanes {
         is_catching_up: bool,
     ) {
         (self.leader, env.fetcher.selector.leader) = (instance.leader, instance.leader);
-        self.is_designated_verifier = is_designated_verifier(env, instance.leader);
+        if is_designated_verifier(env, instance.leader) {
+            self.designated_until = env.get_time() + VERIFIER_OVERLAP;
+        }
         let previous = std::mem::replace(&mut self.proposers, instance.proposers);
         for proposer in instance.proposers.difference(previous).iter() {
             self.announce_held(env, Recipient::One(proposer), Duration::ZERO);
@@ -118,9 +130,10 @@ impl Lanes {
     }
 
     pub fn handle_verified(&mut self, env: &mut Environment, id: &BatchId, is_valid: bool) {
+        self.overdue_jobs.remove(id);
         // The statement of any other validator would arrive after the f + 1 that its peers need,
         // unless the verifiers are saturated.
-        let is_statement_useful = self.is_designated_verifier
+        let is_statement_useful = env.get_time() < self.designated_until
             || self.is_leader(env)
             || id.owner == env.config.own_index
             || needs_statements(env);
@@ -193,6 +206,7 @@ impl Lanes {
     /// `is_broadcasting` tells whether this poll sends a vote.
     pub fn flush(&mut self, env: &mut Environment, is_broadcasting: bool) {
         self.expedite_overdue_batches(env);
+        self.verify_overdue_batches(env);
         self.announcer.flush(env, self.proposers, is_broadcasting);
     }
 
@@ -211,7 +225,7 @@ impl Lanes {
             self.arrivals.pop_front();
             if is_unverified {
                 env.count_branch("verification_statements_late");
-                self.verify_locally(env, &id, true);
+                self.overdue_batches.push_back(id);
             }
             if is_unannounced {
                 self.announcer.add_broadcast(id);
@@ -231,7 +245,7 @@ impl Lanes {
 
     pub fn count_items(&self) -> usize {
         let slot_count: usize = self.lanes.iter().map(|lane| lane.slots.len()).sum();
-        slot_count + self.announcer.count_items() + self.arrivals.len()
+        slot_count + self.announcer.count_items() + self.arrivals.len() + self.overdue_batches.len()
     }
 
     pub fn append_records(&self, records: &mut Vec<Record>) {

@@ -7,13 +7,14 @@ use super::slots::Validity;
 use crate::Action;
 use crate::environment::Environment;
 use crate::flow::Job;
-use crate::policy::IDLE_BACKLOG;
+use crate::policy::{IDLE_BACKLOG, MAX_OVERDUE_SIGNATURE_COUNT};
 
 impl Lanes {
     /// Verifies a held batch, unless this validator relies on others for that.
     pub(super) fn handle_unverified_batch(&mut self, env: &mut Environment, id: &BatchId) {
         let is_leader = self.is_leader(env);
-        let is_verifier = is_leader || self.is_designated_verifier || !needs_statements(env);
+        let is_verifier =
+            is_leader || env.get_time() < self.designated_until || !needs_statements(env);
         if is_verifier && !self.is_catching_up {
             let is_needed = self.lanes[id.owner.as_usize()].is_needed(id);
             self.verify_locally(env, id, is_needed || is_leader);
@@ -30,7 +31,21 @@ impl Lanes {
         }
     }
 
-    pub(super) fn verify_locally(&mut self, env: &mut Environment, id: &BatchId, is_urgent: bool) {
+    /// Verifies the batches whose statements are late, a few at a time. The driver cannot cancel a
+    /// job, and statements may still arrive for a batch that waits here.
+    pub(super) fn verify_overdue_batches(&mut self, env: &mut Environment) {
+        while let Some(id) = self.overdue_batches.pop_front_if(|_| {
+            self.overdue_jobs.values().sum::<usize>() < MAX_OVERDUE_SIGNATURE_COUNT
+        }) {
+            let slot = self.get_slot(&id).filter(|slot| slot.validity == Validity::Unknown);
+            if let Some(batch) = slot.and_then(|slot| slot.batch.as_ref()) {
+                self.overdue_jobs.insert(id, batch.get_requests().len());
+                self.verify_locally(env, &id, true);
+            }
+        }
+    }
+
+    fn verify_locally(&mut self, env: &mut Environment, id: &BatchId, is_urgent: bool) {
         if let Some(batch) = self.lanes[id.owner.as_usize()].start_verification(id) {
             env.backlog.start_job(Job::Verification(*id), env.get_time());
             env.push_action(Action::VerifyBatch { batch, is_urgent });
@@ -40,20 +55,21 @@ impl Lanes {
 
 /// Statements save processor time and cost latency and bytes, so only a loaded validator uses them.
 pub(crate) fn needs_statements(env: &Environment) -> bool {
-    env.grants.processor.backlog + 2 * env.get_congestion() > IDLE_BACKLOG
+    let backlog = env.backlog.mean.max(env.backlog.get_verification_backlog(env.get_time()));
+    backlog + 2 * env.get_congestion() > IDLE_BACKLOG
 }
 
 /// The verifiers are the healthy validators of the densest region, whose statements reach the others
-/// at about the same time. Validators need not agree on them, because any f + 1 statements count.
-/// The leader is the spare, and the owners of busy lanes come last.
+/// at about the same time. The leader is the spare, and the owners of dominant lanes come last. Each
+/// validator reports its own key, because local keys could leave fewer than f + 1 verifiers.
 pub(super) fn is_designated_verifier(env: &Environment, leader: Option<ValidatorIndex>) -> bool {
-    let get_key = |peer, round_trip_us| (env.grants.is_lane_busy(peer), round_trip_us, peer);
-    let own_key = get_key(env.config.own_index, env.timing.verifier_round_trip.as_micros() as u32);
+    let round_trip_us = env.timing.verifier_round_trip.as_micros() as u32;
+    let own_key = (env.grants.is_own_lane_dominant, round_trip_us, env.config.own_index);
     let candidates = env.peers.get_healthy().difference(leader.into_iter().collect());
     let is_nearer = |&peer: &ValidatorIndex| {
         env.peers
             .get_heartbeat(peer)
-            .is_some_and(|it| get_key(peer, it.verifier_round_trip_us) < own_key)
+            .is_some_and(|it| (it.flow.is_lane_dominant, it.verifier_round_trip_us, peer) < own_key)
     };
     candidates.iter().filter(is_nearer).count() < env.get_committee().get_weak_quorum()
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use kiravale_types::{Height, Timestamp, ValidatorIndex, ValidatorSet};
 
 use self::round_trips::RoundTrips;
-pub(crate) use self::round_trips::select_lowest;
+pub(crate) use self::round_trips::{compute_median, select_lowest};
 pub(crate) use self::timing::Timing;
 use crate::policy::DEFAULT_ROUND_TRIP;
 use crate::{Config, FlowReport, Heartbeat, Parameters};

@@ -40,7 +40,7 @@ impl RoundTrips {
     }
 }
 
-pub(super) fn compute_median(values: impl Iterator<Item = Duration>) -> Duration {
+pub(crate) fn compute_median<T: Ord + Copy + Default>(values: impl Iterator<Item = T>) -> T {
     let values: Vec<_> = values.collect();
     let rank = values.len().div_ceil(2);
     select_lowest(values, rank).unwrap_or_default()

@@ -30,7 +30,7 @@ impl AnswerBudget {
         byte_count: usize,
     ) -> bool {
         let (now, share) = (env.get_time(), &mut self.shares[peer.as_usize()]);
-        let total_rate = (env.grants.uplink.get_rate() as f64 * ANSWER_UPLINK_FRACTION) as u64;
+        let total_rate = (env.grants.uplink_rate as f64 * ANSWER_UPLINK_FRACTION) as u64;
         self.total.set_rate(total_rate, now);
         share.set_rate(total_rate / env.get_committee().get_fault_limit() as u64, now);
         let is_total_spare = self.total.get_ready_time() <= now;

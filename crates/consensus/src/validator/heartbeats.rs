@@ -8,8 +8,7 @@ use super::Validator;
 use crate::instance::Context;
 use crate::lane::needs_statements;
 use crate::policy::{
-    BUSY_BYTES_PER_S, DELIVERY_STEP_COUNT, PROCESSING_MARGIN, ROUND_TRIP_REPORT_INTERVAL,
-    SUBSCRIBED_BLOCK_COUNT,
+    BUSY_BYTES_PER_S, PROCESSING_MARGIN, ROUND_TRIP_REPORT_INTERVAL, SUBSCRIBED_BLOCK_COUNT,
 };
 use crate::{FlowReport, Heartbeat, Message, Recipient};
 
@@ -35,13 +34,11 @@ impl Validator {
             return;
         }
         env.timing.update_times(&env.config, &env.peers);
-        let mut backlogs = env.backlog.take_means();
-        // Saturated processors delay deliveries too, which a lower uplink estimate would not cure.
-        let processor_delay = DELIVERY_STEP_COUNT * backlogs.processor.min(env.get_congestion());
-        let link_delay = self.dissemination.get_backlog(env).saturating_sub(processor_delay);
-        backlogs.uplink = backlogs.uplink.max(link_delay);
+        let elapsed = env.backlog.update_mean();
+        let backlog = env.backlog.mean.max(self.own_lane.send_window.get_backlog());
         self.own_demand = self.own_lane.measure_demand(env);
-        env.grants.update_rates(&env.config, &env.peers, self.own_demand, backlogs, env.get_time());
+        env.grants.update_rates(&env.config, &env.peers, self.own_demand, backlog, env.get_time());
+        self.own_lane.send_window.update_limit(env, elapsed);
         self.own_lane.update_rate(env);
         self.dissemination.update_rate(env);
         self.forwarding.update_quotas(env);
@@ -64,11 +61,18 @@ impl Validator {
     }
 
     pub(super) fn handle_heartbeat(&mut self, from: ValidatorIndex, mut heartbeat: Heartbeat) {
-        let Context { env, chain, .. } = &mut self.context;
+        let Context { env, lanes, chain, .. } = &mut self.context;
+        // The peer has stopped verifying, and got no statements about the batches that it skipped.
+        if heartbeat.flow.needs_statements
+            && env.peers.get_flow_report(from).is_some_and(|report| !report.needs_statements)
+        {
+            lanes.announce_held(env, Recipient::One(from), Duration::ZERO);
+        }
         let lag = chain.compute_lag(heartbeat.height, env.get_time());
         let suspended_us = env.get_suspended_duration().as_micros() as u64;
         heartbeat.echo_us = heartbeat.echo_us.and_then(|echo_us| echo_us.checked_sub(suspended_us));
         env.peers.record_heartbeat(from, heartbeat, lag, env.get_time());
+        self.own_lane.send_window.handle_acknowledgement(env, from, &heartbeat.flow);
         self.dissemination.handle_heartbeat(env, from, &heartbeat);
         self.assist_lagging_peer(from, &heartbeat);
     }
@@ -79,7 +83,11 @@ impl Validator {
         let saturate_rate = |rate: u64| rate.try_into().unwrap_or(u32::MAX);
         let target_height = self.catch_up.get_target_height();
         let relay_delay = env.get_congestion()
-            + env.grants.uplink.backlog.max(self.forwarding.get_delay(env.get_time()));
+            + env.backlog.reported.uplink.max(self.forwarding.get_delay(env.get_time()));
+        let processed_until =
+            env.get_time().saturating_sub(env.backlog.get_backlog(env.get_time()));
+        let (received_slot, unprocessed_count) =
+            lanes.find_received_slot(chain.get_committed(), peer, processed_until);
         let flow = FlowReport {
             demand_bytes_s: saturate_rate(self.own_demand),
             grant_bytes_s: saturate_rate(env.grants.own_grant),
@@ -87,7 +95,9 @@ impl Validator {
             relay_delay_ms: relay_delay.as_millis().try_into().unwrap_or(u16::MAX),
             refused_lanes: self.forwarding.list_refused_lanes(env),
             fetched_lanes: lanes.list_fetched_lanes(env),
-            received_slot: lanes.find_received_slot(chain.get_committed(), peer),
+            received_slot,
+            unprocessed_count,
+            is_lane_dominant: env.grants.is_own_lane_dominant,
             needs_statements: needs_statements(env),
             is_subscribed: !self.catch_up.is_active()
                 || target_height.0 <= chain.get_height().0 + SUBSCRIBED_BLOCK_COUNT,

@@ -171,7 +171,7 @@ impl Validator {
         let mut lane_bytes = BTreeMap::<_, usize>::new();
         for item in items {
             // The own lane waits for the same budget, so a batch that no proposal needs leaves it half.
-            let is_uplink_spare = env.backlog.reported.uplink < TARGET_BACKLOG
+            let is_uplink_spare = env.backlog.reported.uplink < TARGET_BACKLOG / 2
                 && env.grants.uplink_budget.get_refill_duration(env.get_time()) <= COPY_BURST / 2;
             let (id, ancestor_count, route) = match *item {
                 FetchItem::Batch(id) if is_uplink_spare || is_leader => (id, 0, Route::Direct),

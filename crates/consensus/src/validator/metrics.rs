@@ -25,24 +25,20 @@ impl Validator {
             (
                 "processor_capacity_bytes_per_second",
                 "The total that it can process.",
-                grants.processor.get_rate(),
+                grants.capacity.get_rate(),
             ),
             (
-                "uplink_capacity_bytes_per_second",
-                "The limit of its copies of batches.",
-                grants.uplink.get_rate(),
+                "lane_window_bytes",
+                "How much of its lane its peers may have left to process.",
+                self.own_lane.send_window.get_limit(),
             ),
         ];
         let durations = [
-            (
-                "processor_backlog_seconds",
-                "The backlog that sets its grants.",
-                grants.processor.backlog,
-            ),
+            ("processor_backlog_seconds", "How long its own work waits.", env.backlog.mean),
             (
                 "delivery_backlog_seconds",
-                "The backlog that sets its uplink capacity.",
-                grants.uplink.backlog,
+                "How long its batches wait until its peers have processed them.",
+                self.own_lane.send_window.get_backlog(),
             ),
             ("pacing_interval_seconds", "The time between its proposals.", timing.pacing_interval),
             (

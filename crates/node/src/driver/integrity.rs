@@ -26,6 +26,8 @@ use crate::queue::WorkQueue;
 const WATCH_INTERVAL: Duration = Duration::from_millis(500);
 /// The rate at which changed files are read, and the whole ledger while it is under suspicion.
 const URGENT_BYTES_PER_S: f64 = 256e6;
+/// The rate of a requested check (S1) during an overload. It is otherwise unlimited.
+const OVERLOADED_BYTES_PER_S: f64 = 12e6;
 /// The time between two passes, so that a small ledger is not read in a loop.
 const PASS_INTERVAL: Duration = Duration::from_secs(30);
 const REPAIR_RETRY_INTERVAL: Duration = Duration::from_millis(500);
@@ -250,7 +252,10 @@ impl Drop for DamageReport<'_> {
 
 impl CheckHandler for Repairer<'_> {
     fn handle_progress(&mut self, byte_count: u64) -> io::Result<()> {
-        let duration = compute_pause(byte_count, self.bytes_per_s);
+        let is_overloaded = self.context.core.get_status().is_overloaded;
+        let is_throttled = is_overloaded && self.bytes_per_s.is_infinite();
+        let bytes_per_s = if is_throttled { OVERLOADED_BYTES_PER_S } else { self.bytes_per_s };
+        let duration = compute_pause(byte_count, bytes_per_s);
         self.context.sleep_until(Instant::now() + duration)
     }
 

@@ -29,6 +29,9 @@ pub struct LoadSettings {
     /// The write rate of each validator's disk.
     #[arg(long, default_value = "650")]
     pub disk_mb_s: NonZeroU32,
+    /// Each validator's `uplink_mbit_s`, if it differs from the speed of its link.
+    #[arg(long)]
+    pub configured_mbit_s: Option<NonZeroU32>,
     /// Keeps the cluster in BFT mode.
     #[arg(long)]
     pub pin_bft_mode: bool,

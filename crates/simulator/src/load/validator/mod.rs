@@ -77,7 +77,10 @@ impl Process {
             start_nonce: env.scheduler.rng.random(),
             parameters: Parameters {
                 pin_bft_mode: env.settings.pin_bft_mode,
-                uplink_mbit_s: link_mbit_s.unwrap_or(u32::MAX).try_into().ok(),
+                uplink_mbit_s: env
+                    .settings
+                    .configured_mbit_s
+                    .or(link_mbit_s.unwrap_or(u32::MAX).try_into().ok()),
                 ..Parameters::default()
             },
         };

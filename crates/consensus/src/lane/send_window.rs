@@ -1,0 +1,143 @@
+//! F3: limits the part of the own lane that the peers have not processed yet.
+//!
+//! A grant reacts to a backlog only after several heartbeats and a round trip. The window reacts at
+//! once: while the lane's delay is above its limit, a batch leaves only when another is acknowledged.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use kiravale_types::{BatchId, Cut, ValidatorIndex};
+
+use crate::FlowReport;
+use crate::environment::Environment;
+use crate::peers::compute_median;
+use crate::policy::{
+    MIN_SEND_WINDOW_BYTES, NORMAL_LANE_DELAY, SEND_WINDOW_BACKLOG, SEND_WINDOW_FACTORS,
+};
+
+pub(crate) struct SendWindow {
+    /// The uncommitted batches, oldest first.
+    batches: VecDeque<SentBatch>,
+    /// The cost of all batches that were sent.
+    sent_cost: u64,
+    /// The part of `sent_cost` that has committed, or that half of the healthy peers have processed.
+    acknowledged_cost: u64,
+    /// By peer.
+    acknowledgements: Vec<Acknowledgement>,
+    /// The most unacknowledged cost.
+    limit: f64,
+    min_limit: f64,
+    /// How much longer than normal the peers take to process the lane.
+    backlog: Duration,
+}
+
+struct SentBatch {
+    id: BatchId,
+    sent_at: Duration,
+    /// The `sent_cost` before this batch.
+    offset: u64,
+}
+
+/// What a peer's last heartbeat has shown.
+#[derive(Default, Clone, Copy)]
+struct Acknowledgement {
+    cost: u64,
+    /// The age of the oldest batch that the peer had not processed, less the unloaded round trip.
+    delay: Duration,
+}
+
+impl SendWindow {
+    pub fn new(env: &Environment) -> Self {
+        Self {
+            batches: VecDeque::new(),
+            sent_cost: 0,
+            acknowledged_cost: 0,
+            acknowledgements: vec![Acknowledgement::default(); env.get_committee().get_size()],
+            limit: f64::INFINITY,
+            min_limit: MIN_SEND_WINDOW_BYTES as f64,
+            backlog: Duration::ZERO,
+        }
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.get_unacknowledged_cost() < self.limit
+    }
+
+    pub fn get_limit(&self) -> u64 {
+        self.limit as u64
+    }
+
+    pub fn get_backlog(&self) -> Duration {
+        self.backlog
+    }
+
+    pub fn record_batch(&mut self, id: BatchId, cost: usize, now: Duration) {
+        self.batches.push_back(SentBatch { id, sent_at: now, offset: self.sent_cost });
+        self.sent_cost += cost as u64;
+    }
+
+    pub fn handle_commit(&mut self, cut: &Cut) {
+        while self.batches.pop_front_if(|batch| !cut.is_below(&batch.id)).is_some() {}
+        let committed_cost = self.batches.front().map_or(self.sent_cost, |batch| batch.offset);
+        self.acknowledged_cost = self.acknowledged_cost.max(committed_cost);
+    }
+
+    /// Takes the `report` in a heartbeat of `peer`. The medians lie between the values
+    /// of two honest peers, whatever f others report.
+    pub fn handle_acknowledgement(
+        &mut self,
+        env: &Environment,
+        peer: ValidatorIndex,
+        report: &FlowReport,
+    ) {
+        let index =
+            self.batches.partition_point(|it| Some(it.id.get_slot()) <= report.received_slot);
+        let index = index.saturating_sub(report.unprocessed_count.into());
+        let (cost, sent_at) = (self.batches.get(index))
+            .map_or((self.sent_cost, env.get_time()), |batch| (batch.offset, batch.sent_at));
+        let delay =
+            env.get_time().saturating_sub(sent_at + env.peers.get_unloaded_round_trip(peer));
+        self.acknowledgements[peer.as_usize()] = Acknowledgement { cost, delay };
+        let iter_acknowledgements = || {
+            let peers = env.peers.get_healthy().iter().filter(|&it| it != env.config.own_index);
+            peers.map(|peer| self.acknowledgements[peer.as_usize()])
+        };
+        let cost = compute_median(iter_acknowledgements().map(|it| it.cost));
+        let delay = compute_median(iter_acknowledgements().map(|it| it.delay));
+        let unacknowledged_cost = self.get_unacknowledged_cost();
+        let was_congested = self.backlog > SEND_WINDOW_BACKLOG;
+        self.acknowledged_cost = self.acknowledged_cost.max(cost);
+        self.backlog = delay.saturating_sub(get_normal_delay(env));
+        if !was_congested && self.backlog > SEND_WINDOW_BACKLOG {
+            self.limit = self.limit.min(unacknowledged_cost).max(self.min_limit);
+        }
+    }
+
+    /// Runs once per heartbeat, `elapsed` after the previous one.
+    pub fn update_limit(&mut self, env: &Environment, elapsed: Duration) {
+        let max_backlog = SEND_WINDOW_BACKLOG;
+        let period = env.timing.quorum_round_trip
+            + env.config.parameters.heartbeat_interval / 4
+            + get_normal_delay(env)
+            + max_backlog;
+        let [min_factor, max_factor] = SEND_WINDOW_FACTORS;
+        let factor =
+            max_backlog.div_duration_f64(self.backlog).sqrt().clamp(min_factor, max_factor);
+        // A small lane did not cause the backlog, and keeps its rate.
+        let min_rate = env.grants.get_mean_received_rate() / 2;
+        let [min_limit, max_limit] = [min_rate, env.grants.common_grant]
+            .map(|rate| (rate as f64 * period.as_secs_f64()).max(MIN_SEND_WINDOW_BYTES as f64));
+        self.limit *= factor.powf(elapsed.div_duration_f64(period));
+        self.min_limit = min_limit.min(max_limit);
+        self.limit = self.limit.clamp(self.min_limit, max_limit);
+    }
+
+    fn get_unacknowledged_cost(&self) -> f64 {
+        (self.sent_cost - self.acknowledged_cost) as f64
+    }
+}
+
+/// Returns the time that relays, verification and statements take without a backlog.
+fn get_normal_delay(env: &Environment) -> Duration {
+    NORMAL_LANE_DELAY + env.timing.pacing_interval
+}
