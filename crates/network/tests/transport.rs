@@ -19,7 +19,7 @@ fn build_frame(index: usize, padding_bytes: usize) -> Bytes {
 }
 
 fn encode_keepalive() -> Vec<u8> {
-    let feedback = Feedback { consumed_count: 0, loss: 0 };
+    let feedback = Feedback::default();
     encode_frame(&Record::Status { feedback, probe: Default::default() }.encode())
 }
 

@@ -4,7 +4,7 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kiravale_network::session::{
-    Feedback, PREFIX_BYTES, ProbeReceipt, Record, Session, SessionOptions, TAG_BYTES,
+    Datagrams, Feedback, ProbeReceipt, Record, Session, SessionOptions,
 };
 use kiravale_types::encoding::{decode, encode};
 
@@ -26,7 +26,7 @@ enum Step {
 
 impl Target for SessionTarget {
     fn build_seeds(&self) -> Vec<Vec<u8>> {
-        let feedback = Feedback { consumed_count: 0, loss: 0 };
+        let feedback = Feedback::default();
         let confirmation =
             Record::Status { feedback, probe: ProbeReceipt { attempt: 1, datagram_bytes: 0 } }
                 .encode();
@@ -34,11 +34,10 @@ impl Target for SessionTarget {
         peer.handle_record(&confirmation).unwrap();
         let mut steps = vec![Step::Record(confirmation), Step::Send(9), Step::Send(9), Step::Tick];
         for chunk_bytes in [1300, 10] {
-            let packets = peer.send_chunk(vec![vec![7; chunk_bytes].into()], true).unwrap();
-            let datagrams = packets.encode(Default::default());
+            let mut datagrams = Datagrams::default();
+            peer.send_chunk(vec![vec![7; chunk_bytes].into()], true, &mut datagrams);
             // The first shard is lost, so the session decodes.
-            for datagram in datagrams.bytes.chunks(datagrams.datagram_bytes).skip(1) {
-                let plaintext = &datagram[PREFIX_BYTES..datagram.len() - TAG_BYTES];
+            for [_, plaintext, _] in datagrams.iter_parts_mut().skip(1) {
                 steps.push(Step::Packet(steps.len() as u64, plaintext.to_vec()));
             }
         }
@@ -61,14 +60,21 @@ fn run_step(session: &mut Session, step: Step) -> io::Result<()> {
         Step::Packet(number, plaintext) => _ = session.handle_packet(number, &plaintext)?,
         Step::Tick => session.handle_tick()?,
         Step::Send(length) if session.has_capacity() => {
-            session.send_chunk(vec![vec![0; usize::from(length) + 1].into()], false);
+            session.send_chunk(
+                vec![vec![0; usize::from(length) + 1].into()],
+                false,
+                &mut Datagrams::default(),
+            );
         }
         Step::Send(_) => {}
     }
-    while let Some(chunk) = session.poll_chunk() {
-        assert!(!chunk.into_bytes()?.is_empty());
+    while session.has_queued_parity() {
+        session.apply_parity()?;
     }
-    while session.poll_record().is_some() || session.poll_packets().is_some() {}
+    while let Some(chunk) = session.poll_chunk() {
+        assert!(!chunk.into_bytes().is_empty());
+    }
+    while session.poll_record().is_some() || session.poll_datagrams().is_some() {}
     assert!(!session.has_output());
     Ok(())
 }

@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use super::EmulatedLink;
 use super::delay_line::{TIMER_LEAD, Timer};
 use super::tcp_model::Path;
-use crate::session::{Datagrams, Packets};
+use crate::session::Datagrams;
 
 /// The state of the path to each destination.
 #[derive(Default)]
@@ -24,12 +24,6 @@ struct PathState {
     /// That of the last datagram, because jitter does not reorder a link.
     arrival_time: Instant,
     was_last_lost: bool,
-}
-
-/// What a link does to consecutive datagrams.
-pub(crate) struct Passage {
-    pub arrival_time: Instant,
-    lost_indexes: Vec<usize>,
 }
 
 /// Items in flight. Each stands for consecutive datagrams.
@@ -50,28 +44,21 @@ impl<T> Default for DelayQueue<T> {
     }
 }
 
-impl Passage {
-    pub fn remove_lost_datagrams(&self, Datagrams { bytes, datagram_bytes }: &mut Datagrams) {
-        for index in self.lost_indexes.iter().rev() {
-            bytes.drain(index * *datagram_bytes..(index + 1) * *datagram_bytes);
-        }
-    }
-}
-
 impl DatagramPaths {
-    /// Returns `None` if `link` drops all of `packets`.
+    /// Returns the arrival time and those of `datagrams` that arrive, or `None` if `link` is blocked
+    /// or full.
     pub fn draw_passage(
         &self,
         link: &EmulatedLink,
         destination: SocketAddr,
-        packets: &Packets,
-    ) -> Option<Passage> {
+        datagrams: &Datagrams,
+    ) -> Option<(Instant, Datagrams)> {
         let conditions = link.get_conditions();
         let (now, path) = (Instant::now(), Path::new(&conditions));
         if path.is_blocked || conditions.is_udp_blocked {
             return None;
         }
-        let departure_time = link.bandwidth.queue_datagrams(now, packets.get_wire_bytes())?;
+        let departure_time = link.bandwidth.queue_datagrams(now, datagrams.get_wire_bytes())?;
         let mut destinations = self.0.lock();
         let create_destination = || PathState {
             random: SmallRng::seed_from_u64(link.draw_seed()),
@@ -84,15 +71,20 @@ impl DatagramPaths {
         let loss = path.loss_probability;
         let after_loss = (1.0 - 1.0 / conditions.loss_burst_length.max(1.0)).max(loss);
         let after_arrival = loss * (1.0 - after_loss) / (1.0 - loss);
-        let is_lost = |_: &usize| {
+        let mut remainder = &datagrams.bytes[..];
+        let (mut bytes, mut lengths) = (Vec::with_capacity(remainder.len()), Vec::new());
+        for &length in &datagrams.lengths {
             *was_last_lost =
                 random.random_bool(if *was_last_lost { after_loss } else { after_arrival });
-            *was_last_lost
-        };
-        let lost_indexes = (0..packets.get_count()).filter(is_lost).collect();
+            if !*was_last_lost {
+                bytes.extend_from_slice(&remainder[..length]);
+                lengths.push(length);
+            }
+            remainder = &remainder[length..];
+        }
         let delay = path.delay + path.jitter.mul_f64(random.random());
         *arrival_time = (departure_time + delay - TIMER_LEAD).max(*arrival_time);
-        Some(Passage { arrival_time: *arrival_time, lost_indexes })
+        Some((*arrival_time, Datagrams { bytes, lengths }))
     }
 }
 

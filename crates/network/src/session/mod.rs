@@ -2,14 +2,14 @@
 //! connection. This is a state machine with no I/O; its clock is [`Session::handle_tick`].
 //!
 //! TCP stalls for a round trip after each lost packet, and BBR stalls every 10 s without one
-//! (`journal/packet-loss.md`). So the stream is cut into numbered chunks, and a chunk travels as
-//! data and parity shards, of which any sufficient subset restores it.
+//! (`journal/packet-loss.md`). So the stream is cut into numbered chunks, and those into shards of one
+//! datagram each. Parity over a sliding window of shards restores the lost ones.
 //!
 //! | Event | Reaction |
 //! |---|---|
 //! | The peer confirms a probe | New chunks travel as datagrams, up to the length of its largest probe |
-//! | The peer reports its packet loss | The number of parity shards follows it |
-//! | Small chunks follow one another closely | The copies of each travel with the next ones |
+//! | The peer reports its packet loss | The rate of parity and the length of its window follow it |
+//! | Chunks follow one another closely | More of the parity for each travels with the next ones |
 //! | A chunk is incomplete when the second next one starts, or for a whole tick | The receiver requests it, and it is resent over TCP |
 //! | A chunk is unacknowledged for 600 ms | The sender announces its chunk count over TCP |
 //! | Every 150 ms, in a session with TCP copies | It does so at once, and copies the unacknowledged chunks to TCP |
@@ -21,10 +21,11 @@
 //! acts only on the receiver's report, so a peer that is merely slow causes no additional work.
 
 mod counters;
+mod loss;
+mod packetizer;
 mod parity;
 mod receiver;
 mod sender;
-mod shard_cache;
 #[cfg(test)]
 mod tests;
 mod wire;
@@ -36,12 +37,13 @@ use bytes::Bytes;
 use kiravale_types::encoding::decode;
 
 pub use counters::{LinkCounters, LinkEvent};
+pub use loss::LossReport;
 pub use receiver::ReceivedChunk;
 use receiver::Receiver;
 use sender::Sender;
 pub use wire::{
-    Datagrams, Feedback, MAX_CHUNK_BYTES, MAX_RECORD_BYTES, PREFIX_BYTES, PacketHeader, Packets,
-    ProbeReceipt, Record, ShardHeader, TAG_BYTES, UDP_HEADER_BYTES,
+    Datagrams, Feedback, MAX_CHUNK_BYTES, MAX_RECORD_BYTES, PREFIX_BYTES, PacketHeader,
+    ProbeReceipt, Record, ShardHeader, SymbolHeader, TAG_BYTES, UDP_HEADER_BYTES,
 };
 
 /// The interval between calls to [`Session::handle_tick`].
@@ -102,7 +104,12 @@ impl Session {
         }
     }
 
-    /// Returns whether the window has room for [`Session::send_chunk`].
+    /// Returns the length of the largest chunk that the path carries as datagrams.
+    pub fn get_max_chunk_bytes(&self) -> usize {
+        self.sender.get_max_chunk_bytes()
+    }
+
+    /// Returns whether the window has room for a chunk of [`Session::get_max_chunk_bytes`].
     pub fn has_capacity(&self) -> bool {
         self.sender.has_capacity()
     }
@@ -113,12 +120,12 @@ impl Session {
     }
 
     /// Appends the concatenation of `parts`, which has 1 to [`MAX_CHUNK_BYTES`] bytes, to the
-    /// stream. Returns its packets, or `None` if [`Session::poll_record`] will yield it.
+    /// stream, and its datagrams to `output`. If it has none, [`Session::poll_record`] will yield it.
     ///
     /// With `is_unordered`, the peer need not hold it back while an earlier chunk is missing.
-    pub fn send_chunk(&mut self, parts: Vec<Bytes>, is_unordered: bool) -> Option<Packets> {
+    pub fn send_chunk(&mut self, parts: Vec<Bytes>, is_unordered: bool, output: &mut Datagrams) {
         self.ticks_since_output = 0;
-        self.sender.send_chunk(parts, is_unordered, || self.receiver.take_feedback())
+        self.sender.send_chunk(parts, is_unordered, || self.receiver.take_feedback(), output);
     }
 
     /// Returns the next record to write to the TCP connection.
@@ -156,9 +163,19 @@ impl Session {
         self.receiver.handle_socket_overflow();
     }
 
-    /// Returns the next packets that carry no new chunk.
-    pub fn poll_packets(&mut self) -> Option<Packets> {
-        self.sender.take_packets()
+    /// Returns the datagrams that carry no new chunk.
+    pub fn poll_datagrams(&mut self) -> Option<Datagrams> {
+        self.sender.take_datagrams()
+    }
+
+    /// Returns whether [`Session::apply_parity`] has work.
+    pub fn has_queued_parity(&self) -> bool {
+        self.receiver.has_queued_parity()
+    }
+
+    /// Applies one parity symbol to the missing shards, which takes a pass over its window.
+    pub fn apply_parity(&mut self) -> io::Result<()> {
+        self.receiver.apply_parity()
     }
 
     /// Returns the next chunk of the peer's stream or, if that is missing, a later unordered one.
@@ -168,7 +185,7 @@ impl Session {
         Some(chunk)
     }
 
-    /// Returns whether a `poll_` method has a result.
+    /// Returns whether a `poll_` method has a result, or parity is queued.
     pub fn has_output(&self) -> bool {
         self.receiver.has_output()
             || self.sender.has_output()
@@ -204,23 +221,15 @@ impl Session {
         let header = borsh::BorshDeserialize::deserialize(&mut plaintext);
         let is_newest = self.receiver.count_packet(packet_number);
         match header.map_err(build_violation)? {
-            PacketHeader::Probe { attempt } if is_newest => {
-                self.receiver.handle_probe(ProbeReceipt { attempt, datagram_bytes })
+            PacketHeader::Probe { attempt, is_on_tcp } if is_newest => {
+                self.receiver.handle_probe(ProbeReceipt { attempt, datagram_bytes }, is_on_tcp)
             }
             PacketHeader::Probe { .. } => {}
-            PacketHeader::Shard { feedback, shard } => {
+            PacketHeader::Symbols { feedback, symbols } => {
                 if is_newest {
                     self.sender.handle_feedback(feedback)?;
                 }
-                self.receiver.handle_shard(shard, plaintext)?;
-            }
-            PacketHeader::Chunks { feedback, first_sequence } => {
-                if is_newest {
-                    self.sender.handle_feedback(feedback)?;
-                }
-                let chunks = borsh::BorshDeserialize::deserialize(&mut plaintext);
-                self.receiver
-                    .handle_small_chunks(first_sequence, chunks.map_err(build_violation)?)?;
+                self.receiver.handle_symbols(symbols, plaintext)?;
             }
         }
         Ok(is_newest)

@@ -1,104 +1,262 @@
-//! Reed-Solomon shards of a chunk.
+//! A sliding-window erasure code, in the manner of RFC 8681.
+//!
+//! A parity symbol is a polynomial over GF(2^16), evaluated at one point. Its coefficients are the
+//! source symbols of a window, padded with zeros. The windows overlap, so later parity symbols
+//! restore a burst of loss for which those of its own chunk are too few.
 
-use bytes::Bytes;
-use reed_solomon_simd::{ReedSolomonDecoder, ReedSolomonEncoder};
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::sync::LazyLock;
 
-use super::ETHERNET_MTU;
-use super::wire::{SHARD_OVERHEAD_BYTES, UDP_HEADER_BYTES};
+use reed_solomon_simd::engine::{DefaultEngine, Engine, GF_MODULUS, GfElement, tables};
 
-pub(super) const MAX_PARITY_COUNT: usize = 8;
-/// The accepted probability that a chunk must be resent, if losses are independent.
-const MAX_FAILURE_PROBABILITY: f64 = 3e-5;
-/// A link that has shown no loss still gets the parity for this much.
-const MIN_LOSS_PROBABILITY: f64 = 0.001;
-/// Shards exceed an Ethernet packet only if a chunk has this many, because a parity shard is as long
-/// as each of them. It is the most that one parity shard protects at [`MIN_LOSS_PROBABILITY`].
-const MIN_LARGE_SHARD_COUNT: usize = 7;
-const VALID_LAYOUT: &str = "the shard counts are positive and the shard length is even";
+/// The length of a parity symbol is a multiple of this.
+pub(super) const BLOCK_BYTES: usize = 64;
+/// A decoder keeps at most this many source symbols, and this many bytes of them.
+const MAX_SOURCE_COUNT: u64 = 512;
+const MAX_SOURCE_BYTES: usize = 4 << 20;
+/// The limit of a decoder's equations, of the unknowns in each, and of its queued parity symbols.
+const MAX_EQUATION_COUNT: usize = 32;
+/// The encoder cycles through this many points, whose multiplication tables stay in the cache.
+const POINT_COUNT: u16 = 64;
+/// Consecutive points have a constant ratio, so consecutive equations form a Vandermonde matrix.
+const POINT_LOG_STEP: u16 = 1021;
 
-/// How a chunk is cut into shards of equal length.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) struct Layout {
-    pub chunk_bytes: usize,
-    pub data_count: usize,
-    pub shard_bytes: usize,
+static ENGINE: LazyLock<DefaultEngine> = LazyLock::new(DefaultEngine::new);
+
+/// A linear combination of consecutive source symbols.
+pub(super) struct ParitySymbol {
+    /// The numbers of the source symbols. The last one is the constant term.
+    pub window: Range<u64>,
+    /// The discrete logarithm of the point.
+    pub point_log: u16,
+    pub value: FieldVector,
 }
 
-impl Layout {
-    /// Returns the layout for a path that carries datagrams of up to `max_datagram_bytes`.
-    pub fn fit_path(chunk_bytes: usize, max_datagram_bytes: usize) -> Self {
-        let count_shards = |datagram_bytes: usize| {
-            chunk_bytes.div_ceil((datagram_bytes - SHARD_OVERHEAD_BYTES) & !1)
-        };
-        let min_count = count_shards(ETHERNET_MTU - UDP_HEADER_BYTES).min(MIN_LARGE_SHARD_COUNT);
-        Self::new(chunk_bytes, count_shards(max_datagram_bytes).max(min_count))
+/// Field elements in the layout of `reed_solomon_simd`, followed by any number of implicit zeros.
+#[derive(Clone, Default)]
+pub(super) struct FieldVector(Vec<[u8; BLOCK_BYTES]>);
+
+/// Adds each source symbol to the parity symbols that will cover it, and so keeps none.
+#[derive(Default)]
+pub(super) struct Encoder {
+    next_number: u64,
+    point_index: u16,
+    open_symbols: VecDeque<ParitySymbol>,
+}
+
+/// Restores source symbols by Gauss-Jordan elimination.
+#[derive(Default)]
+pub(super) struct Decoder {
+    /// The source symbols from `first_number`. A missing one is empty.
+    sources: VecDeque<Vec<u8>>,
+    first_number: u64,
+    source_bytes: usize,
+    /// No parity symbol of a later chunk starts before it.
+    newest_window: Range<u64>,
+    queued_parity: VecDeque<ParitySymbol>,
+    /// By their first unknown, which has the coefficient 1 and occurs in no other equation.
+    equations: BTreeMap<u64, Equation>,
+}
+
+/// The missing source symbols, each times its coefficient, add up to `value`.
+struct Equation {
+    coefficients: BTreeMap<u64, GfElement>,
+    value: FieldVector,
+}
+
+impl Encoder {
+    pub fn get_next_number(&self) -> u64 {
+        self.next_number
     }
 
-    /// Both arguments must be positive.
-    pub fn new(chunk_bytes: usize, data_count: usize) -> Self {
-        let shard_bytes = chunk_bytes.div_ceil(data_count).next_multiple_of(2);
-        Self { chunk_bytes, data_count, shard_bytes }
-    }
-
-    pub fn get_padded_bytes(&self) -> usize {
-        self.data_count * self.shard_bytes
-    }
-
-    /// Returns the fewest parity shards that meet [`MAX_FAILURE_PROBABILITY`].
-    pub fn choose_parity_count(&self, loss_probability: f64) -> usize {
-        let loss_probability = loss_probability.max(MIN_LOSS_PROBABILITY);
-        // The union bound: C(data_count + count, count + 1) * loss_probability^(count + 1).
-        let mut failure_probability = self.data_count as f64 * loss_probability;
-        let is_sufficient = |count: &usize| {
-            failure_probability *=
-                (self.data_count + count) as f64 / (count + 1) as f64 * loss_probability;
-            failure_probability <= MAX_FAILURE_PROBABILITY
-        };
-        (1..MAX_PARITY_COUNT).find(is_sufficient).unwrap_or(MAX_PARITY_COUNT)
-    }
-
-    /// Returns the data shards of the concatenation of `parts`, then its parity shards. Those of a
-    /// single data shard are copies.
-    pub fn compute_shards(&self, parts: &[Bytes], parity_count: usize) -> Bytes {
-        let mut shards = Vec::with_capacity((self.data_count + parity_count) * self.shard_bytes);
-        parts.iter().for_each(|part| shards.extend_from_slice(part));
-        shards.resize(self.get_padded_bytes(), 0);
-        if self.data_count == 1 {
-            (0..parity_count).for_each(|_| shards.extend_from_within(..self.shard_bytes));
-            return shards.into();
+    /// Lets at least `parity_count` parity symbols cover the next source symbol.
+    pub fn open_parity_symbols(&mut self, parity_count: usize) {
+        while self.open_symbols.len() < parity_count {
+            self.point_index = self.point_index % POINT_COUNT + 1;
+            self.open_symbols.push_back(ParitySymbol {
+                window: self.next_number..self.next_number,
+                point_log: self.point_index * POINT_LOG_STEP,
+                value: FieldVector::default(),
+            });
         }
-        let mut encoder = ReedSolomonEncoder::new(self.data_count, parity_count, self.shard_bytes)
-            .expect(VALID_LAYOUT);
-        for shard in shards.chunks(self.shard_bytes) {
-            encoder.add_original_shard(shard).expect(VALID_LAYOUT);
-        }
-        for shard in encoder.encode().expect(VALID_LAYOUT).recovery_iter() {
-            shards.extend_from_slice(shard);
-        }
-        shards.into()
     }
 
-    /// Fills in the shards of `data` whose bits in `index_mask` are clear. `parity` holds as many
-    /// distinct shards, each with its index among the parity shards.
-    pub fn restore_data(
-        &self,
-        data: &mut [u8],
-        index_mask: u64,
-        parity_count: usize,
-        parity: &[(usize, Vec<u8>)],
-    ) -> Result<(), reed_solomon_simd::Error> {
-        let mut decoder = ReedSolomonDecoder::new(self.data_count, parity_count, self.shard_bytes)?;
-        for (index, shard) in data.chunks(self.shard_bytes).enumerate() {
-            if index_mask & (1 << index) != 0 {
-                decoder.add_original_shard(index, shard)?;
+    pub fn add_source(&mut self, symbol: &[u8]) {
+        self.next_number += 1;
+        for parity in &mut self.open_symbols {
+            parity.window.end = self.next_number;
+            parity.value.multiply_elements(parity.point_log);
+            parity.value.add_bytes(symbol);
+        }
+    }
+
+    /// Closes the oldest parity symbol, if it has 1 to `max_bytes` bytes.
+    pub fn take_parity(&mut self, max_bytes: usize) -> Option<ParitySymbol> {
+        self.open_symbols.pop_front_if(|it| (1..=max_bytes).contains(&it.value.as_bytes().len()))
+    }
+
+    pub fn discard_parity(&mut self) {
+        self.open_symbols.clear();
+    }
+}
+
+impl Decoder {
+    /// Returns whether [`Decoder::restore_sources`] has work.
+    pub fn has_queued_parity(&self) -> bool {
+        !self.queued_parity.is_empty() || self.equations.values().any(Equation::is_solved)
+    }
+
+    pub fn add_source(&mut self, number: u64, symbol: Vec<u8>) {
+        let min_number = number.saturating_sub(MAX_SOURCE_COUNT - 1);
+        self.discard_sources(min_number);
+        self.equations.retain(|&first_unknown, _| first_unknown >= min_number);
+        if self.equations.values().any(|it| it.coefficients.contains_key(&number)) {
+            self.insert_equation(Equation {
+                coefficients: [(number, 1)].into(),
+                value: FieldVector::new(&symbol),
+            });
+        }
+        let Some(index) = number.checked_sub(self.first_number) else { return };
+        let index = index as usize;
+        self.sources.resize(self.sources.len().max(index + 1), Vec::new());
+        self.source_bytes += symbol.len();
+        self.source_bytes -= std::mem::replace(&mut self.sources[index], symbol).len();
+        while self.source_bytes > MAX_SOURCE_BYTES {
+            self.discard_sources(self.first_number + 1);
+        }
+        // A chunk's parity precedes its last source symbol.
+        while self.queued_parity.back().is_some_and(|it| self.count_missing(&it.window) == 0) {
+            self.queued_parity.pop_back();
+        }
+    }
+
+    /// Queues the parity symbol if a source symbol of `window` is missing.
+    pub fn add_parity(&mut self, window: Range<u64>, point_log: u16, bytes: &[u8]) {
+        if window.end > self.newest_window.end {
+            let previous = std::mem::replace(&mut self.newest_window, window.clone());
+            let queued_starts = self.queued_parity.iter().map(|parity| parity.window.start);
+            self.discard_sources(queued_starts.fold(previous.start, u64::min));
+        }
+        if self.count_missing(&window) > 0 && self.queued_parity.len() < MAX_EQUATION_COUNT {
+            let value = FieldVector::new(bytes);
+            self.queued_parity.push_back(ParitySymbol { window, point_log, value });
+        }
+    }
+
+    /// Applies one queued parity symbol, and returns the source symbols that are then determined.
+    pub fn restore_sources(&mut self) -> Vec<Vec<u8>> {
+        if let Some(parity) = self.queued_parity.pop_front()
+            && parity.window.start >= self.first_number
+            && (1..=MAX_EQUATION_COUNT).contains(&self.count_missing(&parity.window))
+        {
+            self.insert_equation(self.build_equation(parity));
+        }
+        let solved = self.equations.extract_if(.., |_, it| it.is_solved());
+        let solved: Vec<_> = solved.map(|(number, it)| (number, it.value)).collect();
+        for (number, value) in &solved {
+            self.add_source(*number, value.as_bytes().to_vec());
+        }
+        solved.into_iter().map(|(_, value)| value.0.into_flattened()).collect()
+    }
+
+    fn get_source(&self, number: u64) -> Option<&[u8]> {
+        let index = usize::try_from(number.checked_sub(self.first_number)?).ok()?;
+        self.sources.get(index).map(Vec::as_slice).filter(|symbol| !symbol.is_empty())
+    }
+
+    /// Stops counting above [`MAX_EQUATION_COUNT`].
+    fn count_missing(&self, window: &Range<u64>) -> usize {
+        let missing = window.clone().filter(|&number| self.get_source(number).is_none());
+        missing.take(MAX_EQUATION_COUNT + 1).count()
+    }
+
+    fn discard_sources(&mut self, end_number: u64) {
+        let count = end_number.saturating_sub(self.first_number).min(self.sources.len() as u64);
+        self.source_bytes -= self.sources.drain(..count as usize).map(|it| it.len()).sum::<usize>();
+        self.first_number = self.first_number.max(end_number);
+    }
+
+    fn build_equation(&self, parity: ParitySymbol) -> Equation {
+        let ParitySymbol { window, point_log, .. } = parity;
+        let (mut coefficients, mut value) = (BTreeMap::new(), FieldVector::default());
+        for number in window.clone() {
+            value.multiply_elements(point_log);
+            if let Some(symbol) = self.get_source(number) {
+                value.add_bytes(symbol);
+            } else {
+                let log = (window.end - 1 - number) * u64::from(point_log) % u64::from(GF_MODULUS);
+                coefficients.insert(number, tables::get_exp_log().exp[log as usize]);
             }
         }
-        for (index, shard) in parity {
-            decoder.add_recovery_shard(*index, shard)?;
-        }
-        for (index, shard) in decoder.decode()?.restored_original_iter() {
-            data[index * self.shard_bytes..][..self.shard_bytes].copy_from_slice(shard);
-        }
-        Ok(())
+        value.add_bytes(parity.value.as_bytes());
+        Equation { coefficients, value }
     }
+
+    fn insert_equation(&mut self, mut equation: Equation) {
+        for (&number, other) in &self.equations {
+            equation.eliminate_unknown(number, other);
+        }
+        let Some((&number, &coefficient)) = equation.coefficients.first_key_value() else { return };
+        let equation = equation.compute_multiple(GF_MODULUS - get_log(coefficient));
+        self.equations.values_mut().for_each(|other| other.eliminate_unknown(number, &equation));
+        self.equations.insert(number, equation);
+        self.equations.retain(|_, it| it.coefficients.len() <= MAX_EQUATION_COUNT);
+        if self.equations.len() > MAX_EQUATION_COUNT {
+            self.equations.pop_first();
+        }
+    }
+}
+
+impl Equation {
+    fn is_solved(&self) -> bool {
+        self.coefficients.len() == 1
+    }
+
+    /// In `other`, the unknown `number` has the coefficient 1.
+    fn eliminate_unknown(&mut self, number: u64, other: &Self) {
+        let Some(&coefficient) = self.coefficients.get(&number) else { return };
+        let multiple = other.compute_multiple(get_log(coefficient));
+        for (number, coefficient) in multiple.coefficients {
+            *self.coefficients.entry(number).or_default() ^= coefficient;
+        }
+        self.coefficients.retain(|_, coefficient| *coefficient != 0);
+        self.value.add_bytes(multiple.value.as_bytes());
+    }
+
+    fn compute_multiple(&self, factor_log: u16) -> Self {
+        let tables::ExpLog { exp, log } = tables::get_exp_log();
+        let (mut coefficients, mut value) = (self.coefficients.clone(), self.value.clone());
+        coefficients.values_mut().for_each(|it| *it = tables::mul(*it, factor_log, exp, log));
+        value.multiply_elements(factor_log);
+        Self { coefficients, value }
+    }
+}
+
+impl FieldVector {
+    fn new(bytes: &[u8]) -> Self {
+        let mut vector = Self::default();
+        vector.add_bytes(bytes);
+        vector
+    }
+
+    pub fn as_bytes(&self) -> &[u8] {
+        self.0.as_flattened()
+    }
+
+    fn multiply_elements(&mut self, factor_log: u16) {
+        ENGINE.mul(&mut self.0, factor_log);
+    }
+
+    fn add_bytes(&mut self, bytes: &[u8]) {
+        self.0.resize(self.0.len().max(bytes.len().div_ceil(BLOCK_BYTES)), [0; BLOCK_BYTES]);
+        for (sum, byte) in self.0.as_flattened_mut().iter_mut().zip(bytes) {
+            *sum ^= byte;
+        }
+    }
+}
+
+/// `element` must not be zero.
+fn get_log(element: GfElement) -> u16 {
+    tables::get_exp_log().log[usize::from(element)]
 }

@@ -1,24 +1,20 @@
-//! The receiving half of a session: reassembly, requests, acknowledgements and the loss estimate.
+//! The receiving half of a session: reassembly, requests and acknowledgements.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
+use borsh::BorshDeserialize;
 use bytes::Bytes;
 
-use super::parity::{Layout, MAX_PARITY_COUNT};
-use super::wire::BASE_SHARD_BYTES;
+use super::loss::LossEstimator;
+use super::parity::Decoder;
+use super::wire::MAX_SHARD_COUNT;
 use super::{
     CHUNK_OVERHEAD_BYTES, Feedback, LinkCounters, LinkEvent, MAX_CHUNK_BYTES, ProbeReceipt, Record,
-    ShardHeader, build_violation,
+    ShardHeader, SymbolHeader, build_violation,
 };
 
-/// The loss estimate covers between half this many datagrams and this many.
-const LOSS_SAMPLE_COUNT: u64 = 8192;
-/// The estimate starts as if this many datagrams had arrived, so that one loss changes it little.
-const INITIAL_SAMPLE_COUNT: u64 = 256;
-/// A longer gap is an outage, against which parity is useless. It counts as this many lost datagrams.
-const MAX_COUNTED_GAP: u64 = 40;
 /// For this long after the socket was full, missing datagrams are attributed to it.
 const OVERFLOW_TICK_COUNT: u32 = 5;
 /// The longest wait of an acknowledgement for a datagram in its direction.
@@ -55,19 +51,18 @@ pub(super) struct Receiver {
     is_status_due: bool,
     probe: ProbeReceipt,
     next_packet_number: u64,
-    sample_count: u64,
-    lost_count: u64,
+    loss: LossEstimator,
+    decoder: Decoder,
 }
 
 /// The shards of one chunk.
 pub struct ReceivedChunk {
-    layout: Layout,
-    /// The data shards. A missing one is zeros.
+    chunk_bytes: usize,
+    shard_bytes: usize,
+    /// The shards up to the last one that has arrived. A missing one is zeros.
     data: Vec<u8>,
-    /// One bit for each shard that has arrived.
-    index_mask: u64,
-    parity_count: usize,
-    parity: Vec<(usize, Vec<u8>)>,
+    /// One bit for each shard that is missing.
+    missing_mask: u64,
     /// Whether it is delivered ahead of the stream. Its entry in the window then has no data.
     is_early: bool,
 }
@@ -95,8 +90,8 @@ impl Receiver {
             is_status_due: false,
             probe: ProbeReceipt::default(),
             next_packet_number: 0,
-            sample_count: INITIAL_SAMPLE_COUNT,
-            lost_count: 0,
+            loss: LossEstimator::default(),
+            decoder: Decoder::default(),
         }
     }
 
@@ -107,6 +102,7 @@ impl Receiver {
     pub fn has_output(&self) -> bool {
         self.is_status_due
             || self.blockage_report.is_some()
+            || self.has_queued_parity()
             || !self.early_sequences.is_empty()
             || self.is_complete(self.consumed_count)
             || self.requested_end < self.lost_end
@@ -114,8 +110,7 @@ impl Receiver {
 
     pub fn take_feedback(&mut self) -> Feedback {
         (self.unacknowledged_bytes, self.unacknowledged_tick_count) = (0, 0);
-        let loss = (self.lost_count * u64::from(u16::MAX) / self.sample_count) as u16;
-        Feedback { consumed_count: self.consumed_count, loss }
+        Feedback { consumed_count: self.consumed_count, loss: self.loss.build_report() }
     }
 
     pub fn take_status(&mut self) -> Record {
@@ -129,7 +124,7 @@ impl Receiver {
 
     pub fn take_request(&mut self) -> Option<Record> {
         let start = self.requested_end;
-        if start >= self.lost_end {
+        if start >= self.lost_end || self.has_queued_parity() {
             return None;
         }
         let mut candidates = self.chunks.range(start..self.lost_end);
@@ -149,8 +144,7 @@ impl Receiver {
         }
         let chunk = self.chunks.get_mut(&self.early_sequences.pop_first()?)?;
         chunk.is_early = true;
-        let (data, parity) = (std::mem::take(&mut chunk.data), std::mem::take(&mut chunk.parity));
-        Some(ReceivedChunk { data, parity, ..*chunk })
+        Some(ReceivedChunk { data: std::mem::take(&mut chunk.data), ..*chunk })
     }
 
     fn take_first_chunk(&mut self) -> Option<ReceivedChunk> {
@@ -159,7 +153,7 @@ impl Receiver {
             return None;
         }
         let chunk = entry.remove();
-        let counted_bytes = chunk.layout.chunk_bytes + CHUNK_OVERHEAD_BYTES;
+        let counted_bytes = chunk.chunk_bytes + CHUNK_OVERHEAD_BYTES;
         self.early_sequences.remove(&self.consumed_count);
         self.consumed_count += 1;
         self.buffered_bytes -= counted_bytes;
@@ -174,58 +168,53 @@ impl Receiver {
         let Some(gap) = packet_number.checked_sub(self.next_packet_number) else { return false };
         self.next_packet_number = packet_number.saturating_add(1);
         if gap > 0 {
-            self.counters.add_events(LinkEvent::LostDatagram, gap.min(LOSS_SAMPLE_COUNT) as usize);
+            self.counters.add_events(LinkEvent::LostDatagram, gap.min(u16::MAX.into()) as usize);
             self.counters.add_events(LinkEvent::LossBurst, 1);
         }
-        let gap = if self.overflow_tick_count > 0 { 0 } else { gap.min(MAX_COUNTED_GAP) };
-        self.lost_count += gap;
-        self.sample_count += gap + 1;
-        if self.sample_count > LOSS_SAMPLE_COUNT {
-            (self.lost_count, self.sample_count) = (self.lost_count / 2, self.sample_count / 2);
-        }
+        self.loss.record_datagram(if self.overflow_tick_count > 0 { 0 } else { gap });
         true
     }
 
-    /// Each attempt is judged by its own losses.
-    pub fn handle_probe(&mut self, probe: ProbeReceipt) {
-        (self.lost_count, self.sample_count) = (0, INITIAL_SAMPLE_COUNT);
+    /// Each attempt to leave TCP is judged by its own losses.
+    pub fn handle_probe(&mut self, probe: ProbeReceipt, is_on_tcp: bool) {
+        if is_on_tcp {
+            self.loss = LossEstimator::default();
+        }
         (self.probe, self.is_status_due) = (probe.max(self.probe), true);
     }
 
     pub fn handle_chunk(&mut self, sequence: u64, bytes: Bytes) -> io::Result<()> {
-        if let Some(chunk) = self.find_incomplete_chunk(sequence, bytes.len(), (1, 0))? {
-            chunk.data = bytes.into();
-            chunk.index_mask = (1 << chunk.layout.data_count) - 1;
-            chunk.parity.clear();
+        if let Some(chunk) = self.find_incomplete_chunk(sequence, bytes.len(), bytes.len())? {
+            (chunk.data, chunk.missing_mask) = (bytes.into(), 0);
         }
         self.skip_complete_chunks();
         Ok(())
     }
 
-    pub fn handle_shard(&mut self, header: ShardHeader, shard: &[u8]) -> io::Result<()> {
-        let shard_counts = (header.data_count.into(), header.parity_count.into());
-        if let Some(chunk) =
-            self.find_incomplete_chunk(header.sequence, header.chunk_bytes.into(), shard_counts)?
-        {
-            chunk.add_shard(header, shard)?;
-            if header.is_unordered && chunk.is_complete() && header.sequence > self.consumed_count {
-                self.early_sequences.insert(header.sequence);
-            }
+    pub fn handle_symbols(&mut self, header: SymbolHeader, body: &[u8]) -> io::Result<()> {
+        let symbols = body.split_at_checked(header.source_bytes.into());
+        let window_start = header.number.checked_sub(header.window_length.into());
+        let Some(((source, parity), window_start)) = symbols.zip(window_start) else {
+            let message =
+                format!("a packet body of {} bytes does not match {header:?}", body.len());
+            return Err(build_violation(message));
+        };
+        if !parity.is_empty() {
+            self.decoder.add_parity(window_start..header.number, header.point_log, parity);
         }
-        self.record_datagram(header.sequence);
+        if !source.is_empty() {
+            self.handle_source(source)?;
+            self.decoder.add_source(header.number, source.to_vec());
+        }
         Ok(())
     }
 
-    pub fn handle_small_chunks(
-        &mut self,
-        first_sequence: u64,
-        chunks: Vec<Vec<u8>>,
-    ) -> io::Result<()> {
-        for (sequence, bytes) in (first_sequence..=u64::MAX).zip(chunks) {
-            self.handle_chunk(sequence, bytes.into())?;
-            self.record_datagram(sequence);
-        }
-        Ok(())
+    pub fn has_queued_parity(&self) -> bool {
+        self.decoder.has_queued_parity()
+    }
+
+    pub fn apply_parity(&mut self) -> io::Result<()> {
+        self.decoder.restore_sources().iter().try_for_each(|source| self.handle_source(source))
     }
 
     pub fn handle_announcement(&mut self, sent_count: u64) -> io::Result<()> {
@@ -258,11 +247,22 @@ impl Receiver {
         self.is_status_due |= self.unacknowledged_tick_count >= ACKNOWLEDGEMENT_DELAY_TICK_COUNT;
     }
 
-    fn record_datagram(&mut self, sequence: u64) {
+    fn handle_source(&mut self, mut source: &[u8]) -> io::Result<()> {
+        let header = ShardHeader::deserialize(&mut source).map_err(build_violation)?;
+        let (sequence, chunk_bytes) = (header.sequence, header.chunk_bytes as usize);
+        if let Some(chunk) =
+            self.find_incomplete_chunk(sequence, chunk_bytes, header.shard_bytes.into())?
+        {
+            chunk.add_shard(header, source)?;
+            if header.is_unordered && chunk.is_complete() && sequence > self.consumed_count {
+                self.early_sequences.insert(sequence);
+            }
+        }
         self.seen_end = self.seen_end.max(sequence + 1);
-        // One chunk of slack tolerates a path that reorders neighboring packets.
+        // The parity of the next chunk may restore one, and a path may reorder neighboring packets.
         self.lost_end = self.lost_end.max(sequence.saturating_sub(1));
         self.skip_complete_chunks();
+        Ok(())
     }
 
     fn get_max_chunk_count(&self) -> u64 {
@@ -285,41 +285,34 @@ impl Receiver {
         &mut self,
         sequence: u64,
         chunk_bytes: usize,
-        (data_count, parity_count): (usize, usize),
+        shard_bytes: usize,
     ) -> io::Result<Option<&mut ReceivedChunk>> {
         let Some(distance) = sequence.checked_sub(self.consumed_count) else { return Ok(None) };
         let max_distance = self.get_max_chunk_count();
         let chunk = match self.chunks.entry(sequence) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
-                let max_data_count = chunk_bytes.div_ceil(BASE_SHARD_BYTES);
-                if !(1..=MAX_CHUNK_BYTES).contains(&chunk_bytes)
-                    || !(1..=max_data_count).contains(&data_count)
-                    || parity_count > MAX_PARITY_COUNT
-                {
+                let max_bytes = MAX_CHUNK_BYTES.min(MAX_SHARD_COUNT * shard_bytes);
+                if !(1..=max_bytes).contains(&chunk_bytes) {
                     return Err(build_violation(format!(
-                        "chunk has {chunk_bytes} bytes, {data_count} data and {parity_count} parity \
-                         shards, expected 1 to {MAX_CHUNK_BYTES}, 1 to {max_data_count} and at most \
-                         {MAX_PARITY_COUNT}"
+                        "chunk has {chunk_bytes} bytes in shards of {shard_bytes}, expected 1 to \
+                         {max_bytes}"
                     )));
                 }
                 self.buffered_bytes += chunk_bytes + CHUNK_OVERHEAD_BYTES;
                 if self.buffered_bytes > self.window_bytes || distance > max_distance {
                     return Err(build_violation(format!("chunk {sequence} exceeds the window")));
                 }
-                let (layout, data, parity) =
-                    (Layout::new(chunk_bytes, data_count), Vec::new(), Vec::new());
                 entry.insert(ReceivedChunk {
-                    layout,
-                    data,
-                    index_mask: 0,
-                    parity_count,
-                    parity,
+                    chunk_bytes,
+                    shard_bytes,
+                    data: Vec::new(),
+                    missing_mask: (1 << chunk_bytes.div_ceil(shard_bytes)) - 1,
                     is_early: false,
                 })
             }
         };
-        if chunk.layout.chunk_bytes != chunk_bytes {
+        if chunk.chunk_bytes != chunk_bytes {
             return Err(build_violation(format!("chunk {sequence} has two lengths")));
         }
         Ok((!chunk.is_complete()).then_some(chunk))
@@ -327,52 +320,33 @@ impl Receiver {
 }
 
 impl ReceivedChunk {
-    /// Returns whether [`ReceivedChunk::into_bytes`] must decode, which takes about 100 us.
-    pub fn needs_decoding(&self) -> bool {
-        !self.parity.is_empty()
-    }
-
     /// Returns whether an earlier chunk of the stream is still missing.
     pub fn is_early(&self) -> bool {
         self.is_early
     }
 
     /// Returns the bytes of the chunk.
-    pub fn into_bytes(mut self) -> io::Result<Vec<u8>> {
-        if self.needs_decoding() {
-            let Self { layout, data, index_mask, parity_count, parity, .. } = &mut self;
-            data.resize(layout.get_padded_bytes(), 0);
-            layout
-                .restore_data(data, *index_mask, *parity_count, parity)
-                .map_err(build_violation)?;
-        }
-        self.data.truncate(self.layout.chunk_bytes);
-        Ok(self.data)
+    pub fn into_bytes(self) -> Vec<u8> {
+        self.data
     }
 
     fn is_complete(&self) -> bool {
-        self.index_mask.count_ones() as usize == self.layout.data_count
+        self.missing_mask == 0
     }
 
-    fn add_shard(&mut self, header: ShardHeader, shard: &[u8]) -> io::Result<()> {
-        let Layout { data_count, shard_bytes, .. } = self.layout;
-        let (index, length) = (usize::from(header.index), shard.len());
-        if index >= data_count + self.parity_count || length != shard_bytes {
-            let message = format!("a shard of {length} bytes does not match {header:?}");
+    /// A restored shard is followed by padding.
+    fn add_shard(&mut self, header: ShardHeader, bytes: &[u8]) -> io::Result<()> {
+        let offset = usize::from(header.index) * self.shard_bytes;
+        let length = self.chunk_bytes.saturating_sub(offset).min(self.shard_bytes);
+        let Some(shard) = bytes.get(..length).filter(|shard| !shard.is_empty()) else {
+            let message = format!("a shard of {} bytes does not match {header:?}", bytes.len());
             return Err(build_violation(message));
-        }
-        let index = if data_count == 1 { 0 } else { index };
-        if self.index_mask & (1 << index) != 0 {
-            return Ok(());
-        }
-        self.index_mask |= 1 << index;
-        let offset = index * shard_bytes;
-        if index >= data_count {
-            self.parity.push((index - data_count, shard.to_vec()));
-        } else if offset < self.data.len() {
-            self.data[offset..][..shard_bytes].copy_from_slice(shard);
+        };
+        self.missing_mask &= !(1 << header.index);
+        if offset < self.data.len() {
+            self.data[offset..][..length].copy_from_slice(shard);
         } else {
-            self.data.reserve_exact(self.layout.get_padded_bytes() - self.data.len());
+            self.data.reserve_exact(self.chunk_bytes - self.data.len());
             self.data.resize(offset, 0);
             self.data.extend_from_slice(shard);
         }

@@ -5,14 +5,12 @@ use std::io;
 use std::ops::Range;
 
 use bytes::Bytes;
-use kiravale_types::encoding::encode;
 
-use super::parity::Layout;
-use super::shard_cache::get_shards;
-use super::wire::{BASE_SHARD_BYTES, SHARD_OVERHEAD_BYTES};
+use super::packetizer::{MAX_SYMBOL_BYTES, Packetizer};
+use super::wire::{BASE_SYMBOL_BYTES, SYMBOL_OVERHEAD_BYTES};
 use super::{
-    CHUNK_OVERHEAD_BYTES, ETHERNET_MTU, Feedback, LinkCounters, LinkEvent, MAX_CHUNK_BYTES,
-    PacketHeader, Packets, ProbeReceipt, Record, SessionOptions, ShardHeader, build_violation,
+    CHUNK_OVERHEAD_BYTES, Datagrams, ETHERNET_MTU, Feedback, LinkCounters, LinkEvent, PacketHeader,
+    ProbeReceipt, Record, SessionOptions, build_violation,
 };
 
 /// The interval between announcements, and between copies to TCP.
@@ -25,16 +23,17 @@ const BACKLOG_TICK_COUNT: u64 = 30;
 /// More loss than this indicates congestion, which parity would only increase.
 const MAX_LOSS_PROBABILITY: f64 = 0.05;
 /// A burst of loss can take all datagrams of one chunk.
-const MIN_BLOCKED_CHUNK_COUNT: u64 = 2;
-const BASE_DATAGRAM_BYTES: usize = BASE_SHARD_BYTES + SHARD_OVERHEAD_BYTES;
-/// A jumbo frame holds the longest shard of any chunk.
-const MAX_MTU: usize = 9000;
-/// With one copy, a single loss would leave the link at a smaller length.
+const MIN_BLOCKED_CHUNK_COUNT: usize = 2;
+/// On a path with long bursts, up to this many chunks must be missing.
+const MAX_BLOCKED_CHUNK_COUNT: usize = 16;
+/// The accepted probability that a chunk starts a burst that counts as a blockage.
+const FALSE_BLOCKAGE_PROBABILITY: f64 = 1e-5;
+const BASE_DATAGRAM_BYTES: usize = BASE_SYMBOL_BYTES + SYMBOL_OVERHEAD_BYTES;
+const MAX_DATAGRAM_BYTES: usize = MAX_SYMBOL_BYTES + SYMBOL_OVERHEAD_BYTES;
+const JUMBO_FRAME_MTU: usize = 9000;
+/// With one copy, a single loss would leave the link at a smaller length. That costs little above
+/// [`JUMBO_FRAME_MTU`], where one copy is sent.
 const PROBE_COPY_COUNT: usize = 2;
-/// After this many small chunks in a tick, the next one is probably due within 15 ms.
-const BUSY_CHUNK_COUNT: usize = 4;
-/// The length prefix of a list.
-const LENGTH_BYTES: usize = size_of::<u32>();
 const PROBE_INTERVAL_TICK_COUNT: u64 = 10;
 const MIN_BACKOFF_TICK_COUNT: u64 = 20;
 /// Datagrams that worked for this long also reset the backoff.
@@ -43,7 +42,7 @@ const MAX_BACKOFF_TICK_COUNT: u64 = 640;
 pub(super) struct Sender {
     options: SessionOptions,
     counters: LinkCounters,
-    max_datagram_bytes: usize,
+    packetizer: Packetizer,
     /// The unacknowledged chunks, from `first_sequence`.
     chunks: VecDeque<SentChunk>,
     first_sequence: u64,
@@ -53,14 +52,8 @@ pub(super) struct Sender {
     /// Every chunk before it has been requested or skipped, so a repeated request costs nothing.
     request_end: u64,
     resent_bytes: usize,
-    /// The last chunks, each with the number of datagrams that must still repeat it.
-    repeated_chunks: VecDeque<(Bytes, usize)>,
-    /// The small chunks of this tick and of the last one.
-    small_chunk_counts: [usize; 2],
-    /// Probes, and repetitions that found no new chunk to travel with.
-    pending_packets: VecDeque<Packets>,
-    /// The feedback of the last datagram.
-    feedback: Feedback,
+    /// Probes, and parity that found no new chunk to travel with.
+    pending_datagrams: Datagrams,
     /// One more than the last sequence number that was sent as datagrams.
     datagram_end: u64,
     /// The count of the last announcement, which waits for the connection if `is_announcement_due`.
@@ -69,8 +62,10 @@ pub(super) struct Sender {
     is_blockage_reported: bool,
     path: Path,
     probe_attempt: u64,
+    next_probe_tick: u64,
+    /// Set from a request until a probe has shown which lengths still arrive.
+    is_mtu_uncertain: bool,
     backoff_tick_count: u64,
-    loss_probability: f64,
     tick: u64,
 }
 
@@ -80,11 +75,10 @@ struct SentChunk {
     sent_tick: u64,
     is_in_datagrams: bool,
     is_on_tcp: bool,
-    is_unordered: bool,
 }
 
 enum Path {
-    Tcp { next_probe_tick: u64 },
+    Tcp,
     Datagrams { start_tick: u64, start_sequence: u64 },
 }
 
@@ -92,34 +86,36 @@ impl Sender {
     pub fn new(options: SessionOptions, counters: LinkCounters) -> Self {
         let mut sender = Self {
             options,
+            packetizer: Packetizer::new(counters.clone()),
             counters,
-            max_datagram_bytes: BASE_DATAGRAM_BYTES,
             chunks: VecDeque::new(),
             first_sequence: 0,
             unacknowledged_bytes: 0,
             tcp_queue: BTreeSet::new(),
             request_end: 0,
             resent_bytes: 0,
-            repeated_chunks: VecDeque::new(),
-            small_chunk_counts: [0; 2],
-            pending_packets: VecDeque::new(),
-            feedback: Feedback { consumed_count: 0, loss: 0 },
+            pending_datagrams: Datagrams::default(),
             datagram_end: 0,
             announced_count: 0,
             is_announcement_due: false,
             is_blockage_reported: false,
-            path: Path::Tcp { next_probe_tick: 0 },
+            path: Path::Tcp,
+            next_probe_tick: 0,
+            is_mtu_uncertain: false,
             probe_attempt: 1,
             backoff_tick_count: 0,
-            loss_probability: 0.0,
             tick: 0,
         };
         sender.queue_probes();
         sender
     }
 
+    pub fn get_max_chunk_bytes(&self) -> usize {
+        self.packetizer.get_max_chunk_bytes()
+    }
+
     pub fn has_capacity(&self) -> bool {
-        self.unacknowledged_bytes + MAX_CHUNK_BYTES + CHUNK_OVERHEAD_BYTES
+        self.unacknowledged_bytes + self.get_max_chunk_bytes() + CHUNK_OVERHEAD_BYTES
             <= self.options.window_bytes
     }
 
@@ -128,7 +124,7 @@ impl Sender {
     }
 
     pub fn has_output(&self) -> bool {
-        !self.pending_packets.is_empty() || self.is_announcement_due || !self.tcp_queue.is_empty()
+        !self.pending_datagrams.is_empty() || self.is_announcement_due || !self.tcp_queue.is_empty()
     }
 
     pub fn send_chunk(
@@ -136,41 +132,30 @@ impl Sender {
         parts: Vec<Bytes>,
         is_unordered: bool,
         take_feedback: impl FnOnce() -> Feedback,
-    ) -> Option<Packets> {
-        let (sequence, is_on_tcp) = (self.get_next_sequence(), !self.is_using_datagrams());
-        let chunk_bytes = parts.iter().map(Bytes::len).sum();
-        let chunk = SentChunk {
-            parts,
-            chunk_bytes,
-            sent_tick: self.tick,
-            is_in_datagrams: !is_on_tcp,
-            is_on_tcp,
-            is_unordered,
-        };
-        if is_on_tcp || !self.can_repeat_with(chunk_bytes) {
-            self.flush_repetitions();
-        }
-        let datagrams = if is_on_tcp {
-            self.tcp_queue.insert(sequence);
-            None
+        output: &mut Datagrams,
+    ) {
+        let (sequence, chunk_bytes) =
+            (self.get_next_sequence(), parts.iter().map(Bytes::len).sum());
+        // The path may have changed since the caller cut the chunk.
+        let is_in_datagrams =
+            self.is_using_datagrams() && chunk_bytes <= self.get_max_chunk_bytes();
+        if is_in_datagrams {
+            (self.datagram_end, self.packetizer.feedback) = (sequence + 1, take_feedback());
+            self.packetizer.write_chunk(sequence, &parts, is_unordered, output);
         } else {
-            (self.datagram_end, self.feedback) = (sequence + 1, take_feedback());
-            let layout = Layout::fit_path(chunk_bytes, self.max_datagram_bytes);
-            let parity_count = layout.choose_parity_count(self.loss_probability);
-            let packets = match self.can_repeat_with(chunk_bytes) {
-                true => self.send_small_chunk(chunk.parts.concat().into(), 1 + parity_count),
-                false => chunk.build_packets(sequence, layout, self.feedback, parity_count),
-            };
-            self.counters.add_events(LinkEvent::DataDatagram, layout.data_count);
-            self.counters
-                .add_events(LinkEvent::ParityDatagram, packets.get_count() - layout.data_count);
-            Some(packets)
-        };
+            self.tcp_queue.insert(sequence);
+        }
         self.counters.add_events(LinkEvent::SentChunk, 1);
         self.counters.add_events(LinkEvent::SentByte, chunk_bytes);
         self.unacknowledged_bytes += chunk_bytes + CHUNK_OVERHEAD_BYTES;
-        self.chunks.push_back(chunk);
-        datagrams
+        let (sent_tick, is_on_tcp) = (self.tick, !is_in_datagrams);
+        self.chunks.push_back(SentChunk {
+            parts,
+            chunk_bytes,
+            sent_tick,
+            is_in_datagrams,
+            is_on_tcp,
+        });
     }
 
     pub fn take_record(&mut self) -> Option<Record> {
@@ -194,39 +179,47 @@ impl Sender {
         std::mem::take(&mut self.is_blockage_reported)
     }
 
-    pub fn take_packets(&mut self) -> Option<Packets> {
-        self.pending_packets.pop_front()
+    pub fn take_datagrams(&mut self) -> Option<Datagrams> {
+        (!self.pending_datagrams.is_empty()).then(|| std::mem::take(&mut self.pending_datagrams))
     }
 
     /// There is no probe while TCP has a backlog, because datagrams would only queue behind it.
     fn queue_probes(&mut self) {
         let has_backlog = self.is_unacknowledged_for(self.first_sequence, BACKLOG_TICK_COUNT);
         let is_mtu_too_small = self.options.mtu < self.options.header_bytes + BASE_DATAGRAM_BYTES;
-        let Path::Tcp { next_probe_tick } = &mut self.path else { return };
-        if self.tick < *next_probe_tick || has_backlog || is_mtu_too_small {
+        let is_needed = self.is_mtu_uncertain || !self.is_using_datagrams();
+        if !is_needed || self.tick < self.next_probe_tick || has_backlog || is_mtu_too_small {
             return;
         }
-        *next_probe_tick = self.tick + PROBE_INTERVAL_TICK_COUNT;
-        let header = PacketHeader::Probe { attempt: self.probe_attempt };
+        self.next_probe_tick = self.tick + PROBE_INTERVAL_TICK_COUNT;
+        let header = PacketHeader::Probe {
+            attempt: self.probe_attempt,
+            is_on_tcp: !self.is_using_datagrams(),
+        };
         // The smallest is last, because it restarts the peer's loss estimate.
-        let mut lengths =
-            vec![self.fit_datagram(MAX_MTU), self.fit_datagram(ETHERNET_MTU), BASE_DATAGRAM_BYTES];
+        let mtus = [self.options.mtu, JUMBO_FRAME_MTU, ETHERNET_MTU, 0];
+        let mut lengths = Vec::from(mtus.map(|mtu| self.fit_datagram(mtu)));
         lengths.dedup();
-        let probes = lengths.into_iter().map(|datagram_bytes| {
-            let body_bytes = datagram_bytes - SHARD_OVERHEAD_BYTES;
-            Packets { header, bodies: vec![0; PROBE_COPY_COUNT * body_bytes].into(), body_bytes }
-        });
-        self.pending_packets.extend(probes);
+        for datagram_bytes in lengths {
+            let padding = vec![0; datagram_bytes - SYMBOL_OVERHEAD_BYTES];
+            let copy_count = if datagram_bytes > JUMBO_FRAME_MTU { 1 } else { PROBE_COPY_COUNT };
+            (0..copy_count).for_each(|_| self.pending_datagrams.append_packet(header, &[&padding]));
+        }
     }
 
     /// A datagram above the kernel's MTU would make `quinn_udp` turn off segmentation offload for
     /// all peers, so the peer's claim is capped.
     pub fn handle_probe_confirmation(&mut self, probe: ProbeReceipt) {
-        if probe.attempt == self.probe_attempt && !self.is_using_datagrams() {
-            self.max_datagram_bytes = usize::from(probe.datagram_bytes)
-                .clamp(BASE_DATAGRAM_BYTES, self.fit_datagram(MAX_MTU));
-            let start_sequence = self.get_next_sequence();
-            self.path = Path::Datagrams { start_tick: self.tick, start_sequence };
+        if probe.attempt == self.probe_attempt {
+            self.is_mtu_uncertain = false;
+            let max_bytes = self.fit_datagram(self.options.mtu);
+            let datagram_bytes =
+                usize::from(probe.datagram_bytes).clamp(BASE_DATAGRAM_BYTES, max_bytes);
+            self.packetizer.set_max_datagram_bytes(datagram_bytes);
+            if !self.is_using_datagrams() {
+                let start_sequence = self.get_next_sequence();
+                self.path = Path::Datagrams { start_tick: self.tick, start_sequence };
+            }
         }
     }
 
@@ -243,8 +236,8 @@ impl Sender {
             self.tcp_queue.remove(&self.first_sequence);
             self.first_sequence += 1;
         }
-        self.loss_probability = f64::from(feedback.loss) / 65536.0;
-        if self.loss_probability > MAX_LOSS_PROBABILITY {
+        self.packetizer.peer_loss = feedback.loss;
+        if feedback.loss.get_loss_probability() > MAX_LOSS_PROBABILITY {
             self.fall_back_to_tcp("the packet loss exceeds 5%");
         }
         Ok(())
@@ -255,13 +248,23 @@ impl Sender {
         let end = sequences.end.min(self.get_next_sequence());
         self.request_end = self.request_end.max(end);
         self.move_to_tcp(start..end);
+        // A path that drops only the longest datagrams may never reach the loss of a fallback.
+        if self.options.mtu > ETHERNET_MTU && !std::mem::replace(&mut self.is_mtu_uncertain, true) {
+            self.probe_attempt += 1;
+            self.next_probe_tick = self.next_probe_tick.max(self.tick + MIN_BACKOFF_TICK_COUNT);
+        }
     }
 
     /// Chunks from before the last probe say nothing about the path now.
     pub fn handle_blockage_report(&mut self, sequences: Range<u64>) {
+        let burst_length = self.packetizer.peer_loss.choose_parity_count(
+            1,
+            FALSE_BLOCKAGE_PROBABILITY,
+            MAX_BLOCKED_CHUNK_COUNT,
+        );
         if let Path::Datagrams { start_sequence, .. } = self.path
             && sequences.end.saturating_sub(sequences.start.max(start_sequence))
-                >= MIN_BLOCKED_CHUNK_COUNT
+                >= burst_length.max(MIN_BLOCKED_CHUNK_COUNT) as u64
         {
             self.is_blockage_reported = true;
             self.handle_blockage();
@@ -276,10 +279,7 @@ impl Sender {
     pub fn handle_tick(&mut self) {
         self.tick += 1;
         self.queue_probes();
-        if self.small_chunk_counts[0] < BUSY_CHUNK_COUNT {
-            self.flush_repetitions();
-        }
-        self.small_chunk_counts = [0, self.small_chunk_counts[0]];
+        self.packetizer.handle_tick(&mut self.pending_datagrams);
         let unannounced = self.announced_count.max(self.first_sequence)..self.datagram_end;
         let min_age = if self.options.has_tcp_copies { 0 } else { OVERDUE_TICK_COUNT };
         if self.tick.is_multiple_of(ANNOUNCEMENT_INTERVAL_TICK_COUNT)
@@ -293,44 +293,9 @@ impl Sender {
         }
     }
 
-    /// Returns whether one datagram holds a chunk of `chunk_bytes` and those to be repeated.
-    fn can_repeat_with(&self, chunk_bytes: usize) -> bool {
-        let lengths =
-            self.repeated_chunks.iter().map(|(bytes, _)| bytes.len()).chain([chunk_bytes]);
-        let list_bytes = LENGTH_BYTES + lengths.map(|length| LENGTH_BYTES + length).sum::<usize>();
-        list_bytes <= BASE_SHARD_BYTES
-    }
-
-    /// On a busy link the further copies travel with the next chunks, which saves their datagrams
-    /// and puts them beyond a burst of loss.
-    fn send_small_chunk(&mut self, bytes: Bytes, copy_count: usize) -> Packets {
-        self.repeated_chunks.push_back((bytes, copy_count));
-        self.small_chunk_counts[0] += 1;
-        let is_busy = self.small_chunk_counts[1] >= BUSY_CHUNK_COUNT;
-        self.repeat_chunks(if is_busy { 1 } else { copy_count })
-    }
-
-    fn flush_repetitions(&mut self) {
-        if let Some(copy_count) = self.repeated_chunks.iter().map(|&(_, count)| count).max() {
-            let packets = self.repeat_chunks(copy_count);
-            self.counters.add_events(LinkEvent::ParityDatagram, copy_count);
-            self.pending_packets.push_back(packets);
-        }
-    }
-
-    fn repeat_chunks(&mut self, datagram_count: usize) -> Packets {
-        let first_sequence = self.datagram_end - self.repeated_chunks.len() as u64;
-        let body = encode(&self.repeated_chunks.iter().map(|(bytes, _)| bytes).collect::<Vec<_>>());
-        for (_, copy_count) in &mut self.repeated_chunks {
-            *copy_count = copy_count.saturating_sub(datagram_count);
-        }
-        while self.repeated_chunks.pop_front_if(|(_, copy_count)| *copy_count == 0).is_some() {}
-        let header = PacketHeader::Chunks { feedback: self.feedback, first_sequence };
-        Packets { header, bodies: body.repeat(datagram_count).into(), body_bytes: body.len() }
-    }
-
     fn fit_datagram(&self, mtu: usize) -> usize {
-        mtu.min(self.options.mtu).saturating_sub(self.options.header_bytes).max(BASE_DATAGRAM_BYTES)
+        let datagram_bytes = mtu.min(self.options.mtu).saturating_sub(self.options.header_bytes);
+        datagram_bytes.clamp(BASE_DATAGRAM_BYTES, MAX_DATAGRAM_BYTES)
     }
 
     fn get_next_sequence(&self) -> u64 {
@@ -357,34 +322,9 @@ impl Sender {
         let has_worked = self.tick - start_tick >= MAX_BACKOFF_TICK_COUNT;
         let tick_count = if has_worked { 0 } else { self.backoff_tick_count * 2 };
         self.backoff_tick_count = tick_count.clamp(MIN_BACKOFF_TICK_COUNT, MAX_BACKOFF_TICK_COUNT);
-        self.path = Path::Tcp { next_probe_tick: self.tick + self.backoff_tick_count };
+        (self.path, self.next_probe_tick) = (Path::Tcp, self.tick + self.backoff_tick_count);
         self.probe_attempt += 1;
         self.counters.add_events(LinkEvent::Fallback, 1);
         tracing::debug!(cause, self.backoff_tick_count, "a link falls back from datagrams to TCP");
-    }
-}
-
-impl SentChunk {
-    fn build_packets(
-        &self,
-        sequence: u64,
-        layout: Layout,
-        feedback: Feedback,
-        parity_count: usize,
-    ) -> Packets {
-        let (chunk_bytes, index) = (self.chunk_bytes as u16, 0);
-        let shard = ShardHeader {
-            sequence,
-            chunk_bytes,
-            data_count: layout.data_count as u8,
-            parity_count: parity_count as u8,
-            is_unordered: self.is_unordered,
-            index,
-        };
-        Packets {
-            header: PacketHeader::Shard { feedback, shard },
-            bodies: get_shards(&self.parts, layout, parity_count),
-            body_bytes: layout.shard_bytes,
-        }
     }
 }

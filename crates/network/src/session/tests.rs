@@ -3,10 +3,11 @@
 use rand::{Rng, RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::parity::Layout;
 use super::*;
 
 const WINDOW_BYTES: usize = 1 << 20;
+/// Every path carries a chunk of this length as datagrams.
+const LARGE_CHUNK_BYTES: usize = 60 << 10;
 const OPTIONS: SessionOptions = SessionOptions::new(WINDOW_BYTES);
 
 /// A stream from `sender` to `receiver`.
@@ -20,6 +21,7 @@ struct Pair {
     sent: Vec<u8>,
     received: Vec<u8>,
     tcp_chunk_count: usize,
+    drops_requests: bool,
 }
 
 impl Pair {
@@ -38,6 +40,7 @@ impl Pair {
             sent: Vec::new(),
             received: Vec::new(),
             tcp_chunk_count: 0,
+            drops_requests: false,
         };
         assert!(!pair.sender.is_using_datagrams());
         pair.run_ticks(1);
@@ -51,26 +54,25 @@ impl Pair {
         self.random.fill_bytes(&mut bytes);
         self.sent.extend(&bytes);
         assert!(self.sender.has_capacity());
-        let packets = self.sender.send_chunk(vec![bytes.into()], false);
-        self.split_datagrams(packets)
+        self.send_chunk(bytes, false)
     }
 
-    fn split_datagrams(
-        &mut self,
-        packets: impl IntoIterator<Item = Packets>,
-    ) -> Vec<(u64, Vec<u8>)> {
-        let datagrams: Vec<_> =
-            packets.into_iter().map(|it| it.encode(Datagrams::default())).collect();
-        let datagrams = datagrams.iter().flat_map(|it| it.bytes.chunks(it.datagram_bytes));
-        let plaintexts = datagrams.map(|bytes| bytes[PREFIX_BYTES..bytes.len() - TAG_BYTES].into());
+    fn send_chunk(&mut self, bytes: Vec<u8>, is_unordered: bool) -> Vec<(u64, Vec<u8>)> {
+        let mut datagrams = Datagrams::default();
+        self.sender.send_chunk(vec![bytes.into()], is_unordered, &mut datagrams);
+        self.split_datagrams(datagrams)
+    }
+
+    fn split_datagrams(&mut self, mut datagrams: Datagrams) -> Vec<(u64, Vec<u8>)> {
+        let plaintexts = datagrams.iter_parts_mut().map(|[_, plaintext, _]| plaintext.to_vec());
         let packets: Vec<_> = (self.next_packet_number..).zip(plaintexts).collect();
         self.next_packet_number += packets.len() as u64;
         packets
     }
 
     fn deliver_packets(&mut self, packets: Vec<(u64, Vec<u8>)>) {
-        let pending: Vec<_> = std::iter::from_fn(|| self.sender.poll_packets()).collect();
-        while self.receiver.poll_packets().is_some() {}
+        let pending = self.sender.poll_datagrams().unwrap_or_default();
+        self.receiver.poll_datagrams();
         for (number, plaintext) in [packets, self.split_datagrams(pending)].concat() {
             let packet_bytes = UDP_HEADER_BYTES + PREFIX_BYTES + plaintext.len() + TAG_BYTES;
             if !self.random.random_bool(self.loss_probability) && packet_bytes <= self.path_mtu {
@@ -82,11 +84,16 @@ impl Pair {
                 self.tcp_chunk_count += usize::from(matches!(record, Record::Chunk { .. }));
                 self.receiver.handle_record(&record.encode()).unwrap();
             }
+            while self.receiver.has_queued_parity() {
+                self.receiver.apply_parity().unwrap();
+            }
             while let Some(chunk) = self.receiver.poll_chunk() {
-                self.received.extend(chunk.into_bytes().unwrap());
+                self.received.extend(chunk.into_bytes());
             }
             while let Some(record) = self.receiver.poll_record() {
-                self.sender.handle_record(&record.encode()).unwrap();
+                if !(self.drops_requests && matches!(record, Record::Request { .. })) {
+                    self.sender.handle_record(&record.encode()).unwrap();
+                }
             }
         }
     }
@@ -94,7 +101,7 @@ impl Pair {
     /// Sends chunks of random lengths, two per tick.
     fn send_chunks(&mut self, chunk_count: usize) {
         for index in 1..=chunk_count {
-            let chunk_bytes = self.random.random_range(1..=MAX_CHUNK_BYTES >> (index % 8));
+            let chunk_bytes = self.random.random_range(1..=LARGE_CHUNK_BYTES >> (index % 8));
             let packets = self.create_packets(chunk_bytes);
             self.deliver_packets(packets);
             self.run_ticks(usize::from(index % 2 == 0));
@@ -127,10 +134,32 @@ fn parity_restores_nearly_every_chunk_at_one_percent_loss() {
 }
 
 #[test]
+fn parity_of_later_chunks_restores_bursts_that_span_chunks() {
+    for max_chunk_bytes in [400, 4000, 30_000] {
+        let mut pair = Pair::start_on_datagrams();
+        // Every 300th datagram starts a burst of 1 to 8.
+        let is_lost = |number: u64| number % 300 <= number / 300 % 8;
+        while pair.next_packet_number < 9200 {
+            // The first bursts only reveal the loss.
+            pair.drops_requests = pair.next_packet_number > 2000;
+            for _ in 0..4 {
+                let chunk_bytes = pair.random.random_range(1..=max_chunk_bytes);
+                let mut packets = pair.create_packets(chunk_bytes);
+                packets.retain(|&(number, _)| !is_lost(number));
+                pair.deliver_packets(packets);
+            }
+            pair.run_ticks(1);
+        }
+        pair.assert_delivered();
+        assert!(pair.sender.is_using_datagrams());
+    }
+}
+
+#[test]
 fn any_sufficient_subset_restores_a_chunk_in_any_order() {
     let mut pair = Pair::start_on_datagrams();
-    for chunk_bytes in [1, 1414, 1415, 9999, MAX_CHUNK_BYTES] {
-        let data_count = Layout::fit_path(chunk_bytes, 1472).data_count;
+    for chunk_bytes in [1, 1392, 1393, 9999, LARGE_CHUNK_BYTES] {
+        let data_count = chunk_bytes.div_ceil(1392);
         for rotation in 0..=data_count {
             let (numbers, mut plaintexts): (Vec<_>, Vec<_>) =
                 pair.create_packets(chunk_bytes).into_iter().unzip();
@@ -219,12 +248,12 @@ fn paused_receiver_whose_socket_overflows_gets_only_the_lost_chunks_again() {
 #[test]
 fn datagrams_fit_the_path_also_after_its_mtu_shrinks() {
     let mut pair = Pair::start(SessionOptions { mtu: 65_536, ..OPTIONS }, 65_536);
-    for (path_mtu, expected_count) in [(9000, 8), (1500, 46), (1400, 50)] {
+    for (path_mtu, expected_bytes) in [(65_536, 45_082), (9000, 8922), (1500, 1434), (1400, 1306)] {
         pair.path_mtu = path_mtu;
         pair.send_chunks(400);
         pair.assert_delivered();
-        let packets = pair.create_packets(MAX_CHUNK_BYTES);
-        assert_eq!(packets.len(), expected_count, "path_mtu = {path_mtu}");
+        let packets = pair.create_packets(pair.sender.get_max_chunk_bytes());
+        assert_eq!(packets[0].1.len(), expected_bytes, "path_mtu = {path_mtu}");
         pair.deliver_packets(packets);
     }
 }
@@ -253,8 +282,7 @@ fn small_chunk_of_a_busy_link_takes_one_datagram_and_survives_its_loss() {
 fn unordered_chunk_passes_a_lost_one_and_is_delivered_once() {
     let mut pair = Pair::start_on_datagrams();
     for (byte, is_unordered) in [(0, true), (1, false), (2, true)] {
-        let packets = pair.sender.send_chunk(vec![vec![byte; 2000].into()], is_unordered);
-        let packets = pair.split_datagrams(packets);
+        let packets = pair.send_chunk(vec![byte; 2000], is_unordered);
         pair.deliver_packets(if byte == 0 {
             Vec::new()
         } else {
@@ -282,13 +310,13 @@ fn sender_waits_until_the_receiver_consumes() {
 #[test]
 fn records_outside_the_window_end_the_session() {
     let build_chunk = |sequence, length| Record::Chunk { sequence, bytes: vec![0; length].into() };
-    let feedback = Feedback { consumed_count: 1, loss: 0 };
+    let feedback = Feedback { consumed_count: 1, ..Feedback::default() };
     let scripts = [
         vec![build_chunk(0, 0)],
         vec![build_chunk(0, MAX_CHUNK_BYTES + 1)],
         vec![build_chunk(u64::MAX, 1)],
         vec![build_chunk(1, 1), build_chunk(1, 2)],
-        (0..17).map(|sequence| build_chunk(sequence, MAX_CHUNK_BYTES)).collect(),
+        (0..17).map(|sequence| build_chunk(sequence, LARGE_CHUNK_BYTES)).collect(),
         vec![Record::Announcement { sent_count: u64::MAX }],
         vec![Record::Status { feedback, probe: ProbeReceipt::default() }],
     ];
@@ -302,12 +330,17 @@ fn records_outside_the_window_end_the_session() {
 }
 
 #[test]
-fn parity_count_follows_the_loss_and_the_length() {
-    let choose_counts = |chunk_bytes| {
-        [0.0, 0.01, 0.05].map(|loss| Layout::fit_path(chunk_bytes, 1472).choose_parity_count(loss))
+fn parity_count_follows_the_loss_its_bursts_and_the_length() {
+    let choose_counts = |source_count| {
+        [(1, 0), (99, 1), (19, 1), (297, 3)].map(|(period, gap)| {
+            let mut estimator = loss::LossEstimator::default();
+            (0..50_000)
+                .for_each(|index| estimator.record_datagram(gap * u64::from(index % period == 0)));
+            estimator.build_report().choose_parity_count(source_count, 3e-5, 20)
+        })
     };
-    assert_eq!(choose_counts(300), [1, 2, 3]);
-    assert_eq!(choose_counts(45_000), [2, 5, 8]);
+    assert_eq!(choose_counts(1), [1, 2, 3, 12]);
+    assert_eq!(choose_counts(32), [1, 5, 10, 20]);
 }
 
 #[test]

@@ -4,23 +4,29 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use kiravale_types::encoding::encode;
 
+use super::LossReport;
+
 /// The bytes before a datagram's plaintext: the session id and the packet number.
 pub const PREFIX_BYTES: usize = 16;
 /// The bytes after a datagram's plaintext: the authentication tag.
 pub const TAG_BYTES: usize = 16;
 /// The IPv4 and UDP headers of a datagram.
 pub const UDP_HEADER_BYTES: usize = 28;
-/// The bytes of a datagram besides its shard.
-pub(super) const SHARD_OVERHEAD_BYTES: usize = PREFIX_BYTES + SHARD_HEADER_BYTES + TAG_BYTES;
-/// Every path must carry shards of this length. They take 1,385 bytes over IPv6, which also fits
+/// The bytes of a datagram besides its symbols.
+pub(super) const SYMBOL_OVERHEAD_BYTES: usize = PREFIX_BYTES + PACKET_HEADER_BYTES + TAG_BYTES;
+/// Every path must carry symbols of this length. They take 1,386 bytes over IPv6, which also fits
 /// common tunnels.
-pub(super) const BASE_SHARD_BYTES: usize = 1280;
-/// The largest chunk.
-pub const MAX_CHUNK_BYTES: usize = 48 * BASE_SHARD_BYTES;
+pub(super) const BASE_SYMBOL_BYTES: usize = 1280;
+/// The most shards of one chunk.
+pub(super) const MAX_SHARD_COUNT: usize = 49;
+/// The encoded length of a [`ShardHeader`].
+pub(super) const SHARD_HEADER_BYTES: usize = 16;
+/// The largest chunk on any path.
+pub const MAX_CHUNK_BYTES: usize = 192 << 10;
 /// The largest encoded [`Record`].
 pub const MAX_RECORD_BYTES: usize = MAX_CHUNK_BYTES + 13;
-/// The encoded length of [`PacketHeader::Shard`]. A packet with a shorter header is padded.
-const SHARD_HEADER_BYTES: usize = 25;
+/// The encoded length of [`PacketHeader::Symbols`]. A shorter header is padded.
+const PACKET_HEADER_BYTES: usize = 26;
 
 /// What a session writes to its TCP connection.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -42,21 +48,32 @@ pub enum Record {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[allow(missing_docs)]
 pub enum PacketHeader {
-    /// Padding to the probed length follows. `attempt` starts at 1 and rises with each fallback.
-    Probe { attempt: u64 },
-    /// The shard follows.
-    Shard { feedback: Feedback, shard: ShardHeader },
-    /// A list of whole, consecutive chunks follows.
-    Chunks { feedback: Feedback, first_sequence: u64 },
+    /// Padding to the probed length follows. `attempt` starts at 1 and rises with each reason to probe.
+    Probe { attempt: u64, is_on_tcp: bool },
+    /// A source symbol and a parity symbol follow, of which either may be empty.
+    Symbols { feedback: Feedback, symbols: SymbolHeader },
+}
+
+/// Identifies the symbols of one packet.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SymbolHeader {
+    /// The number of the source symbol, from 0. The parity symbol's window ends before it.
+    pub number: u64,
+    /// The length of the source symbol, which is a [`ShardHeader`] and its shard.
+    pub source_bytes: u16,
+    /// The number of source symbols that the parity symbol covers.
+    pub window_length: u16,
+    /// The discrete logarithm of the parity symbol's point.
+    pub point_log: u16,
 }
 
 /// What a receiver tells the sender of the opposite direction.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Feedback {
     /// The number of chunks that it has consumed.
     pub consumed_count: u64,
-    /// The recent fraction of lost datagrams, in units of 2^-16.
-    pub loss: u16,
+    /// The datagrams that it has missed.
+    pub loss: LossReport,
 }
 
 /// The probes that have arrived. The default stands for none.
@@ -76,68 +93,53 @@ pub struct ShardHeader {
     /// The chunk's number, from 0.
     pub sequence: u64,
     /// The chunk's length.
-    pub chunk_bytes: u16,
-    /// The number of data shards.
-    pub data_count: u8,
-    /// The number of parity shards.
-    pub parity_count: u8,
+    pub chunk_bytes: u32,
+    /// The length of each shard. The last one may be shorter.
+    pub shard_bytes: u16,
     /// Whether the chunk may be delivered before earlier ones.
     pub is_unordered: bool,
-    /// Data shards come first.
+    /// The shard's index in the chunk.
     pub index: u8,
 }
 
-/// Consecutive packets of one length. They are encoded only when they leave, into a buffer that is
-/// still in the processor's cache.
-#[derive(Debug, Clone)]
-pub struct Packets {
-    /// The header of the first packet. Later ones differ in [`ShardHeader::index`].
-    pub(super) header: PacketHeader,
-    pub(super) bodies: Bytes,
-    pub(super) body_bytes: usize,
-}
-
-/// Consecutive datagrams of one length. Each has room for the prefix and the tag.
+/// Consecutive datagrams. Each has room for the prefix and the tag.
 #[derive(Debug, Default, Clone)]
 pub struct Datagrams {
     /// Their concatenation.
     pub bytes: Vec<u8>,
     /// The length of each.
-    pub datagram_bytes: usize,
+    pub lengths: Vec<usize>,
 }
 
-impl Packets {
-    /// Returns the number of packets.
-    pub fn get_count(&self) -> usize {
-        self.bodies.len() / self.body_bytes
+impl Datagrams {
+    /// Returns whether there is no datagram.
+    pub fn is_empty(&self) -> bool {
+        self.lengths.is_empty()
     }
 
-    /// Returns the length of each packet's datagram.
-    pub fn get_datagram_bytes(&self) -> usize {
-        SHARD_OVERHEAD_BYTES + self.body_bytes
-    }
-
-    /// Returns the length of all packets, with their IP and UDP headers.
+    /// Returns the length of all datagrams, with their IP and UDP headers.
     pub fn get_wire_bytes(&self) -> usize {
-        self.get_count() * (UDP_HEADER_BYTES + self.get_datagram_bytes())
+        self.bytes.len() + self.lengths.len() * UDP_HEADER_BYTES
     }
 
-    /// Encodes the packets, and reuses the allocation of `buffer`.
-    pub fn encode(&self, buffer: Datagrams) -> Datagrams {
-        let (mut bytes, datagram_bytes) = (buffer.bytes, self.get_datagram_bytes());
-        let mut header = self.header;
-        bytes.clear();
-        for body in self.bodies.chunks(self.body_bytes) {
-            let end = bytes.len() + datagram_bytes;
-            bytes.extend_from_slice(&[0; PREFIX_BYTES]);
-            header.serialize(&mut bytes).expect("a write to a vector cannot fail");
-            bytes.extend_from_slice(body);
-            bytes.resize(end, 0);
-            if let PacketHeader::Shard { shard, .. } = &mut header {
-                shard.index += 1;
-            }
-        }
-        Datagrams { bytes, datagram_bytes }
+    /// Iterates over the prefix, the plaintext and the tag of each datagram.
+    pub fn iter_parts_mut(&mut self) -> impl Iterator<Item = [&mut [u8]; 3]> {
+        let mut remainder = &mut self.bytes[..];
+        self.lengths.iter().map(move |length| {
+            [PREFIX_BYTES, length - PREFIX_BYTES - TAG_BYTES, TAG_BYTES]
+                .map(|end| remainder.split_off_mut(..end).expect("`lengths` add up to `bytes`"))
+        })
+    }
+
+    pub(super) fn append_packet(&mut self, header: PacketHeader, body: &[&[u8]]) {
+        let Self { bytes, lengths } = self;
+        let start = bytes.len();
+        bytes.extend_from_slice(&[0; PREFIX_BYTES]);
+        header.serialize(bytes).expect("a write to a vector cannot fail");
+        bytes.resize(start + PREFIX_BYTES + PACKET_HEADER_BYTES, 0);
+        body.iter().for_each(|part| bytes.extend_from_slice(part));
+        bytes.extend_from_slice(&[0; TAG_BYTES]);
+        lengths.push(bytes.len() - start);
     }
 }
 

@@ -7,7 +7,7 @@ use aws_lc_rs::hkdf::{HKDF_SHA256, Prk};
 use tokio_rustls::TlsStream;
 
 use super::handshake::PeerStream;
-use crate::session::{Datagrams, PREFIX_BYTES, TAG_BYTES};
+use crate::session::{Datagrams, PREFIX_BYTES};
 
 const DIALER_LABEL: &[u8] = b"EXPORTER-kiravale-datagrams-dialer-v1";
 const ACCEPTOR_LABEL: &[u8] = b"EXPORTER-kiravale-datagrams-acceptor-v1";
@@ -53,22 +53,14 @@ pub(super) fn export_keys(stream: &PeerStream) -> io::Result<(Sealer, Opener)> {
 }
 
 impl Sealer {
-    /// Leaves a gap in the packet numbers, which the receiver counts as loss.
-    #[cfg(feature = "fault-injection")]
-    pub fn skip_packets(&mut self, packet_count: usize) {
-        self.next_packet_number += packet_count as u64;
-    }
-
     /// Writes the prefix and the tag of each datagram, and encrypts what lies between them.
     pub fn seal_datagrams(&mut self, datagrams: &mut Datagrams) {
-        for datagram in datagrams.bytes.chunks_mut(datagrams.datagram_bytes) {
+        for [prefix, plaintext, tag] in datagrams.iter_parts_mut() {
             let packet_number = self.next_packet_number;
             self.next_packet_number += 1;
             if packet_number >> KEY_LIFETIME_BITS > self.keys.generation {
                 self.keys.advance_generation();
             }
-            let (prefix, remainder) = datagram.split_at_mut(PREFIX_BYTES);
-            let (plaintext, tag) = remainder.split_at_mut(remainder.len() - TAG_BYTES);
             prefix.copy_from_slice([self.keys.id, packet_number.to_le_bytes()].as_flattened());
             let nonce = build_nonce(packet_number);
             let result = self.keys.key.seal_in_place_separate_tag(nonce, Aad::empty(), plaintext);
@@ -129,12 +121,13 @@ fn build_nonce(packet_number: u64) -> Nonce {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::session::TAG_BYTES;
 
     const DATAGRAM_BYTES: usize = PREFIX_BYTES + 4 + TAG_BYTES;
 
     fn seal_datagram(sealer: &mut Sealer) -> Vec<u8> {
         let mut datagrams =
-            Datagrams { bytes: vec![7; DATAGRAM_BYTES], datagram_bytes: DATAGRAM_BYTES };
+            Datagrams { bytes: vec![7; DATAGRAM_BYTES], lengths: vec![DATAGRAM_BYTES] };
         sealer.seal_datagrams(&mut datagrams);
         datagrams.bytes
     }

@@ -17,14 +17,12 @@ use tracing::Span;
 
 use super::cipher::{Opener, Sealer, export_keys};
 use super::connection::{Link, isolate_wakeups};
-use super::endpoint::Transmission;
 use super::framing::{FrameDecoder, FrameReader, READ_BUDGET_BYTES, create_writer, write_frame};
 use super::handshake::{PeerStream, inspect_socket};
 use super::send_queue::{OpenQueue, WriterStep};
 use super::{Channel, FrameHandler};
 use crate::session::{
-    ETHERNET_MTU, MAX_CHUNK_BYTES, MAX_RECORD_BYTES, Packets, Session, SessionOptions,
-    UDP_HEADER_BYTES,
+    Datagrams, ETHERNET_MTU, MAX_RECORD_BYTES, Session, SessionOptions, UDP_HEADER_BYTES,
 };
 use crate::socket::read_path_mtu;
 use crate::uplink::{TrafficClass, TurnRequest, add_tcp_headers};
@@ -43,6 +41,7 @@ pub(super) struct SharedSession {
 
 struct State {
     session: Session,
+    sealer: Sealer,
     opener: Opener,
     /// The dialer starts with the address that it dialed. The acceptor learns the port from the
     /// dialer's datagrams, which also works through network address translation.
@@ -90,6 +89,7 @@ impl<H: FrameHandler> Link<H> {
         };
         let state = State {
             session: Session::new(options, self.transport.get_counters(channel).clone()),
+            sealer,
             opener,
             destination: is_dialer.then_some(peer_address),
             error: None,
@@ -98,15 +98,15 @@ impl<H: FrameHandler> Link<H> {
         };
         let shared = Arc::new(SharedSession { peer, channel, peer_ip, state: Mutex::new(state) });
         let _registration = self.transport.0.endpoint.register_session(id, shared.clone());
-        let sealer = Arc::new(Mutex::new(sealer));
         // Each branch creates work only for later ones, and a poll visits all of them in order. So
         // they need not wake one another.
         tokio::select! {
             biased;
             result = isolate_wakeups(read_records(reader, &shared)) => result,
+            result = apply_parity(&shared) => result,
             result = self.deliver_frames(&shared) => result,
-            result = self.send_frames(&shared, &sealer, queue) => result,
-            result = self.send_pending_packets(&shared, &sealer) => result,
+            result = self.send_frames(&shared, queue) => result,
+            result = self.send_pending_datagrams(&shared) => result,
             result = self.write_records(writer, &shared) => result,
         }
     }
@@ -117,8 +117,7 @@ impl<H: FrameHandler> Link<H> {
         let mut read_bytes = 0;
         loop {
             let chunk = shared.wait_for(|state| state.session.poll_chunk()).await?;
-            let (needs_decoding, is_early) = (chunk.needs_decoding(), chunk.is_early());
-            let (bytes, mut frames) = (chunk.into_bytes()?, Vec::new());
+            let (is_early, bytes, mut frames) = (chunk.is_early(), chunk.into_bytes(), Vec::new());
             read_bytes += bytes.len();
             let result = match is_early {
                 true => create_decoder().decode_chunk(bytes, &mut frames),
@@ -128,7 +127,7 @@ impl<H: FrameHandler> Link<H> {
                 self.handler.handle_frames(self.peer, self.channel, frames).await;
             }
             result?;
-            if needs_decoding || read_bytes >= READ_BUDGET_BYTES {
+            if read_bytes >= READ_BUDGET_BYTES {
                 read_bytes = 0;
                 tokio::task::yield_now().await;
             }
@@ -138,25 +137,28 @@ impl<H: FrameHandler> Link<H> {
     async fn send_frames(
         &self,
         shared: &SharedSession,
-        sealer: &Arc<Mutex<Sealer>>,
         queue: &OpenQueue<'_>,
     ) -> io::Result<Infallible> {
         let uplink = self.transport.get_uplink();
-        let max_chunk_bytes = uplink.get_quantum_bytes().min(MAX_CHUNK_BYTES);
+        let get_capacity = |State { session, .. }: &mut State| {
+            session.has_capacity().then(|| session.get_max_chunk_bytes())
+        };
         loop {
             if queue.wait_for_step().await == WriterStep::ReportRecovery {
                 self.handler.handle_connected(self.peer, self.channel);
                 continue;
             }
-            if !shared.state.lock().session.has_capacity() {
+            let capacity = get_capacity(&mut shared.state.lock());
+            let Some(max_chunk_bytes) = capacity else {
                 queue.set_window_full(true);
-                shared.wait_for(|state| state.session.has_capacity().then_some(())).await?;
+                shared.wait_for(get_capacity).await?;
                 queue.set_window_full(false);
-            }
+                continue;
+            };
             let class = self.get_traffic_class(queue.is_urgent());
             let is_frame_start = queue.is_between_frames();
             let has_window_backlog = queue.has_window_backlog();
-            let parts = queue.take_chunk(max_chunk_bytes);
+            let parts = queue.take_chunk(max_chunk_bytes.min(uplink.get_quantum_bytes()));
             let queued_at = queue.get_last_queue_time();
             let is_unordered =
                 self.channel == Channel::Lane && is_frame_start && queue.is_between_frames();
@@ -176,13 +178,15 @@ impl<H: FrameHandler> Link<H> {
             class
                             }
                         };
-            let packets = shared.state.lock().session.send_chunk(parts, is_unordered);
-            let wire_bytes =
-                packets.as_ref().map_or(add_tcp_headers(chunk_bytes), Packets::get_wire_bytes);
+            let mut datagrams = self.transport.0.endpoint.take_send_buffer();
+            shared.state.lock().session.send_chunk(parts, is_unordered, &mut datagrams);
+            let wire_bytes = match datagrams.is_empty() {
+                true => add_tcp_headers(chunk_bytes),
+                false => datagrams.get_wire_bytes(),
+            };
             uplink.charge_overhead(class, wire_bytes - chunk_bytes);
-            if let Some(packets) = packets {
-                self.send_packets(shared, sealer, packets).await;
-            }
+            self.send_datagrams(shared, &mut datagrams).await;
+            self.transport.0.endpoint.return_send_buffer(datagrams);
             self.handler.record_send_delay(self.channel, queued_at.elapsed());
         }
     }
@@ -222,26 +226,18 @@ impl<H: FrameHandler> Link<H> {
         }
     }
 
-    async fn send_pending_packets(
-        &self,
-        shared: &SharedSession,
-        sealer: &Arc<Mutex<Sealer>>,
-    ) -> io::Result<Infallible> {
+    async fn send_pending_datagrams(&self, shared: &SharedSession) -> io::Result<Infallible> {
         loop {
-            let packets = shared.wait_for(|state| state.session.poll_packets()).await?;
-            self.send_packets(shared, sealer, packets).await;
+            let mut datagrams = shared.wait_for(|state| state.session.poll_datagrams()).await?;
+            self.send_datagrams(shared, &mut datagrams).await;
         }
     }
 
-    async fn send_packets(
-        &self,
-        shared: &SharedSession,
-        sealer: &Arc<Mutex<Sealer>>,
-        packets: Packets,
-    ) {
-        let Some(destination) = shared.state.lock().destination else { return };
-        let transmission = Transmission { destination, sealer: sealer.clone(), packets };
-        self.transport.send_packets(self.peer, transmission).await;
+    async fn send_datagrams(&self, shared: &SharedSession, datagrams: &mut Datagrams) {
+        let destination = shared.state.lock().destination.filter(|_| !datagrams.is_empty());
+        let Some(destination) = destination else { return };
+        shared.state.lock().sealer.seal_datagrams(datagrams);
+        self.transport.send_datagrams(self.peer, destination, datagrams).await;
     }
 }
 
@@ -311,6 +307,15 @@ impl SharedSession {
             take(state).map_or(Poll::Pending, |value| Poll::Ready(Ok(value)))
         })
         .await
+    }
+}
+
+/// Yields after each parity symbol, because a peer can make each of them expensive.
+async fn apply_parity(shared: &SharedSession) -> io::Result<Infallible> {
+    loop {
+        shared.wait_for(|state| state.session.has_queued_parity().then_some(())).await?;
+        shared.state.lock().session.apply_parity()?;
+        tokio::task::yield_now().await;
     }
 }
 

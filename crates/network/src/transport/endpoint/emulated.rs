@@ -6,9 +6,8 @@ use std::time::Duration;
 use quinn_udp::RecvMeta;
 use tokio::time::Instant;
 
-use super::Transmission;
 use crate::Transport;
-use crate::emulation::{DatagramPaths, DelayQueue, EmulatedLink, Passage};
+use crate::emulation::{DatagramPaths, DelayQueue, EmulatedLink};
 use crate::session::{Datagrams, UDP_HEADER_BYTES};
 
 /// A timer would exceed a shorter wait for the downlink by more than that wait.
@@ -17,17 +16,23 @@ const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
 #[derive(Default)]
 pub(super) struct DelayQueues {
     paths: DatagramPaths,
-    outbound: DelayQueue<(Passage, Transmission)>,
-    /// What waits for the downlink, with its source.
-    inbound: DelayQueue<(SocketAddr, Datagrams)>,
+    /// What is in flight, with its destination.
+    outbound: DelayQueue<(SocketAddr, Datagrams)>,
+    /// The reads that wait for the downlink.
+    inbound: DelayQueue<(RecvMeta, Vec<u8>)>,
 }
 
 impl DelayQueues {
-    pub fn delay_transmission(&self, link: &EmulatedLink, transmission: Transmission) {
-        let Transmission { destination, sealer, packets } = &transmission;
-        match self.paths.draw_passage(link, *destination, packets) {
-            Some(passage) => self.outbound.push_item(passage.arrival_time, (passage, transmission)),
-            None => sealer.lock().skip_packets(packets.get_count()),
+    pub fn delay_transmission(
+        &self,
+        link: &EmulatedLink,
+        destination: SocketAddr,
+        datagrams: &Datagrams,
+    ) {
+        if let Some((arrival_time, delivered)) =
+            self.paths.draw_passage(link, destination, datagrams)
+        {
+            self.outbound.push_item(arrival_time, (destination, delivered));
         }
     }
 }
@@ -42,8 +47,7 @@ impl Transport {
         };
         let is_delayed = arrival_time >= now + TIMER_RESOLUTION || !inbound.is_empty();
         if is_delayed {
-            let datagrams = Datagrams { bytes: bytes.to_vec(), datagram_bytes: read.stride };
-            inbound.push_item(arrival_time, (read.addr, datagrams));
+            inbound.push_item(arrival_time, (*read, bytes.to_vec()));
         }
         is_delayed
     }
@@ -55,13 +59,11 @@ impl Transport {
         loop {
             tokio::select! {
                 biased;
-                (source, mut datagrams) = inbound.wait_for_arrival() => {
-                    endpoint.route_datagrams(source, &mut datagrams.bytes, datagrams.datagram_bytes);
+                (read, mut bytes) = inbound.wait_for_arrival() => {
+                    endpoint.route_datagrams(read.addr, &mut bytes, read.stride);
                 }
-                (passage, transmission) = outbound.wait_for_arrival() => {
-                    let mut datagrams = endpoint.seal_packets(&transmission);
-                    passage.remove_lost_datagrams(&mut datagrams);
-                    endpoint.transmit_datagrams(transmission.destination, datagrams).await;
+                (destination, datagrams) = outbound.wait_for_arrival() => {
+                    endpoint.transmit_datagrams(destination, &datagrams).await;
                 }
             }
         }

@@ -16,10 +16,10 @@ use tokio::io::Interest;
 use tokio::net::UdpSocket;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::cipher::{Sealer, SessionId};
+use super::cipher::SessionId;
 use super::session_link::SharedSession;
 use super::{Channel, Transport};
-use crate::session::{Datagrams, Packets, TICK_INTERVAL};
+use crate::session::{Datagrams, TICK_INTERVAL};
 use crate::socket::UDP_BUFFER_BYTES;
 
 /// The kernel refuses a longer write, also one that it would cut into datagrams.
@@ -41,13 +41,6 @@ pub(super) struct Endpoint {
     tick_lateness: Mutex<Duration>,
     #[cfg(feature = "fault-injection")]
     delay_queues: emulated::DelayQueues,
-}
-
-/// Packets that are not yet encrypted.
-pub(super) struct Transmission {
-    pub destination: SocketAddr,
-    pub sealer: Arc<Mutex<Sealer>>,
-    pub packets: Packets,
 }
 
 /// Dropping it removes the session from its endpoint.
@@ -82,20 +75,30 @@ impl Endpoint {
         }
     }
 
-    fn seal_packets(&self, transmission: &Transmission) -> Datagrams {
-        let mut datagrams =
-            transmission.packets.encode(std::mem::take(&mut self.send_buffer.lock()));
-        transmission.sealer.lock().seal_datagrams(&mut datagrams);
-        datagrams
+    /// Returns an empty buffer that is probably in the processor's cache.
+    pub fn take_send_buffer(&self) -> Datagrams {
+        std::mem::take(&mut self.send_buffer.lock())
+    }
+
+    pub fn return_send_buffer(&self, mut buffer: Datagrams) {
+        buffer.bytes.clear();
+        buffer.lengths.clear();
+        *self.send_buffer.lock() = buffer;
     }
 
     /// Sends `datagrams`, and waits while the socket's buffer is full. A failure counts as loss.
-    async fn transmit_datagrams(&self, destination: SocketAddr, datagrams: Datagrams) {
+    async fn transmit_datagrams(&self, destination: SocketAddr, datagrams: &Datagrams) {
         let Some((socket, state)) = self.socket.get() else { return };
-        let datagram_bytes = datagrams.datagram_bytes;
-        let segment_count = state.max_gso_segments().min(MAX_WRITE_BYTES / datagram_bytes);
-        for contents in datagrams.bytes.chunks(datagram_bytes * segment_count) {
-            let segment_size = Some(datagram_bytes);
+        let (mut lengths, mut bytes) = (&datagrams.lengths[..], &datagrams.bytes[..]);
+        while let Some(&segment_bytes) = lengths.first() {
+            // The datagrams of one write have one length, except for a shorter last one.
+            let equal_count = lengths.iter().take_while(|&&it| it == segment_bytes).count();
+            let has_shorter = lengths.get(equal_count).is_some_and(|&it| it < segment_bytes);
+            let max_count = state.max_gso_segments().min(MAX_WRITE_BYTES / segment_bytes);
+            let count = (equal_count + usize::from(has_shorter)).min(max_count);
+            let (contents, remainder) = bytes.split_at(lengths[..count].iter().sum());
+            (lengths, bytes) = (&lengths[count..], remainder);
+            let segment_size = (count > 1).then_some(segment_bytes);
             let transmit =
                 Transmit { destination, ecn: None, contents, segment_size, src_ip: None };
             let send = || state.try_send(socket.into(), &transmit);
@@ -103,7 +106,6 @@ impl Endpoint {
                 tracing::trace!(%destination, %error, "cannot send datagrams");
             }
         }
-        *self.send_buffer.lock() = datagrams;
     }
 
     fn route_datagrams(&self, source: SocketAddr, bytes: &mut [u8], datagram_bytes: usize) {
@@ -123,22 +125,21 @@ impl Drop for Registration<'_> {
 }
 
 impl Transport {
-    /// Sends `transmission` to `peer`.
-    pub(super) async fn send_packets(
+    /// Sends the encrypted `datagrams` to `peer`.
+    pub(super) async fn send_datagrams(
         &self,
         #[cfg_attr(not(feature = "fault-injection"), expect(unused_variables))]
         peer: ValidatorIndex,
-        transmission: Transmission,
+        destination: SocketAddr,
+        datagrams: &Datagrams,
     ) {
-        let endpoint = &self.0.endpoint;
         #[cfg(feature = "fault-injection")]
         if let link = self.get_emulator().get_peer_link(peer)
             && !link.is_perfect()
         {
-            return endpoint.delay_queues.delay_transmission(link, transmission);
+            return self.0.endpoint.delay_queues.delay_transmission(link, destination, datagrams);
         }
-        let datagrams = endpoint.seal_packets(&transmission);
-        endpoint.transmit_datagrams(transmission.destination, datagrams).await;
+        self.0.endpoint.transmit_datagrams(destination, datagrams).await;
     }
 
     /// Ticks all sessions together, so that an idle validator wakes once for them.

@@ -1,0 +1,183 @@
+//! Cuts chunks into datagrams, and decides how much parity follows each.
+
+use bytes::Bytes;
+use kiravale_types::encoding::encode;
+
+use super::parity::{BLOCK_BYTES, Encoder, ParitySymbol};
+use super::wire::{BASE_SYMBOL_BYTES, MAX_SHARD_COUNT, SHARD_HEADER_BYTES, SYMBOL_OVERHEAD_BYTES};
+use super::{
+    Datagrams, Feedback, LinkCounters, LinkEvent, LossReport, MAX_CHUNK_BYTES, PacketHeader,
+    ShardHeader, SymbolHeader,
+};
+
+/// The longest symbol in an Ethernet packet.
+const ETHERNET_SYMBOL_BYTES: usize = 1408;
+/// The longest symbol of any chunk.
+pub(super) const MAX_SYMBOL_BYTES: usize = 32 * ETHERNET_SYMBOL_BYTES;
+/// The accepted mean wait of a chunk for the parity of the next one, in ticks.
+const MAX_MEAN_WAIT_TICKS: f64 = 0.0015;
+/// The range of the resulting probability of such a wait.
+const WAIT_PROBABILITIES: [f64; 2] = [3e-5, 0.01];
+/// The accepted probability that all parity fails, so that a chunk must be resent.
+const MAX_FAILURE_PROBABILITY: f64 = 1e-7;
+/// A chunk gets at most two parity symbols, and one per this many shards. More would fill the uplink.
+const SHARDS_PER_EXTRA_PARITY: usize = 8;
+/// The most parity symbols that cover one source symbol. Each costs one pass over its bytes.
+const MAX_OPEN_PARITY_COUNT: usize = 20;
+/// At this rate the next chunk is due within 25 ms, so it may carry all parity of this one.
+const BUSY_CHUNKS_PER_TICK: u32 = 2;
+/// The weight of the last tick in the mean rate of chunks.
+const RATE_SMOOTHING_FACTOR: f64 = 0.5;
+
+pub(super) struct Packetizer {
+    /// What each datagram reports to the peer.
+    pub feedback: Feedback,
+    /// What the peer has reported.
+    pub peer_loss: LossReport,
+    counters: LinkCounters,
+    encoder: Encoder,
+    max_symbol_bytes: usize,
+    /// The source symbols of the last chunk, if no parity for them has left.
+    unprotected_count: usize,
+    tick_chunk_count: u32,
+    chunks_per_tick: f64,
+}
+
+impl Packetizer {
+    pub fn new(counters: LinkCounters) -> Self {
+        Self {
+            feedback: Feedback::default(),
+            peer_loss: LossReport::default(),
+            counters,
+            encoder: Encoder::default(),
+            max_symbol_bytes: BASE_SYMBOL_BYTES,
+            unprotected_count: 0,
+            tick_chunk_count: 0,
+            chunks_per_tick: 0.0,
+        }
+    }
+
+    pub fn get_max_chunk_bytes(&self) -> usize {
+        (MAX_SHARD_COUNT * (self.max_symbol_bytes - SHARD_HEADER_BYTES)).min(MAX_CHUNK_BYTES)
+    }
+
+    pub fn set_max_datagram_bytes(&mut self, datagram_bytes: usize) {
+        let symbol_bytes = (datagram_bytes - SYMBOL_OVERHEAD_BYTES) / BLOCK_BYTES * BLOCK_BYTES;
+        if symbol_bytes < std::mem::replace(&mut self.max_symbol_bytes, symbol_bytes) {
+            self.encoder.discard_parity();
+        }
+    }
+
+    /// Appends the datagrams of the concatenation of `parts` to `output`.
+    pub fn write_chunk(
+        &mut self,
+        sequence: u64,
+        parts: &[Bytes],
+        is_unordered: bool,
+        output: &mut Datagrams,
+    ) {
+        let chunk_bytes: usize = parts.iter().map(Bytes::len).sum();
+        let open_parity_count = self.peer_loss.choose_parity_count(
+            chunk_bytes.div_ceil(self.max_symbol_bytes),
+            MAX_FAILURE_PROBABILITY,
+            MAX_OPEN_PARITY_COUNT,
+        );
+        let symbol_bytes =
+            choose_symbol_bytes(chunk_bytes, open_parity_count).min(self.max_symbol_bytes);
+        let shard_bytes = symbol_bytes - SHARD_HEADER_BYTES;
+        let shard_count = chunk_bytes.div_ceil(shard_bytes);
+        self.counters.add_events(LinkEvent::DataDatagram, shard_count);
+        self.tick_chunk_count += 1;
+        let is_busy = self.chunks_per_tick >= f64::from(BUSY_CHUNKS_PER_TICK);
+        // The parity of earlier chunks needs no datagram of its own if it fits beside a small chunk.
+        let free_bytes = if is_busy { shard_bytes.saturating_sub(chunk_bytes) } else { 0 };
+        let earlier_parity = self.encoder.take_parity(free_bytes);
+        let source_count = self.unprotected_count + shard_count;
+        let may_defer_parity = is_busy && self.unprotected_count == 0;
+        let parity_count = match earlier_parity {
+            Some(_) => 0,
+            None => self.choose_parity_count(source_count).max(usize::from(!may_defer_parity)),
+        };
+        self.unprotected_count = if parity_count == 0 { shard_count } else { 0 };
+        self.encoder.open_parity_symbols(open_parity_count);
+
+        let (chunk_bytes, shard_bytes) = (chunk_bytes as u32, shard_bytes as u16);
+        let mut remainders: Vec<&[u8]> = parts.iter().rev().map(|part| &part[..]).collect();
+        let mut symbol = Vec::with_capacity(symbol_bytes);
+        for index in 0..shard_count as u8 {
+            symbol.clear();
+            symbol.extend(encode(&ShardHeader {
+                sequence,
+                chunk_bytes,
+                shard_bytes,
+                is_unordered,
+                index,
+            }));
+            while symbol.len() < symbol_bytes
+                && let Some(part) = remainders.pop()
+            {
+                let (head, tail) = part.split_at(part.len().min(symbol_bytes - symbol.len()));
+                symbol.extend_from_slice(head);
+                remainders.extend(Some(tail).filter(|tail| !tail.is_empty()));
+            }
+            let number = self.encoder.get_next_number();
+            self.encoder.add_source(&symbol);
+            // With segmentation offload, only the last datagram of a write may be shorter.
+            if usize::from(index) + 1 == shard_count {
+                self.write_parity(parity_count, output);
+            }
+            self.write_symbols(number, &symbol, earlier_parity.as_ref(), output);
+        }
+    }
+
+    /// Appends the parity to `output` that has waited in vain for a next chunk.
+    pub fn handle_tick(&mut self, output: &mut Datagrams) {
+        let chunk_count = std::mem::take(&mut self.tick_chunk_count);
+        self.chunks_per_tick +=
+            (f64::from(chunk_count) - self.chunks_per_tick) * RATE_SMOOTHING_FACTOR;
+        if chunk_count < BUSY_CHUNKS_PER_TICK && self.unprotected_count > 0 {
+            let source_count = std::mem::take(&mut self.unprotected_count);
+            self.write_parity(self.choose_parity_count(source_count).max(1), output);
+        }
+    }
+
+    fn choose_parity_count(&self, source_count: usize) -> usize {
+        let [min, max] = WAIT_PROBABILITIES;
+        let wait_probability = (MAX_MEAN_WAIT_TICKS * self.chunks_per_tick).clamp(min, max);
+        let max_count = 2 + source_count / SHARDS_PER_EXTRA_PARITY;
+        self.peer_loss.choose_parity_count(source_count, wait_probability, max_count)
+    }
+
+    fn write_parity(&mut self, parity_count: usize, output: &mut Datagrams) {
+        for _ in 0..parity_count {
+            let Some(parity) = self.encoder.take_parity(self.max_symbol_bytes) else { return };
+            self.counters.add_events(LinkEvent::ParityDatagram, 1);
+            self.write_symbols(parity.window.end, &[], Some(&parity), output);
+        }
+    }
+
+    fn write_symbols(
+        &self,
+        number: u64,
+        source: &[u8],
+        parity: Option<&ParitySymbol>,
+        output: &mut Datagrams,
+    ) {
+        let symbols = SymbolHeader {
+            number,
+            source_bytes: source.len() as u16,
+            window_length: parity.map_or(0, |parity| (number - parity.window.start) as u16),
+            point_log: parity.map_or(0, |parity| parity.point_log),
+        };
+        let parity_bytes = parity.map_or(&[][..], |parity| parity.value.as_bytes());
+        let header = PacketHeader::Symbols { feedback: self.feedback, symbols };
+        output.append_packet(header, &[source, parity_bytes]);
+    }
+}
+
+/// A parity symbol is as long as the longest symbol of its window, so a chunk keeps two symbols for
+/// each that covers it. Lengths double, so that most equal their parity's and share a system call with it.
+fn choose_symbol_bytes(chunk_bytes: usize, open_parity_count: usize) -> usize {
+    let factor = chunk_bytes / (2 * open_parity_count * ETHERNET_SYMBOL_BYTES);
+    ETHERNET_SYMBOL_BYTES << factor.max(1).ilog2()
+}
