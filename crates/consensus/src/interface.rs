@@ -42,6 +42,8 @@ pub enum Event {
     RelayedBatch(ValidatorIndex, Batch, RelayHeader),
     /// The peer closed its control connection.
     PeerDisconnected(ValidatorIndex),
+    /// The peer has just sent messages that its link has not delivered yet.
+    MessagesDelayed(ValidatorIndex),
     /// The state of the driver's queues (F3). It holds until the next report.
     Backlog(Backlogs),
     /// The bytes per second that this validator's clients would send, their backlog included (F3).

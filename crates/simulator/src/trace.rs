@@ -64,6 +64,7 @@ pub(crate) fn describe_event(event: &Event) -> Option<String> {
         Event::Evidence(evidence) => format!("receives evidence: {}", evidence.get_kind()),
         Event::LedgerCheckFailed
         | Event::PeerDisconnected(_)
+        | Event::MessagesDelayed(_)
         | Event::DamageFound(_)
         | Event::DamageRepaired
         | Event::ChallengeFinished { .. } => format!("{event:?}"),

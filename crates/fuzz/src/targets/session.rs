@@ -11,7 +11,7 @@ use kiravale_types::encoding::{decode, encode};
 use crate::Target;
 
 const OPTIONS: SessionOptions =
-    SessionOptions { has_tcp_copies: true, ..SessionOptions::new(1 << 20) };
+    SessionOptions { announces_every_chunk: true, ..SessionOptions::new(1 << 20) };
 
 /// The input is a list of [`Step`].
 pub struct SessionTarget;

@@ -12,7 +12,7 @@
 //! | Chunks follow one another closely | More of the parity for each travels with the next ones |
 //! | A chunk is incomplete when the second next one starts, or for a whole tick | The receiver requests it, and it is resent over TCP |
 //! | A chunk is unacknowledged for 600 ms | The sender announces its chunk count over TCP |
-//! | Every 150 ms, in a session with TCP copies | It does so at once, and copies the unacknowledged chunks to TCP |
+//! | Every 150 ms, with `announces_every_chunk` | It does so at once |
 //! | No datagram of the last two announced chunks arrives, or over 5% are lost | All chunks travel over TCP, and probes resume after a backoff |
 //! | The receiver's own socket overflows | It requests the lost chunks, but reports no loss and no blockage |
 //! | The window is full | The sender waits until the peer has consumed chunks |
@@ -62,9 +62,9 @@ pub(crate) const ETHERNET_MTU: usize = 1500;
 pub struct SessionOptions {
     /// How much may be sent ahead of the peer's consumer. Both peers must have the same value.
     pub window_bytes: usize,
-    /// If set, a path that stops carrying datagrams delays no chunk by more than 150 ms. Any
-    /// reaction to feedback would take a round trip more.
-    pub has_tcp_copies: bool,
+    /// If set, the peer hears within 150 ms that chunks were sent, also on a path that has stopped
+    /// carrying datagrams. Any reaction to feedback would take a round trip more.
+    pub announces_every_chunk: bool,
     /// The kernel's MTU for the peer. Probes show whether the path carries that much.
     pub mtu: usize,
     /// The length of the IP and UDP headers.
@@ -85,7 +85,7 @@ impl SessionOptions {
     pub const fn new(window_bytes: usize) -> Self {
         Self {
             window_bytes,
-            has_tcp_copies: false,
+            announces_every_chunk: false,
             mtu: ETHERNET_MTU,
             header_bytes: UDP_HEADER_BYTES,
         }
@@ -146,6 +146,11 @@ impl Session {
     /// call, and that were sent as datagrams before.
     pub fn take_resent_bytes(&mut self) -> usize {
         self.sender.take_resent_bytes()
+    }
+
+    /// Returns whether the peer has announced a missing chunk since the last call.
+    pub fn take_announcement(&mut self) -> bool {
+        self.receiver.take_announcement()
     }
 
     /// Returns whether the peer has reported since the last call that no datagram reaches it.

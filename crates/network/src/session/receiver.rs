@@ -38,6 +38,7 @@ pub(super) struct Receiver {
     announced_count: u64,
     announced_count_at_tick: u64,
     checked_count: u64,
+    has_new_announcement: bool,
     blockage_report: Option<Record>,
     /// The remaining ticks of [`OVERFLOW_TICK_COUNT`].
     overflow_tick_count: u32,
@@ -81,6 +82,7 @@ impl Receiver {
             announced_count: 0,
             announced_count_at_tick: 0,
             checked_count: 0,
+            has_new_announcement: false,
             blockage_report: None,
             overflow_tick_count: 0,
             requested_end: 0,
@@ -116,6 +118,10 @@ impl Receiver {
     pub fn take_status(&mut self) -> Record {
         self.is_status_due = false;
         Record::Status { feedback: self.take_feedback(), probe: self.probe }
+    }
+
+    pub fn take_announcement(&mut self) -> bool {
+        std::mem::take(&mut self.has_new_announcement) && self.consumed_count < self.announced_count
     }
 
     pub fn take_blockage_report(&mut self) -> Option<Record> {
@@ -223,6 +229,9 @@ impl Receiver {
                 "{sent_count} announced chunks exceed the window"
             )));
         }
+        // At most one counts in each tick.
+        self.has_new_announcement |= self.announced_count == self.announced_count_at_tick
+            && sent_count > self.announced_count;
         self.announced_count = self.announced_count.max(sent_count);
         Ok(())
     }

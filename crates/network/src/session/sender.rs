@@ -13,7 +13,7 @@ use super::{
     ProbeReceipt, Record, SessionOptions, build_violation,
 };
 
-/// The interval between announcements, and between copies to TCP.
+/// The interval between announcements.
 const ANNOUNCEMENT_INTERVAL_TICK_COUNT: u64 = 3;
 /// The age at which an unacknowledged chunk is announced. It exceeds an intercontinental round trip
 /// plus the receiver's delay of an acknowledgement, so a working link rarely needs an announcement.
@@ -281,15 +281,12 @@ impl Sender {
         self.queue_probes();
         self.packetizer.handle_tick(&mut self.pending_datagrams);
         let unannounced = self.announced_count.max(self.first_sequence)..self.datagram_end;
-        let min_age = if self.options.has_tcp_copies { 0 } else { OVERDUE_TICK_COUNT };
+        let min_age = if self.options.announces_every_chunk { 0 } else { OVERDUE_TICK_COUNT };
         if self.tick.is_multiple_of(ANNOUNCEMENT_INTERVAL_TICK_COUNT)
             && !unannounced.is_empty()
             && self.is_unacknowledged_for(unannounced.start, min_age)
         {
             (self.announced_count, self.is_announcement_due) = (unannounced.end, true);
-            if self.options.has_tcp_copies {
-                self.move_to_tcp(unannounced);
-            }
         }
     }
 

@@ -205,19 +205,19 @@ fn blocked_or_congested_path_falls_back_to_tcp_and_returns() {
 }
 
 #[test]
-fn tcp_copies_pass_a_blockage_within_150_ms_and_before_any_feedback() {
+fn announcement_passes_a_blockage_within_150_ms_and_before_any_feedback() {
     for phase in 0..3 {
         let mut pair =
-            Pair::start(SessionOptions { has_tcp_copies: true, ..OPTIONS }, ETHERNET_MTU);
+            Pair::start(SessionOptions { announces_every_chunk: true, ..OPTIONS }, ETHERNET_MTU);
         pair.run_ticks(phase);
         pair.loss_probability = 1.0;
         pair.create_packets(100);
         pair.create_packets(100);
         (0..3).for_each(|_| pair.sender.handle_tick().unwrap());
         pair.deliver_packets(Vec::new());
-        pair.assert_delivered();
-        assert!(pair.sender.is_using_datagrams());
+        assert!(pair.receiver.take_announcement() && pair.sender.is_using_datagrams());
         pair.run_ticks(2);
+        pair.assert_delivered();
         assert!(!pair.sender.is_using_datagrams() && pair.sender.take_blockage());
     }
 }

@@ -94,6 +94,9 @@ pub trait FrameHandler: Send + Sync + 'static {
     /// Reports that the connection was closed or has failed. It must not block.
     fn handle_disconnected(&self, _peer: ValidatorIndex, _channel: Channel) {}
 
+    /// Reports that `peer` has just sent frames that have not arrived. It must not block.
+    fn handle_delayed_frames(&self, _peer: ValidatorIndex, _channel: Channel) {}
+
     /// Reports the time from the queueing of a control or lane frame until a chunk of it left.
     fn record_send_delay(&self, _channel: Channel, _delay: Duration) {}
 }

@@ -83,7 +83,7 @@ impl<H: FrameHandler> Link<H> {
         let (id, peer_ip) = (opener.get_id(), peer_address.ip().to_canonical());
         let options = SessionOptions {
             window_bytes: channel.get_window_bytes(),
-            has_tcp_copies: channel == Channel::Control,
+            announces_every_chunk: channel == Channel::Control,
             mtu,
             header_bytes: UDP_HEADER_BYTES + if peer_ip.is_ipv6() { IPV6_EXTRA_BYTES } else { 0 },
         };
@@ -105,6 +105,7 @@ impl<H: FrameHandler> Link<H> {
             result = isolate_wakeups(read_records(reader, &shared)) => result,
             result = apply_parity(&shared) => result,
             result = self.deliver_frames(&shared) => result,
+            result = self.report_announcements(&shared) => result,
             result = self.send_frames(&shared, queue) => result,
             result = self.send_pending_datagrams(&shared) => result,
             result = self.write_records(writer, &shared) => result,
@@ -131,6 +132,13 @@ impl<H: FrameHandler> Link<H> {
                 read_bytes = 0;
                 tokio::task::yield_now().await;
             }
+        }
+    }
+
+    async fn report_announcements(&self, shared: &SharedSession) -> io::Result<Infallible> {
+        loop {
+            shared.wait_for(|state| state.session.take_announcement().then_some(())).await?;
+            self.handler.handle_delayed_frames(self.peer, self.channel);
         }
     }
 

@@ -9,7 +9,7 @@
 //! | `log-pruner` | completed rotations | |
 //! | `ledger-check` | `CheckLedger` | `LedgerChecked` |
 //! | `ledger-scrub` | failed reads, changed files | `DamageFound`, `DamageRepaired` |
-//! | `transport` | peers' frames | `Message`, `Batch`, `PeerConnected`, `PeerDisconnected` |
+//! | `transport` | peers' frames | `Message`, `Batch`, `PeerConnected`, `PeerDisconnected`, `MessagesDelayed` |
 
 pub mod core_thread;
 pub mod integrity;

@@ -105,6 +105,12 @@ impl FrameHandler for PeerInput {
         }
     }
 
+    fn handle_delayed_frames(&self, peer: ValidatorIndex, channel: Channel) {
+        if channel == Channel::Control {
+            self.core.push_event(Event::MessagesDelayed(peer));
+        }
+    }
+
     fn record_send_delay(&self, channel: Channel, delay: Duration) {
         let stage = if channel == Channel::Control { Stage::ControlSend } else { Stage::LaneSend };
         self.core.metrics.stages.record_stage(stage, delay);
