@@ -159,7 +159,11 @@ impl Channel {
 
     /// Returns the number of bytes that a session may send ahead of the peer's handler.
     const fn get_window_bytes(self) -> usize {
-        self.get_queue_limit_bytes() / 4
+        match self {
+            Self::Control | Self::Bulk => 1 << 20,
+            // A lane of 50 MB/s at a round trip of 300 ms.
+            Self::Lane => 16 << 20,
+        }
     }
 }
 

@@ -29,6 +29,8 @@ const READ_BUFFER_BYTES: usize = 64 << 10;
 const READ_BUFFER_COUNT: usize = 16;
 /// About what the kernel counts against the socket's buffer for each read, besides its bytes.
 const READ_OVERHEAD_BYTES: usize = 512;
+/// Used if `net.core.rmem_max` allows it. It holds 200 MB/s for about 150 ms.
+const MAX_RECEIVE_BUFFER_BYTES: usize = 4 * UDP_BUFFER_BYTES;
 const BIND_WARNING_FAILURE_COUNT: u64 = 5;
 
 /// Routes datagrams and ticks to the open sessions.
@@ -210,7 +212,7 @@ async fn bind_socket(address: SocketAddr) -> io::Result<(UdpSocket, UdpSocketSta
     let socket = UdpSocket::bind(address).await?;
     let state = UdpSocketState::new((&socket).into())?;
     state.set_send_buffer_size((&socket).into(), UDP_BUFFER_BYTES)?;
-    state.set_recv_buffer_size((&socket).into(), UDP_BUFFER_BYTES)?;
+    state.set_recv_buffer_size((&socket).into(), MAX_RECEIVE_BUFFER_BYTES)?;
     // Linux reports twice the size that was set (socket(7)).
     let divisor = if cfg!(target_os = "linux") { 2 } else { 1 };
     let buffer_bytes = state.recv_buffer_size((&socket).into())? / divisor;
