@@ -252,6 +252,11 @@ fn datagrams_fit_the_path_also_after_its_mtu_shrinks() {
         pair.path_mtu = path_mtu;
         pair.send_chunks(400);
         pair.assert_delivered();
+        // Symbols stay short until the estimate has forgotten those losses.
+        for _ in 0..30_000 {
+            let packets = pair.create_packets(1);
+            pair.deliver_packets(packets);
+        }
         let packets = pair.create_packets(pair.sender.get_max_chunk_bytes());
         assert_eq!(packets[0].1.len(), expected_bytes, "path_mtu = {path_mtu}");
         pair.deliver_packets(packets);
