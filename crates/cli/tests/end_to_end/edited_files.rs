@@ -23,7 +23,7 @@ use rand::seq::IndexedRandom;
 use tokio::time::{sleep, timeout};
 
 use crate::loaded_cluster::{AFFECTED, LARGE_PAYLOAD_BYTES, LoadedCluster, VALIDATORS};
-use crate::support::{TIMEOUT, Workspace};
+use crate::support::{TIMEOUT, Workspace, poll_until};
 
 const CHECKPOINT_FILE: &str = "ledger/index/checkpoint";
 const TREE_FILE: &str = "ledger/index/tree-00";
@@ -104,7 +104,7 @@ async fn a_tree_file_that_is_replaced_by_rename_is_repaired_and_extended() -> Re
     replace_by_rename(&path, &edited);
     cluster.submit_records(280, LARGE_PAYLOAD_BYTES).await?;
     let is_repaired = |bytes: Vec<u8>| bytes.len() > original.len() && bytes.starts_with(&original);
-    wait_until("the tree file is repaired", || fs::read(&path).is_ok_and(is_repaired)).await;
+    poll_until("the tree file is repaired", || fs::read(&path).is_ok_and(is_repaired)).await;
     require_true_answers(cluster).await
 }
 
@@ -170,7 +170,7 @@ async fn start_with_checkpoint(mode: ModeKind) -> Result<LoadedCluster> {
         cluster.submit_records(20, LARGE_PAYLOAD_BYTES).await?;
     }
     let has_checkpoint = |&validator: &_| cluster.get_path(validator, CHECKPOINT_FILE).exists();
-    wait_until("all have a checkpoint", || VALIDATORS.iter().all(has_checkpoint)).await;
+    poll_until("all have a checkpoint", || VALIDATORS.iter().all(has_checkpoint)).await;
     cluster.processes.wait_for_mode(mode, TIMEOUT).await?;
     Ok(cluster)
 }
@@ -222,14 +222,4 @@ async fn require_true_answers(mut cluster: LoadedCluster) -> Result<()> {
     let status = cluster.processes.wait_for_all_voting(TIMEOUT, |_, _| true).await?;
     assert!(status.convictions.is_empty());
     cluster.stop_and_check().await.map(drop)
-}
-
-/// Unlike [`crate::support::wait_until`], it lets the load's tasks run meanwhile.
-async fn wait_until(description: &str, is_reached: impl Fn() -> bool) {
-    let poll = async {
-        while !is_reached() {
-            sleep(Duration::from_millis(50)).await;
-        }
-    };
-    assert!(timeout(TIMEOUT, poll).await.is_ok(), "timeout while waiting until {description}");
 }

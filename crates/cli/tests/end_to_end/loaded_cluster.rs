@@ -3,8 +3,9 @@
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
-use anyhow::Result;
-use futures::future::try_join_all;
+use anyhow::{Result, bail};
+use futures::TryStreamExt;
+use futures::stream::FuturesOrdered;
 use kiravale_client::{Client, Record};
 use kiravale_cluster::{
     BackgroundLoad, ClusterDirectory, ClusterOptions, LocalCluster, ModeKind, check_ledgers,
@@ -18,6 +19,7 @@ pub const VALIDATORS: [ValidatorIndex; 4] =
 /// The validator that a test with one fault applies it to.
 pub const AFFECTED: ValidatorIndex = VALIDATORS[3];
 pub const LARGE_PAYLOAD_BYTES: usize = 250_000;
+const PRINTED_LINE_COUNT: usize = 12;
 const REQUESTS_PER_SECOND: u32 = 100;
 
 pub struct LoadedCluster {
@@ -25,8 +27,23 @@ pub struct LoadedCluster {
     /// Of the records that are not from `load`.
     pub certificates: Vec<CommitCertificate>,
     pub processes: LocalCluster,
+    _logs: LogPrinter,
     pub workspace: Workspace,
     _lock: File,
+}
+
+/// Prints the end of each log before the workspace is deleted. Only a failed test shows its output.
+struct LogPrinter([PathBuf; VALIDATORS.len()]);
+
+impl Drop for LogPrinter {
+    fn drop(&mut self) {
+        for path in &self.0 {
+            let text = fs::read_to_string(path).unwrap_or_default();
+            let lines = Vec::from_iter(text.lines());
+            let last_lines = lines.rchunks(PRINTED_LINE_COUNT).next().unwrap_or_default();
+            println!("{path:?}:\n{}", last_lines.join("\n"));
+        }
+    }
 }
 
 impl LoadedCluster {
@@ -40,12 +57,14 @@ impl LoadedCluster {
         let options =
             ClusterOptions { pin_bft_mode: mode == ModeKind::Bft, ..ClusterOptions::new(4) };
         let directory = ClusterDirectory::create(&workspace.get_path("cluster"), &options)?;
+        let logs = LogPrinter(VALIDATORS.map(|validator| directory.get_log_path(validator)));
         let processes = LocalCluster::new(directory, Path::new(EXECUTABLE))?;
         processes.start_all()?;
         processes.wait_for_mode(mode, TIMEOUT).await?;
         let load = BackgroundLoad::start(&processes, REQUESTS_PER_SECOND)?;
         let certificates = Vec::new();
-        let mut cluster = Self { load, certificates, processes, workspace, _lock: lock };
+        let mut cluster =
+            Self { load, certificates, processes, _logs: logs, workspace, _lock: lock };
         cluster.require_progress().await?;
         Ok(cluster)
     }
@@ -75,9 +94,21 @@ impl LoadedCluster {
         let client = self.create_client(VALIDATORS[1])?;
         let build_record =
             || Record::new(EntryKind::LetterOfCredit, "LC-1", vec![7; payload_bytes]);
-        let submissions = try_join_all((0..record_count).map(|_| client.submit(build_record())));
-        self.certificates.extend(tokio::time::timeout(TIMEOUT, submissions).await??);
-        Ok(())
+        let mut submissions =
+            FuturesOrdered::from_iter((0..record_count).map(|_| client.submit(build_record())));
+        let collect_certificates = async {
+            while let Some(certificate) = submissions.try_next().await? {
+                self.certificates.push(certificate);
+            }
+            Ok(())
+        };
+        if let Ok(result) = tokio::time::timeout(TIMEOUT, collect_certificates).await {
+            return result;
+        }
+        let (pending_count, statuses) = (submissions.len(), self.processes.get_statuses().await);
+        bail!(
+            "{pending_count} of {record_count} records are pending after {TIMEOUT:?}: {statuses:?}"
+        )
     }
 
     /// Requires progress while another validator is down, so that every quorum needs [`AFFECTED`].
