@@ -25,6 +25,7 @@ use kiravale_types::encoding::{decode, encode};
 use kiravale_types::{
     CertifiedHead, Committee, DecodeError, Digest, Height, Position, SecretKey, ValidatorIndex,
 };
+use tokio::runtime::Handle;
 use tokio::sync::watch;
 
 use self::chunk::EncodedChunk;
@@ -114,8 +115,9 @@ enum Response {
     Unavailable,
 }
 
-/// Spawns the client and the server on the current tokio runtime.
-pub fn spawn_catch_up(context: CatchUpContext) -> BulkRouter {
+/// Spawns the client and the server on `runtime`.
+pub fn spawn_catch_up(runtime: &Handle, context: CatchUpContext) -> BulkRouter {
+    let _runtime_context = runtime.enter();
     let server = Server::spawn(&context);
     let requester = Arc::new(Requester::new(&context));
     tokio::spawn(Client::new(context, requester.clone()).run());

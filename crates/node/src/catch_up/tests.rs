@@ -129,26 +129,30 @@ async fn run_transfer(
             uplink_mbit_s: std::num::NonZeroU32::MAX,
         });
         let goal = watch::Sender::new(CatchUpGoal::default());
-        let router = spawn_catch_up(CatchUpContext {
-            follower_client: None,
-            committee: fixture.committee.clone(),
-            key: fixture.validator_keys[own_index.as_usize()].clone(),
-            core: core.clone(),
-            transport: transport.clone(),
-            reader: if SOURCES.contains(&own_index) { &source } else { &destination }.get_reader(),
-            ledger_queue: ledger_queue.clone(),
-            goal: goal.subscribe(),
-            #[cfg(feature = "fault-injection")]
-            faults: watch::channel(FaultSettings {
-                corrupt_catch_up_percent: if is_lying && own_index == SOURCES[0] {
-                    100.0
-                } else {
-                    0.0
-                },
-                ..Default::default()
-            })
-            .1,
-        });
+        let router = spawn_catch_up(
+            &tokio::runtime::Handle::current(),
+            CatchUpContext {
+                follower_client: None,
+                committee: fixture.committee.clone(),
+                key: fixture.validator_keys[own_index.as_usize()].clone(),
+                core: core.clone(),
+                transport: transport.clone(),
+                reader: if SOURCES.contains(&own_index) { &source } else { &destination }
+                    .get_reader(),
+                ledger_queue: ledger_queue.clone(),
+                goal: goal.subscribe(),
+                #[cfg(feature = "fault-injection")]
+                faults: watch::channel(FaultSettings {
+                    corrupt_catch_up_percent: if is_lying && own_index == SOURCES[0] {
+                        100.0
+                    } else {
+                        0.0
+                    },
+                    ..Default::default()
+                })
+                .1,
+            },
+        );
         nodes.push((transport.clone(), goal, router.requester.clone()));
         let handler = CountingHandler { router, received_bytes: received_bytes.clone(), filter };
         tokio::spawn(transport.run(listener, handler));

@@ -63,7 +63,9 @@ pub(crate) struct Instance {
     report_failure: Arc<dyn Fn(anyhow::Error) + Send + Sync>,
     /// They stop in reverse order, so the log and the ledger finish the work of the core.
     workers: Vec<Worker>,
-    runtime: Runtime,
+    /// Runs catch-up and the bulk links, whose encryption would delay the replies to clients.
+    catch_up_runtime: Runtime,
+    _api_runtime: Runtime,
     _attachment: Attachment,
 }
 
@@ -71,7 +73,7 @@ impl Instance {
     /// Recovers the ledger and the vote log, and starts every thread.
     pub fn start(environment: &Environment) -> Result<Self> {
         let Environment { directory, disk, clock, .. } = environment;
-        let runtime = build_runtime()?;
+        let runtime = build_runtime("api")?;
         let runtime_handle = runtime.handle().clone();
         let _runtime_context = runtime_handle.enter();
         let (ledger, keys) = open_ledger(environment, &runtime)?;
@@ -159,7 +161,8 @@ impl Instance {
             core: core.clone(),
             report_failure: environment.report_failure.clone(),
             workers: Vec::new(),
-            runtime,
+            catch_up_runtime: build_runtime("catch-up")?,
+            _api_runtime: runtime,
             _attachment: environment.monitor.attach_instance(api.clone()),
         };
         let (checks, lost_positions) = (Arc::new(WorkQueue::new()), ledger.get_lost_positions());
@@ -202,18 +205,22 @@ impl Instance {
             instance.spawn_core_thread(move |core| follower.run(core))?;
         }
 
-        let bulk_router = spawn_catch_up(CatchUpContext {
-            committee: committee.clone(),
-            key: key.clone(),
-            core: core.clone(),
-            transport: transport.clone(),
-            follower_client: is_follower.then(|| client.clone()),
-            reader: reader.clone(),
-            ledger_queue,
-            goal,
-            #[cfg(feature = "fault-injection")]
-            faults: environment.faults.clone(),
-        });
+        let catch_up_runtime = instance.catch_up_runtime.handle().clone();
+        let bulk_router = spawn_catch_up(
+            &catch_up_runtime,
+            CatchUpContext {
+                committee: committee.clone(),
+                key: key.clone(),
+                core: core.clone(),
+                transport: transport.clone(),
+                follower_client: is_follower.then(|| client.clone()),
+                reader: reader.clone(),
+                ledger_queue,
+                goal,
+                #[cfg(feature = "fault-injection")]
+                faults: environment.faults.clone(),
+            },
+        );
         api.set_catch_up_server(bulk_router.get_responder());
         let integrity = Arc::new(IntegrityContext {
             reader,
@@ -228,7 +235,7 @@ impl Instance {
             validator_count: committee.get_size(),
             core: core.clone(),
             repair_client: bulk_router.get_repair_client(),
-            runtime: instance.runtime.handle().clone(),
+            runtime: catch_up_runtime.clone(),
             scrub_bytes_per_s: directory.config.get_scrub_bytes_per_s(),
             checks,
             state: Default::default(),
@@ -260,7 +267,7 @@ impl Instance {
         }
         if let Some(listener) = peer_listener {
             let peer_input = PeerInput::new(core, bulk_router, committee.get_size());
-            tokio::spawn(transport.run(listener, peer_input));
+            catch_up_runtime.spawn(transport.run(listener, peer_input));
         }
         Ok(instance)
     }
@@ -286,12 +293,12 @@ fn build_core_config(
     }
 }
 
-/// The runtime of the API and of catch-up. A second worker would mostly wake the first.
-fn build_runtime() -> io::Result<Runtime> {
+/// It has one worker, because a second would mostly wake the first.
+fn build_runtime(thread_name: &str) -> io::Result<Runtime> {
     tokio::runtime::Builder::new_multi_thread()
         .worker_threads(1)
         .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
-        .thread_name("api")
+        .thread_name(thread_name)
         .enable_all()
         .build()
 }
