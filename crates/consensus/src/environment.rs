@@ -14,7 +14,7 @@ use kiravale_types::{
 };
 
 use crate::fetcher::Fetcher;
-use crate::flow::{BacklogMeter, Grants, Job};
+use crate::flow::{BacklogMeter, Grants, Job, Slack};
 use crate::peers::{Peers, Timing};
 use crate::policy::FETCH_DELAY;
 use crate::{Action, Config, FetchItem, Message, Now, Recipient, Record, Route, SyncTicket};
@@ -36,6 +36,7 @@ pub(crate) struct Environment {
     pub timing: Timing,
     pub backlog: BacklogMeter,
     pub grants: Grants,
+    pub slack: Slack,
     pub fetcher: Fetcher,
     pub diagnostics: Diagnostics,
     actions: Vec<Action>,
@@ -56,6 +57,7 @@ impl Environment {
             timing: Timing::new(&config),
             backlog: BacklogMeter::default(),
             grants: Grants::new(&config, &peers, now.monotonic),
+            slack: Slack::new(&config, &peers, config.own_index),
             fetcher: Fetcher::new(&config),
             peers,
             config,
@@ -106,7 +108,7 @@ impl Environment {
     }
 
     pub fn push_action(&mut self, action: Action) {
-        if let Action::SendBatch(recipient, batch, Route::Direct | Route::Relay(_)) = &action {
+        if let Action::SendBatch(recipient, batch, Route::Direct | Route::Relay(_), _) = &action {
             let peer_count = self.get_committee().get_size() - 1;
             let copy_count = if *recipient == Recipient::All { peer_count } else { 1 };
             self.grants.record_sent_copies(copy_count * batch.as_bytes().len(), self.get_time());

@@ -103,8 +103,9 @@ pub enum Event {
 pub enum Action {
     /// Send a control message. It may be lost.
     Send(Recipient, Message),
-    /// Send a batch. It may be lost.
-    SendBatch(Recipient, Batch, Route),
+    /// Send a batch. It may be lost. Batches that are due sooner may delay it by the duration, its
+    /// slack (F7).
+    SendBatch(Recipient, Batch, Route, Duration),
     /// Append a record to the vote log.
     Log(Record),
     /// Make the appended records durable, then report [`Event::Synced`]. After a failed write or

@@ -94,11 +94,9 @@ pub const EMPTY_BATCH_INTERVAL: Duration = ms(1000);
 
 // Relays (F7).
 
-/// The part of the batches' uplink for the own lane, if relays with hidden detours take the rest.
-pub const PREFERRED_COPY_FRACTION: f64 = 0.3;
-/// The part above which the lane uses relays with any detour.
-pub const TOLERATED_COPY_FRACTION: f64 = 0.5;
-/// One thread encrypts all copies, so in those parts an uplink counts as at most this multiple of the
+/// The part of the batches' uplink for the own lane's copies. Beyond it the lane uses relays.
+pub const COPY_FRACTION: f64 = 0.5;
+/// One thread encrypts all copies, so in that part an uplink counts as at most this multiple of the
 /// lanes' total rate, which is what the average validator sends.
 pub const MAX_UPLINK_FACTOR: u64 = 4;
 /// How far the copies may run ahead of those rates.
@@ -107,12 +105,20 @@ pub const COPY_BURST: Duration = ms(30);
 pub const MIN_COPY_COUNT: usize = 4;
 /// A detour up to this long is hidden by the leader's verification, interval, build and fsync.
 pub const HIDDEN_DETOUR: Duration = ms(8);
+/// A recipient with less slack gets a direct copy, if the owner has enough for all of those.
+pub const MIN_RELAYED_SLACK: Duration = ms(20);
+/// The most slack that a vote adds. Below [`NEEDED_BATCH_FETCH_DELAY`], it causes no fetch.
+pub const MAX_VOTE_SLACK: Duration = ms(25);
+/// The most slack. Below [`RELAY_LOSS_DELAY`], it does not look like a loss.
+pub const MAX_SLACK: Duration = ms(60);
 /// A relay serves a group of up to this size, unless the owner has too few copies for that.
 pub const RELAY_GROUP_SIZE: usize = 8;
 /// The relays whose groups are compared for each copy.
 pub const RELAY_CANDIDATE_COUNT: usize = 8;
 /// How far an owner runs ahead of a relay's quota.
 pub const RELAY_BURST: Duration = ms(100);
+/// The quota that a relay enforces falls at most by this factor per heartbeat.
+pub const RELAY_QUOTA_DECAY: f64 = 0.93;
 /// A batch is lost if it reaches a peer this much later than its route explains.
 pub const RELAY_LOSS_DELAY: Duration = ms(100);
 /// How long a relay is avoided for the peer that lost a batch.

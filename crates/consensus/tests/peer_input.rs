@@ -95,7 +95,7 @@ fn fetches_of_one_or_f_peers_get_up_to_half_of_a_slow_uplink() {
         let mut core = Core::start(consortium, NonZeroU32::new(1), records);
         let events = (1..=peer_count).map(|it| Event::Message(ValidatorIndex(it), fetch.clone()));
         let get_sent_bytes = |action| match action {
-            Action::SendBatch(_, batch, _) => batch.as_bytes().len(),
+            Action::SendBatch(_, batch, ..) => batch.as_bytes().len(),
             _ => 0,
         };
         let actions = (0..80).flat_map(|_| core.run_step(events.clone()));

@@ -22,5 +22,6 @@ pub mod uplink;
 
 #[cfg(feature = "validator")]
 pub use transport::{
-    Channel, FrameHandler, Outbox, PROTOCOL_VERSION, SendError, Transport, TransportConfig,
+    Channel, FrameHandler, Outbox, PROTOCOL_VERSION, Priority, SendError, Transport,
+    TransportConfig,
 };

@@ -9,7 +9,7 @@ use common::*;
 #[cfg(feature = "fault-injection")]
 use kiravale_network::emulation::{LinkConditions, NetworkConditions};
 use kiravale_network::session::{Feedback, Record};
-use kiravale_network::{Channel, SendError};
+use kiravale_network::{Channel, Priority, SendError};
 use kiravale_types::ValidatorIndex;
 use tokio::io::AsyncWriteExt;
 
@@ -326,7 +326,12 @@ async fn vote_and_urgent_batch_pass_the_backlog_of_a_shaped_link() {
         first.transport.send(SECOND, Channel::Lane, build_frame(index, 50_000));
     }
     second.receive_frames(FIRST, Channel::Lane).await;
-    first.transport.create_outbox().send_urgent(SECOND, Channel::Lane, "urgent".into());
+    first.transport.create_outbox().send_with_priority(
+        SECOND,
+        Channel::Lane,
+        "urgent".into(),
+        Priority::Urgent,
+    );
     first.transport.send(SECOND, Channel::Control, "vote".into());
     let mut frames = Vec::new();
     while !["urgent", "vote"].iter().all(|&expected| frames.contains(&Bytes::from(expected))) {

@@ -82,7 +82,7 @@ pub(crate) fn describe_action(action: &Action) -> Option<String> {
         Action::Send(recipient, message) => {
             format!("-> {} {}", describe_recipient(recipient), describe_message(message)?)
         }
-        Action::SendBatch(recipient, batch, _) => {
+        Action::SendBatch(recipient, batch, ..) => {
             format!("-> {} {}", describe_recipient(recipient), describe_batch(batch.get_id()))
         }
         Action::Log(Record::State(

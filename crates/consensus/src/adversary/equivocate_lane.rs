@@ -39,7 +39,7 @@ impl EquivocateLane {
 impl Strategy for EquivocateLane {
     fn filter_action(&mut self, action: Action, context: &mut Context) {
         match action {
-            Action::SendBatch(recipient, batch, route)
+            Action::SendBatch(recipient, batch, route, slack)
                 if batch.get_id().owner == context.config.own_index =>
             {
                 let variant = self.find_variant(batch.get_id()).cloned();
@@ -52,7 +52,12 @@ impl Strategy for EquivocateLane {
                         }
                         route => route,
                     };
-                    context.emit(Action::SendBatch(Recipient::One(peer), batch.clone(), route));
+                    context.emit(Action::SendBatch(
+                        Recipient::One(peer),
+                        batch.clone(),
+                        route,
+                        slack,
+                    ));
                 }
             }
             action => context.emit(action),

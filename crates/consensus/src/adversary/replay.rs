@@ -2,6 +2,7 @@
 //! their signer has long pruned (D4).
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use kiravale_types::{Signed, ValidatorIndex, Vote, VoteKind};
 
@@ -47,7 +48,12 @@ impl Strategy for Replay {
             }
             Event::Batch(_, batch) => {
                 self.record_and_replay(
-                    Action::SendBatch(Recipient::All, batch.clone(), crate::Route::Direct),
+                    Action::SendBatch(
+                        Recipient::All,
+                        batch.clone(),
+                        crate::Route::Direct,
+                        Duration::ZERO,
+                    ),
                     context,
                 );
             }

@@ -33,9 +33,9 @@ impl Strategy for Withhold {
                     context.send(recipient, message.clone());
                 }
             }
-            Action::SendBatch(recipient, batch, route) => {
+            Action::SendBatch(recipient, batch, route, slack) => {
                 for recipient in self.restrict(recipient, context) {
-                    context.emit(Action::SendBatch(recipient, batch.clone(), route));
+                    context.emit(Action::SendBatch(recipient, batch.clone(), route, slack));
                 }
             }
             action => context.emit(action),

@@ -10,14 +10,14 @@ use super::forwarding::sign_route;
 use super::relay_groups::{Group, select_groups};
 use crate::environment::Environment;
 use crate::policy::{
-    COPY_BURST, HIDDEN_DETOUR, MIN_COPY_COUNT, PREFERRED_COPY_FRACTION, RELAY_BURST,
-    RELAY_LOSS_DELAY, RELAY_PENALTY_DURATION, TOLERATED_COPY_FRACTION, WINDOW_DURATION,
+    COPY_BURST, COPY_FRACTION, HIDDEN_DETOUR, MIN_COPY_COUNT, MIN_RELAYED_SLACK, RELAY_BURST,
+    RELAY_GROUP_SIZE, RELAY_LOSS_DELAY, RELAY_PENALTY_DURATION, WINDOW_DURATION,
 };
-use crate::{Action, Heartbeat, Recipient, Route};
+use crate::{Action, Heartbeat, Recipient};
 
 pub(crate) struct Dissemination {
-    /// The bytes of the copies that this validator sends itself, at each rate of `get_copy_rates`.
-    copy_budgets: [TokenBucket; 2],
+    /// The bytes of the copies that this validator sends itself.
+    copy_budget: TokenBucket,
     /// By relay, the use of the quota that it grants.
     relay_quotas: Vec<TokenBucket>,
     /// The recent batches, oldest first.
@@ -36,7 +36,7 @@ impl Dissemination {
     pub fn new(env: &Environment) -> Self {
         let size = env.get_committee().get_size();
         Self {
-            copy_budgets: get_copy_rates(env).map(|rate| TokenBucket::new(rate, COPY_BURST)),
+            copy_budget: TokenBucket::new(get_copy_rate(env), COPY_BURST),
             relay_quotas: vec![TokenBucket::new(0, RELAY_BURST); size],
             deliveries: VecDeque::new(),
             penalties: BTreeMap::new(),
@@ -46,9 +46,7 @@ impl Dissemination {
     /// Runs once per heartbeat.
     pub fn update_rate(&mut self, env: &Environment) {
         let now = env.get_time();
-        for (budget, rate) in self.copy_budgets.iter_mut().zip(get_copy_rates(env)) {
-            budget.set_rate(rate, now);
-        }
+        self.copy_budget.set_rate(get_copy_rate(env), now);
         self.penalties.retain(|_, until| now < *until);
         self.deliveries.retain(|delivery| now < delivery.sent_at + WINDOW_DURATION);
     }
@@ -65,24 +63,22 @@ impl Dissemination {
         self.relay_quotas[peer.as_usize()].set_rate(flow.relay_quota_bytes_s.into(), now);
         let index = self.deliveries.partition_point(|it| Some(it.slot) <= flow.received_slot);
         let Some((missing, echo_us)) = self.deliveries.get(index).zip(*echo_us) else { return };
-        let group = missing.groups.iter().find(|group| group.members.contains(peer));
-        let detour = group.map_or(Duration::ZERO, |group| env.peers.get_detour(group.relay, peer));
-        let delay =
-            Duration::from_micros(echo_us).min(now).saturating_sub(missing.sent_at + detour);
-        if let Some(group) = group.filter(|_| {
-            delay > RELAY_LOSS_DELAY + env.get_congestion() + env.grants.capacity.backlog
-        }) && self.penalties.insert((group.relay, peer), now + RELAY_PENALTY_DURATION).is_none()
+        let Some(&Group { relay, .. }) = missing.groups.iter().find(|it| it.members.contains(peer))
+        else {
+            return;
+        };
+        let expected_at = missing.sent_at
+            + env.peers.get_detour([env.config.own_index, relay, peer])
+            + env.get_congestion()
+            + env.grants.capacity.backlog;
+        if expected_at + RELAY_LOSS_DELAY < Duration::from_micros(echo_us).min(now)
+            && self.penalties.insert((relay, peer), now + RELAY_PENALTY_DURATION).is_none()
         {
             env.count_branch("relay_penalized");
         }
     }
 
-    pub fn send_batch(
-        &mut self,
-        env: &mut Environment,
-        batch: &Batch,
-        leader: Option<ValidatorIndex>,
-    ) {
+    pub fn send_batch(&mut self, env: &mut Environment, batch: &Batch) {
         let (byte_count, now) = (batch.as_bytes().len(), env.get_time());
         let is_subscribed = |&peer: &ValidatorIndex| {
             peer != env.config.own_index
@@ -90,30 +86,21 @@ impl Dissemination {
         };
         let recipients: Vec<_> =
             env.get_committee().iter_validators().filter(is_subscribed).collect();
-        let [min_count, max_count] = [0, 1].map(|index| {
-            let budget = &mut self.copy_budgets[index];
-            let copy_count = (budget.get_balance(now) / byte_count).min(recipients.len());
-            budget.take_tokens(copy_count * byte_count, now);
-            copy_count.max(MIN_COPY_COUNT)
-        });
-        let peer_count = env.get_committee().get_size() - 1;
-        let is_broadcast = min_count.min(recipients.len()) == peer_count;
-        let groups = if is_broadcast {
-            env.push_action(Action::SendBatch(Recipient::All, batch.clone(), Route::Direct));
-            Vec::new()
-        } else {
-            self.select_routes(
-                env,
-                recipients,
-                leader,
-                [min_count.min(max_count), max_count],
-                byte_count,
-            )
+        let copy_count = (self.copy_budget.get_balance(now) / byte_count).min(recipients.len());
+        self.copy_budget.take_tokens(copy_count * byte_count, now);
+        let groups =
+            self.select_routes(env, recipients, copy_count.max(MIN_COPY_COUNT), byte_count);
+        let get_slack = |&Group { relay, members }: &Group| {
+            let routes = members.iter().chain([relay]).map(|to| [env.config.own_index, relay, to]);
+            routes.map(|route| env.slack.get_relayed_slack(&env.peers, route)).min()
         };
-        for &Group { relay, members } in &groups {
+        let mut copies: Vec<_> =
+            groups.iter().filter_map(|it| get_slack(it).zip(Some(it))).collect();
+        copies.sort_by_key(|&(slack, _)| slack);
+        for (slack, &Group { relay, members }) in copies {
             self.relay_quotas[relay.as_usize()].take_tokens(members.len() * byte_count, now);
             let route = sign_route(&env.config, *batch.get_id(), relay, members);
-            env.push_action(Action::SendBatch(Recipient::One(relay), batch.clone(), route));
+            env.push_action(Action::SendBatch(Recipient::One(relay), batch.clone(), route, slack));
         }
         self.deliveries.push_back(Delivery {
             slot: batch.get_id().get_slot(),
@@ -122,19 +109,31 @@ impl Dissemination {
         });
     }
 
-    /// The leader gets the first copy and forwards none, because every block waits for it.
+    /// The leader gets a direct copy and forwards none, because every block waits for it. So do the
+    /// others whose votes would wait for a relay, unless that leaves too few copies for the rest.
     fn select_routes(
         &self,
         env: &Environment,
         mut recipients: Vec<ValidatorIndex>,
-        leader: Option<ValidatorIndex>,
-        copy_counts: [usize; 2],
+        copy_count: usize,
         byte_count: usize,
     ) -> Vec<Group> {
-        let (peers, now) = (&env.peers, env.get_time());
-        let leaders = recipients.extract_if(.., |peer| Some(*peer) == leader);
-        let mut groups: Vec<_> =
-            leaders.map(|relay| Group { relay, members: ValidatorSet::default() }).collect();
+        let (peers, own_index, now) = (&env.peers, env.config.own_index, env.get_time());
+        let validators = env.get_committee().iter_validators();
+        let slacks: Vec<_> =
+            validators.map(|to| env.slack.get_slack(peers, own_index, to)).collect();
+        let has_slack = |peer: &ValidatorIndex| slacks[peer.as_usize()] >= MIN_RELAYED_SLACK;
+        let relayable_count = recipients.iter().copied().filter(has_slack).count();
+        let saved_count = relayable_count - relayable_count.div_ceil(RELAY_GROUP_SIZE);
+        let missing_count = recipients.len().saturating_sub(copy_count);
+        let is_direct = |peer: &mut ValidatorIndex| {
+            *peer == env.slack.leader
+                || missing_count == 0
+                || (missing_count <= saved_count && !has_slack(peer))
+        };
+        let mut groups: Vec<_> = (recipients.extract_if(.., is_direct))
+            .map(|relay| Group { relay, members: ValidatorSet::default() })
+            .collect();
         recipients.sort_by_key(|&peer| Reverse(peers.get_unloaded_round_trip(peer)));
         let get_relay_delay = |relay| {
             Duration::from_millis(
@@ -145,8 +144,9 @@ impl Dissemination {
             let is_penalized = self.penalties.contains_key(&(relay, member));
             // A slow relay is worth using only where a detour would be.
             let excess_delay = get_relay_delay(relay).saturating_sub(HIDDEN_DETOUR);
-            peers.get_detour(relay, member)
-                + excess_delay
+            // The other half of the slack is for the queues of the owner and the relay.
+            (peers.get_detour([own_index, relay, member]) + excess_delay)
+                .saturating_sub(slacks[member.as_usize()] / 2)
                 + RELAY_LOSS_DELAY * u32::from(is_penalized)
         };
         // A relay near the owner is no detour for anyone, and is saved for those with no other.
@@ -164,24 +164,16 @@ impl Dissemination {
                 .filter(|&delay| delay <= RELAY_BURST)
                 .map(|delay| delay + get_proximity_cost(relay))
         };
-        let [min_count, max_count] = copy_counts.map(|count| count - groups.len());
-        groups.extend(select_groups(
-            recipients,
-            min_count..=max_count,
-            get_detour,
-            get_queue_delay,
-        ));
+        let copy_count = copy_count - groups.len();
+        groups.extend(select_groups(recipients, copy_count, get_detour, get_queue_delay));
         groups
     }
 }
 
-/// Returns the rates of the own copies above which the lane uses relays with hidden detours, and any
-/// relays. A visible detour helps only a lane that is busier than the average one.
-fn get_copy_rates(env: &Environment) -> [u64; 2] {
-    let max = env.grants.get_copy_capacity();
-    let [preferred, tolerated] = [PREFERRED_COPY_FRACTION, TOLERATED_COPY_FRACTION]
-        .map(|fraction| (max as f64 * fraction) as u64);
+/// Returns the rate of the own copies above which the lane uses relays. They help only a lane that is
+/// busier than the average one.
+pub(super) fn get_copy_rate(env: &Environment) -> u64 {
     let is_busy = env.grants.is_lane_busy(env.config.own_index);
     let average_copy_rate = if is_busy { 0 } else { env.grants.get_total_rate() * 9 / 8 };
-    [preferred, tolerated.max(average_copy_rate)]
+    average_copy_rate.max((env.grants.get_copy_capacity() as f64 * COPY_FRACTION) as u64)
 }

@@ -6,20 +6,29 @@ use kiravale_types::{
     Batch, BatchId, Committee, Cut, RelayAssignment, TokenBucket, ValidatorIndex, ValidatorSet,
 };
 
+use super::dissemination::get_copy_rate;
 use crate::environment::Environment;
 use crate::policy::{
-    BURSTING_LANE_COUNT, BUSY_BYTES_PER_S, MIN_COPY_COUNT, PREFERRED_COPY_FRACTION, RECEIVE_BURST,
-    RELAY_BURST, WINDOW_BATCH_COUNT,
+    BURSTING_LANE_COUNT, BUSY_BYTES_PER_S, MIN_COPY_COUNT, RECEIVE_BURST, RELAY_BURST,
+    RELAY_QUOTA_DECAY, WINDOW_BATCH_COUNT,
 };
 use crate::recent_cache::RecentCache;
 use crate::{Action, Config, Recipient, RelayHeader, Route};
 
 pub(crate) struct Forwarding {
     /// By owner. Those of lanes that need no relay yet add up to more than `total`.
-    quotas: Vec<TokenBucket>,
-    total: TokenBucket,
+    quotas: Vec<Quota>,
+    total: Quota,
     /// By owner.
     received_copies: Vec<ReceivedCopies>,
+}
+
+#[derive(Clone)]
+struct Quota {
+    granted_rate: u64,
+    /// Its rate falls only slowly to `granted_rate`. An owner learns of a reduction after a heartbeat and
+    /// a message delay, and each dropped batch delays a block by a fetch.
+    bucket: TokenBucket,
 }
 
 /// What the relays of one lane have sent to this validator.
@@ -46,15 +55,14 @@ pub(crate) fn sign_route(
 
 impl Forwarding {
     pub fn new(committee: &Committee) -> Self {
-        // An owner learns of a lower quota only after a heartbeat and a message delay.
-        let bucket = TokenBucket::new(0, 4 * RELAY_BURST);
+        let quota = Quota { granted_rate: 0, bucket: TokenBucket::new(0, 4 * RELAY_BURST) };
         let create_copies = |_| ReceivedCopies {
             relays: RecentCache::new(2 * WINDOW_BATCH_COUNT),
             rate: TokenBucket::new(0, RECEIVE_BURST),
         };
         Self {
-            quotas: vec![bucket.clone(); committee.get_size()],
-            total: bucket,
+            quotas: vec![quota.clone(); committee.get_size()],
+            total: quota,
             received_copies: committee.iter_validators().map(create_copies).collect(),
         }
     }
@@ -94,13 +102,13 @@ impl Forwarding {
     }
 
     pub fn get_quota(&self, owner: ValidatorIndex) -> u64 {
-        self.quotas[owner.as_usize()].get_rate()
+        self.quotas[owner.as_usize()].granted_rate
     }
 
     /// Returns how far the forwarded copies are ahead of the spare uplink. Owners avoid a relay by
     /// its delay, and so leave this one before it must drop a batch.
     pub fn get_delay(&self, now: Duration) -> Duration {
-        self.total.get_refill_duration(now)
+        self.total.bucket.get_refill_duration(now)
     }
 
     /// Divides the uplink that the own lane leaves, in proportion to each lane's rate above the mean.
@@ -110,7 +118,7 @@ impl Forwarding {
         // The replies to the own lane's clients take about as much as the fewest copies.
         let lane_rate = grants.get_lane_rate(config.own_index);
         let (uplink_rate, min_copy_rate) = (grants.uplink_rate, lane_rate * MIN_COPY_COUNT as u64);
-        let copy_rate = ((uplink_rate as f64 * PREFERRED_COPY_FRACTION) as u64).max(min_copy_rate);
+        let copy_rate = get_copy_rate(env).max(min_copy_rate);
         let own_rate = copy_rate.min(lane_rate * (size - 1)) + min_copy_rate;
         let spare_rate = uplink_rate.saturating_sub(own_rate);
         self.total.set_rate(spare_rate, now);
@@ -125,32 +133,47 @@ impl Forwarding {
         }
     }
 
-    /// Sends `batch` to the recipients of `header` that accept its lane, the farthest first, unless its
+    /// Sends `batch` to the recipients of `header` that accept its lane, the most urgent first, unless its
     /// owner's quota is used up.
     pub fn forward_batch(&mut self, env: &mut Environment, batch: &Batch, header: RelayHeader) {
         let is_recipient = |&peer: &ValidatorIndex| {
             let report = env.peers.get_flow_report(peer);
             header.recipients.contains(peer)
+                && peer != env.config.own_index
                 && report.is_none_or(|it| !it.refused_lanes.contains(batch.get_id().owner))
         };
-        let recipients = env.get_committee().iter_validators().filter(is_recipient).collect();
-        let recipients = env.peers.sort_by_distance(recipients);
+        let add_slack = |peer| {
+            let route = [batch.get_id().owner, env.config.own_index, peer];
+            (env.slack.get_relayed_slack(&env.peers, route), peer)
+        };
+        let mut recipients: Vec<_> =
+            env.get_committee().iter_validators().filter(is_recipient).map(add_slack).collect();
+        recipients.sort_unstable();
         let byte_count = recipients.len() * batch.as_bytes().len();
         if !self.try_charge(batch.get_id().owner, byte_count, env.get_time()) {
             return env.count_branch("relay_quota_exceeded");
         }
         env.count_branch("batch_forwarded");
-        for peer in recipients.into_iter().rev() {
+        for (slack, peer) in recipients {
             env.push_action(Action::SendBatch(
                 Recipient::One(peer),
                 batch.clone(),
                 Route::Relay(header),
+                slack,
             ));
         }
     }
 
     fn try_charge(&mut self, owner: ValidatorIndex, byte_count: usize, now: Duration) -> bool {
-        self.quotas[owner.as_usize()].try_take_tokens(byte_count, now)
-            && self.total.try_take_tokens(byte_count, now)
+        self.quotas[owner.as_usize()].bucket.try_take_tokens(byte_count, now)
+            && self.total.bucket.try_take_tokens(byte_count, now)
+    }
+}
+
+impl Quota {
+    fn set_rate(&mut self, rate: u64, now: Duration) {
+        let decayed_rate = (self.bucket.get_rate() as f64 * RELAY_QUOTA_DECAY) as u64;
+        self.bucket.set_rate(rate.max(decayed_rate), now);
+        self.granted_rate = rate;
     }
 }

@@ -6,6 +6,7 @@ mod dissemination;
 mod forwarding;
 mod grants;
 mod relay_groups;
+mod slack;
 
 use kiravale_types::Batch;
 
@@ -14,6 +15,7 @@ pub(crate) use self::backlog::{BacklogMeter, Job};
 pub(crate) use self::dissemination::Dissemination;
 pub(crate) use self::forwarding::{Forwarding, sign_route};
 pub(crate) use self::grants::{Grants, get_reserved_rate};
+pub(crate) use self::slack::Slack;
 use crate::policy::SIGNATURE_COST_BYTES;
 
 /// Returns what `byte_count` bytes with `signature_count` signatures count against a grant.

@@ -1,6 +1,5 @@
 //! F7: divides the recipients of one batch among a limited number of copies.
 
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use kiravale_types::{ValidatorIndex, ValidatorSet};
@@ -14,8 +13,8 @@ pub(super) struct Group {
     pub members: ValidatorSet,
 }
 
-/// Covers `recipients`, which are ordered farthest first, with a number of groups in `copy_counts`:
-/// the lowest that hidden detours permit. There are more if too few relays have quota left.
+/// Covers `recipients`, which are ordered farthest first, with `copy_count` groups. There are more if
+/// too few relays have quota left.
 ///
 /// Each group serves the farthest remaining recipient. The validators near the owner therefore
 /// remain for the last groups, and are no detour for whoever is left. `get_detour` is the delay that
@@ -23,20 +22,17 @@ pub(super) struct Group {
 /// further copies, or `None` if it is no relay now.
 pub(super) fn select_groups(
     mut recipients: Vec<ValidatorIndex>,
-    copy_counts: RangeInclusive<usize>,
+    copy_count: usize,
     get_detour: impl Fn(ValidatorIndex, ValidatorIndex) -> Duration,
     get_queue_delay: impl Fn(ValidatorIndex, usize) -> Option<Duration>,
 ) -> Vec<Group> {
-    let get_max_size = |copy_count| (3 * recipients.len()).div_ceil(2 * copy_count);
-    let (max_size, max_forced_size) =
-        (get_max_size(copy_counts.start()).max(RELAY_GROUP_SIZE), get_max_size(copy_counts.end()));
+    let max_forced_size = (3 * recipients.len()).div_ceil(2 * copy_count.max(1));
+    let max_size = max_forced_size.max(RELAY_GROUP_SIZE);
     let mut groups = Vec::new();
     while let Some(&farthest) = recipients.first() {
-        let count_later = |copy_count: &usize| copy_count.saturating_sub(groups.len() + 1);
-        let forced_size =
-            recipients.len().saturating_sub(count_later(copy_counts.end()) * max_forced_size);
-        let useful_size =
-            recipients.len().saturating_sub(count_later(copy_counts.start())).min(max_size);
+        let later_count = copy_count.saturating_sub(groups.len() + 1);
+        let forced_size = recipients.len().saturating_sub(later_count * max_forced_size);
+        let useful_size = recipients.len().saturating_sub(later_count).min(max_size);
         let mut candidates: Vec<_> = (recipients.iter().filter(|_| useful_size > 1))
             .filter(|&&relay| forced_size > 1 || get_detour(relay, farthest) <= HIDDEN_DETOUR)
             .filter_map(|&relay| Some((get_queue_delay(relay, useful_size - 1)?, relay)))
@@ -51,8 +47,7 @@ pub(super) fn select_groups(
             let detour = others.iter().map(|&(detour, _)| detour).max()?.max(HIDDEN_DETOUR);
             let members = others.iter().map(|&(_, member)| member).collect();
             // A small group leaves its share to the later ones.
-            let equal_size =
-                recipients.len() as f64 / (count_later(copy_counts.start()) + 1) as f64;
+            let equal_size = recipients.len() as f64 / (later_count + 1) as f64;
             let shortfall = (equal_size / (others.len() + 1) as f64).max(1.0);
             Some(((detour + queue_delay).mul_f64(shortfall), Group { relay, members }))
         };
@@ -76,8 +71,7 @@ mod tests {
         };
         let recipients = (0..12).map(ValidatorIndex).collect();
         let get_queue_delay = |_, _| has_quota.then_some(Duration::ZERO);
-        let groups =
-            select_groups(recipients, copy_count..=copy_count, get_detour, get_queue_delay);
+        let groups = select_groups(recipients, copy_count, get_detour, get_queue_delay);
         let mut served: Vec<_> =
             groups.iter().flat_map(|it| it.members.iter().chain([it.relay])).collect();
         served.sort();

@@ -162,15 +162,25 @@ impl Peers {
         peers.map(|peer| self.get_unloaded_round_trip(peer).as_millis() as u16).collect()
     }
 
-    /// F7: returns how much later a batch reaches `member` through `relay` than directly. Their link
-    /// counts with the larger of its two reports, so a false one lengthens only its own links.
-    pub fn get_detour(&self, relay: ValidatorIndex, member: ValidatorIndex) -> Duration {
+    /// F7: returns the unloaded one-way delay between two validators. A link of two peers counts with the
+    /// larger of their reports, so a false one lengthens only its own links.
+    pub fn get_link_delay(&self, from: ValidatorIndex, to: ValidatorIndex) -> Duration {
         let get_report =
             |from: ValidatorIndex, to| self.peers[from.as_usize()].round_trips.get_reported(to);
-        let link = get_report(relay, member).max(get_report(member, relay));
-        (self.get_unloaded_round_trip(relay) + link)
-            .saturating_sub(self.get_unloaded_round_trip(member))
-            / 2
+        let round_trip = match [from, to] {
+            _ if from == to => Duration::ZERO,
+            [own, peer] | [peer, own] if own == self.own_index => {
+                self.get_unloaded_round_trip(peer)
+            }
+            _ => get_report(from, to).max(get_report(to, from)),
+        };
+        round_trip / 2
+    }
+
+    /// F7: returns how much later a batch of `owner` reaches `member` through `relay` than directly.
+    pub fn get_detour(&self, [owner, relay, member]: [ValidatorIndex; 3]) -> Duration {
+        (self.get_link_delay(owner, relay) + self.get_link_delay(relay, member))
+            .saturating_sub(self.get_link_delay(owner, member))
     }
 
     /// Returns the other validators among `candidates`: the live ones that are not ignored first,

@@ -5,6 +5,7 @@ use std::time::Duration;
 use kiravale_types::ValidatorIndex;
 
 use super::Validator;
+use crate::flow::Slack;
 use crate::instance::Context;
 use crate::lane::needs_statements;
 use crate::policy::{
@@ -53,7 +54,12 @@ impl Validator {
         let active_voters = env.get_committee().iter_validators().filter(is_active).collect();
         lanes.set_active_voters(env, active_voters);
         switch_policy.observation.sample_peers(env);
-        if self.heartbeat_timers.round_trips_at <= env.get_time() {
+        let is_report_due = self.heartbeat_timers.round_trips_at <= env.get_time();
+        let leader = self.instance.get_summary().leader.unwrap_or(env.slack.leader);
+        if is_report_due || leader != env.slack.leader {
+            env.slack = Slack::new(&env.config, &env.peers, leader);
+        }
+        if is_report_due {
             self.heartbeat_timers.round_trips_at = env.get_time() + ROUND_TRIP_REPORT_INTERVAL;
             env.send(Recipient::All, Message::RoundTrips(env.peers.list_round_trips_ms()));
         }

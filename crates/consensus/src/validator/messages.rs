@@ -3,6 +3,7 @@
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use kiravale_kernel::Verified;
 use kiravale_types::limits::MAX_BATCH_BYTES;
@@ -190,7 +191,12 @@ impl Validator {
                 if *sent_bytes > max_bytes || !self.answer_budget.try_spend(env, peer, byte_count) {
                     break;
                 }
-                env.push_action(Action::SendBatch(Recipient::One(peer), batch.clone(), route));
+                env.push_action(Action::SendBatch(
+                    Recipient::One(peer),
+                    batch.clone(),
+                    route,
+                    Duration::ZERO,
+                ));
             }
         }
     }

@@ -43,6 +43,7 @@ use crate::tls::Identity;
 use crate::uplink::Uplink;
 pub use handshake::PROTOCOL_VERSION;
 use io_thread::IoThread;
+pub use send_queue::Priority;
 use send_queue::SendQueue;
 
 /// A class of traffic. Each has its own connection, so that none delays another.
@@ -357,27 +358,23 @@ impl std::fmt::Debug for Transport {
 impl Outbox<'_> {
     /// Queues `frame` for `peer`.
     pub fn send(&mut self, peer: ValidatorIndex, channel: Channel, frame: Bytes) {
-        self.queue_frame(peer, channel, frame, false);
+        self.send_with_priority(peer, channel, frame, Priority::NORMAL);
     }
 
-    /// Queues `frame` for `peer`, ahead of the ordinary frames of `channel` to any peer.
-    pub fn send_urgent(&mut self, peer: ValidatorIndex, channel: Channel, frame: Bytes) {
-        self.queue_frame(peer, channel, frame, true);
-    }
-
-    fn queue_frame(
+    /// Queues `frame` for `peer`. `priority` ranks it among the frames of `channel` to all peers.
+    pub fn send_with_priority(
         &mut self,
         peer: ValidatorIndex,
         channel: Channel,
         frame: Bytes,
-        is_urgent: bool,
+        priority: Priority,
     ) {
         if let Err(error) = check_frame_size(channel, &frame) {
             tracing::error!(%peer, ?channel, %error, "dropped an outgoing frame");
         } else if self
             .transport
             .find_queue(peer, channel)
-            .is_some_and(|queue| queue.push(frame, is_urgent))
+            .is_some_and(|queue| queue.push(frame, priority))
             && self.pending_peers[channel as usize].insert(peer)
         {
             self.pending_links.push((peer, channel));

@@ -1,6 +1,7 @@
 //! The byte-bounded queue between senders and one connection's writer.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -12,6 +13,20 @@ use super::framing::HEADER_BYTES;
 
 /// Counted for each frame in addition to its length, which bounds a queue of empty frames.
 const FRAME_OVERHEAD_BYTES: usize = 64;
+
+/// When a frame gets the uplink.
+#[derive(Debug, Clone, Copy)]
+pub enum Priority {
+    /// Before every other frame of its channel.
+    Urgent,
+    /// As if it were queued this much later. The frames to one peer keep their order.
+    Slack(Duration),
+}
+
+impl Priority {
+    /// In the order of queueing.
+    pub const NORMAL: Self = Self::Slack(Duration::ZERO);
+}
 
 pub(super) struct SendQueue {
     limit_bytes: usize,
@@ -51,7 +66,7 @@ struct State {
 
 #[derive(Default)]
 struct Frames {
-    /// Each with the time when it was queued.
+    /// Each with the time when it was queued, plus its slack.
     frames: VecDeque<(Bytes, Instant)>,
     /// With the length prefixes.
     wire_bytes: usize,
@@ -85,7 +100,11 @@ impl SendQueue {
 
     /// Returns whether `frame` was queued, in which case the caller must wake the writer. Urgent
     /// frames have a limit of their own, a quarter of the channel's.
-    pub(super) fn push(&self, frame: Bytes, is_urgent: bool) -> bool {
+    pub(super) fn push(&self, frame: Bytes, priority: Priority) -> bool {
+        let (is_urgent, slack) = match priority {
+            Priority::Urgent => (true, Duration::ZERO),
+            Priority::Slack(slack) => (false, slack),
+        };
         let state = &mut *self.state.lock();
         let is_full = match is_urgent {
             true => state.urgent.get_memory_bytes() >= self.limit_bytes / 4,
@@ -94,7 +113,7 @@ impl SendQueue {
         state.is_overflowed |= is_full;
         let is_accepted = state.is_connected && !is_full;
         if is_accepted {
-            state.get_frames(is_urgent).append_frame(frame);
+            state.get_frames(is_urgent).append_frame(frame, slack);
         }
         is_accepted
     }
@@ -110,7 +129,7 @@ impl SendQueue {
                 }
                 // The other half stays free for senders that cannot wait.
                 if state.ordinary.get_memory_bytes() < self.limit_bytes / 2 {
-                    state.ordinary.append_frame(frame);
+                    state.ordinary.append_frame(frame, Duration::ZERO);
                     break;
                 }
             }
@@ -155,7 +174,7 @@ impl OpenQueue<'_> {
         self.0.state.lock().remainder.is_empty()
     }
 
-    /// Returns when the last frame that the writer has started was queued.
+    /// Returns when the last frame that the writer has started was queued, plus its slack.
     pub(super) fn get_last_queue_time(&self) -> Instant {
         self.0.state.lock().last_queue_time.unwrap_or_else(Instant::now)
     }
@@ -243,9 +262,9 @@ impl Frames {
         self.wire_bytes + self.frames.len() * FRAME_OVERHEAD_BYTES
     }
 
-    fn append_frame(&mut self, frame: Bytes) {
+    fn append_frame(&mut self, frame: Bytes, slack: Duration) {
         self.wire_bytes += HEADER_BYTES + frame.len();
-        self.frames.push_back((frame, Instant::now()));
+        self.frames.push_back((frame, Instant::now() + slack));
     }
 
     fn take_frame(&mut self, max_wire_bytes: usize) -> Option<(Bytes, Instant)> {
@@ -266,29 +285,29 @@ mod tests {
         let open_queue = queue.open();
         let frame = Bytes::from(vec![0; 256 << 10]);
         let take_step = || queue.state.lock().take_step();
-        let queued_count = (0..100).filter(|_| queue.push(frame.clone(), false)).count();
+        let queued_count = (0..100).filter(|_| queue.push(frame.clone(), Priority::NORMAL)).count();
         assert_eq!(queued_count, queue.limit_bytes / frame.len());
-        let urgent_count = (0..100).filter(|_| queue.push(frame.clone(), true)).count();
+        let urgent_count = (0..100).filter(|_| queue.push(frame.clone(), Priority::Urgent)).count();
         assert_eq!(urgent_count, queued_count / 4);
         for _ in 0..queued_count + urgent_count {
             assert_eq!(take_step(), Some(WriterStep::WriteFrames));
             open_queue.take_chunk(HEADER_BYTES + frame.len());
-            assert!(!queue.push(Bytes::new(), false));
+            assert!(!queue.push(Bytes::new(), Priority::NORMAL));
         }
         assert_eq!(take_step(), Some(WriterStep::ReportRecovery));
         assert_eq!(take_step(), None);
-        assert!(queue.push(frame, false));
+        assert!(queue.push(frame, Priority::NORMAL));
     }
 
     #[test]
     fn urgent_frame_passes_every_frame_that_has_not_started() {
         let queue = SendQueue::new(Channel::Lane);
         let open_queue = queue.open();
-        queue.push("started".into(), false);
-        queue.push("ordinary".into(), false);
+        queue.push("started".into(), Priority::NORMAL);
+        queue.push("ordinary".into(), Priority::NORMAL);
         assert_eq!(open_queue.take_chunk(9).concat(), b"\x07\0\0\0start");
         assert!(!open_queue.is_urgent());
-        queue.push("urgent".into(), true);
+        queue.push("urgent".into(), Priority::Urgent);
         assert!(open_queue.is_urgent());
         assert_eq!(open_queue.take_chunk(20).concat(), b"ed\x06\0\0\0urgent");
         assert!(!open_queue.is_urgent());
@@ -299,7 +318,7 @@ mod tests {
     fn backlog_omits_what_accumulated_behind_a_full_window() {
         let queue = SendQueue::new(Channel::Lane);
         let open_queue = queue.open();
-        let push_frame = || queue.push(vec![0; 1000 - HEADER_BYTES].into(), false);
+        let push_frame = || queue.push(vec![0; 1000 - HEADER_BYTES].into(), Priority::NORMAL);
         push_frame();
         assert_eq!(queue.get_backlog_bytes(), 1000);
         open_queue.set_window_full(true);

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use kiravale_consensus::{
     Action, Backlogs, Config, Event, Now, Recipient, RecoveredState, Route, Status, Validator,
 };
-use kiravale_network::{Channel, Transport};
+use kiravale_network::{Channel, Priority, Transport};
 use kiravale_types::encoding::encode;
 use tokio::sync::watch;
 
@@ -163,21 +163,29 @@ impl Dispatcher {
 
     fn dispatch_actions(&self, actions: Vec<Action>) {
         let mut outbox = self.transport.create_outbox();
-        let mut send_frame = |recipient, channel, frame: Bytes, is_urgent| match recipient {
+        let mut send_frame = |recipient, channel, frame: Bytes, priority| match recipient {
             Recipient::All => outbox.broadcast(channel, frame),
-            Recipient::One(peer) if is_urgent => outbox.send_urgent(peer, channel, frame),
-            Recipient::One(peer) => outbox.send(peer, channel, frame),
+            Recipient::One(peer) => outbox.send_with_priority(peer, channel, frame, priority),
         };
         let (mut log_commands, mut ledger_commands) = (Vec::new(), Vec::new());
         let (mut unverified_batches, mut is_verification_urgent) = (Vec::new(), false);
         for action in actions {
             match action {
                 Action::Send(recipient, message) => {
-                    send_frame(recipient, Channel::Control, encode(&message).into(), false);
+                    send_frame(
+                        recipient,
+                        Channel::Control,
+                        encode(&message).into(),
+                        Priority::NORMAL,
+                    );
                 }
-                Action::SendBatch(recipient, batch, route) => {
-                    let is_urgent = matches!(route, Route::Answer);
-                    send_frame(recipient, Channel::Lane, route.encode_frame(&batch), is_urgent);
+                Action::SendBatch(recipient, batch, route, slack) => {
+                    let priority = if route == Route::Answer {
+                        Priority::Urgent
+                    } else {
+                        Priority::Slack(slack)
+                    };
+                    send_frame(recipient, Channel::Lane, route.encode_frame(&batch), priority);
                 }
                 Action::Log(record) => log_commands.push(LogCommand::Append(record.encode())),
                 Action::Sync(ticket) => log_commands.push(LogCommand::Sync(ticket)),

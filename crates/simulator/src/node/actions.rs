@@ -109,7 +109,7 @@ impl Node {
                     self.behavior.is_some() || !matches!(message, Message::Vote(_));
                 invariants.check_message(membership, message, &durable)
             }
-            Action::SendBatch(_, batch, _) => invariants.check_batch(membership, batch.get_id()),
+            Action::SendBatch(_, batch, ..) => invariants.check_batch(membership, batch.get_id()),
             Action::Commit(head) => invariants.check_commit(membership, head, &durable),
             Action::Log(Record::State(StateRecord::StateLost))
                 if !self.is_state_lost && !invariants.faulty.contains(self.index) =>
@@ -128,7 +128,7 @@ impl Node {
                 Payload::Message(message),
                 world,
             ),
-            Action::SendBatch(recipient, batch, route) => {
+            Action::SendBatch(recipient, batch, route, _) => {
                 self.send(&process.membership, (recipient, route), Payload::Batch(batch), world)
             }
             Action::Log(record) => {

@@ -144,7 +144,7 @@ impl Process {
                 Action::Send(recipient, message) => {
                     self.send_item(recipient, Item::Message(message.into()), env)
                 }
-                Action::SendBatch(recipient, batch, route) => {
+                Action::SendBatch(recipient, batch, route, _) => {
                     self.send_item(recipient, Item::Batch(batch, route), env)
                 }
                 Action::Log(record) => self.log.append_record(record),
