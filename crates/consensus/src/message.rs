@@ -93,6 +93,8 @@ pub struct Heartbeat {
     pub verifier_round_trip_us: u32,
     /// The round trip within which a quorum answers it (B7).
     pub quorum_round_trip_us: u32,
+    /// The interval that its queueing delay calls for between blocks (F8).
+    pub pacing_interval_ms: u8,
     /// Its wall clock (R5).
     pub wall_clock: Timestamp,
     /// Its monotonic clock.

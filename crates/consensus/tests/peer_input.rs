@@ -297,6 +297,7 @@ fn build_heartbeat(values: [u64; 32]) -> Heartbeat {
         },
         verifier_round_trip_us: values[12] as u32,
         quorum_round_trip_us: values[13] as u32,
+        pacing_interval_ms: values[13] as u8,
         wall_clock: Timestamp(values[14]),
         sent_at_us: values[15],
         echo_us: Some(values[16]),

@@ -73,7 +73,7 @@ impl Bft {
         let timestamp = env.choose_timestamp(parent.header.timestamp);
         let id = chain.tree.start_own_build(env, lanes, &parent, (self.epoch, timestamp), inputs);
         self.build = id.map(|id| OwnBuild { id, parent_view, view });
-        self.propose_at = env.get_time() + env.timing.pacing_interval;
+        self.propose_at = env.get_time() + env.timing.block_interval;
         Ok(())
     }
 

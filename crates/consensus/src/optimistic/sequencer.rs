@@ -54,7 +54,7 @@ impl Sequencer {
             let inputs = BlockInputs { tips, ..BlockInputs::default() };
             self.build =
                 chain.tree.start_own_build(env, lanes, &parent, (epoch, timestamp), inputs);
-            self.propose_at = env.get_time() + env.timing.pacing_interval;
+            self.propose_at = env.get_time() + env.timing.block_interval;
         }
     }
 }

@@ -23,9 +23,12 @@ pub(crate) struct Timing {
     pub verifier_round_trip: Duration,
     /// F5: how long work may stay uncommitted.
     pub commit_timeout: Duration,
-    /// F8: the time between two batches, announcements or proposals. It grows with the queueing
+    /// F8: the time between two batches or announcements. It grows with the queueing
     /// delay, so that saturated processors get fewer and larger messages. No timeout reads it.
     pub pacing_interval: Duration,
+    /// F8: the time between two proposals. A block costs every validator the same, so this is the median
+    /// of their pacing intervals.
+    pub block_interval: Duration,
 }
 
 impl Timing {
@@ -36,6 +39,7 @@ impl Timing {
             verifier_round_trip: MAX_ROUND_TRIP,
             commit_timeout: config.parameters.progress_timeout,
             pacing_interval: config.parameters.min_pacing_interval,
+            block_interval: config.parameters.min_pacing_interval,
         }
     }
 
@@ -67,5 +71,10 @@ impl Timing {
             + PACING_GAIN * queueing_delay.saturating_sub(NORMAL_QUEUEING_DELAY)
             + SATURATED_PACING_GAIN * queueing_delay.saturating_sub(SATURATED_QUEUEING_DELAY);
         self.pacing_interval = ((3 * self.pacing_interval + target) / 4).min(MAX_PACING_INTERVAL);
+        let get_interval = |peer| match peers.get_heartbeat(peer) {
+            Some(heartbeat) => Duration::from_millis(heartbeat.pacing_interval_ms.into()),
+            None => self.pacing_interval,
+        };
+        self.block_interval = compute_median(alive().map(get_interval)).min(MAX_PACING_INTERVAL);
     }
 }

@@ -116,6 +116,7 @@ impl Validator {
             flow,
             verifier_round_trip_us: env.timing.verifier_round_trip.as_micros() as u32,
             quorum_round_trip_us: env.timing.quorum_round_trip.as_micros() as u32,
+            pacing_interval_ms: env.timing.pacing_interval.as_millis() as u8,
             wall_clock: env.now.wall,
             // Peers add the time for which they held it, which a pause here does not shorten.
             sent_at_us: (env.get_time() + env.get_suspended_duration()).as_micros() as u64,
