@@ -1,6 +1,7 @@
 //! The messages and batches between validators, and their classes.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use kiravale_consensus::{Event, Heartbeat, Message, Route};
 use kiravale_types::{Batch, ValidatorIndex, VoteKind};
@@ -11,7 +12,8 @@ use strum::VariantArray;
 #[derive(Clone)]
 pub(super) enum Item {
     Message(Rc<Message>),
-    Batch(Batch, Route),
+    /// With its slack.
+    Batch(Batch, Route, Duration),
 }
 
 /// A class of what validators send.
@@ -53,8 +55,10 @@ impl Item {
     pub(super) fn into_event(self, sender: ValidatorIndex) -> Event {
         match self {
             Self::Message(message) => Event::Message(sender, Rc::unwrap_or_clone(message)),
-            Self::Batch(batch, Route::Relay(header)) => Event::RelayedBatch(sender, batch, header),
-            Self::Batch(batch, _) => Event::Batch(sender, batch),
+            Self::Batch(batch, Route::Relay(header), _) => {
+                Event::RelayedBatch(sender, batch, header)
+            }
+            Self::Batch(batch, _, _) => Event::Batch(sender, batch),
         }
     }
 
@@ -68,8 +72,8 @@ impl Item {
 
     pub(super) fn get_kind(&self, sender: ValidatorIndex) -> Kind {
         let message = match self {
-            Self::Batch(_, Route::Answer) => return Kind::FetchedBatch,
-            Self::Batch(batch, _) if batch.get_id().owner == sender => return Kind::OwnBatch,
+            Self::Batch(_, Route::Answer, _) => return Kind::FetchedBatch,
+            Self::Batch(batch, _, _) if batch.get_id().owner == sender => return Kind::OwnBatch,
             Self::Batch(..) => return Kind::RelayedBatch,
             Self::Message(message) => &**message,
         };

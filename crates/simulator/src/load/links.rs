@@ -49,7 +49,8 @@ pub(super) struct Frame {
 pub(super) enum Content {
     /// The control messages of one round of the core.
     Messages(Vec<Rc<Message>>),
-    Batch(Batch, Route),
+    /// With the time when it is due to be sent.
+    Batch(Batch, Route, Duration),
     /// Asks for the blocks above this height.
     DownloadRequest(usize),
     /// The blocks with these indexes in the ledger.
@@ -67,7 +68,8 @@ pub(super) struct LinkId {
 
 pub(super) struct Links {
     /// By validator: the downlink, then the uplink. Each has three queues per peer, for batches,
-    /// fetched batches and catch-up. Then an uplink has one for replies, and a downlink one per client.
+    /// fetched batches and catch-up, but an uplink has all batches in its first. Then an uplink has one for
+    /// replies, and a downlink one per client.
     links: Vec<[SharedResource<Frame>; 2]>,
     /// By validator: the transmission time of the batches on its uplink.
     batch_backlogs: Vec<Duration>,
@@ -105,6 +107,7 @@ impl Links {
         // An urgent class leaves the batches of all peers a third of the link.
         let urgent_weight = 2 * count as u64;
         let mut uplink_weights = [1, urgent_weight, count.div_ceil(8) as u64].repeat(count);
+        uplink_weights[0] = count as u64;
         uplink_weights.push(urgent_weight);
         Self {
             links: (0..count)
@@ -168,14 +171,19 @@ impl Links {
         }
         let queue_index = match if id.is_uplink { frame.destination } else { frame.source } {
             Endpoint::Validator(peer) => match frame.content {
-                Content::Batch(_, Route::Answer) => 3 * peer.as_usize() + 1,
+                Content::Batch(_, Route::Answer, _) => 3 * peer.as_usize() + 1,
+                Content::Batch(..) if id.is_uplink => 0,
                 Content::Batch(..) => 3 * peer.as_usize(),
                 _ => 3 * peer.as_usize() + 2,
             },
             Endpoint::Client(_) if id.is_uplink => 3 * validator_count,
             Endpoint::Client(client) => 3 * validator_count + client as usize,
         };
-        link.push_item(queue_index, cost, frame, now);
+        let get_rank = |frame: &Frame| match frame.content {
+            Content::Batch(.., due_at) if id.is_uplink => due_at,
+            _ => Duration::ZERO,
+        };
+        link.insert_item(queue_index, (cost, frame), get_rank, now);
         self.schedule_wake_up(id, scheduler);
     }
 

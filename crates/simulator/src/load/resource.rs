@@ -42,6 +42,17 @@ impl<T> SharedResource<T> {
 
     /// Appends `item`, which takes `cost` at full speed, to the queue with `queue_index`.
     pub(super) fn push_item(&mut self, queue_index: usize, cost: Duration, item: T, now: Duration) {
+        self.insert_item(queue_index, (cost, item), |_| (), now);
+    }
+
+    /// The same, but before the waiting items of a higher rank.
+    pub(super) fn insert_item<R: Ord>(
+        &mut self,
+        queue_index: usize,
+        (cost, item): (Duration, T),
+        get_rank: impl Fn(&T) -> R,
+        now: Duration,
+    ) {
         self.advance_time(now);
         if self.queues.len() <= queue_index {
             self.queues.resize_with(queue_index + 1, VecDeque::new);
@@ -49,7 +60,11 @@ impl<T> SharedResource<T> {
         if self.is_idle(queue_index) {
             self.start_service(queue_index, self.service_ns as u64, cost);
         }
-        self.queues[queue_index].push_back((cost, item));
+        let queue = &mut self.queues[queue_index];
+        let waiting = queue.iter().skip(1).rev();
+        let later_count =
+            waiting.take_while(|(_, other)| get_rank(other) > get_rank(&item)).count();
+        queue.insert(queue.len() - later_count, (cost, item));
         self.remaining_ns += cost.as_nanos() as f64;
     }
 

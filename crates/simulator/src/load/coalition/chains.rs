@@ -135,7 +135,7 @@ impl Process {
         env: &mut Environment,
     ) {
         for batch in batches {
-            self.filter_output(peers, &Item::Batch(batch.clone(), route), env);
+            self.filter_output(peers, &Item::Batch(batch.clone(), route, Duration::ZERO), env);
         }
     }
 }

@@ -144,8 +144,8 @@ impl Process {
                 Action::Send(recipient, message) => {
                     self.send_item(recipient, Item::Message(message.into()), env)
                 }
-                Action::SendBatch(recipient, batch, route, _) => {
-                    self.send_item(recipient, Item::Batch(batch, route), env)
+                Action::SendBatch(recipient, batch, route, slack) => {
+                    self.send_item(recipient, Item::Batch(batch, route, slack), env)
                 }
                 Action::Log(record) => self.log.append_record(record),
                 Action::Sync(ticket) => self.log.request_sync(ticket),
@@ -206,7 +206,7 @@ fn compute_signing_time(action: &Action, own_index: ValidatorIndex) -> Duration 
         Action::Log(Record::Batch(batch)) if batch.get_id().owner == own_index => {
             costs::SIGN.compute_time(1, batch.as_bytes().len())
         }
-        Action::SendBatch(_, batch, Route::Relay(_)) if batch.get_id().owner == own_index => {
+        Action::SendBatch(_, batch, Route::Relay(_), _) if batch.get_id().owner == own_index => {
             costs::SIGN.compute_time(1, 0)
         }
         _ => Duration::ZERO,

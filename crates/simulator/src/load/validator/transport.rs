@@ -1,6 +1,7 @@
 //! The transport thread, and the bounded send queue of each peer's lane channel.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use kiravale_consensus::{Event, Message, Recipient};
 use kiravale_types::ValidatorIndex;
@@ -56,7 +57,7 @@ impl Process {
             Item::Message(message) => {
                 borsh::object_length(message).expect("a message has a length")
             }
-            Item::Batch(batch, _) => batch.as_bytes().len(),
+            Item::Batch(batch, ..) => batch.as_bytes().len(),
         };
         let mut sent_count = 0;
         for peer in peers {
@@ -71,9 +72,10 @@ impl Process {
                     env.links.count_traffic("dropped_batch", 1, byte_count);
                     continue;
                 }
-                Item::Batch(batch, route) => {
+                Item::Batch(batch, route, slack) => {
                     queue.undelivered_bytes += byte_count;
-                    let frame = self.build_frame(peer, byte_count, Content::Batch(batch, route));
+                    let content = Content::Batch(batch, route, env.get_now() + slack);
+                    let frame = self.build_frame(peer, byte_count, content);
                     self.transport.batch_frames.push(frame);
                 }
             }
@@ -144,7 +146,9 @@ impl Process {
                     self.receive_item(peer, Item::Message(message), env);
                 }
             }
-            Content::Batch(batch, route) => self.receive_item(peer, Item::Batch(batch, route), env),
+            Content::Batch(batch, route, _) => {
+                self.receive_item(peer, Item::Batch(batch, route, Duration::ZERO), env)
+            }
             Content::DownloadRequest(height) => self.serve_download(peer, height, env),
             Content::Blocks(indexes) => self.import_blocks(indexes, env),
             Content::FromClient(..) | Content::ToClient(..) => {}
