@@ -105,10 +105,11 @@ impl Forwarding {
         self.quotas[owner.as_usize()].granted_rate
     }
 
-    /// Returns how far the forwarded copies are ahead of the spare uplink. Owners avoid a relay by
-    /// its delay, and so leave this one before it must drop a batch.
-    pub fn get_delay(&self, now: Duration) -> Duration {
-        self.total.bucket.get_refill_duration(now)
+    /// Returns the time that the uplink needs for the copies forwarded beyond its spare rate. Owners avoid
+    /// a relay by its delay, and so leave this one before it must drop a batch.
+    pub fn get_delay(&self, env: &Environment) -> Duration {
+        let spare_fraction = self.total.bucket.get_rate() as f64 / env.grants.uplink_rate as f64;
+        self.total.bucket.get_refill_duration(env.get_time()).mul_f64(spare_fraction)
     }
 
     /// Divides the uplink that the own lane leaves, in proportion to each lane's rate above the mean.

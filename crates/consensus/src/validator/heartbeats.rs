@@ -88,8 +88,8 @@ impl Validator {
         let summary = self.instance.get_summary();
         let saturate_rate = |rate: u64| rate.try_into().unwrap_or(u32::MAX);
         let target_height = self.catch_up.get_target_height();
-        let relay_delay = env.get_congestion()
-            + env.backlog.reported.uplink.max(self.forwarding.get_delay(env.get_time()));
+        let relay_delay =
+            env.get_congestion() + env.backlog.reported.uplink.max(self.forwarding.get_delay(env));
         let processed_until =
             env.get_time().saturating_sub(env.backlog.get_backlog(env.get_time()));
         let (received_slot, unprocessed_count) =

@@ -28,8 +28,8 @@ fn busy_lane_sends_few_copies_and_needs_no_fetch() {
     });
 }
 
-/// Each fetch takes a round trip of 200 ms, so the owner sees which peers lacked a batch. `z` is a
-/// relay that the owner has chosen.
+/// Each fetch takes a round trip of 200 ms, so the owner sees which peers lacked a batch. `z` is the
+/// relay that the owner has chosen most often.
 #[test]
 fn relay_that_forwards_nothing_is_avoided() {
     run_with_relays(|script, [owner, ..]| {
@@ -37,16 +37,16 @@ fn relay_that_forwards_nothing_is_avoided() {
         let faults = kiravale_simulator::LinkFaults { added_delay, ..Default::default() };
         script.set_link_faults(&nodes, &nodes, faults);
         script.run_for(Duration::from_secs(12))?;
-        let relay = Rc::new(Cell::new(None));
-        let last_relay = relay.clone();
+        let use_counts = Rc::<[Cell<usize>; VALIDATOR_COUNT]>::default();
+        let counters = use_counts.clone();
         script.set_filter(move |packet| {
             if packet.source == owner && matches!(packet.route, Route::Relay(_)) {
-                last_relay.set(Some(packet.destination));
+                counters[packet.destination].update(|count| count + 1);
             }
             Verdict::Deliver
         });
         send_busy_load(script, owner, 50)?;
-        let z = relay.get().unwrap();
+        let z = script.iter_nodes().max_by_key(|&node| use_counts[node].get()).unwrap();
         let mut request_counts = Vec::new();
         for _ in 0..2 {
             let is_request = move |it: &Packet| {
