@@ -224,6 +224,10 @@ impl<S: Clone> MemberCredits<S> {
         statistics.congested_member_count += usize::from(self.is_congested());
     }
 
+    pub fn is_in_use(&self) -> bool {
+        !self.streams.is_empty() || self.is_congested()
+    }
+
     pub fn is_congested(&self) -> bool {
         self.expiry_check_at.is_some()
     }

@@ -11,6 +11,7 @@ mod pacer;
 mod status;
 mod window;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kiravale_types::ValidatorIndex;
@@ -40,8 +41,8 @@ const OVERLOAD_HOLD_DURATION: Duration = Duration::from_secs(1);
 /// when the lane has room again, and at [`Admission::get_deadline`].
 pub struct Admission<T, S> {
     queue: FairQueue<T>,
-    /// By member.
-    credits: Vec<MemberCredits<S>>,
+    /// Each poll visits all of them, so it holds only the members that use this validator.
+    credits: BTreeMap<ValidatorIndex, MemberCredits<S>>,
     demand: DemandEstimator,
     window: Window,
     input_delay: Duration,
@@ -110,7 +111,7 @@ impl<T, S: Clone> Admission<T, S> {
     pub fn new(own_member: ValidatorIndex, member_count: usize) -> Self {
         Self {
             queue: FairQueue::new(own_member, member_count, MAX_QUEUE_BYTES),
-            credits: (0..member_count).map(|_| MemberCredits::default()).collect(),
+            credits: BTreeMap::new(),
             demand: DemandEstimator::default(),
             window: Window::default(),
             input_delay: Duration::ZERO,
@@ -125,20 +126,24 @@ impl<T, S: Clone> Admission<T, S> {
     pub fn open_stream(&mut self, member: ValidatorIndex, handle: S) -> StreamId {
         let number = self.next_stream_number;
         self.next_stream_number += 1;
-        self.credits[member.as_usize()].open_stream(number, handle, &mut self.notified_streams);
+        self.credits.entry(member).or_default().open_stream(
+            number,
+            handle,
+            &mut self.notified_streams,
+        );
         StreamId { member, number }
     }
 
     /// Releases the credit of `stream`. Its queued requests stay.
     pub fn close_stream(&mut self, stream: StreamId) {
-        self.credits[stream.member.as_usize()].close_stream(stream.number);
+        self.credits.entry(stream.member).or_default().close_stream(stream.number);
     }
 
     /// Counts an upload against its credit, and returns whether the credit covers it. Call it for
     /// every request, also for one that is not queued, and refuse those that it does not cover.
     pub fn record_upload(&mut self, source: Source, byte_count: u64) -> bool {
         let Source::Stream(StreamId { member, number }) = source else { return true };
-        let credits = &mut self.credits[member.as_usize()];
+        let credits = &mut self.credits.entry(member).or_default();
         credits.record_upload(
             number,
             byte_count,
@@ -165,14 +170,16 @@ impl<T, S: Clone> Admission<T, S> {
 
     /// Handles a [`crate::ClientMessage::Demand`].
     pub fn handle_demand(&mut self, stream: StreamId, demand: Demand) {
-        let credits = &mut self.credits[stream.member.as_usize()];
+        let credits = &mut self.credits.entry(stream.member).or_default();
         credits.handle_demand(stream.number, demand, &mut self.notified_streams);
     }
 
     /// Returns the credit that `stream` must be sent, if any. Call it for each reply too: credit
     /// that travels with replies costs no packets.
     pub fn take_credit(&mut self, stream: StreamId) -> Option<Credit> {
-        self.credits[stream.member.as_usize()]
+        self.credits
+            .entry(stream.member)
+            .or_default()
             .take_credit(stream.number, self.window.get_byte_count())
     }
 
@@ -190,7 +197,7 @@ impl<T, S: Clone> Admission<T, S> {
     pub fn poll_output(&mut self, lane: Lane, now: Duration) -> AdmissionOutput<T, S> {
         let delay = self.get_queue_delay(now) + self.input_delay;
         let is_input_delayed = self.input_delay >= OVERLOAD_DELAY;
-        if delay >= OVERLOAD_DELAY || self.credits.iter().any(MemberCredits::is_congested) {
+        if delay >= OVERLOAD_DELAY || self.credits.values().any(MemberCredits::is_congested) {
             self.overloaded_until = now + OVERLOAD_HOLD_DURATION;
         }
         let queued_bytes = self.queue.get_byte_count();
@@ -201,7 +208,8 @@ impl<T, S: Clone> Admission<T, S> {
         self.full_since = lane.is_full.then(|| self.full_since.unwrap_or(now));
         let is_paused = self.full_since.is_some_and(|time| time + MIN_PAUSE_DURATION <= now);
         let mut backlog_bytes = self.queue.get_byte_count();
-        for (member, credits) in (0..).map(ValidatorIndex).zip(&mut self.credits) {
+        self.credits.retain(|_, credits| credits.is_in_use());
+        for (&member, credits) in &mut self.credits {
             let queued_bytes = self.queue.get_credited_bytes(member);
             let window_bytes = self.window.get_byte_count() / self.queue.get_share_divisor(member);
             credits.update_pause_backlog(queued_bytes, is_paused);
@@ -227,7 +235,7 @@ impl<T, S: Clone> Admission<T, S> {
         let refusal_at = self.queue.get_oldest_arrival(Class::Uncredited);
         let deadlines =
             [refusal_at.map(|it| it + MAX_UNCREDITED_DELAY), self.demand.get_deadline()];
-        self.credits.iter().map(MemberCredits::get_deadline).chain(deadlines).flatten().min()
+        self.credits.values().map(MemberCredits::get_deadline).chain(deadlines).flatten().min()
     }
 
     /// Returns whether a request waits for room in the lane.
@@ -251,7 +259,7 @@ impl<T, S: Clone> Admission<T, S> {
             demand_bytes_s: self.demand.get_declared_rate(),
             ..AdmissionStatistics::default()
         };
-        self.credits.iter().for_each(|credits| credits.add_statistics(&mut statistics));
+        self.credits.values().for_each(|credits| credits.add_statistics(&mut statistics));
         statistics
     }
 

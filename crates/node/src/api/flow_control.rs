@@ -1,8 +1,11 @@
 //! The driver of [`Admission`] (F1): one task moves queued requests to the lane as it has room.
 
+use std::future::poll_fn;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
+use futures::FutureExt;
 use kiravale_consensus::Status;
 use kiravale_flow::{
     Admission, AdmissionStatistics, Credit, Demand, Lane, MAX_TRANSIT_BYTES, RefusalCause, Source,
@@ -107,7 +110,9 @@ impl Handlers {
             // The other connections that are ready add their requests to the same poll. The time
             // that they take is the wait of each of them for this thread.
             let yielded_at = Instant::now();
-            tokio::task::yield_now().await;
+            yield_to_ready_tasks().await;
+            // The next poll covers their input.
+            flow.input_signal.notified().now_or_never();
             flow.admission.lock().set_input_delay(yielded_at.elapsed());
         }
     }
@@ -145,4 +150,17 @@ impl Handlers {
         }
         next_poll
     }
+}
+
+/// Tokio's `yield_now` would also poll the sockets, which is a system call per request.
+async fn yield_to_ready_tasks() {
+    let mut has_yielded = false;
+    poll_fn(|context| {
+        if std::mem::replace(&mut has_yielded, true) {
+            return Poll::Ready(());
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await
 }

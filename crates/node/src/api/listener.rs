@@ -16,7 +16,7 @@ use kiravale_proto::STREAM_WINDOW_BYTES;
 use kiravale_proto::v1::ledger_server::Ledger;
 use kiravale_types::Role;
 use parking_lot::Mutex;
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncWrite, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -37,6 +37,8 @@ use crate::data_directory::find_own_descriptor;
 
 /// Four times the largest request, so that an oversized one is rejected without ending its stream.
 pub(super) const MAX_MESSAGE_BYTES: usize = 1 << 20;
+/// About one TLS record. Without a buffer, rustls reads 4 KiB per system call.
+const READ_BUFFER_BYTES: usize = 16 << 10;
 const MAX_HTTP1_HEADER_BYTES: usize = 64 << 10;
 /// An HTTP/1.1 connection is closed if the next request's headers take longer to arrive.
 const HTTP1_IDLE_TIMEOUT: Duration = Duration::from_secs(75);
@@ -66,7 +68,8 @@ pub(super) async fn accept_connections<S: AsyncRead + AsyncWrite + Send + Unpin 
             continue;
         };
         let registration = table.add_connection(address.ip());
-        let handshake = acceptor.accept(wrap_stream(stream));
+        let handshake =
+            acceptor.accept(BufReader::with_capacity(READ_BUFFER_BYTES, wrap_stream(stream)));
         let (services, handlers) = (services.clone(), handlers.clone());
         tasks.spawn(async move {
             let connection = &registration.0;
