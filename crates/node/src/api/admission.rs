@@ -21,6 +21,10 @@ const PENDING_TIMEOUT: Duration = Duration::from_secs(10);
 const SUPERVISION_INTERVAL: Duration = Duration::from_secs(1);
 /// The shortest time between two searches for pending requests while catch-up runs.
 const MIN_SEARCH_INTERVAL: Duration = Duration::from_millis(50);
+/// Up to this demand and these bytes at once, the API thread verifies requests itself. That saves
+/// them the wait for a round of the pool, at several times the cost per signature.
+const MAX_INLINE_DEMAND_BYTES_S: u64 = 2_000_000;
+const MAX_INLINE_BYTES: usize = 16 << 10;
 
 impl Handlers {
     /// Starts the admission of `bytes`, which ends in exactly one decision on `ticket`. `source` is
@@ -70,6 +74,7 @@ impl Handlers {
         self: &Arc<Self>,
         mut admitted: Vec<(Request, Ticket)>,
         permits: OwnedSemaphorePermit,
+        demand_bytes_s: u64,
     ) {
         let (metrics, started_at) = (&self.context.core.metrics, Instant::now());
         let middle_index = admitted.len() / 2;
@@ -90,8 +95,13 @@ impl Handlers {
             is_copy
         };
         let copy_flags: Vec<_> = admitted.iter().map(check_copy).collect();
+        let tokens = admitted.iter().map(|(_, ticket)| &ticket.order_token);
+        let is_inline = demand_bytes_s <= MAX_INLINE_DEMAND_BYTES_S
+            && permits.num_permits() <= MAX_INLINE_BYTES
+            && tokens.clone().all(|token| Arc::weak_count(token) == 0);
+        let tokens: Vec<_> = tokens.filter(|_| !is_inline).map(Arc::downgrade).collect();
         let handlers = self.clone();
-        let handle_results = move |_, results: Vec<Result<(), RequestError>>| {
+        let handle_results = move |results: Vec<Result<(), RequestError>>| {
             let (mut results, mut requests) = (results.into_iter(), Vec::new());
             for ((request, ticket), is_copy) in admitted.into_iter().zip(copy_flags) {
                 match if is_copy { Ok(()) } else { results.next().expect("one per request") } {
@@ -104,9 +114,14 @@ impl Handlers {
             let core = &handlers.context.core;
             core.metrics.stages.record_stage(Stage::IngressVerification, started_at.elapsed());
             core.submit_requests(requests, permits);
+            drop(tokens);
         };
+        if is_inline {
+            let ledger_id = self.context.committee.get_ledger_id();
+            return handle_results(unverified.iter().map(|it| it.verify(ledger_id)).collect());
+        }
         // A full pool drops the callback, and with it the tickets, which then send refusals.
-        let _ = self.context.verification.verify_requests(unverified, handle_results);
+        let _ = self.context.verification.verify_requests(unverified, |_, it| handle_results(it));
     }
 
     /// Answers the requests that arrive by catch-up, and those that time out. It never returns.

@@ -130,12 +130,17 @@ impl Handlers {
         let mut admission = flow.admission.lock();
         let output = admission.poll_output(lane, flow.read_clock());
         let next_poll = (admission.get_deadline(), admission.has_queued_requests());
+        let demand_bytes_s = admission.get_demand_bytes_s();
         drop(admission);
 
         if !output.admitted.is_empty() {
             let byte_count: usize = output.admitted.iter().map(|(it, _)| it.as_bytes().len()).sum();
             let permits = flow.transit_permits.clone().try_acquire_many_owned(byte_count as u32);
-            self.verify_admitted(output.admitted, permits.expect("`free_bytes` leaves room"));
+            self.verify_admitted(
+                output.admitted,
+                permits.expect("`free_bytes` leaves room"),
+                demand_bytes_s,
+            );
         }
         for (_, ticket) in output.refused {
             core.metrics.admission.count_outcome(AdmissionOutcome::QueueTimeout);

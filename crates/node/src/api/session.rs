@@ -34,6 +34,7 @@ pub(super) struct Session {
     /// It holds at most `open_count` decisions, and a credit before each.
     sender: NoticeSender,
     receiver: mpsc::UnboundedReceiver<Notice>,
+    order_token: Arc<()>,
     open_count: usize,
     open_bytes: usize,
 }
@@ -51,6 +52,8 @@ pub(super) struct Ticket {
     pub arrived_at: Instant,
     /// Whether it is a sample of `stage_seconds`.
     pub is_traced: bool,
+    /// Its session's. Each request of that session in the verification pool holds a weak reference.
+    pub order_token: Arc<()>,
     tag: u64,
     byte_count: usize,
     /// `None` once the decision is sent.
@@ -149,6 +152,7 @@ impl Session {
             is_credit_sent: false,
             sender,
             receiver,
+            order_token: Arc::default(),
             open_count: 0,
             open_bytes: 0,
         }
@@ -282,7 +286,14 @@ impl Session {
         self.open_count += 1;
         self.open_bytes += byte_count;
         let sender = Some(self.sender.clone());
-        Ticket { arrived_at: Instant::now(), is_traced: false, tag, byte_count, sender }
+        Ticket {
+            arrived_at: Instant::now(),
+            is_traced: false,
+            order_token: self.order_token.clone(),
+            tag,
+            byte_count,
+            sender,
+        }
     }
 
     async fn read_certificate(

@@ -41,6 +41,30 @@ async fn requests_wait_at_the_client_while_the_lane_is_full() {
     assert_eq!(cluster.get_lane_request_counts(), [20, 0, 0, 0]);
 }
 
+/// The pool verifies the documents, and the API thread could verify the small requests sooner.
+#[tokio::test]
+async fn small_request_does_not_overtake_a_document_of_its_stream() {
+    let cluster = Cluster::start().await;
+    let (client, api) = (cluster.create_client_without_timeout(0), &cluster.validators[0].api);
+    let (release, blocker) = std::sync::mpsc::channel::<()>();
+    let block_pool = move |_, _| _ = blocker.recv();
+    api.get_context()
+        .verification
+        .verify_requests(vec![cluster.sign_request(0, b"a")], block_pool)
+        .unwrap();
+    let mut submissions = Vec::new();
+    for (number, byte_count) in [(1, 20_000), (2, 1)] {
+        submissions
+            .push(client.submit_signed(cluster.sign_request(number.into(), &vec![1; byte_count])));
+        wait_until(|| get_count(&cluster, AdmissionOutcome::Verified) == number).await;
+    }
+    let other_stream = cluster.create_client_without_timeout(0);
+    wait_for(other_stream.submit_signed(cluster.sign_request(3, b"a"))).await.unwrap();
+    drop(release);
+    let outcomes = wait_for(join_all(submissions)).await;
+    assert!(outcomes.into_iter().map(|it| it.unwrap().entry.position.0).eq([1, 2]));
+}
+
 /// The bodies exceed the connection's receive window, so each answer shows that they are read.
 #[tokio::test]
 async fn requests_without_credit_are_drained_unverified_and_get_no_alternatives() {
