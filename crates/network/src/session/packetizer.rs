@@ -26,6 +26,8 @@ const SHARDS_PER_EXTRA_PARITY: usize = 8;
 const MAX_OPEN_PARITY_COUNT: usize = 20;
 /// At this rate the next chunk is due within 25 ms, so it may carry all parity of this one.
 const BUSY_CHUNKS_PER_TICK: u32 = 2;
+/// A longer chunk gets parity at once, also if its link has shown no loss yet.
+const MAX_DEFERRED_SHARD_COUNT: usize = 3;
 /// The weight of the last tick in the mean rate of chunks.
 const RATE_SMOOTHING_FACTOR: f64 = 0.5;
 
@@ -93,7 +95,8 @@ impl Packetizer {
         let free_bytes = if is_busy { shard_bytes.saturating_sub(chunk_bytes) } else { 0 };
         let earlier_parity = self.encoder.take_parity(free_bytes);
         let source_count = self.unprotected_count + shard_count;
-        let may_defer_parity = is_busy && self.unprotected_count == 0;
+        let may_defer_parity =
+            is_busy && self.unprotected_count == 0 && shard_count <= MAX_DEFERRED_SHARD_COUNT;
         let parity_count = match earlier_parity {
             Some(_) => 0,
             None => self.choose_parity_count(source_count).max(usize::from(!may_defer_parity)),

@@ -14,9 +14,11 @@ use reed_solomon_simd::engine::{DefaultEngine, Engine, GF_MODULUS, GfElement, ta
 pub(super) const BLOCK_BYTES: usize = 64;
 /// A decoder keeps at most this many source symbols, and this many bytes of them.
 const MAX_SOURCE_COUNT: u64 = 512;
-const MAX_SOURCE_BYTES: usize = 4 << 20;
+const MAX_SOURCE_BYTES: usize = 2 << 20;
 /// The limit of a decoder's equations, of the unknowns in each, and of its queued parity symbols.
 const MAX_EQUATION_COUNT: usize = 32;
+/// The limit of the equations' count times their greatest length, and so of the work to add one.
+const MAX_EQUATION_BYTES: usize = 256 << 10;
 /// The encoder cycles through this many points, whose multiplication tables stay in the cache.
 const POINT_COUNT: u16 = 64;
 /// Consecutive points have a constant ratio, so consecutive equations form a Vandermonde matrix.
@@ -138,7 +140,11 @@ impl Decoder {
             let queued_starts = self.queued_parity.iter().map(|parity| parity.window.start);
             self.discard_sources(queued_starts.fold(previous.start, u64::min));
         }
-        if self.count_missing(&window) > 0 && self.queued_parity.len() < MAX_EQUATION_COUNT {
+        let window_bytes = (window.end - window.start) as usize * bytes.len();
+        if window_bytes <= MAX_SOURCE_BYTES
+            && self.count_missing(&window) > 0
+            && self.queued_parity.len() < MAX_EQUATION_COUNT
+        {
             let value = FieldVector::new(bytes);
             self.queued_parity.push_back(ParitySymbol { window, point_log, value });
         }
@@ -183,7 +189,8 @@ impl Decoder {
         for number in window.clone() {
             value.multiply_elements(point_log);
             if let Some(symbol) = self.get_source(number) {
-                value.add_bytes(symbol);
+                // Beyond the parity symbol's length, an honest source symbol has only padding.
+                value.add_bytes(&symbol[..symbol.len().min(parity.value.as_bytes().len())]);
             } else {
                 let log = (window.end - 1 - number) * u64::from(point_log) % u64::from(GF_MODULUS);
                 coefficients.insert(number, tables::get_exp_log().exp[log as usize]);
@@ -202,7 +209,9 @@ impl Decoder {
         self.equations.values_mut().for_each(|other| other.eliminate_unknown(number, &equation));
         self.equations.insert(number, equation);
         self.equations.retain(|_, it| it.coefficients.len() <= MAX_EQUATION_COUNT);
-        if self.equations.len() > MAX_EQUATION_COUNT {
+        let lengths = self.equations.values().map(|it| it.value.as_bytes().len());
+        let max_count = MAX_EQUATION_BYTES / lengths.fold(BLOCK_BYTES, usize::max);
+        while self.equations.len() > max_count.min(MAX_EQUATION_COUNT) {
             self.equations.pop_first();
         }
     }
@@ -259,4 +268,35 @@ impl FieldVector {
 /// `element` must not be zero.
 fn get_log(element: GfElement) -> u16 {
     tables::get_exp_log().log[usize::from(element)]
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    #[test]
+    fn inconsistent_symbols_keep_the_decoder_within_its_limits() {
+        let (mut decoder, mut random) = (Decoder::default(), ChaCha8Rng::seed_from_u64(1));
+        for number in (100..2000).chain(u64::MAX - 1000..=u64::MAX) {
+            let number = number - random.random_range(0..50);
+            let bytes = vec![random.random(); 60_000 >> random.random_range(0..16)];
+            match random.random_range(0..5) {
+                0 => _ = decoder.restore_sources(),
+                1 | 2 => decoder.add_source(number, bytes),
+                _ => decoder.add_parity(
+                    number - random.random_range(0..50)..number,
+                    random.random(),
+                    &bytes,
+                ),
+            }
+            let equation_bytes = decoder.equations.values().map(|it| it.value.as_bytes().len());
+            assert!(equation_bytes.sum::<usize>() <= MAX_EQUATION_BYTES);
+            assert!(decoder.equations.len().max(decoder.queued_parity.len()) <= MAX_EQUATION_COUNT);
+            assert!(decoder.sources.iter().map(Vec::len).sum::<usize>() <= MAX_SOURCE_BYTES);
+            assert!(decoder.sources.len() as u64 <= MAX_SOURCE_COUNT);
+        }
+    }
 }
