@@ -106,21 +106,16 @@ impl Packetizer {
 
         let (chunk_bytes, shard_bytes) = (chunk_bytes as u32, shard_bytes as u16);
         let mut remainders: Vec<&[u8]> = parts.iter().rev().map(|part| &part[..]).collect();
-        let mut symbol = Vec::with_capacity(symbol_bytes);
         for index in 0..shard_count as u8 {
-            symbol.clear();
-            symbol.extend(encode(&ShardHeader {
-                sequence,
-                chunk_bytes,
-                shard_bytes,
-                is_unordered,
-                index,
-            }));
-            while symbol.len() < symbol_bytes
+            let header =
+                encode(&ShardHeader { sequence, chunk_bytes, shard_bytes, is_unordered, index });
+            let (mut symbol, mut free_bytes) = (vec![&header[..]], usize::from(shard_bytes));
+            while free_bytes > 0
                 && let Some(part) = remainders.pop()
             {
-                let (head, tail) = part.split_at(part.len().min(symbol_bytes - symbol.len()));
-                symbol.extend_from_slice(head);
+                let (head, tail) = part.split_at(part.len().min(free_bytes));
+                symbol.push(head);
+                free_bytes -= head.len();
                 remainders.extend(Some(tail).filter(|tail| !tail.is_empty()));
             }
             let number = self.encoder.get_next_number();
@@ -129,7 +124,7 @@ impl Packetizer {
             if usize::from(index) + 1 == shard_count {
                 self.write_parity(parity_count, output);
             }
-            self.write_symbols(number, &symbol, earlier_parity.as_ref(), output);
+            self.write_symbols(number, symbol, earlier_parity.as_ref(), output);
         }
     }
 
@@ -155,26 +150,27 @@ impl Packetizer {
         for _ in 0..parity_count {
             let Some(parity) = self.encoder.take_parity(self.max_symbol_bytes) else { return };
             self.counters.add_events(LinkEvent::ParityDatagram, 1);
-            self.write_symbols(parity.window.end, &[], Some(&parity), output);
+            self.write_symbols(parity.window.end, Vec::new(), Some(&parity), output);
         }
     }
 
-    fn write_symbols(
+    /// `body` has the parts of the source symbol.
+    fn write_symbols<'a>(
         &self,
         number: u64,
-        source: &[u8],
-        parity: Option<&ParitySymbol>,
+        mut body: Vec<&'a [u8]>,
+        parity: Option<&'a ParitySymbol>,
         output: &mut Datagrams,
     ) {
         let symbols = SymbolHeader {
             number,
-            source_bytes: source.len() as u16,
+            source_bytes: body.iter().map(|part| part.len() as u16).sum(),
             window_length: parity.map_or(0, |parity| (number - parity.window.start) as u16),
             point_log: parity.map_or(0, |parity| parity.point_log),
         };
-        let parity_bytes = parity.map_or(&[][..], |parity| parity.value.as_bytes());
+        body.extend(parity.map(|parity| parity.value.as_bytes()));
         let header = PacketHeader::Symbols { feedback: self.feedback, symbols };
-        output.append_packet(header, &[source, parity_bytes]);
+        output.append_packet(header, &body);
     }
 }
 

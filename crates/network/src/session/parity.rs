@@ -84,12 +84,13 @@ impl Encoder {
         }
     }
 
-    pub fn add_source(&mut self, symbol: &[u8]) {
+    /// Adds the concatenation of `parts`.
+    pub fn add_source(&mut self, parts: &[&[u8]]) {
         self.next_number += 1;
         for parity in &mut self.open_symbols {
             parity.window.end = self.next_number;
             parity.value.multiply_elements(parity.point_log);
-            parity.value.add_bytes(symbol);
+            parity.value.add_parts(parts);
         }
     }
 
@@ -258,9 +259,16 @@ impl FieldVector {
     }
 
     fn add_bytes(&mut self, bytes: &[u8]) {
-        self.0.resize(self.0.len().max(bytes.len().div_ceil(BLOCK_BYTES)), [0; BLOCK_BYTES]);
-        for (sum, byte) in self.0.as_flattened_mut().iter_mut().zip(bytes) {
-            *sum ^= byte;
+        self.add_parts(&[bytes]);
+    }
+
+    fn add_parts(&mut self, parts: &[&[u8]]) {
+        let length: usize = parts.iter().map(|part| part.len()).sum();
+        self.0.resize(self.0.len().max(length.div_ceil(BLOCK_BYTES)), [0; BLOCK_BYTES]);
+        let mut sums = self.0.as_flattened_mut();
+        for &part in parts {
+            sums.iter_mut().zip(part).for_each(|(sum, byte)| *sum ^= byte);
+            sums = &mut sums[part.len()..];
         }
     }
 }
