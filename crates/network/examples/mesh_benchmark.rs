@@ -48,7 +48,7 @@ struct Arguments {
     delay_ms: f64,
     #[arg(long, default_value_t = 0.0)]
     loss_percent: f64,
-    #[arg(long, default_value_t = 1.0)]
+    #[arg(long, default_value_t = 0.0)]
     loss_burst_length: f64,
 }
 

@@ -242,8 +242,9 @@ impl Transport {
         if let Ok(address) = listener.local_addr() {
             tasks.spawn_on(self.clone().run_endpoint(address), io_runtime);
         }
+        // With a budget, due datagrams would queue behind the links, and TCP would overtake them.
         #[cfg(feature = "fault-injection")]
-        tasks.spawn_on(self.clone().run_delay_queues(), io_runtime);
+        tasks.spawn_on(tokio::task::unconstrained(self.clone().run_delay_queues()), io_runtime);
         tokio::select! {
             () = listener::accept_peers(self, listener, &identity, routes, io_runtime) => {}
             // A task ends only by a panic, or by cancellation when the runtime shuts down.
