@@ -36,20 +36,28 @@ impl Client {
         request_ids: &[RequestId],
         end: Position,
     ) -> Result<Vec<Option<RequestOrigin>>, Error> {
-        let (reader, mut origins) = (self.get_reader(), Vec::new());
+        self.get_reader().find_requests(request_ids, end).await
+    }
+}
+
+impl Reader {
+    pub async fn find_requests(
+        &self,
+        request_ids: &[RequestId],
+        end: Position,
+    ) -> Result<Page, Error> {
+        let mut origins = Vec::new();
         while let Some(ids) = request_ids[origins.len()..].chunks(MAX_LOOKUP_ID_COUNT).next() {
             let message = v1::FindRequestsRequest {
                 request_ids: ids.iter().flat_map(|id| id.0).collect(),
                 end_position: end.0,
             };
-            let page = reader.read_within_one_set(|| reader.find_agreed_page(&message)).await?;
+            let page = self.read_within_one_set(|| self.find_agreed_page(&message)).await?;
             origins.extend(page);
         }
         Ok(origins)
     }
-}
 
-impl Reader {
     /// A failed, slow or differing call starts another, to a further validator.
     async fn find_agreed_page(&self, message: &v1::FindRequestsRequest) -> Result<Page, Error> {
         let identity = &self.pool.identity;

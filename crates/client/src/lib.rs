@@ -26,6 +26,7 @@ mod connection;
 mod consortium;
 mod error;
 mod evidence;
+mod expiry;
 mod false_reads;
 mod follower;
 mod governance;

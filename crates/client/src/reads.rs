@@ -11,7 +11,7 @@ use kiravale_types::{
     CertifiedHead, CommitCertificate, Height, Position, RequestKey, Timestamp, ValidatorIndex,
 };
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+use tokio::time::{sleep, timeout};
 
 use crate::false_reads::report_omission;
 use crate::validator_client::ConnectionPool;
@@ -34,9 +34,6 @@ pub(crate) struct Reader {
     quorum_clients: Mutex<Vec<ValidatorClient>>,
     /// The order of the others. It is random but fixed, so concurrent reads share connections.
     fallback_order: RandomState,
-    /// The latest certified timestamp that [`Self::wait_for_expiry`] has seen. Its lock lets only
-    /// one expired request poll.
-    ledger_time: tokio::sync::Mutex<Timestamp>,
     /// The height of the last linearizable read. No later read returns a lower head.
     min_height: Mutex<Height>,
 }
@@ -54,7 +51,6 @@ impl Reader {
             absence_reporters: Mutex::default(),
             quorum_clients: Mutex::default(),
             fallback_order: RandomState::new(),
-            ledger_time: tokio::sync::Mutex::new(Timestamp(0)),
             min_height: Mutex::default(),
             pool,
         }
@@ -232,35 +228,6 @@ impl Reader {
             join_all(reports).await;
         }
         Ok(outcome)
-    }
-
-    /// Waits until `key` is recorded or a head later than `expires_at` is certified (R3).
-    ///
-    /// It asks one validator per timeout. Without a quorum no validator has such a head, and
-    /// [`Self::get_outcome`] would connect to all of them on every attempt.
-    pub async fn wait_for_expiry(&self, key: RequestKey, expires_at: Timestamp) {
-        let mut ledger_time = self.ledger_time.lock().await;
-        let mut validators = self.order_validators().into_iter().cycle();
-        while *ledger_time <= expires_at
-            && let Some(validator) = validators.next()
-        {
-            let client = self.pool.select_validator(validator);
-            let deadline = Instant::now() + self.pool.identity.config.response_timeout;
-            match timeout_at(deadline, client.query_outcome(key, Some(expires_at))).await {
-                Ok(Ok((RequestOutcome::Committed(_), _))) => {}
-                Ok(Ok((RequestOutcome::Absent(Some(head)), _)))
-                    if head.header.timestamp > expires_at =>
-                {
-                    *ledger_time = head.header.timestamp;
-                }
-                _ => {
-                    sleep_until(deadline).await;
-                    continue;
-                }
-            }
-            *self.preferred.lock() = client;
-            break;
-        }
     }
 
     /// Keeps the connections of `reporters`, f + 1 validators that have answered, for the next read.

@@ -17,15 +17,14 @@ use kiravale_flow::{
 use kiravale_proto::v1;
 use kiravale_types::{CommitCertificate, Committee, Request, Timestamp, ValidatorIndex};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 
+use crate::expiry::ExpiryResolver;
 use crate::reads::Reader;
 use crate::status_reports::query_report;
 use crate::token_refusals::TokenRefusals;
-use crate::verifier::{SubmitReply, check_content};
-use crate::{Error, RefusalReason, RejectionReason, RequestOutcome, ValidatorClient};
-
-const EXPIRY_RETRY_DELAY: Duration = Duration::from_secs(1);
+use crate::verifier::SubmitReply;
+use crate::{Error, RefusalReason, RejectionReason, ValidatorClient};
 
 /// One submission.
 pub(crate) struct Job {
@@ -51,6 +50,7 @@ pub(crate) struct SubmissionTask {
     /// For each validator, the latest `expires_at` that it has called expired.
     expiry_claims: BTreeMap<ValidatorIndex, Timestamp>,
     streams: BTreeMap<ValidatorIndex, SubmitStream>,
+    expiry_resolver: Arc<ExpiryResolver>,
     expiry_queries: Queries,
     status_queries: Queries,
 }
@@ -109,6 +109,7 @@ impl SubmissionTask {
             clock_origin: Instant::now(),
             set_number: committee.get_number(),
             home,
+            expiry_resolver: ExpiryResolver::new(reader.clone()).into(),
             reader,
             token_refusals: TokenRefusals::default(),
             expiry_claims: BTreeMap::new(),
@@ -335,7 +336,7 @@ impl SubmissionTask {
             }
             Action::QueryOutcome { tag } => {
                 let outcome =
-                    resolve_expired_request(self.reader.clone(), self.get_request(tag).clone());
+                    self.expiry_resolver.clone().resolve_request(self.get_request(tag).clone());
                 let event = outcome.map(move |outcome| Event::ExpiryResolved(tag, outcome));
                 self.expiry_queries.push(event.boxed());
             }
@@ -366,24 +367,4 @@ fn decode_refusal(reason: RefusalReason) -> RefusalCause {
 async fn query_status(client: ValidatorClient, is_home: bool) -> Option<StatusReport> {
     let cache = &client.0.identity.consortium.status_reports;
     if is_home { query_report(&client).await.ok() } else { cache.get_report(&client).await.ok() }
-}
-
-/// Waits for a certificate, or for f + 1 reports of absence after `expires_at` (R3).
-async fn resolve_expired_request(
-    reader: Arc<Reader>,
-    request: Request,
-) -> Result<CommitCertificate, Error> {
-    reader.wait_for_expiry(request.get_key(), request.get_expires_at()).await;
-    loop {
-        match reader.get_outcome(request.get_key(), Some(request.get_expires_at())).await {
-            Ok(RequestOutcome::Committed(certificate)) => {
-                return check_content(&request, certificate);
-            }
-            Ok(RequestOutcome::Absent(head)) => {
-                let ledger_time = head.map_or(Timestamp(0), |head| head.header.timestamp);
-                return Err(Error::new_expired(request.get_expires_at(), ledger_time));
-            }
-            Err(_) => sleep(EXPIRY_RETRY_DELAY.mul_f32(rand::random_range(1.0..1.25))).await,
-        }
-    }
 }

@@ -38,7 +38,7 @@ use crate::{ClientMessage, Credit, Demand, Reply, StatusReport};
 const IDLE_STREAM_TIMEOUT: Duration = Duration::from_secs(40);
 const MAX_TIMEOUT_EXPONENT: u32 = 3;
 /// The most expired requests whose outcomes are queried at once.
-const MAX_EXPIRY_QUERY_COUNT: usize = 32;
+const MAX_EXPIRY_QUERY_COUNT: usize = 1024;
 
 /// The settings of a [`Submitter`].
 #[derive(Debug, Clone, Copy)]

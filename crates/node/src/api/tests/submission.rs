@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures::future::{join_all, try_join_all};
 use kiravale_client::{ClientConfig, Error, Record, RefusalReason, RejectionReason};
 use kiravale_consensus::Phase;
 use kiravale_types::fixtures::TestConsortium;
@@ -180,6 +181,34 @@ async fn expiry_is_reported_only_at_a_later_certified_head() {
     assert!(matches!(wait_for(submission).await, Err(Error::Expired)));
     let header = cluster.ledger.get_head().unwrap().header;
     assert!(header.timestamp > expires_at && header.entry_count == 0);
+}
+
+#[tokio::test]
+async fn recorded_requests_among_many_expired_ones_get_their_certificates() {
+    let cluster = Cluster::start().await;
+    let is_recorded = |number: &u128| number.is_multiple_of(7);
+    let client = cluster.create_client(0);
+    let requests = (0..200).filter(is_recorded).map(|number| cluster.sign_request(number, b"a"));
+    wait_for(try_join_all(requests.map(|request| client.submit_signed(request)))).await.unwrap();
+    // During an outage the SDK stops sending expired requests, and later looks them all up.
+    let set_phase = |phase| {
+        cluster.validators.iter().for_each(|it| it.update_status(|status| status.phase = phase))
+    };
+    set_phase(Phase::Starting);
+    let end_outage = async {
+        tokio::time::sleep(2 * build_config().response_timeout).await;
+        set_phase(Phase::Voting);
+    };
+    let submit_expired = |number| {
+        let content = TestConsortium::build_content(number, b"a");
+        let content = RequestContent { expires_at: Timestamp(1), ..content };
+        client.submit_signed(cluster.fixture.sign_request(0, &content))
+    };
+    let (outcomes, ()) = tokio::join!(wait_for(join_all((0..200).map(submit_expired))), end_outage);
+    for (number, outcome) in (0..).zip(outcomes) {
+        assert!(matches!(outcome, Ok(_) | Err(Error::Expired)), "request {number}: {outcome:?}");
+        assert_eq!(outcome.is_ok(), is_recorded(&number), "request {number}");
+    }
 }
 
 #[tokio::test]

@@ -1,0 +1,131 @@
+//! Decides the outcome of expired requests (R3). After a long outage every client has many, so one
+//! look-up covers all that wait for it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kiravale_types::{
+    CommitCertificate, Header, Position, Request, RequestId, RequestKey, Timestamp,
+};
+use tokio::sync::{Mutex, Semaphore, oneshot};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+
+use crate::reads::Reader;
+use crate::verifier::check_content;
+use crate::{Error, RequestOutcome};
+
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// The most look-ups of single requests in progress. Each asks at least f + 1 validators.
+const MAX_SINGLE_LOOKUP_COUNT: usize = 32;
+
+pub(crate) struct ExpiryResolver {
+    reader: Arc<Reader>,
+    /// The latest certified header that has been seen. Its lock lets only one request poll.
+    latest_header: Mutex<Option<Header>>,
+    /// The requests that wait for the next bulk look-up.
+    queries: parking_lot::Mutex<Vec<AbsenceQuery>>,
+    /// Held during a bulk look-up.
+    bulk_lookup_lock: Mutex<()>,
+    single_lookup_permits: Semaphore,
+}
+
+struct AbsenceQuery {
+    request_id: RequestId,
+    /// The request cannot be recorded at or after this position.
+    end: Position,
+    is_absent: oneshot::Sender<bool>,
+}
+
+impl ExpiryResolver {
+    pub fn new(reader: Arc<Reader>) -> Self {
+        Self {
+            reader,
+            latest_header: Mutex::default(),
+            queries: Default::default(),
+            bulk_lookup_lock: Mutex::default(),
+            single_lookup_permits: Semaphore::new(MAX_SINGLE_LOOKUP_COUNT),
+        }
+    }
+
+    /// Waits for a certificate, or for f + 1 reports of absence after `expires_at`.
+    pub async fn resolve_request(
+        self: Arc<Self>,
+        request: Request,
+    ) -> Result<CommitCertificate, Error> {
+        let (key, expires_at) = (request.get_key(), request.get_expires_at());
+        if let Some(header) = self.wait_for_expiry(key, expires_at).await
+            // A bulk look-up finds only the requests of the caller's member.
+            && key.client == self.reader.pool.identity.signer.get_public_key()
+            && self.prove_absence(key.request_id, Position(header.entry_count)).await
+        {
+            return Err(Error::new_expired(expires_at, header.timestamp));
+        }
+        let _permit = self.single_lookup_permits.acquire().await;
+        loop {
+            match self.reader.get_outcome(key, Some(expires_at)).await {
+                Ok(RequestOutcome::Committed(certificate)) => {
+                    return check_content(&request, certificate);
+                }
+                Ok(RequestOutcome::Absent(head)) => {
+                    let ledger_time = head.map_or(Timestamp(0), |head| head.header.timestamp);
+                    return Err(Error::new_expired(expires_at, ledger_time));
+                }
+                Err(_) => sleep(RETRY_DELAY.mul_f32(rand::random_range(1.0..1.25))).await,
+            }
+        }
+    }
+
+    /// Returns a certified header later than `expires_at`, or `None` once `key` is recorded.
+    ///
+    /// It asks one validator per timeout. Without a quorum no validator has such a header, and
+    /// [`Reader::get_outcome`] would connect to all of them on every attempt.
+    async fn wait_for_expiry(&self, key: RequestKey, expires_at: Timestamp) -> Option<Header> {
+        let (reader, mut latest_header) = (&self.reader, self.latest_header.lock().await);
+        if latest_header.is_some_and(|header| header.timestamp > expires_at) {
+            return *latest_header;
+        }
+        let mut validators = reader.order_validators().into_iter().cycle();
+        loop {
+            let client = reader.pool.select_validator(validators.next()?);
+            let deadline = Instant::now() + reader.pool.identity.config.response_timeout;
+            let header =
+                match timeout_at(deadline, client.query_outcome(key, Some(expires_at))).await {
+                    Ok(Ok((RequestOutcome::Committed(_), _))) => None,
+                    Ok(Ok((RequestOutcome::Absent(Some(head)), _)))
+                        if head.header.timestamp > expires_at =>
+                    {
+                        Some(*latest_header.insert(head.header))
+                    }
+                    _ => {
+                        sleep_until(deadline).await;
+                        continue;
+                    }
+                };
+            *reader.preferred.lock() = client;
+            return header;
+        }
+    }
+
+    /// Returns whether f + 1 validators agree that no entry before `end` has `request_id`.
+    async fn prove_absence(&self, request_id: RequestId, end: Position) -> bool {
+        let (is_absent, mut receiver) = oneshot::channel();
+        self.queries.lock().push(AbsenceQuery { request_id, end, is_absent });
+        tokio::select! {
+            biased;
+            result = &mut receiver => return result == Ok(true),
+            _guard = self.bulk_lookup_lock.lock() => self.answer_queries().await,
+        }
+        receiver.await == Ok(true)
+    }
+
+    /// Answers every waiting query, or drops them all if the look-up fails.
+    async fn answer_queries(&self) {
+        let queries = std::mem::take(&mut *self.queries.lock());
+        let ids: Vec<_> = queries.iter().map(|query| query.request_id).collect();
+        let end = queries.iter().map(|query| query.end).max().unwrap_or_default();
+        let origins = self.reader.find_requests(&ids, end).await.unwrap_or_default();
+        for (query, origin) in queries.into_iter().zip(origins) {
+            let _ = query.is_absent.send(origin.is_none());
+        }
+    }
+}
