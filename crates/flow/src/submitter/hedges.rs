@@ -303,7 +303,10 @@ impl<T: PendingRequest> Submitter<T> {
         }
         // A lane that is merely too slow for this client keeps what it has admitted.
         if self.holds_older_request(suspicion) {
-            self.abandon_validator(suspect, now);
+            self.queue.requeue_validator(suspect);
+        }
+        if suspect == self.config.home {
+            self.router.record_late_home(now);
         } else {
             self.router.record_fault(suspect, now);
         }

@@ -20,6 +20,9 @@ const REFUSAL_PAUSE: RangeInclusive<Duration> = Duration::from_millis(150)..=Dur
 const CHANGE_INTERVAL: Duration = Duration::from_secs(3);
 /// How long a validator is avoided after a fault.
 const FAULT_AVOIDANCE: RangeInclusive<Duration> = Duration::from_secs(4)..=Duration::from_secs(64);
+/// The same for a home validator that is late, but not silent.
+const LATE_HOME_AVOIDANCE: RangeInclusive<Duration> =
+    Duration::from_secs(1)..=Duration::from_secs(64);
 /// The same after a refusal. It bounds the effect of a hint's delay.
 const REFUSAL_AVOIDANCE: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(8);
 
@@ -59,6 +62,12 @@ impl Router {
     /// Records that `validator` was unreachable, silent or wrong.
     pub fn record_fault(&mut self, validator: ValidatorIndex, now: Duration) {
         self.avoid_validator(validator, FAULT_AVOIDANCE, now);
+    }
+
+    /// Records that the home validator is late, as with a backlog after a mode switch. The client
+    /// returns before its requests are late elsewhere, because any other validator may be faulty.
+    pub fn record_late_home(&mut self, now: Duration) {
+        self.avoid_validator(self.home, LATE_HOME_AVOIDANCE, now);
     }
 
     pub fn record_refusal(

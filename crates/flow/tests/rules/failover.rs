@@ -94,6 +94,24 @@ fn overload_does_not_keep_requests_from_a_home_validator_that_has_recovered() {
     }
 }
 
+/// Any other validator may be faulty, and hold the requests for several timeouts.
+#[test]
+fn client_that_left_a_late_home_validator_returns_within_one_timeout() {
+    let mut model = Model::new(4, LANE_RATE, vec![0]);
+    model.validators[0].behavior = Behavior::DropRequests;
+    let count_foreign_uploads =
+        |model: &Model| model.get_upload_count() - model.validators[0].upload_count;
+    while count_foreign_uploads(&model) < 10 {
+        model.run_load(100, 200, 700);
+    }
+    model.validators[0].behavior = Behavior::Honest;
+    model.run_load(1900, 200, 700);
+    let foreign_count = count_foreign_uploads(&model);
+    model.run_load(1000, 200, 700);
+    model.drain_requests();
+    assert_eq!(count_foreign_uploads(&model), foreign_count);
+}
+
 #[test]
 fn stall_moves_no_client_and_its_hedges_stay_within_the_budget() {
     let mut model = Model::new(4, LANE_RATE, vec![0; 10]);
