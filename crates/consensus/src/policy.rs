@@ -81,8 +81,6 @@ pub const RECEIVE_BURST: Duration = ms(750);
 
 /// The queue before the lane, as a time at the lane's rate.
 pub const QUEUE_DURATION: Duration = ms(100);
-/// The uncommitted batches, as a time at the lane's rate. It covers a mode switch.
-pub const WINDOW_DURATION: Duration = ms(2000);
 /// The most uncommitted batches.
 pub const WINDOW_BATCH_COUNT: usize = 512;
 /// A batch is full when a copy for each peer would occupy the uplink for this long.
@@ -121,6 +119,8 @@ pub const RELAY_BURST: Duration = ms(100);
 pub const RELAY_QUOTA_DECAY: f64 = 0.93;
 /// A batch is lost if it reaches a peer this much later than its route explains.
 pub const RELAY_LOSS_DELAY: Duration = ms(100);
+/// How long an owner remembers the routes of a batch.
+pub const ROUTE_LIFETIME: Duration = ms(2000);
 /// How long a relay is avoided for the peer that lost a batch.
 pub const RELAY_PENALTY_DURATION: Duration = ms(10_000);
 

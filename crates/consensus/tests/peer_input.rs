@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use kiravale_consensus::{
     Action, Announcement, BftProposal, Config, Event, FetchItem, FlowReport, Heartbeat, Message,
-    Now, Parameters, Record, RecoveredState, RelayHeader, StateRecord, Validator,
+    Now, Parameters, Recipient, Record, RecoveredState, RelayHeader, StateRecord, Validator,
 };
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::limits::DEFAULT_LANE_QUOTA_BYTES;
@@ -103,6 +103,21 @@ fn fetches_of_one_or_f_peers_get_up_to_half_of_a_slow_uplink() {
         let sent_bytes: usize = actions.map(get_sent_bytes).sum();
         assert!((250_000..500_000).contains(&sent_bytes), "sent_bytes is {sent_bytes}");
     }
+}
+
+/// The other holders are nearer, and may be the faulty relays that dropped the batch.
+#[test]
+fn owner_is_the_second_holder_that_is_asked() {
+    let mut core = Core::start(TestConsortium::new(31, 0), None, Vec::new());
+    let id = *sign_chain(&core.consortium, 1, 1)[0].get_id();
+    let message = Message::Announcements(vec![Announcement { id, is_verified: false }]);
+    let events = (1..=11).map(|peer| Event::Message(ValidatorIndex(peer), message.clone()));
+    let get_holder = |action| match action {
+        Action::Send(Recipient::One(holder), Message::Fetch(_)) => Some(holder),
+        _ => None,
+    };
+    let mut holders = (0..100).flat_map(|_| core.run_step(events.clone())).filter_map(get_holder);
+    assert_eq!(holders.position(|holder| holder == OWNER), Some(1));
 }
 
 #[test]

@@ -5,7 +5,9 @@ use std::time::Duration;
 use kiravale_types::{ValidatorIndex, ValidatorSet};
 
 use crate::peers::Peers;
-use crate::policy::{CHAIN_FAN_OUT, FETCH_MARGIN, HOLDER_PENALTY_DECAY_FACTOR, MAX_ROUND_TRIP};
+use crate::policy::{
+    CHAIN_FAN_OUT, FETCH_MARGIN, HOLDER_PENALTY_DECAY_FACTOR, MAX_ROUND_TRIP, OWNER_FETCH_DELAY,
+};
 use crate::{Config, FetchItem};
 
 pub(crate) struct HolderSelector {
@@ -47,21 +49,22 @@ impl HolderSelector {
         request_count: u32,
         now: Duration,
     ) -> Vec<ValidatorIndex> {
-        // A batch is late because its owner is faulty, or because that uplink is full. An honest leader
-        // holds all that it proposes.
-        let (first, last, fan_out) = match item {
-            FetchItem::Batch(id) => (None, Some(id.owner), 1),
-            FetchItem::Chain(id, _) => {
-                (self.leader.filter(|_| request_count > 0), Some(id.owner), CHAIN_FAN_OUT)
-            }
+        let (owner, leader, fan_out) = match item {
+            FetchItem::Batch(id) => (Some(id.owner), None, 1),
+            FetchItem::Chain(id, _) => (Some(id.owner), self.leader, CHAIN_FAN_OUT),
             _ => (None, None, self.weak_quorum),
         };
         let mut holders = peers.sort_by_distance(candidates);
         holders.sort_by_key(|&holder| {
-            let penalty = self.get_penalty(holder, now);
+            let (penalty, is_owner) = (self.get_penalty(holder, now), Some(holder) == owner);
             let is_usable = peers.get_alive().contains(holder) && !peers.is_ignored(holder);
-            let is_first = Some(holder) == first && penalty.is_zero();
-            (!is_usable, !is_first, Some(holder) == last, peers.get_round_trip(holder) + penalty)
+            // An honest leader or owner may be the only honest holder.
+            let is_source = ((is_owner || Some(holder) == leader) && penalty.is_zero())
+                || (is_owner && request_count > 1);
+            // A batch is often late because its owner's uplink is full.
+            let distance =
+                peers.get_round_trip(holder) + penalty + OWNER_FETCH_DELAY * u32::from(is_owner);
+            (!is_usable, !(is_source && request_count > 0), distance)
         });
         holders.truncate(if request_count < 2 { 1 } else { fan_out });
         holders

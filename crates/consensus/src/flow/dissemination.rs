@@ -11,7 +11,7 @@ use super::relay_groups::{Group, select_groups};
 use crate::environment::Environment;
 use crate::policy::{
     COPY_BURST, COPY_FRACTION, HIDDEN_DETOUR, MIN_COPY_COUNT, MIN_RELAYED_SLACK, RELAY_BURST,
-    RELAY_GROUP_SIZE, RELAY_LOSS_DELAY, RELAY_PENALTY_DURATION, WINDOW_DURATION,
+    RELAY_GROUP_SIZE, RELAY_LOSS_DELAY, RELAY_PENALTY_DURATION, ROUTE_LIFETIME,
 };
 use crate::{Action, Heartbeat, Recipient};
 
@@ -48,7 +48,7 @@ impl Dissemination {
         let now = env.get_time();
         self.copy_budget.set_rate(get_copy_rate(env), now);
         self.penalties.retain(|_, until| now < *until);
-        self.deliveries.retain(|delivery| now < delivery.sent_at + WINDOW_DURATION);
+        self.deliveries.retain(|delivery| now < delivery.sent_at + ROUTE_LIFETIME);
     }
 
     /// A batch that left at the time of the heartbeat's echo would have arrived just as `peer` sent
@@ -140,6 +140,13 @@ impl Dissemination {
                 peers.get_flow_report(relay).map_or(0, |it| it.relay_delay_ms.into()),
             )
         };
+        // A peer reveals one lost batch at a time, so each report counts a little for all. f false
+        // ones count as much as one for the peer itself.
+        let mut shared_penalties = vec![Duration::ZERO; slacks.len()];
+        for (relay, _) in self.penalties.keys() {
+            shared_penalties[relay.as_usize()] +=
+                RELAY_LOSS_DELAY / env.get_committee().get_fault_limit() as u32;
+        }
         let get_detour = |relay, member| {
             let is_penalized = self.penalties.contains_key(&(relay, member));
             // A slow relay is worth using only where a detour would be.
@@ -148,6 +155,7 @@ impl Dissemination {
             (peers.get_detour([own_index, relay, member]) + excess_delay)
                 .saturating_sub(slacks[member.as_usize()] / 2)
                 + RELAY_LOSS_DELAY * u32::from(is_penalized)
+                + shared_penalties[relay.as_usize()]
         };
         // A relay near the owner is no detour for anyone, and is saved for those with no other.
         let get_round_trip = |peer| peers.get_unloaded_round_trip(peer);

@@ -44,6 +44,20 @@ fn announced_chains_do_not_delay_honest_lanes() {
     require_no_stall("announced_chains");
 }
 
+/// F7.
+#[test]
+fn batches_that_every_relay_is_asked_to_forward_reach_a_recipient_about_once() {
+    let (workload, strategy) = (read_workload("search/seven"), read_strategy("relayed_chains"));
+    let report = run_to_completion(&workload, &LoadSettings::default(), Some(&strategy));
+    assert_no_stall(&report);
+    let [sent_mbit_s, relayed_mbit_s] =
+        ["own_batch", "relayed_batch"].map(|kind| report.total.traffic[kind][1]);
+    assert!(
+        relayed_mbit_s < sent_mbit_s / 2.0,
+        "relayed_mbit_s is {relayed_mbit_s}, sent_mbit_s is {sent_mbit_s}"
+    );
+}
+
 fn require_no_stall(strategy_name: &str) {
     let (workload, strategy) = (read_workload("search/seven"), read_strategy(strategy_name));
     assert_no_stall(&run_to_completion(&workload, &LoadSettings::default(), Some(&strategy)));

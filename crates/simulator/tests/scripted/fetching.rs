@@ -1,11 +1,13 @@
 //! L3: a validator that a quorum needs must recover missed data in few round trips.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kiravale_consensus::{Announcement, FetchItem, Message};
-use kiravale_simulator::{LinkFaults, NodeId, Packet};
+use kiravale_consensus::{Announcement, FetchItem, Message, Route};
+use kiravale_simulator::{LinkFaults, NodeId, Packet, Verdict};
 use kiravale_types::VoteKind::Finalize;
 use kiravale_types::{Batch, View};
 
@@ -86,6 +88,34 @@ fn holder_that_does_not_answer_is_passed_over() {
         let fetches = script.get_held_packets().iter().filter(|packet| packet.source == a);
         let fetch_count = fetches.count();
         assert!((1..=3).contains(&fetch_count), "fetch_count is {fetch_count}");
+        Ok(())
+    });
+}
+
+/// F6: the quorum needs `a`, because `z` does not vote, and `z` never sends `a` its batches.
+#[test]
+fn block_does_not_wait_for_a_lane_that_a_needed_voter_fetches() {
+    run_bft(|script| {
+        let [a, _, z, _] = script.assign_roles();
+        let answer_count = Rc::new(Cell::new(0));
+        let counter = answer_count.clone();
+        script.set_filter(move |packet| {
+            counter.update(|count| count + usize::from(packet.route == Route::Answer));
+            let is_batch_for_a = packet.get_message().is_none() && packet.destination == a;
+            let is_dropped = packet.source == z && (is_batch_for_a || packet.get_vote().is_some());
+            if is_dropped { Verdict::Drop } else { Verdict::Deliver }
+        });
+        let mut answer_counts = Vec::new();
+        for _ in 0..2 {
+            for _ in 0..20 {
+                script.submit_new_request(z);
+                script.run_for_ms(50)?;
+            }
+            script.require_commit(&[z], Duration::from_secs(1))?;
+            answer_counts.push(answer_count.take());
+        }
+        assert!(answer_counts[0] > 0 && answer_counts[1] == 0, "{answer_counts:?}");
+        assert_eq!(script.count_branch("view_nullified"), 0);
         Ok(())
     });
 }
