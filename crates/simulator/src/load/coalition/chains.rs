@@ -90,8 +90,9 @@ impl Process {
         }
         let key = env.consortium.validator_keys[actor.validator.as_usize()].clone().into();
         for relay in targets.iter() {
-            let recipients =
-                env.coalition.honest.iter().copied().filter(|&it| it != relay).collect();
+            let mut recipients =
+                env.coalition.select_targets(chain.relay_recipients, actor, number.into());
+            recipients.remove(relay);
             for batch in batches.chunks(1) {
                 let assignment = RelayAssignment { batch: *batch[0].get_id(), relay, recipients };
                 let sign_header =

@@ -114,7 +114,7 @@ impl Mutator {
             Effect::Claim(claim) => *claim = self.draw_claim(),
             Effect::Chain(chain) => {
                 let other = self.draw_chain();
-                match self.rng.random_range(0..9) {
+                match self.rng.random_range(0..10) {
                     0 => chain.length = other.length,
                     1 => chain.padding = other.padding,
                     2 => chain.count = other.count,
@@ -123,6 +123,7 @@ impl Mutator {
                     5 => chain.delivery = other.delivery,
                     6 => chain.announcements = other.announcements,
                     7 => chain.is_relayed ^= true,
+                    8 => chain.relay_recipients = other.relay_recipients,
                     _ => chain.is_shared ^= true,
                 }
                 *chain = limit_chain(*chain);
@@ -211,6 +212,7 @@ impl Mutator {
             announcements: self.draw_variant(),
             is_shared: self.rng.random(),
             is_relayed: self.rng.random_bool(0.2),
+            relay_recipients: self.draw_targets(),
         })
     }
 

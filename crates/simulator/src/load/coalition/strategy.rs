@@ -181,8 +181,10 @@ pub struct Chain {
     pub announcements: Audience,
     /// Whether the other colluders get the batches, and so announce, order and serve them.
     pub is_shared: bool,
-    /// Whether each target is asked to forward them to all honest validators (F7).
+    /// Whether each target is asked to forward them (F7).
     pub is_relayed: bool,
+    /// The validators that it forwards them to.
+    pub relay_recipients: Targets,
 }
 
 /// The content of a batch of a [`Chain`].
