@@ -22,7 +22,7 @@ pub(super) const MAX_SHARD_COUNT: usize = 49;
 /// The encoded length of a [`ShardHeader`].
 pub(super) const SHARD_HEADER_BYTES: usize = 16;
 /// The largest chunk on any path.
-pub const MAX_CHUNK_BYTES: usize = 192 << 10;
+pub const MAX_CHUNK_BYTES: usize = 512 << 10;
 /// The largest encoded [`Record`].
 pub const MAX_RECORD_BYTES: usize = MAX_CHUNK_BYTES + 13;
 /// The encoded length of [`PacketHeader::Symbols`]. A shorter header is padded.

@@ -33,7 +33,7 @@ const MAX_SEND_LAG: Duration = Duration::from_millis(12);
 const CONTROL_SEND_LEAD: Duration = Duration::from_millis(50);
 /// The transmission time of one turn, within [`QUANTUM_BYTES`]. Shorter chunks need more parity.
 const QUANTUM_DURATION: Duration = Duration::from_millis(3);
-const QUANTUM_BYTES: std::ops::RangeInclusive<usize> = 4 << 10..=192 << 10;
+const QUANTUM_BYTES: std::ops::RangeInclusive<usize> = 4 << 10..=512 << 10;
 /// The payload and the headers of a TCP packet, at an MTU of 1,500.
 pub(crate) const TCP_PAYLOAD_BYTES: usize = 1448;
 const TCP_HEADER_BYTES: usize = 52;
