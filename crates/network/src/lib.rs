@@ -3,6 +3,7 @@
 //! - [`tls`]: TLS 1.3 with Ed25519 keys pinned by the genesis file.
 //! - [`resolver`]: host names.
 //! - [`socket`]: the TCP options of every connection, to peers and to clients.
+//! - [`task`]: a yield with no system call.
 //! - `Transport` (feature `validator`, on by default): framed links between validators.
 //! - `session` (the same feature): the protocol that carries a link over datagrams with parity.
 //! - `uplink` (the same feature): the pace and the priorities of all that a validator sends.
@@ -14,6 +15,7 @@ pub mod resolver;
 #[cfg(feature = "validator")]
 pub mod session;
 pub mod socket;
+pub mod task;
 pub mod tls;
 #[cfg(feature = "validator")]
 mod transport;

@@ -9,16 +9,15 @@ mod stream;
 mod tests;
 
 use std::collections::VecDeque;
-use std::future::poll_fn;
 use std::num::NonZeroU32;
 use std::sync::Arc;
-use std::task::Poll;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep_until};
 
+use crate::task::yield_to_ready_tasks;
 pub use stream::PacedStream;
 
 /// The rest of the link carries what the scheduler does not see, such as TCP acknowledgements.
@@ -248,19 +247,6 @@ impl State {
             waiters.front().is_some_and(|(request, _)| *credit_bytes >= request.byte_count as f64)
         })
     }
-}
-
-/// Unlike `tokio::task::yield_now`, it makes no system call to poll for I/O.
-async fn yield_to_ready_tasks() {
-    let mut has_yielded = false;
-    poll_fn(|context| {
-        if std::mem::replace(&mut has_yielded, true) {
-            return Poll::Ready(());
-        }
-        context.waker().wake_by_ref();
-        Poll::Pending
-    })
-    .await
 }
 
 /// Returns `payload_bytes` with the headers of their TCP packets.

@@ -1,8 +1,6 @@
 //! The driver of [`Admission`] (F1): one task moves queued requests to the lane as it has room.
 
-use std::future::poll_fn;
 use std::sync::Arc;
-use std::task::Poll;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -11,6 +9,7 @@ use kiravale_flow::{
     Admission, AdmissionStatistics, Credit, Demand, Lane, MAX_TRANSIT_BYTES, RefusalCause, Source,
     StreamId, find_failure,
 };
+use kiravale_network::task::yield_to_ready_tasks;
 use kiravale_types::limits::MAX_REQUEST_BYTES;
 use kiravale_types::{Request, ValidatorIndex};
 use parking_lot::Mutex;
@@ -155,17 +154,4 @@ impl Handlers {
         }
         next_poll
     }
-}
-
-/// Tokio's `yield_now` would also poll the sockets, which is a system call per request.
-async fn yield_to_ready_tasks() {
-    let mut has_yielded = false;
-    poll_fn(|context| {
-        if std::mem::replace(&mut has_yielded, true) {
-            return Poll::Ready(());
-        }
-        context.waker().wake_by_ref();
-        Poll::Pending
-    })
-    .await
 }
