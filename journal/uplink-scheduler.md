@@ -40,3 +40,14 @@ parity, and a quantum of 1 ms made chunks of 12 KB with 20% parity. The quantum 
 It differed from a shaped link in three ways, all corrected. It counted no packet headers. Each TCP stream could queue 16 KiB,
 so the queue grew with their number. And received datagrams passed the downlink one read at a time, each behind all streams,
 which starved them whenever clients uploaded. Both directions are now one queue of 100 ms with no priorities.
+
+## Oldest first
+
+Round robin was wrong for batches. On 31 machines the busiest lane waited 200 to 700 ms for its leader, behind a backlog of
+only 20 ms of the link. Each connection got one chunk per wake-up of the scheduler, so the whole queue formed at the largest
+flow. The thread also waited half of its time for a processor, and each wake-up that was over 3 ms late forfeited link time.
+
+Batches now leave oldest first, the scheduler lets a released sender ask again before it picks the next, and the pace may
+catch up by 12 ms. The three were measured together, and with the other changes of that hour: 389 / over 1,600 ms became
+344 / about 470, and the tunnel dropped nothing. What a full window held back, and answers to fetches, still take turns,
+because a faulty peer can age those at will.
