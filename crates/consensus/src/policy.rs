@@ -45,8 +45,8 @@ pub const SIGNATURE_COST_BYTES: usize = 512;
 pub const TARGET_BACKLOG: Duration = ms(100);
 /// The backlog of a lane above which its send window shrinks.
 pub const SEND_WINDOW_BACKLOG: Duration = ms(150);
-/// What relays and verification add to a lane's delay with no backlog, besides a pacing interval.
-pub const NORMAL_LANE_DELAY: Duration = ms(30);
+/// What relays, verification and statements add to a lane's delay with no backlog.
+pub const NORMAL_LANE_DELAY: Duration = ms(70);
 /// The range of the factor by which a send window changes in the time of one acknowledgement.
 pub const SEND_WINDOW_FACTORS: [f64; 2] = [0.5, 4.0];
 /// The smallest send window.
@@ -61,6 +61,10 @@ pub const CAPACITY_AVERAGING_TIME: Duration = ms(2000);
 pub const PROBING_TIME: Duration = ms(500);
 /// The estimate grows to this multiple of the lanes' total rate.
 pub const CAPACITY_HEADROOM: f64 = 2.0;
+/// A lane's declared demand counts until what it has failed to send equals its grant for this long.
+pub const UNMET_DEMAND_DURATION: Duration = ms(500);
+/// The time constant with which that is forgotten.
+pub const UNMET_DEMAND_MEMORY: Duration = ms(10_000);
 /// This many lanes can start a burst at the same time without exceeding the spare capacity.
 pub const BURSTING_LANE_COUNT: u64 = 3;
 /// The duration of an fsync that is the disk's latency, and no backlog.
@@ -70,8 +74,6 @@ pub const BATCH_UPLINK_FRACTION: f64 = 0.7;
 /// The part of the batches' uplink that all lanes together may use. No scheduler gives votes priority on
 /// a downlink, so it needs more slack.
 pub const DOWNLINK_FRACTION: f64 = 0.8;
-/// A lane may always grow by this factor between two heartbeats, within its grant.
-pub const MIN_LANE_GROWTH: f64 = 1.25;
 /// How far an owner may send ahead of its rate.
 pub const SEND_BURST: Duration = ms(50);
 /// How far a lane may be ahead of its rate at a receiver, whose link may have stalled.

@@ -16,7 +16,7 @@ use crate::peers::{Peers, select_lowest};
 use crate::policy::{
     BATCH_UPLINK_FRACTION, BURSTING_LANE_COUNT, BUSY_BYTES_PER_S, CAPACITY_AVERAGING_TIME,
     COPY_BURST, DOMINANT_LANE_FACTORS, DOWNLINK_FRACTION, MAX_UPLINK_FACTOR, MIN_COPY_COUNT,
-    MIN_LANE_GROWTH, RESERVED_BYTES_PER_S, TARGET_BACKLOG,
+    RESERVED_BYTES_PER_S, TARGET_BACKLOG, UNMET_DEMAND_DURATION, UNMET_DEMAND_MEMORY,
 };
 
 pub(crate) struct Grants {
@@ -34,7 +34,7 @@ pub(crate) struct Grants {
     pub send_rate: u64,
     /// The rate that no honest owner exceeds.
     pub receive_rate: u64,
-    /// Whether the lanes demand more than this validator grants.
+    /// Whether the lanes demand more than this validator grants, or its backlog is above the target.
     pub is_overloaded: bool,
     /// [`crate::FlowReport::is_lane_dominant`].
     pub is_own_lane_dominant: bool,
@@ -44,6 +44,8 @@ pub(crate) struct Grants {
     received_costs: Vec<usize>,
     /// The time in which it arrived, decayed likewise.
     received_duration: Duration,
+    /// Per lane, the bytes that it has declared and was granted but has not sent, decayed.
+    unmet_bytes: Vec<f64>,
     /// The total rate that has arrived.
     received_rate: u64,
     /// Per lane, the part of its demand that a quorum grants.
@@ -63,6 +65,7 @@ impl Grants {
             uplink_budget: TokenBucket::new(uplink_rate as u64, COPY_BURST),
             common_grant: 0,
             received_rate: 0,
+            unmet_bytes: vec![0.0; config.committee.get_size()],
             own_grant: 0,
             send_rate: 0,
             receive_rate: 0,
@@ -89,23 +92,8 @@ impl Grants {
     ) {
         let committee = &config.committee;
         let received_rates = self.take_received_rates(config, now);
-        // A false demand would take capacity from the other lanes at no cost to its sender.
-        let get_demand = |(owner, &received_rate): (ValidatorIndex, &u64)| {
-            if owner == config.own_index {
-                return own_demand.min(u32::MAX.into());
-            }
-            let declared = peers.get_flow_report(owner).map_or(0, |it| it.demand_bytes_s);
-            // Only a lane that uses its grant can be short of one.
-            let is_limited = 3 * received_rate >= 2 * self.own_grant;
-            if is_limited {
-                u64::from(declared).clamp(received_rate, 2 * received_rate)
-            } else {
-                received_rate
-            }
-        };
-        let demands: Vec<_> =
-            committee.iter_validators().zip(&received_rates).map(get_demand).collect();
         let elapsed = now.saturating_sub(std::mem::replace(&mut self.updated_at, now));
+        let demands = self.update_demands(config, peers, own_demand, &received_rates, elapsed);
         self.received_rate = received_rates.iter().sum();
         self.capacity.update_estimate(backlog, self.received_rate as f64, elapsed);
         self.update_dominance(received_rates[config.own_index.as_usize()], elapsed);
@@ -131,16 +119,7 @@ impl Grants {
         let common_grant = quorum_grant.min(lowest_grant.max(guaranteed));
         self.common_grant = common_grant;
         let copy_count = MIN_COPY_COUNT.min(committee.get_size() - 1) as u64;
-        // If all lanes grew at once, they would not exceed the capacity before the grants fall.
-        let headroom = granted_rate as f64 / (1 + self.received_rate) as f64;
-        let grown_rate = (1 + received_rates[config.own_index.as_usize()]) as f64
-            * headroom.max(MIN_LANE_GROWTH);
-        let growth_limit = if headroom > BURSTING_LANE_COUNT as f64 {
-            u64::MAX
-        } else {
-            get_reserved_rate(config).max(grown_rate as u64)
-        };
-        self.send_rate = common_grant.min(growth_limit).min(self.uplink_rate / copy_count);
+        self.send_rate = common_grant.min(self.uplink_rate / copy_count);
         // Faulty validators can tell an owner higher grants than they tell this validator.
         let weak_quorum_grant = get_highest(committee.get_weak_quorum()).unwrap_or(0);
         self.receive_rate = weak_quorum_grant.max(self.own_grant) * 5 / 4;
@@ -177,6 +156,34 @@ impl Grants {
     pub fn get_copy_capacity(&self) -> u64 {
         let total_rate = self.get_total_rate().max(RESERVED_BYTES_PER_S);
         self.uplink_rate.min(MAX_UPLINK_FACTOR * total_rate)
+    }
+
+    /// Returns the demand that counts for each lane. A false one would take capacity from the others
+    /// at no cost to its sender, so a declaration counts only until the lane should have met it.
+    fn update_demands(
+        &mut self,
+        config: &Config,
+        peers: &Peers,
+        own_demand: u64,
+        received_rates: &[u64],
+        elapsed: Duration,
+    ) -> Vec<u64> {
+        let decay = 1.0 - elapsed.div_duration_f64(UNMET_DEMAND_MEMORY).min(1.0);
+        let max_unmet_bytes = self.own_grant as f64 * UNMET_DEMAND_DURATION.as_secs_f64();
+        let lanes =
+            config.committee.iter_validators().zip(received_rates).zip(&mut self.unmet_bytes);
+        let demands = lanes.map(|((owner, &received_rate), unmet_bytes)| {
+            if owner == config.own_index {
+                return own_demand.min(u32::MAX.into());
+            }
+            let declared = peers.get_flow_report(owner).map_or(0, |it| it.demand_bytes_s.into());
+            let unmet_rate = self.own_grant.min(declared).saturating_sub(received_rate * 3 / 2);
+            *unmet_bytes = *unmet_bytes * decay + unmet_rate as f64 * elapsed.as_secs_f64();
+            let is_rising = declared > 2 * received_rate && *unmet_bytes < max_unmet_bytes;
+            let is_limited = unmet_rate == 0 && declared >= self.own_grant;
+            if is_rising || is_limited { declared.max(received_rate) } else { received_rate }
+        });
+        demands.collect()
     }
 
     fn update_dominance(&mut self, own_rate: u64, elapsed: Duration) {

@@ -107,7 +107,7 @@ impl SendWindow {
         let unacknowledged_cost = self.get_unacknowledged_cost();
         let was_congested = self.backlog > SEND_WINDOW_BACKLOG;
         self.acknowledged_cost = self.acknowledged_cost.max(cost);
-        self.backlog = delay.saturating_sub(get_normal_delay(env));
+        self.backlog = delay.saturating_sub(NORMAL_LANE_DELAY);
         if !was_congested && self.backlog > SEND_WINDOW_BACKLOG {
             self.limit = self.limit.min(unacknowledged_cost).max(self.min_limit);
         }
@@ -115,14 +115,15 @@ impl SendWindow {
 
     /// Runs once per heartbeat, `elapsed` after the previous one.
     pub fn update_limit(&mut self, env: &Environment, elapsed: Duration) {
-        let max_backlog = SEND_WINDOW_BACKLOG;
+        // The time from a batch to its acknowledgement at the highest backlog. On average it waits for
+        // half of a loaded validator's heartbeat interval.
         let period = env.timing.quorum_round_trip
             + env.config.parameters.heartbeat_interval / 4
-            + get_normal_delay(env)
-            + max_backlog;
+            + NORMAL_LANE_DELAY
+            + SEND_WINDOW_BACKLOG;
         let [min_factor, max_factor] = SEND_WINDOW_FACTORS;
         let factor =
-            max_backlog.div_duration_f64(self.backlog).sqrt().clamp(min_factor, max_factor);
+            SEND_WINDOW_BACKLOG.div_duration_f64(self.backlog).sqrt().clamp(min_factor, max_factor);
         // A small lane did not cause the backlog, and keeps its rate.
         let min_rate = env.grants.get_mean_received_rate() / 2;
         let [min_limit, max_limit] = [min_rate, env.grants.common_grant]
@@ -135,9 +136,4 @@ impl SendWindow {
     fn get_unacknowledged_cost(&self) -> f64 {
         (self.sent_cost - self.acknowledged_cost) as f64
     }
-}
-
-/// Returns the time that relays, verification and statements take without a backlog.
-fn get_normal_delay(env: &Environment) -> Duration {
-    NORMAL_LANE_DELAY + env.timing.pacing_interval
 }

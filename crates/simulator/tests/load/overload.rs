@@ -1,6 +1,6 @@
 //! Overload with no faulty validator: goodput holds, and the mode does not change.
 
-use kiravale_simulator::load::{LoadReport, LoadSettings};
+use kiravale_simulator::load::{LoadReport, LoadSettings, Processor};
 
 use crate::{read_workload, replace_load, run_to_completion};
 
@@ -8,6 +8,31 @@ use crate::{read_workload, replace_load, run_to_completion};
 fn full_links_keep_their_goodput() {
     let phases = [(2, 8000), (4, 32_000), (8, 100), (2, 500)];
     require_stable_overload("link_overload", phases, &LoadSettings::default());
+}
+
+/// The configured speed does not limit the grants, so only send windows and declared demands prevent
+/// a switch.
+#[test]
+fn links_with_half_the_configured_speed_keep_their_goodput() {
+    let settings =
+        LoadSettings { configured_mbit_s: 200.try_into().ok(), ..LoadSettings::default() };
+    let phases = [(3, 8000), (4, 32_000), (8, 100), (2, 500)];
+    require_stable_overload("link_overload", phases, &settings);
+}
+
+/// The grants after an idle time are four times what these processors carry.
+#[test]
+fn peak_load_on_too_few_processors_causes_no_switch() {
+    let settings = LoadSettings {
+        cores: 12.try_into().unwrap(),
+        shared_machine: true,
+        processor: Processor::Avx2,
+        ..LoadSettings::default()
+    };
+    let workload = replace_load(read_workload("peak"), &[(1, 10), (2, 40_000)]);
+    let report = run_to_completion(&workload, &settings, None);
+    assert_eq!(report.mode_switches, []);
+    assert!(report.phases[1].goodput_tx_s < 0.5 * report.phases[1].offered_tx_s);
 }
 
 #[test]
