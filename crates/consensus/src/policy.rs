@@ -69,6 +69,8 @@ pub const UNMET_DEMAND_MEMORY: Duration = ms(10_000);
 pub const BURSTING_LANE_COUNT: u64 = 3;
 /// The duration of an fsync that is the disk's latency, and no backlog.
 pub const NORMAL_SYNC_DURATION: Duration = ms(150);
+/// The fsyncs that a commit waits for in series: of the proposal and of both votes.
+pub const SYNCS_PER_COMMIT: u32 = 3;
 /// The part of the uplink for batches. The remainder is for parity, headers, votes and replies.
 pub const BATCH_UPLINK_FRACTION: f64 = 0.7;
 /// The part of the batches' uplink that all lanes together may use. No scheduler gives votes priority on

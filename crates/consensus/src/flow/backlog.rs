@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kiravale_types::BatchId;
 
-use crate::policy::NORMAL_SYNC_DURATION;
+use crate::policy::{NORMAL_SYNC_DURATION, SYNCS_PER_COMMIT};
 use crate::{BuildId, SyncTicket};
 
 /// How long the oldest work has waited for each resource.
@@ -65,7 +65,7 @@ impl BacklogMeter {
     /// Returns how long the oldest unfinished work has waited.
     pub fn get_backlog(&self, now: Duration) -> Duration {
         (self.verifications.get_age(now) + self.builds.get_age(now))
-            .max(self.syncs.get_age(now).saturating_sub(NORMAL_SYNC_DURATION))
+            .max(SYNCS_PER_COMMIT * self.syncs.get_age(now).saturating_sub(NORMAL_SYNC_DURATION))
             .max(self.reported.processor)
     }
 

@@ -16,7 +16,7 @@ use crate::peers::{Peers, select_lowest};
 use crate::policy::{
     BATCH_UPLINK_FRACTION, BURSTING_LANE_COUNT, BUSY_BYTES_PER_S, CAPACITY_AVERAGING_TIME,
     COPY_BURST, DOMINANT_LANE_FACTORS, DOWNLINK_FRACTION, MAX_UPLINK_FACTOR, MIN_COPY_COUNT,
-    RESERVED_BYTES_PER_S, TARGET_BACKLOG, UNMET_DEMAND_DURATION, UNMET_DEMAND_MEMORY,
+    RESERVED_BYTES_PER_S, UNMET_DEMAND_DURATION, UNMET_DEMAND_MEMORY,
 };
 
 pub(crate) struct Grants {
@@ -34,7 +34,7 @@ pub(crate) struct Grants {
     pub send_rate: u64,
     /// The rate that no honest owner exceeds.
     pub receive_rate: u64,
-    /// Whether the lanes demand more than this validator grants, or its backlog is above the target.
+    /// Whether a lane demands more than a quorum grants.
     pub is_overloaded: bool,
     /// [`crate::FlowReport::is_lane_dominant`].
     pub is_own_lane_dominant: bool,
@@ -99,8 +99,6 @@ impl Grants {
         self.update_dominance(received_rates[config.own_index.as_usize()], elapsed);
         let granted_rate = self.capacity.get_rate();
         self.own_grant = compute_grant(granted_rate, &demands);
-        self.is_overloaded =
-            demands.iter().sum::<u64>() > granted_rate || self.capacity.backlog > TARGET_BACKLOG;
 
         let reports = peers.get_healthy().iter().filter_map(|peer| peers.get_flow_report(peer));
         let peer_grants = reports.map(|report| report.grant_bytes_s.into());
@@ -109,6 +107,7 @@ impl Grants {
         // The f lowest grants may be false, however many validators are down.
         let quorum_rank = grants.len().saturating_sub(committee.get_fault_limit());
         let quorum_grant = get_highest(quorum_rank).unwrap_or(self.own_grant);
+        self.is_overloaded = demands.iter().any(|&demand| demand > quorum_grant);
         // A slow validator that fell behind could not serve its own clients. The lowest grant
         // prevents that, and can take neither the reservations nor half of a quorum's grant.
         let mut competing_rates = received_rates.clone();

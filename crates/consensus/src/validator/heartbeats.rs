@@ -44,6 +44,10 @@ impl Validator {
         self.dissemination.update_rate(env);
         self.forwarding.update_quotas(env);
         let is_busy = env.grants.get_total_rate() > BUSY_BYTES_PER_S;
+        // A saturated disk slows the votes, and without their syncs its backlog would not be measured.
+        if is_busy {
+            env.request_sync();
+        }
         let interval = env.config.parameters.heartbeat_interval / if is_busy { 2 } else { 1 };
         self.heartbeat_timers.heartbeat_at = env.get_time() + interval;
         env.is_due(self.heartbeat_timers.heartbeat_at);

@@ -41,6 +41,14 @@ fn burst_of_documents_does_not_stop_commits() {
     require_stable_overload("document_overload", phases, &LoadSettings::default());
 }
 
+/// Each byte is written to the vote log and to the ledger, so these disks carry 190 documents per second.
+#[test]
+fn saturated_disks_keep_their_goodput() {
+    let settings = LoadSettings { disk_mb_s: 100.try_into().unwrap(), ..LoadSettings::default() };
+    let phases = [(2, 100), (4, 400), (9, 2), (2, 10)];
+    require_stable_overload("document_overload", phases, &settings);
+}
+
 #[test]
 fn backlog_on_one_core_drains_at_the_goodput_of_the_overload() {
     let settings = LoadSettings {
