@@ -18,7 +18,7 @@ No batch that a vote vouches for can be evicted: a vote needs a built block, and
 | 4 | A leader fetches a missing available batch in the background, which no holder answers while its uplink is busy. An owner that skips only the leader then has it replaced after one deadline | Fixed by 9febf3b: the leader is always answered |
 | 5 | The unloaded round trip is a minimum over 4.8 s under load. A longer queue raises the deadline, to at most 4 s, and hides itself from pacing | Open, and now specified |
 | 6 | Each peer may announce 1,024 invented ids per lane, and `select_tip` visits them all. Ten peers make 317,000 slots at n = 31; 85 make 22 million at n = 256 | Open |
-| 7 | A build's backlog counts from the block's arrival, so a leader that delays the data lowers the voters' grants | Open |
+| 7 | A build's backlog counts from the block's arrival, so a leader that delays the data lowers the voters' grants | Fixed: the wait for data does not count ([send-windows.md](send-windows.md)) |
 | 8 | The lowest fetch budget is 1 MiB/s per peer, so ten peers can take more than half of an uplink below 170 Mbit/s | Open, and now specified |
 
 docs/protocol.md differed from the code in five places, now corrected: findings 4, 5 and 8; a client also leaves its

@@ -7,6 +7,7 @@ baseline 925bb33 has a p99 of about 1.5 s there, and the release 9913da4 has 9 t
 also in a machine's first run, and a lower p99 than the baseline in each of three alternated pairs, by doing less work.
 
 **The target is missed.** Two pairs of three meet it. A machine's first run switched on all five machines tried.
+[send-windows.md](send-windows.md) has the causes, and later figures.
 
 ## Result
 
