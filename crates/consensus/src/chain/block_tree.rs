@@ -32,8 +32,6 @@ pub(crate) struct BlockTree {
     recent: RecentCache<Digest, Arc<Block>>,
     builds: BTreeMap<BuildId, BuildTarget>,
     next_build_id: BuildId,
-    /// The earliest time of the next prefetch for the descendants of a block that lacks batches.
-    prefetch_at: Duration,
     /// When a build last waited for batches or their validity.
     blocked_at: Duration,
     /// This validator's latest proposal build, and its result.
@@ -47,6 +45,8 @@ struct Node {
     is_logged: bool,
     /// When it arrived from a peer.
     received_at: Option<Duration>,
+    /// The earliest time of the next prefetch for it and its unbuilt ancestors.
+    prefetch_at: Duration,
 }
 
 enum Stage {
@@ -72,7 +72,6 @@ impl BlockTree {
             builds: BTreeMap::new(),
             next_build_id: BuildId(0),
             own_build: None,
-            prefetch_at: Duration::ZERO,
             blocked_at: Duration::ZERO,
         }
     }
@@ -160,7 +159,7 @@ impl BlockTree {
         if let Some(state) = self.get_state(&hash) {
             return Ok(state.clone());
         }
-        let mut unbuilt_blocks = Vec::new();
+        let (target_hash, mut unbuilt_blocks) = (hash, Vec::new());
         loop {
             let Some(node) = self.nodes.get(&hash) else {
                 self.blocked_at = env.get_time();
@@ -194,9 +193,10 @@ impl BlockTree {
                     env.count_branch("block_inputs_invalid");
                     self.set_stage(&hash, Stage::Invalid);
                 } else if is_certified
-                    && env.is_interval_due(&mut self.prefetch_at, FETCH_RETRY_DELAY)
+                    && let Some(target) = self.nodes.get_mut(&target_hash)
+                    && env.is_interval_due(&mut target.prefetch_at, FETCH_RETRY_DELAY)
                 {
-                    // F6: a lane may have been full when these blocks arrived.
+                    // F6: when these blocks arrived, a lane may have been full or their holders unknown.
                     for block in unbuilt_blocks.iter().rev() {
                         lanes.prefetch_tips(env, &block.inputs.tips, holders);
                     }
@@ -351,6 +351,12 @@ impl BlockTree {
 
 impl Node {
     fn new(block: Arc<Block>, is_logged: bool) -> Self {
-        Self { block, stage: Stage::Received, is_logged, received_at: None }
+        Self {
+            block,
+            stage: Stage::Received,
+            is_logged,
+            received_at: None,
+            prefetch_at: Duration::ZERO,
+        }
     }
 }

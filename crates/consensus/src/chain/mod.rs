@@ -141,12 +141,20 @@ impl Chain {
         voter: &mut Voter,
     ) -> bool {
         let mut highest = None;
-        for certificate in self.pending.values() {
+        let mut resolve_block = |certificate: &Verified<VoteCertificate>| {
             let signers = certificate.iter_signers().collect();
-            match self.tree.resolve_block(env, lanes, certificate.body.digest, signers, true) {
+            self.tree.resolve_block(env, lanes, certificate.body.digest, signers, true)
+        };
+        let mut certificates = self.pending.values();
+        for certificate in certificates.by_ref() {
+            match resolve_block(certificate) {
                 Ok(state) => highest = Some((state, certificate.clone())),
                 Err(_) => break,
             }
+        }
+        // F6: the later blocks would otherwise wait for their data one after another.
+        if let Some(last) = certificates.next_back() {
+            let _ = resolve_block(last);
         }
         let Some((state, certificate)) = highest else { return false };
         let Some(head) = voter.commit_block(&state, &certificate) else { return false };

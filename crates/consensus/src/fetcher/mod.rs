@@ -111,6 +111,18 @@ impl Fetcher {
         }
     }
 
+    /// Adds `holder`, which has answered for `id`, to the later chains of that lane. Their only known
+    /// holder may be a faulty leader.
+    pub fn extend_holders(&mut self, id: BatchId, holder: ValidatorIndex, now: Duration) {
+        let items =
+            FetchItem::Chain(id, 0)..=FetchItem::Chain(BatchId { sequence: u64::MAX, ..id }, 0);
+        for (_, fetch) in self.fetches.range_mut(items) {
+            if fetch.holders.insert(holder) && fetch.request_count > 0 {
+                fetch.due_at = fetch.due_at.min(now);
+            }
+        }
+    }
+
     /// Records that the answer to the request for `lane` is arriving.
     pub fn record_answer(&mut self, lane: LaneKey, now: Duration) {
         let timeout_at = self.lane_timeouts.entry(lane).or_default();

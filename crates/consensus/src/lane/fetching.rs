@@ -66,6 +66,7 @@ impl Lanes {
             env.fetcher.postpone(FetchItem::Batch(id)..=FetchItem::Batch(last), due_at);
             env.fetcher.postpone(FetchItem::Chain(id, 0)..=FetchItem::Chain(last, 0), due_at);
         } else {
+            env.fetcher.extend_holders(id, from, now);
             self.lanes[id.owner.as_usize()].fetched_until = now + FETCH_REPORT_DURATION;
         }
         // The parent is probably the next frame of this answer.
