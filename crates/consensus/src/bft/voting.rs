@@ -113,6 +113,10 @@ impl Bft {
         let mut excluded: ValidatorSet = proposers.iter().filter(is_excluded).collect();
         while let Some(proposal) = self.proposals.find_lowest(&mut context.env, &input, excluded) {
             match self.evaluate_proposal(context, &proposal) {
+                // The others have voted without this proposal, which may be a late own one.
+                Ok(_) if self.is_outvoted(&context.env, &proposal) => {
+                    excluded.insert(proposal.vote.signer);
+                }
                 Ok(valid) if is_collected => {
                     self.vote_notarize(context, &proposal, valid);
                     return;
@@ -134,7 +138,7 @@ impl Bft {
     }
 
     /// Returns whether an honest validator has voted for another head, and none is known to have
-    /// voted for `proposal`. Its data is then not worth waiting for.
+    /// voted for `proposal`. It then lacks the vote of an honest validator.
     fn is_outvoted(&self, env: &Environment, proposal: &BftProposal) -> bool {
         let (votes, threshold) =
             (self.certificates.get_notarize_votes(), env.get_committee().get_weak_quorum());

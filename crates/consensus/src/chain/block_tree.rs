@@ -15,7 +15,7 @@ use kiravale_types::{
 use crate::environment::Environment;
 use crate::flow::Job;
 use crate::lane::Lanes;
-use crate::policy::FETCH_RETRY_DELAY;
+use crate::policy::{FETCH_RETRY_DELAY, SUBSCRIBED_BLOCK_COUNT};
 use crate::readiness::{NotReady, Readiness};
 use crate::recent_cache::RecentCache;
 use crate::{Action, BuildId, FetchItem, Parameters, Record, StateRecord};
@@ -197,8 +197,11 @@ impl BlockTree {
                     && env.is_interval_due(&mut target.prefetch_at, FETCH_RETRY_DELAY)
                 {
                     // F6: when these blocks arrived, a lane may have been full or their holders unknown.
+                    let is_near = unbuilt_blocks.len() as u64 <= SUBSCRIBED_BLOCK_COUNT;
+                    let fetch_tips =
+                        if is_near { Lanes::expedite_tips } else { Lanes::prefetch_tips };
                     for block in unbuilt_blocks.iter().rev() {
-                        lanes.prefetch_tips(env, &block.inputs.tips, holders);
+                        fetch_tips(lanes, env, &block.inputs.tips, holders);
                     }
                 }
             })?;

@@ -178,7 +178,7 @@ impl Fetcher {
             for peer in fetch.select_holders(item, peers, &self.selector, max_round_trip, now) {
                 if let Some(lane) = lane {
                     let timeout_at = new_timeouts.entry(lane).or_insert(fetch.timeout_at);
-                    *timeout_at = fetch.timeout_at.min(*timeout_at);
+                    *timeout_at = fetch.timeout_at.max(*timeout_at);
                 }
                 let items = requests.entry(peer).or_default();
                 if items.len() < MAX_FETCH_ITEM_COUNT {

@@ -58,6 +58,12 @@ fn batches_that_every_relay_is_asked_to_forward_reach_a_recipient_about_once() {
     );
 }
 
+/// F6, B6: the draws after the abort need these voters, who lack several certified blocks.
+#[test]
+fn starved_voters_fetch_all_missed_blocks_at_once() {
+    require_no_stall("starved_voters");
+}
+
 fn require_no_stall(strategy_name: &str) {
     let (workload, strategy) = (read_workload("search/seven"), read_strategy(strategy_name));
     assert_no_stall(&run_to_completion(&workload, &LoadSettings::default(), Some(&strategy)));
