@@ -6,9 +6,11 @@ use std::io::{self, Seek, SeekFrom, Write};
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use kiravale_types::Timestamp;
+use parking_lot::Mutex;
 
 use super::layout::{DISCARDED_DIRECTORY, SEGMENT_DIRECTORY, ignore_damage, new_damage_error};
 use crate::file_system::{disable_read_ahead, read_available, read_from_device};
@@ -24,6 +26,9 @@ pub struct Segments {
     pub directory: PathBuf,
     segment_bytes: u64,
     access: Access,
+    /// Held during a read that bypasses the page cache. The vote log's fsync then queues behind one
+    /// read of a check, however many threads hash.
+    device_lock: Arc<Mutex<()>>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -36,7 +41,7 @@ enum Access {
 impl Segments {
     pub fn new(ledger_directory: &Path, segment_bytes: u64) -> Self {
         let directory = ledger_directory.join(SEGMENT_DIRECTORY);
-        Self { directory, segment_bytes, access: Access::Random }
+        Self { directory, segment_bytes, access: Access::Random, device_lock: Arc::default() }
     }
 
     /// Returns a reader for a scan at full speed. Other readers turn off the kernel's read-ahead,
@@ -163,6 +168,7 @@ impl Segments {
     fn read_part(&self, index: u64, start: u64, length: u64) -> io::Result<Bytes> {
         let path = self.get_path(index);
         if self.access == Access::Device {
+            let _guard = self.device_lock.lock();
             return read_from_device(&path, start..start + length);
         }
         let Some(file) = ignore_damage(File::open(path))? else { return Ok(Bytes::new()) };
