@@ -46,6 +46,15 @@ later rows lead to the winner's label, and without the tag `--matching-rows new`
 chain to its label is refused under both the default and `new`. A collision now costs a refusal, so the tag shrank to 20 bits, and the longest
 lifetime of a row from 4.8 hours to 23 minutes.
 
+200,000 small rows on four validators, test builds on eight threads of a busy machine, three alternated runs. The later binary also has other changes to flow control:
+
+| | First run | Its CPU time | Second run | Its CPU time |
+|---|---|---|---|---|
+| Tag only | 3.0, 3.1, 6.1 s | 9.9 to 10.5 s | 4.4, 3.7, 4.2 s | 10.3 to 10.9 s |
+| With labels | 5.2, 4.2, 3.2 s | 9.8 to 10.1 s | 7.7, 9.2, 4.6 s | 10.2 to 11.7 s |
+
+The cause of the two slow second runs was not isolated.
+
 ## Trade ids
 
 The command trimmed ids, the SDKs did not, and searches did not. A validator cannot trim a signed id, so the only rule that
