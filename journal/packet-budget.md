@@ -53,3 +53,8 @@ Loopback has segmentation offload, so it shows none of the gain from fewer packe
 
 Earlier runs of this benchmark fell back to TCP, and we searched the overflow rule for the cause. It was the emulator, which a default
 value had turned on: its queue of due datagrams yielded to the links, so announcements overtook it.
+
+**The thread is still a serial limit.** On 31 machines of 8 cores, in one run, it took 0.52 cores at 166,000 tx/s. At the next step of
+the load it took 0.6 on most machines and 0.88 on one with 15% steal time, while three cores were idle. That machine lost about 10,000
+datagrams with a full socket, 32 links of the cluster fell back to TCP, and the p99 rose to 3.4 s. We did not isolate which came
+first. Hashing on another thread, or one thread per direction, would be next; neither was built.
