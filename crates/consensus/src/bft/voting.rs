@@ -76,9 +76,14 @@ impl Bft {
         // A distant validator stops collecting once nearer ones have voted, or they would give up.
         let leading_count =
             self.certificates.get_notarize_votes().get_leading_count(self.current.view.0);
+        // So does one that could not propose until the others had collected.
+        let is_proposer_late = self
+            .current
+            .pending_since
+            .is_some_and(|since| since + collection_timeout <= started_at);
         let is_complete = is_complete
             || leading_count >= env.get_committee().get_weak_quorum()
-                && self.timeouts.has_open_view_failed();
+                && (self.timeouts.has_open_view_failed() || is_proposer_late);
         // Most proposals arrive in the first half, and each new lowest one costs a build.
         if !is_complete && !env.is_due(started_at + collection_timeout / 2) {
             return;
