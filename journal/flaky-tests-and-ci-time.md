@@ -19,7 +19,10 @@ the first seal to cause a write, and that may have committed before the disks fi
 | `end_to_end` | Two runs while the load average reached 440 | The demo timed out in both. Once, 70 MB of records took over 120 s |
 | `end_to_end` | Two threads that other work also used | The demo and the other test with 31 validators under load timed out |
 
-On two threads at a high priority the demo took 52 s. The cause of the slow 70 MB is not known: that test then passed eleven times, once beside 30 busy loops
+On two threads at a high priority the demo took 52 s. The test that kills all 31 had not ended after 140 s, at `e06d4d9` either, while the other
+threads were saturated. It was not run on an idle two-core machine.
+
+The cause of the slow 70 MB is not known: that test then passed eleven times, once beside 30 busy loops
 on one thread. Its logs were gone, so a failed cluster test now prints them.
 
 ## Duration
