@@ -7,9 +7,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use common::*;
 #[cfg(feature = "fault-injection")]
+use kiravale_network::Priority;
+#[cfg(feature = "fault-injection")]
 use kiravale_network::emulation::{LinkConditions, NetworkConditions};
 use kiravale_network::session::{Feedback, Record};
-use kiravale_network::{Channel, Priority, SendError};
+use kiravale_network::{Channel, SendError};
 use kiravale_types::ValidatorIndex;
 use tokio::io::AsyncWriteExt;
 
