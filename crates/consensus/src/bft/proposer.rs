@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use kiravale_types::limits::MAX_BATCH_BYTES;
 use kiravale_types::{
     Block, BlockInputs, ChainState, Digest, EntryKind, ValidatorSet, View, VoteKind,
 };
@@ -121,9 +120,8 @@ impl Bft {
                 Some(context.env.sign_epoch_entry(EntryKind::Handover, self.epoch, &handover));
             parent
         };
-        // Every validator builds its own block and the winner's in an open view, so those are small.
         inputs.tips = if self.current.is_open {
-            context.lanes.select_available_tips(&context.env, &parent, MAX_BATCH_BYTES)
+            context.lanes.select_available_tips(&context.env, &parent)
         } else {
             context.lanes.select_received_tips(&context.env, &parent)
         };
