@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use kiravale_types::{Committee, ValidatorIndex};
 
+use crate::policy::{MAX_PACING_INTERVAL, PACED_VALIDATOR_COUNT};
 use crate::{TermLength, ValidatorKey};
 
 /// What a validator needs at start, besides its stored state.
@@ -34,7 +35,7 @@ pub struct Parameters {
     pub pin_bft_mode: bool,
     /// F3, F7: the speed of this validator's link, which limits its grants and its copies.
     pub uplink_mbit_s: Option<NonZeroU32>,
-    /// The shortest time between two announcements or proposals. That of batches is half as long.
+    /// The shortest time between two announcements or proposals, with up to 31 validators.
     pub min_pacing_interval: Duration,
     /// The time between heartbeats on an idle ledger.
     pub heartbeat_interval: Duration,
@@ -52,6 +53,15 @@ pub struct Parameters {
     pub proposal_window: u64,
     /// B9. Only the simulator varies it, so that short runs cross the ends of terms.
     pub term_length: TermLength,
+}
+
+impl Config {
+    /// F8: each interval brings a message from every validator, so it grows with their number.
+    pub(crate) fn get_min_pacing_interval(&self) -> Duration {
+        let count = (self.committee.get_size() as u32).max(PACED_VALIDATOR_COUNT);
+        (self.parameters.min_pacing_interval * count / PACED_VALIDATOR_COUNT)
+            .min(MAX_PACING_INTERVAL)
+    }
 }
 
 impl Parameters {

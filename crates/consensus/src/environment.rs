@@ -104,7 +104,7 @@ impl Environment {
 
     /// Returns by how much saturated processors have lengthened the pacing interval.
     pub fn get_congestion(&self) -> Duration {
-        self.timing.pacing_interval.saturating_sub(self.config.parameters.min_pacing_interval)
+        self.timing.pacing_interval.saturating_sub(self.config.get_min_pacing_interval())
     }
 
     pub fn push_action(&mut self, action: Action) {

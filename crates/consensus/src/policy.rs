@@ -28,6 +28,8 @@ pub const PACING_GAIN: u32 = 2;
 pub const SATURATED_QUEUEING_DELAY: Duration = ms(11);
 /// The pacing interval also grows by this multiple of the queueing delay beyond that.
 pub const SATURATED_PACING_GAIN: u32 = 6;
+/// With more validators, the shortest pacing interval grows in proportion.
+pub const PACED_VALIDATOR_COUNT: u32 = 31;
 /// The longest pacing interval.
 pub const MAX_PACING_INTERVAL: Duration = ms(100);
 /// Above this total rate of the lanes, heartbeats are twice as frequent, because they carry grants.

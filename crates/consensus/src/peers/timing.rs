@@ -38,8 +38,8 @@ impl Timing {
             common_round_trip: DEFAULT_ROUND_TRIP,
             verifier_round_trip: MAX_ROUND_TRIP,
             commit_timeout: config.parameters.progress_timeout,
-            pacing_interval: config.parameters.min_pacing_interval,
-            block_interval: config.parameters.min_pacing_interval,
+            pacing_interval: config.get_min_pacing_interval(),
+            block_interval: config.get_min_pacing_interval(),
         }
     }
 
@@ -67,7 +67,7 @@ impl Timing {
             self.verifier_round_trip = round_trip;
         }
         let queueing_delay = compute_median(alive().map(|peer| peers.get_queueing_delay(peer)));
-        let target = parameters.min_pacing_interval
+        let target = config.get_min_pacing_interval()
             + PACING_GAIN * queueing_delay.saturating_sub(NORMAL_QUEUEING_DELAY)
             + SATURATED_PACING_GAIN * queueing_delay.saturating_sub(SATURATED_QUEUEING_DELAY);
         self.pacing_interval = ((3 * self.pacing_interval + target) / 4).min(MAX_PACING_INTERVAL);
