@@ -107,9 +107,39 @@ Several headers per response would keep ranges small, but a server would hold a 
 
 ## Latency during a catch-up
 
-With a gap of 63 GB, the p99 of a second was typically 189 ms, against 98 ms when the validator stays down. The cause is
-not known. The validators used 9 of 32 cores. One guess was that the bulk links' encryption delays responses on the API's
-thread. A runtime of their own showed no gain, in one run that other load disturbed, and was not kept.
+In 0.1.0, with a gap of 63 GB, the p99 of a second was typically 189 ms, against 98 ms when the validator stays down.
+
+With four validators, one API thread answers up to 20,000 tx/s and is runnable nearly all the time. It also encrypted and sent the chunks,
+which took 7% of a core beside its own 44%. Catch-up and the bulk links now have their own runtime. An earlier trial of that, in one
+disturbed run, had shown no gain.
+
+These runs were disturbed too, by a load average of about 110 on 32 cores. At 25,000 and 40,000 tx/s the API threads were starved even
+without a catch-up, and the p99 followed the machine: 187 and 961 ms with one runtime, 964 and 6,274 ms with two, and 730 ms at 25,000 tx/s
+with the validator down. One run each at 10,000 tx/s, with a gap of 3.7 GB, in ms:
+
+| | Median p99 of a second | p99 of all 18 s | `ingress_reply`, p99 | The API thread's wait for a processor |
+|---|---|---|---|---|
+| The validator stays down | 61 | 69 | 8 | 21% |
+| One runtime | 175 | 180 | 54 | 56% |
+| Two | 76 | 162 | 13 | 35% |
+
+The last two columns cover 8 s. With two runtimes the last 7 s were slow, for an unknown reason. **So the gain is not established,** and the
+comparison needs an idle machine. We kept the change because it only takes work off the busiest thread.
+
+A second cause is new: the validator's absence causes a switch, and the sources then [re-read their ledgers](whole-reread.md#one-read-at-a-time).
+With ten validators on one disk, p50 was 310 ms while they did, and 168 ms for the remaining 35 s of the catch-up, as after it.
+
+## Memory
+
+Validators of 0.1.0 reached 1.8 and 2.0 GB while they caught up on separate machines. By reading, every lane filled with live batches that
+were committed long before the validator could use them. A validator that is far behind now unsubscribes from batches (F4). One of ten stayed
+between 220 and 310 MB through a catch-up of 50 s, and one of four had 350 to 460 MB at up to 420 MB/s. We did not repeat this with 31 at peak load.
+
+## Space for the full workload
+
+`catch_up_50gb.toml` needs 218 GB: 71.2 GB of blocks twice, and 18.9 GB of indexes and growth on each of four validators. Reflinks for the
+sources' tables and new segments would leave 189 GB. Replacing the downloaded segments with links would fit, but the validator would then
+re-read files that it had not written. A gap of 50 GB of blocks, not of payload, needs 163 GB.
 
 A preloaded ledger needs care: removing one validator's hard link changes the ctime for all, and they re-read the segment.
 The harness now moves such links aside with their directory.

@@ -180,6 +180,21 @@ and did so again in a second invalid run. With free processors the same binary p
 | 9913da4, beside the second | 444 ms | 66,067 | 3.4 s by the old measure; its last certificates came 14 s after the load |
 | Free processors | 5 ms | 86,685 | 0.18 s |
 
-Both gaps began after the load had ended and every pending request had expired, so nothing could commit. The checkers
-count such a request as pending until the SDK has proven its expiry. That takes f + 1 signed lookups per request, and the
-starved generator completed 800 to 3,300 proofs per second. This is not fixed. One lookup for many ids would shorten it.
+Both gaps began after the load had ended and every pending request had expired, so nothing could commit. Both sides were at fault.
+
+**The checkers** counted such a request as waiting for a commit until the SDK had proven its expiry. Ending its wait at the expiry would
+have let an SDK hang unnoticed. Instead a proof of expiry now counts as progress, but only while no unexpired request is pending, so one
+is still due every 5 s.
+
+**The Rust SDK** made f + 1 signed look-ups per expired request, and the starved generator completed 800 to 3,300 proofs per second. That
+work delayed new requests until they expired too. It now asks f + 1 validators once for all of a client's expired ids, before a certified
+head that is later than their expiry. Only a recorded id gets a look-up with receipts, so a false absence still yields evidence. The Python
+SDK is unchanged.
+
+The two ran side by side with the corrected checker, each confined to two hardware threads, so both runs are invalid by their schedule lag.
+The second binary also has the other commits of 25 minutes.
+
+| `deadlines` | Certified of 99,753 | End of the run, whose load ends at 40 s | Gap |
+|---|---|---|---|
+| One look-up per request | 23,951 | 95 s | 0.45 s |
+| One for all | 62,164 | 51 s | 0.19 s |

@@ -27,6 +27,19 @@ We have no clean figure under load yet. With four validators pinned to four hard
 other work was 60 to 100, 2.85 GB took 11 s before the load began and 2.93 GB took 32 to 46 s while the cluster was overloaded fivefold.
 Optimistic mode returned with 1.5 million requests still waiting. The CPU cost is about 1.3 µs per entry, or 2 s per GB.
 
+## One read at a time
+
+Each of a check's eight threads had a direct read of 1 MiB at the device, and the vote log's fsync queued behind them. On our virtual disk one
+`dd` reads 2.0 GB/s, and eight read 1.4 GB/s together. The threads now take turns to read, and still hash in parallel. Four validators with
+7 million records on that one disk, at 100 tx/s, one run each:
+
+| Reads per validator | Vote log sync, p50 / p99 | p99 of a second | Re-read of 2.9 GB |
+|---|---|---|---|
+| Eight | 19 / 34 ms | 136 to 177 ms | 9.8 and 10.8 s |
+| One | 5.6 / 12 ms | 48 to 65 ms | 11.0 and 11.4 s |
+
+Without a re-read the p99 was 38 ms. A network disk with a high latency would lose more of the re-read's speed. That only prolongs BFT mode.
+
 ## What failed
 
 - A Match from the read at the start of the epoch was still recent at the seal, although a later check had failed. Only a check that begins

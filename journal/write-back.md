@@ -23,7 +23,7 @@ cores, so every figure includes waiting for a processor. Times are in ms.
 | **Vote log sync** | 0.81 | 7.1 | **59** |
 
 No build waited for the append queue. The builds' tail follows the machine's load, as that of every other step does. The `ledger` thread
-used 4% of a core and `ledger-append` 5%, which by proportion is 30% and 38% at 300,000 tx/s.
+used 4% of a core and `ledger-append` 5%, which by proportion is 30% and 38% at 300,000 tx/s. In the most disturbed run they used 7% and 8%.
 
 The tail was at the disk. Appended blocks stayed in the page cache until a checkpoint or a pruning synced up to 64 MiB at once, and the vote
 log's fsync queued behind them. All validators reach a checkpoint at the same position, so no quorum avoids it.
