@@ -13,13 +13,13 @@ No batch that a vote vouches for can be evicted: a vote needs a built block, and
 | | Finding | Result |
 |---|---|---|
 | 1 | That protection never ended. Batches of a failed proposal, and all batches in the vote log at a restart, stayed until the lane committed past them. With 1,024 empty batches of a high incarnation, a faulty owner filled a voter's reserve permanently. That voter could build no later block with the lane, so f silent validators left no quorum | Fixed: a full lane protects only the batches of blocks that can still commit. Two tests fail without the fix. No test had asserted anything about eviction |
-| 2 | Between two commits the reserve can still be filled by a built block that fails. Voters accept any number of batches per lane, although honest leaders propose at most 64 | Open. Commits resume when a leader omits that lane, such as the affected voter |
+| 2 | Between two commits the reserve can still be filled by a built block that fails. Voters accept any number of batches per lane, although honest leaders propose at most 64 | Fixed: a full reserve still takes 1 MiB/s for the block that is being resolved, twice an open view's proposal. A limit per block would not help, because blocks are pipelined |
 | 3 | A relay forwards before it admits or deduplicates a batch. An owner can replay one batch with 30 recipients, outside any grant, and three owners can use every relay's spare uplink | Fixed in cf04b70: a relay forwards only what its lane has just admitted |
 | 4 | A leader fetches a missing available batch in the background, which no holder answers while its uplink is busy. An owner that skips only the leader then has it replaced after one deadline | Fixed by 9febf3b: the leader is always answered |
 | 5 | The unloaded round trip is a minimum over 4.8 s under load. A longer queue raises the deadline, to at most 4 s, and hides itself from pacing | Open, and now specified |
-| 6 | Each peer may announce 1,024 invented ids per lane, and `select_tip` visits them all. Ten peers make 317,000 slots at n = 31; 85 make 22 million at n = 256 | Open |
+| 6 | Each peer may announce 1,024 invented ids per lane, and `select_tip` visits them all. Ten peers make 317,000 slots at n = 31; 85 make 22 million at n = 256 | Fixed: f + 1 peers share the 1,024, which leaves 29,000 and 240,000 |
 | 7 | A build's backlog counts from the block's arrival, so a leader that delays the data lowers the voters' grants | Fixed: the wait for data does not count ([send-windows.md](send-windows.md)) |
-| 8 | The lowest fetch budget is 1 MiB/s per peer, so ten peers can take more than half of an uplink below 170 Mbit/s | Open, and now specified |
+| 8 | The lowest fetch budget is 1 MiB/s per peer, so ten peers can take more than half of an uplink below 170 Mbit/s | Fixed: no floor, and a peer may use what the others leave |
 
 docs/protocol.md differed from the code in five places, now corrected: findings 4, 5 and 8; a client also leaves its
 validator under overload; and a receiver's limit also follows its own grant.
@@ -55,8 +55,8 @@ That is 29 mechanisms in 11 groups. The coupling did fall: the pacing interval i
 | F3 | A member's share counts across lanes | Not built: grants are per lane, and a lane's own member keeps half of it |
 | F3 | The reservation is always granted | It is where the estimate starts. A backlog takes grants below it |
 | F3 | Above the reservation, the lowest grant binds | It binds down to half of the quorum's grant |
-| F5 | One deadline with no exemptions | Beyond 512 KiB per lane it counts only for batches that all healthy validators hold. Step timeouts, their doubling after premature timeouts, and the omission check remain |
-| F6 | f + 1 holders at the first timeout | A neighbor, the leader, then three at random. f + 1 copies filled the link |
+| F5 | One deadline with no exemptions | Beyond 512 KiB per lane it counts only for batches that all healthy validators hold. Step timeouts and their doubling after premature timeouts remain |
+| F6 | f + 1 holders at the first timeout | A neighbor, the leader, then three ([withheld-batches.md](withheld-batches.md)). f + 1 copies filled the link |
 | F6 | At most 4 MB ordered and unavailable; no available batch is left out | 4 MiB or one round trip of traffic. Beyond it, 512 KiB per lane that active voters lack |
 | F7 | About three copies, to relays in rotation | At least four, chosen per batch by detour, queue and quota |
 | F8 | Fixed intervals, and no other stage pauses | Intervals grow to 100 ms with queueing. The verifier pauses up to 6 ms, and the core up to 2 ms |

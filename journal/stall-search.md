@@ -1,5 +1,7 @@
 # Searching for stalls
 
+The two stalls that remain open below are continued in [withheld-batches.md](withheld-batches.md).
+
 ## Problem
 
 100,000 random seeds missed four executions in which faulty validators stopped commits (`tests/scripted/withholding.rs`). Each needs
