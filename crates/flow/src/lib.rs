@@ -8,8 +8,8 @@ mod messages;
 mod submitter;
 
 pub use admission::{
-    Admission, AdmissionOutput, AdmissionStatistics, Lane, MAX_TRANSIT_BYTES, Source, StreamId,
-    UploadPacer, choose_alternatives, find_failure,
+    Admission, AdmissionOutput, AdmissionStatistics, Lane, MAX_TRANSIT_BYTES, Read, Source,
+    StreamId, UploadPacer, choose_alternatives, find_failure,
 };
 pub use messages::{
     ClientMessage, Credit, Demand, INITIAL_CREDIT_BYTES, MAX_STREAM_REQUEST_COUNT, RefusalCause,

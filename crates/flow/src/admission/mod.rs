@@ -20,7 +20,7 @@ use kiravale_types::status::Status;
 use self::credits::MemberCredits;
 use self::demand::DemandEstimator;
 use self::fair_queue::{Class, FairQueue};
-pub use self::pacer::UploadPacer;
+pub use self::pacer::{Read, UploadPacer};
 pub use self::status::{Lane, MAX_TRANSIT_BYTES, choose_alternatives, find_failure};
 use self::window::Window;
 use crate::{Credit, Demand};

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kiravale_flow::{
-    Admission, AdmissionOutput, Demand, INITIAL_CREDIT_BYTES, Lane, Source, UploadPacer,
+    Admission, AdmissionOutput, Demand, INITIAL_CREDIT_BYTES, Lane, Read, Source, UploadPacer,
     choose_alternatives,
 };
 use kiravale_types::ValidatorIndex;
@@ -167,11 +167,13 @@ fn members_share_the_rate_of_uploads_and_cancelled_ones_use_none_of_it() {
     const CANCELLING_MEMBER: usize = 3;
     let mut pacer = UploadPacer::new(OWN_MEMBER, 4, 10_000_000);
     for member in (0..4).cycle().take(4000) {
-        pacer.push_upload(ValidatorIndex(member), 10_000, member.into(), Duration::ZERO).unwrap();
+        pacer
+            .push_read(ValidatorIndex(member), Read::Start(10_000), member.into(), Duration::ZERO)
+            .unwrap();
     }
-    assert!(!pacer.try_start_upload(1, Duration::ZERO));
+    assert!(!pacer.try_permit_read(Read::Start(1), Duration::ZERO));
     let (mut started_counts, mut now) = ([0; 4], Duration::ZERO);
-    while let Some(deadline) = pacer.poll_uploads(now, |member: usize| {
+    while let Some(deadline) = pacer.poll_reads(now, |member: usize| {
         started_counts[member] += u32::from(now < Duration::from_millis(900));
         member != CANCELLING_MEMBER
     }) {
@@ -181,5 +183,36 @@ fn members_share_the_rate_of_uploads_and_cancelled_ones_use_none_of_it() {
         assert!(count.abs_diff(expected) <= 2, "{started_counts:?}");
     }
     assert!((10_800..11_000).contains(&now.as_millis()), "throttling ended at {now:?}");
-    assert!(pacer.try_start_upload(1, now));
+    assert!(pacer.try_permit_read(Read::Start(1), now));
+}
+
+#[test]
+fn unpaced_input_leaves_uploads_a_quarter_of_their_rate() {
+    let mut pacer = UploadPacer::new(OWN_MEMBER, 4, 10_000_000);
+    (0..300).for_each(|_| {
+        pacer.push_read(OWN_MEMBER, Read::Start(10_000), (), Duration::ZERO).unwrap()
+    });
+    let mut now = Duration::ZERO;
+    while let Some(deadline) = pacer.poll_reads(now, |()| true) {
+        pacer.record_unpaced_input(1 << 30, now);
+        now = deadline;
+    }
+    assert!((4500..5000).contains(&now.as_millis()), "throttling ended at {now:?}");
+}
+
+#[test]
+fn data_of_started_messages_is_paced_and_precedes_new_messages() {
+    let mut pacer = UploadPacer::new(OWN_MEMBER, 4, 10_000_000);
+    assert!(pacer.try_permit_read(Read::Continuation(3_300_000), Duration::ZERO));
+    for (index, read) in [Read::Start(1), Read::Continuation(1)].into_iter().enumerate() {
+        pacer.push_read(OWN_MEMBER, read, index, Duration::ZERO).unwrap();
+    }
+    let deadline = pacer.poll_reads(Duration::ZERO, |index| panic!("read {index} is early"));
+    assert_eq!(deadline, Some(Duration::from_secs(1)));
+    let mut indexes = Vec::new();
+    pacer.poll_reads(Duration::from_secs(1), |index| {
+        indexes.push(index);
+        true
+    });
+    assert_eq!(indexes, [1, 0]);
 }

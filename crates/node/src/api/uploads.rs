@@ -6,7 +6,7 @@
 use std::num::NonZeroU32;
 
 use futures::future::OptionFuture;
-use kiravale_flow::UploadPacer;
+use kiravale_flow::{Read, UploadPacer};
 use kiravale_types::ValidatorIndex;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot, watch};
@@ -35,20 +35,24 @@ impl Uploads {
         }
     }
 
-    /// Returns `None` if `byte_count` bytes of `member` may be read at once.
+    /// Returns `None` if `read` may proceed at once.
     pub fn request_permit(
         &self,
         member: ValidatorIndex,
-        byte_count: usize,
+        read: Read,
     ) -> Result<Option<UploadPermit>, LimitError> {
         let (mut pacer, now) = (self.pacer.lock(), self.clock_origin.elapsed());
-        if byte_count == 0 || pacer.try_start_upload(byte_count, now) {
+        if pacer.try_permit_read(read, now) {
             return Ok(None);
         }
         let (sender, permit) = oneshot::channel();
-        pacer.push_upload(member, byte_count, sender, now).map_err(|_| LimitError::Uploads)?;
+        pacer.push_read(member, read, sender, now).map_err(|_| LimitError::Uploads)?;
         self.input_signal.notify_one();
         Ok(Some(permit))
+    }
+
+    pub fn record_unpaced_input(&self, byte_count: usize) {
+        self.pacer.lock().record_unpaced_input(byte_count, self.clock_origin.elapsed());
     }
 
     pub fn watch_throttling(&self) -> watch::Receiver<bool> {
@@ -59,7 +63,7 @@ impl Uploads {
     pub async fn issue_permits(&self) {
         loop {
             let now = self.clock_origin.elapsed();
-            let deadline = self.pacer.lock().poll_uploads(now, |sender| sender.send(()).is_ok());
+            let deadline = self.pacer.lock().poll_reads(now, |sender| sender.send(()).is_ok());
             let is_throttled = deadline.is_some();
             self.is_throttled
                 .send_if_modified(|it| std::mem::replace(it, is_throttled) != is_throttled);

@@ -7,6 +7,7 @@ use std::task::{Context, Poll, ready};
 use bytes::{Buf, Bytes};
 use http_body_util::BodyExt;
 use hyper::body::{Body, Frame};
+use kiravale_flow::Read;
 use kiravale_types::ValidatorIndex;
 use tokio::time::Instant;
 use tonic::Status;
@@ -173,7 +174,11 @@ impl RequestBody {
             }
             let data = self.framing.scan_data(&mut self.unscanned_data, self.reserved_bytes);
             let Some((uploads, member)) = &self.pacer else { return Poll::Ready(Ok(Some(data))) };
-            let Some(permit) = uploads.request_permit(*member, data.started_bytes)? else {
+            let read = match data.started_bytes {
+                0 => Read::Continuation(data.bytes.len()),
+                byte_count => Read::Start(byte_count),
+            };
+            let Some(permit) = uploads.request_permit(*member, read)? else {
                 return Poll::Ready(Ok(Some(data)));
             };
             self.paused_data = Some((permit, data));

@@ -11,6 +11,7 @@ use futures::{FutureExt, StreamExt, stream};
 use http_body_util::{BodyExt, StreamBody};
 use hyper::body::{Frame, Incoming};
 use hyper::{Request, Response, StatusCode};
+use kiravale_flow::Read;
 use kiravale_proto::AUTHORIZATION_HEADER;
 use kiravale_proto::v1::{self, submit_response::Outcome};
 use kiravale_types::ValidatorIndex;
@@ -142,7 +143,8 @@ async fn uploads_beyond_the_rate_wait_at_a_client_without_credit_and_delay_none_
 
     // The first upload takes the rate of 80 s, and the second starts the throttling.
     let uploads = &cluster.validators[0].api.0.uploads;
-    let _permits = [3_000_000_000, 1].map(|it| uploads.request_permit(ValidatorIndex(1), it));
+    let _permits =
+        [3_000_000_000, 1].map(|it| uploads.request_permit(ValidatorIndex(1), Read::Start(it)));
     wait_until(|| *uploads.watch_throttling().borrow()).await;
     stub.get_status(build_call(v1::GetStatusRequest {}, &token)).await.unwrap();
     let sign_document = |number: u64| cluster.sign_request(number.into(), &[1; MAX_PAYLOAD_BYTES]);
