@@ -9,6 +9,7 @@ from kiravale.consortium import Consortium
 
 #: The shortest and the longest time for which a validator is avoided. Repetitions double it.
 FAULT_AVOIDANCE_S = (4.0, 64.0)
+LATE_HOME_AVOIDANCE_S = (1.0, 64.0)
 REFUSAL_AVOIDANCE_S = (1.0, 8.0)
 _MIN_BACKOFF_S, _MAX_BACKOFF_S = 0.02, 1.0
 #: Changes of validator further apart than this are not consecutive.

@@ -15,6 +15,7 @@ from kiravale._reader import Reader, cancel_tasks
 from kiravale._responses import ResponseVerifier
 from kiravale._router import (
     FAULT_AVOIDANCE_S,
+    LATE_HOME_AVOIDANCE_S,
     REFUSAL_AVOIDANCE_S,
     Router,
     add_jitter,
@@ -447,7 +448,9 @@ class Submitter:
     def _leave_suspect(self, stream: Stream, successor: Validator) -> None:
         logger.info("changing validators: %r holds requests", stream.validator.member)
         self._timeout_count, self._hedger.committed_count = self._timeout_count + 1, 0
-        self._router.avoid_validator(stream.validator, FAULT_AVOIDANCE_S)
+        is_home = stream.validator.member == self._router.home_member
+        avoidance = LATE_HOME_AVOIDANCE_S if is_home else FAULT_AVOIDANCE_S
+        self._router.avoid_validator(stream.validator, avoidance)
         if self._current is stream:
             self._switch_to(successor)
 
