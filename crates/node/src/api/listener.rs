@@ -39,8 +39,6 @@ use crate::data_directory::find_own_descriptor;
 pub(super) const MAX_MESSAGE_BYTES: usize = 1 << 20;
 /// About one TLS record. Without a buffer, rustls reads 4 KiB per system call.
 const READ_BUFFER_BYTES: usize = 16 << 10;
-/// What an HTTP/2 client may send before it has the server's settings.
-const DEFAULT_WINDOW_BYTES: usize = 65_535;
 const MAX_HTTP1_HEADER_BYTES: usize = 64 << 10;
 /// An HTTP/1.1 connection is closed if the next request's headers take longer to arrive.
 const HTTP1_IDLE_TIMEOUT: Duration = Duration::from_secs(75);
@@ -131,14 +129,7 @@ async fn serve_connection(
         Some(_) => TrafficClass::Reply,
     };
     let stream = PacedStream::new(stream, uplink, get_class);
-    let mut received_bytes = 0;
-    let stream = InspectReader::new(stream, |bytes: &[u8]| {
-        connection.record_input(bytes.len());
-        if received_bytes < DEFAULT_WINDOW_BYTES {
-            received_bytes += bytes.len();
-            handlers.uploads.record_unpaced_input(bytes.len());
-        }
-    });
+    let stream = InspectReader::new(stream, |bytes: &[u8]| connection.record_input(bytes.len()));
     let result: Result<(), axum::BoxError> = if is_http2 {
         let windows = watch_window(handlers.uploads.watch_throttling(), is_exempt);
         serve_http2(stream, windows, start_call).err_into().await

@@ -18,6 +18,8 @@ use crate::api::uploads::{UploadPermit, Uploads};
 
 /// About the task and the initial buffers of a call.
 const CALL_OVERHEAD_BYTES: usize = 16 << 10;
+/// What an HTTP/2 client may send before it has the server's settings.
+const DEFAULT_WINDOW_BYTES: usize = 65_535;
 /// A gRPC message starts with a flag and its length as a big-endian `u32`.
 const GRPC_PREFIX_BYTES: usize = 5;
 
@@ -181,11 +183,15 @@ impl RequestBody {
             let Some(permit) = uploads.request_permit(*member, read)? else {
                 return Poll::Ready(Ok(Some(data)));
             };
-            self.paused_data = Some((permit, data));
-            self.call.connection.update_state(|state| {
+            let is_first_pause = self.call.connection.update_state(|state| {
                 state.paused_call_count += 1;
                 state.calls[self.call.index].upload_waits_since = None;
+                !std::mem::replace(&mut state.has_paused, true)
             });
+            if is_first_pause {
+                uploads.record_unpaced_input(data.message_bytes.min(DEFAULT_WINDOW_BYTES));
+            }
+            self.paused_data = Some((permit, data));
         }
     }
 

@@ -122,6 +122,8 @@ struct ConnectionState {
     unread_bytes: usize,
     /// The calls that wait for an upload permit.
     paused_call_count: usize,
+    /// Whether any call has waited for one.
+    has_paused: bool,
 }
 
 #[derive(Default)]
@@ -147,6 +149,7 @@ impl ConnectionTable {
             unsent_bytes: 0,
             unread_bytes: 0,
             paused_call_count: 0,
+            has_paused: false,
         };
         let (state, close_notify) = (Mutex::new(state), Notify::new());
         let connection = Arc::new(Connection { table: self.clone(), state, close_notify });
