@@ -77,3 +77,5 @@ cores with other work at load averages of 50 to 140, so their rates are lower bo
 - During a real overload, a faulty validator can withhold credit from its own member, and from clients whose home is down.
 - The clients of one process share their surveys. 2,000 separate systems would open f + 1 connections each when an overload
   begins, and again after 3, 6, 12 and 24 s. The load generator does not show that cost.
+
+[Upload pacing](upload-pacing.md) and [failover time](failover-time.md) address the first two limits.

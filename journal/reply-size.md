@@ -34,3 +34,21 @@ signature costs four times as much as one in a batch, on machines whose processo
 
 The API thread took 206 us per request at that rate and 33 us at 5,700. Its profile is flat, with a third in the kernel, so the
 cost at low rates is that of its wake-ups.
+
+## Verification on the API thread
+
+On 31 machines the wait for verification was 5 to 7 ms at nearly every validator, because the rounds mostly hold peers' batches. Below 2 MB/s
+of demand the API thread, which is awake anyway, now verifies its requests itself. Three alternated runs with four
+validators and 65 streams each, at 400 requests/s, on a busy machine:
+
+| Version | API thread per request, us | Verification stage, ms |
+|---|---|---|
+| Before | 237, 231, 213 | 0.35, 0.38, 0.37 |
+| One admission poll per request, with no poll of the sockets and only over active members; reads of 16 KiB | 224, 224, 217 | 0.34, 0.38, 0.40 |
+| Also verification on that thread | 256, 303, 265 | 0.06, 0.08, 0.06 |
+
+The pool is idle there, so these runs show the cost and little of the gain. Removing two of five system calls per request gained
+almost nothing: the profile stays flat, presumably because each wake-up finds cold caches. At 6,000 requests/s a request takes 55 to 62 us.
+
+A request and its reply take 3.4 TCP segments at the low rate and 2.0 at the high one. A trace showed one read and one write per request, with no separate
+ping, window update or credit, so nothing was left to remove without adding a wait.
