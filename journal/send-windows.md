@@ -77,6 +77,35 @@ On the machine, verification takes 10 of 26 cores, for 13 checks per request whe
 decompresses R, which the library does not vectorize. Rounds of 1,024 signatures and 20 ms saved 0.7 cores and added 13 ms to each verification:
 530 / 683 against 539 / 696. They were not kept.
 
+## Result
+
+Commit e4c5172 on one fresh machine, in this order. Every run certified every request, with no violation.
+
+| Run of `peak.toml` | Commit | First 5 s | Sustained | Switches | Validators, cores |
+|---|---|---|---|---|---|
+| 1, the machine's first | e4c5172 | 3,277 / 18,374 | **2,744 / 32,666** at 34,248 tx/s | **1** | 27.3 |
+| 2 | 925bb33 | 602 / 754 | 596 / 932 | 0 | 27.3 |
+| 3 | e4c5172 | 558 / 747 | 524 / 677 | 0 | 26.3 |
+| 4 | 925bb33 | 649 / 859 | 668 / 1,085 | 0 | 27.7 |
+| 5 | e4c5172 | 644 / 855 | 574 / 796 | 0 | 26.1 |
+| 6 | 925bb33 | 683 / 1,045 | 682 / 1,246 | 0 | 27.7 |
+| 7 | e4c5172 | 540 / 762 | 548 / 936 | 0 | 25.9 |
+
+The p99 is lower in each of the three later pairs. **The first run still misses its target:** it aborted 1.5 s into the burst, and stayed
+in BFT mode. Three earlier first runs did not switch, with 11 to 31 complaints, so this is near the limit. In those, the kernel took 10 to 15 cores
+instead of 5, and the increase was mostly in the threads that write to tmpfs. The baseline had no first run.
+
+| Workload | Goodput of the phases from the overload on, tx/s | Switches | Longest gap, s | Other figures |
+|---|---|---|---|---|
+| `saturation.toml`, run 8 | 47,406; 55,703; **43,759**; 53,361 | 0 | 0.30 | The worst is **79%** of the best. Done after 66 s, where the best implies 57 |
+| `saturation.toml`, run 9 | 59,402; 63,563; **55,551**; 62,019 | 0 | 0.24 | **87%**. Done after 53 s, against 50 |
+| `link_overload.toml` | 9,778 | 0 | 0.12 | Last p50 171; 266 MB |
+| `document_overload.toml` | 267 | 0 | 0.17 | Last p50 167; 579 MB |
+
+**Saturation misses the target of 95%.** Its worst phase offers 240,000 tx/s, where the validators got 1.3 to 2.6 fewer cores, presumably lost to the
+generator. The links' goodput equals what the configured speed permits, and what e06d4d9 carries in simulation. An older version had 12,493 tx/s
+([credit-and-waiting.md](credit-and-waiting.md)). The last two rows ran at the same time, on separate cores.
+
 ## Open
 
 - What is sent before the first late acknowledgement takes about 0.5 s. At over twice the capacity, that can miss the deadline.
