@@ -106,6 +106,9 @@ instead of 5, and the increase was mostly in the threads that write to tmpfs. Th
 generator. The links' goodput equals what the configured speed permits, and what e06d4d9 carries in simulation. An older version had 12,493 tx/s
 ([credit-and-waiting.md](credit-and-waiting.md)). The last two rows ran at the same time, on separate cores.
 
+`one_core_overload.toml` offers only 1.3 times what an otherwise idle core carries. With `--load-scale 2.4`, at commit bd058a4, it carried 11,657 and then
+11,488 of 36,000 tx/s, with no switch and a longest gap of 0.35 s. The backlog drained in 184 s, where that rate implies 186 s.
+
 ## Open
 
 - What is sent before the first late acknowledgement takes about 0.5 s. At over twice the capacity, that can miss the deadline.
