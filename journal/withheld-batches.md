@@ -99,3 +99,6 @@ simulator charges a verification for every copy, so the first needs a change the
 Two exceed 5 s. A lost draw still costs about 1.7 s: the collection, and a deadline for its winner. Refusing a winner's block that omits
 old batches would save about 0.5 s by our estimate, since colluders can split the vote instead. They also choose which voters see a
 batch as old, so they could split an honest winner's votes. We did not build it.
+
+We suspected the verification of each duplicate's assignment in `relayed_empty_batches.toml`. Skipping it for a penalized owner, and
+for a batch that the relay refuses, left the longest wait at 6.9 s, and at 6.0 s on another seed. That change was dropped.
