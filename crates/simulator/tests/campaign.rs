@@ -12,6 +12,14 @@ fn fixed_seeds_pass_and_cross_epochs() {
     assert!(report.three_epoch_run_count >= seed_count / 2, "{report}");
 }
 
+/// F6: in these runs an owner's lane is full while no peer has room for its new batches.
+#[test]
+fn full_lane_keeps_the_batches_of_its_owner() {
+    for seed in [22_841, 43_872, 65_158, 80_636, 87_246] {
+        assert_no_failure(&run_campaign(seed..seed + 1, None, 1));
+    }
+}
+
 #[test]
 fn seed_reproduces_a_run() {
     for seed in 1..=20 {

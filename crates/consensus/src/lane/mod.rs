@@ -124,8 +124,11 @@ impl Lanes {
     /// Takes a batch that this validator signed, whose requests it verified at admission.
     pub fn insert_own_batch(&mut self, env: &mut Environment, batch: Batch) {
         env.grants.record_received_batch(&batch);
-        self.store(env, batch.clone());
-        self.handle_verified(env, batch.get_id(), true);
+        let id = *batch.get_id();
+        if self.store(env, batch.clone()) {
+            self.lanes[id.owner.as_usize()].slots.entry(id).or_default().is_own = true;
+        }
+        self.handle_verified(env, &id, true);
         env.log(Record::Batch(batch));
     }
 

@@ -67,6 +67,8 @@ pub(super) struct Slot {
     pub is_ordered: bool,
     /// Whether the batch is from the vote log, and so may be in a block that got a vote.
     pub is_restored: bool,
+    /// Whether this process signed the batch. It may hold the only copy, without which the lane ends.
+    pub is_own: bool,
     /// The peer whose announcement created the slot, until the batch arrives.
     announcer: Option<ValidatorIndex>,
 }
@@ -152,7 +154,7 @@ impl Lane {
             let is_unused = |slot: &Slot| {
                 let used_at = slot.needed_at.unwrap_or(slot.updated_at);
                 slot.batch.is_some()
-                    && !(slot.is_ordered || slot.is_restored)
+                    && !(slot.is_ordered || slot.is_restored || slot.is_own)
                     && used_at + EVICTION_AGE <= env.get_time()
             };
             let Some((&id, _)) = self.slots.iter().rfind(|(_, slot)| is_unused(slot)) else {
