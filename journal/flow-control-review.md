@@ -47,6 +47,10 @@ A group holds the mechanisms with one purpose.
 That is 29 mechanisms in 11 groups. The coupling did fall: the pacing interval is read at 12 sites in 8 files, against
 37 in 20, and no failure timeout reads it.
 
+Since then the uplink estimate, the growth limit, the wait for statements, the late lanes' doubling, the hedge budget and the delayed
+copies were deleted. Send windows, upload pacing, holder penalties, refused lanes and slack were added. We did not recount, and the
+limit is still far away.
+
 ## Rules that were changed or not built
 
 | Rule | Design | Code |

@@ -198,3 +198,14 @@ The second binary also has the other commits of 25 minutes.
 |---|---|---|---|
 | One look-up per request | 23,951 | 95 s | 0.45 s |
 | One for all | 62,164 | 51 s | 0.19 s |
+
+## Fourth check
+
+A model that wrote none of the code ran all 15 workloads at bd058a4, at a load average of 70 to 168 on 32 cores. It found no safety
+violation. Seven passed. Seven were invalid for their schedule lag, and `byzantine_omission.toml` was invalid and also had a commit gap
+of 7.5 s, while another cluster on the machine stalled too. We repeated those eight on the idle machine. All passed both checkers, that
+one with a gap of 0.17 s.
+
+Its review of the changed tests found three weaker ones. The reduced `relayed_chains.toml` hid a stall of 9.3 s, so the original is
+back under another name. A blocked UDP path must now show liveness within 150 ms, where it had to deliver the data. The test of
+datagram lengths now measures after a warm-up. Those two stay weaker.

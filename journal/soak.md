@@ -33,3 +33,17 @@ A validator stored 810 bytes per record and 130 MB of vote log, which gives the 
 
 Compression changes one thing: the backoffs of S4 decay in real time, so with a fault every 30 s a BFT epoch lasted up
 to 150 s and covered several faults.
+
+## The full run
+
+`soak.toml` ran at e06d4d9, with a high priority, on a machine whose load average reached 440. All 2,472,335 requests were certified
+through 119 faults and 118 switches, with no violation. The run is invalid for a p99 schedule lag of 404 ms, so it must be repeated alone.
+
+| Median per ten minutes | Values |
+|---|---|
+| Largest RSS, MB | 89, 283, 318, 560, 560, 367, 414, 475, 473, 474, 532, 457 |
+| File descriptors | 221, 261, 284, 319, 297, 304, 292, 298, 327, 300, 304, 291 |
+| p50, ms | 255, 257, 258, 261, 260, 259, 263, 261, 291, 261, 286, 260 |
+| Cores of all validators | 5.1, 5.2, 5.7, 5.7, 5.9, 5.9, 6.1, 6.0, 6.8, 6.7, 7.4, 7.2 |
+
+The processor time at 10 tx/s rose by 40%, and we did not find out why. The bursts had a p99 of 0.8 to 15 s.
