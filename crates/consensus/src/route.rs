@@ -56,6 +56,14 @@ impl RelayHeader {
 }
 
 impl Route {
+    /// Returns the event of receiving `batch` from `sender` on this route.
+    pub fn build_event(self, sender: ValidatorIndex, batch: Batch) -> Event {
+        match self {
+            Self::Direct | Self::Answer => Event::Batch(sender, batch),
+            Self::Relay(header) => Event::RelayedBatch(sender, batch, header),
+        }
+    }
+
     /// Returns the frame of `batch` on this route.
     pub fn encode_frame(self, batch: &Batch) -> Bytes {
         match self {

@@ -136,8 +136,7 @@ impl Lanes {
         self.overdue_jobs.remove(id);
         // The statement of any other validator would arrive after the f + 1 that its peers need,
         // unless the verifiers are saturated.
-        let is_statement_useful = env.get_time() < self.designated_until
-            || self.is_leader(env)
+        let is_statement_useful = self.is_expected_verifier(env)
             || id.owner == env.config.own_index
             || needs_statements(env);
         let lane = self.lanes.get_mut(id.owner.as_usize());

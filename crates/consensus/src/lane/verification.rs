@@ -10,14 +10,17 @@ use crate::flow::Job;
 use crate::policy::{IDLE_BACKLOG, MAX_OVERDUE_SIGNATURE_COUNT};
 
 impl Lanes {
+    /// Returns whether peers rely on this validator's statements.
+    pub(super) fn is_expected_verifier(&self, env: &Environment) -> bool {
+        self.is_leader(env) || env.get_time() < self.designated_until
+    }
+
     /// Verifies a held batch, unless this validator relies on others for that.
     pub(super) fn handle_unverified_batch(&mut self, env: &mut Environment, id: &BatchId) {
-        let is_leader = self.is_leader(env);
-        let is_verifier =
-            is_leader || env.get_time() < self.designated_until || !needs_statements(env);
+        let is_verifier = self.is_expected_verifier(env) || !needs_statements(env);
         if is_verifier && !self.is_catching_up {
             let is_needed = self.lanes[id.owner.as_usize()].is_needed(id);
-            self.verify_locally(env, id, is_needed || is_leader);
+            self.verify_locally(env, id, is_needed || self.is_leader(env));
         }
     }
 

@@ -143,7 +143,7 @@ impl<T, S: Clone> Admission<T, S> {
     /// every request, also for one that is not queued, and refuse those that it does not cover.
     pub fn record_upload(&mut self, source: Source, byte_count: u64) -> bool {
         let Source::Stream(StreamId { member, number }) = source else { return true };
-        let credits = &mut self.credits.entry(member).or_default();
+        let credits = self.credits.entry(member).or_default();
         credits.record_upload(
             number,
             byte_count,
@@ -170,7 +170,7 @@ impl<T, S: Clone> Admission<T, S> {
 
     /// Handles a [`crate::ClientMessage::Demand`].
     pub fn handle_demand(&mut self, stream: StreamId, demand: Demand) {
-        let credits = &mut self.credits.entry(stream.member).or_default();
+        let credits = self.credits.entry(stream.member).or_default();
         credits.handle_demand(stream.number, demand, &mut self.notified_streams);
     }
 

@@ -177,15 +177,15 @@ impl<H: FrameHandler> Link<H> {
                 request.queued_at = queued_at;
             }
             let class = tokio::select! {
-                            biased;
-                            () = uplink.wait_for_turn(request) => class,
-                            // An urgent frame waits for this chunk, which therefore inherits its priority.
-                            () = queue.wait_until_urgent(), if class == TrafficClass::Batch => {
-            let class = TrafficClass::UrgentBatch;
-            uplink.wait_for_turn(TurnRequest::new(class, chunk_bytes)).await;
-            class
-                            }
-                        };
+                biased;
+                () = uplink.wait_for_turn(request) => class,
+                // An urgent frame waits for this chunk, which therefore inherits its priority.
+                () = queue.wait_until_urgent(), if class == TrafficClass::Batch => {
+                    let class = TrafficClass::UrgentBatch;
+                    uplink.wait_for_turn(TurnRequest::new(class, chunk_bytes)).await;
+                    class
+                }
+            };
             let mut datagrams = self.transport.0.endpoint.take_send_buffer();
             shared.state.lock().session.send_chunk(parts, is_unordered, &mut datagrams);
             let wire_bytes = match datagrams.is_empty() {

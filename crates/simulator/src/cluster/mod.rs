@@ -10,7 +10,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kiravale_consensus::{Event, Phase, Route, Status};
+use kiravale_consensus::{Event, Phase, Status};
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::{
     ChainState, Header, Height, Mode, Position, Request, RequestKey, ValidatorIndex,
@@ -288,12 +288,9 @@ impl Cluster {
         let Some(sender) = set.and_then(|set| set.find_index(self.nodes[source].index)) else {
             return;
         };
-        let event = match (Rc::unwrap_or_clone(payload), route) {
-            (Payload::Message(message), _) => Event::Message(sender, message),
-            (Payload::Batch(batch), Route::Relay(header)) => {
-                Event::RelayedBatch(sender, batch, header)
-            }
-            (Payload::Batch(batch), _) => Event::Batch(sender, batch),
+        let event = match Rc::unwrap_or_clone(payload) {
+            Payload::Message(message) => Event::Message(sender, message),
+            Payload::Batch(batch) => route.build_event(sender, batch),
         };
         self.nodes[destination].push_event(event, &mut self.world);
     }

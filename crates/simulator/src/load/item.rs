@@ -55,10 +55,7 @@ impl Item {
     pub(super) fn into_event(self, sender: ValidatorIndex) -> Event {
         match self {
             Self::Message(message) => Event::Message(sender, Rc::unwrap_or_clone(message)),
-            Self::Batch(batch, Route::Relay(header), _) => {
-                Event::RelayedBatch(sender, batch, header)
-            }
-            Self::Batch(batch, _, _) => Event::Batch(sender, batch),
+            Self::Batch(batch, route, _) => route.build_event(sender, batch),
         }
     }
 

@@ -50,7 +50,7 @@ enum RowState {
     Tagged,
     /// Another file has recorded it.
     Foreign,
-    /// As `Foreign`, and this file records it again under [`FileId::derive_scoped_id`].
+    /// As `Foreign`, and this file records it again under `FileId::derive_scoped_id`.
     Scoped {
         is_recorded: bool,
     },
