@@ -77,15 +77,16 @@ async fn listener_refuses_a_wrong_key_ledger_version_set_or_channel() {
     let cluster = Cluster::new(2);
     let mut second = cluster.start_node(SECOND);
     let (key, ledger_id) = (cluster.get_key(FIRST), cluster.build_config(FIRST).ledger_id);
-    let mut hello_of_next_set = encode_hello([2, 2], ledger_id, 0);
+    let mut hello_of_next_set = encode_hello([3, 3], ledger_id, 0);
     hello_of_next_set[HELLO_BYTES - size_of::<u64>()] = 1;
     let cases = [
-        (&SecretKey::generate(), encode_hello([2, 2], ledger_id, 0)),
-        (cluster.get_key(SECOND), encode_hello([2, 2], ledger_id, 0)),
-        (key, encode_hello([2, 2], Digest::ZERO, 0)),
+        (&SecretKey::generate(), encode_hello([3, 3], ledger_id, 0)),
+        (cluster.get_key(SECOND), encode_hello([3, 3], ledger_id, 0)),
+        (key, encode_hello([3, 3], Digest::ZERO, 0)),
         (key, encode_hello([1, 1], ledger_id, 0)),
-        (key, encode_hello([3, 9], ledger_id, 0)),
-        (key, encode_hello([2, 2], ledger_id, 3)),
+        (key, encode_hello([2, 2], ledger_id, 0)),
+        (key, encode_hello([4, 9], ledger_id, 0)),
+        (key, encode_hello([3, 3], ledger_id, 3)),
         (key, hello_of_next_set),
     ];
     for (key, hello) in cases {
@@ -116,7 +117,7 @@ async fn dialer_refuses_a_wrong_key_or_ledger() {
     let mut stream = accept_with_key(cluster.get_key(SECOND)).await.unwrap();
     let mut hello = [0; HELLO_BYTES];
     stream.read_exact(&mut hello).await.unwrap();
-    stream.write_all(&encode_hello([2, 2], Digest::ZERO, hello[HELLO_BYTES - 1])).await.unwrap();
+    stream.write_all(&encode_hello([3, 3], Digest::ZERO, hello[HELLO_BYTES - 1])).await.unwrap();
     assert_eq!(read_until_closed(stream).await, b"");
     assert!(first.connections.try_recv().is_err());
 }

@@ -15,7 +15,7 @@ use crate::resolver::resolve_address;
 use crate::{socket, tls};
 
 /// The version of the protocol between validators: of the links, and of the frames that they carry.
-pub const PROTOCOL_VERSION: u16 = 2;
+pub const PROTOCOL_VERSION: u16 = 3;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// rustls reads 4 KiB at a time; this buffer turns that into one system call per burst.
 const SOCKET_BUFFER_BYTES: usize = 64 << 10;

@@ -113,7 +113,7 @@ impl Cluster {
 
     /// Opens the control channel from `FIRST` to `SECOND`.
     pub async fn open_control_channel(&self) -> TlsStream<TcpStream> {
-        let hello = encode_hello([2, 2], self.consortium.genesis.compute_ledger_id(), 0);
+        let hello = encode_hello([3, 3], self.consortium.genesis.compute_ledger_id(), 0);
         self.dial_second(self.get_key(FIRST), &hello).await.unwrap()
     }
 }
