@@ -226,6 +226,28 @@ impl BlockBuilder {
             state = Arc::new(state.enter_next_set());
         }
         (self.head, self.frontier) = (state, frontier);
+        self.discard_orphans();
+        self.pending.release_positions(self.get_first_pending_position().0);
+    }
+
+    /// Discards the uncommitted blocks with `hashes`, and their descendants. It ignores other hashes.
+    pub fn discard_blocks(&mut self, hashes: &[Digest]) {
+        if hashes.iter().filter_map(|hash| self.built.remove(hash)).count() == 0 {
+            return;
+        }
+        self.discard_orphans();
+        // The index otherwise shrinks only at a commit.
+        self.pending = PendingIndex::default();
+        for block in self.built.values().map(|built| &built.block).chain(&self.unindexed) {
+            for (position, entry) in (block.get_first_position().0..).zip(&block.entries) {
+                let hash = self.pending.hash_id(&entry.get_key().request_id);
+                self.pending.insert_position(hash, Position(position));
+            }
+        }
+    }
+
+    /// Discards the built blocks that do not descend from the head.
+    fn discard_orphans(&mut self) {
         let mut blocks: Vec<_> =
             self.built.iter().map(|(hash, built)| (built.state.header.height, *hash)).collect();
         // Parents come first, so a discarded block's children find no parent.
@@ -236,7 +258,6 @@ impl BlockBuilder {
                 self.built.remove(&hash);
             }
         }
-        self.pending.release_positions(self.get_first_pending_position().0);
     }
 
     /// Returns the first position that the index may lack.

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
-use kiravale_types::{BlockDraft, CertifiedHead, ChainState, Committee, Position};
+use kiravale_types::{BlockDraft, CertifiedHead, ChainState, Committee, Digest, Position};
 
 use super::appender::{Appender, PendingCommit};
 use super::catch_up::Commit;
@@ -78,6 +78,11 @@ impl Ledger {
         self.shared.check_usable()?;
         self.release_appended();
         self.builder.build(draft, &*self.shared)
+    }
+
+    /// Discards uncommitted blocks; see [`BlockBuilder::discard_blocks`].
+    pub fn discard_blocks(&mut self, hashes: &[Digest]) {
+        self.builder.discard_blocks(hashes);
     }
 
     /// Appends the built blocks up to `head`, which the caller has verified, and returns them; see
