@@ -1,28 +1,33 @@
 //! The client of one key.
 
-use std::pin::Pin;
+use std::pin::pin;
 use std::sync::Arc;
-use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use futures::FutureExt;
+use futures::future::{MaybeDone, maybe_done};
 use futures::stream::BoxStream;
 use kiravale_types::evidence::{Evidence, Standing};
 use kiravale_types::{
     CertifiedHead, CommitCertificate, EntryKind, Envelope, Position, Request, RequestContent,
     RequestId, RequestKey, Role, Timestamp, ValidatorIndex,
 };
-use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::task::coop::consume_budget;
+use tokio::task::{unconstrained, yield_now};
 
 use crate::connection::Identity;
 use crate::evidence::submit_evidence;
+use crate::ordering::{ChainKey, Chains};
+use crate::outcome::Outcome;
 use crate::reads::Reader;
 use crate::record_file::FileId;
-use crate::submission::{Chain, Job, SubmissionTask};
+use crate::submission::{Job, Recipient, SubmissionTask};
 use crate::validator_client::ConnectionPool;
 use crate::{
-    ClientConfig, Consortium, EntryRange, Error, RequestOutcome, Signer, ValidatorClient,
-    ValidatorStatus,
+    ClientConfig, Consortium, EntryRange, Error, RequestOutcome, Signer, Submission,
+    ValidatorClient, ValidatorStatus,
 };
 
 /// Submits and reads with one key. Clones share connections and, in ordered mode, one order.
@@ -45,17 +50,15 @@ pub struct Record {
     pub payload: Bytes,
 }
 
-/// The future outcome of a request. Dropping it does not withdraw the request.
-#[must_use = "only the outcome tells whether the request was recorded"]
-pub struct Submission(oneshot::Receiver<Result<CommitCertificate, Error>>);
-
 struct Shared {
     reader: Arc<Reader>,
     /// Each job holds a permit of `capacity`, which bounds this queue.
     jobs: mpsc::UnboundedSender<Job>,
     capacity: Arc<Semaphore>,
-    /// In ordered mode, the id and the chain of the last record.
-    last_record: Mutex<Option<(RequestId, Chain)>>,
+    chains: Arc<Chains>,
+    /// Makes calls wait for `capacity` in the order of their chain. Otherwise later records could
+    /// hold every permit while they wait for an earlier one.
+    call_order: Mutex<()>,
 }
 
 impl Record {
@@ -77,6 +80,23 @@ impl Client {
         consortium: Arc<Consortium>,
         signer: Arc<dyn Signer>,
         config: ClientConfig,
+    ) -> Result<Self, Error> {
+        Self::build_client(consortium, signer, config, None)
+    }
+
+    /// Returns a client of the same key that submits to `home`, over its own connections. It shares
+    /// this client's order, and its connections for the look-ups that order needs.
+    pub fn clone_with_home(&self, home: Option<ValidatorIndex>) -> Result<Self, Error> {
+        let Identity { consortium, signer, config, .. } = self.get_identity();
+        let config = ClientConfig { home, ..config.clone() };
+        Self::build_client(consortium.clone(), signer.clone(), config, Some(self.0.chains.clone()))
+    }
+
+    fn build_client(
+        consortium: Arc<Consortium>,
+        signer: Arc<dyn Signer>,
+        config: ClientConfig,
+        chains: Option<Arc<Chains>>,
     ) -> Result<Self, Error> {
         let committee = consortium.get_committee();
         let home = match (config.home, consortium.get_initial_role(&signer.get_public_key())) {
@@ -101,8 +121,9 @@ impl Client {
         let reader = Arc::new(Reader::new(ConnectionPool::new(identity, home)));
         let (jobs, job_receiver) = mpsc::unbounded_channel();
         tokio::spawn(SubmissionTask::new(reader.clone()).run(job_receiver));
-        let (capacity, last_record) = (Arc::new(capacity), Mutex::new(None));
-        Ok(Self(Arc::new(Shared { reader, jobs, capacity, last_record })))
+        let chains = chains.unwrap_or_else(|| Chains::new(reader.clone()));
+        let (capacity, call_order) = (Arc::new(capacity), Mutex::new(()));
+        Ok(Self(Arc::new(Shared { reader, jobs, capacity, chains, call_order })))
     }
 
     /// Opens and authenticates the connection to the home validator now.
@@ -113,52 +134,105 @@ impl Client {
     /// Signs and submits `record`, and retries until it is certified or can never commit. Without
     /// a quorum of validators neither can be proven, so callers should set their own timeout.
     pub async fn submit(&self, record: Record) -> Result<CommitCertificate, Error> {
-        self.start_submission(record).await?.await
+        self.queue_record(record).await.unwrap_or_else(Submission::from).await
     }
 
     /// Signs and queues `record` like [`Client::submit`], without waiting for its outcome. It
     /// waits while `max_pending_requests` submissions are pending.
     pub async fn start_submission(&self, record: Record) -> Result<Submission, Error> {
-        self.queue_record(record, None, true).await
+        let result = self.queue_record(record).await;
+        result.or_else(|outcome| self.return_outcome(&None, outcome))
     }
 
-    /// Like [`Client::start_submission`], for a row of the file `file_id`. A row that
-    /// `is_recorded` may be another file's, so the next row does not name it in `after`.
+    /// Like [`Client::start_submission`], for a row of the file `file_id`. The rows of each trade
+    /// are ordered, except those that the caller knows as `is_recorded`.
     pub async fn start_row_submission(
         &self,
         record: Record,
         file_id: FileId,
         is_recorded: bool,
     ) -> Result<Submission, Error> {
-        self.queue_record(record, Some(file_id), !is_recorded).await
+        if is_recorded {
+            return self.queue_unordered_record(record, Some(file_id)).await;
+        }
+        let key = Some(record.trade_id.as_str().into());
+        let result = self.queue_ordered_record(&key, record, Some(file_id)).await;
+        result.or_else(|outcome| self.return_outcome(&key, outcome))
     }
 
-    async fn queue_record(
+    /// The error is the outcome of a record that was not queued.
+    async fn queue_record(&self, record: Record) -> Result<Submission, Outcome> {
+        if self.get_identity().config.is_ordered {
+            self.queue_ordered_record(&None, record, None).await
+        } else {
+            self.queue_unordered_record(record, None).await.map_err(|error| Err(error).into())
+        }
+    }
+
+    async fn queue_unordered_record(
         &self,
         record: Record,
         file_id: Option<FileId>,
-        is_predecessor: bool,
     ) -> Result<Submission, Error> {
         let permit = self.0.capacity.clone().acquire_owned().await.map_err(|_| Error::Closed)?;
-        if !self.get_identity().config.is_ordered {
-            return Ok(self.queue_job(
-                self.sign_record(record, None, file_id).await?,
-                None,
-                permit,
-            ));
+        Ok(self.queue_job(self.sign_record(record, None, file_id).await?, permit))
+    }
+
+    async fn queue_ordered_record(
+        &self,
+        key: &ChainKey,
+        record: Record,
+        file_id: Option<FileId>,
+    ) -> Result<Submission, Outcome> {
+        let Shared { jobs, capacity, chains, call_order, .. } = &*self.0;
+        let (caller, submission) = Submission::open_channel();
+        let mut submission = Submission { _jobs: Some(jobs.clone()), ..submission };
+        let mut permit = pin!(maybe_done(unconstrained(capacity.clone().acquire_owned())));
+        let entry = {
+            let _guard = call_order.lock();
+            // The first poll enters the semaphore's queue.
+            permit.as_mut().now_or_never();
+            chains.add_call(key, record.request_id, caller)
+        };
+        let Some((entry, after)) = entry else {
+            permit.set(MaybeDone::Gone);
+            return match submission.outcome.try_recv() {
+                Ok(outcome) if outcome.is_observed.is_some() => {
+                    // A caller that retries at once must not starve the task that ends the failure.
+                    yield_now().await;
+                    Err(outcome)
+                }
+                Ok(outcome) => Ok(Submission { retried_record: Some(record), ..outcome.into() }),
+                Err(_) => Ok(Submission { retried_record: Some(record), ..submission }),
+            };
+        };
+        let signing = async {
+            permit.as_mut().await;
+            let permit = permit.as_mut().take_output().and_then(Result::ok).ok_or(Error::Closed)?;
+            consume_budget().await;
+            Ok((self.sign_record(record, after, file_id).await?, permit))
+        };
+        let result = tokio::select! {
+            biased;
+            Ok(outcome) = &mut submission.outcome => return Err(outcome),
+            result = signing => result,
+        };
+        match result {
+            Ok((request, permit)) => entry.set_request(request, permit, jobs),
+            Err(error) => {
+                entry.complete_entry(Err(error));
+                // The calls that were started together with this one begin now, and fail with it.
+                yield_now().await;
+                return Err(submission.await.into());
+            }
         }
-        // The lock is held until the job is queued, so that `after` follows the order of sending.
-        let mut last_record = self.0.last_record.lock().await;
-        let request_id = record.request_id;
-        let predecessor = last_record.clone().filter(|(_, chain)| !chain.is_broken());
-        let (after, chain) = predecessor.unzip();
-        let chain = chain.unwrap_or_default();
-        let after = after.filter(|&after| after != request_id);
-        let request = self.sign_record(record, after, file_id).await?;
-        if is_predecessor {
-            *last_record = Some((request_id, chain.clone()));
-        }
-        Ok(self.queue_job(request, Some(chain), permit))
+        Ok(submission)
+    }
+
+    /// Converts the outcome of a record that was not queued to the result of its call.
+    fn return_outcome(&self, key: &ChainKey, outcome: Outcome) -> Result<Submission, Error> {
+        self.0.chains.mark_returned(key, &outcome);
+        outcome.result.map(|certificate| Outcome::from(Ok(certificate)).into())
     }
 
     /// Submits a request that any client key has signed, with the retries of [`Client::submit`].
@@ -174,12 +248,8 @@ impl Client {
                 permit.map_err(|_| Error::QueueFull(config.max_pending_requests))
             });
         match permit {
-            Ok(permit) => self.queue_job(request, None, permit),
-            Err(error) => {
-                let (sender, receiver) = oneshot::channel();
-                let _ = sender.send(Err(error));
-                Submission(receiver)
-            }
+            Ok(permit) => self.queue_job(request, permit),
+            Err(error) => Outcome::from(Err(error)).into(),
         }
     }
 
@@ -266,23 +336,10 @@ impl Client {
         Ok(Request::assemble(&envelope, &signature, &content.payload)?)
     }
 
-    fn queue_job(
-        &self,
-        request: Request,
-        chain: Option<Chain>,
-        permit: OwnedSemaphorePermit,
-    ) -> Submission {
-        let (outcome, receiver) = oneshot::channel();
+    fn queue_job(&self, request: Request, permit: OwnedSemaphorePermit) -> Submission {
+        let (caller, submission) = Submission::open_channel();
         // If the submitter is gone, dropping the job resolves the submission to `Error::Closed`.
-        let _ = self.0.jobs.send(Job { request, chain, outcome, _permit: permit });
-        Submission(receiver)
-    }
-}
-
-impl Future for Submission {
-    type Output = Result<CommitCertificate, Error>;
-
-    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        self.0.poll_unpin(context).map(|outcome| outcome.unwrap_or(Err(Error::Closed)))
+        let _ = self.0.jobs.send(Job::new(request, Recipient::Caller(caller), permit));
+        submission
     }
 }

@@ -18,8 +18,8 @@ pub struct ClientConfig {
     /// The validator to use while it works. The default is that of the key's member in the
     /// genesis file, and else a random one.
     pub home: Option<ValidatorIndex>,
-    /// Whether each record names the previous one in `after`, so that no validator can reorder
-    /// them (L6). It is off by default because one delayed record then delays all later ones.
+    /// Whether records are recorded in the order of their calls, whatever validators do
+    /// (L6). It is off by default because one delayed record then delays all later ones.
     pub is_ordered: bool,
     /// The time from signing a record to its `expires_at`.
     pub request_lifetime: Duration,

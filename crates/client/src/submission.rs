@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -20,6 +19,8 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::expiry::ExpiryResolver;
+use crate::ordering::EntryGuard;
+use crate::outcome::Outcome;
 use crate::reads::Reader;
 use crate::status_reports::query_report;
 use crate::token_refusals::TokenRefusals;
@@ -28,15 +29,16 @@ use crate::{Error, RefusalReason, RejectionReason, ValidatorClient};
 
 /// One submission.
 pub(crate) struct Job {
-    pub request: Request,
-    pub chain: Option<Chain>,
-    pub outcome: oneshot::Sender<Result<CommitCertificate, Error>>,
-    pub _permit: OwnedSemaphorePermit,
+    request: Request,
+    recipient: Recipient,
+    permit: OwnedSemaphorePermit,
 }
 
-/// Shared by records that are linked by `after`. It breaks when one of them is never recorded.
-#[derive(Clone, Default)]
-pub(crate) struct Chain(Arc<AtomicBool>);
+/// Where the outcome of a [`Job`] goes.
+pub(crate) enum Recipient {
+    Caller(oneshot::Sender<Outcome>),
+    Chain(EntryGuard),
+}
 
 pub(crate) struct SubmissionTask {
     reader: Arc<Reader>,
@@ -69,20 +71,27 @@ enum Event {
     Status(ValidatorIndex, Option<StatusReport>),
 }
 
-impl Chain {
-    pub fn is_broken(&self) -> bool {
-        self.0.load(Ordering::Relaxed)
-    }
-}
-
 impl Job {
-    fn has_broken_chain(&self) -> bool {
-        self.chain.as_ref().is_some_and(Chain::is_broken)
+    pub fn new(request: Request, recipient: Recipient, permit: OwnedSemaphorePermit) -> Self {
+        Self { request, recipient, permit }
     }
 
-    /// The caller may have dropped its submission.
-    fn send_outcome(self, outcome: Result<CommitCertificate, Error>) {
-        let _ = self.outcome.send(outcome);
+    fn has_failed_predecessor(&self) -> bool {
+        matches!(&self.recipient, Recipient::Chain(entry) if !entry.is_pending())
+    }
+
+    /// The callers of a chain hold the queue of jobs open instead.
+    fn is_awaited(&self) -> bool {
+        matches!(&self.recipient, Recipient::Caller(caller) if !caller.is_closed())
+    }
+
+    fn send_outcome(self, result: Result<CommitCertificate, Error>) {
+        drop(self.permit);
+        match self.recipient {
+            // The caller may have dropped its submission.
+            Recipient::Caller(caller) => drop(caller.send(result.into())),
+            Recipient::Chain(entry) => entry.complete_entry(result),
+        }
     }
 }
 
@@ -123,8 +132,7 @@ impl SubmissionTask {
     pub async fn run(mut self, mut jobs: mpsc::UnboundedReceiver<Job>) {
         let mut timer = std::pin::pin!(sleep_until(Instant::now()));
         let (mut is_timer_set, mut is_client_alive) = (false, true);
-        while is_client_alive || self.submitter.iter_requests().any(|job| !job.outcome.is_closed())
-        {
+        while is_client_alive || self.submitter.iter_requests().any(Job::is_awaited) {
             tokio::select! {
                 biased;
                 () = &mut timer, if is_timer_set => is_timer_set = false,
@@ -150,9 +158,7 @@ impl SubmissionTask {
     }
 
     fn push_job(&mut self, job: Job) {
-        if job.has_broken_chain() {
-            job.send_outcome(Err(Error::PredecessorFailed));
-        } else {
+        if !job.has_failed_predecessor() {
             self.submitter.push_request(job);
         }
     }
@@ -250,7 +256,6 @@ impl SubmissionTask {
         let committee = self.reader.pool.identity.consortium.get_committee();
         if self.token_refusals.record_error(error, &committee, self.clock_origin + now) {
             for job in self.submitter.remove_requests(0, |_| true) {
-                job.chain.iter().for_each(|chain| chain.0.store(true, Ordering::Relaxed));
                 job.send_outcome(Err(error.clone()));
             }
         }
@@ -258,18 +263,12 @@ impl SubmissionTask {
     }
 
     fn complete_job(&mut self, tag: u64, job: Job, outcome: Result<CommitCertificate, Error>) {
-        // After a conflict the id is in the ledger, which is all that `after` requires.
-        if let Some(Chain(chain)) = &job.chain
-            && !matches!(outcome, Ok(_) | Err(Error::Conflict(_)))
-        {
-            chain.store(true, Ordering::Relaxed);
-            let is_dependent =
-                |job: &Job| job.chain.as_ref().is_some_and(|other| Arc::ptr_eq(&other.0, chain));
-            for dependent in self.submitter.remove_requests(tag, is_dependent) {
-                dependent.send_outcome(Err(Error::PredecessorFailed));
-            }
-        }
+        let may_fail_successors = matches!(job.recipient, Recipient::Chain(_))
+            && !matches!(outcome, Ok(_) | Err(Error::Conflict(_)));
         job.send_outcome(outcome);
+        if may_fail_successors {
+            self.submitter.remove_requests(tag, Job::has_failed_predecessor);
+        }
     }
 
     fn follow_set_change(&mut self) {

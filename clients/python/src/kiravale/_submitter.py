@@ -6,7 +6,7 @@ import itertools
 import logging
 import math
 import time
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
 from typing import Any
 
@@ -27,10 +27,8 @@ from kiravale.certificate import CommitCertificate
 from kiravale.committee import Validator
 from kiravale.errors import (
     ClosedError,
-    ConflictError,
     ExpiredError,
     KiravaleError,
-    PredecessorFailedError,
     SignerError,
     UnauthorizedError,
     UnavailableError,
@@ -66,11 +64,14 @@ _CLOCK_TOLERANCE_S = 10
 
 logger = logging.getLogger("kiravale")
 
+#: Receives the certificate of a request's id, which may hold other content, or its failure.
+OutcomeHandler = Callable[[CommitCertificate | KiravaleError], None]
+
 
 @dataclass(slots=True)
 class _Job:
     request: Request
-    outcome: "asyncio.Future[CommitCertificate]"
+    handle_outcome: OutcomeHandler
     queued_at: float
     is_expired: bool = False
     first_hedged_at: float | None = None
@@ -106,18 +107,20 @@ class Submitter:
         self._expiry_claims: dict[Validator, int] = {}
         #: The validators that refused the key since the last certificate.
         self._key_refusers: set[Validator] = set()
-        #: In ordered mode, the last request, unless a request before it has failed.
-        self.last_request: Request | None = None
 
-    def queue_request(self, request: Request) -> "asyncio.Future[CommitCertificate]":
-        sequence, outcome = next(self._sequence_numbers), asyncio.get_running_loop().create_future()
-        self._jobs[sequence] = _Job(request, outcome, time.monotonic())
-        self.last_request = request
+    def queue_request(self, request: Request, handle_outcome: OutcomeHandler) -> int:
+        """Returns its sequence number."""
+        sequence = next(self._sequence_numbers)
+        self._jobs[sequence] = _Job(request, handle_outcome, time.monotonic())
         self._requeue_request(sequence)
         if not self._is_watching:
             self._is_watching = True
-            self._start_task(self._watch_requests())
-        return outcome
+            self.start_task(self._watch_requests())
+        return sequence
+
+    def withdraw_request(self, sequence: int) -> None:
+        """Stops sending it, and reports no outcome."""
+        self._jobs.pop(sequence, None)
 
     def close(self) -> "asyncio.Future[Any]":
         """Returns the end of its tasks."""
@@ -169,7 +172,7 @@ class Submitter:
     def _switch_to(self, validator: Validator) -> Stream:
         if validator not in self._streams:
             stream = self._streams[validator] = Stream(validator)
-            stream.task = self._start_task(self._run_stream(stream))
+            stream.task = self.start_task(self._run_stream(stream))
         self._set_current(self._streams[validator])
         return self._streams[validator]
 
@@ -297,32 +300,18 @@ class Submitter:
 
     def _complete_request(self, sequence: int, certificate: CommitCertificate) -> None:
         self._key_refusers.clear()
-        if (job := self._jobs.pop(sequence, None)) and not job.outcome.done():
-            if job.request.envelope.has_same_content(certificate.entry.request.envelope):
-                job.outcome.set_result(certificate)
-            else:
-                job.outcome.set_exception(ConflictError(certificate))
+        if job := self._jobs.pop(sequence, None):
+            job.handle_outcome(certificate)
 
     def _fail_request(self, sequence: int, error: KiravaleError) -> None:
-        """Also fails the requests that name it in `after`, directly or not."""
-        while job := self._jobs.pop(sequence, None):
-            if job.request is self.last_request:
-                self.last_request = None
-            if not job.outcome.done():
-                job.outcome.set_exception(error)
-            failed_id, sequence = job.request.envelope.request_id, sequence + 1
-            if sequence in self._jobs and self._jobs[sequence].request.envelope.after != failed_id:
-                break
-            error = PredecessorFailedError(f"request {failed_id} was not recorded")
+        if job := self._jobs.pop(sequence, None):
+            job.handle_outcome(error)
 
     def _fail_all_requests(self, error: KiravaleError) -> None:
-        for job in self._jobs.values():
-            if not job.outcome.done():
-                job.outcome.set_exception(error)
-        self._jobs.clear()
         self._unsent.clear()
         self._key_refusers.clear()
-        self.last_request = None
+        for sequence in list(self._jobs):
+            self._fail_request(sequence, error)
 
     async def _watch_requests(self) -> None:
         """Looks for silence, late requests and expiry, only while requests are pending."""
@@ -342,7 +331,7 @@ class Submitter:
             home = self._router.get_usable_home()
             is_away = self._current and self._current.validator != home
             if home and is_away and (not self._home_check or self._home_check.done()):
-                self._home_check = self._start_task(self._check_home(home))
+                self._home_check = self.start_task(self._check_home(home))
         self._is_watching = False
 
     def _check_silence(self, stream: Stream, timeout_s: float) -> None:
@@ -350,7 +339,7 @@ class Submitter:
         if stream.check_silence(timeout_s) and now >= stream.next_probe_at:
             elapsed_s = (now - stream.silent_since) / 2
             stream.next_probe_at = now + compute_retry_interval(timeout_s * 2 / 3, elapsed_s)
-            self._start_task(self._probe_alternative(stream, timeout_s))
+            self.start_task(self._probe_alternative(stream, timeout_s))
 
     async def _probe_alternative(self, stream: Stream, timeout_s: float) -> None:
         """Moves only if the silence lasts twice as long as another validator takes to answer."""
@@ -383,7 +372,7 @@ class Submitter:
         job = self._jobs.get(self._unsent[0]) if self._unsent else None
         is_blocked = job and now >= max(stream.blocked_since, job.queued_at) + limit_s
         if is_blocked and not self._credit_survey and not self._hedger.is_overloaded():
-            self._credit_survey = self._start_task(self._survey_for_credit(stream))
+            self._credit_survey = self.start_task(self._survey_for_credit(stream))
         if not sequence:
             return
         late_at = since + limit_s
@@ -392,7 +381,7 @@ class Submitter:
         interval_s = compute_retry_interval(timeout_s * 3 / 4, stream.hedged_at - late_at)
         if now >= max(first_at, stream.hedged_at + interval_s):
             stream.hedged_at = now
-            self._start_task(self._hedge_request(stream, sequence, self._jobs[sequence]))
+            self.start_task(self._hedge_request(stream, sequence, self._jobs[sequence]))
 
     async def _survey_for_credit(self, stream: Stream) -> None:
         """Moves the requests that wait for credit, unless the cluster is overloaded."""
@@ -464,7 +453,7 @@ class Submitter:
     def _expire_request(self, sequence: int, job: _Job) -> None:
         if not job.is_expired:
             job.is_expired = True
-            self._start_task(self._resolve_expired_request(sequence, job.request))
+            self.start_task(self._resolve_expired_request(sequence, job.request))
 
     async def _resolve_expired_request(self, sequence: int, request: Request) -> None:
         """Waits for a certificate, or for f + 1 reports of absence after `expires_at`."""
@@ -486,7 +475,7 @@ class Submitter:
                     else:
                         self._fail_request(sequence, _build_expiry_error(request))
 
-    def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> "asyncio.Task[None]":
+    def start_task(self, coroutine: Coroutine[Any, Any, None]) -> "asyncio.Task[None]":
         task = asyncio.create_task(coroutine)
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)

@@ -9,8 +9,11 @@ from hashlib import sha256
 from typing import Self
 from uuid import UUID
 
+from kiravale._bulk_lookup import get_latest_head
+from kiravale._ordering import Chain
+from kiravale._outcome import Submission
 from kiravale._reader import Reader, cancel_tasks
-from kiravale._responses import EntryRange, get_height
+from kiravale._responses import EntryRange
 from kiravale._router import Router
 from kiravale._submitter import Submitter, logger
 from kiravale._subscription import SubscriptionUpdate, subscribe_entries
@@ -100,7 +103,7 @@ class AsyncClient:
         router = Router(consortium, home)
         self._submitter = Submitter(self._reader, router, config.response_timeout_s)
         self._capacity = asyncio.Semaphore(config.max_pending_requests)
-        self._order_lock = asyncio.Lock() if config.is_ordered else contextlib.nullcontext()
+        self._chain = Chain(self._reader, self._submitter, self._capacity, self._sign_record)
 
     async def __aenter__(self) -> Self:
         return self
@@ -126,17 +129,24 @@ class AsyncClient:
 
     async def start_submission(self, record: Record) -> "asyncio.Future[CommitCertificate]":
         """Signs and queues `record`. It waits while `max_pending_requests` are pending."""
+        submission = Submission(record)
+        if self._config.is_ordered:
+            self._session.check_open()
+            await self._chain.add_submission(submission)
+            return submission
+
+        def handle_outcome(outcome: CommitCertificate | KiravaleError) -> None:
+            self._capacity.release()
+            submission.set_outcome(outcome)
+
         await self._capacity.acquire()
         try:
-            async with self._order_lock:
-                request = await self._sign_record(record)
-                self._session.check_open()
-                outcome = self._submitter.queue_request(request)
+            request = await self._sign_record(submission.record, None)
         except BaseException:
             self._capacity.release()
             raise
-        outcome.add_done_callback(lambda _: self._capacity.release())
-        return outcome
+        self._submitter.queue_request(request, handle_outcome)
+        return submission
 
     async def submit_many(self, records: Iterable[Record]) -> list[CommitCertificate]:
         """Submits `records` concurrently, and returns their certificates in the same order.
@@ -144,9 +154,16 @@ class AsyncClient:
         It raises the first failure. Submitting the same records again is safe.
         """
         outcomes: list[asyncio.Future[CommitCertificate]] = []
+        records, first_failure = self._chain.begin_batch(records)
         try:
             for record in records:
+                # Another task may observe the failure first, which would restart the chain.
+                if first_failure.request_id:
+                    outcomes.append(first_failure.refuse_submission(Submission(record)))
+                    break
                 outcomes.append(await self.start_submission(record))
+                if outcomes[-1].done() and outcomes[-1].exception():
+                    break
                 if len(outcomes) % _SIGNING_BATCH_SIZE == 0:
                     await asyncio.sleep(0)
             return [await outcome for outcome in outcomes]
@@ -192,12 +209,7 @@ class AsyncClient:
 
         No later read of this client reflects less, so such a read is linearizable.
         """
-        heads = await self._reader.collect_answers(
-            lambda validator: validator.get_latest_head(), lambda committee: committee.quorum
-        )
-        head = max(heads, key=get_height)
-        self._session.minimum_height = max(self._session.minimum_height, get_height(head))
-        return head
+        return await get_latest_head(self._reader)
 
     async def get_timeline(self, trade_id: str, start: int = 0) -> Timeline:
         """Returns every entry of a trade from position `start`. No f validators can omit one."""
@@ -253,23 +265,23 @@ class AsyncClient:
         if self._config.on_evidence:
             asyncio.get_running_loop().call_soon(self._config.on_evidence, evidence)
 
-    async def _sign_record(self, record: Record) -> Request:
+    async def _sign_record(self, record: Record, after: UUID | None) -> Request:
         consortium, signer = self._session.consortium, self._session.signer
         if record.kind >= EntryKind.HANDOVER:
             raise FormatError(f"kind {record.kind!r} is a system kind")
         check_trade_id(record.trade_id)
-        last_request = self._submitter.last_request if self._config.is_ordered else None
-        after = last_request.envelope.request_id if last_request else None
-        payload = bytes(memoryview(record.payload))
+        payload = record.payload
         envelope = Envelope(
             ledger_id=consortium.ledger_id,
             client=signer.public_key,
             request_id=record.request_id,
             expires_at=read_clock_ms() + int(1000 * self._config.request_lifetime_s),
-            after=None if after == record.request_id else after,
+            after=after,
             kind=decode_enum(EntryKind, record.kind),
             trade_id=record.trade_id,
             payload_length=len(payload),
             payload_digest=sha256(payload).digest(),
         )
-        return Request(envelope, await signer.sign_message(envelope.get_signing_message()), payload)
+        signature = await signer.sign_message(envelope.get_signing_message())
+        self._session.check_open()
+        return Request(envelope, signature, payload)

@@ -12,7 +12,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use kiravale_client::record_file::{FileId, RowError};
-use kiravale_client::{Client, ClientConfig, Error, Record};
+use kiravale_client::{Client, Error, Record};
 use kiravale_types::{CommitCertificate, Position, RequestId, ValidatorIndex};
 use serde::Serialize;
 use tokio::sync::mpsc;
@@ -124,12 +124,11 @@ async fn submit_rows(
     matches: &mut Matches<'_>,
     mut handle_outcome: impl FnMut(Result<RowResult, RowError>) -> Result<()>,
 ) -> Result<()> {
-    let config = ClientConfig { is_ordered: true, ..connection.config.clone() };
     let (outcome_sender, mut outcomes) = mpsc::unbounded_channel();
     let mut row_senders = Vec::new();
     for home in choose_homes(connection, checked) {
         let (row_sender, rows) = mpsc::unbounded_channel();
-        let client = connection.create_client(ClientConfig { home, ..config.clone() })?;
+        let client = connection.client.clone_with_home(home)?;
         tokio::spawn(run_client(client, checked.id, rows, outcome_sender.clone()));
         row_senders.push(row_sender);
     }

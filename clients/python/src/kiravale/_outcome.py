@@ -1,0 +1,53 @@
+"""The delivery of a submission's result to its caller."""
+
+import asyncio
+import dataclasses
+from collections.abc import Callable, Generator
+from typing import Any
+
+from kiravale.certificate import CommitCertificate
+from kiravale.errors import ConflictError
+from kiravale.request import Record
+
+
+class Submission(asyncio.Future[CommitCertificate]):
+    """The outcome of one call. Cancelling it does not withdraw the request."""
+
+    def __init__(self, record: Record) -> None:
+        super().__init__()
+        # The caller may reuse a mutable buffer.
+        self.record = dataclasses.replace(record, payload=bytes(memoryview(record.payload)))
+        #: It is called when the caller reads the outcome.
+        self.on_observed: Callable[[], None] = lambda: None
+
+    def set_outcome(self, outcome: CommitCertificate | Exception) -> None:
+        """A certificate with other content than that of `record` becomes a `ConflictError`."""
+        if self.done():
+            return
+        if isinstance(outcome, Exception):
+            self.set_exception(outcome)
+            return
+        record, request = self.record, outcome.entry.request
+        content = (request.envelope.kind, request.envelope.trade_id, request.payload)
+        if content == (record.kind, record.trade_id, record.payload):
+            self.set_result(outcome)
+        else:
+            self.set_exception(ConflictError(outcome))
+
+    def result(self) -> CommitCertificate:
+        self._report_observation()
+        return super().result()
+
+    def exception(self) -> BaseException | None:
+        self._report_observation()
+        return super().exception()
+
+    def __await__(self) -> Generator[Any, None, CommitCertificate]:
+        try:
+            return (yield from super().__await__())
+        finally:
+            self._report_observation()
+
+    def _report_observation(self) -> None:
+        if self.done() and not self.cancelled():
+            self.on_observed()
