@@ -101,3 +101,22 @@ def test_ledger_time_that_is_ahead_is_diagnosed_and_has_a_remedy(cluster: Cluste
     assert run_doctor(cluster, 0)["ledger time"]["severity"] == "ok"
     with cluster.register_temporary_client():
         wait_until(lambda: "kiravale_optimistic_mode 1\n" in cluster.fetch_endpoint("/metrics"))
+
+
+def test_the_interval_between_damage_records_follows_ledger_time(cluster: Cluster) -> None:
+    def record_damage(offset_s: int, expected_count: int) -> None:
+        setting = f"ledger_time_offset_s = {offset_s}"
+        script = f"sed -i /ledger_time/d config.toml; echo '{setting}' >> config.toml"
+        cluster.restart_validators(4, script)
+        cluster.environment["KIRAVALE_LEDGER_TIME_OFFSET_S"] = str(offset_s)
+        cluster.submit_record("LC-1", "original")
+        cluster.wait_until_voting(0)
+        path = cluster.get_data_directory(0) / "ledger/segments/00000000.segment"
+        with path.open("r+b") as segment:
+            segment.seek(segment.read().rindex(b"original"))
+            segment.write(b"O")
+        command = ["kiravale", "audit", "damage"]
+        wait_until(lambda: cluster.run_command(*command).count("member-0") == expected_count)
+
+    record_damage(YEAR_S, 1)
+    record_damage(YEAR_S + 660, 2)

@@ -14,21 +14,24 @@ use kiravale_ledger::{
     Disk, Ledger, LedgerOptions, LedgerScanner, SEGMENT_DIRECTORY, StorageKey, load_committee,
     store_committee,
 };
+use kiravale_types::key_file::read_key_file;
 use kiravale_types::text_file::parse_text_file;
-use kiravale_types::{Committee, Genesis, Header, SecretKey, Timestamp};
+use kiravale_types::{Committee, Genesis, Header, PublicKey, SecretKey, Timestamp};
 
 use crate::data_directory::{
     OwnKeys, check_layout_version, create_data_directory, write_layout_version,
 };
 use crate::directory_lock::is_directory_locked;
 use crate::volumes::{
-    REPLACED_PREFIX, create_private_directory, deny_access_to_others, is_unused_directory,
-    move_files,
+    REPLACED_PREFIX, STAGING_DIRECTORY, create_private_directory, deny_access_to_others,
+    install_files, is_unused_directory, move_files,
 };
 use crate::{DataDirectory, DirectoryLock, NodeConfig};
 
 /// It differs from a data directory's, so that no validator runs on a backup.
 const VERSION_FILE: &str = "backup-version";
+/// Holds the public key of the validator whose configuration the backup has.
+const OWNER_FILE: &str = "owner-public-key";
 
 /// The result of a restore.
 #[derive(Debug)]
@@ -37,17 +40,36 @@ pub struct RestoreReport {
     pub header: Header,
     /// Where the earlier ledger and vote log now are. They do not leave their volumes.
     pub replaced_paths: Vec<PathBuf>,
+    /// The configuration of a new data directory, or `None` for an existing one.
+    pub config_source: Option<ConfigSource>,
 }
 
-/// Creates or extends the backup at `backup_path`, and returns its last header. The validator of
-/// `data_path` may run. `handle_progress` gets the offsets of the block stream that remain.
-pub fn create_backup(
+/// Where the configuration of a restored data directory is from.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum ConfigSource {
+    /// A backup of the same member.
+    OwnBackup,
+    /// A backup that does not name its validator.
+    UnknownBackup,
+    /// The defaults, because the backup has no configuration or that of another validator.
+    Defaults,
+}
+
+/// Creates or extends the backup at `backup_path`, verifies all of it, and returns its last header.
+/// The validator of `data_path` may run. The copy and the verification each have a progress
+/// handler, which gets the offsets of the block stream that remain.
+pub fn create_backup<Handler: FnMut(Range<u64>)>(
     data_path: &Path,
     backup_path: &Path,
-    handle_progress: impl FnMut(Range<u64>),
+    create_progress_handler: impl Fn() -> Handler,
 ) -> Result<Header> {
     let genesis = read_genesis(data_path)?;
     let version_path = backup_path.join(VERSION_FILE);
+    // A full volume or a crash during the first run leaves the file empty.
+    if version_path.metadata().is_ok_and(|metadata| metadata.len() == 0) {
+        let _lock = DirectoryLock::acquire_without_writing(backup_path)?;
+        fs::remove_file(&version_path)?;
+    }
     if !version_path.try_exists()? {
         create_private_directory(backup_path)
             .with_context(|| format!("cannot create {backup_path:?}"))?;
@@ -66,14 +88,43 @@ pub fn create_backup(
         };
         copy_file().with_context(|| format!("cannot copy {name} to {backup_path:?}"))?;
     }
+    // The user who makes the backup may have no access to the key.
+    if let Some(owner) = find_owner(data_path) {
+        Disk::default()
+            .replace_file(&backup_path.join(OWNER_FILE), format!("{owner}\n").as_bytes())
+            .with_context(|| format!("cannot write {OWNER_FILE} in {backup_path:?}"))?;
+    }
     drop(ledger);
-    copy_ledger(
-        &data_path.join(DataDirectory::LEDGER_DIRECTORY),
-        backup_path,
-        &genesis,
-        StorageKey::PUBLIC,
-        handle_progress,
-    )
+    let source_ledger = data_path.join(DataDirectory::LEDGER_DIRECTORY);
+    let handle_progress = create_progress_handler();
+    let header =
+        copy_ledger(&source_ledger, backup_path, &genesis, StorageKey::PUBLIC, handle_progress)?;
+    verify_ledger(backup_path, &genesis, &header, create_progress_handler()).with_context(
+        || format!("{backup_path:?} does not verify; make a new backup in an empty directory"),
+    )?;
+    Ok(header)
+}
+
+/// Reads the whole ledger in `parent` as a restore does, and checks that it ends at `header`.
+fn verify_ledger(
+    parent: &Path,
+    genesis: &Genesis,
+    header: &Header,
+    mut handle_progress: impl FnMut(Range<u64>),
+) -> Result<()> {
+    let path = parent.join(DataDirectory::LEDGER_DIRECTORY);
+    let mut scanner = LedgerScanner::open(&path, Arc::new(Committee::new(genesis)))?;
+    let mut entry_count = 0;
+    while let Some(block) = scanner.next() {
+        entry_count = block?.get_header().entry_count;
+        handle_progress(scanner.get_verified_bytes()..scanner.get_byte_count());
+    }
+    let expected_count = header.entry_count;
+    ensure!(
+        entry_count == expected_count,
+        "it has {entry_count} entries, expected {expected_count}"
+    );
+    Ok(())
 }
 
 /// Restores a backup to the stopped validator of `data_path` or, with `key`, to a new data
@@ -81,6 +132,8 @@ pub fn create_backup(
 ///
 /// `backup_path` may also be a snapshot of a data directory or of its ledger. The latter has no
 /// genesis file, so a new data directory needs `genesis_path`.
+///
+/// The existing ledger and vote log stay in place until their verified replacement is durable.
 pub fn restore_backup(
     backup_path: &Path,
     data_path: &Path,
@@ -97,24 +150,22 @@ pub fn restore_backup(
     let genesis = parse_text_file(genesis_path, Genesis::from_json)?;
     // Opening the source refuses another ledger, before anything is changed.
     let committee = load_committee(&source_ledger, Arc::new(Committee::new(&genesis)));
-    LedgerScanner::open(&source_ledger, committee)
+    LedgerScanner::open(&source_ledger, committee.clone())
         .with_context(|| format!("cannot read {source_ledger:?}"))?;
     let own_ledger = data_path.join(DataDirectory::LEDGER_DIRECTORY).canonicalize();
     ensure!(
         own_ledger.ok() != Some(source_ledger.canonicalize()?),
         "{backup_path:?} is the ledger to replace"
     );
-    match (data_path.join(DataDirectory::VERSION_FILE).try_exists()?, key) {
+    let config_source = match (data_path.join(DataDirectory::VERSION_FILE).try_exists()?, key) {
         (false, None) => bail!("{data_path:?} is not a data directory, so --key is required"),
         (false, Some(key)) => {
-            let config_path = backup_path.join(DataDirectory::CONFIG_FILE);
-            let config =
-                config_path.exists().then(|| parse_text_file(&config_path, NodeConfig::from_toml));
-            let config = config.transpose()?.unwrap_or_default();
+            let (config, source) = select_config(backup_path, &committee, key.get_public_key())?;
             create_data_directory(data_path, &genesis, key, &config, false)?;
+            Some(source)
         }
-        (true, _) => {}
-    }
+        (true, _) => None,
+    };
     let directory = DataDirectory::open(data_path)?;
     let (found, expected) = (genesis.compute_ledger_id(), directory.genesis.compute_ledger_id());
     ensure!(found == expected, "{backup_path:?} holds ledger {found}, expected {expected}");
@@ -124,10 +175,63 @@ pub fn restore_backup(
         key.is_none_or(|key| key.get_public_key() == own_key.get_public_key()),
         "{data_path:?} has another key than --key"
     );
-    let replaced_paths = move_state_aside(data_path)
-        .with_context(|| format!("cannot move the ledger and the vote log in {data_path:?}"))?;
-    let header = copy_ledger(&source_ledger, data_path, &genesis, storage_key, handle_progress)?;
-    Ok(RestoreReport { header, replaced_paths })
+    // The segments are nearly all of a ledger, so it is built on their volume.
+    let own_ledger = data_path.join(DataDirectory::LEDGER_DIRECTORY);
+    let staging_path = own_ledger.join(SEGMENT_DIRECTORY).join(STAGING_DIRECTORY);
+    let replace_state = || -> Result<RestoreReport> {
+        if staging_path.try_exists()? {
+            fs::remove_dir_all(&staging_path)?;
+        }
+        create_private_directory(&staging_path)?;
+        let header =
+            copy_ledger(&source_ledger, &staging_path, &genesis, storage_key, handle_progress)
+                .with_context(|| format!("nothing in {data_path:?} was replaced"))?;
+        let aside_name = format!("{REPLACED_PREFIX}{}", Timestamp::read_system_clock());
+        let swap_ledgers = || -> Result<Vec<PathBuf>> {
+            let replaced_paths = move_state_aside(data_path, &aside_name)?;
+            install_files(&staging_path.join(DataDirectory::LEDGER_DIRECTORY), &own_ledger)?;
+            fs::File::open(data_path)?.sync_all()?;
+            Ok(replaced_paths)
+        };
+        let replaced_paths = swap_ledgers().with_context(|| {
+            format!(
+                "the restore is incomplete, so repeat it; the earlier state may be in directories \
+                 named {aside_name} below {data_path:?}; never move its vote log back"
+            )
+        })?;
+        Ok(RestoreReport { header, replaced_paths, config_source })
+    };
+    let result = replace_state();
+    // The next restore removes what remains.
+    let _ = fs::remove_dir_all(&staging_path);
+    result
+}
+
+/// Returns the public key of the validator of a data directory, of its snapshot or of its backup.
+fn find_owner(path: &Path) -> Option<PublicKey> {
+    let key = read_key_file(&path.join(DataDirectory::KEY_FILE)).map(|key| key.get_public_key());
+    key.ok().or_else(|| parse_text_file(&path.join(OWNER_FILE), |text| text.trim().parse()).ok())
+}
+
+/// A configuration describes one member's host, so that of another member is not taken.
+fn select_config(
+    backup_path: &Path,
+    committee: &Committee,
+    key: PublicKey,
+) -> Result<(NodeConfig, ConfigSource)> {
+    let find_member = |key| {
+        let mut members = committee.iter_sets().flat_map(Committee::get_validators);
+        members.find(|member| member.validator.public_key == key).map(|member| &member.name)
+    };
+    let is_own =
+        |owner| owner == key || find_member(owner).is_some_and(|it| find_member(key) == Some(it));
+    let config_path = backup_path.join(DataDirectory::CONFIG_FILE);
+    let source = match (config_path.try_exists()?, find_owner(backup_path).map(is_own)) {
+        (true, Some(true)) => ConfigSource::OwnBackup,
+        (true, None) => ConfigSource::UnknownBackup,
+        _ => return Ok((NodeConfig::default(), ConfigSource::Defaults)),
+    };
+    Ok((parse_text_file(&config_path, NodeConfig::from_toml)?, source))
 }
 
 fn find_source_ledger(path: &Path) -> Result<PathBuf> {
@@ -155,13 +259,12 @@ fn read_genesis(path: &Path) -> Result<Genesis> {
 }
 
 /// The vote log goes first, so no crash leaves it beside an older ledger.
-fn move_state_aside(data_path: &Path) -> Result<Vec<PathBuf>> {
-    let aside_name = format!("{REPLACED_PREFIX}{}", Timestamp::read_system_clock());
-    let mut aside_paths = vec![data_path.join(&aside_name)];
+fn move_state_aside(data_path: &Path, aside_name: &str) -> Result<Vec<PathBuf>> {
+    let mut aside_paths = vec![data_path.join(aside_name)];
     for name in [DataDirectory::VOTE_LOG_DIRECTORY, DataDirectory::LEDGER_DIRECTORY] {
         if data_path.join(name).try_exists()? {
             let destination = aside_paths[0].join(name);
-            move_files(&data_path.join(name), &destination, &aside_name, &mut aside_paths)?;
+            move_files(&data_path.join(name), &destination, aside_name, &mut aside_paths)?;
         }
     }
     aside_paths.retain(|path| path.exists());

@@ -104,7 +104,9 @@ impl DamageReporter {
 
     async fn submit_record(&self, client: &Client, own_key: &PublicKey, api: &Api) {
         let Some(record) = self.history.lock().unrecorded.clone() else { return };
-        let (state, now) = (api.get_chain_state(), Timestamp::read_system_clock());
+        let state = api.get_chain_state();
+        // The interval between records is measured in ledger time.
+        let now = api.get_context().clock.read_block_time().max(state.header.timestamp);
         let Some(member) = state.registry.find_damage_reporter(own_key, now) else { return };
         let entry = GovernanceEntry::Damage { member: member.to_owned(), record: record.clone() };
         match client.submit_governance(&entry).await {

@@ -8,7 +8,7 @@ use kiravale_types::Genesis;
 
 use crate::DataDirectory;
 use crate::data_directory::{LAYOUT_VERSION, check_layout_version};
-use crate::log_recovery::{UPGRADE_FILE, record_upgrade};
+use crate::log_recovery::{UPGRADE_FILE, is_log_upgraded, record_upgrade};
 
 const MAX_FILE_BYTES: u64 = 64 << 20;
 
@@ -17,6 +17,8 @@ pub struct IdentityFiles {
     pub disk: Disk,
     pub data_directory: PathBuf,
     pub genesis: Genesis,
+    /// Whether [`UPGRADE_FILE`] existed after the start. If not, the vote log awaits its conversion.
+    pub is_log_upgraded: bool,
 }
 
 impl IdentityFiles {
@@ -28,7 +30,7 @@ impl IdentityFiles {
             Genesis::from_json(text).is_ok_and(|it| it.compute_ledger_id() == ledger_id)
         };
         let is_version = |text: &str| check_layout_version(text).is_ok();
-        let is_marker_missing = !self.data_directory.join(UPGRADE_FILE).try_exists()?;
+        let is_marker_missing = self.is_log_upgraded && !is_log_upgraded(&self.data_directory)?;
         if is_marker_missing {
             record_upgrade(&self.disk, &self.data_directory)?;
         }
@@ -49,7 +51,9 @@ impl IdentityFiles {
         build_text: impl FnOnce() -> String,
     ) -> io::Result<Option<&'static str>> {
         let path = self.data_directory.join(name);
-        if str::from_utf8(&read_from_device(&path, 0..MAX_FILE_BYTES)?).is_ok_and(is_valid) {
+        // Operators may link these files. A rewrite replaces the link, and never its target.
+        let target = path.canonicalize().unwrap_or_else(|_| path.clone());
+        if str::from_utf8(&read_from_device(&target, 0..MAX_FILE_BYTES)?).is_ok_and(is_valid) {
             return Ok(None);
         }
         self.disk.replace_file(&path, build_text().as_bytes())?;

@@ -31,7 +31,7 @@ mod volumes;
 
 #[cfg(feature = "fault-injection")]
 pub use api::FalseHistorySettings;
-pub use backup::{RestoreReport, create_backup, restore_backup};
+pub use backup::{ConfigSource, RestoreReport, create_backup, restore_backup};
 pub use config::NodeConfig;
 pub use core_handle::CoreHandle;
 pub use data_directory::{DataDirectory, init_data_directory};

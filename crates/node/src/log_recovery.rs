@@ -9,7 +9,7 @@ use kiravale_ledger::{Disk, Recovery, StorageKey, UnauthenticatedLog, VoteLog};
 use kiravale_types::{Committee, Digest, SecretKey};
 
 use crate::DataDirectory;
-use crate::data_directory::OwnKeys;
+use crate::data_directory::{OwnKeys, find_own_descriptor};
 
 /// Exists once the data directory has had an authenticated log. A version-1 log is then refused.
 /// It is outside the log's directory, so replacing that does not remove it.
@@ -33,31 +33,55 @@ pub(crate) fn recover_log(
     committee: &Committee,
     keys: &OwnKeys,
 ) -> io::Result<(VoteLog, Option<Vec<Record>>)> {
+    upgrade_log(disk, data_path, committee, keys)?;
     let path = data_path.join(DataDirectory::VOTE_LOG_DIRECTORY);
-    let is_upgraded = data_path.join(UPGRADE_FILE).try_exists()?;
     let (mut log, recovery) = VoteLog::open(disk.clone(), &path, &keys.storage)?;
-    let mut records = match recovery {
+    let records = match recovery {
         Recovery::Records(payloads) => decode_records(payloads, committee)?,
         Recovery::Lost(reason) => Err(reason),
     };
-    if !is_upgraded {
-        if let Ok(UnauthenticatedLog { records: payloads, version: 1 }) =
-            UnauthenticatedLog::read(disk.clone(), &path)?
-        {
-            records = decode_records(payloads.clone(), committee)?
-                .and_then(|records| verify_signatures(records, committee, &keys.secret));
-            if records.is_ok() {
-                log.rewrite_records(&keys.storage, payloads)?;
-                tracing::warn!("converted a version-1 vote log, as expected once after an upgrade");
-            }
-        }
-        record_upgrade(disk, data_path)?;
-    }
     if let Err(reason) = &records {
         tracing::error!(reason, "the vote log is lost; this validator must rejoin before it votes");
         log.mark_lost();
     }
     Ok((log, records.ok()))
+}
+
+/// Converts a log of version 1, and records that the data directory needs no further conversion.
+/// For a log of a later set than `committee` it does neither, and fails like [`recover_log`].
+pub(crate) fn upgrade_log(
+    disk: &Disk,
+    data_path: &Path,
+    committee: &Committee,
+    keys: &OwnKeys,
+) -> io::Result<()> {
+    // A key that no set has had has never voted, so none of its logs is out of date.
+    let has_joined = find_own_descriptor(committee, &keys.secret).is_some();
+    if has_joined && is_log_upgraded(data_path)? {
+        return Ok(());
+    }
+    let path = data_path.join(DataDirectory::VOTE_LOG_DIRECTORY);
+    if let Ok(UnauthenticatedLog { records: payloads, version: 1 }) =
+        UnauthenticatedLog::read(disk.clone(), &path)?
+    {
+        let records = decode_records(payloads.clone(), committee)?;
+        match records.and_then(|records| verify_signatures(records, committee, &keys.secret)) {
+            Ok(_) => {
+                let (mut log, _) = VoteLog::open(disk.clone(), &path, &keys.storage)?;
+                log.rewrite_records(&keys.storage, payloads)?;
+                tracing::warn!("converted a version-1 vote log, as expected once after an upgrade");
+            }
+            Err(reason) => tracing::error!(reason, "cannot convert a version-1 vote log"),
+        }
+    }
+    if !is_log_upgraded(data_path)? {
+        record_upgrade(disk, data_path)?;
+    }
+    Ok(())
+}
+
+pub(crate) fn is_log_upgraded(data_path: &Path) -> io::Result<bool> {
+    data_path.join(UPGRADE_FILE).try_exists()
 }
 
 /// Authenticates the log with `next_key` instead of `key`. It leaves a log that `key` does not

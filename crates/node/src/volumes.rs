@@ -8,6 +8,8 @@ use std::path::{Path, PathBuf};
 
 /// The prefix of the directories that hold state which a restore has replaced.
 pub(crate) const REPLACED_PREFIX: &str = "replaced-";
+/// The directory in which a restore builds its ledger.
+pub(crate) const STAGING_DIRECTORY: &str = "restoring";
 /// Directories of ext4, NFS servers, Snapper and ZFS. Often only root can open them.
 const FILE_SYSTEM_ENTRIES: [&str; 4] = ["lost+found", ".snapshot", ".snapshots", ".zfs"];
 
@@ -60,7 +62,9 @@ pub(crate) fn move_files(
     let mut destination = destination.to_owned();
     for path in list_entries(source)? {
         let name = path.file_name().expect("a directory entry has a name");
-        if name.as_encoded_bytes().starts_with(REPLACED_PREFIX.as_bytes()) {
+        if name.as_encoded_bytes().starts_with(REPLACED_PREFIX.as_bytes())
+            || name == STAGING_DIRECTORY
+        {
             continue;
         } else if path.is_dir() {
             move_files(&path, &destination.join(name), aside_name, other_destinations)?;
@@ -84,4 +88,25 @@ pub(crate) fn move_files(
     // This fails for a mount point, a link and a directory that still has entries.
     let _ = fs::remove_dir(source);
     Ok(())
+}
+
+/// Durably moves the files below `source` to the same names below `destination`, and copies those
+/// whose directory there is on another volume.
+pub(crate) fn install_files(source: &Path, destination: &Path) -> io::Result<()> {
+    fs::create_dir_all(destination)?;
+    for path in list_entries(source)? {
+        let target = destination.join(path.file_name().expect("a directory entry has a name"));
+        if path.is_dir() {
+            install_files(&path, &target)?;
+            continue;
+        }
+        match fs::rename(&path, &target) {
+            Err(error) if error.kind() == ErrorKind::CrossesDevices => {
+                fs::copy(&path, &target)?;
+                File::open(&target)?.sync_all()?;
+            }
+            result => result?,
+        }
+    }
+    File::open(destination)?.sync_all()
 }

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use kiravale_node::{RestoreReport, create_backup, restore_backup};
+use kiravale_node::{ConfigSource, DataDirectory, RestoreReport, create_backup, restore_backup};
 use kiravale_types::key_file::read_key_file;
 
 use crate::output::{create_byte_progress_bar, print_line, quote_path};
@@ -41,8 +41,8 @@ pub struct RestoreArguments {
 }
 
 pub fn back_up_ledger(arguments: &BackupArguments) -> Result<()> {
-    let handle_progress = create_progress_handler(1e6 * f64::from(arguments.max_mb_s.get()));
-    let header = create_backup(&arguments.data_directory, &arguments.output, handle_progress)?;
+    let create_handler = || create_progress_handler(1e6 * f64::from(arguments.max_mb_s.get()));
+    let header = create_backup(&arguments.data_directory, &arguments.output, create_handler)?;
     print_line(format_args!(
         "The backup holds {} verified entries, up to height {}. It does not hold the validator's key.",
         header.entry_count, header.height
@@ -52,7 +52,7 @@ pub fn back_up_ledger(arguments: &BackupArguments) -> Result<()> {
 pub fn restore_ledger(arguments: &RestoreArguments) -> Result<()> {
     let key = arguments.key.as_deref().map(read_key_file).transpose()?;
     let (backup, path) = (&arguments.backup, &arguments.data_directory);
-    let RestoreReport { header, replaced_paths } = restore_backup(
+    let RestoreReport { header, replaced_paths, config_source } = restore_backup(
         backup,
         path,
         key.as_ref(),
@@ -64,6 +64,17 @@ pub fn restore_ledger(arguments: &RestoreArguments) -> Result<()> {
             "The earlier state is in {}. Never move its vote log back.",
             quote_path(&path)
         ))?;
+    }
+    let config_path = path.join(DataDirectory::CONFIG_FILE);
+    let config_path = quote_path(&config_path);
+    match config_source {
+        None | Some(ConfigSource::OwnBackup) => {}
+        Some(ConfigSource::UnknownBackup) => print_line(format_args!(
+            "The backup does not name its validator. Check that {config_path}, which is a copy from it, suits this host."
+        ))?,
+        Some(ConfigSource::Defaults) => print_line(format_args!(
+            "The backup has no configuration for this key, so {config_path} has the default settings."
+        ))?,
     }
     print_line(format_args!(
         "Restored {} verified entries. The validator catches up and rejoins before it votes.\n\

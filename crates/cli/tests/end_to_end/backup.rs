@@ -1,13 +1,16 @@
 //! Backups of a running validator, restores, and offline verification.
 
+use std::collections::BTreeMap;
 use std::fs;
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use kiravale_cluster::ModeKind;
 use kiravale_node::DataDirectory;
 
+use crate::compatibility::{FIRST_RELEASE, extract_fixture};
 use crate::loaded_cluster::{AFFECTED, LoadedCluster, VALIDATORS};
-use crate::support::assert_contains;
+use crate::support::{Workspace, assert_contains};
 
 const VERIFY: &str = "audit verify --genesis cluster/genesis.json";
 const BACKUP: &str = "backup --data-directory cluster/validator-3 --output";
@@ -69,5 +72,91 @@ async fn a_backup_under_load_restores_and_forces_a_rejoin() -> Result<()> {
     assert_contains(&message, &format!("the first bad position is {position},"));
     let message = workspace.run_failing_command(&format!("{BACKUP} other"));
     assert_contains(&message, &format!("position {position}:"));
+    Ok(())
+}
+
+/// Returns a workspace with the data directories of a stopped cluster, and a backup of validator 3.
+fn create_stopped_cluster() -> Workspace {
+    let workspace = Workspace::new();
+    extract_fixture(&workspace, FIRST_RELEASE, &["cluster"]);
+    workspace.run_command(&format!("{BACKUP} backup"));
+    workspace
+}
+
+fn read_files(directory: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+    let read_path = |path: PathBuf| match path.is_dir() {
+        true => read_files(&path),
+        false => [(path.clone(), fs::read(path).unwrap())].into(),
+    };
+    paths.flat_map(read_path).collect()
+}
+
+fn flip_backup_bit(workspace: &Workspace) -> Result<()> {
+    let path = workspace.get_path("backup/ledger/segments/00000000.segment");
+    let mut bytes = fs::read(&path)?;
+    let offset = bytes.len() / 8;
+    bytes[offset] ^= 1;
+    Ok(fs::write(path, bytes)?)
+}
+
+#[tokio::test]
+async fn extending_a_backup_finds_damage_before_its_checkpoint() -> Result<()> {
+    let mut cluster = LoadedCluster::start(ModeKind::Bft).await?;
+    for _ in 0..15 {
+        cluster.submit_records(20, 250_000).await?;
+    }
+    let workspace = cluster.stop_and_check().await?;
+    workspace.run_command(&format!("{BACKUP} backup"));
+    flip_backup_bit(&workspace)?;
+    assert_contains(&workspace.run_failing_command(&format!("{BACKUP} backup")), "does not verify");
+    flip_backup_bit(&workspace)?;
+    workspace.run_command(&format!("{BACKUP} backup"));
+    Ok(())
+}
+
+#[test]
+fn restore_of_a_damaged_backup_changes_no_file() -> Result<()> {
+    let workspace = create_stopped_cluster();
+    let data_path = workspace.get_path("cluster/validator-3");
+    let files = read_files(&data_path);
+    flip_backup_bit(&workspace)?;
+    let message = workspace.run_failing_command(RESTORE);
+    assert!(read_files(&data_path) == files, "files changed: {message}");
+    flip_backup_bit(&workspace)?;
+    // A restore that was killed leaves its partial ledger.
+    fs::create_dir_all(data_path.join("ledger/segments/restoring/ledger/head"))?;
+    let count = parse_entry_count(&workspace.run_command(RESTORE));
+    let output = workspace.run_command(&format!("{VERIFY} cluster/validator-3"));
+    assert_eq!(parse_entry_count(&output), count);
+    assert!(!data_path.join("ledger/segments/restoring").exists());
+    Ok(())
+}
+
+#[test]
+fn restore_takes_only_the_configuration_of_its_own_member() {
+    let workspace = create_stopped_cluster();
+    workspace.write_file("cluster/validator-3/config.toml", "uplink_mbit_s = 123\n");
+    workspace.run_command(&format!("{BACKUP} backup"));
+    for (number, source) in ["backup", "cluster/validator-3"].into_iter().enumerate() {
+        for index in [2, 3] {
+            let path = format!("new-{number}-{index}");
+            let output = workspace.run_command(&format!(
+                "restore --backup {source} --data-directory {path} --key cluster/validator-{index}/validator.key"
+            ));
+            let config = workspace.read_file(&format!("{path}/config.toml"));
+            assert_eq!(config.contains("uplink_mbit_s = 123"), index == 3, "{source}: {config}");
+            assert_eq!(output.contains("default settings"), index != 3, "{output}");
+        }
+    }
+}
+
+#[test]
+fn backup_resumes_after_its_first_write_failed() -> Result<()> {
+    let workspace = create_stopped_cluster();
+    fs::create_dir(workspace.get_path("partial"))?;
+    workspace.write_file("partial/backup-version", "");
+    let count = parse_entry_count(&workspace.run_command(&format!("{BACKUP} partial")));
+    assert_eq!(parse_entry_count(&workspace.run_command(&format!("{VERIFY} partial"))), count);
     Ok(())
 }

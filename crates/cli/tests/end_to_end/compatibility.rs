@@ -1,4 +1,4 @@
-//! Opens the files that version 0.1.0 wrote. `tests/fixtures/generate` shows what they hold.
+//! Opens the files that released versions wrote. `tests/fixtures/generate` shows what they hold.
 
 use std::fs;
 use std::path::Path;
@@ -7,7 +7,7 @@ use std::process::Command;
 use anyhow::Result;
 use kiravale_cluster::{ClusterDirectory, LocalCluster, ModeKind};
 use kiravale_consensus::{Record, StateRecord};
-use kiravale_ledger::LedgerScanner;
+use kiravale_ledger::{Disk, LedgerScanner, UnauthenticatedLog};
 use kiravale_node::DataDirectory;
 use kiravale_types::{CommitCertificate, ValidatorIndex, VoteKind};
 
@@ -15,22 +15,24 @@ use crate::loaded_cluster::{AFFECTED, VALIDATORS};
 use crate::state_loss::read_records;
 use crate::support::{EXECUTABLE, TIMEOUT, Workspace, assert_contains, lock_cluster_tests};
 
-const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/0.1.0.tar.gz");
+pub const FIRST_RELEASE: &str = "0.1.0";
+const SECOND_RELEASE: &str = "0.2.0";
 const GENESIS: &str = "--genesis cluster/genesis.json";
 const SUBMIT: &str = "submit --kind payment_release --trade-id LC-1 --payload paid";
-/// Recorded once by each of two keys of one member.
+/// Submitted by two keys of one member. The first release recorded it for each.
 const REQUEST_ID: &str = "eb6305c9-1f7f-49de-aed0-16487c27b42d";
 
-/// Extracts `members` of the fixture, or all of it, into `workspace`.
-fn extract_fixture(workspace: &Workspace, members: &[&str]) {
+/// Extracts `members` of the fixture of `release`, or all of it, into `workspace`.
+pub fn extract_fixture(workspace: &Workspace, release: &str, members: &[&str]) {
+    let path = format!("{}/tests/fixtures/{release}.tar.gz", env!("CARGO_MANIFEST_DIR"));
     let mut command = Command::new("tar");
-    command.args(["--extract", "--file", FIXTURE]).args(members);
+    command.args(["--extract", "--file", &path]).args(members);
     assert!(command.current_dir(workspace.get_path("")).status().unwrap().success());
 }
 
 /// The cluster gets other ports if the fixture's are in use.
-fn open_cluster(workspace: &Workspace) -> Result<LocalCluster> {
-    extract_fixture(workspace, &[]);
+fn open_cluster(workspace: &Workspace, release: &str) -> Result<LocalCluster> {
+    extract_fixture(workspace, release, &[]);
     LocalCluster::new(
         ClusterDirectory::open(&workspace.get_path("cluster"))?,
         Path::new(EXECUTABLE),
@@ -88,13 +90,18 @@ fn list_rejoined_validators(cluster: &LocalCluster) -> Vec<u16> {
 
 #[test]
 fn released_certificates_evidence_archive_and_ledgers_verify_offline() {
+    [FIRST_RELEASE, SECOND_RELEASE].into_iter().for_each(verify_files_offline);
+}
+
+fn verify_files_offline(release: &str) {
     let workspace = Workspace::new();
-    extract_fixture(&workspace, &[]);
+    extract_fixture(&workspace, release, &[]);
     for name in list_certificates(&workspace) {
         workspace.run_command(&format!("verify {name} {GENESIS}"));
     }
+    let name = if release == FIRST_RELEASE { "trailing-space" } else { "large-expiry" };
     assert_contains(
-        &workspace.read_file("certificates/trailing-space.json"),
+        &workspace.read_file(&format!("certificates/{name}.json")),
         "9223372036854775807",
     );
     let offense = workspace.run_json_command(&format!("verify evidence.json {GENESIS}"));
@@ -106,8 +113,13 @@ fn released_certificates_evidence_archive_and_ledgers_verify_offline() {
 
 #[tokio::test]
 async fn released_validators_that_were_killed_under_load_resume_without_loss() -> Result<()> {
+    resume_cluster(FIRST_RELEASE).await?;
+    resume_cluster(SECOND_RELEASE).await
+}
+
+async fn resume_cluster(release: &str) -> Result<()> {
     let (_lock, workspace) = (lock_cluster_tests(), Workspace::new());
-    let cluster = open_cluster(&workspace)?;
+    let cluster = open_cluster(&workspace, release)?;
     assert_uncommitted_votes(&cluster)?;
     // The second start reads what the first has migrated.
     for _ in 0..2 {
@@ -121,7 +133,7 @@ async fn released_validators_that_were_killed_under_load_resume_without_loss() -
         let arguments = format!("verify certificates/{name}.json {GENESIS}");
         workspace.run_json_command(&arguments)["entry"]["position"].as_u64().unwrap()
     });
-    assert_ne!(original_positions[0], original_positions[1]);
+    assert_eq!(original_positions[0] != original_positions[1], release == FIRST_RELEASE);
     for key_name in ["client-0", "registered"] {
         let retry = add_connection(&format!("{SUBMIT} --request-id {REQUEST_ID}"), key_name);
         let position = workspace.run_json_command(&retry)["entry"]["position"].as_u64().unwrap();
@@ -130,9 +142,10 @@ async fn released_validators_that_were_killed_under_load_resume_without_loss() -
     workspace.run_command(&add_connection("status", "registered"));
     workspace.run_failing_command(&add_connection("status", "revoked"));
     let client = cluster.create_client(cluster.get_directory().get_monitor_key())?;
-    let timeline = client.get_timeline("LC-9 ").await?;
+    let trade_id = if release == FIRST_RELEASE { "LC-9 " } else { "LC-9" };
+    let timeline = client.get_timeline(trade_id).await?;
     let trade_ids = timeline.entries.iter().map(|it| it.entry.request.get_trade_id());
-    assert_eq!(Vec::from_iter(trade_ids), ["LC-9 "]);
+    assert_eq!(Vec::from_iter(trade_ids), [trade_id]);
 
     cluster.wait_for_mode(ModeKind::Optimistic, TIMEOUT).await?;
     assert_eq!(list_rejoined_validators(&cluster), [0; 0]);
@@ -141,11 +154,16 @@ async fn released_validators_that_were_killed_under_load_resume_without_loss() -
 
 #[tokio::test]
 async fn released_backup_restores_and_can_be_extended() -> Result<()> {
+    restore_and_extend_backup(FIRST_RELEASE, 11).await?;
+    restore_and_extend_backup(SECOND_RELEASE, 24).await
+}
+
+async fn restore_and_extend_backup(release: &str, entry_count: u64) -> Result<()> {
     let (_lock, workspace) = (lock_cluster_tests(), Workspace::new());
-    let cluster = open_cluster(&workspace)?;
+    let cluster = open_cluster(&workspace, release)?;
     let output =
         workspace.run_command("restore --backup backup --data-directory cluster/validator-3");
-    assert_contains(&output, "Restored 11 verified entries");
+    assert_contains(&output, &format!("Restored {entry_count} verified entries"));
     cluster.start_all()?;
     assert_certified_positions(&workspace, &cluster).await?;
     assert_eq!(list_rejoined_validators(&cluster), [AFFECTED.0]);
@@ -168,22 +186,106 @@ fn reports_lost_log(workspace: &Workspace, validator: ValidatorIndex) -> bool {
 #[test]
 fn released_vote_log_is_accepted_only_once_and_only_with_its_validators_votes() -> Result<()> {
     let workspace = Workspace::new();
-    let _cluster = open_cluster(&workspace)?;
+    let _cluster = open_cluster(&workspace, FIRST_RELEASE)?;
     let get_log_path = |index| workspace.get_path(&format!("cluster/validator-{index}/vote-log"));
     assert!(!reports_lost_log(&workspace, VALIDATORS[0]));
     fs::remove_dir_all(get_log_path(0))?;
-    extract_fixture(&workspace, &["cluster/validator-0/vote-log"]);
+    extract_fixture(&workspace, FIRST_RELEASE, &["cluster/validator-0/vote-log"]);
     assert!(reports_lost_log(&workspace, VALIDATORS[0]));
 
     fs::remove_dir_all(get_log_path(1))?;
     fs::rename(get_log_path(2), get_log_path(1))?;
     assert!(reports_lost_log(&workspace, VALIDATORS[1]));
 
-    extract_fixture(&workspace, &["cluster/validator-2/vote-log"]);
+    extract_fixture(&workspace, FIRST_RELEASE, &["cluster/validator-2/vote-log"]);
     workspace.run_command(
         "reconstruct-log --all-validators-stopped --data-directory cluster/validator-0 \
          --donor-logs cluster/validator-2/vote-log cluster/validator-3/vote-log",
     );
     assert!(!reports_lost_log(&workspace, VALIDATORS[0]));
+    Ok(())
+}
+
+#[test]
+fn released_history_with_set_changes_replays() {
+    let workspace = Workspace::new();
+    extract_fixture(&workspace, SECOND_RELEASE, &[]);
+    for name in ["certificates/late-key-3", "later/certificates/second-set"] {
+        assert_contains(
+            &workspace.run_command(&format!("verify {name}.json {GENESIS}")),
+            "member-3",
+        );
+    }
+    workspace.run_command(&format!("audit verify later/ledger.archive {GENESIS}"));
+    for name in ["backup", "data"] {
+        // A restore applies the governance rules to every block.
+        workspace.run_command(&format!(
+            "restore --backup later/{name} --data-directory new-{name} --key later/data/validator.key"
+        ));
+        let read_timeline =
+            |path: &str| workspace.run_command(&format!("timeline LC-1 --from {path} {GENESIS}"));
+        assert_eq!(read_timeline(&format!("new-{name}")), read_timeline("later/data"));
+    }
+}
+
+#[tokio::test]
+async fn released_keys_and_proofs_stay_usable() -> Result<()> {
+    let (_lock, workspace) = (lock_cluster_tests(), Workspace::new());
+    let cluster = open_cluster(&workspace, SECOND_RELEASE)?;
+    cluster.start_all()?;
+    assert_certified_positions(&workspace, &cluster).await?;
+    let run_governance = |key_name: &str, arguments: &str| {
+        workspace.run_command(&add_connection(&format!("governance {arguments}"), key_name))
+    };
+    let public_key =
+        workspace.run_json_command("keygen --show cluster/keys/unused.key")["public_key"].clone();
+    let (public_key, proof) = (public_key.as_str().unwrap(), workspace.read_file("unused-proof"));
+    let proof = proof.split(|it: char| !it.is_ascii_hexdigit()).find(|it| it.len() == 128).unwrap();
+    run_governance("governance-0", &format!("register-client {public_key} --proof {proof}"));
+    let position =
+        workspace.run_json_command(&add_connection(SUBMIT, "late-3"))["entry"]["position"].as_u64();
+    cluster.wait_for_all_voting(TIMEOUT, |_, own| Some(own.entry_count) > position).await?;
+    for key_name in ["unused", "late-1"] {
+        workspace.run_command(&add_connection(SUBMIT, key_name));
+    }
+    run_governance("governance-3", "list");
+    run_governance("late-auditor", "list");
+    Ok(())
+}
+
+#[test]
+fn follower_converts_its_released_vote_log_at_its_start() -> Result<()> {
+    let workspace = Workspace::new();
+    let _cluster = open_cluster(&workspace, FIRST_RELEASE)?;
+    // The second release wrote the marker in a follower's directory, without converting the log.
+    for (index, has_marker) in [false, true].into_iter().enumerate() {
+        let path = format!("cluster/validator-{index}");
+        fs::remove_file(workspace.get_path(&format!("{path}/validator.key")))?;
+        fs::remove_dir_all(workspace.get_path(&format!("{path}/vote-log")))?;
+        workspace.run_command(&format!("keygen {path}/validator.key"));
+        extract_fixture(&workspace, "0.1.0-unused-vote-log", &[]);
+        let log_path = workspace.get_path(&format!("{path}/vote-log"));
+        fs::rename(workspace.get_path("vote-log"), &log_path)?;
+        if has_marker {
+            workspace.write_file(&format!("{path}/vote-log-version"), "2\n");
+        }
+        let mut process = workspace.start_command(&format!("run --data-directory {path}"));
+        process.wait_for_output("following the ledger");
+        assert_eq!(UnauthenticatedLog::read(Disk::default(), &log_path)?.unwrap().version, 2);
+        // The scrub takes a missing marker for damage.
+        assert!(workspace.get_path(&format!("{path}/vote-log-version")).exists());
+    }
+    Ok(())
+}
+
+#[test]
+fn restored_follower_has_every_file_that_its_scrub_expects() -> Result<()> {
+    let workspace = Workspace::new();
+    let _cluster = open_cluster(&workspace, SECOND_RELEASE)?;
+    workspace.run_command("keygen new.key");
+    workspace.run_command("restore --backup backup --data-directory new --key new.key");
+    let mut process = workspace.start_command("run --data-directory new");
+    process.wait_for_output("following the ledger");
+    assert!(workspace.get_path("new/vote-log-version").exists());
     Ok(())
 }

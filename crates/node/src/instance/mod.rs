@@ -18,7 +18,7 @@ use tokio::runtime::Runtime;
 use tokio::sync::watch;
 
 pub(crate) use self::resources::bind_listeners;
-use self::resources::{open_ledger, open_trade_index, open_vote_log};
+use self::resources::{open_ledger, open_trade_index, open_vote_log, upgrade_unused_log};
 use self::threads::Worker;
 use crate::DataDirectory;
 use crate::api::{Api, ApiContext};
@@ -34,6 +34,7 @@ use crate::driver::peer_input::PeerInput;
 #[cfg(feature = "fault-injection")]
 use crate::faults::{CoreFaults, FaultSettings, apply_fault_changes};
 use crate::identity_files::IdentityFiles;
+use crate::log_recovery::is_log_upgraded;
 use crate::membership::{
     Follower, SetWatcher, build_follower_status, create_client, request_blocks, submit_matches,
 };
@@ -87,7 +88,7 @@ impl Instance {
         let is_ledger_behind = state.registry.get_set_number() < committee.get_number();
         let vote_log = match set_index.filter(|_| !is_ledger_behind) {
             Some(_) => open_vote_log(disk, directory, &committee, &keys)?,
-            None => None,
+            None => upgrade_unused_log(disk, directory, &committee, &keys).map(|()| None)?,
         };
         let is_follower = vote_log.is_none();
         // A follower opens no peer connection and admits no request, so its index is not used.
@@ -229,6 +230,7 @@ impl Instance {
                 disk: disk.clone(),
                 data_directory: directory.path.clone(),
                 genesis: directory.genesis.clone(),
+                is_log_upgraded: is_log_upgraded(&directory.path)?,
             }
             .into(),
             log_queue: (!is_follower).then_some(log_queue),

@@ -19,7 +19,7 @@ use tokio::runtime::Runtime;
 use super::Environment;
 use crate::DataDirectory;
 use crate::data_directory::{OwnKeys, find_own_descriptor};
-use crate::log_recovery::recover_log;
+use crate::log_recovery::{recover_log, upgrade_log};
 use crate::membership::{create_client, poll_peers};
 
 /// Opens the ledger, and returns it with the validator's keys in its newest validator set. If its
@@ -85,6 +85,21 @@ pub(super) fn open_vote_log(
         result => result
             .map(Some)
             .with_context(|| format!("cannot open the vote log in {}", path.display())),
+    }
+}
+
+/// Converts the vote log of a follower, unless it belongs to a later set than `committee`.
+pub(super) fn upgrade_unused_log(
+    disk: &Disk,
+    directory: &DataDirectory,
+    committee: &Committee,
+    keys: &OwnKeys,
+) -> Result<()> {
+    match upgrade_log(disk, &directory.path, committee, keys) {
+        Err(error) if has_cause::<LogError>(&error) => Ok(()),
+        result => {
+            result.with_context(|| format!("cannot convert the vote log in {:?}", directory.path))
+        }
     }
 }
 
