@@ -47,7 +47,7 @@ impl<L: Ledger> Services<L> {
         }
     }
 
-    /// Starts a call. An authenticated one carries its `Caller` as an extension.
+    /// Starts a call. An authenticated one carries its `Caller` and its connection as extensions.
     pub fn route_call(
         &self,
         authenticator: &mut Authenticator,
@@ -89,11 +89,14 @@ impl<L: Ledger> Services<L> {
             request.extensions().get::<Caller>().filter(|_| is_uncredited_submission(&request));
         let member = uploader.and_then(|caller| self.handlers.find_submitting_member(caller.role));
         let pacer = member.map(|member| (self.handlers.uploads.clone(), member));
-        let (head, body) = request.into_parts();
-        let request = match call.wrap_request(body, is_known_service, pacer) {
-            Ok(body) => Request::from_parts(head, body),
-            Err(error) => return future::ok(refuse_call(is_grpc, error.into())).boxed(),
-        };
+        let (mut head, body) = request.into_parts();
+        head.extensions.insert(call.get_connection().clone());
+        let reservation = call.reserve_bytes(head.uri.query().map_or(0, str::len));
+        let request =
+            match reservation.and_then(|()| call.wrap_request(body, is_known_service, pacer)) {
+                Ok(body) => Request::from_parts(head, body),
+                Err(error) => return future::ok(refuse_call(is_grpc, error.into())).boxed(),
+            };
         if is_ledger_service {
             return self.ledger.clone().call(request);
         }

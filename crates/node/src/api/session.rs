@@ -15,6 +15,7 @@ use tokio::sync::mpsc;
 
 use super::Handlers;
 use super::grpc::encode_refusal;
+use super::limits::{Connection, RetainedBytes};
 use crate::monitoring::{AdmissionOutcome, Stage};
 
 /// The most request bytes of one session without an outcome.
@@ -31,6 +32,7 @@ pub(super) struct Session {
     /// `None` if the caller belongs to no member.
     source: Option<Source>,
     is_credit_sent: bool,
+    charged_connection: Option<Arc<Connection>>,
     /// It holds at most `open_count` decisions, and a credit before each.
     sender: NoticeSender,
     receiver: mpsc::UnboundedReceiver<Notice>,
@@ -56,6 +58,7 @@ pub(super) struct Ticket {
     pub order_token: Arc<()>,
     tag: u64,
     byte_count: usize,
+    charged_connection: Option<Arc<Connection>>,
     /// `None` once the decision is sent.
     sender: Option<NoticeSender>,
 }
@@ -67,6 +70,7 @@ pub(super) struct Decided {
     decided_at: Option<Instant>,
     byte_count: usize,
     decision: Decision,
+    _charge: Option<RetainedBytes>,
 }
 
 /// What became of a submission. It is cheap to produce: it holds no proof and no hint.
@@ -150,6 +154,7 @@ impl Session {
             role,
             source,
             is_credit_sent: false,
+            charged_connection: None,
             sender,
             receiver,
             order_token: Arc::default(),
@@ -164,6 +169,11 @@ impl Session {
             let stream = self.handlers.flow_control.open_stream(member, self.sender.clone());
             self.source = Some(Source::Stream(stream));
         }
+    }
+
+    /// Charges `connection` for each decision, which holds its request, until its outcome is built.
+    pub fn charge_decisions(&mut self, connection: Arc<Connection>) {
+        self.charged_connection = Some(connection);
     }
 
     pub fn handle_demand(&self, demand: Demand) {
@@ -193,6 +203,8 @@ impl Session {
 
     pub fn submit_request(&mut self, tag: u64, bytes: Bytes) {
         let ticket = self.create_ticket(tag, bytes.len());
+        // A slice would keep the decoder's whole buffer alive, while only its own length is counted.
+        let bytes = Bytes::copy_from_slice(&bytes);
         self.handlers.admit_request(self.role, self.source, bytes, ticket);
     }
 
@@ -230,7 +242,7 @@ impl Session {
 
     /// Returns the tag and the outcome that `notice` leads to, if any.
     pub async fn build_outcome(&mut self, notice: Notice) -> Option<(u64, Outcome)> {
-        let Notice::Decided(Decided { tag, byte_count, decided_at, decision }) = notice else {
+        let Notice::Decided(Decided { tag, byte_count, decided_at, decision, .. }) = notice else {
             return None;
         };
         let outcome = match decision {
@@ -292,6 +304,7 @@ impl Session {
             order_token: self.order_token.clone(),
             tag,
             byte_count,
+            charged_connection: self.charged_connection.clone(),
             sender,
         }
     }
@@ -335,7 +348,9 @@ impl Ticket {
     /// A session that has ended needs no answer.
     fn send_once(&mut self, decision: Decision) {
         if let Some(sender) = self.sender.take() {
+            let retained_bytes = self.byte_count + size_of::<Notice>();
             let _ = sender.send(Notice::Decided(Decided {
+                _charge: self.charged_connection.take().map(|it| it.retain_bytes(retained_bytes)),
                 tag: self.tag,
                 decided_at: self.is_traced.then(Instant::now),
                 byte_count: self.byte_count,

@@ -56,6 +56,9 @@ impl Ledger for GrpcService {
         call: Request<Streaming<v1::SubmitRequest>>,
     ) -> Result<Response<Self::SubmitStreamStream>> {
         let mut session = self.open_session(&call)?;
+        if let Some(connection) = call.extensions().get().cloned() {
+            session.charge_decisions(connection);
+        }
         let mut encoder = ResponseEncoder::default();
         if negotiates_credit(call.metadata().as_ref()) {
             session.enable_credit();

@@ -77,6 +77,19 @@ impl Call {
         Arc::new(Self { connection, index })
     }
 
+    pub fn get_connection(&self) -> &Arc<Connection> {
+        &self.connection
+    }
+
+    /// Reserves input until the call ends, because its handler keeps the decoded arguments.
+    pub fn reserve_bytes(&self, byte_count: usize) -> Result<(), LimitError> {
+        self.connection.update_state(|state| {
+            state.reserve_request_bytes(byte_count)?;
+            state.calls[self.index].reserved_bytes += byte_count;
+            Ok(())
+        })
+    }
+
     /// Reserves the declared length of `inner` at once, so that a refusal precedes the upload. An
     /// owner at its limit is also refused a call with no body.
     pub fn wrap_request(
@@ -125,8 +138,8 @@ impl Call {
 impl Drop for Call {
     fn drop(&mut self) {
         self.connection.update_state(|state| {
-            state.calls.remove(self.index);
-            state.request_bytes -= CALL_OVERHEAD_BYTES;
+            let call = state.calls.remove(self.index);
+            state.request_bytes -= CALL_OVERHEAD_BYTES + call.reserved_bytes;
             if state.role.is_some() {
                 state.active_at = Instant::now();
             }
@@ -139,7 +152,7 @@ impl RequestBody {
     fn reserve_message(&mut self, message_bytes: usize) -> Result<(), LimitError> {
         let added_bytes = message_bytes.min(MAX_MESSAGE_BYTES).saturating_sub(self.reserved_bytes);
         if added_bytes > 0 {
-            self.call.connection.update_state(|state| state.reserve_request_bytes(added_bytes))?;
+            self.call.reserve_bytes(added_bytes)?;
             self.reserved_bytes += added_bytes;
         }
         Ok(())
@@ -238,7 +251,6 @@ impl Drop for RequestBody {
     fn drop(&mut self) {
         self.take_paused_data();
         self.record_progress(0, true);
-        self.call.connection.update_state(|state| state.request_bytes -= self.reserved_bytes);
     }
 }
 

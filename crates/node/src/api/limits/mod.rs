@@ -1,15 +1,17 @@
 //! What connections may hold: slots, buffered bytes and time.
 //!
-//! A connection belongs to its IP address until it shows a valid token, and then to that key.
+//! A connection belongs to its IP address until it shows a valid token, and then to that key. These
+//! owners form groups: all keys of one member, each other key, and all addresses.
 //!
 //! | Event | Reaction |
 //! |---|---|
-//! | The slots are taken | The owner with the most connections loses its longest idle one |
+//! | The slots are taken | In the group with the most connections, the owner with the most loses its longest idle one |
 //! | An owner's buffers exceed its limit | Its new calls are refused with a retry hint |
-//! | They exceed it by half, or all buffers exceed the total | The largest owner loses its largest connection |
+//! | They exceed it by half | It loses its largest connection |
+//! | All buffers exceed the total | In the largest group, the largest owner loses its largest connection |
 //! | An upload or a response stalls, or no call is open for long | The connection is closed |
 //!
-//! So an owner displaces only itself, or one that holds more. Validators take no slots.
+//! So a member displaces only itself, or one that holds more. Validators take no slots.
 
 mod body;
 #[cfg(test)]
@@ -24,7 +26,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use kiravale_proto::CONNECTION_WINDOW_BYTES;
-use kiravale_types::{PublicKey, Role};
+use kiravale_types::{PublicKey, Role, ValidatorIndex};
 use parking_lot::Mutex;
 use slab::Slab;
 use tokio::sync::Notify;
@@ -63,6 +65,12 @@ pub(super) struct ConnectionTable {
 /// Keeps a connection in its table.
 pub(super) struct Registration(pub Arc<Connection>);
 
+/// Charges a connection for memory that is kept alive for it, until this is dropped.
+pub(super) struct RetainedBytes {
+    connection: Arc<Connection>,
+    byte_count: usize,
+}
+
 pub(super) struct Connection {
     table: Arc<ConnectionTable>,
     state: Mutex<ConnectionState>,
@@ -84,6 +92,8 @@ struct TableState {
     /// By [`Pool`].
     pools: [Slab<Arc<Connection>>; 3],
     owners: HashMap<OwnerId, Arc<Owner>>,
+    /// Only a quorum can add a group, so none is removed.
+    groups: HashMap<GroupId, Arc<Usage>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -99,8 +109,21 @@ enum OwnerId {
     Key(PublicKey),
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum GroupId {
+    Addresses,
+    Member(ValidatorIndex),
+    Key(PublicKey),
+}
+
 struct Owner {
     id: OwnerId,
+    usage: Usage,
+    group_usage: Arc<Usage>,
+}
+
+#[derive(Default)]
+struct Usage {
     connection_count: AtomicUsize,
     byte_count: AtomicUsize,
 }
@@ -133,6 +156,7 @@ struct CallState {
     /// The last progress of the response, while `unsent_bytes` is positive.
     response_waits_since: Option<Instant>,
     unsent_bytes: usize,
+    reserved_bytes: usize,
     has_response: bool,
 }
 
@@ -140,7 +164,7 @@ impl ConnectionTable {
     pub fn add_connection(self: &Arc<Self>, address: IpAddr) -> Registration {
         let mut table = self.state.lock();
         let state = ConnectionState {
-            owner: table.acquire_owner(OwnerId::Address(address)),
+            owner: table.acquire_owner(OwnerId::Address(address), GroupId::Addresses),
             slot: None,
             role: None,
             calls: Slab::new(),
@@ -172,17 +196,25 @@ impl ConnectionTable {
         }
     }
 
-    /// Connections without a token go first, unless `owner` restricts the choice.
-    fn close_largest_connection(&self, owner: Option<OwnerId>) {
-        let mut table = self.state.lock();
-        let largest = table.iter_connections().max_by_key(|connection| {
-            let state = connection.state.lock();
-            let (owner_bytes, own_bytes) =
-                (state.owner.byte_count.load(Relaxed), state.count_bytes());
-            let is_anonymous = state.role.is_none() && own_bytes > 0;
-            (owner == Some(state.owner.id), is_anonymous, owner_bytes, own_bytes)
-        });
-        if let Some(connection) = largest.cloned() {
+    /// Closes connections until `owner` and the total are within their hard limits.
+    fn enforce_byte_limits(&self, owner: &Owner) {
+        loop {
+            let is_owner_over_limit =
+                owner.usage.byte_count.load(Relaxed) > owner.id.get_limit_bytes() * 3 / 2;
+            if !is_owner_over_limit && self.total_bytes.load(Relaxed) <= MAX_TOTAL_BYTES {
+                return;
+            }
+            let mut table = self.state.lock();
+            let largest = table.iter_connections().max_by_key(|connection| {
+                let state = connection.state.lock();
+                let byte_counts = state.owner.list_usages().map(|it| it.byte_count.load(Relaxed));
+                (
+                    is_owner_over_limit && state.owner.id == owner.id,
+                    byte_counts,
+                    state.count_bytes(),
+                )
+            });
+            let Some(connection) = largest.cloned() else { return };
             table.close_connection(&connection, "its buffers exceed the limit");
         }
     }
@@ -193,11 +225,13 @@ impl TableState {
         self.pools.iter().flatten().map(|(_, connection)| connection)
     }
 
-    fn acquire_owner(&mut self, id: OwnerId) -> Arc<Owner> {
-        let create_owner =
-            || Arc::new(Owner { id, connection_count: 0.into(), byte_count: 0.into() });
+    fn acquire_owner(&mut self, id: OwnerId, group: GroupId) -> Arc<Owner> {
+        let group_usage = self.groups.entry(group).or_default().clone();
+        let create_owner = || Arc::new(Owner { id, usage: Usage::default(), group_usage });
         let owner = self.owners.entry(id).or_insert_with(create_owner);
-        owner.connection_count.fetch_add(1, Relaxed);
+        for usage in owner.list_usages() {
+            usage.connection_count.fetch_add(1, Relaxed);
+        }
         owner.clone()
     }
 
@@ -206,8 +240,8 @@ impl TableState {
         if connections.len() >= pool.get_capacity() {
             let evicted = connections.iter().map(|(_, it)| it).max_by_key(|connection| {
                 let state = connection.state.lock();
-                let connection_count = state.owner.connection_count.load(Relaxed);
-                (connection_count, state.calls.is_empty(), Reverse(state.active_at))
+                let counts = state.owner.list_usages().map(|it| it.connection_count.load(Relaxed));
+                (counts, state.calls.is_empty(), Reverse(state.active_at))
             });
             let evicted = evicted.expect("the capacity is positive").clone();
             self.close_connection(&evicted, "another connection needs its slot");
@@ -220,8 +254,11 @@ impl TableState {
     fn release_slot(&mut self, state: &mut ConnectionState) -> bool {
         let Some((pool, index)) = state.slot.take() else { return false };
         self.pools[pool as usize].remove(index);
-        state.owner.byte_count.fetch_sub(state.count_bytes(), Relaxed);
-        if state.owner.connection_count.fetch_sub(1, Relaxed) == 1 {
+        for usage in state.owner.list_usages() {
+            usage.byte_count.fetch_sub(state.count_bytes(), Relaxed);
+            usage.connection_count.fetch_sub(1, Relaxed);
+        }
+        if state.owner.usage.connection_count.load(Relaxed) == 0 {
             self.owners.remove(&state.owner.id);
         }
         true
@@ -257,14 +294,18 @@ impl Connection {
     /// Makes the key of `caller` the owner.
     pub fn assign_caller(self: &Arc<Self>, caller: Caller) -> Result<(), LimitError> {
         let (mut table, id) = (self.table.state.lock(), OwnerId::Key(caller.key));
-        let connection_count = table.owners.get(&id).map(|it| it.connection_count.load(Relaxed));
+        let connection_count =
+            table.owners.get(&id).map(|it| it.usage.connection_count.load(Relaxed));
         if connection_count >= Some(MAX_KEY_CONNECTION_COUNT) {
             return Err(LimitError::Connections(caller.key));
         }
         let mut state = self.state.lock();
         if table.release_slot(&mut state) {
-            (state.owner, state.role) = (table.acquire_owner(id), Some(caller.role));
-            state.owner.byte_count.fetch_add(state.count_bytes(), Relaxed);
+            state.owner = table.acquire_owner(id, GroupId::from(caller));
+            state.role = Some(caller.role);
+            for usage in state.owner.list_usages() {
+                usage.byte_count.fetch_add(state.count_bytes(), Relaxed);
+            }
             drop(state);
             let is_validator = matches!(caller.role, Role::Validator(_));
             table.assign_slot(
@@ -280,6 +321,11 @@ impl Connection {
         self.update_state(|state| state.unread_bytes += byte_count);
     }
 
+    pub fn retain_bytes(self: Arc<Self>, byte_count: usize) -> RetainedBytes {
+        self.update_state(|state| state.request_bytes += byte_count);
+        RetainedBytes { connection: self, byte_count }
+    }
+
     /// Applies `update`, passes the change of the byte count on, and enforces its hard limits.
     fn update_state<T>(&self, update: impl FnOnce(&mut ConnectionState) -> T) -> T {
         let mut state = self.state.lock();
@@ -293,15 +339,22 @@ impl Connection {
             return result;
         }
         let change = new_bytes.wrapping_sub(old_bytes);
-        let [owner_bytes, total_bytes] = [&state.owner.byte_count, &self.table.total_bytes]
-            .map(|counter| counter.fetch_add(change, Relaxed).wrapping_add(change));
-        let owner = state.owner.id;
+        let owner = state.owner.clone();
+        for usage in owner.list_usages() {
+            usage.byte_count.fetch_add(change, Relaxed);
+        }
+        self.table.total_bytes.fetch_add(change, Relaxed);
         drop(state);
-        let is_owner_over_limit = owner_bytes > owner.get_limit_bytes() * 3 / 2;
-        if new_bytes > old_bytes && (is_owner_over_limit || total_bytes > MAX_TOTAL_BYTES) {
-            self.table.close_largest_connection(is_owner_over_limit.then_some(owner));
+        if new_bytes > old_bytes {
+            self.table.enforce_byte_limits(&owner);
         }
         result
+    }
+}
+
+impl Drop for RetainedBytes {
+    fn drop(&mut self) {
+        self.connection.update_state(|state| state.request_bytes -= self.byte_count);
     }
 }
 
@@ -312,7 +365,7 @@ impl ConnectionState {
 
     fn reserve_request_bytes(&mut self, byte_count: usize) -> Result<(), LimitError> {
         let limit_bytes = self.owner.id.get_limit_bytes();
-        if self.owner.byte_count.load(Relaxed) + byte_count > limit_bytes {
+        if self.owner.usage.byte_count.load(Relaxed) + byte_count > limit_bytes {
             return Err(LimitError::Bytes(limit_bytes));
         }
         self.request_bytes += byte_count;
@@ -345,6 +398,24 @@ impl Pool {
             Self::Authenticated => MAX_AUTHENTICATED_COUNT.min(get_open_file_limit() / 2).max(1),
             Self::Validators => usize::MAX,
         }
+    }
+}
+
+impl From<Caller> for GroupId {
+    fn from(caller: Caller) -> Self {
+        match caller.role {
+            Role::Client { member } | Role::Governance { member } | Role::Validator(member) => {
+                Self::Member(member)
+            }
+            Role::Auditor | Role::Candidate => Self::Key(caller.key),
+        }
+    }
+}
+
+impl Owner {
+    /// Its group's is first, because that decides first which connection is closed.
+    fn list_usages(&self) -> [&Usage; 2] {
+        [&self.group_usage, &self.usage]
     }
 }
 

@@ -1,7 +1,6 @@
 //! The choice of the connection to close, at the real limits and without sockets.
 
 use futures::FutureExt;
-use kiravale_types::ValidatorIndex;
 
 use super::*;
 
@@ -72,4 +71,42 @@ fn input_counts_only_behind_an_unread_response() {
         connection.0.record_input(1 << 30);
     }
     assert_eq!(list_closed_indexes(&connections).len(), 3);
+}
+
+fn build_client_role(member: u16) -> Role {
+    Role::Client { member: ValidatorIndex(member) }
+}
+
+#[test]
+fn member_that_fills_the_total_with_any_number_of_keys_loses_its_own_connections() {
+    for key_count in [12, 3072] {
+        let table = Arc::default();
+        let holders = Vec::from_iter(
+            (0..key_count).map(|it| open_connection(&table, it, build_client_role(3))),
+        );
+        let _charges = Vec::from_iter(
+            holders.iter().map(|it| it.0.clone().retain_bytes(MAX_TOTAL_BYTES / key_count)),
+        );
+        assert_eq!(table.total_bytes.load(Relaxed), MAX_TOTAL_BYTES);
+
+        // The first call of a connection is opened before its token is checked.
+        let others = [
+            table.add_connection([127, 0, 0, 2].into()),
+            open_connection(&table, key_count, build_client_role(0)),
+        ];
+        let _call = Call::open(others[0].0.clone());
+        let _charge = others[1].0.clone().retain_bytes(1 << 20);
+        assert_eq!(list_closed_indexes(&others), [0; 0], "{key_count} keys");
+        assert!(table.total_bytes.load(Relaxed) <= MAX_TOTAL_BYTES);
+    }
+}
+
+#[test]
+fn member_that_fills_the_slots_with_one_connection_per_key_loses_its_own() {
+    let table = Arc::default();
+    let others = Vec::from_iter((0..4).map(|_| open_connection(&table, 0, build_client_role(0))));
+    let key_numbers = 1..=Pool::Authenticated.get_capacity();
+    let holders =
+        Vec::from_iter(key_numbers.map(|it| open_connection(&table, it, build_client_role(3))));
+    assert_eq!((list_closed_indexes(&others).len(), list_closed_indexes(&holders).len()), (0, 4));
 }

@@ -14,15 +14,18 @@ use hyper::{Request, Response, StatusCode};
 use kiravale_flow::Read;
 use kiravale_proto::AUTHORIZATION_HEADER;
 use kiravale_proto::v1::{self, submit_response::Outcome};
-use kiravale_types::ValidatorIndex;
 use kiravale_types::limits::MAX_PAYLOAD_BYTES;
+use kiravale_types::{Role, ValidatorIndex};
 use tokio::net::TcpStream;
 use tonic::body::Body;
 use tonic::codegen::Service;
 
 use super::authentication::{build_call, build_claims, open_channel, open_stub, sign_token};
 use super::cluster::{Cluster, build_config, wait_for, wait_until};
-use crate::api::limits::{IDLE_TIMEOUT, MAX_KEY_BYTES, MAX_UNAUTHENTICATED_COUNT, STALL_TIMEOUT};
+use crate::api::limits::{
+    ConnectionTable, IDLE_TIMEOUT, MAX_KEY_BYTES, MAX_UNAUTHENTICATED_COUNT, STALL_TIMEOUT,
+};
+use crate::api::session::Session;
 
 const UPLOAD_BYTES: usize = 1_000_000;
 
@@ -109,6 +112,44 @@ async fn unread_followers_are_limited_per_key_and_time_out() {
     skip_time(STALL_TIMEOUT).await;
     assert!(wait_for(unread.into_body().collect()).await.is_err());
     cluster.create_client(0).connect().await.unwrap();
+}
+
+#[tokio::test]
+async fn filters_of_open_followers_count_toward_the_limit_of_their_key() {
+    let cluster = Cluster::start().await;
+    let token = build_token(&cluster);
+    let numbers = 0..kiravale_proto::MAX_FILTER_CLIENT_COUNT as u64 * 4;
+    let clients = Bytes::from_iter(numbers.flat_map(u64::to_be_bytes));
+    let max_count = MAX_KEY_BYTES / clients.len();
+    let filter = Some(v1::PayloadFilter { clients: Some(clients), ..Default::default() });
+    let request = v1::FollowRequest { filter, ..Default::default() };
+    let (mut stubs, mut streams) =
+        ([open_stub(&cluster).await, open_stub(&cluster).await], Vec::new());
+    let refusal = loop {
+        match wait_for(stubs[streams.len() % 2].follow(build_call(request.clone(), &token))).await {
+            Ok(stream) => streams.push(stream),
+            Err(status) => break status,
+        }
+        assert!(streams.len() <= max_count, "{} filters are retained", streams.len());
+    };
+    assert_eq!(refusal.code(), tonic::Code::ResourceExhausted, "{refusal}");
+    assert!(streams.len() > max_count * 9 / 10, "{} followers", streams.len());
+}
+
+#[tokio::test]
+async fn unread_decisions_count_toward_the_limit_of_their_connection() {
+    let cluster = Cluster::start().await;
+    let request = cluster.sign_request(0, &[1; MAX_PAYLOAD_BYTES]);
+    let client = cluster.create_client_without_timeout(0);
+    wait_for(client.submit_signed(request.clone())).await.unwrap();
+    let registration = Arc::<ConnectionTable>::default().add_connection([127, 0, 0, 1].into());
+    let role = Role::Client { member: ValidatorIndex(0) };
+    let mut session = Session::new(cluster.validators[0].api.0.clone(), role);
+    session.charge_decisions(registration.0.clone());
+    while session.has_capacity() {
+        session.submit_request(0, request.as_bytes().clone());
+    }
+    wait_for(registration.0.wait_until_closed()).await;
 }
 
 #[tokio::test]
