@@ -9,8 +9,8 @@ use kiravale_types::{Position, Timestamp};
 use parking_lot::Mutex;
 
 /// Clones share it, so it can outlive a ledger that the damage has stopped.
-#[derive(Debug, Default, Clone)]
-pub struct DamageLog(Arc<Mutex<State>>);
+#[derive(Default, Clone)]
+pub struct DamageLog(Arc<Mutex<State>>, Option<Arc<dyn Fn(DamageRecord) + Send + Sync>>);
 
 #[derive(Debug, Default)]
 struct State {
@@ -19,6 +19,12 @@ struct State {
 }
 
 impl DamageLog {
+    /// Returns a log that passes each finding to `store_record`, instead of keeping it for
+    /// [`DamageLog::take_record`]. The repair that removes the signs of the damage waits for that call.
+    pub fn with_handler(store_record: impl Fn(DamageRecord) + Send + Sync + 'static) -> Self {
+        Self(Arc::default(), Some(Arc::new(store_record)))
+    }
+
     /// Records that the file at `path` was not what the validator had written.
     pub fn record_file(&self, path: &Path) {
         let name = path.file_name().unwrap_or_default().to_string_lossy();
@@ -42,8 +48,17 @@ impl DamageLog {
 
     fn add_finding(&self, files: Vec<String>, positions: Option<Range<u64>>) {
         let (found_at, positions) = (Timestamp::read_system_clock(), positions.map(Into::into));
-        let state = &mut *self.0.lock();
-        DamageRecord { found_at, files, positions }.merge_into(&mut state.unreported);
-        state.finding_count += 1;
+        let record = DamageRecord { found_at, files, positions };
+        self.0.lock().finding_count += 1;
+        match &self.1 {
+            Some(store_record) => store_record(record),
+            None => record.merge_into(&mut self.0.lock().unreported),
+        }
+    }
+}
+
+impl std::fmt::Debug for DamageLog {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_tuple("DamageLog").field(&self.0).finish_non_exhaustive()
     }
 }

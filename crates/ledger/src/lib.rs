@@ -18,10 +18,13 @@ mod vote_log;
 pub use block::{LedgerBlock, SkipReason, SkippedRequest};
 pub use builder::{BlockBuilder, IdEntries, IdQuery, MemoryIndex, RequestIndex, UnknownBlock};
 pub use damage_log::DamageLog;
-pub use file_system::{AppendFile, Disk, DiskFile, FileSystem, read_from_device};
+pub use file_system::{
+    AppendFile, Disk, DiskFile, FileSystem, is_irregular_file, open_regular_file, read_from_device,
+};
 #[cfg(feature = "fault-injection")]
 pub use file_system::{
-    DiskFaults, MemoryFile, MemoryFileSystem, emulate_power_loss, emulate_unreadable_block,
+    DiskFaults, FileFault, FileFaultGuard, FileOperation, MemoryFile, MemoryFileSystem,
+    emulate_power_loss, emulate_unreadable_block,
 };
 pub use storage_key::{MAC_BYTES, StorageKey};
 pub use store::{

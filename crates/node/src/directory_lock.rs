@@ -12,6 +12,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
+use kiravale_ledger::{is_irregular_file, open_regular_file};
 use parking_lot::Mutex;
 
 use crate::DataDirectory;
@@ -38,7 +39,10 @@ impl DirectoryLock {
     pub(crate) fn acquire(path: &Path) -> Result<Self> {
         let lock = Self::acquire_without_writing(path)?;
         let lock_path = path.join(LOCK_FILE);
-        lock.lock_file(&lock_path, File::options().create(true).append(true).open(&lock_path))?;
+        lock.lock_file(
+            &lock_path,
+            open_regular_file(&lock_path, File::options().create(true).append(true)),
+        )?;
         Ok(lock)
     }
 
@@ -48,7 +52,10 @@ impl DirectoryLock {
         lock.lock_file(path, File::open(path))?;
         let lock_path = path.join(LOCK_FILE);
         if lock_path.exists() {
-            lock.lock_file(&lock_path, File::options().append(true).open(&lock_path))?;
+            lock.lock_file(
+                &lock_path,
+                open_regular_file(&lock_path, File::options().append(true)),
+            )?;
         }
         lock.lock_subdirectories()?;
         Ok(lock)
@@ -99,5 +106,6 @@ pub(crate) fn is_directory_locked(path: &Path) -> io::Result<bool> {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
         Ok(Err(TryLockError::Error(error))) | Err(error) => Err(error),
     };
-    Ok(is_locked(path)? || is_locked(&path.join(LOCK_FILE))?)
+    let lock_path = path.join(LOCK_FILE);
+    Ok(is_locked(path)? || !is_irregular_file(&lock_path) && is_locked(&lock_path)?)
 }

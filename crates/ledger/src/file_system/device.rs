@@ -1,5 +1,6 @@
 //! Reads that bypass the page cache, and so return what a restarted machine would read (S1), and
-//! the treatment of unreadable blocks: they count as missing, so they are repaired like other damage.
+//! the treatment of unreadable blocks. One counts as missing, and so is repaired like other damage,
+//! only if its device reads a new block meanwhile. An outage of the device is an error.
 
 use std::fs::File;
 use std::io;
@@ -10,16 +11,21 @@ use std::path::Path;
 use bytes::Bytes;
 use rustix::io::Errno;
 
+use super::{FileOperation, check_operation, open_regular_file};
+
 /// Direct I/O needs offsets, lengths and addresses that are multiples of the device's block size.
 pub const BLOCK_BYTES: usize = 4096;
+/// A block counts as missing after this many failed reads, each followed by a successful probe.
+const READ_ATTEMPT_COUNT: u32 = 3;
 
 /// Returns the bytes at `offsets` of the file that `path` names now, up to the first that is missing.
 /// The kernel first writes modified pages back, so an edit through a shared mapping is included.
 pub fn read_from_device(path: &Path, offsets: Range<u64>) -> io::Result<Bytes> {
-    let file = match open_uncached(path) {
+    let file = match open_regular_file(path, File::options().read(true)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Bytes::new()),
         file => file?,
     };
+    bypass_cache(&file)?;
     let end_offset = offsets.end.min(file.metadata()?.len());
     if offsets.start >= end_offset {
         return Ok(Bytes::new());
@@ -29,7 +35,7 @@ pub fn read_from_device(path: &Path, offsets: Range<u64>) -> io::Result<Bytes> {
     let mut buffer = vec![0; length.next_multiple_of(BLOCK_BYTES) + BLOCK_BYTES];
     let padding = buffer.as_ptr().align_offset(BLOCK_BYTES);
     let blocks = &mut buffer[padding..][..length.next_multiple_of(BLOCK_BYTES)];
-    let end = read_available(&file, blocks, first_offset, length)?.min(length);
+    let end = read_available(&file, path, blocks, first_offset, length)?.min(length);
     let start = end.min((offsets.start - first_offset) as usize);
     Ok(Bytes::from(buffer).slice(padding + start..padding + end))
 }
@@ -39,28 +45,46 @@ pub fn has_content(path: &Path, content: &[u8]) -> io::Result<bool> {
     Ok(read_from_device(path, 0..content.len() as u64 + 1)? == content)
 }
 
+/// Fails if the file has several blocks, and both the first and the last are unreadable. That is an
+/// outage of the file, and no bad sector.
+pub fn check_file_readable(path: &Path) -> io::Result<()> {
+    let length = path.symlink_metadata()?.len();
+    if length > BLOCK_BYTES as u64
+        && read_from_device(path, 0..1)?.is_empty()
+        && read_from_device(path, length - 1..length)?.is_empty()
+    {
+        return Err(io::Error::other(format!("cannot read {}", path.display())));
+    }
+    Ok(())
+}
+
 /// Reads at least `min_bytes` into `buffer`, or up to the end of the file or an unreadable block.
 pub fn read_available(
     file: &File,
+    path: &Path,
     buffer: &mut [u8],
     offset: u64,
     min_bytes: usize,
 ) -> io::Result<usize> {
-    let (mut read_bytes, mut has_failed) = (0, false);
+    let (mut read_bytes, mut has_failed, mut attempt_count) = (0, false, 0);
     while read_bytes < min_bytes {
         let start = offset.saturating_add(read_bytes as u64);
         let mut length = buffer.len() - read_bytes;
         if has_failed {
             length = length.min(BLOCK_BYTES - start as usize % BLOCK_BYTES);
         }
-        match read_once(file, &mut buffer[read_bytes..][..length], start) {
+        match read_once(file, path, &mut buffer[read_bytes..][..length], start) {
             Ok(0) => break,
-            Ok(byte_count) => read_bytes += byte_count,
+            Ok(byte_count) => (read_bytes, attempt_count) = (read_bytes + byte_count, 0),
             Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
             Err(error) if !is_media_error(&error) => return Err(error),
             Err(error) if has_failed => {
-                tracing::warn!(%error, ?file, offset = start, "a block is unreadable");
-                break;
+                probe_device(path, &error)?;
+                attempt_count += 1;
+                if attempt_count == READ_ATTEMPT_COUNT {
+                    tracing::warn!(%error, ?path, offset = start, "a block is unreadable");
+                    break;
+                }
             }
             Err(_) => has_failed = true,
         }
@@ -72,6 +96,7 @@ pub fn read_available(
 /// must read a block to change a part of it, so an unreadable one is first filled with zeros.
 pub(super) fn change_blocks<const COUNT: usize>(
     file: &File,
+    path: &Path,
     offsets: [u64; COUNT],
     change: impl Fn() -> io::Result<()>,
 ) -> io::Result<()> {
@@ -80,53 +105,72 @@ pub(super) fn change_blocks<const COUNT: usize>(
         result => return result,
     }
     let length = file.metadata()?.len();
-    for start in offsets.map(|offset| offset - offset % BLOCK_BYTES as u64) {
-        let zeros =
-            &[0; BLOCK_BYTES][..length.saturating_sub(start).min(BLOCK_BYTES as u64) as usize];
-        if read_once(file, &mut [0], start).is_err_and(|error| is_media_error(&error)) {
-            write_all(file, zeros, start)?;
+    for offset in offsets.into_iter().filter(|offset| offset % BLOCK_BYTES as u64 != 0) {
+        let start = offset - offset % BLOCK_BYTES as u64;
+        if start < length && read_available(file, path, &mut [0], start, 1)? == 0 {
+            let zeros = &[0; BLOCK_BYTES][..(length - start).min(BLOCK_BYTES as u64) as usize];
+            write_all(file, path, zeros, start)?;
         }
     }
     change()
 }
 
-pub(super) fn write_all(file: &File, bytes: &[u8], offset: u64) -> io::Result<()> {
+pub(super) fn write_all(file: &File, path: &Path, bytes: &[u8], offset: u64) -> io::Result<()> {
+    check_operation(FileOperation::Write, path)?;
     #[cfg(feature = "fault-injection")]
     super::faults::check_block_write(file, offset..offset + bytes.len() as u64)?;
     file.write_all_at(bytes, offset)
 }
 
+/// Fails, with `read_error` as the cause, unless a new, unnamed file beside `path` is readable.
+fn probe_device(path: &Path, read_error: &io::Error) -> io::Result<()> {
+    let directory = super::disk::get_parent(path);
+    let read_new_block = || {
+        let file = tempfile::tempfile_in(directory)?;
+        let mut buffer = vec![1; 2 * BLOCK_BYTES];
+        let padding = buffer.as_ptr().align_offset(BLOCK_BYTES);
+        let block = &mut buffer[padding..][..BLOCK_BYTES];
+        write_all(&file, directory, block, 0)?;
+        bypass_cache(&file)?;
+        read_once(&file, directory, block, 0)
+    };
+    read_new_block().map(drop).map_err(|error| {
+        let path = path.display();
+        io::Error::other(format!("cannot read {path}: {read_error}; a new file fails too: {error}"))
+    })
+}
+
 /// Returns whether the device or the file system's checksum has refused stored bytes.
-pub fn is_media_error(error: &io::Error) -> bool {
+fn is_media_error(error: &io::Error) -> bool {
     matches!(
         Errno::from_io_error(error),
         Some(Errno::IO | Errno::BADMSG | Errno::ILSEQ | Errno::NODATA)
     )
 }
 
-fn read_once(file: &File, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
+fn read_once(file: &File, path: &Path, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
     // An edited table can hold an offset that the kernel refuses.
     if offset.saturating_add(buffer.len() as u64) > i64::MAX as u64 {
         return Ok(0);
     }
+    check_operation(FileOperation::Read, path)?;
     #[cfg(feature = "fault-injection")]
     super::faults::check_block_read(file, offset..offset + buffer.len() as u64)?;
     file.read_at(buffer, offset)
 }
 
 #[cfg(target_os = "linux")]
-fn open_uncached(path: &Path) -> io::Result<File> {
+fn bypass_cache(file: &File) -> io::Result<()> {
     use rustix::fs::{Advice, OFlags, fadvise, fcntl_setfl};
-    let file = File::open(path)?;
     // A file system without direct I/O can only be asked to evict the file's pages.
-    if fcntl_setfl(&file, OFlags::DIRECT).is_err() {
+    if fcntl_setfl(file, OFlags::DIRECT).is_err() {
         file.sync_data()?;
-        fadvise(&file, 0, None, Advice::DontNeed)?;
+        fadvise(file, 0, None, Advice::DontNeed)?;
     }
-    Ok(file)
+    Ok(())
 }
 
 #[cfg(not(target_os = "linux"))]
-fn open_uncached(path: &Path) -> io::Result<File> {
-    File::open(path)
+fn bypass_cache(_: &File) -> io::Result<()> {
+    Ok(())
 }

@@ -3,14 +3,23 @@
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, IoSlice, Seek, SeekFrom, Write};
 use std::ops::Range;
-use std::path::Path;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 
-use super::device::{change_blocks, read_available, read_from_device, write_all};
+use super::device::{
+    BLOCK_BYTES, change_blocks, check_file_readable, read_available, read_from_device, write_all,
+};
 #[cfg(feature = "fault-injection")]
 use super::faults::{DiskFaults, SyncMarker};
-use super::{AppendFile, FileSystem};
+use super::open::{open_regular_file, remove_irregular_file};
+use super::{AppendFile, FileOperation, FileSystem, WRITE_BACK_BYTES, check_operation};
+
+/// How long [`FileSystem::read_file`] retries an unreadable sector. No peer has a copy of the vote log.
+const UNREADABLE_SECTOR_TIMEOUT: Duration = Duration::from_secs(10);
+const READ_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The real file system. Every write and fsync of this crate goes through it.
 #[derive(Debug, Default, Clone)]
@@ -24,6 +33,7 @@ pub struct Disk {
 #[derive(Debug)]
 pub struct DiskFile {
     file: File,
+    path: PathBuf,
     disk: Disk,
     #[cfg(feature = "fault-injection")]
     marker: Option<SyncMarker>,
@@ -39,27 +49,97 @@ impl Disk {
         *self.faults.lock() = faults;
     }
 
-    /// Opens or creates a file for positional reads and writes.
+    /// Opens or creates a file for positional reads and writes. One that this process may only read
+    /// is first replaced by a copy.
     pub(crate) fn open_random_access(&self, path: &Path) -> io::Result<DiskFile> {
-        let file =
-            OpenOptions::new().read(true).write(true).create(true).truncate(false).open(path)?;
-        Ok(self.wrap_file(file))
+        match self.open_writable(path) {
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied && path.exists() => {
+                self.replace_by_copy(path, u64::MAX)?;
+                self.open_writable(path)
+            }
+            result => result,
+        }
+    }
+
+    /// Opens or creates a file for positional reads and writes.
+    pub(crate) fn open_writable(&self, path: &Path) -> io::Result<DiskFile> {
+        remove_irregular_file(path)?;
+        self.open_with(path, File::options().read(true).write(true).create(true).truncate(false))
     }
 
     /// Opens an existing file for positional reads.
     pub(crate) fn open_read_only(&self, path: &Path) -> io::Result<DiskFile> {
-        Ok(self.wrap_file(File::open(path)?))
+        self.open_with(path, File::options().read(true))
+    }
+
+    /// Opens or creates a file whose appends start at `offset`. The bytes after that stay, up to a
+    /// length of `kept_length`, until appends overwrite them.
+    pub(crate) fn open_at_offset(
+        &self,
+        path: &Path,
+        offset: u64,
+        kept_length: u64,
+    ) -> io::Result<DiskFile> {
+        let file = self.open_random_access(path)?;
+        let old_length = file.get_length()?;
+        let length = old_length.min(kept_length).max(offset);
+        // Truncation changes the ctime even if it removes nothing, which the scrubber would notice.
+        if length != old_length {
+            file.set_length(length)?;
+        }
+        file.start_appending(offset)
     }
 
     /// Atomically and durably replaces the content of `path`.
     pub fn replace_file(&self, path: &Path, content: &[u8]) -> io::Result<()> {
+        self.replace_file_with(path, |file| file.write_at(content, 0))
+    }
+
+    /// Atomically and durably replaces `path` by a new file that `write` fills.
+    pub(crate) fn replace_file_with(
+        &self,
+        path: &Path,
+        write: impl FnOnce(&DiskFile) -> io::Result<()>,
+    ) -> io::Result<()> {
+        self.create_file(path, 0o666, write)
+    }
+
+    /// Like [`Disk::replace_file_with`], with the permissions `mode` less the umask.
+    pub(crate) fn create_file(
+        &self,
+        path: &Path,
+        mode: u32,
+        write: impl FnOnce(&DiskFile) -> io::Result<()>,
+    ) -> io::Result<()> {
         let temporary_path = path.with_extension("tmp");
-        let file = self.open_random_access(&temporary_path)?;
-        file.set_length(0)?;
-        file.write_at(content, 0)?;
-        file.sync_data()?;
-        fs::rename(&temporary_path, path)?;
+        // An existing file of that name may be a hard link to any other.
+        self.remove_file(&temporary_path)?;
+        let file = self
+            .open_with(&temporary_path, File::options().write(true).create_new(true).mode(mode))?;
+        write(&file)
+            .and_then(|()| file.sync_data())
+            .and_then(|()| self.rename_file(&temporary_path, path))
+            .inspect_err(|_| drop(fs::remove_file(&temporary_path)))?;
         self.sync_parent(path)
+    }
+
+    /// Atomically and durably replaces `path` by a copy of its first `max_length` bytes that only this
+    /// user can open. Unreadable blocks become zeros.
+    pub(crate) fn replace_by_copy(&self, path: &Path, max_length: u64) -> io::Result<()> {
+        check_file_readable(path)?;
+        let length = path.symlink_metadata()?.len().min(max_length);
+        self.create_file(path, 0o600, |copy| {
+            let mut offset = 0;
+            while offset < length {
+                let bytes = read_from_device(path, offset..length.min(offset + WRITE_BACK_BYTES))?;
+                // A sparse file stays sparse.
+                if bytes.iter().any(|&byte| byte != 0) {
+                    copy.write_at(&bytes, offset)?;
+                }
+                offset += bytes.len().max(BLOCK_BYTES) as u64;
+            }
+            copy.set_length(length)
+        })
     }
 
     /// Makes the directory entry of `path` durable.
@@ -67,15 +147,16 @@ impl Disk {
         self.sync_directory(get_parent(path))
     }
 
-    fn wrap_file(&self, file: File) -> DiskFile {
-        DiskFile {
-            file,
+    fn open_with(&self, path: &Path, options: &mut OpenOptions) -> io::Result<DiskFile> {
+        Ok(DiskFile {
+            file: open_regular_file(path, options)?,
+            path: path.to_owned(),
             disk: self.clone(),
             #[cfg(feature = "fault-injection")]
             marker: None,
             #[cfg(feature = "fault-injection")]
             is_overwritten: false,
-        }
+        })
     }
 
     fn check_write(&self) -> io::Result<()> {
@@ -114,27 +195,36 @@ impl FileSystem for Disk {
 
     /// It reads the device, because the page cache may hold bytes whose write has failed.
     fn read_file(&self, path: &Path) -> io::Result<Bytes> {
-        let length = fs::metadata(path)?.len();
-        let bytes = read_from_device(path, 0..length)?;
-        if bytes.len() as u64 == length { Ok(bytes) } else { Err(rustix::io::Errno::IO.into()) }
+        let metadata = path.symlink_metadata()?;
+        let length = if metadata.is_file() { metadata.len() } else { 0 };
+        let deadline = Instant::now() + UNREADABLE_SECTOR_TIMEOUT;
+        loop {
+            let bytes = read_from_device(path, 0..length)?;
+            if bytes.len() as u64 == length {
+                return Ok(bytes);
+            }
+            check_file_readable(path)?;
+            if Instant::now() >= deadline {
+                let message = format!("byte {} is unreadable", bytes.len());
+                return Err(io::Error::new(io::ErrorKind::UnexpectedEof, message));
+            }
+            std::thread::sleep(READ_RETRY_INTERVAL);
+        }
     }
 
     fn open_file(&self, path: &Path, length: u64) -> io::Result<DiskFile> {
-        let file = self.open_random_access(path)?;
-        // Truncation changes the ctime even if it removes nothing, which the scrubber would notice.
-        if file.get_length()? != length {
-            file.set_length(length)?;
-        }
-        file.start_appending(path, length)
+        self.open_at_offset(path, length, 0)
     }
 
     fn overwrite_file(&self, path: &Path, max_length: u64) -> io::Result<DiskFile> {
         let file = self.open_random_access(path)?;
         file.set_length(file.get_length()?.min(max_length))?;
-        file.start_appending(path, 0)
+        file.start_appending(0)
     }
 
     fn rename_file(&self, source: &Path, destination: &Path) -> io::Result<()> {
+        check_operation(FileOperation::Rename, destination)?;
+        remove_irregular_file(destination)?;
         #[cfg(feature = "fault-injection")]
         SyncMarker::rename(source, destination)?;
         fs::rename(source, destination)
@@ -143,12 +233,15 @@ impl FileSystem for Disk {
     fn remove_file(&self, path: &Path) -> io::Result<()> {
         #[cfg(feature = "fault-injection")]
         SyncMarker::remove(path)?;
+        remove_irregular_file(path)?;
         ignore_not_found(fs::remove_file(path))
     }
 
     fn sync_directory(&self, directory: &Path) -> io::Result<()> {
         self.check_sync()?;
-        File::open(directory)?.sync_all()
+        check_operation(FileOperation::Sync, directory)?;
+        // The last component makes the call fail for a FIFO, instead of blocking.
+        File::open(directory.join("."))?.sync_all()
     }
 }
 
@@ -168,11 +261,12 @@ impl DiskFile {
     }
 
     pub(crate) fn set_length(&self, length: u64) -> io::Result<()> {
-        change_blocks(&self.file, [length], || self.file.set_len(length))
+        check_operation(FileOperation::Write, &self.path)?;
+        change_blocks(&self.file, &self.path, [length], || self.file.set_len(length))
     }
 
     pub(crate) fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        let read_bytes = read_available(&self.file, buffer, offset, buffer.len())?;
+        let read_bytes = read_available(&self.file, &self.path, buffer, offset, buffer.len())?;
         if read_bytes < buffer.len() {
             let message = format!("byte {} is missing or unreadable", offset + read_bytes as u64);
             return Err(io::Error::new(io::ErrorKind::UnexpectedEof, message));
@@ -192,18 +286,15 @@ impl DiskFile {
     pub(crate) fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         self.disk.check_write()?;
         let offsets = [offset, offset + bytes.len() as u64];
-        change_blocks(&self.file, offsets, || write_all(&self.file, bytes, offset))
+        let Self { file, path, .. } = self;
+        change_blocks(file, path, offsets, || write_all(file, path, bytes, offset))
     }
 
-    fn start_appending(
-        mut self,
-        #[cfg_attr(not(feature = "fault-injection"), expect(unused_variables))] path: &Path,
-        offset: u64,
-    ) -> io::Result<Self> {
+    fn start_appending(mut self, offset: u64) -> io::Result<Self> {
         self.file.seek(SeekFrom::Start(offset))?;
         #[cfg(feature = "fault-injection")]
         {
-            self.marker = Some(SyncMarker::open(path, offset)?);
+            self.marker = Some(SyncMarker::open(&self.path, offset)?);
             self.is_overwritten = self.get_length()? > offset;
         }
         Ok(self)
@@ -226,6 +317,7 @@ impl DiskFile {
 impl AppendFile for DiskFile {
     fn append_slices(&self, mut slices: &mut [IoSlice<'_>]) -> io::Result<()> {
         self.disk.check_write()?;
+        check_operation(FileOperation::Write, &self.path)?;
         IoSlice::advance_slices(&mut slices, 0);
         while !slices.is_empty() {
             match (&self.file).write_vectored(slices) {
@@ -244,6 +336,7 @@ impl AppendFile for DiskFile {
 
     fn sync_data(&self) -> io::Result<()> {
         self.disk.check_sync()?;
+        check_operation(FileOperation::Sync, &self.path)?;
         #[cfg(feature = "fault-injection")]
         if let Some(marker) = &self.marker {
             let length = if self.is_overwritten {
@@ -272,6 +365,6 @@ pub(crate) fn ignore_not_found(result: io::Result<()>) -> io::Result<()> {
     }
 }
 
-fn get_parent(path: &Path) -> &Path {
+pub(super) fn get_parent(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }

@@ -6,11 +6,14 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::RwLock;
 use rustix::io::Errno;
 
+use super::FileOperation;
 use super::device::BLOCK_BYTES;
 use super::disk::ignore_not_found;
 
@@ -18,6 +21,24 @@ const MARKER_EXTENSION: &str = "synced";
 
 /// The device, inode and offset of each unreadable block. Its file stays open, so the inode is not reused.
 static UNREADABLE_BLOCKS: RwLock<BTreeMap<[u64; 3], File>> = RwLock::new(BTreeMap::new());
+
+/// Each injected fault, with the number of calls that have matched it.
+static FILE_FAULTS: RwLock<Vec<Arc<(FileFault, AtomicU64)>>> = RwLock::new(Vec::new());
+
+/// Calls that fail with EIO in this process, and change no stored byte.
+#[derive(Debug, Clone)]
+pub struct FileFault {
+    /// The file that fails, or a directory whose files do.
+    pub path: PathBuf,
+    /// The kind of call.
+    pub operation: FileOperation,
+    /// Which of the matching calls fail, counted from 0.
+    pub call_indexes: Range<u64>,
+}
+
+/// Dropping it ends a [`FileFault`].
+#[must_use]
+pub struct FileFaultGuard(Arc<(FileFault, AtomicU64)>);
 
 /// The faults of a disk. The default has none.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -59,6 +80,38 @@ pub fn emulate_unreadable_block(path: &Path, offset: u64) -> io::Result<()> {
     let file = File::open(path)?;
     UNREADABLE_BLOCKS.write().insert(identify_block(&file, offset)?, file);
     Ok(())
+}
+
+impl FileFault {
+    /// Starts the fault.
+    pub fn inject_fault(self) -> FileFaultGuard {
+        let fault = Arc::new((self, AtomicU64::new(0)));
+        FILE_FAULTS.write().push(fault.clone());
+        FileFaultGuard(fault)
+    }
+}
+
+impl FileFaultGuard {
+    /// Returns whether a call has failed.
+    pub fn has_failed_call(&self) -> bool {
+        let (fault, call_count) = &*self.0;
+        call_count.load(Ordering::Relaxed) > fault.call_indexes.start
+    }
+}
+
+impl Drop for FileFaultGuard {
+    fn drop(&mut self) {
+        FILE_FAULTS.write().retain(|fault| !Arc::ptr_eq(fault, &self.0));
+    }
+}
+
+pub(super) fn check_operation(operation: FileOperation, path: &Path) -> io::Result<()> {
+    let is_failing = FILE_FAULTS.read().iter().map(Arc::as_ref).any(|(fault, call_count)| {
+        fault.operation == operation
+            && path.starts_with(&fault.path)
+            && fault.call_indexes.contains(&call_count.fetch_add(1, Ordering::Relaxed))
+    });
+    if is_failing { Err(Errno::IO.into()) } else { Ok(()) }
 }
 
 pub(super) fn check_block_read(file: &File, offsets: Range<u64>) -> io::Result<()> {

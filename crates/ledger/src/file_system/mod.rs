@@ -6,23 +6,50 @@ mod disk;
 mod faults;
 #[cfg(feature = "fault-injection")]
 mod memory;
+mod open;
 
 use std::io::{self, IoSlice};
 use std::path::Path;
 
 use bytes::Bytes;
 pub use device::read_from_device;
-pub(crate) use device::{BLOCK_BYTES, has_content, is_media_error, read_available};
+pub(crate) use device::{BLOCK_BYTES, check_file_readable, has_content, read_available};
 pub use disk::{Disk, DiskFile};
 pub(crate) use disk::{disable_read_ahead, ignore_not_found};
 #[cfg(feature = "fault-injection")]
-pub use faults::{DiskFaults, emulate_power_loss, emulate_unreadable_block};
+pub use faults::{
+    DiskFaults, FileFault, FileFaultGuard, emulate_power_loss, emulate_unreadable_block,
+};
 #[cfg(feature = "fault-injection")]
 pub use memory::{MemoryFile, MemoryFileSystem};
+pub use open::{is_irregular_file, open_regular_file};
 
 /// A long write is synced after each this many bytes. The vote log's fsync queues at the disk behind
 /// whatever is written back at once (`journal/write-back.md`).
 pub(crate) const WRITE_BACK_BYTES: u64 = 1 << 20;
+
+/// A kind of system call on a stored file.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum FileOperation {
+    /// Opening or creating a file.
+    Open,
+    /// Reading from a file.
+    Read,
+    /// Writing to a file, or setting its length.
+    Write,
+    /// An fsync of a file or a directory.
+    Sync,
+    /// Renaming a file.
+    Rename,
+}
+
+#[cfg(feature = "fault-injection")]
+use faults::check_operation;
+
+#[cfg(not(feature = "fault-injection"))]
+fn check_operation(_: FileOperation, _: &Path) -> io::Result<()> {
+    Ok(())
+}
 
 /// A file system. Clones share it. A change to a directory is durable only after
 /// [`FileSystem::sync_directory`].
@@ -34,7 +61,7 @@ pub trait FileSystem: Clone {
     fn create_directory(&self, directory: &Path) -> io::Result<()>;
     /// Returns the file names in `directory`: none if it does not exist.
     fn list_files(&self, directory: &Path) -> io::Result<Vec<String>>;
-    /// Reads a whole file.
+    /// Reads a whole file. A sector that stays unreadable is [`io::ErrorKind::UnexpectedEof`].
     fn read_file(&self, path: &Path) -> io::Result<Bytes>;
     /// Opens or creates a file, and truncates it to `length` bytes.
     fn open_file(&self, path: &Path, length: u64) -> io::Result<Self::File>;

@@ -8,6 +8,7 @@ use kiravale_types::{CertifiedHead, ChainState, Committee};
 use parking_lot::Mutex;
 
 use super::block_codec::{count_block_bytes, encode_prefix};
+use super::cache::CachedBlock;
 use super::certificates::StoredHead;
 use super::index::{MemberBounds, Memtable};
 use super::scan::ScanStart;
@@ -126,6 +127,7 @@ impl Appender {
         let end_offset = offset + blocks.iter().map(|block| count_block_bytes(block)).sum::<u64>();
         let head = StoredHead { end_offset, head: head.clone() };
         shared.certificates.store_head(head.clone())?;
+        let cached: Vec<_> = blocks.iter().map(|block| Arc::new(CachedBlock::new(block))).collect();
 
         let mut guard = shared.state.write();
         let state = &mut *guard;
@@ -134,7 +136,7 @@ impl Appender {
         }
         state.head = Some(head);
         state.chain_state = chain_state.clone();
-        state.cache.extend(blocks.iter().map(|block| (block.clone(), end_offset)));
+        state.cache.extend(cached.into_iter().map(|block| (block, end_offset)));
         let evicted_count = (state.cache)
             .partition_point(|(_, offset)| end_offset - offset >= shared.options.cache_bytes);
         let evicted: Vec<_> = state.cache.drain(..evicted_count).collect();

@@ -74,6 +74,13 @@ pub enum ImportError {
     /// The ledger is unchanged.
     #[error(transparent)]
     Disconnected(#[from] UnknownBlock),
+    /// The block follows the seal of the newest known set. Its certificate can verify nevertheless,
+    /// because a set's hash omits the addresses. The ledger stays usable.
+    #[error("the block at height {0} belongs to an unknown validator set")]
+    UnknownSet(Height),
+    /// The rules of this release refuse a certified block. The ledger stays usable.
+    #[error("this release cannot apply the certified block at height {0}; upgrade it")]
+    Inapplicable(Height),
     /// The ledger has failed.
     #[error(transparent)]
     Io(#[from] io::Error),

@@ -12,12 +12,16 @@ use kiravale_types::{CertifiedHead, Committee, Height};
 use parking_lot::Mutex;
 
 use super::block_codec::HEADER_BYTES;
+use super::fingerprints::Fingerprint;
 use super::layout::{CERTIFICATE_FILE, HEAD_FILE, ignore_damage};
 use super::record_file::RecordFile;
-use crate::file_system::has_content;
-use crate::{FileSystem, LedgerOptions, StorageKey};
+use crate::file_system::{check_file_readable, has_content};
+use crate::{Disk, FileSystem, LedgerOptions, MAC_BYTES, StorageKey};
 
 const HEAD_RECORD_COUNT: u64 = 2;
+/// A rebuild accepts the erased records of another key between certificates that are at most this
+/// many intervals apart.
+const MAX_ERASED_INTERVALS: u64 = 16;
 
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub struct StoredHead {
@@ -169,7 +173,7 @@ impl Certificates {
     ) -> io::Result<Self> {
         let open_file = |name| {
             let path = directory.join(name);
-            let length = ignore_damage(path.metadata())?.map_or(0, |metadata| metadata.len());
+            let length = Fingerprint::read(&path)?.length;
             let file = options.disk.open_file(&path, length)?;
             io::Result::Ok(RecordFile::new(file, &path, get_content_bytes(committee)))
         };
@@ -187,16 +191,17 @@ impl Certificates {
         [&self.sparse_file.0, &self.head_file]
     }
 
-    /// Ends recovery: durably makes `head` the last certificate.
-    pub fn reset_head(&self, head: Option<&StoredHead>, committee: &Committee) -> io::Result<()> {
+    /// Ends recovery: durably makes `head` the last certificate. Those up to `synced_offset` of the
+    /// stream have been durable.
+    pub fn reset_head(
+        &self,
+        head: Option<&StoredHead>,
+        synced_offset: u64,
+        committee: &Committee,
+    ) -> io::Result<()> {
         let sparse_end_offset = head.map_or(0, |head| head.end_offset);
         let first_index = head.map_or(Ok(0), |head| self.count_before(head.end_offset))?;
-        // A power loss may have torn the records after the checkpoint.
-        for index in self.checkpoint_count..first_index {
-            if !self.sparse_file.has_record(index)? {
-                self.erase_record(index)?;
-            }
-        }
+        self.erase_torn_records((first_index, sparse_end_offset), synced_offset)?;
         let sparse_count = first_index + u64::from(head.is_some());
         if let Some(head) = head {
             // An equal certificate that is already there is left alone: overwriting could tear it.
@@ -345,6 +350,8 @@ impl Certificates {
         mut suspect_indexes: Range<u64>,
     ) -> io::Result<()> {
         let (sparse_file, file) = (&self.sparse_file, &self.sparse_file.0);
+        // During an outage of the file, every record would count as missing and be erased.
+        check_file_readable(file.get_path())?;
         // Commits append later records meanwhile.
         let (count, last_offset) = self.get_sparse_end();
         suspect_indexes.try_for_each(|index| self.erase_record(index))?;
@@ -380,6 +387,36 @@ impl Certificates {
     /// Returns the number of sparse records and the `end_offset` of the last.
     fn get_sparse_end(&self) -> (u64, u64) {
         self.writer.lock().as_ref().map_or((0, 0), |it| (it.sparse_count, it.sparse_end_offset))
+    }
+
+    /// Marks as erased the invalid records, from the checkpoint to the index and offset `end`, that a
+    /// power loss or a change of key explains. The checks report and fetch the others.
+    fn erase_torn_records(&self, end: (u64, u64), synced_offset: u64) -> io::Result<()> {
+        let (file, mut next_index) = (&self.sparse_file, self.checkpoint_count);
+        let previous = file.iter_valid(0..next_index).next_back().transpose()?;
+        let mut previous_offset = previous.map_or(0, |(_, stored)| stored.end_offset);
+        let records = file.iter_valid(next_index..end.0);
+        let records = records.map(|it| it.map(|(index, stored)| (index, stored.end_offset)));
+        for record in records.chain([Ok(end)]) {
+            let (valid_index, offset) = record?;
+            let is_near = offset.saturating_sub(previous_offset) / MAX_ERASED_INTERVALS
+                <= self.interval_bytes;
+            for index in next_index..valid_index {
+                let record = file.0.read_from_device(index..index + 1)?;
+                let erased = self.build_erased_record(index);
+                let has_other_key =
+                    record.split_at_checked(MAC_BYTES).is_some_and(|(mac, fill)| {
+                        mac != [u8::MAX; MAC_BYTES] && *fill == erased[MAC_BYTES..]
+                    });
+                if record != erased
+                    && (previous_offset >= synced_offset || has_other_key && is_near)
+                {
+                    self.erase_record(index)?;
+                }
+            }
+            (next_index, previous_offset) = (valid_index + 1, offset);
+        }
+        Ok(())
     }
 
     fn erase_record(&self, index: u64) -> io::Result<()> {
@@ -441,19 +478,21 @@ impl SparseFile {
         indexes: Range<u64>,
     ) -> impl DoubleEndedIterator<Item = io::Result<(u64, StoredHead)>> + use<> {
         let file = self.0.clone();
-        indexes.filter_map(move |index| {
-            ignore_damage(file.read_value(index).map(|stored| (index, stored))).transpose()
-        })
+        indexes.filter_map(move |index| file.read_intact_value(index))
     }
 }
 
 fn has_cached_content(path: &Path, content: &[u8]) -> bool {
-    path.metadata().is_ok_and(|metadata| metadata.len() == content.len() as u64)
-        && std::fs::read(path).is_ok_and(|bytes| bytes == content)
+    let mut bytes = vec![0; content.len()];
+    Disk::default().open_read_only(path).is_ok_and(|file| {
+        file.get_length().is_ok_and(|length| length == content.len() as u64)
+            && file.read_at(&mut bytes, 0).is_ok()
+            && bytes == content
+    })
 }
 
 /// Returns the size of a [`StoredHead`] with the votes of the largest set that the ledger can have.
-fn get_content_bytes(committee: &Committee) -> usize {
+pub fn get_content_bytes(committee: &Committee) -> usize {
     const VOTE_BYTES: usize = 49;
     const SIGNER_BYTES: usize = 66;
     size_of::<u64>()

@@ -32,6 +32,8 @@ pub struct LedgerChecker<Handler> {
     last_repair: Range<u64>,
     read_bytes: u64,
     next_watched_index: u64,
+    /// The retained bytes at the last call of [`LedgerChecker::check_changes`].
+    retained_bytes: u64,
 }
 
 /// Paces a [`LedgerChecker`] and supplies its repairs. An error of either call ends the check.
@@ -83,6 +85,7 @@ impl LedgerReader {
             last_repair: 0..0,
             read_bytes: 0,
             next_watched_index: 0,
+            retained_bytes: 0,
         }
     }
 
@@ -149,9 +152,20 @@ impl<Handler: CheckHandler> LedgerChecker<Handler> {
 
     /// T3: verifies the range of the last failed read, and the segments whose metadata shows a
     /// change. Each call examines the last segment, the index files and some other segments.
+    ///
+    /// It stops the ledger, and fails, if reopening would recover blocks that follow repaired damage.
     pub fn check_changes(&mut self) -> Result<(), ScanError> {
         self.shared.reopen_replaced_files()?;
         self.shared.watch_index_files()?;
+        let retained_bytes = self.shared.count_retained_bytes();
+        let is_stalled =
+            std::mem::replace(&mut self.retained_bytes, retained_bytes) == retained_bytes;
+        // Catch-up overwrites a short remainder sooner than a restart would recover it.
+        if retained_bytes
+            > if is_stalled { 0 } else { self.shared.options.checkpoint_interval_bytes }
+        {
+            self.shared.check_retained_blocks()?;
+        }
         let Some(last_index) = self.shared.count_segments().checked_sub(1) else { return Ok(()) };
         let first_index = self.next_watched_index.min(last_index);
         let end_index = last_index.min(first_index + WATCHED_SEGMENT_COUNT);

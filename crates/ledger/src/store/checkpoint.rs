@@ -14,6 +14,7 @@ use kiravale_types::{ChainState, Committee};
 use super::index::{ClientRecord, KeyHasher, MERGE_STEP_KEY_COUNT, Memtable, Run, RunDescriptor};
 use super::layout::{CHECKPOINT_FILE, INDEX_DIRECTORY, new_damage_error, restore_file};
 use super::shared::Shared;
+use super::tail_copy::has_table_tails;
 use crate::file_system::read_from_device;
 use crate::{FileSystem, StorageKey};
 
@@ -24,7 +25,9 @@ pub const MERGE_WIDTH: usize = 8;
 const MERGE_KEYS_PER_S: f64 = 60_000.0;
 /// With this many runs in its tier, a merge is behind and runs at full speed.
 const BACKLOG_RUN_COUNT: usize = MERGE_WIDTH * 7 / 4;
-const KEY_DOMAIN: &str = "kiravale/ledger-checkpoint/v2";
+const KEY_DOMAIN: &str = "kiravale/ledger-checkpoint/v3";
+/// A checkpoint of this version lacks parts of the chain state.
+const PREVIOUS_KEY_DOMAIN: &str = "kiravale/ledger-checkpoint/v2";
 /// Bounds the memory that an edited file takes. Ten million client keys fit.
 const MAX_FILE_BYTES: u64 = 2 << 30;
 
@@ -51,6 +54,7 @@ pub struct Catalog {
     /// A tier has at most one merge, so that a long merge does not hold up the short ones.
     merging_tiers: Vec<u32>,
     merge_threads: Vec<JoinHandle<()>>,
+    is_discarded: bool,
 }
 
 impl Checkpoint {
@@ -65,14 +69,31 @@ impl Checkpoint {
         }
     }
 
-    /// Returns `None` if the ledger in `directory` has no checkpoint.
+    /// Returns `None` if the ledger in `directory` has had no checkpoint of this version.
     pub fn read_file(directory: &Path, key: &StorageKey) -> io::Result<Option<Self>> {
         let bytes = read_from_device(&directory.join(CHECKPOINT_FILE), 0..MAX_FILE_BYTES)?;
         match key.derive_key(KEY_DOMAIN, &()).verify_mac(&bytes, 0) {
             Some(content) => Ok(Some(decode(content)?)),
-            None if bytes.is_empty() => Ok(None),
+            None if key.derive_key(PREVIOUS_KEY_DOMAIN, &()).verify_mac(&bytes, 0).is_some() => {
+                Ok(None)
+            }
+            None if bytes.is_empty() => match has_table_tails(directory, key)? {
+                true => Err(new_damage_error("the checkpoint is missing".to_owned())),
+                false => Ok(None),
+            },
             None => Err(new_damage_error("the checkpoint has no MAC of this key".to_owned())),
         }
+    }
+
+    /// Fails unless the runs hold one key for each entry.
+    pub fn verify_key_count(&self) -> io::Result<()> {
+        let key_count: u64 = self.runs.iter().map(|run| run.key_count).sum();
+        let entry_count = self.chain_state.header.entry_count;
+        if key_count != entry_count {
+            let message = format!("the request index has {key_count} keys, expected {entry_count}");
+            return Err(new_damage_error(message));
+        }
+        Ok(())
     }
 
     /// The file of the genesis checkpoint is absent or empty.
@@ -89,7 +110,13 @@ impl Checkpoint {
 impl Catalog {
     pub fn new(checkpoint: Checkpoint) -> Self {
         let next_run_id = checkpoint.runs.iter().map(|run| run.id + 1).max().unwrap_or(0);
-        Self { checkpoint, next_run_id, merging_tiers: Vec::new(), merge_threads: Vec::new() }
+        Self {
+            checkpoint,
+            next_run_id,
+            merging_tiers: Vec::new(),
+            merge_threads: Vec::new(),
+            is_discarded: false,
+        }
     }
 
     fn allocate_run_id(&mut self) -> u64 {
@@ -109,25 +136,39 @@ impl Shared {
     ) -> io::Result<JoinHandle<()>> {
         let certificate_count = self.certificates.count_before(memtable.records.end_offset)?;
         self.spawn_task("ledger-flush", move |shared| {
-            shared.sync_head()?;
-            shared.tables.write_records(&memtable.records)?;
-            let id = shared.catalog.lock().allocate_run_id();
-            let run = (!memtable.keys.is_empty())
-                .then(|| shared.run_directory.write_memtable(id, &memtable).map(Arc::new))
-                .transpose()?;
-
-            let mut catalog = shared.catalog.lock();
-            let runs = shared.state.read().runs.iter().cloned().chain(run).collect();
-            catalog.checkpoint.chain_state = chain_state;
-            catalog.checkpoint.end_offset = memtable.records.end_offset;
-            catalog.checkpoint.certificate_count = certificate_count;
-            catalog.checkpoint.clients = clients;
-            shared.store_checkpoint(&mut catalog, &runs)?;
-            let mut state = shared.state.write();
-            (state.runs, state.flushed) = (runs, state.frozen.take());
-            drop(state);
-            shared.start_merges(&mut catalog)
+            shared.write_checkpoint(&memtable, chain_state, clients, certificate_count)
         })
+    }
+
+    fn write_checkpoint(
+        self: &Arc<Self>,
+        memtable: &Memtable,
+        chain_state: Arc<ChainState>,
+        clients: Vec<ClientRecord>,
+        certificate_count: u64,
+    ) -> io::Result<()> {
+        self.sync_head()?;
+        self.tables.write_records(&memtable.records)?;
+        let id = self.catalog.lock().allocate_run_id();
+        let run = (!memtable.keys.is_empty())
+            .then(|| self.run_directory.write_memtable(id, memtable).map(Arc::new))
+            .transpose()?;
+
+        let mut catalog = self.catalog.lock();
+        let runs: Arc<[_]> = self.state.read().runs.iter().cloned().chain(run).collect();
+        let checkpoint = Checkpoint {
+            chain_state,
+            end_offset: memtable.records.end_offset,
+            certificate_count,
+            hasher: catalog.checkpoint.hasher,
+            clients,
+            runs: list_descriptors(&runs),
+        };
+        self.store_checkpoint(&mut catalog, checkpoint)?;
+        let mut state = self.state.write();
+        (state.runs, state.flushed) = (runs, state.frozen.take());
+        drop(state);
+        self.start_merges(&mut catalog)
     }
 
     /// Rewrites the checkpoint file, and returns its path, if it differs from the catalog.
@@ -140,11 +181,13 @@ impl Shared {
 
     /// Stops the writer and makes the next open rebuild the derived files.
     pub fn discard_checkpoint(&self, cause: &io::Error) {
-        let _catalog = self.catalog.lock();
-        if !self.is_closed.load(Ordering::SeqCst) {
-            tracing::error!(%cause, "a derived file is damaged; reopening the ledger rebuilds it");
-            self.options.damage_log.record_file(Path::new(INDEX_DIRECTORY));
+        let mut catalog = self.catalog.lock();
+        if !self.is_closed.load(Ordering::SeqCst)
+            && !std::mem::replace(&mut catalog.is_discarded, true)
+        {
             self.record_failure(cause);
+            self.options.damage_log.record_file(Path::new(INDEX_DIRECTORY));
+            tracing::error!(%cause, "a derived file is damaged; reopening the ledger rebuilds it");
             if let Err(error) = self.options.disk.remove_file(&self.directory.join(CHECKPOINT_FILE))
             {
                 tracing::error!(%error, "cannot remove the ledger's checkpoint");
@@ -169,11 +212,18 @@ impl Shared {
         }
     }
 
-    fn store_checkpoint(&self, catalog: &mut Catalog, runs: &Arc<[Arc<Run>]>) -> io::Result<()> {
+    /// The catalog changes only once `checkpoint` is durable. After an error the file may be either
+    /// checkpoint, so the failure is recorded before another thread gets the catalog.
+    fn store_checkpoint(&self, catalog: &mut Catalog, checkpoint: Checkpoint) -> io::Result<()> {
         self.check_usable()?;
-        catalog.checkpoint.runs = runs.iter().map(|run| run.descriptor).collect();
-        let path = self.directory.join(CHECKPOINT_FILE);
-        self.options.disk.replace_file(&path, &catalog.checkpoint.encode_file(&self.options.key))
+        let (path, content) =
+            (self.directory.join(CHECKPOINT_FILE), checkpoint.encode_file(&self.options.key));
+        self.options
+            .disk
+            .replace_file(&path, &content)
+            .inspect_err(|it| self.record_failure(it))?;
+        catalog.checkpoint = checkpoint;
+        Ok(())
     }
 
     fn start_merges(self: &Arc<Self>, catalog: &mut Catalog) -> io::Result<()> {
@@ -210,8 +260,9 @@ impl Shared {
         let mut catalog = self.catalog.lock();
         let mut runs = self.state.read().runs.to_vec();
         runs.retain(|run| !inputs.iter().any(|input| Arc::ptr_eq(input, run)));
-        let runs = runs.into_iter().chain([Arc::new(output)]).collect();
-        self.store_checkpoint(&mut catalog, &runs)?;
+        let runs: Arc<[_]> = runs.into_iter().chain([Arc::new(output)]).collect();
+        let checkpoint = Checkpoint { runs: list_descriptors(&runs), ..catalog.checkpoint.clone() };
+        self.store_checkpoint(&mut catalog, checkpoint)?;
         self.state.write().runs = runs;
         inputs.iter().try_for_each(|run| self.run_directory.remove_run(run.descriptor.id))?;
         catalog.merging_tiers.retain(|&other| other != tier);
@@ -232,6 +283,37 @@ impl Shared {
     }
 }
 
+fn list_descriptors(runs: &[Arc<Run>]) -> Vec<RunDescriptor> {
+    runs.iter().map(|run| run.descriptor).collect()
+}
+
 fn get_tier(run: &Run) -> u32 {
     run.descriptor.key_count.max(1).ilog(MERGE_WIDTH as u64)
+}
+
+#[cfg(test)]
+mod tests {
+    use kiravale_types::fixtures::TestConsortium;
+
+    use super::*;
+    use crate::store::scan::ScanStart;
+    use crate::{FileFault, FileOperation, Ledger, LedgerOptions};
+
+    /// A merge that waits for the catalog runs before the failed thread's next instruction.
+    #[test]
+    fn failed_checkpoint_leaves_a_merge_nothing_to_store() {
+        let (directory, committee) =
+            (tempfile::tempdir().unwrap(), TestConsortium::new(4, 0).committee);
+        let ledger =
+            Ledger::open(directory.path(), committee.clone(), LedgerOptions::default()).unwrap();
+        let memtable =
+            Memtable::new(&ScanStart { offset: 1, ..ScanStart::new_genesis(&committee) }, 0);
+        let path = directory.path().join("index/checkpoint.tmp");
+        let _fault =
+            FileFault { path, operation: FileOperation::Sync, call_indexes: 0..1 }.inject_fault();
+        let shared = &ledger.shared;
+        shared.write_checkpoint(&memtable, ledger.get_chain_state(), Vec::new(), 0).unwrap_err();
+        assert_eq!(shared.catalog.lock().checkpoint.end_offset, 0);
+        assert!(shared.check_usable().is_err());
+    }
 }

@@ -11,7 +11,7 @@ use kiravale_types::Timestamp;
 use super::layout::ignore_damage;
 use super::record_file::RecordFile;
 
-/// The default stands for a missing file.
+/// The default stands for a missing file, and for one that is not regular.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
 pub struct Fingerprint {
     pub length: u64,
@@ -50,7 +50,8 @@ impl Fingerprint {
     }
 
     pub fn read(path: &Path) -> io::Result<Self> {
-        Ok(ignore_damage(path.metadata())?.as_ref().map(Self::new).unwrap_or_default())
+        let metadata = ignore_damage(path.symlink_metadata())?.filter(Metadata::is_file);
+        Ok(metadata.as_ref().map(Self::new).unwrap_or_default())
     }
 }
 

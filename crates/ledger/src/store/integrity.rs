@@ -100,12 +100,19 @@ impl Shared {
     pub fn reopen_replaced_files(&self) -> io::Result<()> {
         let _guard = self.repair_lock.lock();
         self.check_usable()?;
+        layout::check_subdirectories(&self.directory)?;
         let files = self.tables.iter_files().chain(self.certificates.list_files());
         for file in files.chain([&self.durable_length]) {
             if file.reopen_if_replaced()? {
                 tracing::warn!(path = ?file.get_path(), "another program replaced an open file");
                 self.options.disk.sync_parent(file.get_path())?;
                 self.integrity.request_full_check();
+                if self.count_retained_bytes() > 0 {
+                    // It may hold the certificates of the retained blocks, which a repair would cut.
+                    let error = io::Error::other(format!("{:?} was replaced", file.get_path()));
+                    self.record_failure(&error);
+                    return Err(error);
+                }
             }
         }
         Ok(())
@@ -117,9 +124,11 @@ impl Shared {
         self.reopen_replaced_files()?;
         let _guard = self.repair_lock.lock();
         self.check_usable()?;
+        self.release_certificates()?;
         let table_header = || self.state.read().active.records.parent;
-        let restore_durable_length =
-            || self.durable_length.restore_values(&[self.sync_lock.lock().durable_bytes]);
+        let restore_durable_length = || {
+            self.durable_length.restore_values(&[self.get_durable_length(&self.sync_lock.lock())])
+        };
         let restore_tail_copy = || {
             let path = self.directory.join(layout::TAIL_COPY_FILE);
             layout::restore_file(&self.options.disk, path, &self.sync_lock.lock().tail_copy)
@@ -140,8 +149,8 @@ impl Shared {
     }
 
     pub fn record_restored_file(&self, path: &Path) {
-        tracing::error!(?path, "restored a file that another program or the disk had changed");
         self.options.damage_log.record_file(path);
+        tracing::error!(?path, "restored a file that another program or the disk had changed");
         self.integrity.request_full_check();
     }
 

@@ -19,6 +19,7 @@ pub const INDEX_DIRECTORY: &str = "index";
 pub const DISCARDED_DIRECTORY: &str = "discarded";
 pub const CERTIFICATE_FILE: &str = "certificates";
 pub const HEAD_FILE: &str = "head";
+pub const RETAINED_CERTIFICATE_FILE: &str = "retained-certificates";
 pub const CHECKPOINT_FILE: &str = "index/checkpoint";
 pub const TAIL_COPY_FILE: &str = "tail-copy";
 /// Files that only version 1 has.
@@ -80,6 +81,22 @@ fn compute_key_id(key: &StorageKey) -> [u8; MAC_BYTES] {
     key.derive_key("kiravale/storage-key-id/v2", &()).compute_mac(0, &[])
 }
 
+/// Fails if a symbolic link has replaced a directory of the ledger, which would direct writes out
+/// of it.
+pub fn check_subdirectories(directory: &Path) -> io::Result<()> {
+    let paths = [SEGMENT_DIRECTORY, INDEX_DIRECTORY].map(|name| directory.join(name));
+    let Some(path) = paths.iter().find(|path| path.is_symlink()) else { return Ok(()) };
+    let path = path.display();
+    Err(io::Error::other(format!(
+        "{path} is a symbolic link, expected a directory or a mount point"
+    )))
+}
+
+/// Removes `path` if it is a symbolic link.
+pub fn remove_link(path: &Path) -> io::Result<()> {
+    if path.is_symlink() { std::fs::remove_file(path) } else { Ok(()) }
+}
+
 pub fn remove_obsolete_files(disk: &Disk, directory: &Path) -> io::Result<()> {
     OBSOLETE_FILES.iter().try_for_each(|name| disk.remove_file(&directory.join(name)))
 }
@@ -98,10 +115,10 @@ pub fn open_durable_length(disk: &Disk, directory: &Path) -> io::Result<RecordFi
     RecordFile::open(disk, &directory.join(DURABLE_LENGTH_FILE), size_of::<u64>())
 }
 
-/// Returns the record of [`open_durable_length`], or 0.
-pub fn read_durable_length(directory: &Path) -> io::Result<u64> {
+/// Returns the record of [`open_durable_length`], unless it is missing or damaged.
+pub fn read_durable_length(directory: &Path) -> io::Result<Option<u64>> {
     let content = read_checked_file(&directory.join(DURABLE_LENGTH_FILE))?;
-    Ok(content.and_then(|content| decode(&content).ok()).unwrap_or(0))
+    Ok(content.and_then(|content| decode(&content).ok()))
 }
 
 /// Reads a file that ends in a checksum. It returns `None` if the file is missing or damaged.

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
-use kiravale_types::{BlockDraft, CertifiedHead, ChainState, Committee, Digest, Position};
+use kiravale_types::{BlockDraft, CertifiedHead, ChainState, Committee, Digest, Header, Position};
 
 use super::appender::{Appender, PendingCommit};
 use super::catch_up::Commit;
@@ -13,7 +13,7 @@ use super::reader::LedgerReader;
 use super::recovery::recover_ledger;
 use super::set_history::load_complete_committee;
 use super::shared::Shared;
-use crate::{BlockBuilder, ImportError, LedgerBlock, LedgerOptions, VerifiedRange};
+use crate::{BlockBuilder, ImportError, LedgerBlock, LedgerOptions, UnknownBlock, VerifiedRange};
 
 /// The single writer of a ledger directory. After an I/O error, here or in the background, every
 /// call fails: drop it and open the directory again.
@@ -104,7 +104,8 @@ impl Ledger {
     }
 
     /// Appends the blocks of `range` that are above the head, maybe none, and returns them (D5).
-    /// It does not fsync. Every [`PendingCommit`] must be appended first.
+    /// It does not fsync. Every [`PendingCommit`] must be appended first. If it refuses a block, it
+    /// has appended those up to the range's last certificate below that block.
     pub fn import(&mut self, range: VerifiedRange) -> Result<Vec<Arc<LedgerBlock>>, ImportError> {
         self.import_commits(range.commits)
     }
@@ -115,10 +116,12 @@ impl Ledger {
     ) -> Result<Vec<Arc<LedgerBlock>>, ImportError> {
         self.shared.check_usable()?;
         let mut imported = Vec::new();
-        for (blocks, head) in commits {
+        for (mut blocks, head) in commits {
             let height = self.builder.get_chain_state().header.height;
+            blocks.retain(|block| block.get_header().height > height);
+            self.check_applicable(&blocks)?;
             let first_index = imported.len();
-            for block in blocks.into_iter().filter(|block| block.get_header().height > height) {
+            for block in blocks {
                 match self.builder.import_block(Arc::new(block)) {
                     Ok(block) => imported.push(block),
                     Err(error) if imported.is_empty() => return Err(error.into()),
@@ -135,6 +138,26 @@ impl Ledger {
             }
         }
         Ok(imported)
+    }
+
+    /// Checks all `blocks` of one commit first, so that a refusal leaves the builder at the head.
+    fn check_applicable(&self, blocks: &[LedgerBlock]) -> Result<(), ImportError> {
+        let (committee, mut state) = (&self.shared.committee, self.get_chain_state());
+        for block in blocks {
+            let Header { height, parent, .. } = *block.get_header();
+            if parent != state.head {
+                return Err(UnknownBlock { height, hash: block.hash }.into());
+            }
+            if state.is_set_retired {
+                if committee.get_number() <= state.registry.get_set_number() {
+                    return Err(ImportError::UnknownSet(height));
+                }
+                state = Arc::new(state.enter_next_set());
+            }
+            let next_state = state.apply_block(committee, &block.block, &block.entries);
+            state = Arc::new(next_state.ok_or(ImportError::Inapplicable(height))?);
+        }
+        Ok(())
     }
 
     pub(super) fn new(shared: Shared, builder: BlockBuilder) -> Self {

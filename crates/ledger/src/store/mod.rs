@@ -6,11 +6,13 @@
 
 mod appender;
 mod block_codec;
+mod cache;
 mod catch_up;
 mod certificates;
 mod check;
 mod checkpoint;
 mod copy;
+mod discarded;
 #[cfg(feature = "fault-injection")]
 mod editor;
 mod fingerprints;
@@ -22,6 +24,7 @@ mod reader;
 mod record_file;
 mod recovery;
 mod repair;
+mod retained;
 mod scan;
 mod scanner;
 mod segment_writer;

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 
 use super::fingerprints::Fingerprint;
-use super::layout::new_damage_error;
+use super::layout::{ignore_damage, new_damage_error};
 use crate::checksum::{CHECKSUM_BYTES, append_checksum, verify_checksum};
 use crate::file_system::{WRITE_BACK_BYTES, has_content, read_from_device};
 use crate::{AppendFile, Disk, DiskFile, MAC_BYTES, StorageKey};
@@ -163,8 +163,8 @@ impl RecordFile {
         if has_content(&self.path, &self.encode_values(0, values)?)? {
             return Ok(None);
         }
-        self.truncate_records(0)?;
         self.write_values(0, values)?;
+        self.truncate_records(values.len() as u64)?;
         Ok(Some(self.path.clone()))
     }
 
@@ -183,6 +183,22 @@ impl RecordFile {
 
     pub fn read_value<T: BorshDeserialize>(&self, index: u64) -> io::Result<T> {
         Ok(self.read_values(index..index + 1)?.remove(0))
+    }
+
+    /// Iterates over the intact records at `indexes`, with their indexes.
+    pub fn iter_values<T: BorshDeserialize>(
+        &self,
+        indexes: Range<u64>,
+    ) -> impl DoubleEndedIterator<Item = io::Result<(u64, T)>> {
+        indexes.filter_map(|index| self.read_intact_value(index))
+    }
+
+    /// Returns `index` with its record, or `None` if that is damaged.
+    pub fn read_intact_value<T: BorshDeserialize>(
+        &self,
+        index: u64,
+    ) -> Option<io::Result<(u64, T)>> {
+        ignore_damage(self.read_value(index).map(|value| (index, value))).transpose()
     }
 
     pub fn write_values<T: BorshSerialize>(
@@ -233,7 +249,7 @@ impl RecordFile {
         index.saturating_mul(self.get_record_bytes() as u64)
     }
 
-    fn get_offsets(&self, indexes: &Range<u64>) -> Range<u64> {
+    pub fn get_offsets(&self, indexes: &Range<u64>) -> Range<u64> {
         self.get_offset(indexes.start)..self.get_offset(indexes.end)
     }
 }

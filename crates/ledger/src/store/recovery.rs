@@ -1,5 +1,5 @@
 //! Opening a ledger: load the checkpoint, then replay the blocks up to the highest certificate
-//! whose blocks are intact.
+//! whose blocks are intact. Only what has never been synced is removed (`retained.rs`).
 
 use std::io;
 use std::path::Path;
@@ -17,11 +17,13 @@ use super::index::{ClientTable, MemberBounds, Memtable, RunDirectory, Tables};
 use super::layout::{
     self, CHECKPOINT_FILE, INDEX_DIRECTORY, SEGMENT_DIRECTORY, is_damage, new_damage_error,
 };
+use super::retained::restore_certificates;
 use super::scan::{BlockScan, HeadCursor, ScanStart};
 use super::segment_writer::SegmentWriter;
 use super::segments::Segments;
+use super::set_history::MissingSetChange;
 use super::shared::{Shared, State, read_header};
-use super::tail_copy::restore_tails;
+use super::tail_copy::{remove_table_tails, restore_tails};
 use super::workers::Workers;
 use crate::{BlockBuilder, FileSystem, Ledger, LedgerOptions, ScanError};
 
@@ -41,6 +43,8 @@ pub fn recover_ledger(
     options: LedgerOptions,
 ) -> io::Result<Ledger> {
     options.disk.create_directory(directory)?;
+    layout::remove_link(&directory.join(INDEX_DIRECTORY))?;
+    layout::check_subdirectories(directory)?;
     if layout::names_other_key(directory, &options.key)? {
         tracing::info!("rebuilding the indexes, which have an older format or another key");
         options.disk.remove_file(&directory.join(CHECKPOINT_FILE))?;
@@ -51,8 +55,12 @@ pub fn recover_ledger(
         options.disk.create_directory(&directory.join(name))?;
     }
     let restored_paths = restore_tails(directory, &options)?;
+    restore_certificates(directory, &committee, &options.disk)?;
     let recovery = Recovery { directory, committee, options };
-    let durable_bytes = layout::read_durable_length(directory)?;
+    let durable_length = layout::read_durable_length(directory)?;
+    let durable_bytes = durable_length.unwrap_or(0);
+    // Without the record, any stored byte may have been synced.
+    let mut synced_offset = durable_length.unwrap_or(u64::MAX);
     let (mut height_limit, mut damaged_position, mut edit) = (Height(u64::MAX), None, None);
     loop {
         let last = find_last_head(directory, &recovery.committee, height_limit)?;
@@ -64,13 +72,13 @@ pub fn recover_ledger(
                 if let Some(reason) = loss.or(edit) {
                     let start = Position(ledger.get_chain_state().header.entry_count);
                     let end = Position(damaged_position.unwrap_or(start).0 + 1);
+                    recovery.options.damage_log.record_positions(&(start..end));
                     tracing::error!(%start, reason, "the stored ledger is damaged");
                     ledger.shared.integrity.request_full_check();
-                    recovery.options.damage_log.record_positions(&(start..end));
                     ledger.lost_positions = Some(start..end);
                 }
                 restored_paths.iter().for_each(|path| ledger.shared.record_restored_file(path));
-                return finish_recovery(ledger, target);
+                return finish_recovery(ledger, target, synced_offset);
             }
             Err(ScanError::Io(error)) => return Err(error),
             Err(ScanError::Corrupt(corruption)) => {
@@ -81,6 +89,7 @@ pub fn recover_ledger(
                 let unsynced = durable_bytes..end_offset;
                 if edit.is_none() && !ledger.shared.segments.has_lost_writes(unsynced)? {
                     edit = Some(corruption.to_string());
+                    synced_offset = synced_offset.max(end_offset);
                 }
             }
         }
@@ -95,12 +104,13 @@ impl Recovery<'_> {
         {
             match checkpoint.and_then(|checkpoint| self.load_checkpoint(checkpoint, target)) {
                 Err(error) if is_damage(&error) => {
-                    tracing::warn!(%error, "rebuilding the ledger's derived files");
                     self.options.damage_log.record_file(Path::new(INDEX_DIRECTORY));
+                    tracing::warn!(%error, "rebuilding the ledger's derived files");
                 }
                 result => return result,
             }
         }
+        remove_table_tails(self.directory, &self.options)?;
         // The old checkpoint must not outlive the files that it describes.
         self.options.disk.remove_file(&self.directory.join(CHECKPOINT_FILE))?;
         self.options.disk.sync_directory(&self.directory.join(INDEX_DIRECTORY))?;
@@ -113,6 +123,10 @@ impl Recovery<'_> {
         target: Option<&StoredHead>,
     ) -> io::Result<(Ledger, ScanStart)> {
         let Self { directory, committee, options, .. } = self;
+        if checkpoint.chain_state.registry.get_set_number() > committee.get_number() {
+            return Err(io::Error::other(MissingSetChange(committee.get_number())));
+        }
+        checkpoint.verify_key_count()?;
         let index_directory = directory.join(INDEX_DIRECTORY);
         let segments = Segments::new(directory, options.segment_bytes);
         let tables = Tables::open(&options.disk, &index_directory)?;
@@ -209,12 +223,25 @@ fn replay_blocks(
     let workers = Workers::spawn_for_scan(end_offset.saturating_sub(start.offset))?;
     let max_memtable_bytes = REPLAY_CHECKPOINT_INTERVALS * shared.options.checkpoint_interval_bytes;
     let segments = shared.segments.with_read_ahead();
+    let mut refusal = None;
     for block in BlockScan::new(segments, &shared.committee, start, end_offset, workers) {
-        let block = block?;
-        cursor.check_block(&block)?;
-        let block = Arc::new(block);
-        let result = ledger.builder.import_block(block.clone());
-        result.map_err(|error| crate::Corruption::new_in_block(&block, error))?;
+        let block = Arc::new(block?);
+        let is_certified = cursor.check_block(&block)?;
+        if refusal.is_none() && ledger.builder.import_block(block.clone()).is_err() {
+            let height = block.get_header().height;
+            refusal = Some(match ledger.builder.get_chain_state().is_set_retired {
+                true => io::Error::other(MissingSetChange(shared.committee.get_number())),
+                false => {
+                    io::Error::other(format!("this version cannot apply certified block {height}"))
+                }
+            });
+        }
+        // A block that cannot be applied is damage only if the next certificate does not cover it.
+        match refusal {
+            Some(error) if is_certified => return Err(error.into()),
+            Some(_) => continue,
+            None => {}
+        }
         let mut guard = shared.state.write();
         let state = &mut *guard;
         state.active.append_block(&block, &mut state.clients);
@@ -228,8 +255,13 @@ fn replay_blocks(
     Ok(cursor.finish()?)
 }
 
-/// Makes the replayed blocks and `head` durable, and drops everything after them.
-fn finish_recovery(ledger: Ledger, head: Option<StoredHead>) -> io::Result<Ledger> {
+/// Makes the replayed blocks and `head` durable. It retains what follows them up to `synced_offset`
+/// of the stream, and drops the rest.
+fn finish_recovery(
+    ledger: Ledger,
+    head: Option<StoredHead>,
+    synced_offset: u64,
+) -> io::Result<Ledger> {
     ledger.appender.wait_for_checkpoint();
     let shared = &ledger.shared;
     let state = shared.state.read();
@@ -237,10 +269,18 @@ fn finish_recovery(ledger: Ledger, head: Option<StoredHead>) -> io::Result<Ledge
     drop(state);
     shared.segment_writer.mark_unsynced(offsets.clone())?;
     shared.sync_head()?;
-    shared.certificates.reset_head(head.as_ref(), &shared.committee)?;
+    let stored_end = shared.segment_writer.find_stored_end()?;
+    // Each checkpoint syncs, which bounds the effect of an outdated or edited `durable-length`.
+    let max_unsynced_bytes = REPLAY_CHECKPOINT_INTERVALS * shared.options.checkpoint_interval_bytes;
+    let synced_offset = synced_offset.max(offsets.end.saturating_sub(max_unsynced_bytes));
+    if synced_offset > offsets.end {
+        shared.retain_certificates(head.as_ref().map_or(Height(0), |it| it.head.header.height))?;
+    }
+    shared.certificates.reset_head(head.as_ref(), synced_offset, &shared.committee)?;
     shared.options.disk.sync_directory(&shared.directory)?;
-    shared.segment_writer.truncate_stream(offsets.end)?;
-    shared.durable_length.restore_values(&[offsets.end])?;
+    let retained_end = synced_offset.min(stored_end).max(offsets.end);
+    shared.segment_writer.truncate_stream(offsets.end, retained_end)?;
+    shared.durable_length.restore_values(&[retained_end])?;
     shared.sync_head()?;
     shared.restore_set_history()?;
     shared.state.write().chain_state = ledger.get_chain_state();

@@ -30,6 +30,8 @@ pub struct LedgerScanner {
     target: Option<StoredHead>,
     /// Why the ledger should not end at `target`.
     lost_suffix: Option<String>,
+    /// The length of the block stream that has been synced, if it is known.
+    durable_length: Option<u64>,
     /// `None` after the end or an error.
     scan: Option<BlockScan>,
     cursor: HeadCursor<Box<dyn Iterator<Item = StoredHead> + Send>>,
@@ -56,7 +58,7 @@ impl LedgerScanner {
         let committee = super::set_history::load_complete_committee(directory, committee)?;
         let segment_bytes = segment_bytes.unwrap_or(LedgerOptions::default().segment_bytes);
         let segments = Segments::new(directory, segment_bytes).with_read_ahead();
-        let durable_bytes = layout::read_durable_length(directory)?;
+        let durable_length = layout::read_durable_length(directory)?;
         let last = find_last_head(directory, &committee, Height(u64::MAX))?;
         let end_offset = last.get_end_offset();
         let workers = Workers::spawn_for_scan(end_offset.saturating_sub(start.offset))?;
@@ -70,7 +72,8 @@ impl LedgerScanner {
         Ok(Self {
             segments,
             committee,
-            lost_suffix: last.explain_loss(durable_bytes),
+            lost_suffix: last.explain_loss(durable_length.unwrap_or(0)),
+            durable_length,
             target: last.head,
             scan: Some(scan),
             cursor: HeadCursor::new(start, heads),
@@ -98,8 +101,22 @@ impl LedgerScanner {
         self.cursor.certified.offset
     }
 
-    /// Returns the next certificate with the blocks since the previous one.
+    /// Returns the next certificate with the blocks since the previous one. As in recovery, the ledger
+    /// ends early if a power loss or a snapshot of the device has lost blocks that were never synced.
     pub(super) fn read_commit(&mut self) -> Result<Option<Commit>, ScanError> {
+        match self.read_certified_blocks() {
+            Err(ScanError::Corrupt(_)) if self.has_lost_unsynced_blocks()? => Ok(None),
+            result => result,
+        }
+    }
+
+    fn has_lost_unsynced_blocks(&self) -> io::Result<bool> {
+        let offsets = self.get_verified_bytes()..self.get_byte_count();
+        Ok(self.durable_length.is_some_and(|length| length <= offsets.start)
+            && self.segments.has_lost_writes(offsets)?)
+    }
+
+    fn read_certified_blocks(&mut self) -> Result<Option<Commit>, ScanError> {
         let mut blocks = Vec::new();
         while let Some(block) = self.next().transpose()? {
             let height = block.get_header().height;

@@ -1,10 +1,10 @@
 //! Appends to the block stream, and tells its own changes from those of other programs.
 
-use std::fs;
 use std::io::{self, IoSlice};
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 
@@ -21,6 +21,8 @@ pub struct SegmentWriter {
     unsynced: Mutex<Vec<(u64, Arc<DiskFile>)>>,
     /// Held during an append, so that it agrees with the files outside the lock.
     written: Mutex<Written>,
+    /// The end of the retained bytes (`retained.rs`), which are overwritten but never cut.
+    retained_end: AtomicU64,
 }
 
 #[derive(Debug)]
@@ -32,7 +34,7 @@ struct Written {
 impl SegmentWriter {
     pub fn new(segments: Segments, disk: Disk, fingerprints: SegmentFingerprints) -> Self {
         let written = Mutex::new(Written { fingerprints, end_offset: 0 });
-        Self { segments, disk, unsynced: Mutex::default(), written }
+        Self { segments, disk, unsynced: Mutex::default(), written, retained_end: 0.into() }
     }
 
     /// Appends `parts` to the stream, which has `offset` bytes.
@@ -65,7 +67,7 @@ impl SegmentWriter {
     pub fn mark_unsynced(&self, offsets: Range<u64>) -> io::Result<()> {
         let segment_bytes = self.segments.get_segment_bytes();
         for index in offsets.start / segment_bytes..offsets.end.div_ceil(segment_bytes) {
-            self.get_file(index, fs::metadata(self.segments.get_path(index))?.len())?;
+            self.get_file(index, Fingerprint::read(&self.segments.get_path(index))?.length)?;
         }
         Ok(())
     }
@@ -86,38 +88,52 @@ impl SegmentWriter {
         last.map_or(Ok(()), |(_, file)| file.sync_data())
     }
 
-    /// Durably cuts the stream to `length` bytes. The rest is kept aside for forensics if the disk
-    /// has room.
-    pub fn truncate_stream(&self, length: u64) -> io::Result<()> {
-        let (last_index, last_length) = self.segments.split_offset(length);
+    /// Durably ends the stream at `length` bytes, and retains the stored bytes up to `retained_end`.
+    /// The rest is kept aside for forensics if the disk has room.
+    pub fn truncate_stream(&self, length: u64, retained_end: u64) -> io::Result<()> {
         self.written.lock().end_offset = length;
+        self.retained_end.store(retained_end, Ordering::Relaxed);
         self.unsynced.lock().clear();
-        // Power loss can leave a gap in the names, so every name is examined.
-        for name in self.disk.list_files(&self.segments.directory)? {
-            let index = name.strip_suffix(".segment").and_then(|index| index.parse::<u64>().ok());
-            let Some(index) = index.filter(|&index| index >= last_index) else { continue };
-            let path = self.segments.directory.join(&name);
+        let (last_index, last_length) = self.segments.split_offset(retained_end.max(length));
+        for index in self.list_indexes()?.into_iter().filter(|&index| index >= last_index) {
+            let path = self.segments.get_path(index);
             let kept_bytes = if index == last_index { last_length } else { 0 };
-            if fs::metadata(&path)?.len() > kept_bytes {
+            let has_excess = Fingerprint::read(&path)?.length > kept_bytes;
+            if has_excess {
                 self.segments.keep_suffix(index, kept_bytes);
             }
             if kept_bytes == 0 {
                 self.disk.remove_file(&path)?;
-            } else {
-                if fs::metadata(&path)?.len() != kept_bytes {
-                    self.segments.open_private_file(&self.disk, index)?;
-                }
-                self.get_file(index, kept_bytes)?.sync_data()?;
+            } else if has_excess {
+                let file = self.segments.open_private_file(&self.disk, index)?;
+                file.set_length(kept_bytes)?;
+                file.sync_data()?;
             }
         }
+        if let (index, length @ 1..) = self.segments.split_offset(length) {
+            self.get_file(index, length)?.sync_data()?;
+        }
         self.disk.sync_directory(&self.segments.directory)
+    }
+
+    /// Returns the offset after the last stored byte.
+    pub fn find_stored_end(&self) -> io::Result<u64> {
+        let Some(index) = self.list_indexes()?.into_iter().max() else { return Ok(0) };
+        let segment_bytes = self.segments.get_segment_bytes();
+        let length = Fingerprint::read(&self.segments.get_path(index))?.length.min(segment_bytes);
+        Ok(index.saturating_mul(segment_bytes).saturating_add(length))
+    }
+
+    pub fn get_retained_end(&self) -> u64 {
+        self.retained_end.load(Ordering::Relaxed)
     }
 
     /// Removes the bytes that follow the stream in its last segment, and returns that segment's path
     /// if there were any.
     pub fn remove_excess(&self) -> io::Result<Option<PathBuf>> {
         let written = self.written.lock();
-        let (index, length) = self.segments.split_offset(written.end_offset);
+        let (index, length) =
+            self.segments.split_offset(written.end_offset.max(self.get_retained_end()));
         let path = self.segments.get_path(index);
         if Fingerprint::read(&path)?.length <= length {
             return Ok(None);
@@ -154,6 +170,11 @@ impl SegmentWriter {
         if slices.is_empty() {
             return Ok(());
         }
+        if offset < self.get_retained_end() {
+            // It keeps the damaged bytes for forensics, and replaces unreadable blocks.
+            let bytes = slices.iter().map(|slice| &**slice).collect::<Vec<_>>().concat();
+            self.segments.without_cache().overwrite_bytes(&self.disk, offset, &bytes, true)?;
+        }
         let (index, length) = self.segments.split_offset(offset);
         let Written { fingerprints, end_offset } = &mut *self.written.lock();
         *end_offset = offset + slices.iter().map(|slice| slice.len() as u64).sum::<u64>();
@@ -163,7 +184,13 @@ impl SegmentWriter {
         if !is_known {
             // The open file may have lost its name.
             self.unsynced.lock().pop();
-            file = self.get_file(index, length)?;
+            match self.get_file(index, length) {
+                // The checks replace that file once they have fetched its blocks.
+                Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+                    self.unsynced.lock().push((index, file.clone()));
+                }
+                reopened => file = reopened?,
+            }
         }
         file.append_slices(slices)?;
         slices.clear();
@@ -172,13 +199,23 @@ impl SegmentWriter {
         Ok(())
     }
 
-    /// Returns the open file of segment `index`, or opens it with `length` bytes.
+    /// Power loss can leave a gap in the names, so every name is examined.
+    fn list_indexes(&self) -> io::Result<Vec<u64>> {
+        let names = self.disk.list_files(&self.segments.directory)?;
+        Ok(names.iter().filter_map(|name| name.strip_suffix(".segment")?.parse().ok()).collect())
+    }
+
+    /// Returns the open file of segment `index`, or opens it for appends after `length` bytes.
     fn get_file(&self, index: u64, length: u64) -> io::Result<Arc<DiskFile>> {
         let mut unsynced = self.unsynced.lock();
         if let Some((_, file)) = unsynced.last().filter(|(last_index, _)| *last_index == index) {
             return Ok(file.clone());
         }
-        let file = Arc::new(self.disk.open_file(&self.segments.get_path(index), length)?);
+        let (path, segment_bytes) =
+            (self.segments.get_path(index), self.segments.get_segment_bytes());
+        let retained_bytes = self.get_retained_end().saturating_sub(index * segment_bytes);
+        let file =
+            Arc::new(self.disk.open_at_offset(&path, length, retained_bytes.min(segment_bytes))?);
         unsynced.push((index, file.clone()));
         Ok(file)
     }

@@ -1,29 +1,27 @@
 //! The block stream, cut into files of one fixed length. An offset in the stream is the same on
 //! every validator, and names its file without a directory listing.
 
-use std::fs::{self, File};
-use std::io::{self, Seek, SeekFrom, Write};
+use std::fs::File;
+use std::io;
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kiravale_types::Timestamp;
 use parking_lot::Mutex;
 
-use super::layout::{DISCARDED_DIRECTORY, SEGMENT_DIRECTORY, ignore_damage, new_damage_error};
-use crate::file_system::{disable_read_ahead, read_available, read_from_device};
+use super::discarded::DiscardedFiles;
+use super::fingerprints::Fingerprint;
+use super::layout::{SEGMENT_DIRECTORY, ignore_damage, new_damage_error};
+use crate::file_system::{disable_read_ahead, open_regular_file, read_available, read_from_device};
 use crate::{AppendFile, Disk, DiskFile, FileSystem};
-
-/// Discarded bytes are kept only if the disk has room for them this many times, so that keeping a
-/// long damaged range cannot fill it.
-const MIN_FREE_FACTOR: u64 = 16;
 
 /// Reads segments. It opens them by name for each read, so it sees a replaced file (S1).
 #[derive(Debug, Clone)]
 pub struct Segments {
     pub directory: PathBuf,
+    discarded: DiscardedFiles,
     segment_bytes: u64,
     access: Access,
     /// Held during a read that bypasses the page cache. The vote log's fsync then queues behind one
@@ -41,7 +39,14 @@ enum Access {
 impl Segments {
     pub fn new(ledger_directory: &Path, segment_bytes: u64) -> Self {
         let directory = ledger_directory.join(SEGMENT_DIRECTORY);
-        Self { directory, segment_bytes, access: Access::Random, device_lock: Arc::default() }
+        let discarded = DiscardedFiles::new(ledger_directory);
+        Self {
+            directory,
+            discarded,
+            segment_bytes,
+            access: Access::Random,
+            device_lock: Arc::default(),
+        }
     }
 
     /// Returns a reader for a scan at full speed. Other readers turn off the kernel's read-ahead,
@@ -69,7 +74,13 @@ impl Segments {
         while !offsets.is_empty() {
             let (index, start) = self.split_offset(offsets.start);
             let length = (offsets.end - offsets.start).min(self.segment_bytes - start);
-            let part = self.read_part(index, start, length)?;
+            let part = match self.read_part(index, start, length) {
+                // Another user's file has replaced the segment.
+                Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+                    self.get_path(index).symlink_metadata().map(|_| Bytes::new()).or(Err(error))?
+                }
+                part => part?,
+            };
             offsets.start =
                 if part.len() as u64 == length { offsets.start + length } else { offsets.end };
             parts.push(part);
@@ -124,13 +135,17 @@ impl Segments {
                 let last = (first..expected.len()).rfind(differs).unwrap_or(first);
                 if keeps_replaced_bytes {
                     let replaced = &found[first.min(found.len())..found.len().min(last + 1)];
-                    self.keep_bytes(&self.get_path(index), start + first as u64, replaced);
+                    self.discarded.keep_bytes(
+                        &self.get_path(index),
+                        start + first as u64,
+                        replaced,
+                    );
                 }
                 let file = self.open_private_file(disk, index)?;
                 file.write_at(&expected[first..=last], start + first as u64)?;
                 file.sync_data()?;
             }
-            if fs::metadata(self.get_path(index))?.len() > self.segment_bytes {
+            if Fingerprint::read(&self.get_path(index))?.length > self.segment_bytes {
                 self.keep_suffix(index, self.segment_bytes);
                 self.open_private_file(disk, index)?.set_length(self.segment_bytes)?;
             }
@@ -145,20 +160,16 @@ impl Segments {
         let (first_index, length) = self.split_offset(offsets.start);
         self.open_private_file(disk, first_index)?.set_length(length)?;
         let mut later_indexes = first_index + 1..offsets.end.div_ceil(self.segment_bytes);
-        later_indexes.try_for_each(|index| fs::remove_file(self.get_path(index)))
+        later_indexes.try_for_each(|index| std::fs::remove_file(self.get_path(index)))
     }
 
-    /// Keeps the bytes of segment `index` from `start` for forensics, if the disk has room.
+    /// Keeps, for forensics, at most a segment's length of the bytes of segment `index` from `start`.
     pub fn keep_suffix(&self, index: u64, start: u64) {
-        let path = &self.get_path(index);
-        self.write_discarded_file(path, start..self.segment_bytes.max(start), |destination| {
-            if start == 0 {
-                return fs::hard_link(path, destination);
-            }
-            let mut file = File::open(path)?;
-            file.seek(SeekFrom::Start(start))?;
-            io::copy(&mut file, &mut File::create_new(destination)?).map(drop)
-        });
+        let path = self.get_path(index);
+        match read_from_device(&path, start..start + self.segment_bytes) {
+            Ok(bytes) => self.discarded.keep_bytes(&path, start, &bytes),
+            Err(error) => tracing::warn!(%error, ?path, "cannot keep the discarded bytes"),
+        }
     }
 
     pub fn split_offset(&self, offset: u64) -> (u64, u64) {
@@ -171,56 +182,35 @@ impl Segments {
             let _guard = self.device_lock.lock();
             return read_from_device(&path, start..start + length);
         }
-        let Some(file) = ignore_damage(File::open(path))? else { return Ok(Bytes::new()) };
+        let Some(file) = ignore_damage(open_regular_file(&path, File::options().read(true)))?
+        else {
+            return Ok(Bytes::new());
+        };
         if self.access == Access::Random {
             disable_read_ahead(&file);
         }
         let mut bytes = vec![0; length as usize];
-        let read_bytes = read_available(&file, &mut bytes, start, length as usize)?;
+        let read_bytes = read_available(&file, &path, &mut bytes, start, length as usize)?;
         bytes.truncate(read_bytes);
         Ok(bytes.into())
     }
 
-    /// Keeps `bytes`, which the file `source` held from `start`, for forensics, if the disk has room.
-    pub fn keep_bytes(&self, source: &Path, start: u64, bytes: &[u8]) {
-        if !bytes.is_empty() {
-            self.write_discarded_file(source, start..start + bytes.len() as u64, |destination| {
-                let mut file = File::create_new(destination)?;
-                file.write_all(bytes).and_then(|()| file.sync_all())
-            });
-        }
-    }
-
-    fn write_discarded_file(
-        &self,
-        source: &Path,
-        Range { start, end }: Range<u64>,
-        write: impl FnOnce(&Path) -> io::Result<()>,
-    ) {
-        let directory = self.directory.with_file_name(DISCARDED_DIRECTORY);
-        let now = Timestamp::read_system_clock();
-        let name = source.file_name().unwrap_or_default().display();
-        let path = directory.join(format!("{now}-{name}-from-{start}"));
-        let write_file = || {
-            let space = rustix::fs::statvfs(&self.directory)?;
-            if space.f_bavail.saturating_mul(space.f_frsize) / MIN_FREE_FACTOR < end - start {
-                return Err(io::ErrorKind::StorageFull.into());
-            }
-            fs::create_dir_all(directory).and_then(|()| write(&path))
-        };
-        match write_file() {
-            Ok(()) => tracing::warn!(?path, "kept stored bytes that are not certified history"),
-            Err(error) => tracing::warn!(%error, ?path, "cannot keep the discarded bytes"),
-        }
-    }
-
     /// Opens or creates a segment for overwriting. A file with another link, such as a snapshot's,
-    /// is first replaced by a copy.
+    /// and one that this process may only read, is first replaced by a copy. One that it may not read
+    /// goes to `discarded/`.
     pub fn open_private_file(&self, disk: &Disk, index: u64) -> io::Result<DiskFile> {
         let path = self.get_path(index);
-        if ignore_damage(path.metadata())?.is_some_and(|metadata| metadata.nlink() > 1) {
-            disk.replace_file(&path, &read_from_device(&path, 0..self.segment_bytes)?)?;
+        let is_denied = |file: io::Result<DiskFile>| {
+            file.is_err_and(|error| error.kind() == io::ErrorKind::PermissionDenied)
+        };
+        if let Some(metadata) = ignore_damage(path.symlink_metadata())?.filter(|it| it.is_file())
+            && (metadata.nlink() > 1 || is_denied(disk.open_writable(&path)))
+        {
+            match is_denied(disk.open_read_only(&path)) {
+                true => self.discarded.move_file(&path)?,
+                false => disk.replace_by_copy(&path, self.segment_bytes)?,
+            }
         }
-        disk.open_random_access(&path)
+        disk.open_writable(&path)
     }
 }

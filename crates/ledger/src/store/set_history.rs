@@ -12,20 +12,23 @@ use super::certificates::read_newest_heads;
 use super::layout;
 use super::reader::LedgerReader;
 use super::shared::Shared;
+use crate::file_system::is_irregular_file;
 use crate::{Disk, FileSystem, Ledger};
 
-/// A ledger has blocks of a validator set that its history file lacks. Opening it would discard
-/// them as uncertified.
+/// A ledger has blocks of a validator set that its history file lacks, so they cannot be verified.
 #[derive(Debug, thiserror::Error)]
 #[error(
     "the ledger has blocks of a later validator set than set {0}; copy {file} from another validator",
     file = ValidatorSetHistory::FILE_NAME
 )]
-pub struct MissingSetChange(u64);
+pub struct MissingSetChange(pub(super) u64);
 
 /// Returns the newest set that `known` and the history file in the ledger `directory` define.
 pub fn load_committee(directory: &Path, known: Arc<Committee>) -> Arc<Committee> {
     let path = directory.join(ValidatorSetHistory::FILE_NAME);
+    if is_irregular_file(&path) {
+        return known;
+    }
     ValidatorSetHistory::load_committee(&path, known.clone()).unwrap_or_else(|error| {
         tracing::warn!(?error, "ignoring a damaged validator-set history");
         known
@@ -34,9 +37,14 @@ pub fn load_committee(directory: &Path, known: Arc<Committee>) -> Arc<Committee>
 
 /// Durably adds the changes that led to `committee` to the history file in the ledger `directory`.
 pub fn store_committee(disk: &Disk, directory: &Path, committee: Arc<Committee>) -> io::Result<()> {
-    let text = format_history(&load_committee(directory, committee));
+    let committee = load_committee(directory, committee);
+    let path = directory.join(ValidatorSetHistory::FILE_NAME);
+    // There is no change to add, and the file may have some that are unreadable at present.
+    if committee.get_number() == 0 && path.try_exists()? {
+        return Ok(());
+    }
     disk.create_directory(directory)?;
-    disk.replace_file(&directory.join(ValidatorSetHistory::FILE_NAME), text.as_bytes())
+    disk.replace_file(&path, format_history(&committee).as_bytes())
 }
 
 /// Like [`load_committee`], but fails with [`MissingSetChange`] if that is not enough to verify the

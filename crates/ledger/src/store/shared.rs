@@ -14,6 +14,7 @@ use kiravale_types::{ChainState, Committee, Digest, Header, Height, Position, Re
 use parking_lot::{Mutex, RwLock};
 
 use super::block_codec::{HEADER_BYTES, LENGTH_BYTES};
+use super::cache::CachedBlock;
 use super::certificates::{Certificates, StoredHead};
 use super::checkpoint::Catalog;
 use super::index::{ClientTable, EntryLocation, MemberBounds, Memtable, Run, RunDirectory, Tables};
@@ -23,7 +24,7 @@ use super::record_file::RecordFile;
 use super::scan::ScanStart;
 use super::segment_writer::SegmentWriter;
 use super::segments::Segments;
-use crate::{IdEntries, IdQuery, LedgerBlock, LedgerOptions, RequestIndex};
+use crate::{IdEntries, IdQuery, LedgerOptions, RequestIndex};
 
 #[derive(Debug)]
 pub struct Shared {
@@ -53,7 +54,7 @@ pub struct Shared {
 /// What the last sync has made durable.
 #[derive(Debug, Default)]
 pub struct SyncState {
-    /// The record of `durable_length`.
+    /// The length of the block stream.
     pub durable_bytes: u64,
     pub certificate_count: u64,
     /// The content of the file that `tail_copy.rs` describes.
@@ -78,7 +79,7 @@ pub struct State {
     /// The request index of the blocks before the memtables.
     pub runs: Arc<[Arc<Run>]>,
     /// The newest blocks, up to the head, each with the end offset of its commit.
-    pub cache: VecDeque<(Arc<LedgerBlock>, u64)>,
+    pub cache: VecDeque<(Arc<CachedBlock>, u64)>,
 }
 
 impl State {
@@ -128,8 +129,15 @@ impl Shared {
             let Some((length, certificate_count)) = pinned else { return Ok(()) };
             (synced.durable_bytes, synced.certificate_count) = (length, certificate_count);
             self.update_tail_copy(synced)?;
-            self.durable_length.write_values(0, &[length])
+            self.durable_length.write_values(0, &[self.get_durable_length(synced)])?;
+            self.durable_length.sync_data()
         })
+    }
+
+    /// Returns the record of `durable_length`. It covers the retained bytes, so that every recovery
+    /// retains them.
+    pub fn get_durable_length(&self, synced: &SyncState) -> u64 {
+        synced.durable_bytes.max(self.segment_writer.get_retained_end())
     }
 
     /// Runs one `sync` at a time. The kernel reports a failed write-back once, so the failure is

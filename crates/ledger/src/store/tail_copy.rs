@@ -2,20 +2,23 @@
 //!
 //! An append rewrites that sector, so a power loss can destroy its synced bytes, on all validators at
 //! once. Padding is not possible, because the files have the same bytes on every validator.
+//!
+//! The copy of `certificates` holds its whole last record, which authenticates every synced block.
 
 use std::io;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use kiravale_types::encoding::{decode, encode};
 
+use super::discarded::DiscardedFiles;
 use super::fingerprints::Fingerprint;
-use super::layout::{TAIL_COPY_FILE, ignore_damage};
-use super::segments::Segments;
+use super::layout::{INDEX_DIRECTORY, SEGMENT_DIRECTORY, TAIL_COPY_FILE, ignore_damage};
 use super::shared::{Shared, SyncState};
 use crate::file_system::{BLOCK_BYTES, read_from_device};
-use crate::{AppendFile, LedgerOptions};
+use crate::{AppendFile, LedgerOptions, StorageKey};
 
 const KEY_DOMAIN: &str = "kiravale/tail-copy/v2";
 const MAX_FILE_BYTES: u64 = 1 << 20;
@@ -30,43 +33,97 @@ struct Tail {
 }
 
 /// Durably rewrites each sector that differs from its copy, and returns the paths of their files.
+/// It fails if a rewritten sector is unreadable, which shows an outage of its file.
 pub fn restore_tails(directory: &Path, options: &LedgerOptions) -> io::Result<Vec<PathBuf>> {
-    let file = read_from_device(&directory.join(TAIL_COPY_FILE), 0..MAX_FILE_BYTES)?;
-    let content = options.key.derive_key(KEY_DOMAIN, &()).verify_mac(&file, 0);
-    let tails: Vec<Tail> = content.map(decode).transpose()?.unwrap_or_default();
     let mut restored_paths = Vec::new();
-    for Tail { path, offset, bytes } in tails {
+    for Tail { path, offset, bytes } in read_tails(directory, &options.key)? {
+        let is_segment = Path::new(&path).starts_with(SEGMENT_DIRECTORY);
         let (path, end_offset) = (directory.join(path), offset + bytes.len() as u64);
-        let found = read_from_device(&path, offset..end_offset)?;
+        let found = match read_from_device(&path, offset..end_offset) {
+            // Such a segment counts as missing, and is fetched.
+            Err(error) if is_segment && error.kind() == io::ErrorKind::PermissionDenied => continue,
+            found => found?,
+        };
         // No power loss makes a file shorter than its synced length.
         if found != bytes && Fingerprint::read(&path)?.length >= end_offset {
-            Segments::new(directory, options.segment_bytes).keep_bytes(&path, offset, &found);
+            options.damage_log.record_file(&path);
+            DiscardedFiles::new(directory).keep_bytes(&path, offset, &found);
             let file = options.disk.open_random_access(&path)?;
             file.write_at(&bytes, offset)?;
             file.sync_data()?;
+            if read_from_device(&path, offset..end_offset)? != bytes {
+                return Err(io::Error::other(format!("cannot read {}", path.display())));
+            }
             restored_paths.push(path);
         }
     }
     Ok(restored_paths)
 }
 
+/// Returns whether the copy holds a sector of a table, which it does only after a checkpoint.
+pub fn has_table_tails(directory: &Path, key: &StorageKey) -> io::Result<bool> {
+    Ok(read_tails(directory, key)?.iter().any(Tail::is_table))
+}
+
+/// Durably removes the sectors of the tables from the copy, before those are rebuilt.
+pub fn remove_table_tails(directory: &Path, options: &LedgerOptions) -> io::Result<()> {
+    let mut tails = read_tails(directory, &options.key)?;
+    if tails.extract_if(.., |tail| tail.is_table()).count() == 0 {
+        return Ok(());
+    }
+    options.disk.replace_file(&directory.join(TAIL_COPY_FILE), &encode_tails(&tails, &options.key))
+}
+
+fn read_tails(directory: &Path, key: &StorageKey) -> io::Result<Vec<Tail>> {
+    decode_tails(&read_from_device(&directory.join(TAIL_COPY_FILE), 0..MAX_FILE_BYTES)?, key)
+}
+
+fn decode_tails(file: &[u8], key: &StorageKey) -> io::Result<Vec<Tail>> {
+    let content = key.derive_key(KEY_DOMAIN, &()).verify_mac(file, 0);
+    Ok(content.map(decode).transpose()?.unwrap_or_default())
+}
+
+fn encode_tails(tails: &[Tail], key: &StorageKey) -> Vec<u8> {
+    let mut content = encode(&tails);
+    key.derive_key(KEY_DOMAIN, &()).append_mac(&mut content, 0, 0);
+    content
+}
+
+impl Tail {
+    fn is_table(&self) -> bool {
+        Path::new(&self.path).starts_with(INDEX_DIRECTORY)
+    }
+}
+
 impl Shared {
     /// Durably copies the sectors in which `synced` and the tables of the last checkpoint end.
     pub fn update_tail_copy(&self, synced: &mut SyncState) -> io::Result<()> {
         let table_header = *self.state.read().get_table_header();
-        let record_counts = (self.tables.iter_counts(&table_header))
-            .chain([(self.certificates.list_files()[0], synced.certificate_count)]);
+        let (certificates, count) = (self.certificates.list_files()[0], synced.certificate_count);
+        let records = (self.tables.iter_counts(&table_header))
+            .map(|(file, count)| (file, count..count))
+            .chain([(certificates, count.saturating_sub(1)..count)]);
         let (segment_index, segment_length) = self.segments.split_offset(synced.durable_bytes);
-        let lengths = record_counts
-            .map(|(file, count)| (file.get_path().to_owned(), file.get_offset(count)))
-            .chain([(self.segments.get_path(segment_index), segment_length)]);
+        let ranges = records
+            .map(|(file, indexes)| (file.get_path().to_owned(), file.get_offsets(&indexes)))
+            .chain([(self.segments.get_path(segment_index), segment_length..segment_length)]);
+        let mut previous_tails = decode_tails(&synced.tail_copy, &self.options.key)?;
         let mut tails = Vec::new();
-        for (path, length) in lengths.filter(|(_, length)| length % BLOCK_BYTES as u64 != 0) {
-            // The checks repair a file that another program has cut or removed.
-            tails.extend(ignore_damage(self.read_tail(&path, length))?);
+        for (path, Range { start, end }) in ranges {
+            let offset = start - start % BLOCK_BYTES as u64;
+            if offset == end {
+                continue;
+            }
+            let bytes = ignore_damage(self.read_bytes(&path, offset..end))?;
+            let path = path.strip_prefix(&self.directory).map_err(io::Error::other)?;
+            let path = path.to_string_lossy().into_owned();
+            match bytes {
+                Some(bytes) => tails.push(Tail { path, offset, bytes }),
+                // The checks repair a file that is cut, removed or unreadable.
+                None => tails.extend(previous_tails.extract_if(.., |tail| tail.path == path)),
+            }
         }
-        let mut content = encode(&tails);
-        self.options.key.derive_key(KEY_DOMAIN, &()).append_mac(&mut content, 0, 0);
+        let content = encode_tails(&tails, &self.options.key);
         if content != synced.tail_copy {
             self.options.disk.replace_file(&self.directory.join(TAIL_COPY_FILE), &content)?;
             synced.tail_copy = content;
@@ -74,11 +131,9 @@ impl Shared {
         Ok(())
     }
 
-    fn read_tail(&self, path: &Path, length: u64) -> io::Result<Tail> {
-        let mut bytes = vec![0; length as usize % BLOCK_BYTES];
-        let offset = length - bytes.len() as u64;
-        self.options.disk.open_read_only(path)?.read_at(&mut bytes, offset)?;
-        let path = path.strip_prefix(&self.directory).map_err(io::Error::other)?;
-        Ok(Tail { path: path.to_string_lossy().into_owned(), offset, bytes: bytes.into() })
+    fn read_bytes(&self, path: &Path, offsets: Range<u64>) -> io::Result<Bytes> {
+        let mut bytes = vec![0; (offsets.end - offsets.start) as usize];
+        self.options.disk.open_read_only(path)?.read_at(&mut bytes, offsets.start)?;
+        Ok(bytes.into())
     }
 }

@@ -17,8 +17,8 @@ use kiravale_types::{Digest, Entry, EntryKind, Position, Request};
 use parking_lot::{Mutex, RwLock};
 
 use self::run::{Record, Run};
-use crate::StorageKey;
 use crate::store::is_damage;
+use crate::{Disk, FileSystem, StorageKey};
 
 /// The entries in memory are read again after a restart, so their bytes are bounded too.
 const MAX_RECENT_BYTES: u64 = 128 << 20;
@@ -52,16 +52,17 @@ impl TradeIndex {
     /// A suitable `max_recent_count`: 1 MiB of memory.
     pub const DEFAULT_RECENT_COUNT: usize = 1 << 17;
 
-    /// Opens or creates the index, and deletes the files that are not part of it. It writes a run
-    /// once `max_recent_count` entries are in memory.
+    /// Opens or creates the index, and deletes its own obsolete files, but no others. It writes a
+    /// run once `max_recent_count` entries are in memory.
     pub fn open(directory: &Path, key: StorageKey, max_recent_count: usize) -> io::Result<Self> {
         fs::create_dir_all(directory)?;
         let mut files = Vec::new();
         for entry in fs::read_dir(directory)? {
             let path = entry?.path();
-            // The root of a volume has directories such as `lost+found`.
-            if !path.is_dir() {
-                files.push((Run::parse_path(&path), path));
+            let positions = Run::parse_path(&path);
+            // The directory may be the root of a volume, with any other files.
+            if positions.is_some() || Run::is_temporary_path(&path) {
+                files.push((positions, path));
             }
         }
         // An interrupted merge leaves its output beside its inputs.
@@ -72,11 +73,16 @@ impl TradeIndex {
             let positions = positions.filter(|it| it.start == state.get_recent_start());
             match positions.map(|positions| Run::open(&path, positions, &key)) {
                 Some(Ok(run)) => state.runs.push(Arc::new(run)),
+                Some(Err(error))
+                    if !is_damage(&error) && error.kind() != io::ErrorKind::PermissionDenied =>
+                {
+                    return Err(error);
+                }
                 Some(Err(error)) => {
                     tracing::warn!(%error, "rebuilding the trade index, which is damaged or has another key");
-                    fs::remove_file(path)?;
+                    Disk::default().remove_file(&path)?;
                 }
-                None => fs::remove_file(path)?,
+                None => Disk::default().remove_file(&path)?,
             }
         }
         let (directory, state) = (directory.to_owned(), RwLock::new(state));
@@ -218,10 +224,7 @@ impl State {
 }
 
 fn remove_run(run: &Run) -> io::Result<()> {
-    match fs::remove_file(&run.path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        result => result,
-    }
+    Disk::default().remove_file(&run.path)
 }
 
 fn get_key(request: &Request) -> &[u8] {

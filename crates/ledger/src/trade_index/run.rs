@@ -3,13 +3,12 @@
 //! An omitted record would make the validator sign an incomplete timeline, and no proof covers an
 //! absence. So each page ends in a MAC, which an editor without the validator's key cannot recompute.
 
-use std::fs::{self, File};
-use std::io::{self, BufWriter, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 use crate::file_system::{WRITE_BACK_BYTES, read_from_device};
-use crate::{Disk, DiskFile, MAC_BYTES, StorageKey};
+use crate::{AppendFile, Disk, DiskFile, MAC_BYTES, StorageKey};
 
 const RECORD_BYTES: usize = 16;
 const PAGE_RECORD_COUNT: u64 = 255;
@@ -37,6 +36,16 @@ impl Run {
         Some(start.parse().ok()?..end.parse().ok()?).filter(|positions| !positions.is_empty())
     }
 
+    /// Returns whether `path` names a run that was being written. Earlier releases used 16 random
+    /// hexadecimal digits.
+    pub fn is_temporary_path(path: &Path) -> bool {
+        let stem = path.file_name().and_then(|name| name.to_str()?.strip_suffix(".tmp"));
+        stem.is_some_and(|stem| {
+            Self::parse_path(&path.with_extension(EXTENSION)).is_some()
+                || stem.len() == 16 && stem.bytes().all(|byte| byte.is_ascii_hexdigit())
+        })
+    }
+
     /// Fails unless the first page is valid, which it is not after a change of `storage_key`.
     pub fn open(path: &Path, positions: Range<u64>, storage_key: &StorageKey) -> io::Result<Self> {
         let key = derive_run_key(&positions, storage_key);
@@ -56,31 +65,31 @@ impl Run {
         storage_key: &StorageKey,
         records: impl Iterator<Item = io::Result<Record>>,
     ) -> io::Result<Self> {
-        let temporary_path = directory.join(format!("{:016x}.tmp", rand::random::<u64>()));
-        let write_file = || {
-            let mut writer = BufWriter::with_capacity(1 << 18, File::create(&temporary_path)?);
-            let (mut records, mut page) = (records.peekable(), Vec::new());
+        // Another program may have removed the directory.
+        fs::create_dir_all(directory)?;
+        let path = directory.join(format!("{}-{}.{EXTENSION}", positions.start, positions.end));
+        Disk::default().replace_file_with(&path, |file| {
+            let (mut records, mut buffer, mut offset) = (records.peekable(), Vec::new(), 0);
             let (key, mut index) = (derive_run_key(&positions, storage_key), 0);
             while records.peek().is_some() {
-                page.clear();
+                let page_start = buffer.len();
                 for record in records.by_ref().take(PAGE_RECORD_COUNT as usize) {
                     let (hash, position) = record?;
-                    page.extend_from_slice(
+                    buffer.extend_from_slice(
                         [hash.to_le_bytes(), position.to_le_bytes()].as_flattened(),
                     );
                 }
-                key.append_mac(&mut page, 0, index);
-                writer.write_all(&page)?;
+                key.append_mac(&mut buffer, page_start, index);
                 index += 1;
-                if index % (WRITE_BACK_BYTES / page.len() as u64) == 0 {
-                    writer.get_ref().sync_data()?;
+                if buffer.len() as u64 >= WRITE_BACK_BYTES {
+                    file.write_at(&buffer, offset)?;
+                    file.sync_data()?;
+                    offset += buffer.len() as u64;
+                    buffer.clear();
                 }
             }
-            writer.into_inner()?.sync_data()
-        };
-        write_file().inspect_err(|_| drop(fs::remove_file(&temporary_path)))?;
-        let path = directory.join(format!("{}-{}.{EXTENSION}", positions.start, positions.end));
-        fs::rename(temporary_path, &path)?;
+            file.write_at(&buffer, offset)
+        })?;
         Self::open(&path, positions, storage_key)
     }
 

@@ -8,7 +8,7 @@ mod check;
 mod format;
 mod writer;
 
-use std::io;
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use authentication::{FileKey, Tag, extract_data};
@@ -17,7 +17,7 @@ pub use check::{LogCheck, LogChecker};
 use format::{FileHeader, ParsedFile, SYNC_MARK_BYTES, SyncMark, VERSION};
 use writer::{FileWriter, compute_initial_length};
 
-use crate::file_system::{ignore_not_found, is_media_error};
+use crate::file_system::ignore_not_found;
 use crate::{AppendFile, Disk, FileSystem, StorageKey};
 
 /// Holds the [`SyncMark`] of the last sync, the only evidence that the last group was not torn. It
@@ -285,7 +285,11 @@ impl<F: FileSystem> LogDirectory<F> {
     /// Returns the files of the newest log, oldest first and at least one, or why it is lost.
     fn read_files(&self) -> io::Result<Result<Vec<ParsedFile>, String>> {
         let sync_mark = match self.file_system.read_file(&self.path.join(SYNC_MARK_FILE)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound || is_media_error(&error) => None,
+            Err(error)
+                if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof) =>
+            {
+                None
+            }
             bytes => SyncMark::decode(&bytes?),
         };
         self.parse_files(sync_mark, |path| self.file_system.read_file(path))
@@ -304,7 +308,7 @@ impl<F: FileSystem> LogDirectory<F> {
             }
             let path = self.get_path(sequence);
             let file = match read_file(&path) {
-                Err(error) if is_media_error(&error) => Err(error.to_string()),
+                Err(error) if error.kind() == ErrorKind::UnexpectedEof => Err(error.to_string()),
                 bytes => format::parse_file(&bytes?, sync_mark)?,
             };
             match file.and_then(|file| check_links(file, sequence, successor)) {

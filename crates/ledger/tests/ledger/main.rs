@@ -2,11 +2,15 @@
 
 mod builder;
 mod catch_up;
+mod damage_findings;
 mod edited_files;
 mod file_editor;
+mod file_faults;
+mod file_types;
 mod member_ids;
 mod recovery;
 mod repair;
+mod retention;
 mod store;
 mod support;
 mod tampering;

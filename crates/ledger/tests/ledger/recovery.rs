@@ -8,7 +8,7 @@ use kiravale_ledger::{DiskFaults, Ledger, LedgerOptions, emulate_power_loss};
 use kiravale_types::encoding::encode;
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::governance::{GovernanceAction, GovernanceEntry, Proposal, SetChange};
-use kiravale_types::{EntryKind, Position, Request, RequestContent, VrfProof};
+use kiravale_types::{ChainState, EntryKind, Position, Request, RequestContent, VrfProof};
 
 use crate::repair::repair_ledger;
 use crate::support::*;
@@ -172,13 +172,9 @@ fn torn_last_sectors_lose_no_synced_block() {
     }
 }
 
-/// A validator that knows the next set can only download the seal, so some ledger must keep it.
-#[test]
-fn power_loss_keeps_the_seal_that_the_history_file_names() {
-    let (consortium, directory) = (TestConsortium::new(5, 0), create_directory());
+/// Commits the removal of the last of five validators, and returns the state after the seal.
+fn commit_set_change(ledger: &mut Ledger, consortium: &TestConsortium) -> Arc<ChainState> {
     let committee = &consortium.committee;
-    let open = || Ledger::open(directory.path(), committee.clone(), LedgerOptions::default());
-    let mut ledger = open().unwrap();
     let member = committee.get_validators()[4].name.clone();
     let action = GovernanceAction::RemoveValidator { member };
     let approval = GovernanceEntry::Approve(Proposal::compute_id(Position(0), &action));
@@ -187,18 +183,37 @@ fn power_loss_keeps_the_seal_that_the_history_file_names() {
         .map(|(key, entry)| consortium.sign_governance_entry(key, 0, entry))
         .collect();
     let parent = ledger.build(&build_draft(&ledger.get_chain_state(), &requests)).unwrap().unwrap();
+    commit_seal(ledger, consortium, &parent)
+}
 
+/// Commits the seal that starts set 1 after `parent`, and returns the state after it.
+pub fn commit_seal(
+    ledger: &mut Ledger,
+    consortium: &TestConsortium,
+    parent: &ChainState,
+) -> Arc<ChainState> {
+    let committee = &consortium.committee;
     let validators = parent.registry.compute_next_set();
     let change = SetChange { number: 1, validators, seed_proof: VrfProof([0; 48]) };
     let content = TestConsortium::build_content(0, &encode(&change));
     let content = RequestContent { kind: EntryKind::SetChange, ..content };
     let seal = Request::sign(*committee.get_ledger_id(), &consortium.validator_keys[0], &content);
-    let mut draft = build_draft(&parent, &[]);
+    let mut draft = build_draft(parent, &[]);
     (draft.inputs.system_entry, draft.inputs.tips) = (Some(seal.unwrap()), Vec::new());
     draft.batches.clear();
     let sealed = ledger.build(&draft).unwrap().unwrap();
     ledger.commit(&Arc::new(consortium.certify_header(sealed.header))).unwrap();
+    sealed
+}
 
+/// A validator that knows the next set can only download the seal, so some ledger must keep it.
+#[test]
+fn power_loss_keeps_the_seal_that_the_history_file_names() {
+    let (consortium, directory) = (TestConsortium::new(5, 0), create_directory());
+    let committee = &consortium.committee;
+    let open = || Ledger::open(directory.path(), committee.clone(), LedgerOptions::default());
+    let mut ledger = open().unwrap();
+    let sealed = commit_set_change(&mut ledger, &consortium);
     drop(ledger);
     emulate_power_loss(directory.path()).unwrap();
     let ledger = open().unwrap();

@@ -211,3 +211,18 @@ fn commit_larger_than_the_cache_stays_in_memory_until_cache_bytes_follow_it() {
     }
     assert!(reader.read_certificate(Position(0), &head).is_err());
 }
+
+#[test]
+fn cached_blocks_keep_no_batch_alive() {
+    let mut test = TestLedger::new(0);
+    // The first block records the request, and the second skips it.
+    let batch_slices = [(); 2].map(|()| {
+        let draft = build_draft(&test.ledger.get_chain_state(), &[sign_request_at(0)]);
+        let state = test.ledger.build(&draft).unwrap().unwrap();
+        test.ledger.commit(&certify_state(&state)).unwrap();
+        draft.batches[0].get_requests()[0].as_bytes().clone()
+    });
+    test.commit_blocks(1);
+    assert!(test.ledger.get_reader().get_byte_count() < build_options().cache_bytes);
+    assert_eq!(batch_slices.map(|bytes| bytes.is_unique()), [true; 2]);
+}

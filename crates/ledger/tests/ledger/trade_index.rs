@@ -120,3 +120,25 @@ fn an_omission_by_an_editor_without_the_key_is_an_error() {
     }
     assert!(index.find_positions(b"LC-0", 0..ENTRY_COUNT, 1).is_err());
 }
+
+#[test]
+fn opening_deletes_only_the_files_of_the_index() {
+    let directory = tempfile::tempdir().unwrap();
+    let foreign_names = ["000000000001.log", "certificates", "next.tmp", "notes.trades1"];
+    for name in foreign_names.iter().chain(&["5-9.trades1", "5-9.tmp", "0123456789abcdef.tmp"]) {
+        fs::write(directory.path().join(name), "content").unwrap();
+    }
+    open_index(directory.path());
+    assert_eq!(crate::support::list_files(directory.path()), foreign_names.map(Path::new));
+}
+
+#[test]
+fn an_open_index_is_rebuilt_after_its_directory_is_deleted() {
+    let directory = tempfile::tempdir().unwrap();
+    let index = open_index(directory.path());
+    fill_index(&index);
+    fs::remove_dir_all(directory.path()).unwrap();
+    assert!(!index.check_files(|_| Ok(())).unwrap());
+    fill_index(&index);
+    assert_complete(&index);
+}

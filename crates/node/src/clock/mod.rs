@@ -15,7 +15,7 @@ use std::{fs, io};
 
 use futures::future::join_all;
 use kiravale_client::Client;
-use kiravale_ledger::{Disk, MAC_BYTES, StorageKey};
+use kiravale_ledger::{Disk, MAC_BYTES, StorageKey, is_irregular_file};
 use kiravale_types::Timestamp;
 use kiravale_types::encoding::{format_json, parse_json};
 use kiravale_types::text_file::parse_text_file;
@@ -185,6 +185,9 @@ fn read_boot_clock_ms() -> i64 {
 
 /// Returns the filter that the owner of `key` stored at `path` since the boot.
 fn load_filter(path: &Path, key: &StorageKey) -> Option<StepFilter> {
+    if is_irregular_file(path) {
+        return None;
+    }
     let file: ClockFile = parse_text_file(path, parse_json).ok()?;
     (ClockFile::new(file.filter, key).ok()? == file).then_some(file.filter)
 }

@@ -114,8 +114,8 @@ impl LedgerThread {
                 self.wait_for_appends()?;
                 let blocks = match self.ledger.import(*range) {
                     Ok(blocks) => Some(blocks),
-                    Err(ImportError::Disconnected(_)) => None,
                     Err(ImportError::Io(error)) => return Err(error),
+                    Err(_) => None,
                 };
                 let _ = reply.send(blocks.is_some());
                 if blocks.is_some_and(|blocks| !blocks.is_empty()) {

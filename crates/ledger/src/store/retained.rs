@@ -1,0 +1,173 @@
+//! The synced blocks and certificates that follow damage which recovery has found.
+//!
+//! The indexes and the chain state cannot pass a damaged block, so the ledger ends before it. What
+//! follows may be the only copy, so it is *retained*: the blocks stay in the segments, where only
+//! certified blocks overwrite them, and the certificates move to a file of their own. Once the
+//! damage is overwritten or readable again, reopening the ledger recovers the rest.
+
+use std::io;
+use std::path::Path;
+
+use itertools::Itertools;
+use kiravale_types::merkle::Frontier;
+use kiravale_types::{Committee, Header, Height};
+
+use super::certificates::{StoredHead, get_content_bytes};
+use super::layout::{CERTIFICATE_FILE, RETAINED_CERTIFICATE_FILE, ignore_damage};
+use super::record_file::RecordFile;
+use super::scan::{BlockScan, HeadCursor, ScanStart};
+use super::shared::Shared;
+use super::workers::Workers;
+use crate::file_system::check_file_readable;
+use crate::{Disk, FileSystem, ScanError};
+
+/// Durably appends to the certificate file the retained certificates that are above all of its own.
+pub fn restore_certificates(
+    directory: &Path,
+    committee: &Committee,
+    disk: &Disk,
+) -> io::Result<()> {
+    let Some(retained) = open_retained_file(directory, committee)? else { return Ok(()) };
+    check_file_readable(retained.get_path())?;
+    let path = directory.join(CERTIFICATE_FILE);
+    let file = RecordFile::open(disk, &path, get_content_bytes(committee))?;
+    let height = find_last_height(&file, committee)?;
+    let records = iter_records_above(&retained, height, committee)?;
+    let first_index = file.count_records()?;
+    for record in records {
+        let (index, stored) = record?;
+        file.write_values(first_index + index, &[stored])?;
+    }
+    file.sync_data()?;
+    disk.sync_directory(directory)
+}
+
+impl Shared {
+    /// Durably copies the certificates above `height`, which recovery then removes from their files.
+    pub fn retain_certificates(&self, height: Height) -> io::Result<()> {
+        let [sparse_file, head_file] = self.certificates.list_files();
+        let last_height = find_last_height(sparse_file, &self.committee)?.max(height);
+        let heads: Vec<_> = iter_records(head_file, 0)?.collect::<io::Result<_>>()?;
+        let head = (heads.into_iter().map(|(_, stored)| stored))
+            .filter(|it| it.head.header.height > last_height && it.is_valid(&self.committee))
+            .max_by_key(|stored| stored.head.header.height);
+        let mut records = iter_records_above(sparse_file, height, &self.committee)?.peekable();
+        if records.peek().is_none() && head.is_none() {
+            return Ok(());
+        }
+        let path = self.directory.join(RETAINED_CERTIFICATE_FILE);
+        self.options.disk.replace_file_with(&path, |file| {
+            let write_record = |index, stored: StoredHead| {
+                let record = sparse_file.encode_values(index, &[stored])?;
+                file.write_at(&record, sparse_file.get_offset(index)).map(|()| index + 1)
+            };
+            let mut record_count = 0;
+            for record in records {
+                let (index, stored) = record?;
+                record_count = write_record(index, stored)?;
+            }
+            head.map_or(Ok(()), |head| write_record(record_count, head).map(drop))
+        })
+    }
+
+    /// Returns the number of retained bytes after the head.
+    pub fn count_retained_bytes(&self) -> u64 {
+        self.segment_writer.get_retained_end().saturating_sub(self.get_byte_count())
+    }
+
+    /// Stops the ledger if reopening it would recover retained blocks.
+    pub fn check_retained_blocks(&self) -> io::Result<()> {
+        let Some(file) = open_retained_file(&self.directory, &self.committee)? else {
+            return Ok(());
+        };
+        let (parent, offset) = match &self.state.read().head {
+            Some(stored) => (stored.head.header, stored.end_offset),
+            None => (Header::new_genesis(&self.committee), 0),
+        };
+        let mut records = iter_records(&file, 0)?.filter_map(|record| Some(record.ok()?.1));
+        let next = records
+            .find(|it| it.head.header.height > parent.height && it.is_valid(&self.committee));
+        let frontier = Frontier::load(parent.entry_count, |it| self.get_subtree_hash(it));
+        let Some((next, frontier)) = next.zip(ignore_damage(frontier)?) else { return Ok(()) };
+        match self.verify_blocks(ScanStart { offset, parent, frontier }, next) {
+            Ok(()) => self.request_reopening("the retained blocks after the head are intact"),
+            Err(ScanError::Corrupt(_)) => Ok(()),
+            Err(ScanError::Io(error)) => Err(error),
+        }
+    }
+
+    /// Removes the retained certificates once the ledger is durable up to the last of them. The
+    /// caller holds `repair_lock`.
+    pub fn release_certificates(&self) -> io::Result<()> {
+        let Some(file) = open_retained_file(&self.directory, &self.committee)? else {
+            return Ok(());
+        };
+        let height = self.state.read().chain_state.header.height;
+        if self.count_retained_bytes() > 0 || height < find_last_height(&file, &self.committee)? {
+            return Ok(());
+        }
+        self.sync_head()?;
+        self.options.disk.remove_file(file.get_path())
+    }
+
+    /// Syncs and stops the ledger, and fails with `reason`.
+    fn request_reopening(&self, reason: &str) -> io::Result<()> {
+        self.sync_head()?;
+        let error = io::Error::other(format!("{reason}; reopening the ledger recovers them"));
+        self.record_failure(&error);
+        Err(error)
+    }
+
+    fn verify_blocks(&self, start: ScanStart, end: StoredHead) -> Result<(), ScanError> {
+        let (segments, end_offset) = (self.segments.clone(), end.end_offset);
+        let mut cursor = HeadCursor::new(start.clone(), std::iter::once(end));
+        for block in
+            BlockScan::new(segments, &self.committee, start, end_offset, Workers::default())
+        {
+            cursor.check_block(&block?)?;
+        }
+        Ok(cursor.finish()?)
+    }
+}
+
+fn open_retained_file(directory: &Path, committee: &Committee) -> io::Result<Option<RecordFile>> {
+    let path = directory.join(RETAINED_CERTIFICATE_FILE);
+    ignore_damage(RecordFile::open_read_only(&path, get_content_bytes(committee)))
+}
+
+/// Iterates over the well-formed records from `first_index`, with their indexes.
+fn iter_records(
+    file: &RecordFile,
+    first_index: u64,
+) -> io::Result<impl DoubleEndedIterator<Item = io::Result<(u64, StoredHead)>>> {
+    Ok(file.iter_values(first_index..file.count_records()?))
+}
+
+/// Iterates over the well-formed records after the last certificate up to `height`. Their indexes
+/// count from there, so a damaged record leaves a gap for the checks to fill.
+fn iter_records_above<'a>(
+    file: &'a RecordFile,
+    height: Height,
+    committee: &Committee,
+) -> io::Result<impl Iterator<Item = io::Result<(u64, StoredHead)>> + use<'a>> {
+    let first_index = find_last_record(file, height, committee)?.map_or(0, |(index, _)| index + 1);
+    let records = iter_records(file, first_index)?;
+    let records = records.filter_ok(move |(_, stored)| stored.head.header.height > height);
+    Ok(records.map_ok(move |(index, stored)| (index - first_index, stored)))
+}
+
+fn find_last_height(file: &RecordFile, committee: &Committee) -> io::Result<Height> {
+    let last = find_last_record(file, Height(u64::MAX), committee)?;
+    Ok(last.map_or(Height(0), |(_, stored)| stored.head.header.height))
+}
+
+/// Returns the last certificate that verifies and is not above `max_height`, with its index.
+fn find_last_record(
+    file: &RecordFile,
+    max_height: Height,
+    committee: &Committee,
+) -> io::Result<Option<(u64, StoredHead)>> {
+    let is_match = |it: &StoredHead| it.head.header.height <= max_height && it.is_valid(committee);
+    let mut records = iter_records(file, 0)?;
+    records.rfind(|record| record.as_ref().map_or(true, |(_, stored)| is_match(stored))).transpose()
+}

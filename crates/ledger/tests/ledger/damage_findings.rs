@@ -1,0 +1,90 @@
+//! Damage that a rebuild of the indexes must neither keep nor hide.
+
+use std::fs;
+use std::sync::mpsc;
+
+use kiravale_ledger::{DamageLog, LedgerOptions, MAC_BYTES, StorageKey};
+
+use crate::repair::repair_ledger;
+use crate::support::*;
+
+const CHECKPOINT_DOMAIN: &str = "kiravale/ledger-checkpoint/v3";
+const CERTIFICATE_RECORD_BYTES: usize = 4449;
+
+#[test]
+fn authentic_checkpoint_that_omits_a_run_is_rebuilt() {
+    const RUN_DESCRIPTOR_BYTES: usize = 40;
+    let (directory, blocks) = TestLedger::new(10).close_ledger();
+    let path = directory.path().join("index/checkpoint");
+    let mut bytes = fs::read(&path).unwrap();
+    let runs = bytes.split_off(bytes.len() - MAC_BYTES - RUN_DESCRIPTOR_BYTES - size_of::<u32>());
+    assert!(runs.starts_with(&1_u32.to_le_bytes()), "expected one run");
+    bytes.extend(0_u32.to_le_bytes());
+    build_options().key.derive_key(CHECKPOINT_DOMAIN, &()).append_mac(&mut bytes, 0, 0);
+    fs::write(path, bytes).unwrap();
+    assert_contents(&open_ledger(directory.path(), build_options()), &blocks);
+}
+
+#[test]
+fn checkpoint_of_version_2_is_rebuilt_without_a_finding() {
+    let (directory, blocks) = TestLedger::new(60).reopen_ledger().close_ledger();
+    let (options, mut bytes) = (build_options(), b"another encoding".to_vec());
+    options.key.derive_key("kiravale/ledger-checkpoint/v2", &()).append_mac(&mut bytes, 0, 0);
+    fs::write(directory.path().join("index/checkpoint"), bytes).unwrap();
+    // No new checkpoint is written, as in an interrupted rebuild.
+    let options = LedgerOptions { checkpoint_interval_bytes: 1 << 20, ..options };
+    (0..2).for_each(|_| assert_contents(&open_ledger(directory.path(), options.clone()), &blocks));
+    assert_eq!(options.damage_log.take_record(), None);
+}
+
+#[test]
+fn finding_is_handled_before_the_edited_or_deleted_checkpoint_is_replaced() {
+    for is_deleted in [false, true] {
+        let (directory, _) = TestLedger::new(60).reopen_ledger().close_ledger();
+        let path = directory.path().join("index/checkpoint");
+        if is_deleted {
+            fs::remove_file(&path).unwrap()
+        } else {
+            flip_byte(&path, 100)
+        }
+        let (edited, (sender, findings)) = (fs::read(&path).ok(), mpsc::channel());
+        let damage_log = DamageLog::with_handler(move |record| {
+            sender.send((record.files, fs::read(&path).ok())).unwrap();
+        });
+        open_ledger(directory.path(), LedgerOptions { damage_log, ..build_options() });
+        assert_eq!(findings.try_recv(), Ok((vec!["index".to_owned()], edited)));
+    }
+}
+
+#[test]
+fn certificates_that_are_damaged_before_a_rebuild_are_reported_and_fetched() {
+    let source = TestLedger::new(120);
+    for fill_byte in [0, u8::MAX] {
+        let (directory, _) = TestLedger::new(120).reopen_ledger().close_ledger();
+        let path = directory.path().join("certificates");
+        let mut bytes = fs::read(&path).unwrap();
+        bytes[..10 * CERTIFICATE_RECORD_BYTES].fill(fill_byte);
+        fs::write(&path, bytes).unwrap();
+        let options = LedgerOptions { key: StorageKey::PUBLIC, ..build_options() };
+        let ledger = open_ledger(directory.path(), options.clone());
+        assert!(repair_ledger(&ledger, &source) > 0);
+        assert!(options.damage_log.take_record().unwrap().positions.is_some());
+        let range = ledger.get_reader().export_range(0, 1).unwrap().unwrap();
+        assert!(range.get_header().byte_count < 3 * options.certificate_interval_bytes);
+    }
+}
+
+#[test]
+fn erased_certificate_is_no_finding_after_a_key_rotation() {
+    let (directory, _) = TestLedger::new(60).reopen_ledger().close_ledger();
+    let path = directory.path().join("certificates");
+    let mut bytes = fs::read(&path).unwrap();
+    let key = build_options().key.derive_key("kiravale/erased-certificate/v2", &());
+    bytes[..CERTIFICATE_RECORD_BYTES].fill(u8::MAX);
+    bytes[..MAC_BYTES].copy_from_slice(&key.compute_mac(0, &[]));
+    fs::write(&path, bytes).unwrap();
+    for key in [build_options().key, StorageKey::PUBLIC] {
+        let ledger = open_ledger(directory.path(), LedgerOptions { key, ..build_options() });
+        ledger.get_reader().check_ledger().unwrap();
+    }
+}

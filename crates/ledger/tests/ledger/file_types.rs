@@ -1,0 +1,116 @@
+//! Stored files that another program has replaced by links, FIFOs, directories or protected files.
+
+use std::fs::{self, Permissions};
+use std::os::unix::fs::{PermissionsExt, symlink};
+use std::path::Path;
+
+use kiravale_ledger::{Ledger, LedgerOptions};
+use rustix::fs::{CWD, Mode, mkfifoat};
+use rustix::thread::{CapabilitySet, CapabilitySets, capabilities, set_capabilities};
+
+use crate::file_editor::list_stored_files;
+use crate::repair::{Peer, catch_up, repair_ledger};
+use crate::support::*;
+
+const BLOCK_COUNT: u64 = 30;
+const SECRET: &[u8] = b"the private key of the validator";
+
+/// No checkpoint is due, so no background thread writes during an edit.
+fn open_idle_ledger(directory: &Path) -> Ledger {
+    open_ledger(directory, LedgerOptions { checkpoint_interval_bytes: 1 << 20, ..build_options() })
+}
+
+/// Replaces each file of an open and of a closed ledger by `create_entry`, and expects a repair that
+/// copies [`SECRET`] nowhere.
+fn replace_every_file(create_entry: impl Fn(&Path)) {
+    let source = TestLedger::new(BLOCK_COUNT + 2);
+    let (original, _) = TestLedger::new(BLOCK_COUNT).reopen_ledger().close_ledger();
+    let mut names = list_stored_files(original.path());
+    names.extend(["tail-copy.tmp", "validator-sets.json", "retained-certificates"].map(Into::into));
+    for (name, is_closed) in itertools::iproduct!(names, [false, true]) {
+        println!("{name:?}: is_closed {is_closed}");
+        let directory = copy_directory(original.path());
+        let (directory, path) = (directory.path(), directory.path().join(name));
+        let ledger = (!is_closed).then(|| open_idle_ledger(directory));
+        _ = fs::remove_file(&path);
+        create_entry(&path);
+        if let Some(ledger) = ledger {
+            // Damage to the request index stops the ledger.
+            _ = ledger.get_reader().create_checker(Peer::new(&source)).check_ledger(None);
+        }
+        let mut ledger = open_idle_ledger(directory);
+        catch_up(&mut ledger, &source);
+        repair_ledger(&ledger, &source);
+        assert_contents(&ledger, &source.blocks);
+        for path in list_files(directory).iter().map(|name| directory.join(name)) {
+            if path.symlink_metadata().unwrap().is_file() {
+                let bytes = fs::read(&path).unwrap();
+                assert_eq!(memchr::memmem::find(&bytes, &SECRET[4..20]), None, "{path:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn target_of_a_symbolic_link_is_neither_copied_nor_changed() {
+    let outside = create_directory();
+    let key_path = outside.path().join("validator.key");
+    fs::write(&key_path, SECRET).unwrap();
+    replace_every_file(|path| symlink(&key_path, path).unwrap());
+    assert!(fs::read(key_path).unwrap() == SECRET);
+}
+
+#[test]
+fn fifo_is_replaced() {
+    replace_every_file(|path| mkfifoat(CWD, path, Mode::RWXU).unwrap());
+}
+
+#[test]
+fn directory_is_replaced() {
+    replace_every_file(|path| fs::create_dir_all(path.join("child")).unwrap());
+}
+
+#[test]
+fn nothing_is_written_through_a_linked_subdirectory() {
+    let source = TestLedger::new(BLOCK_COUNT);
+    for name in ["segments", "index", "discarded"] {
+        let (test, outside) = (TestLedger::new(BLOCK_COUNT).reopen_ledger(), create_directory());
+        let path = test.directory.path().join(name);
+        flip_stream_byte(test.directory.path(), 7);
+        _ = fs::remove_dir_all(&path);
+        symlink(outside.path(), path).unwrap();
+        _ = test.ledger.get_reader().create_checker(Peer::new(&source)).check_ledger(None);
+        let (directory, _) = test.close_ledger();
+        let result = Ledger::open(directory.path(), CONSORTIUM.committee.clone(), build_options());
+        assert_eq!(result.is_err(), name == "segments");
+        assert!(list_files(outside.path()).is_empty(), "{name}");
+    }
+}
+
+#[test]
+fn segment_without_write_or_read_permission_is_repaired() {
+    let source = TestLedger::new(BLOCK_COUNT);
+    // Capabilities belong to a thread. Without them, permissions apply to root too.
+    let repair_segments = || {
+        let sets =
+            CapabilitySets { effective: CapabilitySet::empty(), ..capabilities(None).unwrap() };
+        set_capabilities(None, sets).unwrap();
+        let last_index = source.ledger.get_reader().get_byte_count() / SEGMENT_BYTES;
+        for (mode, index, is_closed) in
+            itertools::iproduct!([0o444, 0], [0, last_index], [false, true])
+        {
+            println!("mode {mode:o}, index {index}, is_closed {is_closed}");
+            let mut test = TestLedger::new(BLOCK_COUNT).reopen_ledger();
+            let path = get_segment_path(test.directory.path(), index);
+            flip_byte(&path, 7);
+            fs::set_permissions(&path, Permissions::from_mode(mode)).unwrap();
+            if is_closed {
+                test = test.reopen_ledger();
+                catch_up(&mut test.ledger, &source);
+            }
+            repair_ledger(&test.ledger, &source);
+            assert!(read_stream(test.directory.path()) == read_stream(source.directory.path()));
+        }
+    };
+    std::thread::scope(|scope| scope.spawn(repair_segments).join().unwrap());
+}
