@@ -3,6 +3,8 @@
 import itertools
 import json
 import re
+import socket
+import subprocess
 import zipfile
 from concurrent.futures import ThreadPoolExecutor
 from hashlib import sha256
@@ -10,7 +12,7 @@ from uuid import uuid4
 
 import pytest
 
-from system_tests.support import REPOSITORY, Devnet
+from system_tests.support import REPOSITORY, TIMEOUT_S, Devnet
 
 HEADER = "kind,trade_id,payload\n"
 TAG_MODULUS = 2**20
@@ -31,10 +33,20 @@ class Trade:
 
     def submit_file(self, path: str, *options: str) -> tuple[int, int]:
         summary = self.devnet.run_json_command("submit", "--file", path, *options)
-        return summary["new_count"], summary["existing_count"]
+        return summary["row_count"] - summary["existing_count"], summary["existing_count"]
 
-    def list_ambiguous_lines(self, path: str) -> list[int]:
-        error = self.devnet.run_failing_command("submit", "--file", path)
+    def confirm_rerun(self, path: str) -> tuple[int, int]:
+        """Checks that the wholly recorded file at `path` is refused until it is confirmed."""
+        for option in ["", "--matching-rows=new"]:
+            output = self.devnet.run_script(
+                f"kiravale submit --file {path} {option} 2>&1 || echo $?"
+            )
+            assert "If this repeats an earlier run, add `--matching-rows existing`" in output
+            assert output.split()[-2:] == ["request_id.", "4"]
+        return self.submit_file(path, "--matching-rows=existing")
+
+    def list_ambiguous_lines(self, path: str, exit_code: int = 1) -> list[int]:
+        error = self.devnet.run_failing_command("submit", "--file", path, expected_code=exit_code)
         assert "--matching-rows new" in error
         assert "--matching-rows existing" in error
         return list(map(int, re.findall(r"line (\d+):", error)))
@@ -73,11 +85,10 @@ def trade(devnet: Devnet) -> Trade:
 def test_a_row_of_another_file_is_ambiguous(trade: Trade, other_payloads: list[str]) -> None:
     assert trade.submit_file(trade.write_file("instalment", "january")) == (2, 0)
     path, row_count = trade.write_file(*other_payloads, "instalment"), len(other_payloads) + 1
-    assert trade.list_ambiguous_lines(path) == [row_count + 1]
+    assert trade.list_ambiguous_lines(path, 1 if other_payloads else 4) == [row_count + 1]
     assert trade.count_entries() == 2
     assert trade.submit_file(path, "--matching-rows=new") == (row_count, 0)
-    for options in [[], ["--matching-rows=new"], ["--matching-rows=existing"]]:
-        assert trade.submit_file(path, *options) == (0, row_count)
+    assert trade.confirm_rerun(path) == (0, row_count)
     march = trade.write_file("instalment", "instalment", "march")
     assert trade.submit_file(march, "--matching-rows=new") == (3, 0)
     assert trade.count_entries() == 5 + row_count
@@ -94,7 +105,7 @@ def test_a_file_with_the_same_tag_is_not_taken_for_the_recorded_one(trade: Trade
     for options in [[], ["--matching-rows=new"]]:
         error = trade.devnet.run_failing_command("submit", "--file", second_path, *options)
         assert "line 2: an identical row is already recorded from a file that cannot" in error
-    assert trade.submit_file(first_path) == (0, 2)
+    assert trade.confirm_rerun(first_path) == (0, 2)
     assert trade.submit_file(second_path, "--matching-rows=existing") == (1, 1)
 
 
@@ -104,7 +115,7 @@ def test_a_row_after_a_recorded_request_id_is_the_files_own(trade: Trade) -> Non
     rows = [row, row | {"request_id": envelope["request_id"]}, row]
     (trade.devnet.working_directory / "mixed.jsonl").write_text("\n".join(map(json.dumps, rows)))
     assert trade.submit_file("mixed.jsonl") == (2, 1)
-    assert trade.submit_file("mixed.jsonl") == (0, 3)
+    assert trade.confirm_rerun("mixed.jsonl") == (0, 3)
 
 
 def test_an_extended_file_records_only_its_further_rows(trade: Trade) -> None:
@@ -119,16 +130,55 @@ def test_an_extended_file_records_only_its_further_rows(trade: Trade) -> None:
 def test_a_file_that_is_saved_again_or_sorted_is_the_same_file(trade: Trade) -> None:
     assert trade.submit_file(trade.write_file("b", "a", "b")) == (3, 0)
     path = trade.write_file("a", "b", "b", encoding="utf-16", newline="\r\n")
-    assert trade.submit_file(path) == trade.submit_file(path, "--matching-rows=new") == (0, 3)
+    assert trade.confirm_rerun(path) == (0, 3)
 
 
 def test_a_file_is_the_same_file_for_another_key_of_the_member(trade: Trade) -> None:
     path = trade.write_file("instalment", "january")
     with trade.devnet.register_temporary_client() as key_path:
         assert trade.submit_file(path, f"--key={key_path}") == (2, 0)
-    assert trade.submit_file(path) == (0, 2)
+    assert trade.confirm_rerun(path) == (0, 2)
     assert trade.list_ambiguous_lines(trade.write_file("instalment", "february")) == [2]
     assert trade.submit_file(path, f"--key={trade.devnet.path}/keys/client-1.key") == (2, 0)
+
+
+@pytest.mark.parametrize("line_ends", [*itertools.permutations(["\n", "\r\n", "\r"], 2)], ids=ascii)
+def test_line_ends_in_payloads_do_not_change_a_file(trade: Trade, line_ends: list[str]) -> None:
+    payloads = ['"a\nb"', '"a\nb"', '"a\rb"', '"c\n\nd\n"']
+    first_path, second_path = (trade.write_file(*payloads, newline=it) for it in line_ends)
+    assert trade.submit_file(first_path) == (4, 0)
+    assert trade.submit_file(second_path, "--matching-rows=existing") == (0, 4)
+    assert trade.confirm_rerun(second_path) == (0, 4)
+    extended_path = trade.write_file(*payloads, "e", newline=line_ends[1])
+    assert trade.list_ambiguous_lines(extended_path) == [2, 4, 6, 8]
+    assert trade.count_entries() == 4
+
+
+def test_a_run_does_not_claim_to_have_recorded_a_row(trade: Trade) -> None:
+    """A concurrent run of the file signs the same requests, and gets the same certificates."""
+    options = ["--file", trade.write_file("a"), "--results-output=claims.jsonl"]
+    summary = trade.devnet.run_json_command("submit", *options)
+    assert summary == {"row_count": 1, "existing_count": 0}
+    result = json.loads((trade.devnet.working_directory / "claims.jsonl").read_text())
+    assert list(result) == ["line", "request_id", "position", "is_existing"]
+    assert result["is_existing"] is False
+
+
+def test_standard_input_is_read_from_its_offset(trade: Trade) -> None:
+    rows = [{"kind": "payment_release", "trade_id": trade.id, "payload": it} for it in "abc"]
+    (trade.devnet.working_directory / "input.jsonl").write_text("\n".join(map(json.dumps, rows)))
+    trade.devnet.run_script("{ read -r; kiravale submit --file -; } < input.jsonl")
+    assert trade.count_entries() == 2
+
+
+def test_standard_input_may_be_a_socket(trade: Trade) -> None:
+    sender, receiver = socket.socketpair()
+    with sender:
+        sender.sendall(f"{HEADER}payment_release,{trade.id},a".encode())
+    command, environment = ["kiravale", "submit", "--file=-"], trade.devnet.environment
+    with receiver:
+        subprocess.check_call(command, stdin=receiver.fileno(), env=environment, timeout=TIMEOUT_S)
+    assert trade.count_entries() == 1
 
 
 def test_only_one_of_several_concurrent_files_gets_a_shared_row(trade: Trade) -> None:

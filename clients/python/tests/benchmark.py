@@ -66,6 +66,7 @@ def time_input(devnet: Devnet, name: str, record_count: int, median_bytes: int) 
             write_records(path, generate_records(record_count, median_bytes))
             command = partial(devnet.run_command, "submit", "--file", path)
             report_time(f"{name}: submit {suffix}", record_count, command, path)
+        command = partial(command, "--matching-rows=existing")
         report_time(f"{name}: submit again", record_count, command, path)
         for suffix in ["jsonl", "csv", "archive"]:
             path = devnet.directory / f"{name}.{suffix}"

@@ -31,6 +31,8 @@ struct Follower {
     next_position: Option<Position>,
     /// The highest head yielded so far.
     height: Height,
+    /// That of the last linearizable read before the stream was created.
+    min_height: Height,
     token_refusals: TokenRefusals,
 }
 
@@ -44,6 +46,7 @@ impl Reader {
     ) -> BoxStream<'static, Result<EntryRange, Error>> {
         let client = self.replica.clone().unwrap_or_else(|| self.preferred.lock().clone());
         let follower = Follower {
+            min_height: self.get_min_height(),
             reader: self,
             source: client.get_validator(),
             opened_at: Instant::now(),
@@ -107,7 +110,12 @@ impl Follower {
         while let Some(range) = self.ranges.next().await.transpose()? {
             self.token_refusals.clear();
             let height = get_height(&range.head);
-            if height > self.height || range.proof.is_some() {
+            if range.proof.is_some() && height < self.min_height {
+                let cause = format!("head is below {}", self.min_height);
+                return Err(Error::new_unavailable(self.source, cause));
+            }
+            let is_newer = height > self.height && height >= self.reader.get_min_height();
+            if is_newer || range.proof.is_some() {
                 self.height = self.height.max(height);
                 self.next_position = range.proof.as_ref().map(|it| it.end).or(self.next_position);
                 return Ok(range);

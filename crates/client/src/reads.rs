@@ -56,6 +56,10 @@ impl Reader {
         }
     }
 
+    pub fn get_min_height(&self) -> Height {
+        *self.min_height.lock()
+    }
+
     /// Returns the first verified answer to `read`.
     pub async fn read_any<T, F: Future<Output = Result<T, Error>>>(
         &self,
@@ -172,7 +176,7 @@ impl Reader {
         read: impl Fn(ValidatorClient) -> F,
         get_head: impl Fn(&T) -> Option<&Option<Arc<CertifiedHead>>>,
     ) -> Result<T, Error> {
-        let min_height = *self.min_height.lock();
+        let min_height = self.get_min_height();
         for _ in 0..MAX_LAG_RETRY_COUNT {
             let result = read(client.clone()).await?;
             if get_head(&result).is_none_or(|head| get_height(head) >= min_height) {

@@ -4,6 +4,7 @@ mod csv;
 mod file_id;
 mod lines;
 mod own_rows;
+mod row_ids;
 #[cfg(test)]
 mod tests;
 
@@ -21,6 +22,8 @@ use self::csv::{Header, has_open_quote, is_row_like};
 pub use self::file_id::FileId;
 use self::lines::LineReader;
 pub use self::own_rows::OwnRows;
+use self::row_ids::IdDeriver;
+pub use self::row_ids::{LEGACY_ID_COUNT, LegacyIds, normalize_line_ends};
 use crate::Record;
 
 /// The most rows of one file. The reader keeps about 50 bytes per row.
@@ -37,14 +40,13 @@ const SAVE_ADVICE: &str = "save the file as UTF-8 text (in a spreadsheet: Save A
 ///
 /// A row without a `request_id` gets one that depends only on its content and on the number of
 /// identical rows before it. Reading the file again, even with other rows corrected, added or
-/// reordered, therefore yields the same ids.
+/// reordered, or with other line ends, therefore yields the same ids.
 pub struct RecordReader<R> {
     lines: LineReader<R>,
     format: Format,
     /// The line of each request id so far.
     line_numbers: HashMap<RequestId, u64>,
-    /// For content that has repeated: its first id, and its number of repetitions.
-    repetition_counts: HashMap<RequestId, u64>,
+    id_deriver: IdDeriver,
 }
 
 /// A record and the line on which it starts, from 1.
@@ -55,6 +57,8 @@ pub struct Row {
     pub record: Record,
     /// Whether the row has no `request_id`, so that an identical row of another file has the same id.
     pub has_derived_id: bool,
+    /// Present if the id is derived, and the payload is text with a line end.
+    pub legacy_ids: Option<LegacyIds>,
 }
 
 /// Why a row is not a record.
@@ -100,7 +104,7 @@ impl<R: BufRead> RecordReader<R> {
             lines: LineReader::new(input),
             format: Format::Unknown,
             line_numbers: HashMap::new(),
-            repetition_counts: HashMap::new(),
+            id_deriver: IdDeriver::default(),
         }
     }
 
@@ -162,33 +166,18 @@ impl<R: BufRead> RecordReader<R> {
         let trade_id = parse_trade_id(&fields.trade_id)?;
         let payload = decode_payload(fields.payload, fields.payload_base64)?;
         let id_text = fields.request_id.as_deref().map(str::trim).filter(|text| !text.is_empty());
-        let request_id = match id_text {
-            None => self.derive_request_id(kind, &trade_id, &payload),
-            Some(text) => text.parse().map_err(|_| format!("request_id {text:?} is not a UUID"))?,
+        let is_used = |request_id: &RequestId| self.line_numbers.contains_key(request_id);
+        let (request_id, legacy_ids) = match id_text {
+            None => self.id_deriver.derive_ids(kind, &trade_id, &payload, is_used),
+            Some(text) => {
+                (text.parse().map_err(|_| format!("request_id {text:?} is not a UUID"))?, None)
+            }
         };
         if let Some(earlier) = self.line_numbers.insert(request_id, line_number) {
             return Err(format!("request_id {request_id} is also that of line {earlier}"));
         }
         let record = Record { request_id, kind, trade_id, payload: payload.into() };
-        Ok(Row { line_number, record, has_derived_id: id_text.is_none() })
-    }
-
-    fn derive_request_id(&mut self, kind: EntryKind, trade_id: &str, payload: &[u8]) -> RequestId {
-        let content = Sha256::new()
-            .chain_update(b"kiravale/row-id/v1\0")
-            .chain_update([kind as u8, trade_id.len() as u8])
-            .chain_update(trade_id)
-            .chain_update(payload);
-        let build_id = |repetition_count: u64| {
-            finish_request_id(content.clone().chain_update(repetition_count.to_le_bytes()))
-        };
-        let first_id = build_id(0);
-        if !self.line_numbers.contains_key(&first_id) {
-            return first_id;
-        }
-        let repetition_count = self.repetition_counts.entry(first_id).or_default();
-        *repetition_count += 1;
-        build_id(*repetition_count)
+        Ok(Row { line_number, record, has_derived_id: id_text.is_none(), legacy_ids })
     }
 }
 

@@ -13,6 +13,7 @@ use kiravale_types::limits::MAX_PAYLOAD_BYTES;
 use kiravale_types::text_file::read_to_limit;
 use kiravale_types::{EntryKind, RequestId};
 
+pub use self::file::AllRowsRecorded;
 use super::connection::ConnectionArguments;
 use crate::record::RecordArguments;
 
@@ -37,7 +38,8 @@ pub struct Arguments {
     #[arg(long, value_name = "FILE", conflicts_with_all = ["payload", "payload_file"])]
     results_output: Option<PathBuf>,
     /// With --file, the meaning of a row without a request_id that is identical to a recorded row
-    /// of another file [default: submit nothing, and list such rows]
+    /// of another file. `existing` also confirms that a wholly recorded file is run again
+    /// [default: submit nothing, and list such rows]
     #[arg(long, value_name = "MEANING", conflicts_with_all = ["payload", "payload_file"])]
     matching_rows: Option<file::MatchMeaning>,
     #[command(flatten)]

@@ -149,3 +149,20 @@ async fn every_read_of_an_honest_validator_verifies_while_the_ledger_grows() {
         () = repeat_reads => {}
     }
 }
+
+#[tokio::test]
+async fn follower_yields_no_head_below_a_linearizable_read() {
+    let cluster = Cluster::start().await;
+    let client = cluster.create_client_without_timeout(0);
+    cluster.submit_records(&client, 1).await;
+    let (mut unread_heads, mut heads) = (client.follow(None), client.follow(None));
+    wait_for(unread_heads.next()).await.unwrap().unwrap();
+    // The validator sends the same heads on both streams.
+    for _ in 0..5 {
+        wait_for(heads.next()).await.unwrap().unwrap();
+        cluster.submit_records(&client, 1).await;
+    }
+    let latest = wait_for(client.get_latest_head()).await.unwrap().unwrap();
+    let head = wait_for(unread_heads.next()).await.unwrap().unwrap().head.unwrap();
+    assert!(head.header.height >= latest.header.height);
+}

@@ -1,11 +1,13 @@
 //! Opens and checks the input file.
 
+use std::collections::BTreeMap;
 use std::fs::File;
-use std::io::{self, BufReader, Seek};
+use std::io::{self, BufReader, Seek, SeekFrom};
+use std::os::fd::AsFd;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use kiravale_client::record_file::{FileId, RecordReader, Row, RowError};
+use kiravale_client::record_file::{LegacyIds, RecordReader, Row, RowError};
 use kiravale_types::RequestId;
 
 const MAX_REPORTED_ERROR_COUNT: usize = 20;
@@ -17,12 +19,19 @@ pub struct RowErrors {
     count: u64,
 }
 
+/// The part of a seekable file from `start_offset`.
+pub struct Input {
+    file: File,
+    start_offset: u64,
+}
+
 /// What the first pass over a file finds.
 #[derive(Default)]
 pub struct CheckedFile {
-    pub id: FileId,
     pub payload_bytes: u64,
     pub rows: Vec<RowId>,
+    /// By the index of the row, for those that have them.
+    pub legacy_ids: BTreeMap<usize, LegacyIds>,
 }
 
 /// A [`Row`] without its content.
@@ -34,29 +43,33 @@ pub struct RowId {
 }
 
 /// Copies a pipe to a temporary file, because the rows are read twice.
-pub fn open_seekable_file(path: &Path) -> io::Result<File> {
-    let mut file = File::open(if path == Path::new("-") { Path::new("/dev/stdin") } else { path })?;
+pub fn open_seekable_file(path: &Path) -> io::Result<Input> {
+    let mut file = if path == Path::new("-") {
+        io::stdin().as_fd().try_clone_to_owned()?.into()
+    } else {
+        File::open(path)?
+    };
     if file.metadata()?.is_file() {
-        return Ok(file);
+        return Ok(Input { start_offset: file.stream_position()?, file });
     }
     let mut copy = tempfile::tempfile()?;
     io::copy(&mut file, &mut copy)?;
-    Ok(copy)
+    Ok(Input { file: copy, start_offset: 0 })
 }
 
-pub fn read_rows(file: &File) -> Result<impl Iterator<Item = Result<Row, RowError>> + use<>> {
-    let mut file = file.try_clone()?;
-    file.rewind()?;
+pub fn read_rows(input: &Input) -> Result<impl Iterator<Item = Result<Row, RowError>> + use<>> {
+    let mut file = input.file.try_clone()?;
+    file.seek(SeekFrom::Start(input.start_offset))?;
     Ok(RecordReader::new(BufReader::with_capacity(1 << 16, file)))
 }
 
 /// Fails unless there are rows, and all are valid.
-pub fn check_rows(file: &File) -> Result<CheckedFile> {
+pub fn check_rows(file: &Input) -> Result<CheckedFile> {
     let (mut checked, mut errors) = (CheckedFile::default(), RowErrors::default());
     for row in read_rows(file)? {
         match row {
-            Ok(Row { line_number, record, has_derived_id }) => {
-                checked.id.add_row(record.request_id);
+            Ok(Row { line_number, record, has_derived_id, legacy_ids }) => {
+                checked.legacy_ids.extend(legacy_ids.map(|ids| (checked.rows.len(), ids)));
                 checked.payload_bytes += record.payload.len() as u64;
                 checked.rows.push(RowId {
                     line_number,
@@ -70,6 +83,14 @@ pub fn check_rows(file: &File) -> Result<CheckedFile> {
     errors.into_result()?;
     ensure!(!checked.rows.is_empty(), "the file has no rows");
     Ok(checked)
+}
+
+impl CheckedFile {
+    /// Returns the id of the row at `index`, or its legacy id at `legacy_index` if it has one.
+    pub fn get_row_id(&self, index: usize, legacy_index: Option<usize>) -> RequestId {
+        let legacy_id = legacy_index.and_then(|it| Some(self.legacy_ids.get(&index)?[it]));
+        legacy_id.unwrap_or(self.rows[index].request_id)
+    }
 }
 
 impl RowErrors {

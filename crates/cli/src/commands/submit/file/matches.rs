@@ -1,10 +1,12 @@
 //! Finds the rows that are identical to rows that another file has recorded (`docs/bulk.md`).
 
+use std::collections::{HashMap, HashSet};
+use std::fmt;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use futures::{StreamExt, TryStreamExt, stream};
-use kiravale_client::record_file::{OwnRows, RowError};
+use kiravale_client::record_file::{FileId, LEGACY_ID_COUNT, OwnRows, RowError};
 use kiravale_client::{Error, RequestOrigin};
 use kiravale_proto::MAX_LOOKUP_ID_COUNT;
 use kiravale_types::{Position, Request, RequestId};
@@ -22,8 +24,14 @@ const MATCH_ADVICE: &str = "If these rows are further events, add `--matching-ro
     If there are both, give each further event a request_id and add `--matching-rows existing`.";
 const UNKNOWN_FILE_ADVICE: &str = "This file may have recorded some of these rows itself; `kiravale timeline` shows when each was recorded.\n\
     Give each further event a request_id, and add `--matching-rows existing`.";
+const RERUN_ADVICE: &str = "If this repeats an earlier run, add `--matching-rows existing` to confirm that.\n\
+    If the rows are further events with the same text, give each of them a request_id.";
 
-/// The meaning of a row that is identical to a recorded row of another file.
+/// The context of the refusal of a file whose rows were all recorded before the run.
+#[derive(Debug)]
+pub struct AllRowsRecorded;
+
+/// The meaning of a row that is identical to a recorded row.
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 pub enum MatchMeaning {
     /// A further event: record it too, once for this file
@@ -36,7 +44,12 @@ pub enum MatchMeaning {
 pub struct Matches<'a> {
     /// Every entry that was certified before the run is before this position.
     pub end: Position,
+    pub file_id: FileId,
     file: &'a CheckedFile,
+    /// Which of their `LegacyIds` the rows have in place of their ids.
+    legacy_index: Option<usize>,
+    /// By the index of the row, the id of a match that has other line ends and a legacy id.
+    matching_ids: HashMap<usize, RequestId>,
     meaning: Option<MatchMeaning>,
     own_rows: OwnRows,
     /// By the index of the row.
@@ -56,6 +69,16 @@ enum RowState {
     },
 }
 
+impl AllRowsRecorded {
+    pub const EXIT_CODE: u8 = 4;
+}
+
+impl fmt::Display for AllRowsRecorded {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("every row is already recorded")
+    }
+}
+
 impl<'a> Matches<'a> {
     /// Looks the rows up, and fails if one is ambiguous.
     pub async fn find_rows(
@@ -65,36 +88,105 @@ impl<'a> Matches<'a> {
     ) -> Result<Self> {
         let head = retry_read(connection, || connection.client.get_latest_head()).await?;
         let end = Position(head.map_or(0, |head| head.header.entry_count));
-        let (own_rows, states) = (OwnRows::new(file.id), vec![RowState::Absent; file.rows.len()]);
-        let mut matches = Self { end, file, meaning, own_rows, states };
+        let mut matches = Self::new(file, None, meaning, end);
         if !file.rows.iter().any(|row| row.has_derived_id) {
             return Ok(matches);
         }
-        matches.look_up_rows(connection, &Vec::from_iter(0..file.rows.len())).await?;
+        matches.classify_rows(connection, &Vec::from_iter(0..file.rows.len())).await?;
+        if !file.legacy_ids.is_empty() {
+            matches = matches.find_legacy_rows(connection).await?;
+        }
+        let result = matches.check_ambiguity();
+        if meaning != Some(MatchMeaning::Existing)
+            && (0..file.rows.len()).all(|index| matches.is_recorded(index))
+        {
+            return result.and(Err(anyhow!(RERUN_ADVICE))).context(AllRowsRecorded);
+        }
+        result.map(|()| matches)
+    }
+
+    fn new(
+        file: &'a CheckedFile,
+        legacy_index: Option<usize>,
+        meaning: Option<MatchMeaning>,
+        end: Position,
+    ) -> Self {
+        let mut file_id = FileId::default();
+        (0..file.rows.len()).for_each(|it| file_id.add_row(file.get_row_id(it, legacy_index)));
+        let (own_rows, states) = (OwnRows::new(file_id), vec![RowState::Absent; file.rows.len()]);
+        let matching_ids = HashMap::new();
+        Self { end, file_id, file, legacy_index, matching_ids, meaning, own_rows, states }
+    }
+
+    /// Sets the states of the rows at `indexes`.
+    async fn classify_rows(&mut self, connection: &Connection, indexes: &[usize]) -> Result<()> {
+        self.look_up_rows(connection, indexes).await?;
 
         // An earlier run may have recorded them under their scoped ids.
         let is_foreign = |&index: &usize| {
-            file.rows[index].has_derived_id && matches.states[index] == RowState::Foreign
+            self.file.rows[index].has_derived_id && self.states[index] == RowState::Foreign
         };
-        let foreign_indexes = Vec::from_iter((0..file.rows.len()).filter(is_foreign));
+        let foreign_indexes = Vec::from_iter(indexes.iter().copied().filter(is_foreign));
         for &index in &foreign_indexes {
-            matches.states[index] = RowState::Scoped { is_recorded: false };
+            self.states[index] = RowState::Scoped { is_recorded: false };
         }
-        matches.look_up_rows(connection, &foreign_indexes).await?;
+        self.look_up_rows(connection, &foreign_indexes).await?;
         for index in foreign_indexes {
-            if !matches.is_recorded(index) && meaning != Some(MatchMeaning::New) {
-                matches.states[index] = RowState::Foreign;
+            if !self.is_recorded(index) && self.meaning != Some(MatchMeaning::New) {
+                self.states[index] = RowState::Foreign;
             }
         }
-        matches.check_ambiguity().map(|()| matches)
+        Ok(())
+    }
+
+    /// Looks the rows up under their `LegacyIds` too. A file keeps the ids under which it was
+    /// begun, and rows under any others are another file's.
+    async fn find_legacy_rows(self, connection: &Connection) -> Result<Self> {
+        let Self { file, meaning, end, .. } = self;
+        // Any other row has one id, which is absent or is this file's.
+        let indexes = Vec::from_iter((0..file.rows.len()).filter(|index| {
+            file.legacy_ids.contains_key(index)
+                || !matches!(self.states[*index], RowState::Absent | RowState::Tagged)
+        }));
+        let mut candidates = vec![self];
+        for legacy_index in 0..LEGACY_ID_COUNT {
+            let mut candidate = Self::new(file, Some(legacy_index), meaning, end);
+            if candidates.iter().all(|other| other.file_id != candidate.file_id) {
+                candidate.classify_rows(connection, &indexes).await?;
+                candidates.push(candidate);
+            }
+        }
+        let mut matches =
+            candidates.remove(candidates.iter().position(Self::has_own_row).unwrap_or(0));
+        if meaning == Some(MatchMeaning::New) {
+            return Ok(matches);
+        }
+        // No record matches two rows.
+        let mut used_ids: HashSet<_> =
+            file.legacy_ids.keys().map(|&index| matches.get_request_id(index)).collect();
+        for other in &candidates {
+            for &index in file.legacy_ids.keys().filter(|&&index| other.is_recorded(index)) {
+                let request_id = other.get_request_id(index);
+                if !matches.is_recorded(index) && used_ids.insert(request_id) {
+                    matches.states[index] = RowState::Foreign;
+                    matches.matching_ids.insert(index, request_id);
+                }
+            }
+        }
+        Ok(matches)
+    }
+
+    fn has_own_row(&self) -> bool {
+        let own_states = [RowState::Tagged, RowState::Scoped { is_recorded: true }];
+        self.states.iter().any(|state| own_states.contains(state))
     }
 
     /// Returns the id under which the row at `index` is submitted.
     pub fn get_request_id(&self, index: usize) -> RequestId {
-        let request_id = self.file.rows[index].request_id;
+        let request_id = self.file.get_row_id(index, self.legacy_index);
         match self.states[index] {
-            RowState::Scoped { .. } => self.file.id.derive_scoped_id(request_id),
-            _ => request_id,
+            RowState::Scoped { .. } => self.file_id.derive_scoped_id(request_id),
+            _ => self.matching_ids.get(&index).copied().unwrap_or(request_id),
         }
     }
 
@@ -113,12 +205,12 @@ impl<'a> Matches<'a> {
     pub fn check_ambiguity(&self) -> Result<()> {
         let mut errors = RowErrors::default();
         let mut advice = MATCH_ADVICE;
-        for (row, state) in self.file.rows.iter().zip(&self.states) {
-            let RowId { line_number, request_id, has_derived_id } = *row;
+        for (index, state) in self.states.iter().enumerate() {
+            let RowId { line_number, has_derived_id, .. } = self.file.rows[index];
             let source = match state {
                 _ if !has_derived_id || self.meaning == Some(MatchMeaning::Existing) => continue,
                 RowState::Foreign => "another file, or another version of this one",
-                RowState::Tagged if !self.own_rows.is_proven(request_id) => {
+                RowState::Tagged if !self.own_rows.is_proven(self.get_request_id(index)) => {
                     advice = UNKNOWN_FILE_ADVICE;
                     "a file that cannot be identified"
                 }

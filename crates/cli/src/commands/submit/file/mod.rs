@@ -4,22 +4,21 @@ mod input;
 mod matches;
 mod scheduler;
 
-use std::fs::File;
 use std::io::{self, BufWriter, Write};
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use kiravale_client::record_file::{FileId, RowError};
+use kiravale_client::record_file::{FileId, Row, RowError, normalize_line_ends};
 use kiravale_client::{Client, Error, Record};
-use kiravale_types::{CommitCertificate, Position, RequestId, ValidatorIndex};
+use kiravale_types::{CommitCertificate, Position, Request, RequestId, ValidatorIndex};
 use serde::Serialize;
 use tokio::sync::mpsc;
 
-use self::input::{CheckedFile, RowErrors, check_rows, open_seekable_file, read_rows};
-pub use self::matches::MatchMeaning;
+use self::input::{CheckedFile, Input, RowErrors, check_rows, open_seekable_file, read_rows};
 use self::matches::Matches;
+pub use self::matches::{AllRowsRecorded, MatchMeaning};
 use self::scheduler::{Assignment, Scheduler};
 use crate::commands::connection::Connection;
 use crate::output::{OutputFile, create_progress_bar, print_json, print_line};
@@ -36,8 +35,8 @@ const FILE_CHANGE_MESSAGE: &str = "the file changed while it was submitted";
 #[derive(Default, Serialize)]
 struct Summary {
     row_count: u64,
-    new_count: u64,
-    /// Rows that an earlier run had submitted.
+    /// Rows that were recorded before the run began. Concurrent runs sign identical requests, so
+    /// neither can tell which of them has recorded another row.
     existing_count: u64,
 }
 
@@ -47,13 +46,15 @@ struct RowResult {
     line: u64,
     request_id: RequestId,
     position: Position,
-    is_new: bool,
+    is_existing: bool,
 }
 
 struct RowJob {
     index: usize,
     record: Record,
     is_recorded: bool,
+    /// Whether a record with other line ends has the same id, and so is no conflict.
+    ignores_line_ends: bool,
     assignment: Assignment,
 }
 
@@ -75,15 +76,12 @@ pub async fn submit_file(
         Matches::find_rows(connection, &checked, meaning).await.with_context(describe_refusal)?;
     let row_count = checked.rows.len() as u64;
     let mut summary = Summary { row_count, ..Summary::default() };
-    let mut errors = RowErrors::default();
+    let (mut errors, mut certified_count) = (RowErrors::default(), 0u64);
     let result = submit_rows(&file, connection, &checked, &mut matches, |outcome| {
         match outcome {
             Ok(result) => {
-                *if result.is_new {
-                    &mut summary.new_count
-                } else {
-                    &mut summary.existing_count
-                } += 1;
+                certified_count += 1;
+                summary.existing_count += u64::from(result.is_existing);
                 if let Some(results) = &mut results {
                     serde_json::to_writer(&mut *results, &result)?;
                     results.write_all(b"\n")?;
@@ -94,8 +92,6 @@ pub async fn submit_file(
         Ok(())
     });
     let result = result.await;
-    let Summary { new_count, existing_count, .. } = summary;
-    let certified_count = new_count + existing_count;
     // Another file, submitted at the same time, may have recorded a row since the look-up.
     let result =
         result.and_then(|()| errors.into_result()).and_then(|()| matches.check_ambiguity());
@@ -112,13 +108,14 @@ pub async fn submit_file(
         return print_json(&summary);
     }
     print_line(format_args!(
-        "{row_count} rows certified: {new_count} new, {existing_count} already recorded"
+        "{row_count} rows certified, {} already recorded when the command began",
+        summary.existing_count
     ))
 }
 
 /// Passes each row's result, or its conflict, to `handle_outcome`. Any other failure ends the run.
 async fn submit_rows(
-    file: &File,
+    file: &Input,
     connection: &Connection,
     checked: &CheckedFile,
     matches: &mut Matches<'_>,
@@ -129,7 +126,7 @@ async fn submit_rows(
     for home in choose_homes(connection, checked) {
         let (row_sender, rows) = mpsc::unbounded_channel();
         let client = connection.client.clone_with_home(home)?;
-        tokio::spawn(run_client(client, checked.id, rows, outcome_sender.clone()));
+        tokio::spawn(run_client(client, matches.file_id, rows, outcome_sender.clone()));
         row_senders.push(row_sender);
     }
     let window_bytes = row_senders.len().min(2)
@@ -144,7 +141,7 @@ async fn submit_rows(
         while scheduler.has_capacity()
             && let Some((index, row)) = rows.next()
         {
-            let mut record = row.context(FILE_CHANGE_MESSAGE)?.record;
+            let Row { mut record, legacy_ids, .. } = row.context(FILE_CHANGE_MESSAGE)?;
             let checked_id = checked_rows.next().map(|row| row.request_id);
             ensure!(checked_id == Some(record.request_id), FILE_CHANGE_MESSAGE);
             record.request_id = matches.get_request_id(index);
@@ -155,6 +152,7 @@ async fn submit_rows(
                 index,
                 record,
                 is_recorded: matches.is_recorded(index),
+                ignores_line_ends: legacy_ids.is_some(),
                 assignment,
             });
         }
@@ -175,7 +173,7 @@ async fn submit_rows(
                 line: line_number,
                 request_id: entry.request.get_key().request_id,
                 position: entry.position,
-                is_new: entry.position >= matches.end,
+                is_existing: entry.position < matches.end,
             }),
             Err(error @ Error::Conflict(_)) => {
                 Err(RowError { line_number, message: error.to_string() })
@@ -214,9 +212,11 @@ async fn run_client(
         let outcome: Outcome = tokio::select! {
             biased;
             Some(outcome) = submissions.next() => outcome,
-            Some(RowJob { index, record, is_recorded, assignment }) = rows.recv() => {
+            Some(RowJob { index, record, is_recorded, ignores_line_ends, assignment }) = rows.recv() => {
+                let text_record = ignores_line_ends.then(|| record.clone());
                 match client.start_row_submission(record, file_id, is_recorded).await {
                     Ok(submission) => {
+                        let submission = submission.map(|it| ignore_line_ends(it, text_record));
                         submissions.push(submission.map(move |it| (index, assignment, it)));
                         continue;
                     }
@@ -229,5 +229,24 @@ async fn run_client(
         if outcomes.send(outcome).is_err() || !is_recorded {
             return;
         }
+    }
+}
+
+/// Turns a conflict into a certificate if it differs from `record` only in its line ends.
+fn ignore_line_ends(
+    outcome: Result<CommitCertificate, Error>,
+    record: Option<Record>,
+) -> Result<CommitCertificate, Error> {
+    let is_same_row = |request: &Request, record: &Record| {
+        (request.get_kind(), request.get_trade_id()) == (record.kind, &record.trade_id)
+            && normalize_line_ends(request.get_payload()) == normalize_line_ends(&record.payload)
+    };
+    match (outcome, record) {
+        (Err(Error::Conflict(certificate)), Some(record))
+            if is_same_row(&certificate.entry.request, &record) =>
+        {
+            Ok(*certificate)
+        }
+        (outcome, _) => outcome,
     }
 }

@@ -1,0 +1,76 @@
+"""`submit --file` resumes files that a release began whose row ids depend on line ends."""
+
+import asyncio
+import json
+import subprocess
+from hashlib import sha256
+from pathlib import Path
+from uuid import UUID, uuid4
+
+import pytest
+
+from devnet import TIMEOUT_S, Devnet
+from kiravale import AsyncClient, CommitCertificate, EntryKind
+from kiravale.request import Envelope, Request, read_clock_ms
+
+PAYLOADS = ["single", "a\nb", "a\nb", "c\nd"]
+
+
+def derive_released_id(trade_id: str, payloads: list[str], index: int) -> UUID:
+    content = f"kiravale/row-id/v1\0\3{chr(len(trade_id))}{trade_id}{payloads[index]}".encode()
+    repetition_count = payloads[:index].count(payloads[index])
+    data = bytearray(sha256(content + repetition_count.to_bytes(8, "little")).digest()[:16])
+    data[6], data[8] = data[6] & 0x0F | 0x80, data[8] & 0x3F | 0x80
+    return UUID(bytes=bytes(data))
+
+
+async def record_first_rows(
+    devnet: Devnet, trade_id: str, payloads: list[str], row_count: int, is_tagged: bool
+) -> None:
+    """Signs the requests of an interrupted run. The first release wrote no tag or label."""
+    request_ids = [derive_released_id(trade_id, payloads, it) for it in range(len(payloads))]
+    digests = [int.from_bytes(sha256(it.bytes).digest()[:16], "little") for it in request_ids]
+    file_id = (sum(digests) % 2**128).to_bytes(16, "little")
+    expires_at = read_clock_ms() + 300_000
+    expires_at += (sum(digests) - expires_at) % 2**20 + (not is_tagged)
+    after = UUID(bytes=file_id[12:] + b"labl\xff" + file_id[5:12]) if is_tagged else None
+    consortium, signer = devnet.read_consortium(), devnet.read_signer()
+    async with AsyncClient(consortium, signer) as client, asyncio.timeout(TIMEOUT_S):
+        for request_id, text in zip(request_ids[:row_count], payloads, strict=False):
+            payload = text.encode()
+            origin = consortium.ledger_id, signer.public_key, request_id, expires_at, after
+            content = EntryKind.PAYMENT_RELEASE, trade_id, len(payload), sha256(payload).digest()
+            envelope = Envelope(*origin, *content)
+            signature = await signer.sign_message(envelope.get_signing_message())
+            outcome: asyncio.Future[object] = asyncio.Future()
+            request = Request(envelope, signature, payload)
+            client._submitter.queue_request(request, outcome.set_result)
+            assert isinstance(await outcome, CommitCertificate)
+            after = request_id
+
+
+@pytest.mark.parametrize(("row_count", "is_tagged"), [(1, True), (2, True), (3, False)])
+@pytest.mark.parametrize("first_line_end", ["\n", "\r\n", "\r"], ids=ascii)
+@pytest.mark.parametrize("line_end", ["\n", "\r\n"], ids=ascii)
+def test_a_partly_recorded_file_resumes_with_any_line_ends(
+    devnet: Devnet,
+    tmp_path: Path,
+    row_count: int,
+    is_tagged: bool,
+    first_line_end: str,
+    line_end: str,
+) -> None:
+    trade_id, path = uuid4().hex, tmp_path / "rows.csv"
+    payloads = [it.replace("\n", first_line_end) for it in PAYLOADS]
+    asyncio.run(record_first_rows(devnet, trade_id, payloads, row_count, is_tagged))
+    rows = "".join(f'payment_release,{trade_id},"{it}"\n' for it in PAYLOADS)
+    path.write_text("kind,trade_id,payload\n" + rows, newline=line_end)
+    command = ["submit", f"--file={path}", "--json", f"--timeout-s={TIMEOUT_S}"]
+    if not is_tagged:
+        with pytest.raises(subprocess.CalledProcessError):
+            devnet.run_command(*command)
+        command.append("--matching-rows=existing")
+    summary = json.loads(devnet.run_command(*command))
+    assert summary["existing_count"] == row_count
+    timeline = devnet.run_command("timeline", "--linearizable", "--json", trade_id)
+    assert len(timeline.splitlines()) == len(PAYLOADS)
