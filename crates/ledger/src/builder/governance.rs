@@ -4,10 +4,9 @@ use std::sync::Arc;
 
 use ahash::AHashMap;
 use bytes::Bytes;
-use kiravale_types::governance::{EntryLocation, GovernanceError, MemberId};
+use kiravale_types::governance::{EntryLocation, GovernanceError, MemberId, RuleVersion};
 use kiravale_types::{Position, PublicKey, Registry, Request, Role};
 
-use super::RuleVersion;
 use crate::SkipReason;
 use crate::key_table::KeyTable;
 
@@ -88,7 +87,7 @@ impl<'a> GovernanceFilter<'a> {
             }
             _ => Signer::new(key, &self.registry),
         };
-        Signer { member: signer.member.filter(|_| self.rules == RuleVersion::Current), ..signer }
+        Signer { member: signer.member.filter(|_| self.rules != RuleVersion::First), ..signer }
     }
 
     /// Applies `entry`, a governance entry that no other rule of R1 skips, at `position`.
@@ -102,10 +101,7 @@ impl<'a> GovernanceFilter<'a> {
         }
         *count += 1;
         self.location.position = position;
-        let result = match self.rules {
-            RuleVersion::First => Ok(()),
-            RuleVersion::Current => self.registry.check_provability(entry),
-        };
+        let result = self.registry.check_versioned_rules(entry, &self.location, self.rules);
         let registry = Arc::make_mut(&mut self.registry);
         result.and_then(|()| registry.apply_entry(entry, &self.location)).map_err(|error| {
             self.refused.insert(entry.as_bytes().clone(), error);

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use ahash::AHashMap;
 use evidence::EvidenceFilter;
 use governance::{GovernanceFilter, RoleCache};
-use kiravale_types::governance::EntryLocation;
+use kiravale_types::governance::{EntryLocation, RuleVersion};
 use kiravale_types::merkle::Frontier;
 use kiravale_types::{Block, BlockDraft, ChainState, Committee, Digest, Header, Height, Position};
 use pending::PendingIndex;
@@ -45,14 +45,6 @@ pub struct UnknownBlock {
     pub height: Height,
     /// The hash of its header.
     pub hash: Digest,
-}
-
-/// The rules by which a block's entries are chosen.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum RuleVersion {
-    /// Release 0.1.0: an id is unique per key, and no key is reserved (G6).
-    First,
-    Current,
 }
 
 #[derive(Debug)]
@@ -96,9 +88,11 @@ impl BlockBuilder {
         index: &impl RequestIndex,
     ) -> io::Result<Option<Arc<ChainState>>> {
         let mut built = self.build_block(draft, index, RuleVersion::Current)?;
-        if draft.voted_hash.is_some() && draft.voted_hash != built.as_ref().map(|it| it.block.hash)
-        {
-            built = self.build_block(draft, index, RuleVersion::First)?;
+        for rules in [RuleVersion::Second, RuleVersion::First] {
+            let hash = built.as_ref().map(|it| it.block.hash);
+            if draft.voted_hash.is_some() && draft.voted_hash != hash {
+                built = self.build_block(draft, index, rules)?;
+            }
         }
         Ok(built.map(|built| self.built.entry(built.block.hash).or_insert(built).state.clone()))
     }

@@ -101,7 +101,7 @@ pub enum GovernanceAction {
 pub struct ProvenKey {
     /// The key.
     pub public_key: PublicKey,
-    /// Its signature of the member's name.
+    /// Its signature of the member's name, under the domain tag of its role.
     pub proof: Signature,
 }
 
@@ -130,6 +130,15 @@ struct KeyPossession<'a> {
 
 impl Signable for KeyPossession<'_> {
     const DOMAIN: &'static str = "kiravale/key-possession/v1";
+}
+
+#[derive(BorshSerialize)]
+struct GovernanceKeyPossession<'a> {
+    member: &'a str,
+}
+
+impl Signable for GovernanceKeyPossession<'_> {
+    const DOMAIN: &'static str = "kiravale/governance-key-possession/v1";
 }
 
 impl GovernanceEntry {
@@ -161,13 +170,26 @@ impl GovernanceAction {
 }
 
 impl ProvenKey {
-    /// Signs the consent of `key` to its registration by `member`.
+    /// Signs the consent of `key` to its registration as a client key of `member`.
     pub fn prove_possession(key: &SecretKey, ledger_id: &Digest, member: &str) -> Self {
         let proof = key.sign(&KeyPossession { member }.get_signing_message(ledger_id));
         Self { public_key: key.get_public_key(), proof }
     }
 
-    /// Returns whether the proof is for `member`.
+    /// Signs the consent of `key` to become the governance key of `member`. The proof registers no
+    /// client key.
+    pub fn prove_governance_possession(key: &SecretKey, ledger_id: &Digest, member: &str) -> Self {
+        let proof = key.sign(&GovernanceKeyPossession { member }.get_signing_message(ledger_id));
+        Self { public_key: key.get_public_key(), proof }
+    }
+
+    /// Returns whether the proof is for the governance key of `member`.
+    pub fn verify_governance_possession(&self, ledger_id: &Digest, member: &str) -> bool {
+        let message = GovernanceKeyPossession { member }.get_signing_message(ledger_id);
+        self.public_key.verify(&message, &self.proof)
+    }
+
+    /// Returns whether the proof is for a client key of `member`.
     pub(super) fn verify_possession(&self, ledger_id: &Digest, member: &str) -> bool {
         let message = KeyPossession { member }.get_signing_message(ledger_id);
         self.public_key.verify(&message, &self.proof)

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{GovernanceAction, GovernanceEntry, GovernanceError, Proposal, Registry};
+use super::{GovernanceAction, GovernanceEntry, GovernanceError, Proposal, Registry, RuleVersion};
 use crate::committee::compute_quorum;
 use crate::limits::MAX_KEY_REPLACEMENT_COUNT;
 use crate::{
@@ -29,6 +29,11 @@ pub(super) struct ProofIndex {
     pub(super) removals: Vec<Authorization>,
     /// The keys that a quorum has approved for a member, counting withdrawn approvals.
     reservations: Arc<BTreeMap<PublicKey, String>>,
+    /// The members that a proof can show as removed during the current set, executed or not.
+    pub(super) provable_removals: BTreeSet<String>,
+    /// Like `reservations`, for approvals that are a quorum only after `provable_removals`.
+    /// [`RuleVersion::Second`] ignores them.
+    reduced_quorum_reservations: Arc<BTreeMap<PublicKey, String>>,
 }
 
 /// A governance entry that proposes or approves an action.
@@ -82,7 +87,7 @@ impl Registry {
     /// Refuses an entry that would make a proof too long, or give one key proofs for two members. A
     /// proof cannot show that no approval was withdrawn, so a key that a quorum has ever approved
     /// for a member is reserved.
-    pub fn check_provability(&self, request: &Request) -> Result<(), GovernanceError> {
+    pub(super) fn check_provability(&self, request: &Request, rules: RuleVersion) -> Result<(), GovernanceError> {
         let entry = GovernanceEntry::decode(request.get_payload());
         let signer = request.get_client();
         if let Ok(GovernanceEntry::Propose(GovernanceAction::ReplaceGovernanceKey {
@@ -100,8 +105,17 @@ impl Registry {
             }
             _ => None,
         };
+        if let Some(
+            GovernanceAction::AddValidator { member, keys, .. }
+            | GovernanceAction::RotateValidatorKey { member, keys },
+        ) = action
+            && rules == RuleVersion::Current
+            && self.proof_index.is_reserved_for_other(&keys.public_key, member, rules)
+        {
+            return Err(GovernanceError::InvalidKey);
+        }
         let is_taken = action.and_then(get_granted_key).is_some_and(|(key, member)| {
-            self.proof_index.reservations.get(&key).is_some_and(|holder| holder != member)
+            self.proof_index.is_reserved_for_other(&key, member, rules)
                 || (matches!(entry, Ok(GovernanceEntry::Approve(_)))
                     && self.keys.contains_key(&key))
         });
@@ -115,26 +129,50 @@ impl Registry {
         member: String,
         entry: Authorization,
     ) {
-        let quorum = self.get_approval_quorum();
+        let (quorum, proof_quorum) = (self.get_approval_quorum(), self.compute_min_proof_quorum());
         let is_open = |position| self.proposals.iter().any(|open| open.position == position);
         let index = &mut self.proof_index;
         let (opening, approvals) =
             index.proposals.entry(proposal.position).or_insert((entry, BTreeMap::new()));
         approvals.insert(member, entry);
+        let is_provable = approvals.len() >= proof_quorum;
+        if is_provable && let GovernanceAction::RemoveValidator { member } = &proposal.action {
+            index.provable_removals.insert(member.clone());
+        }
         if !is_open(proposal.position) {
             let entries =
                 approvals.values().chain([&*opening]).chain(&index.removals).copied().collect();
             index.record_action(&proposal.action, entries);
-        } else if approvals.len() >= quorum
+        } else if is_provable
             && let Some((key, member)) = get_granted_key(&proposal.action)
         {
-            Arc::make_mut(&mut index.reservations).insert(key, member.clone());
+            let reservations = match approvals.len() >= quorum {
+                true => &mut index.reservations,
+                false => &mut index.reduced_quorum_reservations,
+            };
+            Arc::make_mut(reservations).insert(key, member.clone());
         }
         index.proposals.retain(|&position, _| is_open(position));
+    }
+
+    /// Returns the fewest approvals that [`verify_member_proof`] accepts at the next position.
+    fn compute_min_proof_quorum(&self) -> usize {
+        let members = self.members.iter().filter(|member| {
+            member.index.is_some()
+                && !self.proof_index.provable_removals.contains(&member.validator.name)
+        });
+        compute_quorum(members.count().max(1))
     }
 }
 
 impl ProofIndex {
+    /// Returns whether `rules` reserve `key` for a member other than `member`.
+    fn is_reserved_for_other(&self, key: &PublicKey, member: &str, rules: RuleVersion) -> bool {
+        let reduced_quorum_holder =
+            self.reduced_quorum_reservations.get(key).filter(|_| rules == RuleVersion::Current);
+        self.reservations.get(key).into_iter().chain(reduced_quorum_holder).any(|it| it != member)
+    }
+
     /// Counts the replacements without a quorum that led to the governance key `key`.
     fn count_replacements(&self, key: PublicKey) -> usize {
         let get_previous = |key: &PublicKey| match self.keys.get(key)?[..] {

@@ -6,6 +6,7 @@ mod entry;
 mod member_proof;
 mod proposals;
 mod registry;
+mod rule_versions;
 mod rules;
 mod set_change;
 mod view;
@@ -17,6 +18,7 @@ pub use proposals::Proposal;
 pub use registry::{
     AuditorRecord, MemberId, MemberRecord, MemberStatus, Registry, Role, Suspension,
 };
+pub use rule_versions::RuleVersion;
 pub(crate) use rules::is_name_valid;
 pub use rules::{EntryLocation, GovernanceError};
 pub use set_change::{SetChange, SetChangeError, SetMember, ValidatorSetHistory};

@@ -277,6 +277,7 @@ impl Registry {
     pub fn start_next_set(&mut self) -> Vec<Option<ValidatorIndex>> {
         self.set_number += 1;
         self.proof_index.removals.clear();
+        self.proof_index.provable_removals.clear();
         let mut previous_indexes = Vec::new();
         for number in 0..self.members.len() {
             let member = &mut self.members[number];

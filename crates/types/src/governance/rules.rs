@@ -68,6 +68,10 @@ pub enum GovernanceError {
     InvalidKey,
     #[error("the proof of possession is not the key's signature for this member and ledger")]
     InvalidProof,
+    #[error(
+        "the proof of possession is not that of `kiravale prove-key --role governance` for this member and ledger"
+    )]
+    InvalidGovernanceProof,
     #[error("the member has registered {MAX_REGISTRATION_COUNT} keys")]
     RegistrationLimit,
     #[error(
@@ -104,7 +108,7 @@ impl Registry {
             GovernanceEntry::Propose(action) => {
                 let member = self.find_governing_member(&signer)?;
                 let name = member.validator.name.clone();
-                if !is_own_action(member, &action, location.timestamp) {
+                if !is_own_action(member, &action, location) {
                     let proposal = self.open_proposal(name.clone(), action, location)?;
                     self.index_approval(&proposal, name, authorization);
                     return Ok(());
@@ -142,7 +146,7 @@ impl Registry {
     }
 
     /// Returns the active member whose governance key is `key`.
-    fn find_governing_member(&self, key: &PublicKey) -> Result<&MemberRecord, GovernanceError> {
+    pub(super) fn find_governing_member(&self, key: &PublicKey) -> Result<&MemberRecord, GovernanceError> {
         let mut members = self.members.iter();
         members
             .find(|member| member.governance_key == *key && member.status == MemberStatus::Active)
@@ -187,7 +191,10 @@ impl Registry {
             }
             Action::ReplaceGovernanceKey { member, key } => {
                 self.find_active_member(member)?;
-                self.check_proven_key(member, key, location)
+                match key.verify_governance_possession(&location.ledger_id, member) {
+                    true => self.check_new_key(&key.public_key),
+                    false => self.check_proven_key(member, key, location),
+                }
             }
             Action::ChangeAddresses { member, addresses } => {
                 self.find_active_member(member)?;
@@ -392,13 +399,16 @@ pub(crate) fn is_name_valid(name: &str) -> bool {
 
 /// Returns whether `signer` may perform `action` without a quorum. Beyond its limits, the action
 /// becomes a proposal.
-fn is_own_action(signer: &MemberRecord, action: &GovernanceAction, now: Timestamp) -> bool {
+pub(super) fn is_own_action(signer: &MemberRecord, action: &GovernanceAction, location: &EntryLocation) -> bool {
     let is_within_limit = match action {
-        GovernanceAction::ReplaceGovernanceKey { .. } => {
+        // A thief can exhaust the registrations, which must not prevent the key's replacement.
+        // Stored history has replacements at the limit that became proposals, all with client proofs.
+        GovernanceAction::ReplaceGovernanceKey { member, key } => {
             signer.registration_count < MAX_REGISTRATION_COUNT
+                || key.verify_governance_possession(&location.ledger_id, member)
         }
         GovernanceAction::ChangeAddresses { .. } => {
-            let is_elapsed = |time| now.duration_since(time) >= ADDRESS_CHANGE_INTERVAL;
+            let is_elapsed = |time| location.timestamp.duration_since(time) >= ADDRESS_CHANGE_INTERVAL;
             signer.addresses_changed_at.is_none_or(is_elapsed)
         }
         _ => true,

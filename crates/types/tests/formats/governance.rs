@@ -1,5 +1,6 @@
 //! The rules of governance entries, and verification across validator-set changes.
 
+mod key_replacement;
 mod member_proof;
 
 use std::sync::Arc;
@@ -8,7 +9,7 @@ use kiravale_types::encoding::{format_json, parse_json};
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::governance::{
     DamageRecord, EntryLocation, GovernanceAction as Action, GovernanceEntry as Entry,
-    GovernanceError as Error, Proposal, ProvenKey, SetChangeError, ValidatorKeys,
+    GovernanceError as Error, Proposal, ProvenKey, RuleVersion, SetChangeError, ValidatorKeys,
 };
 use kiravale_types::{
     Addresses, CertificateError, CommitCertificate, Digest, EntryKind, Height, Position, Registry,
@@ -22,6 +23,7 @@ struct Ledger {
     consortium: TestConsortium,
     registry: Registry,
     location: EntryLocation,
+    rules: RuleVersion,
     /// Every entry, refused ones included, by position.
     entries: Vec<kiravale_types::Entry>,
 }
@@ -39,6 +41,7 @@ impl Ledger {
             registry: Registry::new(&consortium.genesis),
             consortium,
             location,
+            rules: RuleVersion::Current,
             entries: Vec::new(),
         }
     }
@@ -46,7 +49,7 @@ impl Ledger {
     fn apply_signed(&mut self, key: &SecretKey, entry: Entry) -> Result<(), Error> {
         let request = self.consortium.sign_governance_entry(key, 0, &entry);
         let before = self.registry.clone();
-        let result = self.registry.check_provability(&request);
+        let result = self.registry.check_versioned_rules(&request, &self.location, self.rules);
         let result = result.and_then(|()| self.registry.apply_entry(&request, &self.location));
         let EntryLocation { position, height, timestamp, .. } = self.location;
         self.entries.push(kiravale_types::Entry { position, height, timestamp, request });
@@ -74,6 +77,10 @@ impl Ledger {
 
     fn prove_key(&self, key: &SecretKey, member: usize) -> ProvenKey {
         ProvenKey::prove_possession(key, &self.location.ledger_id, &format_name(member))
+    }
+
+    fn prove_governance_key(&self, key: &SecretKey, member: usize) -> ProvenKey {
+        ProvenKey::prove_governance_possession(key, &self.location.ledger_id, &format_name(member))
     }
 
     fn submit_match(&mut self, key: &SecretKey, height: Height) -> Result<(), Error> {
@@ -158,7 +165,7 @@ fn replacing_a_governance_key_discards_its_approvals() {
     let (mut ledger, new_key) = (Ledger::new(4), derive_key(1));
     let id = ledger.propose_action(0, Action::SuspendValidator { member: format_name(2) }).unwrap();
     ledger.apply_entry(3, Entry::Approve(id)).unwrap();
-    let key = ledger.prove_key(&new_key, 3);
+    let key = ledger.prove_governance_key(&new_key, 3);
     ledger.pass_action(Action::ReplaceGovernanceKey { member: format_name(3), key }).unwrap();
     ledger.apply_entry(1, Entry::Approve(id)).unwrap();
     assert!(ledger.registry.get_suspended().is_empty());

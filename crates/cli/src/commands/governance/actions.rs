@@ -6,7 +6,7 @@ use anyhow::{Result, bail};
 use kiravale_types::governance::{GovernanceAction, ProvenKey, ValidatorKeys};
 use kiravale_types::key_file::read_key_file;
 use kiravale_types::text_file::parse_text_file;
-use kiravale_types::{Addresses, Digest, PublicKey, Signature, VrfPublicKey};
+use kiravale_types::{Addresses, Digest, PublicKey, SecretKey, Signature, VrfPublicKey};
 
 use crate::commands::read_public_key;
 use crate::descriptor::{Descriptor, MemberDescriptor};
@@ -86,11 +86,26 @@ pub struct Owner {
 pub struct NewKey {
     /// The new private key file or, with --proof, the public key in hexadecimal or as a file
     new_key: String,
-    /// What `kiravale prove-key` printed for the new key
+    /// What `kiravale prove-key` printed for the new key; for a governance key, with `--role governance`
     #[arg(long, value_name = "HEX")]
     proof: Option<Signature>,
     #[command(flatten)]
     owner: Owner,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum KeyRole {
+    Client,
+    Governance,
+}
+
+impl KeyRole {
+    pub fn prove_possession(self, key: &SecretKey, ledger_id: &Digest, member: &str) -> ProvenKey {
+        match self {
+            Self::Client => ProvenKey::prove_possession(key, ledger_id, member),
+            Self::Governance => ProvenKey::prove_governance_possession(key, ledger_id, member),
+        }
+    }
 }
 
 impl MemberAction {
@@ -101,11 +116,11 @@ impl MemberAction {
         get_signer: impl Fn() -> Result<String>,
     ) -> Result<GovernanceAction> {
         let get_name = |owner: Owner| owner.member.map_or_else(&get_signer, Ok);
-        let prove_key = |NewKey { new_key, proof, owner }| -> Result<_> {
+        let prove_key = |NewKey { new_key, proof, owner }, role: KeyRole| -> Result<_> {
             let member = get_name(owner)?;
             let key = match proof {
                 Some(proof) => ProvenKey { public_key: read_public_key(&new_key)?, proof },
-                None => ProvenKey::prove_possession(
+                None => role.prove_possession(
                     &read_key_file(new_key.as_ref())?,
                     ledger_id,
                     &member,
@@ -115,11 +130,11 @@ impl MemberAction {
         };
         Ok(match self {
             Self::RegisterClient(arguments) => {
-                let (member, key) = prove_key(arguments)?;
+                let (member, key) = prove_key(arguments, KeyRole::Client)?;
                 GovernanceAction::RegisterClient { member, key }
             }
             Self::ReplaceKey(arguments) => {
-                let (member, key) = prove_key(arguments)?;
+                let (member, key) = prove_key(arguments, KeyRole::Governance)?;
                 GovernanceAction::ReplaceGovernanceKey { member, key }
             }
             Self::RevokeClient { client_key, owner } => {

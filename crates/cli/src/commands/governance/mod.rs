@@ -10,13 +10,13 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use kiravale_client::{ClientConfig, Error};
 use kiravale_types::governance::{
-    GovernanceAction, GovernanceEntry, Proposal, ProvenKey, RegistryView,
+    GovernanceAction, GovernanceEntry, Proposal, RegistryView,
 };
 use kiravale_types::key_file::read_key_file;
 use kiravale_types::{Digest, Position, Request};
 use serde_json::json;
 
-use self::actions::{MemberAction, QuorumAction};
+use self::actions::{KeyRole, MemberAction, QuorumAction};
 pub(super) use self::listing::describe_governance;
 use super::GenesisArgument;
 use super::connection::{Connection, ConnectionArguments};
@@ -86,6 +86,9 @@ pub struct ProofArguments {
     /// The member that will register it
     #[arg(long, value_name = "NAME")]
     member: String,
+    /// What the key will be: `client` for register-client, or `governance` for replace-key
+    #[arg(long, value_enum, default_value = "client")]
+    role: KeyRole,
     #[command(flatten)]
     genesis: GenesisArgument,
 }
@@ -176,7 +179,7 @@ pub async fn run_governance(mut arguments: Arguments) -> Result<()> {
 pub fn print_key_proof(arguments: &ProofArguments) -> Result<()> {
     let ledger_id = arguments.genesis.read_genesis()?.compute_ledger_id();
     let key = read_key_file(&arguments.key_file)?;
-    print_json(&json!(ProvenKey::prove_possession(&key, &ledger_id, &arguments.member)))
+    print_json(&json!(arguments.role.prove_possession(&key, &ledger_id, &arguments.member)))
 }
 
 /// It retries, because validators do not answer for a moment at a change of the validator set.

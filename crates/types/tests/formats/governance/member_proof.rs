@@ -39,6 +39,16 @@ impl Ledger {
         }
     }
 
+    /// The first `approval_count` members sign `action`, at most two of them at one time.
+    fn approve_and_withdraw(&mut self, action: Action, approval_count: usize) {
+        let id = self.propose_action(0, action).unwrap();
+        for member in 1..approval_count {
+            self.apply_entry(member, Entry::Approve(id)).unwrap();
+            self.apply_entry(member, Entry::Withdraw(id)).unwrap();
+        }
+        self.apply_entry(0, Entry::Withdraw(id)).unwrap();
+    }
+
     fn build_registration(&self, key: &SecretKey, member: usize) -> Action {
         Action::RegisterClient { member: format_name(member), key: self.prove_key(key, member) }
     }
@@ -50,7 +60,7 @@ fn a_proof_follows_replaced_governance_keys_and_outlives_the_revocation() {
     let [first, second, client] = [1, 2, 3].map(derive_key);
     let [by_quorum, by_member] = [&first, &second].map(|key| Action::ReplaceGovernanceKey {
         member: format_name(3),
-        key: ledger.prove_key(key, 3),
+        key: ledger.prove_governance_key(key, 3),
     });
     ledger.pass_action(by_quorum).unwrap();
     ledger.apply_signed(&first, Entry::Propose(by_member)).unwrap();
@@ -99,6 +109,40 @@ fn a_quorum_that_counts_a_withdrawn_approval_reserves_the_key() {
     ledger.propose_action(3, ledger.build_registration(&client, 3)).unwrap();
 }
 
+/// Each removal is signed by the quorum that the removals before it leave, and none is executed.
+#[test]
+fn a_quorum_that_withdrawn_removals_reduce_reserves_the_key() {
+    let cases = [(5, &[4][..], 3), (7, &[5, 5], 4), (6, &[5, 4], 3)];
+    for ((member_count, removal_approval_counts, approval_count), rules) in
+        cases.into_iter().flat_map(|it| [(it, RuleVersion::Second), (it, RuleVersion::Current)])
+    {
+        let (mut ledger, client) = (Ledger::new(member_count), derive_key(1));
+        ledger.rules = RuleVersion::Second;
+        for (member, &count) in removal_approval_counts.iter().enumerate() {
+            let removal = Action::RemoveValidator { member: format_name(member) };
+            ledger.approve_and_withdraw(removal, count);
+        }
+        let unreserved = derive_key(2);
+        ledger.approve_and_withdraw(ledger.build_registration(&unreserved, 3), approval_count - 1);
+        ledger.approve_and_withdraw(ledger.build_registration(&client, 3), approval_count);
+        let entries = ledger.entries.iter().filter(|entry| {
+            !matches!(Entry::decode(entry.request.get_payload()), Ok(Entry::Withdraw(_)))
+        });
+        let positions: Vec<_> = entries.map(|entry| entry.position).collect();
+        assert_eq!(ledger.verify_positions(&client, positions.clone()), Some(format_name(3)));
+        assert_eq!(ledger.verify_positions(&unreserved, positions), None);
+
+        ledger.rules = rules;
+        ledger.propose_action(2, ledger.build_registration(&unreserved, 2)).unwrap();
+        let keys = ValidatorKeys::derive(&client);
+        let rotation = Action::RotateValidatorKey { member: format_name(2), keys };
+        for action in [rotation, ledger.build_registration(&client, 2)] {
+            let expected = (rules == RuleVersion::Current).then_some(Error::InvalidKey);
+            assert_eq!(ledger.propose_action(2, action).err(), expected, "{member_count} members");
+        }
+    }
+}
+
 #[test]
 fn a_proof_holds_the_removal_that_lowered_its_quorum() {
     let (mut ledger, client) = (Ledger::new(5), derive_key(1));
@@ -111,7 +155,7 @@ fn a_proof_holds_the_removal_that_lowered_its_quorum() {
 fn a_member_cannot_lengthen_its_proofs_without_bound() {
     let mut ledger = Ledger::new(4);
     for seed in 1..=101 {
-        let key = ledger.prove_key(&derive_key(seed), 3);
+        let key = ledger.prove_governance_key(&derive_key(seed), 3);
         let action = Action::ReplaceGovernanceKey { member: format_name(3), key };
         let result = ledger.propose_action(3, action.clone());
         assert_eq!(result.err(), (seed > 100).then_some(Error::ReplacementLimit));
