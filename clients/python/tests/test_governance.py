@@ -87,3 +87,10 @@ def test_an_outside_key_submits_from_its_registration_until_its_revocation(
         devnet.run_governance(0, "revoke-client", signer.public_key.hex())
         with pytest.raises(UnauthorizedError):
             client.submit(build_record(), TIMEOUT_S)
+
+
+def test_a_governance_proof_equals_that_of_the_command(devnet: Devnet) -> None:
+    ledger_id = devnet.read_consortium().ledger_id
+    proof = asyncio.run(devnet.read_signer().prove_possession(ledger_id, "Bank 1", "governance"))
+    options = ["--member", "Bank 1", "--role", "governance"]
+    assert proof.hex() in devnet.run_command("prove-key", devnet.get_key_path(), *options)

@@ -1,24 +1,27 @@
 //! Governance entries, the registry, and the download of validator-set changes.
 
-use std::time::Duration;
+mod submission;
 
 use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use kiravale_proto::v1::{self, governance_client::GovernanceClient};
 use kiravale_types::encoding::decode;
-use kiravale_types::governance::{GovernanceEntry, RegistryView};
-use kiravale_types::{CommitCertificate, EntryKind, Request};
-use tokio::time::sleep;
+use kiravale_types::governance::{GovernanceAction, GovernanceEntry, RegistryView};
+use kiravale_types::{CommitCertificate, Digest, EntryKind, Request};
 
+use self::submission::GovernanceSubmission;
 use crate::connection::{Channel, get_origin};
-use crate::{Client, Error, Record, RejectionReason, RequestOutcome, ValidatorClient};
+use crate::{Client, Error, Record, ValidatorClient};
 
-const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// The client keys of a genesis file, or one block of a catch-up response, fit into this.
 const MAX_RESPONSE_BYTES: usize = 16 << 20;
 
 impl Client {
     /// Signs and submits `entry`, and retries until it is certified, f + 1 validators reject it, or
-    /// it expires. A faulty validator can replay a rejected entry until `request_lifetime` ends.
+    /// it is proven expired (R3). A validator that keeps a rejected entry can record it until
+    /// `request_lifetime` ends, if it becomes valid. After [`Error::Unauthenticated`] the outcome is
+    /// unknown, because the entry itself may have revoked this client's key.
     pub async fn submit_governance(
         &self,
         entry: &GovernanceEntry,
@@ -37,48 +40,56 @@ impl Client {
         &self,
         request: &Request,
     ) -> Result<CommitCertificate, Error> {
-        let submit = |client: ValidatorClient| async move {
-            match client.submit_signed(request).await {
-                Err(Error::Rejected { reason: RejectionReason::Expired, .. }) => {
-                    Ok(Err(Error::new_expired(request.get_expires_at(), request.get_expires_at())))
-                }
-                Err(Error::Rejected { message, .. }) => Ok(Err(Error::GovernanceRejected(message))),
-                result => result.map(Ok),
-            }
-        };
-        let mut was_refused = false;
-        loop {
-            match self.get_reader().read_until_proven(submit, Result::is_ok).await {
-                Ok(Ok(certificate)) => return Ok(certificate),
-                // An earlier copy may have revoked its own signer, whose requests are then rejected.
-                Ok(Err(error)) => {
-                    let outcome = self.get_outcome(request.get_key()).await.ok();
-                    return outcome
-                        .and_then(RequestOutcome::into_certificate)
-                        .filter(|it| it.entry.request.has_same_content(request))
-                        .ok_or(error);
-                }
-                // A key that was just registered may not have reached the first validator.
-                Err(error @ Error::Unauthenticated { .. }) if was_refused => return Err(error),
-                Err(error) => was_refused = matches!(error, Error::Unauthenticated { .. }),
-            }
-            sleep(RETRY_DELAY).await;
-        }
+        GovernanceSubmission::new(self.get_reader(), request).wait_for_outcome().await
     }
 
-    /// Returns one validator's registry, with the client keys of the member `clients_of`. It
-    /// reflects every entry that was certified before the call, unless that validator lies.
+    /// Returns the registry that f + 1 validators report, with the client keys of the member
+    /// `clients_of`. It reflects every entry that was certified before the call. It can fail with
+    /// [`Error::Unavailable`] while the registry changes.
     pub async fn get_registry(&self, clients_of: Option<&str>) -> Result<RegistryView, Error> {
         let entry_count = self.get_latest_head().await?.map_or(0, |head| head.header.entry_count);
+        let read = || self.find_agreed_registry(clients_of, entry_count);
+        self.get_reader().read_within_one_set(read).await
+    }
+
+    /// Returns the action of the open proposal `id`, or `None` if f + 1 validators lack it at the
+    /// latest head. The id covers the action, so one validator's answer proves it.
+    pub async fn find_proposed_action(
+        &self,
+        id: Digest,
+    ) -> Result<Option<GovernanceAction>, Error> {
+        let entry_count = self.get_latest_head().await?.map_or(0, |head| head.header.entry_count);
         let read = |client: ValidatorClient| async move {
-            let view = client.get_registry(clients_of).await?;
-            if view.entry_count < entry_count {
-                let cause = format!("its registry reflects fewer than {entry_count} entries");
-                return Err(Error::new_unavailable(client.get_validator(), cause));
-            }
-            Ok(view)
+            let proposals = client.get_current_registry(None, entry_count).await?.proposals;
+            Ok(proposals.into_iter().find(|it| it.get_id() == id).map(|it| it.action))
         };
-        self.get_reader().read_any(read).await
+        self.get_reader().read_until_proven(read, Option::is_some).await
+    }
+
+    /// It asks all validators at once, so that f + 1 answer between two changes of the registry.
+    async fn find_agreed_registry(
+        &self,
+        clients_of: Option<&str>,
+        entry_count: u64,
+    ) -> Result<RegistryView, Error> {
+        let committee = self.get_consortium().get_committee();
+        let read_view = |validator| async move {
+            self.select_validator(validator).get_current_registry(clients_of, entry_count).await
+        };
+        let mut calls: FuturesUnordered<_> = committee.iter_validators().map(read_view).collect();
+        let mut views = Vec::new();
+        while let Some(result) = calls.next().await {
+            let Ok(view) = result else { continue };
+            if views.iter().filter(|other| **other == view).count() == committee.get_fault_limit() {
+                return Ok(view);
+            }
+            views.push(view);
+        }
+        let validator = self.get_reader().preferred.lock().get_validator();
+        Err(Error::new_unavailable(
+            validator,
+            "fewer than f + 1 validators report the same registry",
+        ))
     }
 }
 
@@ -90,6 +101,21 @@ impl ValidatorClient {
         let response = self.call_channel(call).await?;
         decode(&response.view)
             .map_err(|cause| Error::new_invalid_response(self.get_validator(), cause))
+    }
+
+    /// Fails unless the registry reflects `entry_count` entries or more. The result has exactly that
+    /// count, so that equal registries at different heads compare equal.
+    async fn get_current_registry(
+        &self,
+        clients_of: Option<&str>,
+        entry_count: u64,
+    ) -> Result<RegistryView, Error> {
+        let view = self.get_registry(clients_of).await?;
+        if view.entry_count < entry_count {
+            let cause = format!("its registry reflects fewer than {entry_count} entries");
+            return Err(Error::new_unavailable(self.get_validator(), cause));
+        }
+        Ok(RegistryView { entry_count, ..view })
     }
 
     /// Downloads, verifies and adopts the validator-set changes that this validator knows. They prove

@@ -1,6 +1,7 @@
 """Tagged hashes, and Ed25519 verification by the rules of ZIP-215."""
 
 from hashlib import sha256, sha512
+from typing import Literal
 
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
@@ -18,14 +19,22 @@ _SQUARE_ROOT_OF_MINUS_ONE = pow(2, (FIELD_ORDER - 1) // 4, FIELD_ORDER)
 _IDENTITY = (0, 1, 1, 0)
 BASE_POINT_ENCODING = b"\x58" + b"\x66" * 31
 
+KeyRole = Literal["client", "governance"]
+_KEY_CONSENT_TAGS = {
+    "client": "kiravale/key-possession/v1",
+    "governance": "kiravale/governance-key-possession/v1",
+}
+
 
 def compute_hash(tag: str, data: bytes) -> bytes:
     return sha256(tag.encode() + b"\0" + data).digest()
 
 
-def build_key_consent(ledger_id: bytes, member: str) -> bytes:
-    """Returns what a key signs to consent to its registration by `member`."""
-    return build_statement("kiravale/key-possession/v1", ledger_id, encode_binary(member))
+def build_key_consent(ledger_id: bytes, member: str, role: KeyRole = "client") -> bytes:
+    """Returns what a key signs to consent to its registration by `member` in `role`."""
+    if role not in _KEY_CONSENT_TAGS:
+        raise ValueError(f"role is {role!r}, expected one of {list(_KEY_CONSENT_TAGS)}")
+    return build_statement(_KEY_CONSENT_TAGS[role], ledger_id, encode_binary(member))
 
 
 def build_statement(tag: str, ledger_id: bytes, body: bytes) -> bytes:

@@ -8,7 +8,7 @@ from cryptography.exceptions import UnsupportedAlgorithm
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.serialization import load_pem_private_key
 
-from kiravale.crypto import build_key_consent, is_valid_signature
+from kiravale.crypto import KeyRole, build_key_consent, is_valid_signature
 from kiravale.encoding import FilePath, read_text_file
 from kiravale.errors import FormatError, SignerError
 
@@ -42,9 +42,11 @@ class Signer:
             raise FormatError(f'key file "{path}" holds a {type(key).__name__}, expected Ed25519')
         return cls(key.public_key().public_bytes_raw(), key.sign)
 
-    async def prove_possession(self, ledger_id: bytes, member: str) -> bytes:
+    async def prove_possession(
+        self, ledger_id: bytes, member: str, role: KeyRole = "client"
+    ) -> bytes:
         """Returns the key's consent to its registration by `member`, as `kiravale prove-key`."""
-        return await self.sign_message(build_key_consent(ledger_id, member))
+        return await self.sign_message(build_key_consent(ledger_id, member, role))
 
     async def sign_message(self, message: bytes) -> bytes:
         """Verifies the first signature, which detects a callback for another key or algorithm."""

@@ -94,6 +94,33 @@ fn uncommitted_entries_and_after_count_for_every_key_of_the_member_only() {
 }
 
 #[test]
+fn a_voted_block_of_protocol_2_is_rebuilt_with_its_governance_rules() {
+    let (key, ledger_id) = (SecretKey::from_seed([9; 32]), CONSORTIUM.committee.get_ledger_id());
+    let [with_client_proof, with_governance_proof] = [
+        (8, ProvenKey::prove_possession(&key, ledger_id, "member-1")),
+        (9, ProvenKey::prove_governance_possession(&key, ledger_id, "member-1")),
+    ]
+    .map(|(number, key)| {
+        sign_action(
+            number,
+            GovernanceAction::ReplaceGovernanceKey { member: "member-1".into(), key },
+        )
+    });
+    let entries = [sign_registration(1), sign_record(0, 1), with_client_proof];
+    let skipped = [sign_with_new_key(1, 1, None), with_governance_proof];
+    let mut test = TestLedger::new(0);
+    let draft = build_draft(&test.ledger.get_chain_state(), &[&entries[..], &skipped].concat());
+    let current = test.ledger.build(&draft).unwrap().unwrap().header;
+
+    let mut tree = Frontier::default();
+    tree.append_leaves(Entry::hash_leaves(current.height, current.timestamp, &entries));
+    let voted = Header { tree_root: tree.compute_root(), ..current };
+    assert_ne!(voted, current);
+    let draft = BlockDraft { voted_hash: Some(voted.compute_hash()), ..draft };
+    assert_eq!(test.ledger.build(&draft).unwrap().unwrap().header, voted);
+}
+
+#[test]
 fn a_voted_block_with_one_id_under_many_keys_is_rebuilt_and_answers_each_key() {
     let mut requests: Vec<_> = (1..=31).map(sign_registration).collect();
     requests.extend((0..3).map(|client| sign_record(client, 1)));

@@ -18,7 +18,8 @@ pub(super) const MAX_CHANGE_COUNT: usize = 16;
 const REGISTRY_COST_BYTES: u64 = 1 << 20;
 const CHANGE_COST_BYTES: u64 = 64 << 10;
 const PROOF_ENTRY_COST_BYTES: u64 = 8 << 10;
-/// A governance key can revoke itself, and must still receive that entry's certificate.
+/// A governance or client key can submit its own revocation, and must still receive that entry's
+/// certificate. Reads end at once, by [`Authority::check_access`].
 const GOVERNANCE_GRACE_PERIOD: Duration = Duration::from_secs(1);
 
 /// What the ledger says about keys, as of its head.
@@ -75,7 +76,8 @@ impl Authority {
         while changes.changed().await.is_ok() {
             let mut revoked = list_callers();
             revoked.retain(|caller| self.get_role(&caller.key).is_none());
-            if revoked.iter().any(|caller| !matches!(caller.role, Role::Governance { .. })) {
+            let has_grace = |role| matches!(role, Role::Governance { .. } | Role::Client { .. });
+            if revoked.iter().any(|caller| !has_grace(caller.role)) {
                 return;
             }
             if !revoked.is_empty() {

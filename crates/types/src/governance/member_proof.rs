@@ -87,7 +87,11 @@ impl Registry {
     /// Refuses an entry that would make a proof too long, or give one key proofs for two members. A
     /// proof cannot show that no approval was withdrawn, so a key that a quorum has ever approved
     /// for a member is reserved.
-    pub(super) fn check_provability(&self, request: &Request, rules: RuleVersion) -> Result<(), GovernanceError> {
+    pub(super) fn check_provability(
+        &self,
+        request: &Request,
+        rules: RuleVersion,
+    ) -> Result<(), GovernanceError> {
         let entry = GovernanceEntry::decode(request.get_payload());
         let signer = request.get_client();
         if let Ok(GovernanceEntry::Propose(GovernanceAction::ReplaceGovernanceKey {
@@ -143,9 +147,7 @@ impl Registry {
             let entries =
                 approvals.values().chain([&*opening]).chain(&index.removals).copied().collect();
             index.record_action(&proposal.action, entries);
-        } else if is_provable
-            && let Some((key, member)) = get_granted_key(&proposal.action)
-        {
+        } else if is_provable && let Some((key, member)) = get_granted_key(&proposal.action) {
             let reservations = match approvals.len() >= quorum {
                 true => &mut index.reservations,
                 false => &mut index.reduced_quorum_reservations,

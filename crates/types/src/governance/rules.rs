@@ -146,7 +146,10 @@ impl Registry {
     }
 
     /// Returns the active member whose governance key is `key`.
-    pub(super) fn find_governing_member(&self, key: &PublicKey) -> Result<&MemberRecord, GovernanceError> {
+    pub(super) fn find_governing_member(
+        &self,
+        key: &PublicKey,
+    ) -> Result<&MemberRecord, GovernanceError> {
         let mut members = self.members.iter();
         members
             .find(|member| member.governance_key == *key && member.status == MemberStatus::Active)
@@ -399,7 +402,11 @@ pub(crate) fn is_name_valid(name: &str) -> bool {
 
 /// Returns whether `signer` may perform `action` without a quorum. Beyond its limits, the action
 /// becomes a proposal.
-pub(super) fn is_own_action(signer: &MemberRecord, action: &GovernanceAction, location: &EntryLocation) -> bool {
+pub(super) fn is_own_action(
+    signer: &MemberRecord,
+    action: &GovernanceAction,
+    location: &EntryLocation,
+) -> bool {
     let is_within_limit = match action {
         // A thief can exhaust the registrations, which must not prevent the key's replacement.
         // Stored history has replacements at the limit that became proposals, all with client proofs.
@@ -408,7 +415,8 @@ pub(super) fn is_own_action(signer: &MemberRecord, action: &GovernanceAction, lo
                 || key.verify_governance_possession(&location.ledger_id, member)
         }
         GovernanceAction::ChangeAddresses { .. } => {
-            let is_elapsed = |time| location.timestamp.duration_since(time) >= ADDRESS_CHANGE_INTERVAL;
+            let is_elapsed =
+                |time| location.timestamp.duration_since(time) >= ADDRESS_CHANGE_INTERVAL;
             signer.addresses_changed_at.is_none_or(is_elapsed)
         }
         _ => true,

@@ -120,11 +120,9 @@ impl MemberAction {
             let member = get_name(owner)?;
             let key = match proof {
                 Some(proof) => ProvenKey { public_key: read_public_key(&new_key)?, proof },
-                None => role.prove_possession(
-                    &read_key_file(new_key.as_ref())?,
-                    ledger_id,
-                    &member,
-                ),
+                None => {
+                    role.prove_possession(&read_key_file(new_key.as_ref())?, ledger_id, &member)
+                }
             };
             Ok((member, key))
         };

@@ -3,17 +3,16 @@
 mod actions;
 mod listing;
 mod offline;
+mod submission;
 
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
-use kiravale_client::{ClientConfig, Error};
-use kiravale_types::governance::{
-    GovernanceAction, GovernanceEntry, Proposal, RegistryView,
-};
+use anyhow::{Context, Result, bail, ensure};
+use kiravale_client::{ClientConfig, Consortium, Error};
+use kiravale_types::governance::GovernanceEntry;
 use kiravale_types::key_file::read_key_file;
-use kiravale_types::{Digest, Position, Request};
+use kiravale_types::{Digest, PublicKey, Role};
 use serde_json::json;
 
 use self::actions::{KeyRole, MemberAction, QuorumAction};
@@ -93,17 +92,6 @@ pub struct ProofArguments {
     genesis: GenesisArgument,
 }
 
-/// A recorded governance entry.
-#[derive(serde::Serialize)]
-struct Outcome {
-    position: Position,
-    /// `None` if an approval is submitted again after its proposal has closed.
-    #[serde(flatten)]
-    action: Option<GovernanceAction>,
-    /// The id of the proposal, unless the member acted alone.
-    proposal: Option<Digest>,
-}
-
 impl SigningCommand {
     fn build_entry(
         self,
@@ -129,44 +117,35 @@ pub async fn run_governance(mut arguments: Arguments) -> Result<()> {
     let request_lifetime = arguments.connection.credentials.extend_lifetime(ENTRY_LIFETIME);
     let config = ClientConfig { request_lifetime, ..connection.config.clone() };
     connection.client = connection.create_client(config)?;
-    let clients_of = match &arguments.command {
-        Command::List { clients } => clients.as_deref(),
-        _ => None,
-    };
-    let view = connection.wait_for_response(fetch_registry(&connection, clients_of)).await??;
-    let ledger_id = connection.get_consortium().get_ledger_id();
-    let request = match arguments.command {
-        Command::List { clients: Some(name) }
-            if view.members.iter().all(|member| member.validator.name != name) =>
-        {
-            bail!("no member has the name {name:?}")
+    let (client, ledger_id) = (&connection.client, connection.get_consortium().get_ledger_id());
+    let outcome = match arguments.command {
+        Command::List { clients } => {
+            return list_registry(&connection, clients.as_deref(), arguments.json).await;
         }
-        Command::List { .. } if arguments.json => return listing::print_registry_json(&view),
-        Command::List { .. } => {
-            return listing::print_registry(&view, &connection.get_consortium().get_committee());
+        Command::Submit { file } => {
+            let request = offline::read_signed_entry(&file, ledger_id)?;
+            let entry = GovernanceEntry::decode(request.get_payload())?;
+            let action = submission::find_action(&connection, &entry).await?;
+            submission::submit_entry(&connection, &request, action).await?
         }
-        Command::Submit { file } => offline::read_signed_entry(&file, ledger_id)?,
         Command::Sign(command) => {
-            let entry = command.build_entry(ledger_id, || {
-                let signer =
-                    view.members.iter().find(|it| it.governance_key == connection.public_key);
-                Ok(signer
-                    .context("--key is not the governance key of a member")?
-                    .validator
-                    .name
-                    .clone())
-            })?;
+            check_governance_key(connection.get_consortium(), &connection.public_key)?;
+            let signer =
+                retry_read(&connection, || client.find_member(connection.public_key)).await?;
+            let signer = signer.context("--key is not the governance key of a member")?;
+            let entry = command.build_entry(ledger_id, || Ok(signer.clone()))?;
+            let action = submission::find_action(&connection, &entry).await?;
             if let GovernanceEntry::Approve(id) | GovernanceEntry::Withdraw(id) = entry
-                && find_action(&view, id).is_none()
+                && action.is_none()
             {
                 bail!(
                     "no open proposal has the id {id}; it was executed or withdrawn, or has expired"
                 );
             }
-            connection.client.sign_governance(&entry).await?
+            let request = client.sign_governance(&entry).await?;
+            submission::submit_entry(&connection, &request, action).await?
         }
     };
-    let outcome = submit_entry(&connection, &view, &request).await?;
     if arguments.json {
         return print_json(&outcome);
     }
@@ -182,50 +161,46 @@ pub fn print_key_proof(arguments: &ProofArguments) -> Result<()> {
     print_json(&json!(arguments.role.prove_possession(&key, &ledger_id, &arguments.member)))
 }
 
-/// It retries, because validators do not answer for a moment at a change of the validator set.
-async fn fetch_registry(connection: &Connection, clients_of: Option<&str>) -> Result<RegistryView> {
-    loop {
-        match connection.client.get_registry(clients_of).await {
-            Err(Error::Unavailable { .. }) => tokio::time::sleep(RETRY_DELAY).await,
-            result => return Ok(result?),
-        }
+async fn list_registry(
+    connection: &Connection,
+    clients_of: Option<&str>,
+    is_json: bool,
+) -> Result<()> {
+    let view = retry_read(connection, || connection.client.get_registry(clients_of)).await?;
+    if let Some(name) = clients_of {
+        let is_member = view.members.iter().any(|member| member.validator.name == name);
+        ensure!(is_member, "no member has the name {name:?}");
+    }
+    match is_json {
+        true => listing::print_registry_json(&view),
+        false => listing::print_registry(&view, &connection.get_consortium().get_committee()),
     }
 }
 
-fn find_action(view: &RegistryView, id: Digest) -> Option<GovernanceAction> {
-    Some(view.proposals.iter().find(|proposal| proposal.get_id() == id)?.action.clone())
+/// Fails if the genesis file gives `key` another role.
+fn check_governance_key(consortium: &Consortium, key: &PublicKey) -> Result<()> {
+    let role = consortium.get_committee().get_genesis_registry().get_role(key);
+    ensure!(matches!(role, None | Some(Role::Governance { .. })), "--key is not a governance key");
+    Ok(())
 }
 
-/// `view` is the registry before the submission.
-async fn submit_entry(
+/// Repeats `read` until the timeout, because validators do not answer for a moment at a change of
+/// the validator set, and the error of a failed read may be a faulty validator's.
+async fn retry_read<T, F: Future<Output = Result<T, Error>>>(
     connection: &Connection,
-    view: &RegistryView,
-    request: &Request,
-) -> Result<Outcome> {
-    let client = &connection.client;
-    // The entry may revoke the key that makes these calls.
-    let signer = connection.wait_for_response(client.find_member(request.get_client())).await??;
-    let outcome = connection.wait_for_response(client.submit_signed_governance(request)).await;
-    let hint = "the outcome is unknown; `kiravale governance list` shows the registry";
-    let position = outcome.context(hint)??.entry.position;
-    let (action, proposal) = match GovernanceEntry::decode(request.get_payload())? {
-        GovernanceEntry::Propose(action) => {
-            let id = Proposal::compute_id(position, &action);
-            let is_own = signer.is_some() && action.get_self_governing_member() == signer.as_ref();
-            let is_proposal = if is_own
-                && matches!(action, GovernanceAction::ChangeAddresses { .. })
-            {
-                let view = connection.wait_for_response(fetch_registry(connection, None)).await??;
-                find_action(&view, id).is_some()
-            } else {
-                !is_own
-            };
-            (Some(action), is_proposal.then_some(id))
+    read: impl Fn() -> F,
+) -> Result<T> {
+    let attempts = async {
+        loop {
+            match read().await {
+                Err(
+                    Error::Unavailable { .. }
+                    | Error::InvalidResponse { .. }
+                    | Error::FalseResponse { .. },
+                ) => tokio::time::sleep(RETRY_DELAY).await,
+                result => return result,
+            }
         }
-        GovernanceEntry::Approve(id) | GovernanceEntry::Withdraw(id) => {
-            (find_action(view, id), Some(id))
-        }
-        GovernanceEntry::Match { .. } | GovernanceEntry::Damage { .. } => (None, None),
     };
-    Ok(Outcome { position, action, proposal })
+    Ok(connection.wait_for_response(attempts).await??)
 }

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use kiravale_types::encoding::{format_json, parse_json};
 use kiravale_types::governance::GovernanceEntry;
 use kiravale_types::text_file::parse_text_file;
-use kiravale_types::{Digest, EntryKind, Request, RequestContent, RequestId, Role, Timestamp};
+use kiravale_types::{Digest, EntryKind, Request, RequestContent, RequestId, Timestamp};
 
 use super::{Arguments, Command, listing};
 use crate::output::{OutputFile, print_json, print_line};
@@ -16,8 +16,7 @@ use crate::record::format_timestamp;
 pub(super) fn write_signed_entry(arguments: Arguments, path: &Path) -> Result<()> {
     let (consortium, key) = arguments.connection.credentials.read_credentials()?;
     let (ledger_id, public_key) = (consortium.get_ledger_id(), key.get_public_key());
-    let role = consortium.get_committee().get_genesis_registry().get_role(&public_key);
-    ensure!(matches!(role, None | Some(Role::Governance { .. })), "--key is not a governance key");
+    super::check_governance_key(&consortium, &public_key)?;
     let entry = match arguments.command {
         Command::List { .. } | Command::Submit { .. } => {
             bail!("--signed-output needs a subcommand that signs an entry")

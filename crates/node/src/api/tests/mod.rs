@@ -8,6 +8,7 @@ mod drain;
 mod evidence;
 mod failover;
 mod flow_control;
+mod governance;
 mod http;
 mod limits;
 mod lying_server;

@@ -1,0 +1,96 @@
+"""What `kiravale governance` signs and reports, despite a thief, a faulty validator or a loss."""
+
+import json
+from typing import Any
+
+from system_tests.faulty_api import edit_responses
+from system_tests.support import Devnet
+
+
+def generate_key(devnet: Devnet, path: str) -> str:
+    return str(devnet.run_json_command("keygen", path)["public_key"])
+
+
+def read_members(devnet: Devnet) -> Any:
+    return devnet.run_json_command("governance", "list")["members"]
+
+
+def build_command(devnet: Devnet, member: int, *arguments: str) -> list[str]:
+    return ["governance", "--key", devnet.get_governance_key(member), *arguments]
+
+
+def test_a_quorum_replaces_a_key_whose_thief_copies_the_proof(new_devnet: Devnet) -> None:
+    devnet = new_devnet
+    public_key, member = generate_key(devnet, "new.key"), read_members(devnet)[3]["name"]
+
+    def build_arguments(*options: str) -> list[str]:
+        arguments = ["prove-key", "new.key", "--member", member, *options]
+        proof = json.loads(devnet.run_command("kiravale", *arguments))["proof"]
+        return [public_key, "--proof", proof, "--member", member]
+
+    error = devnet.run_failing_command(*build_command(devnet, 0, "replace-key", *build_arguments()))
+    assert "--role governance" in error
+    arguments = build_arguments("--role", "governance")
+    outcome = devnet.run_json_command(*build_command(devnet, 0, "replace-key", *arguments))
+    error = devnet.run_failing_command(*build_command(devnet, 3, "register-client", *arguments))
+    assert "proof of possession" in error
+    for approver in [1, 2]:
+        devnet.run_json_command(*build_command(devnet, approver, "approve", outcome["proposal"]))
+    assert read_members(devnet)[3]["governance_key"] == public_key
+
+
+def test_a_false_registry_changes_neither_a_signature_nor_the_list(devnet: Devnet) -> None:
+    members = read_members(devnet)
+    own_key, other_key = (bytes.fromhex(members[index]["governance_key"]) for index in [0, 3])
+
+    def swap_keys(_: bytes, data: bytes) -> bytes:
+        if own_key not in data or other_key not in data:
+            return data
+        return other_key.join(part.replace(other_key, own_key) for part in data.split(own_key))
+
+    generate_key(devnet, "system.key")
+    with edit_responses(devnet, [0], swap_keys) as genesis:
+        command = build_command(devnet, 0, genesis)
+        outcome = devnet.run_json_command(*command, "register-client", "system.key")
+        assert (outcome["member"], outcome["proposal"]) == (members[0]["name"], None)
+        assert devnet.run_json_command(*command, "list")["members"] == members
+
+
+def test_a_key_replacement_whose_reply_is_lost_has_an_unknown_outcome(devnet: Devnet) -> None:
+    public_key = generate_key(devnet, "replacement.key")
+    set_hash = devnet.submit_record("LC-1", "x")["head"]["header"]["validator_set_hash"]
+
+    def drop_certificate(request_bytes: bytes, data: bytes) -> bytes:
+        is_submitted = bytes.fromhex(public_key) in request_bytes
+        return b"" if is_submitted and bytes.fromhex(set_hash) in data else data
+
+    with edit_responses(devnet, [0, 1, 2, 3], drop_certificate) as genesis:
+        command = build_command(devnet, 2, genesis, "replace-key", "replacement.key")
+        assert "the outcome is unknown" in devnet.run_failing_command(*command)
+    assert read_members(devnet)[2]["governance_key"] == public_key
+
+
+def test_a_client_key_submits_its_own_revocation(devnet: Devnet) -> None:
+    key_path = str(devnet.path / "keys/client-1.key")
+    arguments = ["revoke-client", key_path, "--signed-output", "revocation.json"]
+    devnet.run_json_command(*build_command(devnet, 1, *arguments))
+    outcome = devnet.run_json_command("governance", "--key", key_path, "submit", "revocation.json")
+    assert outcome == devnet.run_json_command("governance", "submit", "revocation.json")
+
+
+def test_a_resubmitted_address_change_reports_its_original_effect(new_devnet: Devnet) -> None:
+    devnet = new_devnet
+    validator = json.loads((devnet.path / "genesis.json").read_text())["members"][3]["validator"]
+    addresses = {"executed.json": validator["api_address"], "proposed.json": "127.0.0.1:1"}
+    command = build_command(devnet, 3, "change-addresses")
+    command += ["--peer-address", validator["peer_address"]]
+    for path, address in addresses.items():
+        devnet.run_json_command(*command, "--api-address", address, "--signed-output", path)
+
+    def submit_files() -> list[Any]:
+        return [devnet.run_json_command("governance", "submit", it)["proposal"] for it in addresses]
+
+    proposals = submit_files()
+    assert proposals[0] is None
+    devnet.run_json_command(*build_command(devnet, 3, "withdraw", proposals[1]))
+    assert submit_files() == proposals
