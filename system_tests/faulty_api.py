@@ -17,13 +17,11 @@ ResponseEditor = Callable[[bytes, bytes], bytes]
 
 
 @contextmanager
-def edit_responses(
-    devnet: Devnet, validators: list[int], edit_response: ResponseEditor
-) -> Iterator[str]:
-    """Yields the `--genesis` option with which a command reaches `validators` through proxies."""
+def edit_responses(devnet: Devnet, editors: dict[int, ResponseEditor]) -> Iterator[str]:
+    """Yields the `--genesis` option that puts a proxy before each validator in `editors`."""
     genesis = json.loads((devnet.path / "genesis.json").read_text())
     with ExitStack() as stack:
-        for validator in validators:
+        for validator, edit_response in editors.items():
             port = stack.enter_context(run_proxy(devnet, validator, edit_response))
             genesis["members"][validator]["validator"]["api_address"] = f"127.0.0.1:{port}"
         path = devnet.working_directory / "proxied-genesis.json"

@@ -49,7 +49,7 @@ def test_a_false_registry_changes_neither_a_signature_nor_the_list(devnet: Devne
         return other_key.join(part.replace(other_key, own_key) for part in data.split(own_key))
 
     generate_key(devnet, "system.key")
-    with edit_responses(devnet, [0], swap_keys) as genesis:
+    with edit_responses(devnet, {0: swap_keys}) as genesis:
         command = build_command(devnet, 0, genesis)
         outcome = devnet.run_json_command(*command, "register-client", "system.key")
         assert (outcome["member"], outcome["proposal"]) == (members[0]["name"], None)
@@ -64,7 +64,7 @@ def test_a_key_replacement_whose_reply_is_lost_has_an_unknown_outcome(devnet: De
         is_submitted = bytes.fromhex(public_key) in request_bytes
         return b"" if is_submitted and bytes.fromhex(set_hash) in data else data
 
-    with edit_responses(devnet, [0, 1, 2, 3], drop_certificate) as genesis:
+    with edit_responses(devnet, dict.fromkeys(range(4), drop_certificate)) as genesis:
         command = build_command(devnet, 2, genesis, "replace-key", "replacement.key")
         assert "the outcome is unknown" in devnet.run_failing_command(*command)
     assert read_members(devnet)[2]["governance_key"] == public_key

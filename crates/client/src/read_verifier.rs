@@ -18,7 +18,7 @@ use kiravale_types::receipt::{
 };
 use kiravale_types::{
     CertifiedHead, CommitCertificate, DecodeError, Digest, Entry, Envelope, Header, Height,
-    Position, RequestKey, Signature, Timestamp,
+    Position, PublicKey, RequestKey, Signature, Timestamp,
 };
 
 use crate::connection::Connection;
@@ -30,6 +30,8 @@ use crate::{EntryRange, Error, RequestOutcome, Timeline};
 /// Verifies the responses of one call. A stream sends each head once, so it remembers the last.
 pub(crate) struct ReadVerifier {
     connection: Arc<Connection>,
+    /// The key at the connection's index when the call started, if the set had that index.
+    server_key: Option<PublicKey>,
     /// The newest head that was known when the call started.
     recent_head: Option<Arc<CertifiedHead>>,
     recent_hash: Digest,
@@ -61,7 +63,15 @@ impl ReadVerifier {
             Some(head) => head.votes.body.digest,
             None => Header::new_genesis(&consortium.get_committee()).compute_hash(),
         };
-        Self { connection, recent_head, recent_hash, served_head: None, verified_head: None }
+        let server_key = connection.get_server_key().ok();
+        Self {
+            connection,
+            server_key,
+            recent_head,
+            recent_hash,
+            served_head: None,
+            verified_head: None,
+        }
     }
 
     /// Returns the field `recent_head` of the request.
@@ -194,13 +204,19 @@ impl ReadVerifier {
         signature: &[u8],
     ) -> Result<DatedReceipt, Error> {
         let identity = self.connection.identity.clone();
+        let signer = self.connection.get_server_key()?;
+        // Either key may have answered, so a mismatch of the receipt would prove nothing.
+        if self.server_key != Some(signer) {
+            let cause = "the validator set has changed";
+            return Err(Error::new_unavailable(self.connection.validator, cause));
+        }
         let receipt = SignedReceipt {
             body: ReadReceipt {
                 recent_head: self.recent_hash,
                 head: self.served_head.clone(),
                 content,
             },
-            signer: self.connection.get_server_key()?,
+            signer,
             signature: signature
                 .try_into()
                 .map_err(|_| self.build_error("response has no receipt"))?,

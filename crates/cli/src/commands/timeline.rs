@@ -64,7 +64,9 @@ pub async fn print_timeline(arguments: &Arguments) -> Result<()> {
         }
         let mut pages = connection.client.read_timeline(&arguments.trade_id, start);
         while let Some(page) = connection.limit_wait(pages.try_next()).await?? {
-            end = page.end;
+            // The empty page of a `start` beyond the ledger ends at `start`.
+            let head = connection.get_consortium().get_newest_head();
+            end = page.end.min(Position(head.map_or(0, |head| head.header.entry_count)));
             let entries = page.entries.iter().map(|it| &it.entry);
             connection.limit_wait(connection.client.fetch_members(entries)).await??;
             for certificate in page.entries {

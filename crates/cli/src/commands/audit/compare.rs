@@ -2,12 +2,13 @@
 
 use std::fmt;
 use std::ops::Range;
+use std::sync::Mutex;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail, ensure};
 use futures::future::{join_all, try_join_all};
 use indicatif::ProgressBar;
-use kiravale_client::{Client, Error, ValidatorClient};
+use kiravale_client::{Client, EntryRange, Error, ValidatorClient};
 use kiravale_types::{Digest, Position, ValidatorIndex};
 
 use super::evidence_files::EvidenceArguments;
@@ -35,6 +36,16 @@ pub struct Arguments {
     connection: ConnectionArguments,
 }
 
+/// Reads from one member's validator, whose index a change of the validator set can shift.
+struct MemberReader<'a> {
+    client: &'a Client,
+    member: &'a str,
+    /// Its index when the comparison began, which the output names.
+    validator: ValidatorIndex,
+    /// Keeps the connection open between reads.
+    connection: Mutex<Option<ValidatorClient>>,
+}
+
 /// How far one validator serves certified history, and why not further.
 struct Scan {
     validator: ValidatorIndex,
@@ -59,9 +70,15 @@ pub async fn compare_validators(arguments: &Arguments) -> Result<()> {
     ensure!(is_ordered, "--end-position must be above --start-position, which is {start}");
     // It also learns the current validator set.
     connection.limit_wait(client.get_head()).await??;
-    let validators = connection.get_consortium().get_committee().iter_validators();
+    let committee = connection.get_consortium().get_committee();
+    let validators = committee.iter_validators();
     let validators = validators.filter(|&it| connection.validator.is_none_or(|only| only == it));
-    let validators: Vec<_> = validators.map(|it| client.select_validator(it)).collect();
+    let validators: Vec<_> = validators
+        .map(|validator| {
+            let member = &committee.get_validators()[validator.as_usize()].name;
+            MemberReader { client: &client, member, validator, connection: Mutex::default() }
+        })
+        .collect();
     let mut signals = StopSignals::install()?;
     let scans = tokio::select! {
         scans = scan_all(&client, &validators, start, arguments.end_position) => scans?,
@@ -86,48 +103,54 @@ pub async fn compare_validators(arguments: &Arguments) -> Result<()> {
 
 async fn scan_all(
     client: &Client,
-    validators: &[ValidatorClient],
+    validators: &[MemberReader<'_>],
     start: u64,
     end: Option<u64>,
 ) -> Result<Vec<Scan>> {
-    let heads = join_all(validators.iter().map(ValidatorClient::get_head)).await;
-    let entry_counts = heads.into_iter().flatten().flatten().map(|head| head.header.entry_count);
-    let end = entry_counts.max().unwrap_or(0).min(end.unwrap_or(u64::MAX)).max(start);
+    let ranges = join_all(validators.iter().map(|it| it.read_range_once(0, 0))).await;
+    // The newest verified head stands in for the validators whose query has failed.
+    let heads = ranges.into_iter().flatten().filter_map(|range| range.head);
+    let heads = heads.chain(client.get_consortium().get_newest_head());
+    let entry_count = heads.map(|head| head.header.entry_count).max().unwrap_or(0);
+    ensure!(start <= entry_count, "--start-position is {start}, expected at most {entry_count}");
+    let end = entry_count.min(end.unwrap_or(u64::MAX));
     let progress = create_progress_bar((end - start) * validators.len() as u64);
     let scans = validators.iter().map(|validator| scan_validator(validator, start..end, &progress));
     let mut scans = join_all(scans).await;
     progress.finish_and_clear();
     // Each range is certified, so the scans can differ only if more than f validators are faulty.
-    let longest = scans.iter().rev().max_by_key(|scan| scan.end).map(|scan| scan.validator);
-    if let Some(longest) = longest.map(|validator| client.select_validator(validator)) {
+    let longest = validators.iter().zip(&scans).rev().max_by_key(|(_, scan)| scan.end);
+    if let Some((longest, _)) = longest {
         let pairs = validators.iter().zip(&mut scans).filter(|(_, scan)| scan.end > start);
-        try_join_all(pairs.map(|(validator, scan)| find_fork(validator, &longest, scan))).await?;
+        try_join_all(pairs.map(|(validator, scan)| find_fork(validator, longest, scan))).await?;
     }
     Ok(scans)
 }
 
 /// After a false response it halves the count, until one entry is left.
 async fn scan_validator(
-    client: &ValidatorClient,
+    client: &MemberReader<'_>,
     positions: Range<u64>,
     progress: &ProgressBar,
 ) -> Scan {
-    let (mut position, mut max_count, mut attempt_count) = (positions.start, u32::MAX, 0);
+    let (mut position, mut max_count) = (positions.start, u32::MAX);
     let mut false_response = None;
     let finding = loop {
         let count = max_count.min((positions.end - position).try_into().unwrap_or(u32::MAX));
-        match client.read_range(Position(position), count).await {
-            Ok(_) if count == 0 => break Finding::Complete,
+        match client.read_range(position, count).await {
+            Ok(range) if count == 0 => {
+                let entry_count = range.head.map_or(0, |head| head.header.entry_count);
+                break if entry_count < position { Finding::Behind } else { Finding::Complete };
+            }
             Ok(range) if range.entries.is_empty() => break Finding::Behind,
             Ok(range) => {
                 position += range.entries.len() as u64;
                 progress.inc(range.entries.len() as u64);
-                attempt_count = 0;
             }
             Err(error @ (Error::FalseResponse { .. } | Error::InvalidResponse { .. })) => {
                 if count <= 1 {
                     return Scan {
-                        validator: client.get_validator(),
+                        validator: client.validator,
                         end: position,
                         finding: Finding::Different(error),
                     };
@@ -135,25 +158,19 @@ async fn scan_validator(
                 max_count = count.min(MAX_RANGE_ENTRY_COUNT) / 2;
                 false_response.get_or_insert((position, error));
             }
-            Err(error) => {
-                attempt_count += 1;
-                if attempt_count == MAX_ATTEMPT_COUNT {
-                    break Finding::Unavailable(error);
-                }
-                tokio::time::sleep(RETRY_DELAY).await;
-            }
+            Err(error) => break Finding::Unavailable(error),
         }
     };
     // A false response that does not recur is still a difference.
     let (end, finding) = false_response
         .map_or((position, finding), |(start, error)| (start, Finding::Different(error)));
-    Scan { validator: client.get_validator(), end, finding }
+    Scan { validator: client.validator, end, finding }
 }
 
 /// Bisects for the first position after which the trees of the two validators differ.
 async fn find_fork(
-    client: &ValidatorClient,
-    reference: &ValidatorClient,
+    client: &MemberReader<'_>,
+    reference: &MemberReader<'_>,
     scan: &mut Scan,
 ) -> Result<()> {
     let is_equal_through = async |position| -> Result<bool> {
@@ -169,17 +186,57 @@ async fn find_fork(
         let middle = low.midpoint(high);
         if is_equal_through(middle).await? { low = middle + 1 } else { high = middle }
     }
-    (scan.end, scan.finding) = (low, Finding::Forked(reference.get_validator()));
+    (scan.end, scan.finding) = (low, Finding::Forked(reference.validator));
     Ok(())
 }
 
 /// Returns the root of the tree of the entries up to and including `position`.
-async fn read_root(client: &ValidatorClient, position: u64) -> Result<Digest> {
-    let proof = client.read_range(Position(position), 1).await?.proof;
-    let validator = client.get_validator();
+async fn read_root(client: &MemberReader<'_>, position: u64) -> Result<Digest> {
+    let proof = client.read_range(position, 1).await?.proof;
+    let validator = client.validator;
     let proof =
         proof.ok_or_else(|| anyhow!("validator {validator} no longer has position {position}"))?;
     Ok(proof.compute_prefix_roots()[1])
+}
+
+impl MemberReader<'_> {
+    /// Returns the first response, true or false, of [`MAX_ATTEMPT_COUNT`] attempts.
+    async fn read_range(&self, position: u64, max_count: u32) -> Result<EntryRange, Error> {
+        for _ in 1..MAX_ATTEMPT_COUNT {
+            let result = self.read_range_once(position, max_count).await;
+            if let Ok(_) | Err(Error::FalseResponse { .. } | Error::InvalidResponse { .. }) = result
+            {
+                return result;
+            }
+            tokio::time::sleep(RETRY_DELAY).await;
+            // Any other validator reveals a set in which this one has another key or address.
+            let _ = self.client.get_head().await;
+        }
+        self.read_range_once(position, max_count).await
+    }
+
+    /// Repeats a read during which the member's index changes, because another validator may have
+    /// answered it.
+    async fn read_range_once(&self, position: u64, max_count: u32) -> Result<EntryRange, Error> {
+        loop {
+            let index = self.find_index()?;
+            let client = self.client.select_validator(index);
+            *self.connection.lock().expect("no holder panics") = Some(client.clone());
+            let result = client.read_range(Position(position), max_count).await;
+            if self.find_index()? == index {
+                return result;
+            }
+        }
+    }
+
+    fn find_index(&self) -> Result<ValidatorIndex, Error> {
+        let committee = self.client.get_consortium().get_committee();
+        let index = committee.get_validators().iter().position(|it| it.name == self.member);
+        index.map(|index| ValidatorIndex(index as u16)).ok_or_else(|| Error::Unavailable {
+            validator: self.validator,
+            message: "its member was removed".to_owned(),
+        })
+    }
 }
 
 impl fmt::Display for Scan {

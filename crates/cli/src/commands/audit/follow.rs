@@ -9,7 +9,7 @@ use futures::future::join_all;
 use kiravale_client::{Client, EntryRange};
 use kiravale_types::encoding::{format_json, parse_json};
 use kiravale_types::text_file::parse_text_file;
-use kiravale_types::{Digest, Position, ValidatorIndex};
+use kiravale_types::{CertifiedHead, Digest, Position, ValidatorIndex};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::{MissedTickBehavior, interval, timeout};
@@ -62,15 +62,25 @@ pub async fn follow_ledger(arguments: &Arguments) -> Result<()> {
         true => connection.wait_for_response(client.get_latest_head()).await??,
         false => connection.wait_for_response(client.get_head()).await??,
     };
-    let end = arguments.once.then(|| Position(head.map_or(0, |head| head.header.entry_count)));
+    let end = arguments.once.then(|| get_end_position(head.as_deref()));
+    end.map_or(Ok(()), |end| initial.check_latest_end(end))?;
     let (state, mut signals) = (watch::Sender::new(initial), StopSignals::install()?);
     let cross_check_all = async || {
         let state = *state.borrow();
         let validators = connection.get_consortium().get_committee().iter_validators();
         let checks = validators.map(|validator| cross_check(&client, validator, state));
-        join_all(checks).await.into_iter().collect::<Result<()>>()
+        let (results, length_result) = tokio::join!(join_all(checks), check_length(&client, state));
+        results.into_iter().collect::<Result<()>>().and(length_result)
     };
     let verify_entries = async {
+        // Without a new entry, no range links the saved root to the ledger.
+        if end == Some(initial.next_position)
+            && let Some(last) = initial.get_last_position()
+        {
+            let range = connection.limit_wait(client.read_range(Position(last), 1)).await??;
+            let proof = range.proof.with_context(|| format!("no validator has position {last}"))?;
+            initial.check_root(proof.compute_prefix_roots()[1])?;
+        }
         let mut ranges = client.follow(Some(initial.next_position));
         while end.is_none_or(|end| state.borrow().next_position < end) {
             let range = match end {
@@ -93,7 +103,7 @@ pub async fn follow_ledger(arguments: &Arguments) -> Result<()> {
         _ = signals.receive_signal() => Ok(()),
     };
     let last = *state.borrow();
-    if last != reported || last == initial {
+    if last != reported || (last == initial && result.is_ok()) {
         last.report(arguments)?;
     }
     result?;
@@ -127,6 +137,22 @@ impl AuditState {
         Ok(Self { next_position: proof.end, tree_root: Some(end_root), ..self })
     }
 
+    /// Returns the position of the last verified entry.
+    fn get_last_position(&self) -> Option<u64> {
+        self.tree_root.and(self.next_position.0.checked_sub(1))
+    }
+
+    /// `end` is the entry count of a linearizable read that began after this state was verified (T5).
+    fn check_latest_end(&self, end: Position) -> Result<()> {
+        ensure!(
+            self.get_last_position().is_none_or(|last| last < end.0),
+            "the ledger has {end} entries, but this audit verified {}. Either the state file was \
+             edited, or more than f validators are faulty or have lost their data",
+            self.next_position
+        );
+        Ok(())
+    }
+
     fn check_root(&self, root: Digest) -> Result<()> {
         ensure!(
             self.tree_root.is_none_or(|expected| expected == root),
@@ -153,10 +179,22 @@ impl AuditState {
     }
 }
 
+fn get_end_position(head: Option<&CertifiedHead>) -> Position {
+    Position(head.map_or(0, |head| head.header.entry_count))
+}
+
+/// Fails if the ledger has lost verified entries. Only a quorum's answers tell that from lag.
+async fn check_length(client: &Client, state: AuditState) -> Result<()> {
+    match timeout(CROSS_CHECK_INTERVAL, client.get_latest_head()).await {
+        Ok(Ok(head)) => state.check_latest_end(get_end_position(head.as_deref())),
+        _ => Ok(()),
+    }
+}
+
 /// Reads the last verified entry and a random older range from `validator`. The SDK reports a false
 /// response, and a validator that lags or is down proves nothing.
 async fn cross_check(client: &Client, validator: ValidatorIndex, state: AuditState) -> Result<()> {
-    let Some(last) = state.tree_root.and(state.next_position.0.checked_sub(1)) else {
+    let Some(last) = state.get_last_position() else {
         return Ok(());
     };
     let client = client.select_validator(validator);
