@@ -25,6 +25,16 @@ pub(crate) async fn submit_evidence(
     identity: &Arc<Identity>,
     evidence: &Evidence,
 ) -> Result<Standing, Error> {
+    submit_and_observe(identity, evidence, |_, _| {}).await
+}
+
+/// Like [`submit_evidence`], and passes each validator's answer to `observe_standing` at once.
+pub(crate) async fn submit_and_observe(
+    identity: &Arc<Identity>,
+    evidence: &Evidence,
+    observe_standing: impl Fn(ValidatorClient, Standing),
+) -> Result<Standing, Error> {
+    let observe_standing = &observe_standing;
     let committee = identity.consortium.get_committee();
     let accused = committee.find_validator(&evidence.accused);
     let mut validators: Vec<_> =
@@ -37,6 +47,9 @@ pub(crate) async fn submit_evidence(
         }
         let client = ValidatorClient::new(Connection::new(identity.clone(), validator));
         let result = timeout(ATTEMPT_TIMEOUT, client.submit_evidence(evidence)).await;
+        if let Ok(Ok(standing)) = result {
+            observe_standing(client, standing);
+        }
         (validator, round, result.unwrap_or(Err(Error::new_unavailable(validator, "timeout"))))
     };
     let required_count = committee.get_weak_quorum();

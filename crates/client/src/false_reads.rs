@@ -2,38 +2,69 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use futures::FutureExt;
-use futures::future::{BoxFuture, join_all};
+use futures::channel::mpsc;
+use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt, TryStreamExt};
+use kiravale_proto::MAX_TIMELINE_ENTRY_COUNT;
 use kiravale_types::evidence::{Evidence, Standing};
-use kiravale_types::receipt::{FalseRead, Verdict};
-use kiravale_types::{CertifiedHead, CommitCertificate, Epoch, Position, PublicKey};
+use kiravale_types::receipt::{FalseRead, SearchQuery, ServedContent, ServedSearch, Verdict};
+use kiravale_types::{CertifiedHead, CommitCertificate, Epoch, Height, PublicKey, RequestKey};
 use parking_lot::Mutex;
-use rand::seq::IteratorRandom;
 use tokio::time::{Instant, timeout};
 
 use crate::connection::Connection;
-use crate::evidence::submit_evidence;
+use crate::evidence::submit_and_observe;
 use crate::read_verifier::DatedReceipt;
+use crate::reads::get_height;
+use crate::timeline::PageQuery;
 use crate::{Error, ValidatorClient};
 
 /// A read waits this long for its evidence to be taken, so that a short-lived process submits it
-/// too. The submission then continues in the background.
+/// too, and as long again if it must be repeated. The submission then continues in the background.
 const SUBMISSION_WAIT: Duration = Duration::from_secs(2);
 /// Each submission opens f + 1 connections, so a validator that keeps lying causes one per interval.
 const SUBMISSION_INTERVAL: Duration = Duration::from_secs(10);
-const HEAD_TIMEOUT: Duration = Duration::from_secs(1);
+/// Limits a head query, and the wait for the first range of a stream.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// For each accused key, the time of the last submission and the epoch that dated it.
+/// The last submission against each accused key.
 #[derive(Default)]
-pub(crate) struct SubmissionLog(Mutex<HashMap<PublicKey, (Instant, Option<Epoch>)>>);
+pub(crate) struct SubmissionLog(Mutex<HashMap<PublicKey, LastSubmission>>);
+
+struct LastSubmission {
+    started_at: Instant,
+    /// The epoch that dated the evidence.
+    epoch: Option<Epoch>,
+    /// Set once a validator finds the evidence not current: the height that dates the repeated read.
+    repeat_height: Option<Height>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum SubmissionKind {
+    Original,
+    /// The evidence of a repeated read, which causes no further read.
+    Repeated,
+}
+
+/// A read that was answered falsely, with all that is needed to repeat it.
+struct AccusedRead {
+    accused: ValidatorClient,
+    read: FalseRead,
+    /// The height that dates the receipt.
+    recent_height: Height,
+    request_key: Option<RequestKey>,
+}
 
 /// Submits `read` as evidence. It returns the read's error, or `None` if `read` proves no fault.
+/// `request_key` is that of a look-up by request id, which the receipt of an entry does not name.
 pub(crate) async fn report_false_read(
     connection: &Arc<Connection>,
     read: FalseRead,
     recent_head: Option<Arc<CertifiedHead>>,
+    request_key: Option<RequestKey>,
 ) -> Option<Error> {
     let (identity, validator) = (&connection.identity, connection.validator);
     let committee = identity.consortium.get_committee();
@@ -44,17 +75,27 @@ pub(crate) async fn report_false_read(
         Verdict::Undecided(_) => None,
     };
     let epoch = recent_head.as_ref().map(|head| head.header.epoch);
-    let evidence = Evidence::from_false_read(&committee, read, recent_head);
+    let recent_height = get_height(&recent_head);
+    let evidence = Evidence::from_false_read(&committee, read.clone(), recent_head);
     // A replica's key is no validator's, so it cannot be flagged.
     if committee.find_validator(&evidence.accused).is_some() {
         if let Some(observer) = &identity.config.read_observer {
             observer.observe_evidence(validator, &evidence, fault.is_some());
         }
+        let (log, key) = (&identity.submission_log, evidence.accused);
         if identity.config.submits_evidence
-            && identity.submission_log.admit_submission(evidence.accused, epoch)
+            && let Some(kind) = log.admit_submission(key, epoch, recent_height)
         {
-            let submission = submit_current_evidence(ValidatorClient(connection.clone()), evidence);
-            let _ = timeout(SUBMISSION_WAIT, tokio::spawn(submission)).await;
+            let accused = ValidatorClient(connection.clone());
+            let read = AccusedRead { accused, read, recent_height, request_key };
+            let is_repeating = Arc::new(AtomicBool::new(false));
+            let mut task =
+                tokio::spawn(read.submit_current_evidence(evidence, kind, is_repeating.clone()));
+            if timeout(SUBMISSION_WAIT, &mut task).await.is_err()
+                && is_repeating.load(Ordering::Relaxed)
+            {
+                let _ = timeout(SUBMISSION_WAIT, task).await;
+            }
         }
     }
     fault.map(|fault| Error::FalseResponse { validator, fault })
@@ -67,46 +108,126 @@ pub(crate) async fn report_omission(
     certificate: &CommitCertificate,
 ) -> Option<Error> {
     let read = FalseRead { receipt: dated.receipt, omitted: Some(Box::new(certificate.into())) };
-    report_false_read(connection, read, dated.recent_head).await
+    report_false_read(connection, read, dated.recent_head, None).await
 }
 
-/// Evidence that is dated before the last clearance of `accused` does nothing. This then learns a
-/// newer head from other validators and reads the positions again, which is reported in turn.
-fn submit_current_evidence(accused: ValidatorClient, evidence: Evidence) -> BoxFuture<'static, ()> {
-    let submission = async move {
-        let identity = &accused.0.identity;
-        match submit_evidence(identity, &evidence).await {
-            Ok(Standing::New | Standing::AlreadyFlagged) => return,
-            Ok(Standing::NotCurrent) => {}
-            Err(error) => {
-                return tracing::warn!(accused = %evidence.accused, %error, "cannot submit evidence");
+impl AccusedRead {
+    /// Evidence that is dated before the last clearance of the accused does nothing. A validator
+    /// that says so has a later head, with which the read is repeated and reported in turn. One
+    /// such answer suffices, so a colluder's answer or silence does not prevent that.
+    fn submit_current_evidence(
+        self,
+        evidence: Evidence,
+        kind: SubmissionKind,
+        is_repeating: Arc<AtomicBool>,
+    ) -> BoxFuture<'static, ()> {
+        let task = async move {
+            let identity = &self.accused.0.identity;
+            let (sender, reporters) = mpsc::unbounded();
+            let submission = submit_and_observe(identity, &evidence, move |client, standing| {
+                if (standing, kind) == (Standing::NotCurrent, SubmissionKind::Original) {
+                    is_repeating.store(true, Ordering::Relaxed);
+                    let _ = sender.unbounded_send(client);
+                }
+            });
+            if let (Err(error), ()) =
+                tokio::join!(submission, self.repeat_at_later_heads(reporters))
+            {
+                tracing::warn!(accused = %evidence.accused, %error, "cannot submit evidence");
+            }
+        };
+        task.boxed()
+    }
+
+    /// Repeats the read whenever the head of one of `reporters` gives it a later date.
+    async fn repeat_at_later_heads(&self, reporters: mpsc::UnboundedReceiver<ValidatorClient>) {
+        let identity = &self.accused.0.identity;
+        let read_head = |client: ValidatorClient| {
+            async move { drop(timeout(RESPONSE_TIMEOUT, client.get_head()).await) }.boxed()
+        };
+        let mut head_reads = reporters.map(read_head).buffer_unordered(usize::MAX);
+        let mut recent_height = self.recent_height;
+        while head_reads.next().await.is_some() {
+            let height = get_height(&identity.consortium.get_newest_head());
+            if height > recent_height {
+                recent_height = height;
+                identity.submission_log.expect_repeat(self.read.receipt.signer, height);
+                let _ = self.repeat_read().await;
             }
         }
-        let committee = identity.consortium.get_committee();
-        let others =
-            committee.iter_validators().sample(&mut rand::rng(), committee.get_weak_quorum());
-        let read_head = async |validator| {
-            let client = ValidatorClient::new(Connection::new(identity.clone(), validator));
-            let _ = timeout(HEAD_TIMEOUT, client.get_head()).await;
-        };
-        join_all(others.into_iter().map(read_head)).await;
-        let range = evidence.get_disputed_range();
-        let count = range.end.saturating_sub(range.start).try_into().unwrap_or(u32::MAX);
-        let _ = accused.read_range(Position(range.start), count).await;
-    };
-    submission.boxed()
+    }
+
+    /// Makes the calls that can have produced the receipt. Their verification reports false content.
+    async fn repeat_read(&self) -> Result<(), Error> {
+        let accused = &self.accused;
+        match (&self.read.receipt.body.content, self.request_key) {
+            (ServedContent::Search(search), _) => {
+                let DatedReceipt { receipt, recent_head } = self.repeat_search(search).await?;
+                let read = FalseRead { receipt, omitted: self.read.omitted.clone() };
+                report_false_read(&accused.0, read, recent_head, None).await.map_or(Ok(()), Err)
+            }
+            (_, Some(key)) => accused.query_outcome(key, None).await.map(drop),
+            (ServedContent::Entry(entry), None) => {
+                accused.query_entry(entry.position).await.map(drop)
+            }
+            (ServedContent::Range(range), None) => {
+                let count =
+                    range.end.0.saturating_sub(range.start.0).try_into().unwrap_or(u32::MAX);
+                accused.read_range(range.start, count).await?;
+                let mut ranges = accused.follow(Some(range.start));
+                timeout(RESPONSE_TIMEOUT, ranges.try_next()).await.unwrap_or(Ok(None)).map(drop)
+            }
+            (ServedContent::Head, None) => {
+                accused.get_head().await?;
+                accused.get_latest_head().await.map(drop)
+            }
+        }
+    }
+
+    async fn repeat_search(&self, search: &ServedSearch) -> Result<DatedReceipt, Error> {
+        if let SearchQuery::Request(key) = search.query {
+            return Ok(self.accused.query_outcome(key, None).await?.1);
+        }
+        let mut known_positions = search.positions.clone();
+        known_positions.retain(|&position| search.entries.iter().all(|it| it.position != position));
+        known_positions.truncate(MAX_TIMELINE_ENTRY_COUNT);
+        let (query, start, end) = (search.query.clone(), search.start, Some(search.end));
+        Ok(self
+            .accused
+            .query_timeline(PageQuery { query, start, end, known_positions })
+            .await?
+            .receipt)
+    }
 }
 
 impl SubmissionLog {
-    /// Returns whether to submit evidence against `accused` that is dated in `epoch`.
-    fn admit_submission(&self, accused: PublicKey, epoch: Option<Epoch>) -> bool {
+    /// Returns how to submit evidence against `accused` that a head of `epoch` and `height` dates,
+    /// or `None` if it is not due.
+    fn admit_submission(
+        &self,
+        accused: PublicKey,
+        epoch: Option<Epoch>,
+        height: Height,
+    ) -> Option<SubmissionKind> {
         let mut submissions = self.0.lock();
-        let is_due = submissions.get(&accused).is_none_or(|&(time, last_epoch)| {
-            last_epoch < epoch || time.elapsed() >= SUBMISSION_INTERVAL
-        });
-        if is_due {
-            submissions.insert(accused, (Instant::now(), epoch));
-        }
-        is_due
+        let kind = match submissions.get(&accused) {
+            Some(last) if last.repeat_height.is_some_and(|min| min <= height) => {
+                SubmissionKind::Repeated
+            }
+            Some(last)
+                if last.epoch >= epoch && last.started_at.elapsed() < SUBMISSION_INTERVAL =>
+            {
+                return None;
+            }
+            _ => SubmissionKind::Original,
+        };
+        let last = LastSubmission { started_at: Instant::now(), epoch, repeat_height: None };
+        submissions.insert(accused, last);
+        Some(kind)
+    }
+
+    /// Admits the next evidence against `accused` that is dated at `height` or later.
+    fn expect_repeat(&self, accused: PublicKey, height: Height) {
+        self.0.lock().entry(accused).and_modify(|last| last.repeat_height = Some(height));
     }
 }

@@ -35,6 +35,8 @@ pub(crate) struct ReadVerifier {
     /// The newest head that was known when the call started.
     recent_head: Option<Arc<CertifiedHead>>,
     recent_hash: Digest,
+    /// The key of a look-up by request id.
+    request_key: Option<RequestKey>,
     /// The last head as it arrived, which receipts cover.
     served_head: Option<Arc<CertifiedHead>>,
     /// The same header with verified votes.
@@ -69,6 +71,7 @@ impl ReadVerifier {
             server_key,
             recent_head,
             recent_hash,
+            request_key: None,
             served_head: None,
             verified_head: None,
         }
@@ -89,6 +92,9 @@ impl ReadVerifier {
         response: v1::LookupResponse,
         key: LookupKey,
     ) -> Result<(RequestOutcome, DatedReceipt), Error> {
+        if let LookupKey::Request(key) = key {
+            self.request_key = Some(key);
+        }
         let signature = &response.receipt_signature;
         match response.result.ok_or_else(|| self.build_error("response has no result"))? {
             LookupResult::Found(message) => {
@@ -232,7 +238,8 @@ impl ReadVerifier {
             Ok(()) => Ok(dated),
             Err(cause) => {
                 let read = FalseRead::from(dated.receipt);
-                let report = report_false_read(&self.connection, read, dated.recent_head);
+                let report =
+                    report_false_read(&self.connection, read, dated.recent_head, self.request_key);
                 Err(Box::pin(report).await.unwrap_or_else(|| self.build_error(cause)))
             }
         }

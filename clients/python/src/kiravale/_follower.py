@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import random
 import time
 from collections.abc import AsyncGenerator
@@ -9,6 +10,7 @@ from collections.abc import AsyncGenerator
 from kiravale._grpc import Call
 from kiravale._reader import Reader
 from kiravale._responses import EntryFilter, ResponseVerifier, covers_position
+from kiravale._validator import CALL_TIMEOUT_S, ValidatorClient
 from kiravale.committee import Validator
 from kiravale.errors import UnauthorizedError, UnavailableError
 from kiravale.request import Entry
@@ -28,20 +30,40 @@ async def follow_ranges(
     """Yields the entries that came with their payloads, and the position after their range."""
     key_refusers: set[Validator] = set()
     replica, failure_count = reader.session.replica, 0
+
+    def build_message(verifier: ResponseVerifier, start: int) -> ledger_pb2.FollowRequest:
+        return ledger_pb2.FollowRequest(
+            start_position=start,
+            recent_head=verifier.recent_hash,
+            filter=entry_filter.encode_message(),
+        )
+
+    async def read_one_range(
+        client: ValidatorClient, start: int, verifier: ResponseVerifier
+    ) -> None:
+        message = build_message(verifier, start)
+        async with (
+            asyncio.timeout(CALL_TIMEOUT_S),
+            client.open_call("Ledger/Follow", message) as call,
+        ):
+            await verifier.verify_range(
+                await _receive_entries(reader, call, start), start, entry_filter
+            )
+
     while True:
         sources = ([replica] if replica else []) + reader.order_validators()
         client = reader.session.select_validator(sources[failure_count % len(sources)])
-        verifier, reopen_at = ResponseVerifier(client), time.monotonic() + _STREAM_LIFETIME_S
-        message = ledger_pb2.FollowRequest(
-            start_position=position,
-            recent_head=verifier.recent_hash,
-            filter=entry_filter.encode_message(),
+        verifier = ResponseVerifier(client)
+        message, reopen_at = (
+            build_message(verifier, position),
+            time.monotonic() + _STREAM_LIFETIME_S,
         )
         try:
             with client.report_failures():
                 async with client.open_call("Ledger/Follow", message) as call:
                     while time.monotonic() < reopen_at and verifier.is_dated_in_current_epoch():
                         response = await _receive_entries(reader, call, position)
+                        verifier.read_once = functools.partial(read_one_range, client, position)
                         result = await verifier.verify_range(response, position, entry_filter)
                         position += len(response.entries)
                         key_refusers.clear()

@@ -6,9 +6,12 @@ import random
 from collections.abc import Callable, Coroutine, Iterable
 from typing import Any, TypeVar
 
+from kiravale._responses import ResponseVerifier
 from kiravale._validator import Session, ValidatorClient
+from kiravale.certificate import CommitCertificate
 from kiravale.committee import Committee, Validator
 from kiravale.errors import UnauthorizedError, UnavailableError
+from kiravale.receipt import OmittedEntry, RequestQuery
 
 T = TypeVar("T")
 Read = Callable[[ValidatorClient], Coroutine[Any, Any, T]]
@@ -29,6 +32,19 @@ class Reader:
     async def find_member(self, key: bytes) -> str | None:
         member = self.session.consortium.find_member(key)
         return member or await self.read_until_proven(lambda it: it.find_member(key), bool)
+
+    async def get_outcome(
+        self, query: RequestQuery, expires_at: int | None = None
+    ) -> CommitCertificate | None:
+        """A certificate turns the earlier claims of absence that it refutes into evidence."""
+        verifiers: list[ResponseVerifier] = []
+        certificate = await self.read_until_proven(
+            lambda it: it.get_outcome(query, expires_at, verifiers), bool
+        )
+        if certificate:
+            for verifier in verifiers:
+                verifier.report_omission(OmittedEntry.from_certificate(certificate))
+        return certificate
 
     async def read_until_proven(self, read: Read[T], is_proven: Callable[[T], bool]) -> T:
         """Returns the first answer that `is_proven`, or else the last of f + 1 validators'."""

@@ -1,5 +1,6 @@
 """Verification of the responses of one call, and of their read receipts."""
 
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from typing import TYPE_CHECKING
 
@@ -13,6 +14,7 @@ from kiravale.receipt import (
     Content,
     EntryContent,
     FalseRead,
+    OmittedEntry,
     RangeContent,
     Receipt,
     RequestQuery,
@@ -54,11 +56,28 @@ class EntryFilter:
 _NO_FILTER = EntryFilter()
 
 
+@dataclass(frozen=True)
+class FalseReadReport:
+    evidence: Evidence
+    #: `False` if the head names an unknown validator set, which only the validators can judge.
+    is_proven: bool
+    #: The height that dates the receipt.
+    recent_height: int
+    #: Repeats the read with the newest known head, and reports its response if that is false too.
+    repeat_read: Callable[[], Awaitable[None]]
+
+
 class ResponseVerifier:
     """It leaves the clients' signatures to the voters, who verified them before they certified."""
 
-    def __init__(self, client: "ValidatorClient") -> None:
-        self._client, self._session = client, client.session
+    def __init__(
+        self,
+        client: "ValidatorClient",
+        read_once: "Callable[[ResponseVerifier], Awaitable[object]] | None" = None,
+    ) -> None:
+        """`read_once` makes the same call with another verifier."""
+        self._client, self._session, self.read_once = client, client.session, read_once
+        self._receipt: SignedReceipt | None = None
         self._recent_head = recent_head = self._session.recent_head
         header = (
             recent_head.header if recent_head else self._session.consortium.get_genesis_header()
@@ -147,21 +166,42 @@ class ResponseVerifier:
                 raise VerificationError("the proof does not prove the entries")
             if body.head:
                 self.head = await self._session.verify_head(body.head, self._client)
-        except UnknownValidatorSetError:
+        except VerificationError as error:
+            is_proven = not isinstance(error, UnknownValidatorSetError)
+            self.report_false_read(FalseRead(receipt, None), is_proven)
             raise
-        except VerificationError:
-            self.report_false_read(FalseRead(receipt, None))
-            raise
+        self._receipt = receipt
         return receipt
 
-    def report_false_read(self, read: FalseRead) -> None:
+    def report_omission(self, omitted: OmittedEntry) -> None:
+        """Reports the last verified response if it is a search that wrongly lacks `omitted`."""
+        receipt = self._receipt
+        if (
+            receipt
+            and isinstance(search := receipt.body.content, SearchContent)
+            and omitted.contradicts(search)
+        ):
+            self.report_false_read(FalseRead(receipt, omitted))
+
+    def report_false_read(self, read: FalseRead, is_proven: bool = True) -> None:
         if self._client.is_replica:
             return  # Only a validator's key can be convicted.
         offense, ledger_id = (
             FalseResponse(read, self._recent_head),
             self._session.consortium.ledger_id,
         )
-        self._session.handle_evidence(Evidence(1, ledger_id, read.receipt.signer, offense))
+        evidence = Evidence(1, ledger_id, read.receipt.signer, offense)
+        height = get_height(self._recent_head)
+        self._session.handle_evidence(
+            FalseReadReport(evidence, is_proven, height, lambda: self._repeat_read(read))
+        )
+
+    async def _repeat_read(self, read: FalseRead) -> None:
+        if self.read_once:
+            with self._client.report_failures():
+                await self.read_once(verifier := ResponseVerifier(self._client))
+            if read.omitted:
+                verifier.report_omission(read.omitted)
 
     def decode_head(self, data: bytes) -> CertifiedHead | None:
         """Sets the served head, unless `data` is empty. It verifies nothing."""

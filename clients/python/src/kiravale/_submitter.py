@@ -462,9 +462,7 @@ class Submitter:
         async with self._expiry_slots:
             while sequence in self._jobs:
                 try:
-                    outcome = await self._reader.read_until_proven(
-                        lambda client: client.get_outcome(query, envelope.expires_at), bool
-                    )
+                    outcome = await self._reader.get_outcome(query, envelope.expires_at)
                 except UnauthorizedError as error:
                     self._fail_all_requests(error)
                 except (UnavailableError, SignerError):

@@ -15,12 +15,11 @@ from kiravale.errors import VerificationError
 from kiravale.merkle import split_digests
 from kiravale.receipt import (
     EntryContent,
-    FalseRead,
     OmittedEntry,
     SearchContent,
-    SignedReceipt,
     compute_served_leaf,
 )
+from kiravale.request import Entry
 from kiravale.v1 import ledger_pb2
 
 _MAX_PAGE_ENTRY_COUNT = 128
@@ -56,19 +55,19 @@ class _Page:
     def __init__(self, trade_id: str | None, start: int, end: int | None) -> None:
         self._trade_id, self._start, self._end = trade_id, start, end
         self._certificates: dict[int, CommitCertificate] = {}
-        self._answers: list[tuple[ResponseVerifier, SignedReceipt, SearchContent]] = []
+        self._answers: list[tuple[ResponseVerifier, SearchContent]] = []
 
     async def add_answer(self, client: ValidatorClient) -> None:
-        verifier = ResponseVerifier(client)
         message = ledger_pb2.GetTimelineRequest(
             trade_id=self._trade_id,
             governance=True if self._trade_id is None else None,
             start_position=self._start,
             end_position=self._end,
             known_positions=sorted(self._certificates)[:_MAX_PAGE_ENTRY_COUNT],
-            recent_head=verifier.recent_hash,
         )
-        with client.report_failures():
+
+        async def read_once(verifier: ResponseVerifier) -> tuple[list[Entry], SearchContent]:
+            message.recent_head = verifier.recent_hash
             response = await client.call_method("Ledger/GetTimeline", message, ledger_pb2.Timeline)
             verifier.decode_head(response.head)
             entries = [decode_entry(it.position, it) for it in response.entries]
@@ -85,25 +84,29 @@ class _Page:
                 tuple(response.positions),
                 contents,
             )
-            receipt = await verifier.verify_receipt(search, response.receipt_signature)
+            await verifier.verify_receipt(search, response.receipt_signature)
             _check_page_bounds(message, response, get_entry_count(verifier.head))
             if not all(search.is_match(entry.request.envelope) for entry in entries):
                 raise VerificationError("the timeline has an entry that does not match")
-        for entry, content in zip(entries, contents, strict=True):
+            return entries, search
+
+        with client.report_failures():
+            entries, search = await read_once(verifier := ResponseVerifier(client, read_once))
+        for entry, content in zip(entries, search.entries, strict=True):
             assert verifier.head, "no entry is proven without a head"
             certificate = CommitCertificate(1, entry, content.merkle_path, verifier.head)
             self._certificates[entry.position] = certificate
         self._end = search.end if self._end is None else min(self._end, search.end)
-        self._answers.append((verifier, receipt, search))
+        self._answers.append((verifier, search))
 
     def merge_answers(self) -> Timeline:
         assert self._end is not None, "an answer has set it"
         positions = sorted(self._certificates)
-        for verifier, receipt, search in self._answers:
+        for verifier, search in self._answers:
             unlisted = (it for it in positions if it < search.end and it not in search.positions)
             if (position := next(unlisted, None)) is not None:
                 omitted = OmittedEntry.from_certificate(self._certificates[position])
-                verifier.report_false_read(FalseRead(receipt, omitted))
+                verifier.report_omission(omitted)
         entries = tuple(self._certificates[it] for it in positions if it < self._end)
         return Timeline(entries, self._end)
 

@@ -11,6 +11,7 @@ from google.protobuf.message import DecodeError, Message
 from kiravale._grpc import Call, Connection
 from kiravale._responses import (
     EntryRange,
+    FalseReadReport,
     ResponseVerifier,
     covers_position,
     get_height,
@@ -57,7 +58,7 @@ class Session:
         self.recent_head: CertifiedHead | None = None
         #: No read reflects less than this height.
         self.minimum_height = 0
-        self.handle_evidence: Callable[[Evidence], None] = lambda _: None
+        self.handle_evidence: Callable[[FalseReadReport], None] = lambda _: None
         self._heads: dict[Header, CertifiedHead] = {}
         self._clients: dict[Validator, ValidatorClient] = {}
         self._is_closed = False
@@ -126,13 +127,21 @@ class ValidatorClient:
             return await ResponseVerifier(self).verify_submission(certificate, request)
 
     async def get_outcome(
-        self, query: RequestQuery, expires_at: int | None = None
+        self,
+        query: RequestQuery,
+        expires_at: int | None = None,
+        verifiers: list[ResponseVerifier] | None = None,
     ) -> CommitCertificate | None:
-        """With `expires_at`, only absence at a later head is an answer."""
+        """With `expires_at`, only absence at a later head is an answer.
+
+        `verifiers` receives the verifier of each response, which keeps its receipt.
+        """
         message = ledger_pb2.GetOutcomeRequest(
             client=query.client, request_id=query.request_id.bytes, expires_at_ms=expires_at
         )
-        certificate, head = await self._look_up_entry("Ledger/GetOutcome", message, query)
+        certificate, head = await self._look_up_entry(
+            "Ledger/GetOutcome", message, query, verifiers
+        )
         with self.report_failures():
             if certificate:
                 await self.verify_same_request(query, certificate.entry.request.envelope)
@@ -185,13 +194,15 @@ class ValidatorClient:
         return await self.read_recent_state(read_once)
 
     async def get_latest_head(self) -> CertifiedHead | None:
-        verifier = ResponseVerifier(self)
-        message = ledger_pb2.GetLatestHeadRequest(recent_head=verifier.recent_hash)
-        with self.report_failures():
+        async def read_once(verifier: ResponseVerifier) -> CertifiedHead | None:
+            message = ledger_pb2.GetLatestHeadRequest(recent_head=verifier.recent_hash)
             response = await self.call_method(
                 "Ledger/GetLatestHead", message, ledger_pb2.EntryRange
             )
             return (await verifier.verify_range(response, None)).head
+
+        with self.report_failures():
+            return await read_once(ResponseVerifier(self, read_once))
 
     async def read_recent_state(self, read_once: Callable[[ResponseVerifier], Awaitable[T]]) -> T:
         """Repeats a read while the validator's head is below the session's minimum height."""
@@ -199,7 +210,7 @@ class ValidatorClient:
         with self.report_failures():
             async with asyncio.timeout(CALL_TIMEOUT_S):
                 while True:
-                    result = await read_once(verifier := ResponseVerifier(self))
+                    result = await read_once(verifier := ResponseVerifier(self, read_once))
                     if get_height(verifier.head) >= minimum_height:
                         return result
                     await asyncio.sleep(_LAG_RETRY_DELAY_S)
@@ -209,12 +220,15 @@ class ValidatorClient:
         method: str,
         message: ledger_pb2.GetOutcomeRequest | ledger_pb2.GetEntryRequest,
         query: RequestQuery | None,
+        verifiers: list[ResponseVerifier] | None = None,
     ) -> tuple[CommitCertificate | None, CertifiedHead | None]:
         async def read_once(
             verifier: ResponseVerifier,
         ) -> tuple[CommitCertificate | None, CertifiedHead | None]:
             message.recent_head = verifier.recent_hash
             response = await self.call_method(method, message, ledger_pb2.LookupResponse)
+            if verifiers is not None:
+                verifiers.append(verifier)
             return await verifier.verify_lookup(response, query), verifier.head
 
         return await self.read_recent_state(read_once)

@@ -10,12 +10,13 @@ from typing import Self
 from uuid import UUID
 
 from kiravale._bulk_lookup import get_latest_head
+from kiravale._evidence_reporter import EvidenceReporter
 from kiravale._ordering import Chain
 from kiravale._outcome import Submission
 from kiravale._reader import Reader, cancel_tasks
 from kiravale._responses import EntryRange
 from kiravale._router import Router
-from kiravale._submitter import Submitter, logger
+from kiravale._submitter import Submitter
 from kiravale._subscription import SubscriptionUpdate, subscribe_entries
 from kiravale._timeline import Timeline, search_ledger
 from kiravale._validator import Session
@@ -42,8 +43,6 @@ from kiravale.v1.status_pb2 import ValidatorStatus
 
 #: `submit_many` lets the event loop send and receive after this many signatures.
 _SIGNING_BATCH_SIZE = 64
-#: How long `close` waits for the submission of evidence.
-_EVIDENCE_TIMEOUT_S = 5
 
 
 @dataclass(frozen=True)
@@ -97,9 +96,9 @@ class AsyncClient:
         if replica := config.replica:
             keys = ValidatorKeys(replica.public_key, vrf_key=b"")
             self._session.replica = Validator(member="", keys=keys, api_address=replica.address)
-        self._session.handle_evidence = self._handle_evidence
-        self._evidence_tasks: dict[bytes, asyncio.Task[None]] = {}
         self._reader = Reader(self._session, home, config.response_timeout_s)
+        self._evidence_reporter = EvidenceReporter(self._reader, config.on_evidence)
+        self._session.handle_evidence = self._evidence_reporter.handle_report
         router = Router(consortium, home)
         self._submitter = Submitter(self._reader, router, config.response_timeout_s)
         self._capacity = asyncio.Semaphore(config.max_pending_requests)
@@ -113,9 +112,8 @@ class AsyncClient:
 
     async def close(self) -> None:
         """Fails the pending submissions with `ClosedError`, and closes the connections."""
-        if self._evidence_tasks:
-            await asyncio.wait(self._evidence_tasks.values(), timeout=_EVIDENCE_TIMEOUT_S)
-        tasks = asyncio.gather(self._submitter.close(), cancel_tasks(self._evidence_tasks.values()))
+        await self._evidence_reporter.close()
+        tasks = self._submitter.close()
         self._session.close()
         await tasks
 
@@ -178,7 +176,7 @@ class AsyncClient:
         `client` is any client key of the member that signed it, by default this client's.
         """
         query = RequestQuery(client or self._session.signer.public_key, request_id)
-        return await self._reader.read_until_proven(lambda it: it.get_outcome(query), bool)
+        return await self._reader.get_outcome(query)
 
     async def find_member(self, key: bytes) -> str | None:
         """Returns the member that holds or held `key`, or `None` if f + 1 validators know none."""
@@ -242,28 +240,7 @@ class AsyncClient:
     async def submit_evidence(self, evidence: Evidence) -> bool:
         """Submits to f + 1 validators other than the accused. Returns whether any finds it new."""
         evidence.verify(self._session.consortium)
-        standings = await self._reader.collect_answers(
-            lambda validator: validator.submit_evidence(evidence), lambda it: it.weak_quorum
-        )
-        return STANDING_NEW in standings
-
-    def _handle_evidence(self, evidence: Evidence) -> None:
-        """Submits it in the background, unless a submission against that key is under way."""
-
-        async def submit_in_background() -> None:
-            try:
-                await self.submit_evidence(evidence)
-            except KiravaleError as error:
-                logger.warning(
-                    "cannot submit evidence against %s: %s", evidence.accused.hex(), error
-                )
-            finally:
-                del self._evidence_tasks[evidence.accused]
-
-        if evidence.accused not in self._evidence_tasks:
-            self._evidence_tasks[evidence.accused] = asyncio.create_task(submit_in_background())
-        if self._config.on_evidence:
-            asyncio.get_running_loop().call_soon(self._config.on_evidence, evidence)
+        return STANDING_NEW in await self._evidence_reporter.submit_evidence(evidence)
 
     async def _sign_record(self, record: Record, after: UUID | None) -> Request:
         consortium, signer = self._session.consortium, self._session.signer

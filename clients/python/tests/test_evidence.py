@@ -1,0 +1,68 @@
+"""Both SDKs convict a validator of the same lies, before and after its flag is cleared."""
+
+import json
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from devnet import TIMEOUT_S, Devnet, wait_until
+from kiravale import Client, ClientConfig, Entry, EntryKind, Evidence, Record
+
+#: The command's arguments, and the same read with the Python SDK.
+Read = tuple[str, Callable[[Client, Entry], object]]
+
+READ_OUTCOME: Read = (
+    "get --request-id {entry.request.envelope.request_id}",
+    lambda client, entry: client.get_outcome(entry.request.envelope.request_id),
+)
+READ_ENTRY: Read = (
+    "get --position {entry.position}",
+    lambda client, entry: client.get_entry(entry.position),
+)
+READ_STREAM: Read = ("export", lambda client, entry: next(client.follow(entry.position)))
+READ_TIMELINE: Read = ("timeline LC-1", lambda client, _: client.get_timeline("LC-1").entries)
+
+
+@pytest.mark.parametrize("sdk", ["rust", "python"])
+@pytest.mark.parametrize(
+    ("fault", "read"),
+    [
+        pytest.param("sends_false_replies", READ_OUTCOME, id="absence"),
+        pytest.param("false_history", READ_ENTRY, id="edited-entry"),
+        pytest.param("false_history", READ_STREAM, id="edited-range"),
+        pytest.param("false_history", READ_TIMELINE, id="omission"),
+    ],
+)
+def test_a_lie_to_a_new_client_is_flagged_before_and_after_a_clearance(
+    tmp_path: Path, sdk: str, fault: str, read: Read
+) -> None:
+    with Devnet(tmp_path) as devnet:
+        with devnet.open_client() as client:
+            entry = client.submit(Record(EntryKind.PAYMENT_RELEASE, "LC-1", b"x"), TIMEOUT_S).entry
+        # Other validators get true answers, so their challenges convict nobody.
+        false_history = {"start": 0, "readers": [devnet.read_signer().public_key.hex()]}
+        faults: dict[str, object] = {fault: false_history if fault == "false_history" else True}
+        found_evidence: list[Evidence] = []
+
+        def read_status() -> Any:
+            return json.loads(devnet.run_command("status", "--validator=1", "--json"))[0]["status"]
+
+        def read_and_count_convictions() -> int:
+            arguments, read_with_python = read
+            if sdk == "rust":
+                devnet.run_command(*arguments.format(entry=entry).split())
+            else:
+                config = ClientConfig(on_evidence=found_evidence.append)
+                with devnet.open_client(config=config) as client:
+                    assert read_with_python(client, entry)
+            return len(read_status()["convictions"])
+
+        devnet.inject_faults(0, faults)
+        wait_until(lambda: read_and_count_convictions() >= 1)
+        # Evidence against a flagged validator is not recorded, so this follows a clearance.
+        wait_until(lambda: read_and_count_convictions() == 2)
+        consortium = devnet.read_consortium()
+        accused = {evidence.verify(consortium) for evidence in found_evidence}
+        assert accused == ({consortium.validators[0].member} if sdk == "python" else set())
