@@ -43,7 +43,9 @@ def test_vector(capfd: pytest.CaptureFixture[str], name: str) -> None:
     ("old", "new", "expected_status"),
     [
         ('{"version"', '\ufeff{\r\n"version"', 0),
+        ('{"version"', '\ufeff\ufeff\ufeff{"version"', 0),
         ('"after":null,', "", 0),
+        (str(2**64 - 1), str(2**64 + 1), 0),
         ('"version":1', '"version":1,"version":1', 1),
         ('"version":1', '"version":true', 1),
         ('"position":4', '"position":-4', 1),
@@ -67,6 +69,12 @@ def test_edited_text(
     compare_verifiers(capfd, expected_status, tmp_path / "edited.json")
 
 
+def test_a_validator_set_file_that_is_not_written_yet(
+    capfd: pytest.CaptureFixture[str], tmp_path: Path
+) -> None:
+    compare_verifiers(capfd, 0, CERTIFICATE, "--validator-sets", tmp_path / "missing.json")
+
+
 def test_output_files_and_usage_errors(capfd: pytest.CaptureFixture[str], tmp_path: Path) -> None:
     compare_verifiers(capfd, 1, tmp_path / "missing.json")
     compare_verifiers(capfd, 1, CERTIFICATE, "--payload-output", tmp_path)
@@ -76,8 +84,11 @@ def test_output_files_and_usage_errors(capfd: pytest.CaptureFixture[str], tmp_pa
         "python": [sys.executable, "-m", "kiravale"],
     }.items():
         command += ["verify", str(CERTIFICATE), "--genesis", str(VECTORS / "genesis.json")]
-        assert subprocess.call([*command, "--unknown"]) == 2
+        for options in [["--unknown"], ["--json", "--json"], ["--validator-sets", ""]]:
+            assert subprocess.call([*command, *options]) == 2
         paths = [tmp_path / f"{name}.payload", tmp_path / f"{name}.json"]
+        options = [f"--payload-output={tmp_path}", f"--certificate-output={paths[1]}"]
+        assert subprocess.call([*command, *options]) == 1
         subprocess.check_call(
             [*command, "--payload-output", paths[0], "--certificate-output", paths[1]]
         )

@@ -1,5 +1,7 @@
 //! Output to the terminal and to files.
 
+mod escape;
+
 use std::fmt::{Display, Write as _};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -8,6 +10,8 @@ use anyhow::{Context, Result};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
 use tempfile::NamedTempFile;
+
+pub use self::escape::escape_text;
 
 /// A file that appears at its path only once it is complete.
 ///
@@ -149,11 +153,6 @@ pub fn print_error(error: &anyhow::Error) {
         escape_text(&prefix).replace(r"\\", r"\") + ellipsis
     });
     let _ = writeln!(io::stderr(), "error: {}", lines.collect::<Vec<_>>().join("\n  "));
-}
-
-/// Escapes backslashes, line ends, and control and invisible characters.
-pub fn escape_text(text: &str) -> String {
-    text.escape_debug().to_string().replace("\\\"", "\"").replace("\\'", "'")
 }
 
 /// Quotes `path` as one word of a shell command.

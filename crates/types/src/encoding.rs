@@ -1,6 +1,10 @@
 //! The canonical binary encoding (Borsh), and the JSON and hexadecimal text forms.
 
+mod strict_json;
+
 use borsh::{BorshDeserialize, BorshSerialize};
+
+pub use self::strict_json::parse_strict_json;
 
 /// Bytes that are not a canonical encoding of the expected type.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]

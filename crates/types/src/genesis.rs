@@ -113,7 +113,7 @@ impl Genesis {
 
     /// Parses and validates the text of a genesis file.
     pub fn from_json(text: &str) -> Result<Self, GenesisError> {
-        let genesis: Self = crate::encoding::parse_json(text)?;
+        let genesis: Self = crate::encoding::parse_strict_json(text)?;
         genesis.validate()?;
         Ok(genesis)
     }

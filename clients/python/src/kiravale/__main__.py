@@ -2,6 +2,7 @@
 
 import argparse
 import contextlib
+import itertools
 import json
 import os
 import sys
@@ -9,15 +10,16 @@ import sys
 from kiravale._record_text import describe_evidence, escape_text, format_record
 from kiravale.certificate import CommitCertificate
 from kiravale.consortium import Consortium
-from kiravale.encoding import format_json, load_json, parse_json, parse_text_file
+from kiravale.encoding import format_json, load_json, parse_json, parse_text_file, read_json_file
 from kiravale.errors import FormatError, KiravaleError, UnknownValidatorSetError, VerificationError
 from kiravale.evidence import Evidence
+from kiravale.genesis import Genesis
 
 _UNDECIDED_STATUS = 3
 
 
 def main(command_line: list[str] | None = None) -> int:
-    arguments = _build_parser().parse_args(command_line)
+    arguments = _parse_arguments(sys.argv[1:] if command_line is None else command_line)
     try:
         output = _verify_file(arguments)
     except (KiravaleError, OSError) as error:
@@ -31,11 +33,27 @@ def main(command_line: list[str] | None = None) -> int:
     return 0
 
 
+def _parse_arguments(command_line: list[str]) -> argparse.Namespace:
+    parser = _build_parser()
+    words = itertools.takewhile(lambda word: word != "--", command_line)
+    options = [word.partition("=")[0] for word in words if word.startswith("--")]
+    if repeated := [option for option in options if options.count(option) > 1]:
+        parser.error(f"{repeated[0]} cannot be used multiple times")
+    return parser.parse_args(command_line)
+
+
+def _parse_path(text: str) -> str:
+    if not text:
+        raise argparse.ArgumentTypeError("the path is empty")
+    return text
+
+
 def _build_parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(prog="python -m kiravale")
     command = parser.add_subparsers(required=True, metavar="COMMAND").add_parser(
         "verify", help="verify a commit certificate or evidence offline", allow_abbrev=False
     )
+    command.register("type", None, _parse_path)
     command.add_argument("file", help="the JSON file of a commit certificate or of evidence")
     genesis = os.environ.get("KIRAVALE_GENESIS")
     command.add_argument(
@@ -56,7 +74,11 @@ def _build_parser() -> argparse.ArgumentParser:
 
 
 def _verify_file(arguments: argparse.Namespace) -> str:
-    consortium = Consortium.read_files(arguments.genesis, arguments.validator_sets)
+    try:
+        consortium = Consortium.read_files(arguments.genesis, arguments.validator_sets)
+    except FileNotFoundError:
+        # The commands create the validator-set file only at the first change.
+        consortium = Consortium(read_json_file(Genesis, arguments.genesis))
     document = parse_text_file(arguments.file, _parse_document)
     if isinstance(document, Evidence):
         return _verify_evidence(arguments, document, consortium)
@@ -100,6 +122,9 @@ def _verify_certificate(
     certificate = consortium.attribute_certificate(certificate)
     has_proofs = certificate.member_proof or certificate.set_changes
     lowest_version = certificate if has_proofs else certificate.remove_attribution()
+    for path in [arguments.certificate_output, arguments.payload_output]:
+        if path and os.path.lexists(path):
+            raise FileExistsError(f'cannot create "{path}": the file exists')
     for path, content in [
         (arguments.certificate_output, format_json(lowest_version).encode() + b"\n"),
         (arguments.payload_output, certificate.entry.request.payload),

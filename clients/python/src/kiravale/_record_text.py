@@ -1,6 +1,5 @@
 """Verified certificates and evidence as text, exactly as `kiravale verify` prints them."""
 
-import unicodedata
 from datetime import UTC, datetime, timedelta
 
 from kiravale.certificate import CommitCertificate
@@ -22,6 +21,22 @@ _OFFENSE_TEXTS = {
     FalseResponse: "served a false history",
 }
 _ESCAPE_SEQUENCES = {"\\": "\\\\", "\0": "\\0", "\t": "\\t", "\r": "\\r", "\n": "\\n"}
+#: The tables of `crates/cli/src/output/escape.rs`, and the surrogates. They depend on no version of
+#: Unicode.
+_ESCAPED_RANGES = (
+    (0x0, 0x1F), (0x5C, 0x5C), (0x7F, 0xA0), (0xAD, 0xAD),
+    (0x34F, 0x34F), (0x600, 0x605), (0x61C, 0x61C), (0x6DD, 0x6DD),
+    (0x70F, 0x70F), (0x890, 0x891), (0x8E2, 0x8E2), (0x115F, 0x1160),
+    (0x1680, 0x1680), (0x180E, 0x180E), (0x2000, 0x200F), (0x2028, 0x202F),
+    (0x205F, 0x206F), (0x3000, 0x3000), (0x3164, 0x3164), (0xD800, 0xF8FF),
+    (0xFDD0, 0xFDEF), (0xFEFF, 0xFEFF), (0xFFA0, 0xFFA0), (0xFFF0, 0xFFFB),
+    (0xFFFE, 0xFFFF), (0x110BD, 0x110BD), (0x110CD, 0x110CD), (0x13430, 0x1343F),
+    (0x1BCA0, 0x1BCA3), (0x1D173, 0x1D17A), (0xE0000, 0xE00FF), (0xE01F0, 0x10FFFF),
+)  # fmt: skip
+_LEADING_MARK_RANGES = (
+    (0x300, 0x36F), (0x1AB0, 0x1AFF), (0x1DC0, 0x1DFF), (0x20D0, 0x20FF),
+    (0xFE00, 0xFE0F), (0xFE20, 0xFE2F), (0xE0100, 0xE01EF),
+)  # fmt: skip
 
 
 def format_record(certificate: CommitCertificate, consortium: Consortium) -> str:
@@ -72,8 +87,8 @@ def escape_text(text: str) -> str:
     """Escapes backslashes, control and invisible characters, and a leading combining mark."""
 
     def escape_character(index: int, character: str) -> str:
-        is_leading_mark = index == 0 and unicodedata.category(character) in ("Mn", "Me")
-        is_plain = character.isprintable() and not is_leading_mark
+        ranges = _ESCAPED_RANGES if index else _ESCAPED_RANGES + _LEADING_MARK_RANGES
+        is_plain = not any(first <= ord(character) <= last for first, last in ranges)
         return _ESCAPE_SEQUENCES.get(
             character, character if is_plain else f"\\u{{{ord(character):x}}}"
         )

@@ -154,7 +154,7 @@ class Consortium:
     def copy_with_changes(self, changes: Sequence[CommitCertificate]) -> Self:
         """Verifies `changes`, which start at the first set, and returns a copy that has them."""
         for change in changes[: len(self._changes)]:
-            self._verify_entry(change)
+            self._verify_change(change)
         other = copy.copy(self)
         with self._lock:
             other.committees, other._changes = list(self.committees), list(self._changes)
@@ -180,8 +180,15 @@ class Consortium:
                 self._changes.append(certificate)
                 self._initial_members.update((it.public_key, it.member) for it in self.validators)
 
+    def _verify_change(self, certificate: CommitCertificate) -> None:
+        """A known set must certify a change, so another set makes it invalid and not undecided."""
+        try:
+            self._verify_entry(certificate)
+        except UnknownValidatorSetError as error:
+            raise VerificationError(f"a validator-set change is invalid: {error}") from None
+
     def _build_next_committee(self, certificate: CommitCertificate) -> Committee:
-        self._verify_entry(certificate)
+        self._verify_change(certificate)
         entry, header = certificate.entry, certificate.head.header
         if entry.request.envelope.kind != EntryKind.SET_CHANGE or entry.height != header.height:
             raise VerificationError("expected a set_change entry, certified by its own block")

@@ -23,7 +23,8 @@ MAX_FILE_BYTES = 32 << 20
 _MAX_SAFE_INTEGER = (1 << 53) - 1
 #: It stays a number, and is recovered from the forms in which those readers print it.
 _MAX_U64 = (1 << 64) - 1
-_ROUNDED_MAX_U64 = (1 << 64, 18446744073709552000)
+#: The largest integer that a double rounds to 2^64.
+_MAX_ROUNDED_U64 = (1 << 64) + (1 << 11)
 #: Marks a field that is only in JSON: `Annotated[str, JSON_ONLY]`. It needs a default.
 JSON_ONLY = object()
 #: Like `JSON_ONLY`, for a field that is omitted while it has its default.
@@ -107,7 +108,7 @@ class IntegerCodec(Codec):
     def import_json(self, item: object) -> int:
         if self.length == 8 and isinstance(item, str) and re.fullmatch("[0-9]{1,20}", item):
             item = int(item)
-        elif isinstance(item, int | float) and item in _ROUNDED_MAX_U64:
+        elif isinstance(item, int | float) and _MAX_U64 < item <= _MAX_ROUNDED_U64:
             item = _MAX_U64
         value = check_json_type(item, int)
         if not 0 <= value < 1 << 8 * self.length:
@@ -418,7 +419,11 @@ def format_json(value: object) -> str:
 
 def load_json(text: str) -> object:
     try:
-        return json.loads(text.removeprefix("\ufeff"), object_pairs_hook=_build_json_object)
+        return json.loads(
+            text.lstrip("\ufeff"),
+            object_pairs_hook=_build_json_object,
+            parse_int=_parse_json_integer,
+        )
     except (ValueError, RecursionError) as error:
         raise FormatError(str(error)) from None
 
@@ -446,6 +451,11 @@ def parse_text_file(path: FilePath, parse_text: Callable[[str], T]) -> T:
         return parse_text(read_text_file(path))
     except FormatError as error:
         raise FormatError(f'cannot parse "{path}": {error}') from None
+
+
+def _parse_json_integer(text: str) -> int | float:
+    """Negative zero is a double, and so no unsigned integer."""
+    return -0.0 if text == "-0" else int(text)
 
 
 def _build_json_object(pairs: list[tuple[str, object]]) -> dict[str, object]:

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use kiravale_types::encoding::parse_json;
+use kiravale_types::encoding::{parse_json, parse_strict_json};
 use kiravale_types::evidence::Evidence;
 use kiravale_types::text_file::parse_text_file;
 use kiravale_types::{CertificateError, CommitCertificate, Committee};
@@ -76,9 +76,9 @@ pub(super) fn describe_evidence(evidence: &Evidence, committee: &Committee) -> S
 
 fn parse_document(text: &str) -> serde_json::Result<Document> {
     if parse_json(text).is_ok_and(|keys: DocumentKeys| keys.offense.is_some()) {
-        parse_json(text).map(Document::Evidence)
+        parse_strict_json(text).map(Document::Evidence)
     } else {
-        parse_json(text).map(Document::Certificate)
+        parse_strict_json(text).map(Document::Certificate)
     }
 }
 

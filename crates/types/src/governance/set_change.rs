@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use super::{Addresses, ValidatorKeys};
-use crate::encoding::{decode, parse_json};
+use crate::encoding::{decode, parse_strict_json};
 use crate::limits::{MAX_VALIDATOR_COUNT, MIN_VALIDATOR_COUNT};
 use crate::text_file::{FileError, parse_text_file};
 use crate::{CertificateError, CommitCertificate, Committee, EntryKind, Genesis, VrfProof};
@@ -107,7 +107,7 @@ impl ValidatorSetHistory {
             return Ok(known);
         }
         parse_text_file(path, |text| -> Result<_, Box<dyn Error + Send + Sync>> {
-            Ok(parse_json::<Self>(text)?.extend_committee(known)?)
+            Ok(parse_strict_json::<Self>(text)?.extend_committee(known)?)
         })
     }
 
