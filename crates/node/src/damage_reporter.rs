@@ -5,11 +5,12 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::Context;
 use kiravale_client::Client;
-use kiravale_ledger::{DamageLog, Disk};
+use kiravale_ledger::{DamageLog, Disk, read_from_device};
 use kiravale_types::encoding::{format_json, parse_json};
 use kiravale_types::governance::{DamageRecord, GovernanceEntry};
-use kiravale_types::text_file::parse_text_file;
+use kiravale_types::text_file::MAX_TEXT_FILE_BYTES;
 use kiravale_types::{PublicKey, Timestamp};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -26,6 +27,10 @@ const MAX_DEFERRAL_COUNT: u32 = 10;
 /// It outlives the validator's instances.
 pub(crate) struct DamageReporter {
     pub log: DamageLog,
+    file: Arc<HistoryFile>,
+}
+
+struct HistoryFile {
     disk: Disk,
     path: PathBuf,
     history: Mutex<DamageHistory>,
@@ -51,7 +56,11 @@ impl DamageHistory {
         if !path.try_exists()? {
             return Ok(Self::EMPTY);
         }
-        let history: Self = parse_text_file(&path, parse_json)?;
+        let read_history = || -> anyhow::Result<Self> {
+            let bytes = read_from_device(&path, 0..MAX_TEXT_FILE_BYTES as u64)?;
+            Ok(parse_json(str::from_utf8(&bytes)?)?)
+        };
+        let history = read_history().with_context(|| format!("cannot read {path:?}"))?;
         let is_valid =
             history.version == VERSION && history.unrecorded.iter().all(DamageRecord::is_valid);
         anyhow::ensure!(is_valid, "{path:?} is not a valid file of version {VERSION}");
@@ -60,27 +69,42 @@ impl DamageHistory {
 }
 
 impl DamageReporter {
-    pub fn open(disk: Disk, data_directory: &Path) -> Self {
-        let (log, path) = (DamageLog::default(), data_directory.join(FILE_NAME));
-        let history = DamageHistory::read_file(data_directory).unwrap_or_else(|error| {
-            tracing::error!(error = format!("{error:#}"), "replacing a damaged file");
-            log.record_file(&path);
-            DamageHistory::EMPTY
+    /// Fails if the disk cannot read the file at present.
+    pub fn open(disk: Disk, data_directory: &Path) -> anyhow::Result<Self> {
+        let is_outage = |error: &io::Error| error.kind() != io::ErrorKind::PermissionDenied;
+        let (history, damage) = match DamageHistory::read_file(data_directory) {
+            Ok(history) => (history, None),
+            Err(error) if error.downcast_ref().is_some_and(is_outage) => return Err(error),
+            Err(error) => (DamageHistory::EMPTY, Some(error)),
+        };
+        let file = Arc::new(HistoryFile {
+            disk,
+            path: data_directory.join(FILE_NAME),
+            stored_history: history.clone().into(),
+            history: history.into(),
         });
-        Self { log, disk, path, stored_history: history.clone().into(), history: history.into() }
+        let log = DamageLog::with_handler({
+            let file = file.clone();
+            move |record| file.add_record(record)
+        });
+        if let Some(error) = damage {
+            tracing::error!(error = format!("{error:#}"), "replacing a damaged file");
+            log.record_file(&file.path);
+        }
+        Ok(Self { log, file })
     }
 
     /// Returns when the validator last found damage, in this process or an earlier one.
     pub fn get_last_time(&self) -> Option<Timestamp> {
-        self.history.lock().last.as_ref().map(|record| record.found_at)
+        self.file.history.lock().last.as_ref().map(|record| record.found_at)
     }
 
     /// Stores and submits the findings. It never returns. A replica can only store them.
     pub async fn report_findings(self: Arc<Self>, client: Client, own_key: PublicKey, api: Api) {
         let store_findings = async {
             loop {
-                let reporter = self.clone();
-                _ = tokio::task::spawn_blocking(move || reporter.store_history()).await;
+                let file = self.file.clone();
+                _ = tokio::task::spawn_blocking(move || file.store_history()).await;
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
         };
@@ -103,7 +127,7 @@ impl DamageReporter {
     }
 
     async fn submit_record(&self, client: &Client, own_key: &PublicKey, api: &Api) {
-        let Some(record) = self.history.lock().unrecorded.clone() else { return };
+        let Some(record) = self.file.history.lock().unrecorded.clone() else { return };
         let state = api.get_chain_state();
         // The interval between records is measured in ledger time.
         let now = api.get_context().clock.read_block_time().max(state.header.timestamp);
@@ -113,19 +137,33 @@ impl DamageReporter {
             Ok(certificate) => {
                 tracing::warn!(position = %certificate.entry.position, %record, "recorded the damage");
                 // A record that has grown meanwhile is submitted again as a whole.
-                self.history.lock().unrecorded.take_if(|current| *current == record);
+                self.file.history.lock().unrecorded.take_if(|current| *current == record);
             }
             Err(error) => tracing::warn!(%error, "cannot record the damage in the ledger yet"),
+        }
+    }
+}
+
+impl HistoryFile {
+    /// Stores `record` before the caller repairs the damage. After an error the next poll stores it.
+    fn add_record(&self, record: DamageRecord) {
+        let mut history = self.history.lock();
+        // The findings of one edit follow one another closely.
+        history.last.take_if(|last| record.found_at.duration_since(last.found_at) > QUIET_INTERVAL);
+        record.clone().merge_into(&mut history.last);
+        record.merge_into(&mut history.unrecorded);
+        drop(history);
+        self.store_or_log_error();
+    }
+
+    fn store_or_log_error(&self) {
+        if let Err(error) = self.store_history() {
+            tracing::error!(%error, path = ?self.path, "cannot store the findings");
         }
     }
 
     fn store_history(&self) -> io::Result<()> {
         let mut stored = self.stored_history.lock();
-        if let Some(record) = self.log.take_record() {
-            let mut history = self.history.lock();
-            history.last = Some(record.clone());
-            record.merge_into(&mut history.unrecorded);
-        }
         let history = self.history.lock().clone();
         if history != *stored {
             self.disk.replace_file(&self.path, format_json(&history).as_bytes())?;
@@ -137,8 +175,20 @@ impl DamageReporter {
 
 impl Drop for DamageReporter {
     fn drop(&mut self) {
-        if let Err(error) = self.store_history() {
-            tracing::error!(%error, path = ?self.path, "cannot store the findings");
-        }
+        self.file.store_or_log_error();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn finding_is_stored_without_a_running_instance_or_a_drop() {
+        let directory = tempfile::tempdir().unwrap();
+        let reporter = DamageReporter::open(Disk::default(), directory.path()).unwrap();
+        reporter.log.record_file(Path::new("index"));
+        let history = DamageHistory::read_file(directory.path()).unwrap();
+        assert_eq!(history.unrecorded.unwrap().files, ["index"]);
     }
 }

@@ -55,7 +55,7 @@ impl Node {
         let directory = DataDirectory::open(data_directory)?;
         let monitor = Monitor::new(
             data_directory.to_owned(),
-            DamageReporter::open(disk.clone(), data_directory),
+            DamageReporter::open(disk.clone(), data_directory)?,
         );
         let (storage_key, offset) =
             (directory.read_storage_key()?, directory.config.get_ledger_time_offset());

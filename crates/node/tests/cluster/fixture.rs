@@ -85,7 +85,11 @@ impl Cluster {
     }
 
     pub fn start_node(&mut self, index: usize) {
-        self.nodes[index] = Some(Node::start(&self.get_path(index)).unwrap());
+        self.try_start_node(index).unwrap();
+    }
+
+    pub fn try_start_node(&mut self, index: usize) -> anyhow::Result<()> {
+        Node::start(&self.get_path(index)).map(|node| self.nodes[index] = Some(node))
     }
 
     pub fn stop_node(&mut self, index: usize) {
@@ -103,7 +107,7 @@ impl Cluster {
 
     /// Queues one record, calls `action`, and then waits for the certificate.
     #[cfg(feature = "fault-injection")]
-    pub fn submit_record_during(&mut self, action: impl FnOnce(&Self)) {
+    pub fn submit_record_during(&mut self, action: impl FnOnce(&mut Self)) {
         let record = Record::new(EntryKind::LetterOfCredit, "LC-1", "issued");
         let submission = self.run_with_timeout(self.clients[0].start_submission(record)).unwrap();
         action(self);
@@ -169,6 +173,27 @@ impl Cluster {
             });
             entries.retain(|entry| !entry.request.get_kind().is_system());
             assert!(entries == expected, "the records of validator {index} differ");
+        }
+    }
+
+    /// Asserts that every validator finds each certified request by its id. All must have caught up.
+    #[cfg(feature = "fault-injection")]
+    pub fn assert_ids_are_found(&self) {
+        use kiravale_client::RequestOutcome::Committed;
+        for validator in self.consortium.committee.iter_validators() {
+            let client = self.clients[0].select_validator(validator);
+            for CommitCertificate { entry, .. } in &self.certificates {
+                let outcome = self.run_with_timeout(async {
+                    loop {
+                        match client.get_outcome(entry.request.get_key()).await {
+                            Ok(outcome) => return outcome,
+                            Err(_) => tokio::time::sleep(Duration::from_millis(20)).await,
+                        }
+                    }
+                });
+                let is_found = matches!(outcome, Committed(found) if found.entry == *entry);
+                assert!(is_found, "validator {validator} lacks the id at {}", entry.position);
+            }
         }
     }
 

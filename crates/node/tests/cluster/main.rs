@@ -2,6 +2,8 @@
 
 #[cfg(feature = "fault-injection")]
 mod faults;
+#[cfg(feature = "fault-injection")]
+mod file_faults;
 mod fixture;
 #[cfg(feature = "fault-injection")]
 mod set_change;
