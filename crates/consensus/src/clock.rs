@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use kiravale_types::Timestamp;
+use kiravale_types::{Timestamp, ValidatorSet};
 
 use crate::environment::Environment;
+use crate::readiness::{NotReady, Readiness, require_condition};
 
 /// How far the timestamp of a proposed block may be from a voter's clock.
 const MAX_CLOCK_OFFSET: Duration = Duration::from_secs(10);
@@ -21,21 +22,26 @@ impl Environment {
         limit.map_or(self.now.wall, |limit| limit.min(self.now.wall)).max(parent)
     }
 
-    /// The clock check of an accept or notarize vote.
-    pub fn is_timestamp_current(&self, timestamp: Timestamp, parent: Timestamp) -> bool {
+    /// The clock check of an accept or notarize vote. It is pending until a quorum's clocks are known.
+    pub fn check_timestamp(&self, timestamp: Timestamp, parent: Timestamp) -> Readiness<()> {
+        let (_, high) = self.find_clock_range().ok_or(NotReady::Pending)?;
         let is_ahead = timestamp.duration_since(self.now.wall) > MAX_CLOCK_OFFSET
-            || self
-                .find_clock_range()
-                .is_some_and(|(_, high)| timestamp.duration_since(high) > MAX_LEAD);
-        self.now.wall.duration_since(timestamp) <= MAX_CLOCK_OFFSET
-            && (!is_ahead || timestamp == parent)
+            || timestamp.duration_since(high) > MAX_LEAD;
+        let is_recent = self.now.wall.duration_since(timestamp) <= MAX_CLOCK_OFFSET;
+        require_condition(is_recent && (!is_ahead || timestamp == parent))
     }
 
-    /// Returns the lowest and highest clock of the live validators after dropping f at each end, or
+    /// Uses the live validators, or if they are no quorum, the last reports of all.
+    fn find_clock_range(&self) -> Option<(Timestamp, Timestamp)> {
+        self.compute_clock_range(self.peers.get_alive())
+            .or_else(|| self.compute_clock_range(self.get_committee().iter_validators().collect()))
+    }
+
+    /// Returns the lowest and highest clock of `validators` after dropping f at each end, or
     /// `None` without a quorum. Whatever f faulty validators report, the low end of one honest
     /// validator is at most the median of the honest clocks, and the high end of another at least that.
-    fn find_clock_range(&self) -> Option<(Timestamp, Timestamp)> {
-        let peers = self.peers.get_alive().iter().filter(|&peer| peer != self.config.own_index);
+    fn compute_clock_range(&self, validators: ValidatorSet) -> Option<(Timestamp, Timestamp)> {
+        let peers = validators.iter().filter(|&peer| peer != self.config.own_index);
         let peer_clocks = peers.filter_map(|peer| self.peers.estimate_clock(peer, self.get_time()));
         let mut clocks: Vec<_> = peer_clocks.chain([self.now.wall]).collect();
         clocks.sort_unstable();

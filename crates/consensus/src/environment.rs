@@ -185,6 +185,10 @@ impl Environment {
             self.send(Recipient::One(peer), Message::Fetch(items));
         }
         self.is_due(self.fetcher.get_deadline());
+        if self.take_poll_request() {
+            self.count_branch("rule_passes_exhausted");
+            self.deadline = now;
+        }
         self.flush_sync();
         std::mem::take(&mut self.actions)
     }

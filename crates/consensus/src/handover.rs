@@ -28,7 +28,7 @@ impl HandoverState {
     /// A3: signs this validator's abort history, once.
     pub fn send_own_history(&self, Context { env, chain, voter, .. }: &mut Context) {
         let epoch = self.aborted.get_epoch();
-        if voter.can_cast(VoteKind::Abort, epoch, 0) {
+        if voter.can_cast(VoteKind::Abort, epoch, voter.get_abort_round(epoch)) {
             voter.sign_abort_history(env, &self.aborted, chain.get_highest_certificate(epoch));
         }
     }

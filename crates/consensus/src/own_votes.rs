@@ -42,10 +42,14 @@ pub(crate) fn restore_vote(voter: &mut Voter, message: &Message) {
 /// Appends the records that restore the marks of `voter`, and the votes that wait for a sync.
 pub(crate) fn append_records(voter: &Voter, records: &mut Vec<Record>) {
     let rejoined = voter.get_rejoin_slot().map(|(epoch, view)| StateRecord::Rejoined(epoch, view));
+    let rejoined_at_block =
+        voter.get_rejoin_block().map(|(epoch, height)| StateRecord::RejoinedAtBlock(epoch, height));
     let reconstructed = voter
         .get_reconstruction()
         .map(|(slot, accepted)| StateRecord::Reconstructed { slot, accepted });
-    records.extend(rejoined.into_iter().chain(reconstructed).map(Record::State));
+    records.extend(
+        [rejoined, rejoined_at_block, reconstructed].into_iter().flatten().map(Record::State),
+    );
     records.extend(voter.iter_retained_votes().map(|message| Message::from(message).into()));
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use kiravale_types::encoding::{decode, encode};
-use kiravale_types::{Batch, Block, Committee, DecodeError, Epoch, View, Vote};
+use kiravale_types::{Batch, Block, Committee, DecodeError, Epoch, Height, View, Vote};
 
 use crate::Message;
 
@@ -46,6 +46,8 @@ pub enum StateRecord {
     /// The records from here on belong to the validator set with this number (B8). Before the first
     /// such record they belong to set 0.
     ValidatorSet(u64),
+    /// The validator has rejoined at the block of this optimistic epoch and height (D4).
+    RejoinedAtBlock(Epoch, Height),
 }
 
 /// Why a vote log cannot be replayed.
@@ -105,8 +107,8 @@ impl Record {
     }
 
     fn outlives_set(&self) -> bool {
-        use StateRecord::{Rejoined, Started, StateLost};
-        matches!(self, Self::State(Started(_) | StateLost | Rejoined(..)))
+        use StateRecord::{Rejoined, RejoinedAtBlock, Started, StateLost};
+        matches!(self, Self::State(Started(_) | StateLost | Rejoined(..) | RejoinedAtBlock(..)))
     }
 
     fn parse(bytes: Bytes) -> Result<Self, DecodeError> {

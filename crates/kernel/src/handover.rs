@@ -60,6 +60,11 @@ impl Voter {
         if epoch != self.committed.epoch || !is_base_committed || !is_complete {
             return false;
         }
+        // D4: every block that a lost vote has certified is an ancestor of the Rejoin's block.
+        let round = self.get_abort_round(epoch);
+        if base_height.0 < round {
+            return false;
+        }
         let above_base = self.accepted.iter().filter(|header| header.height > base_height);
         let mut accepted: Vec<_> = above_base.copied().collect();
         // A chain that conflicts with a committed block has no committed block above that height.
@@ -68,7 +73,7 @@ impl Voter {
         }
         let [commit, prepare] = [commit, prepare].map(|votes| votes.map(Verified::to_shared));
         let history = AbortHistory { commit, prepare, accepted };
-        self.cast_vote(log, build_abort_vote(epoch, &history), |vote| {
+        self.cast_vote(log, build_abort_vote(epoch, round, &history), |vote| {
             VoteMessage::AbortHistory(Arc::new(SignedHistory { history, vote }))
         })
     }
@@ -93,7 +98,8 @@ impl AbortedEpoch {
     /// A3: verifies the signature, the certificates and the parent links of an abort history.
     pub fn verify_history(&self, signed: Arc<SignedHistory>) -> Option<Verified<SignedHistory>> {
         let SignedHistory { history, vote } = &*signed;
-        let is_valid = vote.body == build_abort_vote(self.get_epoch(), history)
+        let is_valid = vote.body == build_abort_vote(self.get_epoch(), vote.body.round, history)
+            && vote.body.round <= history.commit.as_ref().map_or(0, |commit| commit.body.round)
             && self.committee.verify(vote)
             && history.is_valid(&self.committee, self.get_epoch(), self.seal);
         is_valid.then_some(Verified(signed))
@@ -152,6 +158,6 @@ impl Verified<SignedHistory> {
     }
 }
 
-fn build_abort_vote(epoch: Epoch, history: &AbortHistory) -> Vote {
-    Vote { kind: VoteKind::Abort, epoch, round: 0, digest: history.compute_digest() }
+fn build_abort_vote(epoch: Epoch, round: u64, history: &AbortHistory) -> Vote {
+    Vote { kind: VoteKind::Abort, epoch, round, digest: history.compute_digest() }
 }

@@ -18,6 +18,12 @@ impl Voter {
             VoteKind::Nullify => self.is_above_mark(VoteKind::Finalize, (epoch, round)),
             VoteKind::Abort | VoteKind::Propose | VoteKind::Notarize => true,
         };
+        // D4: the lost log may have held a nullify vote in view 1, which binds for that term (B2).
+        let is_consistent = is_consistent
+            && self.rejoin_block.is_none_or(|(rejoin_epoch, _)| {
+                !matches!(kind, VoteKind::Propose | VoteKind::Notarize | VoteKind::Finalize)
+                    || (rejoin_epoch.next(), self.terms.get_last_view(View(1)).0) < (epoch, round)
+            });
         self.is_enabled && is_consistent && self.is_above_mark(kind, (epoch, round))
     }
 
@@ -42,6 +48,10 @@ impl Voter {
         };
         self.get_mark(kind).is_none_or(|vote| vote.get_slot() < slot)
             && self.rejoin_slot.is_none_or(|(epoch, view)| is_above_loss(epoch, view))
+            && self.rejoin_block.is_none_or(|(epoch, height)| match kind {
+                VoteKind::Abort => (epoch, height.0) <= slot,
+                _ => epoch < slot.0,
+            })
             && self.reconstruction.is_none_or(|((epoch, round), _)| {
                 kind == VoteKind::Abort || is_above_loss(epoch, View(round))
             })
@@ -77,6 +87,23 @@ impl Voter {
     /// Returns the highest argument of [`Voter::set_rejoin_slot`].
     pub fn get_rejoin_slot(&self) -> Option<(Epoch, View)> {
         self.rejoin_slot
+    }
+
+    /// D4: forbids every vote that could conflict with a log that was lost before the committed block
+    /// at `height` of the optimistic `epoch` was proposed. Of that epoch, only an abort history is left.
+    pub fn set_rejoin_block(&mut self, epoch: Epoch, height: Height) {
+        self.rejoin_block = self.rejoin_block.max(Some((epoch, height)));
+    }
+
+    /// Returns the highest argument of [`Voter::set_rejoin_block`].
+    pub fn get_rejoin_block(&self) -> Option<(Epoch, Height)> {
+        self.rejoin_block
+    }
+
+    /// A3, D4: returns the round of the abort vote for `epoch`. After a Rejoin in that epoch, it is
+    /// above the round of every abort vote that the lost log may have held.
+    pub fn get_abort_round(&self, epoch: Epoch) -> u64 {
+        self.rejoin_block.filter(|block| block.0 == epoch).map_or(0, |(_, height)| height.0)
     }
 
     /// D6: forbids votes up to `slot`, and adopts the donors' highest accept vote.

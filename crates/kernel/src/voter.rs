@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use kiravale_types::{
-    CertifiedHead, ChainState, Committee, Digest, Epoch, Header, Mode, Signed, ValidatorIndex,
-    View, Vote, VoteCertificate, VoteKind,
+    CertifiedHead, ChainState, Committee, Digest, Epoch, Header, Height, Mode, Signed,
+    ValidatorIndex, View, Vote, VoteCertificate, VoteKind,
 };
 
 use crate::{TermLength, ValidatorKey, Verified, VoteMessage};
@@ -50,6 +50,8 @@ pub struct Voter {
     pub(crate) finalized_slot: (Epoch, u64),
     /// The view in which the last Rejoin took effect. A lost log may have held any vote up to it.
     pub(crate) rejoin_slot: Option<(Epoch, View)>,
+    /// The certified block at which the last Rejoin in an optimistic epoch took effect.
+    pub(crate) rejoin_block: Option<(Epoch, Height)>,
     /// D6: the highest slot in the donors' logs, and their highest accept vote.
     pub(crate) reconstruction: Option<((Epoch, u64), Option<Vote>)>,
     /// The votes that have not been released, in log order.
@@ -77,6 +79,7 @@ impl Voter {
             prepare: None,
             finalized_slot: Default::default(),
             rejoin_slot: None,
+            rejoin_block: None,
             reconstruction: None,
             unsynced: VecDeque::new(),
         }
@@ -152,6 +155,7 @@ impl Voter {
             prepare: _,
             finalized_slot,
             rejoin_slot,
+            rejoin_block,
             reconstruction,
             unsynced,
         } = self;
@@ -161,7 +165,8 @@ impl Voter {
             VoteKind::Accept | VoteKind::Notarize => vote,
             _ => Vote { digest: Digest::ZERO, ..vote },
         }));
-        let marks = (votes, unsynced.len(), finalized_slot, rejoin_slot, reconstruction);
+        let marks =
+            (votes, unsynced.len(), finalized_slot, rejoin_slot, rejoin_block, reconstruction);
         let prepare = self.get_prepare(committed.epoch).map(|prepare| prepare.body);
         let chain = (committed.head, is_aborted, accepted, prepare);
         Digest::hash_value("kiravale/voter-state/v1", &(is_enabled, marks, chain))

@@ -29,6 +29,9 @@ pub struct Settings {
     pub max_ledger_sync_latency: Duration,
     /// The number of records in a vote log file at which the driver requests a rotation.
     pub rotation_record_count: usize,
+    /// Per validator of the committee: the items that a core and its builder may hold. The protocol's
+    /// own limits are higher, but no simulated load approaches them.
+    pub max_item_count_per_validator: usize,
     /// How many of the latest trace lines to keep. Tracing changes nothing else in a run.
     pub trace_line_count: usize,
 }
@@ -52,6 +55,7 @@ impl Settings {
             max_compute_latency: Duration::from_millis(1),
             max_ledger_sync_latency: Duration::from_millis(500),
             rotation_record_count: 200,
+            max_item_count_per_validator: 1024,
             trace_line_count: 400,
         }
     }

@@ -86,7 +86,9 @@ pub(crate) fn describe_action(action: &Action) -> Option<String> {
             format!("-> {} {}", describe_recipient(recipient), describe_batch(batch.get_id()))
         }
         Action::Log(Record::State(
-            record @ (StateRecord::StateLost | StateRecord::Rejoined(..)),
+            record @ (StateRecord::StateLost
+            | StateRecord::Rejoined(..)
+            | StateRecord::RejoinedAtBlock(..)),
         )) => format!("logs {record:?}"),
         Action::Log(_) | Action::Sync(_) | Action::VerifyBatch { .. } => return None,
         Action::RotateLog(records) => format!("rotates its log with {} records", records.len()),

@@ -48,9 +48,9 @@ impl Bft {
         let timestamp = block.header.timestamp;
         let failed_leader = self.get_failed_leader((parent_view, view), &parent);
         require_condition(
-            block.inputs.failed_leader == failed_leader.filter(|_| init_history.is_none())
-                && context.env.is_timestamp_current(timestamp, parent.header.timestamp),
+            block.inputs.failed_leader == failed_leader.filter(|_| init_history.is_none()),
         )?;
+        context.env.check_timestamp(timestamp, parent.header.timestamp)?;
         if let Ok(seal) = proposal.decode_system_entry(EntryKind::Seal) {
             require_condition(is_seal_acceptable(context, &parent, timestamp, &seal))?;
         }

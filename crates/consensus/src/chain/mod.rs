@@ -3,8 +3,9 @@
 
 mod block_tree;
 mod catch_up;
+mod pending;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,11 +16,11 @@ use kiravale_types::{
 
 pub(crate) use self::block_tree::BlockTree;
 pub(crate) use self::catch_up::CatchUp;
+use self::pending::PendingCertificates;
 use crate::environment::Environment;
 use crate::lane::Lanes;
 use crate::{Action, Message, Record};
 
-const MAX_PENDING_CERTIFICATE_COUNT: usize = 1024;
 const RECENT_COMMIT_COUNT: usize = 4096;
 
 pub(crate) struct Chain {
@@ -28,9 +29,7 @@ pub(crate) struct Chain {
     head: Option<Arc<CertifiedHead>>,
     /// The votes of `head`.
     head_certificate: Option<Verified<VoteCertificate>>,
-    /// Logged commit certificates whose blocks are not built yet. Slot order is chain
-    /// order.
-    pending: BTreeMap<(Epoch, u64), Verified<VoteCertificate>>,
+    pending: PendingCertificates,
     /// The last committed blocks, oldest first. Never empty. Catch-up leaves gaps.
     recent_commits: VecDeque<RecentCommit>,
 }
@@ -51,7 +50,7 @@ impl Chain {
                 .as_ref()
                 .map(|head| Verified::restore(head.votes.clone().into())),
             head,
-            pending: BTreeMap::new(),
+            pending: PendingCertificates::default(),
             recent_commits: [commit].into(),
         }
     }
@@ -70,9 +69,8 @@ impl Chain {
 
     /// Returns the highest known commit certificate of `epoch`, whether or not its block is built.
     pub fn get_highest_certificate(&self, epoch: Epoch) -> Option<&Verified<VoteCertificate>> {
-        let pending = self.pending.range((epoch, 0)..=(epoch, u64::MAX)).next_back();
         let committed = self.head_certificate.as_ref();
-        let certificate = pending.map(|(_, certificate)| certificate).or(committed);
+        let certificate = self.pending.get_highest_certificate(epoch).or(committed);
         certificate.filter(|certificate| certificate.body.epoch == epoch)
     }
 
@@ -115,22 +113,29 @@ impl Chain {
         env: &mut Environment,
         certificate: Verified<VoteCertificate>,
     ) {
-        if self.restore_certificate(certificate.clone()) {
+        // After an abort, the instance is one epoch ahead of the committed state.
+        let instance_epoch = self.get_committed().epoch.next();
+        if self.is_above_head(&certificate)
+            && self.pending.insert_certificate(certificate.clone(), instance_epoch)
+        {
             env.log(Message::from(&certificate));
             env.request_poll();
         }
     }
 
-    /// Keeps a commit certificate without logging it, and returns whether it is new.
-    pub fn restore_certificate(&mut self, certificate: Verified<VoteCertificate>) -> bool {
-        let is_new = self.is_new(&certificate);
-        if is_new {
-            self.pending.insert(certificate.body.get_slot(), certificate);
-            if self.pending.len() > MAX_PENDING_CERTIFICATE_COUNT {
-                self.pending.pop_first();
-            }
+    /// Keeps a commit certificate from the vote log.
+    pub fn restore_certificate(&mut self, certificate: Verified<VoteCertificate>) {
+        if self.is_above_head(&certificate) {
+            self.pending.restore_certificate(certificate);
         }
-        is_new
+    }
+
+    /// Returns the highest uncommitted block that is held and has a commit certificate.
+    pub fn find_pending_head(&self) -> Option<Arc<CertifiedHead>> {
+        self.pending.iter_certificates().rev().find_map(|certificate| {
+            let header = self.tree.get_block(&certificate.body.digest)?.header;
+            Some(Arc::new(CertifiedHead { header, votes: (**certificate).clone() }))
+        })
     }
 
     /// Commits the certified blocks that are built, and returns whether the head advanced.
@@ -145,7 +150,7 @@ impl Chain {
             let signers = certificate.iter_signers().collect();
             self.tree.resolve_block(env, lanes, certificate.body.digest, signers, true)
         };
-        let mut certificates = self.pending.values();
+        let mut certificates = self.pending.iter_certificates();
         for certificate in certificates.by_ref() {
             match resolve_block(certificate) {
                 Ok(state) => highest = Some((state, certificate.clone())),
@@ -188,7 +193,7 @@ impl Chain {
         if !self.is_above_head(&head.votes) {
             return false;
         }
-        self.pending.retain(|&slot, _| slot > head.votes.body.get_slot());
+        self.pending.prune_certificates(head.votes.body.get_slot());
         (self.head, self.head_certificate) = (Some(head), Some(certificate));
         if state.header.height <= self.get_height() {
             return false;
@@ -207,7 +212,7 @@ impl Chain {
     }
 
     pub fn count_items(&self) -> usize {
-        self.pending.len() + self.tree.count_items()
+        self.pending.count_items() + self.tree.count_items()
     }
 
     /// A certificate before `first_epoch` names the validators of the previous set (B8).
@@ -215,12 +220,13 @@ impl Chain {
         self.tree.append_records(records);
         let committed = self.head.iter().filter(|head| head.votes.body.epoch >= first_epoch);
         let committed = committed.map(|head| Arc::new(head.votes.clone()));
-        let certificates = committed.chain(self.pending.values().map(Verified::to_shared));
+        let certificates =
+            committed.chain(self.pending.iter_certificates().map(Verified::to_shared));
         records.extend(certificates.map(|certificate| Message::Certificate(certificate).into()));
     }
 
     fn is_new(&self, certificate: &VoteCertificate) -> bool {
-        self.is_above_head(certificate) && !self.pending.contains_key(&certificate.body.get_slot())
+        self.is_above_head(certificate) && !self.pending.contains_slot(certificate.body.get_slot())
     }
 
     fn is_above_head(&self, certificate: &VoteCertificate) -> bool {

@@ -40,7 +40,11 @@ impl Lanes {
         } else if was_announced && is_leader && lane.has_honest_holder(env, &id) {
             lane.make_room(env)
         } else {
-            lane.has_room() && lane.try_charge_rate(env, batch)
+            // The batches of an earlier start may lack an ancestor, and then never commit.
+            (lane.has_room()
+                || lane.is_within_rate(env)
+                    && lane.evict_batches(env, |held| held.incarnation < id.incarnation))
+                && lane.try_charge_rate(env, batch)
         };
         if !is_admitted {
             // The next announcements start these fetches again, once the lane admits batches.

@@ -139,7 +139,11 @@ impl Lane {
 
     /// Returns whether the lane has room, and its owner is within its rate.
     pub fn is_admitting(&self, env: &Environment) -> bool {
-        self.has_room() && self.rate.get_ready_time() <= env.get_time()
+        self.has_room() && self.is_within_rate(env)
+    }
+
+    pub fn is_within_rate(&self, env: &Environment) -> bool {
+        self.rate.get_ready_time() <= env.get_time()
     }
 
     pub fn try_charge_rate(&mut self, env: &Environment, batch: &Batch) -> bool {
@@ -150,6 +154,15 @@ impl Lane {
     /// Evicts unused batches, the highest first, and returns whether the lane then has room. An
     /// owner could otherwise fill its lane with batches that no block can order.
     pub fn make_room(&mut self, env: &mut Environment) -> bool {
+        self.evict_batches(env, |_| true)
+    }
+
+    /// Like [`Lane::make_room`], but evicts only batches for which `is_evictable` holds.
+    pub fn evict_batches(
+        &mut self,
+        env: &mut Environment,
+        is_evictable: impl Fn(&BatchId) -> bool,
+    ) -> bool {
         while !self.has_room() {
             let is_unused = |slot: &Slot| {
                 let used_at = slot.needed_at.unwrap_or(slot.updated_at);
@@ -157,7 +170,8 @@ impl Lane {
                     && !(slot.is_ordered || slot.is_restored || slot.is_own)
                     && used_at + EVICTION_AGE <= env.get_time()
             };
-            let Some((&id, _)) = self.slots.iter().rfind(|(_, slot)| is_unused(slot)) else {
+            let mut slots = self.slots.iter().filter(|(id, _)| is_evictable(id));
+            let Some((&id, _)) = slots.rfind(|(_, slot)| is_unused(slot)) else {
                 return false;
             };
             env.count_branch("batch_evicted");

@@ -60,12 +60,12 @@ impl Optimistic {
         from: ValidatorIndex,
         proposal: OptimisticProposal,
     ) {
-        let Context { env, lanes, chain, voter, .. } = context;
         let height = proposal.block.header.height;
         let known_vote = self.get_proposal(height).map(|known| known.vote.body);
-        if !chain.tree.is_within_depth(height) || known_vote == Some(proposal.vote.body) {
+        if !is_height_relevant(context, from, height) || known_vote == Some(proposal.vote.body) {
             return;
         }
+        let Context { env, lanes, chain, voter, .. } = context;
         let Some(proposal) = env.require_verified(from, voter.verify_sequenced_block(proposal))
         else {
             return;
@@ -87,7 +87,7 @@ impl Optimistic {
 
     fn handle_vote(&mut self, context: &mut Context, vote: &Signed<Vote>) {
         let height = Height(vote.body.round);
-        if !context.chain.tree.is_within_depth(height) {
+        if !is_height_relevant(context, vote.signer, height) {
             return;
         }
         match vote.body.kind {
@@ -123,7 +123,7 @@ impl Optimistic {
         let built =
             chain.tree.resolve_block(env, lanes, vote.body.digest, holders, is_voted).ok()?;
         let parent_timestamp = chain.tree.get_state(&tip)?.header.timestamp;
-        let is_current = env.is_timestamp_current(block.header.timestamp, parent_timestamp);
+        let is_current = env.check_timestamp(block.header.timestamp, parent_timestamp).is_ok();
         (is_current && voter.vote_accept(env, proposal, &built)).then_some(())
     }
 
@@ -186,6 +186,16 @@ impl Optimistic {
             self.proposals.pop_first();
         }
     }
+}
+
+/// This validator's own messages have no upper limit, because after a power loss they are replayed
+/// before the blocks below them commit again, and no peer sends them again.
+fn is_height_relevant(context: &Context, from: ValidatorIndex, height: Height) -> bool {
+    let Context { env, chain, .. } = context;
+    let certificate = chain.get_highest_certificate(chain.get_committed().epoch);
+    let certified_height = Height(certificate.map_or(0, |certificate| certificate.body.round));
+    chain.tree.is_within_depth(height)
+        || (from == env.config.own_index && height > certified_height.max(chain.get_height()))
 }
 
 impl Instance for Optimistic {

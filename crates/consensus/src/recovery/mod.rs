@@ -6,19 +6,21 @@
 //!   mode, commit a Rejoin entry, and vote only in views after the one that finalizes it (D4).
 
 mod reconstruction;
+mod replay;
 mod witness;
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use kiravale_types::{
-    Digest, EntryKind, Incarnation, RejoinRecord, RequestId, Signed, ValidatorIndex, ValidatorSet,
-    View, Vote, VoteKind,
+    Digest, EntryKind, Height, Incarnation, RejoinRecord, RequestId, Signed, ValidatorIndex,
+    ValidatorSet, View, Vote, VoteKind,
 };
 
 pub use self::reconstruction::{
     ReconstructionError, is_state_lost, reconstruct_log, verify_logged_message,
 };
+pub(crate) use self::replay::ReplayProgress;
 pub(crate) use self::witness::Witness;
 use crate::environment::Environment;
 use crate::instance::Context;
@@ -140,18 +142,26 @@ impl Recovery {
         }
     }
 
-    /// D4. The nonce is fresh, so the view that finalizes the entry began after every vote that a
-    /// lost log may have held.
+    /// D4. The nonce is fresh, so the entry's block was proposed after every vote that a lost log may
+    /// have held.
     fn poll_rejoin(&mut self, context: &mut Context) {
         let committed_rejoin = get_own_rejoin(context);
         let Context { env, chain, voter, .. } = context;
         let own_nonce = self.rejoin.map(|(nonce, _)| nonce);
         if own_nonce.is_some() && committed_rejoin.map(|rejoin| rejoin.nonce) == own_nonce {
             let vote = chain.get_head().map(|head| head.votes.body);
-            if let Some(Vote { kind: VoteKind::Finalize, epoch, round, .. }) = vote {
+            if let Some(Vote { kind, epoch, round, .. }) = vote {
                 env.count_branch("rejoined");
-                env.log(Record::State(StateRecord::Rejoined(epoch, View(round))));
-                voter.set_rejoin_slot(epoch, View(round));
+                if kind == VoteKind::Finalize {
+                    env.log(Record::State(StateRecord::Rejoined(epoch, View(round))));
+                    voter.set_rejoin_slot(epoch, View(round));
+                } else {
+                    env.count_branch("rejoined_in_optimistic_mode");
+                    env.log(Record::State(StateRecord::RejoinedAtBlock(epoch, Height(round))));
+                    voter.set_rejoin_block(epoch, Height(round));
+                    // No vote follows in this epoch that would sync the record.
+                    env.request_sync();
+                }
                 self.is_state_lost = false;
                 self.rejoin = None;
             }

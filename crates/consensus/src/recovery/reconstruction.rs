@@ -34,7 +34,7 @@ pub enum ReconstructionError {
 pub fn is_state_lost(records: &[Record]) -> bool {
     let last_change = records.iter().rev().find_map(|record| match record {
         Record::State(StateRecord::StateLost) => Some(true),
-        Record::State(StateRecord::Rejoined(..)) => Some(false),
+        Record::State(StateRecord::Rejoined(..) | StateRecord::RejoinedAtBlock(..)) => Some(false),
         _ => None,
     });
     last_change.unwrap_or(false)

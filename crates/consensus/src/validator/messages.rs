@@ -47,7 +47,8 @@ impl Validator {
                 }
             }
             Message::RecoveryQuery { nonce } => {
-                let head = chain.get_head().cloned();
+                let heads = self.replay.get_head().into_iter().chain(chain.get_head());
+                let head = heads.max_by_key(|head| head.header.height).cloned();
                 for message in self.instance.get_retained_messages(&self.context) {
                     self.witness.record_held_vote(from, &message);
                 }

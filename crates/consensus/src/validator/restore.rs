@@ -12,7 +12,7 @@ use crate::evidence::{EvidencePool, VoteHistory};
 use crate::flow::{Dissemination, Forwarding};
 use crate::instance::Context;
 use crate::lane::{Lanes, OwnLane};
-use crate::recovery::{Recovery, Witness};
+use crate::recovery::{Recovery, ReplayProgress, Witness};
 use crate::switch_policy::SwitchPolicy;
 use crate::{Action, Config, Message, Now, Record, RecoveredState, StateRecord, own_votes};
 
@@ -67,6 +67,7 @@ impl Validator {
             vote_history: VoteHistory::default(),
             answer_budget: AnswerBudget::new(&committee),
             catch_up: CatchUp::default(),
+            replay: ReplayProgress::new(&context),
             retransmission: Retransmission::new(&committee),
             is_rotation_requested: false,
             context,
@@ -125,6 +126,10 @@ impl Replay {
             Record::State(StateRecord::Rejoined(epoch, view)) => {
                 self.is_state_lost = false;
                 voter.set_rejoin_slot(epoch, view);
+            }
+            Record::State(StateRecord::RejoinedAtBlock(epoch, height)) => {
+                self.is_state_lost = false;
+                voter.set_rejoin_block(epoch, height);
             }
             Record::State(StateRecord::Reconstructed { slot, accepted }) => {
                 voter.set_reconstruction(slot, accepted)

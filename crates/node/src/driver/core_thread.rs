@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use kiravale_consensus::{
-    Action, Backlogs, Config, Event, Now, Recipient, RecoveredState, Route, Status, Validator,
+    Action, Backlogs, Config, Event, Now, Phase, Recipient, RecoveredState, Route, Status,
+    Validator,
 };
 use kiravale_network::{Channel, Priority, Transport};
 use kiravale_types::encoding::encode;
@@ -79,6 +80,7 @@ impl CoreThread {
         let mut deadline = Some(self.clock_origin);
         let mut idle_since = self.clock_origin;
         let mut reported_at = self.clock_origin;
+        let mut serving_height = None;
         let own_index = dispatcher.api.get_context().own_index;
         let mut trace = StageTrace::new(&handle.metrics.stages, own_index);
         while let Some(mut events) = handle.inbox.take_all(deadline) {
@@ -98,12 +100,19 @@ impl CoreThread {
             if dispatcher.log_queue.take_rotation_request() {
                 self.validator.request_log_rotation();
             }
-            let (actions, status) = self.run_round(events, idle_since);
+            let (actions, mut status) = self.run_round(events, idle_since);
             if handle.inbox.is_closed() {
                 return;
             }
             trace.observe_actions(&actions, started_at, Instant::now());
             dispatcher.dispatch_actions(actions);
+            // D3: reads use the stored ledger, whose appends follow the core's commits.
+            if status.phase != Phase::Starting
+                && dispatcher.api.get_context().ledger.get_chain_state().header.height
+                    < *serving_height.get_or_insert(status.height)
+            {
+                status.phase = Phase::Starting;
+            }
             log_status_change(&handle.get_status(), &status);
             handle.publish_status(Arc::new(status));
             handle.metrics.stages.record_stage(Stage::CoreRound, started_at.elapsed());

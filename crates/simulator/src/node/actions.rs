@@ -17,9 +17,6 @@ use crate::trace::describe_action;
 use crate::validator_sets::Membership;
 use crate::world::World;
 
-/// Per validator of the committee: the items that a core and its builder may hold. The protocol's
-/// own limits are higher, but no simulated load approaches them.
-const MAX_ITEMS_PER_VALIDATOR: usize = 1024;
 /// The most blocks that a builder may hold: the accept window (O2), and as many again for forks.
 const MAX_BUILT_BLOCK_COUNT: usize = 2 * Parameters::ACCEPT_WINDOW as usize;
 
@@ -70,7 +67,8 @@ impl Node {
         if let Some(peer) = accused.iter().next() {
             return Err(Violation::FalseAccusation { observer: self.index, peer });
         }
-        let max_item_count = MAX_ITEMS_PER_VALIDATOR * world.settings.validator_count;
+        let max_item_count =
+            world.settings.max_item_count_per_validator * world.settings.validator_count;
         for (count, limit) in [
             (process.count_buffered_items(), max_item_count),
             (process.ledger.get_built_count(), MAX_BUILT_BLOCK_COUNT),

@@ -14,12 +14,12 @@ use crate::script::{
     Outcome, Script, has_kind, is_protocol_packet_from, run_bft, run_optimistic, run_with_settings,
 };
 
-fn pass_action(script: &mut Script, action: GovernanceAction, nodes: &[NodeId]) -> Outcome {
+pub fn pass_action(script: &mut Script, action: GovernanceAction, nodes: &[NodeId]) -> Outcome {
     assert!(script.pass_action(action, nodes, Duration::from_secs(10))?);
     Ok(())
 }
 
-fn wait_for_set(script: &mut Script, nodes: &[NodeId], number: u64) -> Outcome {
+pub fn wait_for_set(script: &mut Script, nodes: &[NodeId], number: u64) -> Outcome {
     script.wait_until(&format!("nodes {nodes:?} vote in set {number}"), |script| {
         nodes.iter().all(|&node| {
             script.get_set_number(node) == Some(number)
@@ -241,6 +241,7 @@ fn suspended_validator_neither_blocks_nor_aborts_optimistic_mode() {
         assert_eq!(script.read_status(a).epoch, epoch);
 
         pass_action(script, GovernanceAction::ReinstateValidator { member }, &[a, b, c])?;
+        script.wait_until("the reinstatement aborts", |it| it.read_state(a).epoch > epoch)?;
         script.wait_for_optimistic_mode()?;
         assert!(script.read_state(a).get_exempt().is_empty());
         script.drain_clients()

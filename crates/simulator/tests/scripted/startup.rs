@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use kiravale_consensus::{Message, Phase};
-use kiravale_simulator::{Disk, Packet};
+use kiravale_simulator::{Disk, Packet, Settings};
 use kiravale_types::{Digest, Epoch, Signed, ValidatorIndex, Vote, VoteKind};
 
-use crate::script::run_bft;
+use crate::script::{run_bft, run_with_settings};
 
 /// D3: `b` answers each start, and the answers of `c` and `d` are for the previous one.
 #[test]
@@ -27,6 +27,35 @@ fn start_waits_for_a_quorum_of_answers_with_its_own_nonce() {
         assert_eq!(script.read_status(a).phase, Phase::Starting);
         script.deliver_all();
         script.wait_for_phase(a, Phase::Voting)
+    });
+}
+
+/// D3: every ledger loses its blocks. `a` was down while they committed, so its log lacks them too.
+#[test]
+fn start_waits_for_the_blocks_in_the_own_and_the_answering_vote_logs() {
+    let edit_settings = |settings: &mut Settings| {
+        settings.parameters.pin_bft_mode = true;
+        settings.max_ledger_sync_latency = Duration::from_secs(1 << 30);
+    };
+    run_with_settings(4, edit_settings, |script| {
+        let nodes @ [a, b, c, d] = script.assign_roles();
+        script.kill_node(a);
+        (0..20).try_for_each(|_| script.require_progress(&[b, c, d]))?;
+        let height = script.get_max_height(&nodes);
+        nodes.iter().for_each(|&node| script.cut_power_before_ledger_sync(node));
+        for node in nodes {
+            script.start_node(node)?;
+            script.set_build_delay(node, Duration::from_millis(100));
+        }
+        script.wait_until("all validators vote", |script| {
+            let statuses = nodes.map(|node| script.read_status(node));
+            for (node, status) in nodes.iter().zip(&statuses) {
+                // The last certificate was unsynced, so only the voters know of its block.
+                let expected_height = height.0 - u64::from(*node == a);
+                assert!(status.phase == Phase::Starting || status.height.0 >= expected_height);
+            }
+            statuses.iter().all(|status| status.phase == Phase::Voting)
+        })
     });
 }
 
