@@ -195,6 +195,8 @@ def test_success_clears_a_download_error(devnet: Devnet, page: Page) -> None:
 def test_search_explains_invalid_and_absent_values(page: Page) -> None:
     for field, text, expected_note in [
         ("position", "abc", "Expected a position"),
+        ("position", "12,5", "Expected a position"),
+        ("request", "eb6305c9-1f7f-49de-aed0-16487c27b42d", "add its signer's key"),
         ("position", "1,000,000", "No entry found"),
         ("trade", "LC-absent", "No entry found"),
         ("request", "LC-1", "Expected a UUID"),
@@ -215,6 +217,84 @@ def test_throughput_and_latency_follow_the_load(devnet: Devnet, page: Page) -> N
         return all(re.fullmatch(r"[1-9][\d,]*", figure) for figure in figures)
 
     wait_until(submit_and_read_figures)
+
+
+def test_trade_ids_are_shown_whole_with_their_spaces(devnet: Devnet, page: Page) -> None:
+    trade_id = "LC/9  Köln, with a name that is wider than its column"
+    devnet.submit_record(trade_id, "x")
+    search_entries(page, "trade", trade_id)
+    cell = page.locator("#entries td:nth-child(4)")
+    assert cell.inner_text() == trade_id
+    assert cell.evaluate("cell => cell.scrollWidth <= cell.clientWidth")
+    expect(page.locator("#entries-panel")).to_contain_text(re.compile(r"As of .* UTC"))
+    page.locator("#entries button").click()
+    expect(page.locator("dialog")).to_be_visible()
+    assert trade_id in page.locator("#entry-fields").inner_text()
+
+
+def test_paging_and_closing_an_entry_keep_the_view(devnet: Devnet, page: Page) -> None:
+    submit_parts(devnet, "LC-two-pages", 256)
+    search_entries(page, "trade", "LC-two-pages")
+    box = page.get_by_text("Next page").bounding_box()
+    assert box
+    page.get_by_text("Next page").press("Enter")
+    expect_parts(page, 129, 256, "Verified entries 129 to 256 of 256")
+    assert page.locator("#entries-panel :focus").count() == 1
+    page.mouse.click(box["x"] + box["width"] / 2, box["y"] + box["height"] / 2)
+    assert "start=" in page.url
+    page.locator("#entries button").first.click()
+    page.get_by_role("button", name="Close").click()
+    wait_until(lambda: page.evaluate("history.state"))
+    page.go_back()
+    assert "entry=" not in page.url and "start=" not in page.url
+
+
+def test_failed_reads_are_repeated(devnet: Devnet, page: Page) -> None:
+    position = devnet.submit_record("LC-repeated", "found later")["entry"]["position"]
+    page.route("**/api/search/*", lambda route: route.fulfill(status=502, body="down"), times=2)
+    page.goto(f"{page.url}?field=trade&text=LC-repeated&entry={position}")
+    expect(page.locator("#entry-payload")).to_have_text("found later")
+    expect(page.locator("#entries")).to_contain_text("found later")
+    expect(page.locator("#entry-error")).to_be_hidden()
+
+
+def test_throughput_ignores_the_samples_before_a_gap(page: Page) -> None:
+    script = """async () => {
+        const { updateCharts } = await import("./charts.js");
+        const timeMs = performance.now() + 20_000;
+        performance.now = () => timeMs;
+        updateCharts({ status: { entry_count: 1e6 }, validators: [] });
+        return document.getElementById("throughput").textContent;
+    }"""
+    assert page.evaluate(script) == "\N{EN DASH}"
+
+
+def test_partly_started_cluster_is_shown_as_it_is(browser: Browser, tmp_path: Path) -> None:
+    cluster = Devnet(tmp_path)
+    with cluster.start_command("Press Ctrl-C", "devnet", "--validators=4"):
+        cluster.submit_record("LC-1", "x")
+    path = cluster.get_data_directory(0) / "config.toml"
+    cluster.run_script(f"sed -i /pin_bft_mode/d {path}; echo 'pin_bft_mode = true' >> {path}")
+    with browser.new_page() as page, ExitStack() as stack:
+
+        def open_console(*options: str) -> None:
+            console = cluster.start_command(URL_PATTERN, "console", *options)
+            page.goto(stack.enter_context(console).group())
+
+        for validator in [0, 1]:
+            stack.enter_context(cluster.run_validator(validator))
+        open_console()
+        expect(page.locator("#mode")).to_have_text("No quorum")
+        expect(page.locator("#validators li").nth(3)).to_contain_text("height unknown")
+        for validator in [2, 3]:
+            stack.enter_context(cluster.run_validator(validator))
+        expect(page.locator("#mode-reason")).to_contain_text("validator 0 is configured with pin")
+
+        edit = '.members[2, 3].validator.api_address |= sub("127.0.0.1"; "127.0.0.2")'
+        cluster.run_script(f"jq '{edit}' $KIRAVALE_GENESIS > unreachable.json")
+        open_console("--genesis=unreachable.json")
+        expect(page.locator("#quorum-detail")).to_contain_text("2 of 4 validators vote, and 2 more")
+        expect(page.locator("#mode")).to_have_text("BFT")
 
 
 def test_mode_switch_is_shown_with_its_cause(devnet: Devnet, page: Page) -> None:
@@ -240,6 +320,8 @@ def test_flag_is_shown_and_its_evidence_is_downloaded(devnet: Devnet, page: Page
         tile = page.locator("#validators li").nth(3)
         expect(tile).to_contain_text("flagged")
         tile.get_by_role("button", name="Evidence at").click()
+        expect(page.locator("#entry-payload")).to_contain_text("the validator of member-3 signed")
+        expect(page.locator("#entry-fields")).not_to_contain_text("Member")
         evidence_path = download_file(page, "evidence")
     assert devnet.run_json_command("verify", str(evidence_path))["accused"] == evidence["accused"]
 

@@ -10,6 +10,8 @@ use std::path::{Path, PathBuf};
 pub(crate) const REPLACED_PREFIX: &str = "replaced-";
 /// The directory in which a restore builds its ledger.
 pub(crate) const STAGING_DIRECTORY: &str = "restoring";
+/// The subdirectories of a ledger. Any other link in it is moved as a link.
+const LINKABLE_DIRECTORIES: [&str; 2] = [kiravale_ledger::SEGMENT_DIRECTORY, "index"];
 /// Directories of ext4, NFS servers, Snapper and ZFS. Often only root can open them.
 const FILE_SYSTEM_ENTRIES: [&str; 4] = ["lost+found", ".snapshot", ".snapshots", ".zfs"];
 
@@ -66,7 +68,9 @@ pub(crate) fn move_files(
             || name == STAGING_DIRECTORY
         {
             continue;
-        } else if path.is_dir() {
+        } else if path.is_dir()
+            && (!path.is_symlink() || LINKABLE_DIRECTORIES.iter().any(|it| name == *it))
+        {
             move_files(&path, &destination.join(name), aside_name, other_destinations)?;
             continue;
         }

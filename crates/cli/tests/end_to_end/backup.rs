@@ -126,7 +126,9 @@ fn restore_of_a_damaged_backup_changes_no_file() -> Result<()> {
     flip_backup_bit(&workspace)?;
     // A restore that was killed leaves its partial ledger.
     fs::create_dir_all(data_path.join("ledger/segments/restoring/ledger/head"))?;
+    std::os::unix::fs::symlink(workspace.get_path("cluster/keys"), data_path.join("ledger/link"))?;
     let count = parse_entry_count(&workspace.run_command(RESTORE));
+    assert!(workspace.get_path("cluster/keys/client-0.key").exists());
     let output = workspace.run_command(&format!("{VERIFY} cluster/validator-3"));
     assert_eq!(parse_entry_count(&output), count);
     assert!(!data_path.join("ledger/segments/restoring").exists());

@@ -115,12 +115,20 @@ async fn search_position(
     State(console): ConsoleState,
     Query(parameters): Query<SearchParameters>,
 ) -> Result<Json<EntryPage>, ConsoleError> {
-    let position = parameters.text.trim().replace(',', "").parse();
-    let position = position.map_err(|_| build_input_error("a position, such as 1204"))?;
+    let position = parse_grouped_number(parameters.text.trim());
+    let position = position.ok_or_else(|| build_input_error("a position, such as 1204"))?;
     let read = console.connection.client.get_entry(Position(position));
     console
         .build_page(Vec::from_iter(console.wait_for_read(read).await?.map(|found| found.entry)))
         .await
+}
+
+/// A comma may only separate groups of three digits.
+fn parse_grouped_number(text: &str) -> Option<u64> {
+    let is_grouped = text.split_once(',').is_none_or(|(first, others)| {
+        (1..=3).contains(&first.len()) && others.split(',').all(|group| group.len() == 3)
+    });
+    text.replace(',', "").parse().ok().filter(|_| is_grouped)
 }
 
 /// The text is a request id, optionally followed by its client's key. Ids are unique only per
@@ -138,7 +146,15 @@ async fn search_request(
             let key = RequestKey { client: word.parse().map_err(|_| build_error())?, request_id };
             Vec::from_iter(console.wait_for_read(client.get_outcome(key)).await?.into_certificate())
         }
-        None => console.wait_for_read(client.search_request_id(request_id)).await?,
+        None => {
+            let records = console.wait_for_read(client.search_request_id(request_id)).await?;
+            if records.is_empty() {
+                let message = "No client's record has this id. For a governance or system entry, \
+                               add its signer's key after the id.";
+                return Err((StatusCode::NOT_FOUND, message.to_owned()));
+            }
+            records
+        }
     };
     console.build_page(records.into_iter().map(|found| found.entry).collect()).await
 }
@@ -188,10 +204,20 @@ impl Console {
         Ok(Json(EntryPage { entries, next_start: None }))
     }
 
+    fn describe_evidence(&self, entry: &Entry) -> Option<String> {
+        let evidence = extract_evidence(entry).ok()?;
+        let committee = self.connection.get_consortium().get_committee();
+        let accused = match committee.find_member(&evidence.accused) {
+            Some(member) => format!("of {}", member.name),
+            None => format!("with key {}", evidence.accused),
+        };
+        Some(format!("the validator {accused} {}", evidence.get_kind()))
+    }
+
     fn build_row(&self, entry: &Entry) -> EntryRow {
         let envelope = entry.request.to_envelope();
         let text = str::from_utf8(entry.request.get_payload()).ok();
-        let description = describe_governance(entry);
+        let description = describe_governance(entry).or_else(|| self.describe_evidence(entry));
         let text = if envelope.kind.is_system() { description.as_deref() } else { text };
         let preview = text.map(|text| &text[..text.floor_char_boundary(MAX_PAYLOAD_PREVIEW_BYTES)]);
         EntryRow {

@@ -3,7 +3,7 @@
 //! Statuses have no proof. Medians keep f faulty validators from choosing the figures that the page
 //! shows about others.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -42,7 +42,7 @@ pub(super) struct Overview {
     quorum: usize,
     /// The median by epoch and height. `None` if no validator answers.
     status: Option<ValidatorStatus>,
-    /// `status.blockers` as text.
+    /// Those of `status`, and those that a validator reports about itself.
     blockers: Vec<String>,
     validators: Vec<ValidatorRow>,
     commit_latency_bounds_ms: &'static [u32],
@@ -58,6 +58,7 @@ struct ValidatorRow {
     is_alive: bool,
     /// As of its last heartbeat, like `height`.
     lag_ms: Option<u128>,
+    /// `None` if no validator has heard from it since its own start.
     height: Option<Height>,
     is_flagged: bool,
     is_suspended: bool,
@@ -85,6 +86,7 @@ pub(super) async fn get_overview(State(console): State<Arc<Console>>) -> Json<Ov
         let has_majority = |predicate: fn(&PeerStatus) -> bool| {
             2 * observations.iter().filter(|peer| predicate(peer)).count() > observations.len()
         };
+        let heights = observations.iter().filter(|peer| peer.is_alive || peer.height > Height(0));
         let own_status = result.as_ref().ok();
         let mut convictions = status.iter().flat_map(|status| status.convictions.iter());
         let conviction = convictions.rfind(|item| item.accused == member.validator.public_key);
@@ -98,17 +100,21 @@ pub(super) async fn get_overview(State(console): State<Arc<Console>>) -> Json<Ov
             is_flagged: has_majority(|peer| peer.is_flagged),
             is_suspended: 2 * statuses.iter().filter(|it| it.suspended.contains(&index)).count()
                 > statuses.len(),
-            height: select_median(observations.clone(), |peer| peer.height).map(|peer| peer.height),
+            height: select_median(heights.map(|peer| peer.height).collect(), |&height| height),
             lag_ms: select_median(observations, |peer| peer.lag).map(|peer| peer.lag.as_millis()),
             evidence_position: conviction.map(|conviction| conviction.position),
         }
     });
+    let mut blockers = BTreeSet::from_iter(status.iter().flat_map(|it| &it.blockers));
+    for status in &statuses {
+        blockers.extend(status.blockers.iter().filter(|it| it.validator == Some(status.validator)));
+    }
     Json(Overview {
         name: console.connection.get_consortium().get_genesis().name.clone(),
         ledger_id: *committee.get_ledger_id(),
         quorum: committee.get_quorum(),
         validators: validators.collect(),
-        blockers: status.iter().flat_map(|it| &it.blockers).map(ToString::to_string).collect(),
+        blockers: blockers.iter().map(ToString::to_string).collect(),
         status: status.cloned(),
         commit_latency_bounds_ms: &COMMIT_LATENCY_BOUNDS_MS,
     })

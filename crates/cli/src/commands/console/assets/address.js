@@ -20,6 +20,15 @@ export function formatAddress({ field = null, text, starts = [], entry = null })
 /** Adds `state` to the history, and notifies the listeners of `popstate`. */
 export function pushState(state) {
   const address = formatAddress(state);
-  if (address !== formatAddress(readState())) history.pushState(null, "", address);
+  if (address !== formatAddress(readState())) history.pushState({ previousAddress: formatAddress(readState()) }, "", address);
   dispatchEvent(new PopStateEvent("popstate"));
+}
+
+/** Leaves the current state for `state`, so that the back button does not return to it. */
+export function returnToState(state) {
+  const address = formatAddress(state);
+  const isPrevious = address === history.state?.previousAddress;
+  history.replaceState(null, "", address);
+  dispatchEvent(new PopStateEvent("popstate"));
+  if (isPrevious) history.back();
 }

@@ -16,7 +16,8 @@ export function updateCharts(overview) {
   samples = samples.filter((sample) => timeMs - sample.timeMs <= HISTORY_MS);
   const earlier = samples.findLast((sample) => timeMs - sample.timeMs >= WINDOW_MS) ?? samples[0];
   const sample = { timeMs, entryCount, latencyCounts };
-  if (earlier) {
+  // After a gap in the samples, their difference says nothing about the present.
+  if (earlier && timeMs - earlier.timeMs <= 2 * WINDOW_MS) {
     sample.throughput = (Math.max(0, entryCount - earlier.entryCount) * 1000) / (timeMs - earlier.timeMs);
     const counts = sumIncreases(earlier.latencyCounts, latencyCounts);
     sample.p50 = estimateQuantile(counts, overview.commit_latency_bounds_ms, 0.5);

@@ -1,7 +1,7 @@
 // The table of entries, the search, and the dialog of one entry.
 
-import { formatAddress, pushState, readState } from "./address.js";
-import { createButton, createElement, downloadFile, fetchJson, formatNumber, getElement, setBanner, setText } from "./page.js";
+import { formatAddress, pushState, readState, returnToState } from "./address.js";
+import { TransientError, createButton, createElement, downloadFile, fetchJson, formatNumber, getElement, setBanner, setText } from "./page.js";
 
 const PLACEHOLDERS = { trade: "Trade id", request: "Request UUID, and optionally the client key", position: "Position" };
 const TABLE_PREVIEW_CHARACTERS = 160;
@@ -14,6 +14,7 @@ const LATEST_NOTE = "Each is verified against a certified head";
 /** What the table shows. It is replaced at each change, which cancels the reads for the previous one. */
 let view = null;
 let pausedUntilMs = 0;
+let hasEntryReadFailed = false;
 
 export function installSearch() {
   const form = getElement("search-form");
@@ -27,8 +28,9 @@ export function installSearch() {
   handleClick("next-page", (state) => ({ ...state, starts: [...state.starts, view.nextStart] }));
   handleClick("previous-page", (state) => ({ ...state, starts: state.starts.slice(0, -1) }));
   handleClick("clear-search", () => ({}));
-  handleClick("close-entry", (state) => ({ ...state, entry: null }));
-  getElement("entry-dialog").addEventListener("cancel", () => pushState({ ...readState(), entry: null }));
+  const closeEntry = () => returnToState({ ...readState(), entry: null });
+  getElement("close-entry").addEventListener("click", closeEntry);
+  getElement("entry-dialog").addEventListener("cancel", closeEntry);
   for (const type of ["pointermove", "keydown"]) {
     getElement("entries").addEventListener(type, () => (pausedUntilMs = performance.now() + PAUSE_MS));
   }
@@ -50,6 +52,11 @@ export async function refreshLatestEntries(entryCount) {
   renderTable("Latest entries", LATEST_NOTE, page.entries);
 }
 
+export function repeatFailedReads() {
+  if (view.hasFailed) runSearch(readState());
+  if (hasEntryReadFailed) renderDialog(readState().entry);
+}
+
 export function showEntryAt(position) {
   pushState({ ...readState(), entry: position });
 }
@@ -59,7 +66,7 @@ function renderState() {
   const address = formatAddress({ ...state, entry: null });
   if (address !== view?.address) {
     view = { address, isSearch: Object.hasOwn(PLACEHOLDERS, state.field), pageIndex: state.starts.length, nextStart: null };
-    if (view.isSearch) runSearch(state);
+    if (view.isSearch) startSearch(state);
     else renderTable("Latest entries", "Loading", []);
   }
   renderDialog(state.entry);
@@ -69,16 +76,26 @@ function fetchPage(path) {
   return fetchJson(path).catch((error) => ({ entries: [], error }));
 }
 
+async function startSearch(state) {
+  const [ownView, form, focused] = [view, getElement("search-form"), document.activeElement];
+  [form.field.value, form.text.value, form.text.placeholder] = [state.field, state.text, PLACEHOLDERS[state.field]];
+  await runSearch(state);
+  if (view !== ownView) return;
+  getElement("entries-panel").scrollIntoView();
+  // A button loses the focus while it is hidden.
+  if (focused.matches(".page-button")) (focused.hidden ? getElement("entries-title") : focused).focus();
+}
+
 async function runSearch({ field, text, starts }) {
-  const [ownView, form] = [view, getElement("search-form")];
-  [form.field.value, form.text.value, form.text.placeholder] = [field, text, PLACEHOLDERS[field]];
-  const title = `Search by ${field}: ${text}`;
+  const [ownView, title, startTime] = [view, `Search by ${field}: ${text}`, new Date()];
+  view.hasFailed = false;
   renderTable(title, "Searching", []);
   const page = await fetchPage(`api/search/${field}?${new URLSearchParams({ text, start: starts.at(-1) ?? 0 })}`);
   if (view !== ownView) return;
   view.nextStart = page.next_start ?? null;
+  view.hasFailed = page.error instanceof TransientError;
+  view.readTime = startTime.toISOString().slice(0, 19).replace("T", " ");
   renderTable(title, page.error?.message ?? describePage(page.entries.length), page.entries);
-  getElement("entries-panel").scrollIntoView();
 }
 
 function describePage(count) {
@@ -92,6 +109,7 @@ function describePage(count) {
 function renderTable(title, note, entries) {
   setText("entries-title", title);
   setText("entries-note", note);
+  setText("entries-time", view.readTime ? `As of ${view.readTime} UTC` : "");
   getElement("clear-search").hidden = !view.isSearch;
   getElement("previous-page").hidden = !view.isSearch || view.pageIndex === 0;
   getElement("next-page").hidden = view.nextStart === null;
@@ -103,25 +121,28 @@ function renderTable(title, note, entries) {
 }
 
 async function renderDialog(position) {
+  hasEntryReadFailed = false;
   setBanner("entry-error", "");
   getElement("entry-dialog").close();
   if (position === null) return;
   const page = await fetchPage(`api/search/position?${new URLSearchParams({ text: position })}`);
   if (readState().entry !== position) return;
+  hasEntryReadFailed = page.error instanceof TransientError;
   if (page.entries.length > 0) showEntry(page.entries[0]);
   else setBanner("entry-error", page.error?.message ?? `There is no entry ${position}.`);
 }
 
 function createRow(entry) {
   const preview = entry.payload_preview?.slice(0, TABLE_PREVIEW_CHARACTERS);
+  const signer = entry.member ?? (/^0+$/.test(entry.client) ? "" : `key ${entry.client.slice(0, 8)}`);
   return createElement(
     "tr",
     "",
     createElement("td", "", createButton("quiet", formatNumber(entry.position), () => showEntryAt(entry.position))),
     createElement("td", "muted", entry.time.replace("T", " ").replace("Z", "")),
     createElement("td", "", createElement("span", entry.kind === "evidence" ? "badge bad" : "badge", entry.kind.replaceAll("_", " "))),
-    createElement("td", "", entry.trade_id),
-    createElement("td", "", entry.member ?? (/^0+$/.test(entry.client) ? "" : `key ${entry.client.slice(0, 8)}`)),
+    createElement("td", "trade-id", entry.trade_id),
+    createElement("td", "", entry.kind === "evidence" && signer ? `reported by ${signer}` : signer),
     createElement("td", "code muted", preview ?? `(${formatNumber(entry.payload_length)} bytes)`),
   );
 }
@@ -134,7 +155,7 @@ function showEntry(entry) {
     ["Block height", formatNumber(entry.height)],
     ["Kind", entry.kind],
     ["Trade", entry.trade_id],
-    ["Member", entry.member],
+    [entry.kind === "evidence" ? "Reported by" : "Member", entry.member],
     ["Request id", entry.request_id, "code"],
     ["Signer's key", entry.client, "code"],
     ["Payload", `${formatNumber(entry.payload_length)} bytes${entry.is_preview_complete ? "" : ", of which the start is shown"}`],

@@ -1,7 +1,7 @@
 // Polls the overview while the tab is visible, and marks it once it is out of date.
 
 import { updateCharts } from "./charts.js";
-import { installSearch, refreshLatestEntries } from "./entries.js";
+import { installSearch, refreshLatestEntries, repeatFailedReads } from "./entries.js";
 import { renderOverview, renderUnknownMode } from "./overview.js";
 import { fetchJson, formatNumber, setBanner, storeSessionToken } from "./page.js";
 
@@ -19,18 +19,17 @@ async function refreshPage() {
   const overview = await fetchJson("api/overview");
   if (!overview.status) throw new Error(`No validator gives its status: ${overview.validators[0].error}`);
   requestedAtMs = startMs;
-  if (main.hidden) {
-    main.hidden = false;
-    installSearch();
-  }
+  main.hidden = false;
   renderOverview(overview);
   updateCharts(overview);
   refreshLatestEntries(overview.status.entry_count);
+  repeatFailedReads();
 }
 
 function renderAge() {
   const ageMs = Math.abs(Date.now() - requestedAtMs);
-  const cause = errorMessage || (ageMs > MAX_AGE_MS ? "Waiting for `kiravale console` to answer." : "");
+  const isOutOfDate = ageMs > MAX_AGE_MS || (main.hidden && errorMessage !== "");
+  const cause = isOutOfDate ? errorMessage || "Waiting for `kiravale console` to answer." : "";
   const time = new Date(requestedAtMs).toISOString().slice(11, 19);
   const age = main.hidden ? "" : `Out of date: this is the state at ${time} UTC, ${formatNumber(ageMs / 1000)} s ago. `;
   setBanner("connection-error", cause && age + cause);
@@ -42,6 +41,7 @@ addEventListener("hashchange", storeSessionToken);
 document.addEventListener("visibilitychange", renderAge);
 setInterval(renderAge, POLL_INTERVAL_MS);
 await storeSessionToken();
+installSearch();
 for (;;) {
   const interval = new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
   if (!document.hidden) {

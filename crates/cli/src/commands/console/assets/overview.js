@@ -21,8 +21,9 @@ export function renderOverview(overview) {
   renderMode(overview);
   setText("entry-count", formatNumber(status.entry_count));
   setText("ledger-detail", `Height ${formatNumber(status.height)} · ${formatBytes(status.ledger_bytes)}`);
-  const votingCount = validators.filter((row) => row.is_alive && row.phase === "voting").length;
-  setText("quorum-detail", `${votingCount} of ${validators.length} validators vote. A commit needs ${overview.quorum}.`);
+  const { votingCount, unknownCount } = countVoters(validators);
+  const unknownText = unknownCount > 0 ? `, and ${unknownCount} more may: only their peers reach them` : "";
+  setText("quorum-detail", `${votingCount} of ${validators.length} validators vote${unknownText}. A commit needs ${overview.quorum}.`);
   const list = getElement("validators");
   validators.forEach((row, index) => updateTile(list, index, row, status));
   [...list.children].slice(validators.length).forEach((tile) => tile.remove());
@@ -34,10 +35,17 @@ export function renderUnknownMode() {
   ["mode-detail", "mode-reason", "quorum-detail"].forEach((id) => setText(id, ""));
 }
 
-function renderMode({ status, validators, blockers }) {
+/** A validator's phase is unknown if its peers hear from it, and the console does not. */
+function countVoters(validators) {
+  const countPhase = (phase) => validators.filter((row) => row.is_alive && row.phase === phase).length;
+  return { votingCount: countPhase("voting"), unknownCount: countPhase(null) };
+}
+
+function renderMode({ status, validators, blockers, quorum }) {
   const getName = (index) => validators[index]?.member ?? `validator ${index}`;
   const isOptimistic = status.mode !== "bft";
-  const hasQuorum = status.refusal !== "no_quorum";
+  const { votingCount, unknownCount } = countVoters(validators);
+  const hasQuorum = votingCount + unknownCount >= quorum;
   getElement("mode").className = `figure ${hasQuorum ? (isOptimistic ? "good" : "warning") : "bad"}`;
   setText("mode", hasQuorum ? (isOptimistic ? "Optimistic" : "BFT") : "No quorum");
   const round = isOptimistic ? `sequencer ${getName(status.leader)}` : `view ${formatNumber(status.view)}`;
@@ -81,7 +89,7 @@ function updateTile(list, index, row, status) {
   tile.title = row.error ?? row.member;
   const lag = row.lag_ms >= 10_000 ? `${formatNumber(row.lag_ms / 1000)} s` : `${formatNumber(row.lag_ms)} ms`;
   // The lag of a silent validator is out of date.
-  const progress = row.is_alive ? `lag ${lag}` : `height ${formatNumber(row.height)}`;
+  const progress = row.is_alive ? `lag ${lag}` : `height ${row.height === null ? "unknown" : formatNumber(row.height)}`;
   tile.firstChild.replaceChildren(
     createElement("div", "name", createElement("span", "muted", `${index} `), row.member),
     createElement("div", "state", createElement("span", "muted", progress), label && createElement("span", "badge", label)),

@@ -3,6 +3,9 @@
 
 const TOKEN_STORAGE_KEY = "kiravale-console-token";
 
+/** The failure of a call that may succeed later. */
+export class TransientError extends Error {}
+
 export const getElement = (id) => document.getElementById(id);
 
 export const formatNumber = (value) => Math.round(value).toLocaleString("en-US");
@@ -52,9 +55,9 @@ export async function storeSessionToken() {
 
 async function fetchResponse(path, token = localStorage.getItem(TOKEN_STORAGE_KEY)) {
   const response = await fetch(path, { headers: { authorization: `Bearer ${token}` } }).catch(() => {
-    throw new Error("`kiravale console` does not answer. Start it again and open the URL that it prints.");
+    throw new TransientError("`kiravale console` does not answer. Start it again and open the URL that it prints.");
   });
-  if (!response.ok) throw new Error(await response.text());
+  if (!response.ok) throw new (response.status >= 500 ? TransientError : Error)(await response.text());
   return response;
 }
 
