@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
 use crate::connection::{Channel, Connection, Identity, get_origin};
+use crate::governance::build_stub;
 use crate::read_verifier::{DatedReceipt, LookupKey, ReadVerifier};
 use crate::timeline::{PageAnswer, PageQuery};
 use crate::verifier::{ResponseVerifier, SubmitReply};
@@ -159,6 +160,23 @@ impl ValidatorClient {
             .map_err(|cause| Error::new_invalid_response(validator, cause))
     }
 
+    /// Sends one request of the catch-up protocol, which only validators and replicas may. It has no
+    /// timeout. The inner error is the validator's refusal of the frame's version.
+    pub async fn send_catch_up_request(
+        &self,
+        frame: Bytes,
+    ) -> Result<Result<Bytes, String>, Error> {
+        let call = |channel| async move {
+            match build_stub(channel).exchange_catch_up(v1::CatchUpFrame { frame }).await {
+                Err(status) if status.code() == tonic::Code::InvalidArgument => {
+                    Ok(tonic::Response::new(Err(status.message().to_owned())))
+                }
+                result => result.map(|response| response.map(|it| Ok(it.frame))),
+            }
+        };
+        self.call_channel_within(Duration::MAX, call).await
+    }
+
     /// With `expires_at`, the validator tries to answer at a head with a later timestamp (R3).
     pub(crate) async fn query_outcome(
         &self,
@@ -256,6 +274,17 @@ impl ValidatorClient {
         &self,
         send_call: impl FnOnce(Channel) -> F,
     ) -> Result<T, Error> {
+        self.call_channel_within(CALL_TIMEOUT, send_call).await
+    }
+
+    pub(crate) async fn call_channel_within<
+        T,
+        F: Future<Output = tonic::Result<tonic::Response<T>>>,
+    >(
+        &self,
+        call_timeout: Duration,
+        send_call: impl FnOnce(Channel) -> F,
+    ) -> Result<T, Error> {
         // Boxing keeps the handshake's large state out of the futures of long-lived streams.
         let channel = Box::pin(self.0.get_channel()).await?;
         let call = send_call(channel.clone()).map(|result| {
@@ -264,7 +293,7 @@ impl ValidatorClient {
             let header = metadata.get(VALIDATOR_SET_HEADER).and_then(|value| value.to_str().ok());
             Ok((header.and_then(|text| text.parse().ok()).unwrap_or(0u64), result))
         });
-        let (set_number, result) = self.limit_call(call).await?;
+        let (set_number, result) = self.limit_call_within(call_timeout, call).await?;
         if set_number > channel.set_number {
             Box::pin(self.fetch_changes_through(channel)).await?;
             return Err(Error::new_unavailable(
@@ -281,8 +310,16 @@ impl ValidatorClient {
         &self,
         call: impl Future<Output = tonic::Result<T>>,
     ) -> Result<T, Error> {
+        self.limit_call_within(CALL_TIMEOUT, call).await
+    }
+
+    async fn limit_call_within<T>(
+        &self,
+        call_timeout: Duration,
+        call: impl Future<Output = tonic::Result<T>>,
+    ) -> Result<T, Error> {
         let validator = self.get_validator();
-        let result = timeout(CALL_TIMEOUT, call).await;
+        let result = timeout(call_timeout, call).await;
         let result = result.map_err(|_| Error::new_unavailable(validator, "call timed out"))?;
         result.map_err(|status| Error::from_status(validator, &status))
     }

@@ -24,6 +24,6 @@ pub mod uplink;
 
 #[cfg(feature = "validator")]
 pub use transport::{
-    Channel, FrameHandler, Outbox, PROTOCOL_VERSION, Priority, SendError, Transport,
+    Channel, FrameHandler, Outbox, PROTOCOL_VERSION, Priority, SendError, SetExchange, Transport,
     TransportConfig,
 };

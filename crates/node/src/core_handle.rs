@@ -26,6 +26,8 @@ pub struct CoreHandle {
     status: Arc<Mutex<Arc<Status>>>,
     status_signal: Arc<Notify>,
     is_stopping: Arc<AtomicBool>,
+    has_inapplicable_block: Arc<AtomicBool>,
+    is_version_refused: Arc<AtomicBool>,
     /// The peers whose API did not answer the last attempt of a challenge.
     unreachable_peers: Arc<Mutex<ValidatorSet>>,
 }
@@ -48,6 +50,8 @@ impl CoreHandle {
             metrics: Arc::default(),
             input_backlog: Arc::default(),
             is_stopping: Arc::default(),
+            has_inapplicable_block: Arc::default(),
+            is_version_refused: Arc::default(),
             unreachable_peers: Arc::default(),
             status_signal: Arc::default(),
             status: Arc::new(Mutex::new(Arc::new(status))),
@@ -137,6 +141,34 @@ impl CoreHandle {
 
     pub(crate) fn publish_catch_up(&self, progress: Option<CatchUpProgress>) {
         Arc::make_mut(&mut self.status.lock()).catch_up = progress;
+    }
+
+    /// Records that the rules of this release refuse the certified block after the ledger's head.
+    pub(crate) fn report_inapplicable_block(&self) {
+        self.set_compatibility_flag(&self.has_inapplicable_block, true);
+    }
+
+    pub(crate) fn has_inapplicable_block(&self) -> bool {
+        self.has_inapplicable_block.load(Ordering::Relaxed)
+    }
+
+    /// Records whether f + 1 validators refuse a follower's version, and returns whether that is new.
+    pub(crate) fn set_version_refused(&self, is_refused: bool) -> bool {
+        self.set_compatibility_flag(&self.is_version_refused, is_refused)
+    }
+
+    /// Returns whether the ledger cannot advance under this release.
+    pub(crate) fn is_release_incompatible(&self) -> bool {
+        self.has_inapplicable_block() || self.is_version_refused.load(Ordering::Relaxed)
+    }
+
+    fn set_compatibility_flag(&self, flag: &AtomicBool, value: bool) -> bool {
+        let is_changed = flag.swap(value, Ordering::Relaxed) != value;
+        if is_changed {
+            // Any event makes a follower publish its status.
+            self.request_fresh_head();
+        }
+        is_changed
     }
 
     /// Makes the status refuse requests from now on.

@@ -10,7 +10,8 @@ use rustls::{ClientConfig, ServerConfig, SignatureAlgorithm, SignatureScheme};
 
 use super::certificates::issue_certificate;
 use super::{
-    HTTP2_PROTOCOL, KeyVerifier, build_provider, finish_client_config, start_client_config,
+    HTTP2_PROTOCOL, KeyVerifier, SET_EXCHANGE_PROTOCOL, build_provider, finish_client_config,
+    start_client_config,
 };
 
 /// The ALPN protocol of validator links.
@@ -70,6 +71,12 @@ impl Identity {
         let config = start_client_config(KeyVerifier::Pinned(vec![peer_key]));
         let config = config.with_client_cert_resolver(self.peer_certificate.clone());
         finish_client_config(config, PEER_PROTOCOL)
+    }
+
+    /// Builds the configuration that accepts an exchange of validator-set changes from anyone.
+    pub(crate) fn build_set_exchange_server_config(&self) -> Arc<ServerConfig> {
+        let (certificate, verifier) = (self.peer_certificate.clone(), Arc::new(NoClientAuth));
+        Self::build_server_config(certificate, verifier, &[SET_EXCHANGE_PROTOCOL])
     }
 
     fn from_signer(signer: KeySigner) -> Self {

@@ -28,6 +28,9 @@ pub use verifier::parse_certificate_key;
 pub const SERVER_NAME: &str = "validator.kiravale.invalid";
 /// The ALPN protocol of gRPC.
 pub const HTTP2_PROTOCOL: &[u8] = b"h2";
+/// The ALPN protocol of an exchange of validator-set changes, on the port of the links.
+#[cfg(feature = "validator")]
+pub(crate) const SET_EXCHANGE_PROTOCOL: &[u8] = b"kiravale-sets";
 
 /// Builds the configuration of a gRPC connection to the validator that holds `validator_key`.
 pub fn build_api_client_config(validator_key: PublicKey) -> Arc<ClientConfig> {
@@ -40,6 +43,13 @@ pub fn build_api_client_config(validator_key: PublicKey) -> Arc<ClientConfig> {
 pub fn build_unpinned_client_config() -> Arc<ClientConfig> {
     let config = start_client_config(KeyVerifier::Unpinned);
     finish_client_config(config.with_no_client_auth(), HTTP2_PROTOCOL)
+}
+
+/// Builds the configuration of an exchange of validator-set changes, which proves keys above TLS.
+#[cfg(feature = "validator")]
+pub(crate) fn build_set_exchange_client_config() -> Arc<ClientConfig> {
+    let config = start_client_config(KeyVerifier::Unpinned);
+    finish_client_config(config.with_no_client_auth(), SET_EXCHANGE_PROTOCOL)
 }
 
 /// Returns [`SERVER_NAME`] as the argument of `TlsConnector::connect`.

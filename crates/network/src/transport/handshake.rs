@@ -2,13 +2,15 @@
 
 use std::io;
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::time::Duration;
 
 use kiravale_types::{Digest, ValidatorIndex};
+use rustls::ServerConfig;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
-use tokio::time::timeout;
-use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+use tokio::time::{Instant, timeout, timeout_at};
+use tokio_rustls::{LazyConfigAcceptor, TlsConnector, TlsStream};
 
 use super::{Channel, Transport, TransportConfig};
 use crate::resolver::resolve_address;
@@ -27,6 +29,14 @@ type Socket = crate::emulation::EmulatedStream<TcpStream>;
 
 /// An authenticated connection.
 pub(super) type PeerStream = TlsStream<BufReader<Socket>>;
+
+/// The TLS configurations of the peer port, of which ALPN selects one.
+#[derive(Clone)]
+pub(super) struct PeerServices {
+    /// `None` in a validator that does not vote.
+    pub links: Option<Arc<ServerConfig>>,
+    pub set_exchange: Arc<ServerConfig>,
+}
 
 /// On the wire: lowest and highest version (`u16`, little-endian), ledger id, channel (`u8`),
 /// number of the validator set (`u64`). Every version keeps this layout.
@@ -67,32 +77,41 @@ pub(super) async fn dial_peer(
     timeout(HANDSHAKE_TIMEOUT, handshake).await?
 }
 
-/// Authenticates an incoming connection.
+/// Authenticates an incoming link. It returns `None` for a connection that it has served itself.
 pub(super) async fn accept_peer(
     transport: &Transport,
-    acceptor: &TlsAcceptor,
+    services: &PeerServices,
     socket: TcpStream,
-) -> io::Result<(ValidatorIndex, Channel, PeerStream)> {
-    let config = &transport.0.config;
+) -> io::Result<Option<(ValidatorIndex, Channel, PeerStream)>> {
+    let deadline = Instant::now() + HANDSHAKE_TIMEOUT;
+    socket::configure_stream(&socket)?;
+    #[cfg(feature = "fault-injection")]
+    let socket = transport.get_emulator().wrap_stream(socket);
+    let socket = BufReader::with_capacity(SOCKET_BUFFER_BYTES, socket);
+    let start = timeout_at(deadline, LazyConfigAcceptor::new(Default::default(), socket)).await??;
+    let protocol = start.client_hello().alpn().and_then(|mut protocols| protocols.next());
+    if protocol == Some(tls::SET_EXCHANGE_PROTOCOL) {
+        let Some(exchange) = transport.0.set_exchange.get() else { return Ok(None) };
+        let stream =
+            timeout_at(deadline, start.into_stream(services.set_exchange.clone())).await??;
+        return exchange.run_exchange(stream.into()).await.map(|()| None);
+    }
+    let Some(link_config) = services.links.clone() else { return Ok(None) };
     let handshake = async {
-        socket::configure_stream(&socket)?;
-        #[cfg(feature = "fault-injection")]
-        let socket = transport.get_emulator().wrap_stream(socket);
-        let socket = BufReader::with_capacity(SOCKET_BUFFER_BYTES, socket);
-        let mut stream: PeerStream = acceptor.accept(socket).await?.into();
+        let mut stream: PeerStream = start.into_stream(link_config).await?.into();
         let peer = identify_peer(transport, &stream)
             .ok_or_else(|| build_error("the certificate names no validator".to_owned()))?;
         #[cfg(feature = "fault-injection")]
         transport.get_emulator().assign_peer(stream.get_ref().0.get_ref(), peer);
         let peer_hello = Hello::read_from(&mut stream).await?;
         let channel = peer_hello.channel;
-        let own_hello = Hello::new(config, channel);
+        let own_hello = Hello::new(&transport.0.config, channel);
         // The reply precedes the check, so that the dialer can log the cause of a refusal.
         own_hello.write_to(&mut stream).await?;
         own_hello.check_compatibility(&peer_hello)?;
-        Ok((peer, channel, stream))
+        Ok(Some((peer, channel, stream)))
     };
-    timeout(HANDSHAKE_TIMEOUT, handshake).await?
+    timeout_at(deadline, handshake).await?
 }
 
 pub(super) fn inspect_socket<T>(stream: &PeerStream, inspect: impl FnOnce(&TcpStream) -> T) -> T {

@@ -11,9 +11,8 @@ use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep};
-use tokio_rustls::TlsAcceptor;
 
-use super::handshake::{PeerStream, accept_peer};
+use super::handshake::{PeerServices, PeerStream, accept_peer};
 use super::{Channel, Transport};
 use crate::tls::Identity;
 
@@ -27,17 +26,22 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 /// The input of each link on which the peer dials.
 pub(super) type Routes = HashMap<(ValidatorIndex, Channel), mpsc::Sender<PeerStream>>;
 
+/// Without `routes`, it accepts only exchanges of validator-set changes.
 pub(super) async fn accept_peers(
     transport: Transport,
     listener: TcpListener,
     identity: &Identity,
-    routes: Routes,
+    routes: Option<Routes>,
     io_runtime: &Handle,
 ) {
     let config = &transport.0.config;
     let dialers = config.validators.iter().take(config.own_index.as_usize());
-    let acceptor = identity.build_peer_server_config(dialers.map(|(key, _)| *key).collect());
-    let acceptor = TlsAcceptor::from(acceptor);
+    let dialer_keys = dialers.map(|(key, _)| *key).collect();
+    let services = PeerServices {
+        links: routes.is_some().then(|| identity.build_peer_server_config(dialer_keys)),
+        set_exchange: identity.build_set_exchange_server_config(),
+    };
+    let routes = routes.unwrap_or_default();
     let mut tasks = JoinSet::new();
     // Oldest first.
     let mut handshakes: Vec<(IpAddr, AbortHandle)> = Vec::new();
@@ -52,7 +56,7 @@ pub(super) async fn accept_peers(
         tokio::select! {
                     biased;
                     Some(outcome) = tasks.join_next() => match outcome {
-                        Ok((_, Ok((peer, channel, stream)))) => {
+                        Ok((_, Ok(Some((peer, channel, stream))))) => {
                             // If an earlier connection still waits for the link, the peer redials.
                             if let Some(route) = routes.get(&(peer, channel)) {
         let _ = route.try_send(stream);
@@ -71,9 +75,9 @@ pub(super) async fn accept_peers(
                             if handshakes.len() >= routes.len() + SPARE_HANDSHAKE_COUNT {
                                 evict_handshake(&mut handshakes);
                             }
-                            let (transport, acceptor) = (transport.clone(), acceptor.clone());
+                            let (transport, services) = (transport.clone(), services.clone());
                             let task = tasks.spawn(async move {
-                                (address, accept_peer(&transport, &acceptor, socket).await)
+                                (address, accept_peer(&transport, &services, socket).await)
                             });
                             handshakes.push((address.ip(), task));
                         }

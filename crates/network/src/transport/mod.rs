@@ -24,9 +24,10 @@ mod io_thread;
 mod listener;
 mod send_queue;
 mod session_link;
+mod set_exchange;
 
 use std::num::NonZeroU32;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -45,6 +46,7 @@ pub use handshake::PROTOCOL_VERSION;
 use io_thread::IoThread;
 pub use send_queue::Priority;
 use send_queue::SendQueue;
+pub use set_exchange::SetExchange;
 
 /// A class of traffic. Each has its own connection, so that none delays another.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -134,6 +136,7 @@ struct Shared {
     uplink: Uplink,
     /// By validator index, the address to dial.
     addresses: Vec<watch::Sender<String>>,
+    set_exchange: OnceLock<SetExchange>,
     #[cfg(feature = "fault-injection")]
     emulator: NetworkEmulator,
 }
@@ -196,6 +199,7 @@ impl Transport {
         let addresses = config.validators.iter().map(|(_, address)| address.clone());
         Self(Arc::new(Shared {
             addresses: addresses.map(watch::Sender::new).collect(),
+            set_exchange: OnceLock::new(),
             endpoint: endpoint::Endpoint::default(),
             counters: Default::default(),
             uplink: Uplink::new(config.uplink_mbit_s),
@@ -246,7 +250,7 @@ impl Transport {
         #[cfg(feature = "fault-injection")]
         tasks.spawn_on(tokio::task::unconstrained(self.clone().run_delay_queues()), io_runtime);
         tokio::select! {
-            () = listener::accept_peers(self, listener, &identity, routes, io_runtime) => {}
+            () = listener::accept_peers(self, listener, &identity, Some(routes), io_runtime) => {}
             // A task ends only by a panic, or by cancellation when the runtime shuts down.
             Some(Err(error)) = tasks.join_next() => {
                 if let Ok(panic) = error.try_into_panic() {
@@ -254,6 +258,18 @@ impl Transport {
                 }
             }
         }
+    }
+
+    /// Lets `exchange` serve the peers that dial for it. Call it once.
+    pub fn attach_set_exchange(&self, exchange: SetExchange) {
+        let _ = self.0.set_exchange.set(exchange);
+    }
+
+    /// Replaces [`Transport::run`] in a validator that does not vote: it serves only the attached
+    /// [`SetExchange`].
+    pub async fn run_without_links(self, listener: TcpListener) {
+        let identity = Identity::new(&self.0.config.key);
+        listener::accept_peers(self, listener, &identity, None, &Handle::current()).await;
     }
 
     /// Queues `frame` for `peer`. It never blocks, and any thread may call it.

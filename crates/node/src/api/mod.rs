@@ -222,6 +222,9 @@ impl Handlers {
     }
 
     fn check_readiness(&self) -> Result<(), &'static str> {
+        if self.context.core.is_release_incompatible() {
+            return Err("this release cannot follow the ledger; run that of the validators");
+        }
         check_readiness(&self.context.core.get_status(), self.get_ledger_time_lead())
     }
 

@@ -4,9 +4,9 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use futures::StreamExt;
 use futures::future::ready;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use kiravale_ledger::VerifiedRange;
 use kiravale_types::{Height, ValidatorIndex, ValidatorSet};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
@@ -14,6 +14,7 @@ use tokio::task::JoinHandle;
 
 use super::chunk::RecentHead;
 use super::download::{DownloadError, download_range};
+use super::hedging::{HedgePolicy, fetch_hedged};
 use super::progress::{ProgressMeter, Sample};
 use super::requests::{RangeOffer, Requester};
 use super::{CatchUpContext, RANGE_BYTES};
@@ -26,6 +27,12 @@ const MAX_QUEUED_RANGE_COUNT: usize = 4;
 const MAX_BUFFERED_BYTES: u64 = 512 << 20;
 /// A longer range is compared with the offers of other sources before it is downloaded.
 const MAX_UNCONFIRMED_BYTES: u64 = 2 * RANGE_BYTES;
+
+/// A range header can be as long as four chunks.
+const HEADER_HEDGE_FACTOR: u32 = 8;
+/// The header of at most this many blocks is cheap, so a request for it is repeated sooner, and at f
+/// sources at once.
+const MAX_SHORT_GAP_BLOCK_COUNT: u64 = 32;
 
 const MIN_LOGGED_BYTES: u64 = 8 << 20;
 
@@ -60,7 +67,9 @@ impl Client {
 
     /// Runs one session at a time. A repeated action only updates the goal of the current one.
     pub async fn run(mut self) {
-        while self.context.goal.changed().await.is_ok() {
+        while self.context.goal.changed().await.is_ok()
+            && !self.context.core.has_inapplicable_block()
+        {
             let (started_at, start) = (Instant::now(), self.get_ledger_end());
             self.run_session().await;
             self.context.core.publish_catch_up(None);
@@ -98,15 +107,9 @@ impl Client {
         while is_full_range || start.height < self.context.goal.borrow().target_height {
             let Ok(slot) = downloads.reserve().await else { return };
             start = start.max(self.get_ledger_end());
+            let Some(offer) = self.fetch_first_offer(start, &mut exhausted).await else { return };
             let mut sources = self.get_sources();
             sources.retain(|&source| !exhausted.contains(source));
-            let source = self.requester.lock_selector().select_source(sources.iter().copied());
-            let Some(source) = source else { return };
-            let Some(offer) = self.fetch_offer(source, start.offset).await else {
-                exhausted.insert(source);
-                is_full_range = false;
-                continue;
-            };
             let offer = self.confirm_offer(offer, &sources).await;
             let (source, header) = (offer.source, offer.header.get_header());
             is_full_range = offer.header.is_full(RANGE_BYTES);
@@ -125,6 +128,36 @@ impl Client {
             slot.send(Download { source, start, parent_height, task, _buffer_permit: permit });
             start = end;
         }
+    }
+
+    /// Returns the first offer of the range at `start`, and adds the sources that fail to `exhausted`.
+    async fn fetch_first_offer(
+        &self,
+        start: Boundary,
+        exhausted: &mut ValidatorSet,
+    ) -> Option<RangeOffer> {
+        let get_policy = |is_stalled| {
+            if is_stalled {
+                // An outage can exclude honest sources, and a faulty one can keep the session open.
+                self.requester.lock_selector().start_session();
+            }
+            let (sources, target_height) =
+                (self.get_sources(), self.context.goal.borrow().target_height);
+            let delay =
+                self.requester.lock_selector().get_hedge_delay(&sources, HEADER_HEDGE_FACTOR);
+            if (1..=MAX_SHORT_GAP_BLOCK_COUNT)
+                .contains(&target_height.0.saturating_sub(start.height.0))
+            {
+                let fan_out = self.context.committee.get_fault_limit();
+                return HedgePolicy { sources, delay: delay / 2, fan_out };
+            }
+            HedgePolicy { sources, delay, fan_out: 1 }
+        };
+        let fetch = |request| {
+            let offer = self.requester.request_offer(request, start.offset, RANGE_BYTES);
+            offer.map(move |it| it.filter(|it| it.header.get_header().start_offset == start.offset))
+        };
+        fetch_hedged(&self.requester, exhausted, get_policy, fetch).await
     }
 
     async fn fetch_offer(&self, source: ValidatorIndex, start_offset: u64) -> Option<RangeOffer> {
@@ -158,6 +191,9 @@ impl Client {
     ) -> Result<(), ()> {
         while let Some(mut download) = downloads.recv().await {
             let result = self.import_download(&mut download).await;
+            if self.context.core.has_inapplicable_block() {
+                break;
+            }
             result.map_err(|error| self.exclude_source(download.source, download.start, &error))?;
             self.context.core.publish_catch_up(Some(meter.add_sample(self.take_sample())));
         }

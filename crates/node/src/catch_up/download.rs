@@ -18,7 +18,7 @@ const REORDER_BUFFER_CHUNK_COUNT: usize = 2 * MAX_WINDOW;
 /// A failure of the source of the range header.
 #[derive(Debug, thiserror::Error)]
 pub(super) enum DownloadError {
-    #[error("no source sent a chunk of the range within the timeout")]
+    #[error("no source sent a chunk of the range")]
     Unavailable,
     #[error("the blocks are not those at the stated offset")]
     WrongOffset,

@@ -7,13 +7,16 @@
 mod chunk;
 mod client;
 mod download;
+mod followers;
+mod hedging;
+mod height_polling;
 mod progress;
 mod repair;
 mod requests;
 mod server;
 mod sources;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 use std::sync::Arc;
 
@@ -30,6 +33,7 @@ use tokio::sync::watch;
 
 use self::chunk::EncodedChunk;
 use self::client::Client;
+pub use self::height_polling::poll_heights;
 pub use self::repair::RepairClient;
 use self::requests::Requester;
 pub use self::server::Responder;
@@ -42,7 +46,7 @@ use crate::faults::FaultSettings;
 /// The nominal length of a range. A server extends it to block and certificate boundaries. Headers
 /// are fetched in sequence, so a range must take longer than a round trip on a saturated link.
 const RANGE_BYTES: u64 = 32 << 20;
-/// The nominal length of a chunk: the unit of transfer, of retries and of the timeout.
+/// The nominal length of a chunk: the unit of transfer and of retries.
 const CHUNK_BYTES: u64 = 512 << 10;
 /// A client knows only the mean length of a range's entries, so a chunk may be longer.
 const MAX_CHUNK_BYTES: u64 = 2 * CHUNK_BYTES;
@@ -99,6 +103,8 @@ enum Query {
     Header { start_offset: u64, byte_count: u64 },
     /// Asks for entries, of at most [`MAX_CHUNK_BYTES`].
     Chunk { start: Position, count: u64 },
+    /// Asks for the height of the server's ledger.
+    Height,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -113,6 +119,7 @@ enum Response {
     Chunk(EncodedChunk),
     /// The server's ledger ends before the range, or it cannot serve the range now.
     Unavailable,
+    Height(Height),
 }
 
 /// Spawns the client and the server on `runtime`.
@@ -131,6 +138,11 @@ impl BulkRouter {
 
     pub fn get_responder(&self) -> Arc<Responder> {
         self.server.responder.clone()
+    }
+
+    /// Fails the requests to `peer`, whose frames may have been lost.
+    pub fn fail_requests(&self, peer: ValidatorIndex) {
+        self.requester.fail_requests(peer);
     }
 
     pub fn route_frame(&self, peer: ValidatorIndex, frame: &[u8]) -> Result<(), DecodeError> {

@@ -3,9 +3,9 @@
 use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use kiravale_client::ValidatorClient;
+use kiravale_client::Client;
 use kiravale_ledger::{LedgerReader, VerifiedHeader};
 use kiravale_network::{Channel, Transport};
 use kiravale_types::encoding::{decode, encode};
@@ -16,15 +16,19 @@ use tokio::sync::{Notify, oneshot};
 
 use super::chunk::{Chunk, RecentHead, get_recent_hash};
 use super::download::run_blocking;
-use super::sources::SourceSelector;
+use super::followers::encode_follower_request;
+use super::hedging::{HedgePolicy, fetch_hedged};
+use super::sources::{MAX_TIMEOUT, SourceSelector};
 use super::{BulkMessage, CHUNK_BYTES, CatchUpContext, Query, Request, Response};
 use crate::core_handle::CoreHandle;
+
+/// See [`SourceSelector::get_hedge_delay`].
+const CHUNK_HEDGE_FACTOR: u32 = 4;
 
 pub(super) struct Requester {
     pub committee: Arc<Committee>,
     transport: Transport,
-    /// By validator index, for a follower. They keep their connections open.
-    api_clients: Option<Vec<ValidatorClient>>,
+    follower_client: Option<Client>,
     reader: LedgerReader,
     core: CoreHandle,
     /// The highest certificate that a source has sent.
@@ -46,11 +50,11 @@ pub(super) struct RangeOffer {
 }
 
 /// A request in flight. Dropping it frees its slot in the window.
-struct PendingRequest<'a> {
+pub(super) struct PendingRequest<'a> {
     requester: &'a Requester,
     source: ValidatorIndex,
     request_id: u64,
-    timeout: Duration,
+    started_at: Instant,
     recent_head: RecentHead,
 }
 
@@ -59,13 +63,7 @@ impl Requester {
         Self {
             committee: context.committee.clone(),
             transport: context.transport.clone(),
-            api_clients: context.follower_client.as_ref().map(|client| {
-                context
-                    .committee
-                    .iter_validators()
-                    .map(|peer| client.select_validator(peer))
-                    .collect()
-            }),
+            follower_client: context.follower_client.clone(),
             reader: context.reader.clone(),
             core: context.core.clone(),
             highest_head: Mutex::default(),
@@ -81,7 +79,7 @@ impl Requester {
     }
 
     pub fn list_connected_peers(&self) -> Vec<ValidatorIndex> {
-        match self.api_clients {
+        match self.follower_client {
             Some(_) => self.committee.iter_validators().collect(),
             None => self.transport.get_connected_peers(Channel::Bulk).iter().collect(),
         }
@@ -100,60 +98,58 @@ impl Requester {
         start_offset: u64,
         byte_count: u64,
     ) -> Option<RangeOffer> {
-        let (query, started_at) = (Query::Header { start_offset, byte_count }, Instant::now());
-        let request = self.start_request(source);
-        let (recent_head, response) =
-            (request.recent_head.clone(), request.send_query(query).await);
-        drop(request);
-        let (latency, requester) = (started_at.elapsed(), self.clone());
-        let verify = move || requester.verify_offer(source, start_offset, recent_head, response?);
-        let offer = run_blocking(verify).await.ok().flatten();
-        match offer {
-            Some(_) => self.lock_selector().record_header(source, latency),
-            None => self.lock_selector().record_failure(source),
+        let offer = self.request_offer(self.start_request(source), start_offset, byte_count).await;
+        if offer.is_none() {
+            self.lock_selector().record_failure(source);
         }
         offer
     }
 
-    /// Downloads a prefix of `positions` from the best of `sources`, and tries each at most once.
+    /// Like [`Requester::fetch_offer`], for a request that has been started.
+    pub async fn request_offer(
+        self: &Arc<Self>,
+        request: PendingRequest<'_>,
+        start_offset: u64,
+        byte_count: u64,
+    ) -> Option<RangeOffer> {
+        let response = request.send_query(Query::Header { start_offset, byte_count }).await?;
+        let (source, recent_head) = (request.source, request.recent_head.clone());
+        let (latency, requester) = (request.started_at.elapsed(), self.clone());
+        drop(request);
+        let verify = move || requester.verify_offer(source, start_offset, recent_head, response);
+        let offer = run_blocking(verify).await.ok()??;
+        self.lock_selector().record_response(source, latency);
+        Some(offer)
+    }
+
+    /// Downloads a prefix of `positions` from the best of `sources`, unless they all fail.
     pub async fn fetch_chunk(
         &self,
         sources: &[ValidatorIndex],
         positions: Range<Position>,
     ) -> Option<Chunk> {
-        let (start, count) = (positions.start, positions.end.0 - positions.start.0);
-        let mut tried = ValidatorSet::default();
-        loop {
-            let admission = self.admission.lock().await;
-            while self.lock_selector().is_window_full() {
-                self.request_ended.notified().await;
-            }
-            let candidates = sources.iter().copied().filter(|&source| !tried.contains(source));
-            let source = self.lock_selector().select_source(candidates)?;
-            tried.insert(source);
-            let request = self.start_request(source);
-            drop(admission);
-
-            let started_at = Instant::now();
-            match request.send_query(Query::Chunk { start, count }).await {
-                Some(Response::Chunk(chunk)) => {
-                    let chunk =
-                        chunk.decode(source, positions.clone(), request.recent_head.clone());
-                    // A source that cuts its chunks short would multiply the round trips.
-                    let is_whole =
-                        |it: &Chunk| it.get_end() == positions.end || it.byte_count >= CHUNK_BYTES;
-                    if let Some(chunk) = chunk.filter(is_whole) {
-                        if chunk.byte_count >= CHUNK_BYTES / 2 {
-                            self.lock_selector().record_chunk(source, started_at.elapsed());
-                        }
-                        return Some(chunk);
-                    }
-                }
-                Some(_) => {}
-                None => self.lock_selector().record_timeout(started_at),
-            }
-            self.lock_selector().record_failure(source);
+        let mut admission = Some(self.admission.lock().await);
+        while self.lock_selector().is_window_full() {
+            self.request_ended.notified().await;
         }
+        let get_policy = |is_stalled| {
+            // All of `sources` may be faulty, so they are judged against the other peers too.
+            let mut peers = self.list_connected_peers();
+            peers.retain(|peer| !sources.contains(peer));
+            peers.extend(sources);
+            let delay = self.lock_selector().get_hedge_delay(&peers, CHUNK_HEDGE_FACTOR);
+            HedgePolicy {
+                sources: if is_stalled { peers } else { sources.to_vec() },
+                delay,
+                fan_out: 1,
+            }
+        };
+        // Repetitions do not wait for the window, which sources that hang could fill.
+        let fetch = |request| {
+            admission.take();
+            PendingRequest::request_chunk(request, positions.clone())
+        };
+        fetch_hedged(self, &mut ValidatorSet::default(), get_policy, fetch).await
     }
 
     /// Drops `source`, whose chunk at `start` is not certified history, and submits any evidence.
@@ -176,6 +172,10 @@ impl Requester {
         if let Some(sender) = self.receivers.lock().remove(&(peer, request_id)) {
             let _ = sender.send(response);
         }
+    }
+
+    pub fn fail_requests(&self, peer: ValidatorIndex) {
+        self.receivers.lock().retain(|&(source, _), _| source != peer);
     }
 
     fn verify_offer(
@@ -205,43 +205,70 @@ impl Requester {
         Some(RangeOffer { source, header, chunk })
     }
 
-    fn start_request(&self, source: ValidatorIndex) -> PendingRequest<'_> {
-        let mut selector = self.lock_selector();
-        selector.start_request(source);
+    pub fn start_request(&self, source: ValidatorIndex) -> PendingRequest<'_> {
+        let (started_at, recent_head) = (Instant::now(), self.get_highest_head());
+        self.lock_selector().start_request(source, started_at);
         // A random id cannot match a late response to a request from before a restart.
         let request_id = rand::random();
-        let (timeout, recent_head) = (selector.get_timeout(), self.get_highest_head());
-        PendingRequest { requester: self, source, request_id, timeout, recent_head }
+        PendingRequest { requester: self, source, request_id, started_at, recent_head }
+    }
+
+    /// A follower uses no response once a later set is proven. Blocks of that set could verify under
+    /// this one, whose hash omits the addresses, and `source` could name another validator.
+    async fn call_api(
+        &self,
+        client: &Client,
+        source: ValidatorIndex,
+        request: Request,
+    ) -> Option<Response> {
+        let frame = encode_follower_request(request);
+        let answer = client.select_validator(source).send_catch_up_request(frame).await;
+        if client.get_consortium().get_set_number() != self.committee.get_number() {
+            // The instance is about to be replaced.
+            return std::future::pending().await;
+        }
+        decode(&answer.ok()?.ok()?).ok()
     }
 }
 
 impl PendingRequest<'_> {
-    /// Returns the response, or `None` after the timeout.
+    async fn request_chunk(self, positions: Range<Position>) -> Option<Chunk> {
+        let Range { start, end } = positions;
+        let response = self.send_query(Query::Chunk { start, count: end.0 - start.0 }).await?;
+        let Response::Chunk(chunk) = response else { return None };
+        let chunk = chunk.decode(self.source, positions, self.recent_head.clone());
+        // A source that cuts its chunks short would multiply the round trips.
+        let chunk = chunk.filter(|it| it.get_end() == end || it.byte_count >= CHUNK_BYTES)?;
+        if chunk.byte_count >= CHUNK_BYTES / 2 {
+            self.requester.lock_selector().record_chunk(self.source, self.started_at.elapsed());
+        }
+        Some(chunk)
+    }
+
+    /// Returns `None` if the connection fails, or after [`MAX_TIMEOUT`].
     async fn send_query(&self, query: Query) -> Option<Response> {
-        let Self { requester, source, request_id, timeout, .. } = *self;
-        let (sender, response) = oneshot::channel();
-        requester.receivers.lock().insert((source, request_id), sender);
+        let Self { requester, source, request_id, .. } = *self;
         let (timeout_ms, recent_head) =
-            (timeout.as_millis() as u32, get_recent_hash(&self.recent_head));
+            (MAX_TIMEOUT.as_millis() as u32, get_recent_hash(&self.recent_head));
         let request = Request { request_id, timeout_ms, recent_head, query };
         let exchange = async {
-            if let Some(clients) = &requester.api_clients {
-                let call = clients[source.as_usize()].exchange_catch_up(encode(&request).into());
-                return decode(&call.await.ok()?).ok();
+            if let Some(client) = &requester.follower_client {
+                return requester.call_api(client, source, request).await;
             }
+            let (sender, response) = oneshot::channel();
+            requester.receivers.lock().insert((source, request_id), sender);
             let frame = encode(&BulkMessage::Request(request));
             requester.transport.send_bulk(source, frame.into()).await.ok()?;
             response.await.ok()
         };
-        let response = tokio::time::timeout(timeout, exchange).await.ok()?;
-        Some(response.unwrap_or(Response::Unavailable))
+        tokio::time::timeout(MAX_TIMEOUT, exchange).await.ok()?
     }
 }
 
 impl Drop for PendingRequest<'_> {
     fn drop(&mut self) {
         self.requester.receivers.lock().remove(&(self.source, self.request_id));
-        self.requester.lock_selector().end_request(self.source);
+        self.requester.lock_selector().end_request(self.source, self.started_at);
         self.requester.request_ended.notify_one();
     }
 }

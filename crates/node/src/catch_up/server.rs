@@ -3,22 +3,19 @@
 //! Only a few reads run at once, and peers take turns. Reads have
 //! normal priority: on a saturated machine a lower one would starve the recovering validators.
 
-use std::collections::HashMap;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use futures::StreamExt;
 use kiravale_ledger::LedgerReader;
 use kiravale_network::{Channel, Transport};
-use kiravale_types::encoding::{decode, encode};
-use kiravale_types::{DecodeError, Digest, Position, PublicKey, SecretKey, ValidatorIndex};
-use parking_lot::Mutex;
+use kiravale_types::{Digest, Position, SecretKey, ValidatorIndex};
 use tokio::sync::{Semaphore, mpsc};
 
 use super::chunk::{ChunkContent, EncodedChunk};
+use super::followers::Followers;
 use super::sources::MAX_WINDOW;
 use super::{CHUNK_BYTES, CatchUpContext, Query, Request, Response};
 
@@ -40,8 +37,7 @@ pub struct Responder {
     ledger_id: Digest,
     key: SecretKey,
     read_permits: Semaphore,
-    /// Serializes the requests of each follower, so that it gets the share of one peer.
-    follower_locks: Mutex<HashMap<PublicKey, Arc<tokio::sync::Mutex<()>>>>,
+    pub(super) followers: Followers,
     #[cfg(feature = "fault-injection")]
     faults: tokio::sync::watch::Receiver<crate::faults::FaultSettings>,
 }
@@ -54,7 +50,7 @@ impl Server {
             ledger_id: *context.committee.get_ledger_id(),
             key: context.key.clone(),
             read_permits: Semaphore::new(MAX_CONCURRENT_READ_COUNT),
-            follower_locks: Mutex::default(),
+            followers: Followers::new(context),
             #[cfg(feature = "fault-injection")]
             faults: context.faults.clone(),
         });
@@ -94,27 +90,13 @@ impl Responder {
         requests.for_each_concurrent(MAX_CONCURRENT_READ_COUNT, serve_request).await;
     }
 
-    /// Answers an encoded request that the validator with `key` sent through the API.
-    pub async fn answer_follower(
-        self: &Arc<Self>,
-        key: PublicKey,
-        frame: &[u8],
-    ) -> Result<Bytes, DecodeError> {
-        let (request, received_at) = (decode(frame)?, Instant::now());
-        let lock = self.follower_locks.lock().entry(key).or_default().clone();
-        let _guard = lock.lock().await;
-        let encode_frame = |response: Response| encode(&response).into();
-        let frame = self.answer_request(request, received_at, encode_frame).await;
-        Ok(frame.unwrap_or_else(|| encode_frame(Response::Unavailable)))
-    }
-
     /// Returns `None` if the request has timed out.
-    async fn answer_request(
+    pub(super) async fn answer_request<T: Send + 'static>(
         self: &Arc<Self>,
         request: Request,
         received_at: Instant,
-        encode_frame: impl FnOnce(Response) -> Bytes + Send + 'static,
-    ) -> Option<Bytes> {
+        encode_frame: impl FnOnce(Response) -> T + Send + 'static,
+    ) -> Option<T> {
         let _permit = self.read_permits.acquire().await.ok()?;
         if received_at.elapsed() >= Duration::from_millis(request.timeout_ms.into()) {
             return None;
@@ -140,6 +122,7 @@ impl Responder {
                     .then(|| self.read_chunk(start, end.0 - start.0, recent_head));
                 Ok(Response::Header { header: Box::new(header), chunk: chunk.transpose()?, head })
             }
+            Query::Height => Ok(Response::Height(self.reader.get_stream_end().1)),
             Query::Chunk { start, count } => {
                 self.read_chunk(start, count, recent_head).map(Response::Chunk)
             }

@@ -1,4 +1,4 @@
-//! Chooses the source of each request, the number of requests in flight and their timeout.
+//! Chooses the source of each request, the number of requests in flight, and when one is overdue.
 
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
@@ -7,10 +7,10 @@ use kiravale_types::{ValidatorIndex, ValidatorSet};
 
 /// The most chunk requests in flight, over all sources: half a second at 1 Gbit/s.
 pub(super) const MAX_WINDOW: usize = 128;
-const INITIAL_WINDOW: usize = 32;
 const MIN_WINDOW: usize = 4;
 const MIN_TIMEOUT: Duration = Duration::from_secs(2);
-const MAX_TIMEOUT: Duration = Duration::from_secs(256);
+/// Only then is a request abandoned that no other source has answered.
+pub(super) const MAX_TIMEOUT: Duration = Duration::from_secs(256);
 /// The latency assumed for a source without a recent sample.
 const DEFAULT_LATENCY: Duration = Duration::from_millis(100);
 const SAMPLE_LIFETIME: Duration = Duration::from_secs(60);
@@ -20,15 +20,15 @@ pub(super) struct SourceSelector {
     excluded: ValidatorSet,
     sources: HashMap<ValidatorIndex, SourceState>,
     window: usize,
-    timeout: Duration,
-    consecutive_timeout_count: usize,
-    last_timeout_at: Option<Instant>,
     weak_quorum: usize,
 }
 
 #[derive(Default)]
 struct SourceState {
-    request_count: usize,
+    /// The start of each request in flight, the oldest first.
+    start_times: Vec<Instant>,
+    /// The latency of the last response, and its time.
+    last_response: Option<(Duration, Instant)>,
     /// The latency of the last chunk, or the penalty of the last failure, and its time.
     sample: Option<(Duration, Instant)>,
 }
@@ -38,10 +38,8 @@ impl SourceSelector {
         Self {
             excluded: ValidatorSet::default(),
             sources: HashMap::new(),
-            window: INITIAL_WINDOW,
-            timeout: MIN_TIMEOUT,
-            consecutive_timeout_count: 0,
-            last_timeout_at: None,
+            // The first requests reach f + 1 sources, so that each can be judged against the others.
+            window: weak_quorum.max(MIN_WINDOW),
             weak_quorum,
         }
     }
@@ -59,7 +57,7 @@ impl SourceSelector {
         candidates.min_by_key(|source| {
             let state = self.sources.get(source);
             state.map_or(DEFAULT_LATENCY, |state| {
-                state.get_latency() * (state.request_count as u32 + 1)
+                state.get_latency() * (state.start_times.len() as u32 + 1)
             })
         })
     }
@@ -69,19 +67,33 @@ impl SourceSelector {
     }
 
     pub fn is_window_full(&self) -> bool {
-        self.sources.values().map(|state| state.request_count).sum::<usize>() >= self.window
+        self.sources.values().map(|state| state.start_times.len()).sum::<usize>() >= self.window
     }
 
-    pub fn get_timeout(&self) -> Duration {
-        self.timeout
+    /// Returns the age at which a request is overdue: `factor` times a latency that f + 1 of
+    /// `sources`, or all of them, have reached. A slow local link raises it, and f sources cannot.
+    pub fn get_hedge_delay(&self, sources: &[ValidatorIndex], factor: u32) -> Duration {
+        let sources = sources.iter().filter(|&&source| !self.is_excluded(source));
+        let get_latency = |source| self.sources.get(source)?.get_observed_latency();
+        let mut latencies: Vec<_> = sources.map(get_latency).collect();
+        latencies.sort_unstable();
+        let latency = latencies.get(latencies.len().saturating_sub(self.weak_quorum));
+        (factor * latency.copied().flatten().unwrap_or_default()).max(MIN_TIMEOUT)
     }
 
-    pub fn start_request(&mut self, source: ValidatorIndex) {
-        self.sources.entry(source).or_default().request_count += 1;
+    pub fn start_request(&mut self, source: ValidatorIndex, started_at: Instant) {
+        self.sources.entry(source).or_default().start_times.push(started_at);
     }
 
-    pub fn end_request(&mut self, source: ValidatorIndex) {
-        self.sources.entry(source).or_default().request_count -= 1;
+    /// The request may have been short or cancelled, so its age can only raise the estimate.
+    pub fn end_request(&mut self, source: ValidatorIndex, started_at: Instant) {
+        let state = self.sources.entry(source).or_default();
+        if let Some(index) = state.start_times.iter().position(|&time| time == started_at) {
+            state.start_times.remove(index);
+        }
+        if started_at.elapsed() > state.get_latency() {
+            self.set_latency(source, started_at.elapsed());
+        }
     }
 
     /// Excludes `source` for this session, and makes it the last choice for [`SAMPLE_LIFETIME`].
@@ -90,42 +102,23 @@ impl SourceSelector {
         self.set_latency(source, MAX_TIMEOUT);
     }
 
-    /// Records a full chunk. It never raises the timeout, so a slow source cannot. The window
-    /// shrinks before requests that share a slow local link reach the timeout.
+    /// Records a full chunk. The window shrinks while requests share a slow local link.
     pub fn record_chunk(&mut self, source: ValidatorIndex, latency: Duration) {
         if !self.is_excluded(source) {
             self.set_latency(source, latency);
         }
-        let window = if latency < self.timeout / 2 { self.window + 1 } else { self.window - 1 };
+        let window = if latency < MIN_TIMEOUT / 2 { self.window + 1 } else { self.window - 1 };
         self.window = window.clamp(MIN_WINDOW, MAX_WINDOW);
-        self.consecutive_timeout_count = 0;
-        self.timeout = (4 * latency).clamp(MIN_TIMEOUT, self.timeout);
+        self.record_response(source, latency);
     }
 
-    /// A header is shorter than a chunk, so its latency can only raise the estimate.
-    pub fn record_header(&mut self, source: ValidatorIndex, latency: Duration) {
-        if latency > self.sources.entry(source).or_default().get_latency() {
-            self.set_latency(source, latency);
-        }
+    pub fn record_response(&mut self, source: ValidatorIndex, latency: Duration) {
+        self.sources.entry(source).or_default().last_response = Some((latency, Instant::now()));
     }
 
     pub fn record_failure(&mut self, source: ValidatorIndex) {
         let latency = self.sources.entry(source).or_default().get_latency();
-        self.set_latency(source, latency.max(self.timeout));
-    }
-
-    /// Doubles the timeout after f + 1 chunk timeouts without a success. Concurrent requests count
-    /// once, because one stall expires them all.
-    pub fn record_timeout(&mut self, started_at: Instant) {
-        if self.last_timeout_at.is_some_and(|time| started_at < time) {
-            return;
-        }
-        self.last_timeout_at = Some(Instant::now());
-        self.window = (self.window / 2).max(MIN_WINDOW);
-        self.consecutive_timeout_count += 1;
-        if self.consecutive_timeout_count.is_multiple_of(self.weak_quorum) {
-            self.timeout = (2 * self.timeout).min(MAX_TIMEOUT);
-        }
+        self.set_latency(source, latency.max(MIN_TIMEOUT));
     }
 
     fn set_latency(&mut self, source: ValidatorIndex, latency: Duration) {
@@ -134,6 +127,11 @@ impl SourceSelector {
 }
 
 impl SourceState {
+    fn get_observed_latency(&self) -> Option<Duration> {
+        let response = self.last_response.filter(|(_, time)| time.elapsed() < SAMPLE_LIFETIME);
+        response.map(|(latency, _)| latency).max(self.start_times.first().map(Instant::elapsed))
+    }
+
     fn get_latency(&self) -> Duration {
         let sample = self.sample.filter(|(_, time)| time.elapsed() < SAMPLE_LIFETIME);
         sample.map_or(DEFAULT_LATENCY, |(latency, _)| latency)
@@ -150,7 +148,7 @@ mod tests {
     fn selects_by_latency_and_request_count() {
         let mut selector = SourceSelector::new(2);
         assert_eq!(selector.select_source(SOURCES), Some(SOURCES[0]));
-        selector.start_request(SOURCES[0]);
+        selector.start_request(SOURCES[0], Instant::now());
         assert_eq!(selector.select_source(SOURCES), Some(SOURCES[1]));
         selector.record_chunk(SOURCES[1], MIN_TIMEOUT / 2);
         selector.record_failure(SOURCES[2]);
@@ -168,16 +166,18 @@ mod tests {
     }
 
     #[test]
-    fn only_a_weak_quorum_of_sequential_timeouts_raises_the_timeout() {
+    fn only_a_weak_quorum_of_slow_sources_raises_the_hedge_delay() {
         let mut selector = SourceSelector::new(2);
-        selector.record_timeout(Instant::now());
         selector.record_chunk(SOURCES[0], MAX_TIMEOUT);
-        selector.record_timeout(Instant::now());
-        selector.record_timeout(Instant::now() - MIN_TIMEOUT);
-        assert_eq!(selector.get_timeout(), MIN_TIMEOUT);
-        selector.record_timeout(Instant::now());
-        assert_eq!(selector.get_timeout(), 2 * MIN_TIMEOUT);
-        selector.record_chunk(SOURCES[0], Duration::from_millis(10));
-        assert_eq!(selector.get_timeout(), MIN_TIMEOUT);
+        selector.start_request(SOURCES[0], Instant::now() - MIN_TIMEOUT);
+        assert_eq!(selector.get_hedge_delay(&SOURCES, 4), MIN_TIMEOUT);
+        let started_at = Instant::now() - MIN_TIMEOUT;
+        selector.start_request(SOURCES[1], started_at);
+        assert!(selector.get_hedge_delay(&SOURCES, 4) >= 4 * MIN_TIMEOUT);
+        selector.end_request(SOURCES[1], started_at);
+        selector.record_chunk(SOURCES[1], MIN_TIMEOUT);
+        assert_eq!(selector.get_hedge_delay(&SOURCES, 4), 4 * MIN_TIMEOUT);
+        selector.record_chunk(SOURCES[1], Duration::from_millis(10));
+        assert_eq!(selector.get_hedge_delay(&SOURCES, 4), MIN_TIMEOUT);
     }
 }

@@ -2,14 +2,18 @@
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::task::Poll;
 use std::time::Duration;
 
 use kiravale_consensus::Event;
-use kiravale_ledger::{Ledger, LedgerOptions};
-use kiravale_network::{FrameHandler, TransportConfig};
+use kiravale_ledger::{Ledger, LedgerOptions, RangeHeader, VerifiedRange};
+use kiravale_network::{FrameHandler, PROTOCOL_VERSION, TransportConfig};
 use kiravale_types::fixtures::TestConsortium;
+use kiravale_types::governance::{GovernanceAction, GovernanceEntry};
+use kiravale_types::merkle::Frontier;
 use kiravale_types::{
-    Batch, BatchHeader, BlockDraft, BlockInputs, Digest, Epoch, Incarnation, Timestamp,
+    Batch, BatchHeader, Block, BlockDraft, BlockInputs, Digest, Entry, Epoch, Header, Incarnation,
+    Timestamp,
 };
 use tokio::net::TcpListener;
 
@@ -19,7 +23,7 @@ use crate::core_handle::QueuedEvent;
 use crate::driver::ledger_thread::LedgerCommand;
 
 /// It only turns a hang into a failure.
-const TEST_TIMEOUT: Duration = Duration::from_secs(120);
+pub(crate) const TEST_TIMEOUT: Duration = Duration::from_secs(120);
 const PAYLOAD_BYTES: usize = 100_000;
 /// The entries of each block. The large blocks exceed [`RANGE_BYTES`].
 const ENTRY_COUNTS: [u64; 5] = [1, 400, 2, 400, 1];
@@ -274,4 +278,89 @@ fn no_changed_byte_of_a_chunk_is_certified_or_convicts_its_source() {
         let verdict = judge_bytes(&changed);
         assert!(matches!(verdict, None | Some(ChunkVerdict::Wrong(None))), "offset {offset}");
     }
+}
+
+/// Returns a governance entry that no block of this release can hold.
+pub(crate) fn sign_refused_entry(fixture: &TestConsortium) -> kiravale_types::Request {
+    let entry = GovernanceEntry::Match { height: Height(0), head: Digest::ZERO };
+    fixture.sign_governance_entry(&SecretKey::generate(), 0, &entry)
+}
+
+/// Returns a ledger's first blocks, with one of `requests` in each and one certificate for all.
+pub(crate) fn certify_range(
+    fixture: &TestConsortium,
+    requests: &[kiravale_types::Request],
+) -> VerifiedRange {
+    let (parent, inputs) = (Header::new_genesis(&fixture.committee), BlockInputs::default());
+    let (mut header, mut frontier) = (parent, Frontier::default());
+    let (mut blocks, mut byte_count) = (Vec::new(), 0);
+    for request in requests {
+        let height = header.height.next();
+        frontier.append_leaves(vec![Entry::hash_leaf(height, header.timestamp, request)]);
+        header = Header {
+            height,
+            parent: header.compute_hash(),
+            inputs_digest: inputs.compute_digest(),
+            entry_count: height.0,
+            tree_root: frontier.compute_root(),
+            ..header
+        };
+        let block = Block { header, inputs: inputs.clone() };
+        byte_count += (size_of::<u64>() + encode(&block).len() + request.as_bytes().len()) as u64;
+        blocks.push(block);
+    }
+    let (frontier_hashes, heads) = (Vec::new(), vec![Arc::new(fixture.certify_header(header))]);
+    let range = RangeHeader { start_offset: 0, byte_count, parent, frontier_hashes, blocks, heads };
+    range.verify(&fixture.committee).unwrap().attach_entries(requests.iter().cloned()).unwrap()
+}
+
+#[tokio::test]
+async fn a_range_for_an_outdated_follower_does_not_end_before_a_system_entry() {
+    let (fixture, directory) = (TestConsortium::new(4, 1), tempfile::tempdir().unwrap());
+    let (committee, key) = (fixture.committee.clone(), fixture.validator_keys[0].clone());
+    let options = LedgerOptions::default();
+    let mut ledger = Ledger::open(directory.path(), committee.clone(), options).unwrap();
+    let record = fixture.sign_request(0, &TestConsortium::build_content(1, b"x"));
+    let action = GovernanceAction::RevokeClient {
+        member: fixture.genesis.members[0].name.clone(),
+        public_key: fixture.client_keys[0].get_public_key(),
+    };
+    let entry = GovernanceEntry::Propose(action);
+    let requests = [record, fixture.sign_governance_entry(&fixture.governance_keys[0], 2, &entry)];
+    ledger.import(certify_range(&fixture, &requests[..1])).unwrap();
+    let core = CoreHandle::new(Default::default());
+    let context = CatchUpContext {
+        transport: Transport::new(TransportConfig::from_committee(
+            &committee,
+            SOURCES[0],
+            key.clone(),
+        )),
+        committee,
+        key: key.clone(),
+        core: core.clone(),
+        follower_client: None,
+        reader: ledger.get_reader(),
+        ledger_queue: Arc::default(),
+        goal: watch::channel(CatchUpGoal::default()).1,
+        #[cfg(feature = "fault-injection")]
+        faults: watch::channel(FaultSettings::default()).1,
+    };
+    let responder = Server::spawn(&context).responder;
+    let query = Query::Header { start_offset: 0, byte_count: RANGE_BYTES };
+    let request = Request { request_id: 7, timeout_ms: u32::MAX, recent_head: Digest::ZERO, query };
+    let count_blocks = async |frame: Vec<u8>| {
+        let answer = responder.answer_follower(key.get_public_key(), &frame).await.ok()?;
+        let Response::Header { header, .. } = decode(&answer).unwrap() else { return Some(0) };
+        Some(header.blocks.len())
+    };
+    // It runs in the same poll in which the server starts to wait for the next block.
+    let commit_revocation = std::future::poll_fn(|_| match core.inbox.get_length() {
+        0 => Poll::Pending,
+        _ => Poll::Ready(ledger.import(certify_range(&fixture, &requests)).unwrap()),
+    });
+    let first_answer = futures::future::join(count_blocks(encode(&request)), commit_revocation);
+    assert_eq!(tokio::time::timeout(TEST_TIMEOUT, first_answer).await.unwrap().0, Some(0));
+    assert_eq!(count_blocks(encode(&request)).await, Some(2));
+    assert_eq!(count_blocks(encode(&(PROTOCOL_VERSION, request))).await, Some(2));
+    assert_eq!(count_blocks(encode(&(PROTOCOL_VERSION + 1, request))).await, None);
 }

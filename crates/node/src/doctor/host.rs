@@ -34,7 +34,7 @@ pub(super) async fn check_configuration(subject: &Subject) -> Result<(Severity, 
     let Subject { directory, committee, key, own_index, is_key_unmoved } = subject;
     let DataDirectory { path, config, genesis, .. } = directory;
     if !directory.is_locked()? {
-        bind_listeners(directory, committee, key, own_index.is_none()).await?;
+        bind_listeners(config, committee, key).await?;
     }
     let summary = format!("the files are valid; the ledger id is {}", genesis.compute_ledger_id());
     let public_address = config.metrics_listen_address.filter(|it| !it.ip().is_loopback());

@@ -112,13 +112,19 @@ impl LedgerThread {
             }
             LedgerCommand::Import(range, reply) => {
                 self.wait_for_appends()?;
-                let blocks = match self.ledger.import(*range) {
-                    Ok(blocks) => Some(blocks),
+                let height = self.ledger.get_chain_state().header.height;
+                let result = self.ledger.import(*range);
+                let is_imported = result.is_ok();
+                match result {
                     Err(ImportError::Io(error)) => return Err(error),
-                    Err(_) => None,
-                };
-                let _ = reply.send(blocks.is_some());
-                if blocks.is_some_and(|blocks| !blocks.is_empty()) {
+                    Err(error @ ImportError::Inapplicable(_)) => {
+                        tracing::error!(%error, "stopped following the ledger");
+                        self.core.report_inapplicable_block();
+                    }
+                    Ok(_) | Err(ImportError::Disconnected(_) | ImportError::UnknownSet(_)) => {}
+                }
+                let _ = reply.send(is_imported);
+                if self.ledger.get_chain_state().header.height > height {
                     imported_at.get_or_insert_with(Instant::now);
                     // Readers see the blocks already, so revocations must not wait for the sync.
                     self.api.notify_state(self.ledger.get_chain_state());

@@ -94,7 +94,9 @@ impl FrameHandler for PeerInput {
     }
 
     fn handle_connected(&self, peer: ValidatorIndex, channel: Channel) {
-        if channel != Channel::Bulk {
+        if channel == Channel::Bulk {
+            self.bulk_router.fail_requests(peer);
+        } else {
             self.core.push_event(Event::PeerConnected(peer));
         }
     }
@@ -102,6 +104,8 @@ impl FrameHandler for PeerInput {
     fn handle_disconnected(&self, peer: ValidatorIndex, channel: Channel) {
         if channel == Channel::Control {
             self.core.push_event(Event::PeerDisconnected(peer));
+        } else if channel == Channel::Bulk {
+            self.bulk_router.fail_requests(peer);
         }
     }
 

@@ -1,6 +1,7 @@
 //! One run of a validator, from recovery until a stop, a disk failure or a change of the
 //! validator set.
 
+mod listeners;
 mod resources;
 mod threads;
 
@@ -17,12 +18,13 @@ use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
 
-pub(crate) use self::resources::bind_listeners;
+pub(crate) use self::listeners::bind_listeners;
+use self::listeners::{try_bind_listeners, wait_for_listeners};
 use self::resources::{open_ledger, open_trade_index, open_vote_log, upgrade_unused_log};
 use self::threads::Worker;
 use crate::DataDirectory;
 use crate::api::{Api, ApiContext};
-use crate::catch_up::{CatchUpContext, CatchUpGoal, spawn_catch_up};
+use crate::catch_up::{CatchUpContext, CatchUpGoal, poll_heights, spawn_catch_up};
 use crate::challenges::challenge_peers;
 use crate::clock::WallClock;
 use crate::core_handle::CoreHandle;
@@ -36,7 +38,7 @@ use crate::faults::{CoreFaults, FaultSettings, apply_fault_changes};
 use crate::identity_files::IdentityFiles;
 use crate::log_recovery::is_log_upgraded;
 use crate::membership::{
-    Follower, SetWatcher, build_follower_status, create_client, request_blocks, submit_matches,
+    Follower, SetDiscovery, SetWatcher, build_follower_status, create_client, submit_matches,
 };
 use crate::monitoring::{Attachment, Monitor};
 use crate::queue::WorkQueue;
@@ -80,7 +82,10 @@ impl Instance {
         let (ledger, keys) = open_ledger(environment, &runtime)?;
         let (committee, state) = (ledger.get_committee().clone(), ledger.get_chain_state());
         let key = &keys.secret;
-        let set_index = find_own_index(&committee, key)?;
+        let set_index = find_own_index(&committee, key).unwrap_or_else(|error| {
+            tracing::error!(%error, "cannot vote until a quorum rotates the validator key again");
+            None
+        });
         ensure!(
             !directory.config.is_replica || set_index.is_none(),
             "is_replica is set, but the key is a validator's"
@@ -91,25 +96,10 @@ impl Instance {
             None => upgrade_unused_log(disk, directory, &committee, &keys).map(|()| None)?,
         };
         let is_follower = vote_log.is_none();
-        // A follower opens no peer connection and admits no request, so its index is not used.
+        // A follower opens no link and admits no request, so its index is not used.
         let own_index = set_index.unwrap_or_default();
-        let listeners = bind_listeners(directory, &committee, key, is_follower);
-        let (peer_listener, api_listener) = runtime.block_on(listeners)?;
+        let listeners = runtime.block_on(try_bind_listeners(&directory.config, &committee, key))?;
         let (set_number, height) = (committee.get_number(), state.header.height);
-        if is_follower {
-            let public_key = key.get_public_key();
-            tracing::info!(set_number, %height, %public_key, "following the ledger without a vote");
-        } else {
-            let get_address = |listener: &Option<TcpListener>| listener.as_ref()?.local_addr().ok();
-            tracing::info!(
-                validator = %own_index,
-                set_number,
-                %height,
-                peer_address = get_address(&peer_listener).map(tracing::field::display),
-                api_address = get_address(&api_listener).map(tracing::field::display),
-                "validator started"
-            );
-        }
 
         let voter = vote_log.map(|(log, records)| {
             let recovered =
@@ -201,7 +191,13 @@ impl Instance {
             instance.spawn_consensus_threads(log, core_thread, dispatcher)?;
             tokio::spawn(challenge_peers(consortium, own_index, key.clone(), core.clone()));
         } else {
-            tokio::spawn(request_blocks(catch_up_goal, committee.clone(), key.get_public_key()));
+            instance.catch_up_runtime.spawn(poll_heights(
+                catch_up_goal,
+                committee.clone(),
+                key.get_public_key(),
+                client.clone(),
+                core.clone(),
+            ));
             let follower = Follower::start(client.clone(), &core, directory.config.is_replica);
             instance.spawn_core_thread(move |core| follower.run(core))?;
         }
@@ -246,11 +242,10 @@ impl Instance {
         tokio::spawn(submit_matches(client.clone(), key.get_public_key(), api.clone(), integrity));
         let reporter = environment.monitor.damage_reporter.clone();
         tokio::spawn(reporter.report_findings(client.clone(), key.get_public_key(), api.clone()));
+        let discovery = SetDiscovery::new(directory, committee.clone(), key, client);
+        transport.attach_set_exchange(discovery.exchange.clone());
         let watcher = SetWatcher {
-            data_directory: directory.path.clone(),
-            config: directory.config.clone(),
-            committee: committee.clone(),
-            client,
+            discovery,
             api: api.clone(),
             core: core.clone(),
             voting_index: set_index.filter(|_| !is_follower),
@@ -264,13 +259,37 @@ impl Instance {
         let wrap_stream = move |stream| emulator.wrap_stream(stream);
         #[cfg(not(feature = "fault-injection"))]
         let wrap_stream = std::convert::identity;
-        if let Some(listener) = api_listener {
-            tokio::spawn(api.serve(listener, wrap_stream));
-        }
-        if let Some(listener) = peer_listener {
-            let peer_input = PeerInput::new(core, bulk_router, committee.get_size());
-            catch_up_runtime.spawn(transport.run(listener, peer_input));
-        }
+        let (config, key) = (directory.config.clone(), key.clone());
+        tokio::spawn(async move {
+            let (peer_listener, api_listener) = match listeners {
+                Some(listeners) => listeners,
+                None => wait_for_listeners(&config, &committee, &key).await,
+            };
+            if is_follower {
+                let public_key = key.get_public_key();
+                tracing::info!(set_number, %height, %public_key, "following the ledger without a vote");
+            } else {
+                let get_address = |it: &Option<TcpListener>| it.as_ref()?.local_addr().ok();
+                tracing::info!(
+                    validator = %own_index,
+                    set_number,
+                    %height,
+                    peer_address = get_address(&peer_listener).map(tracing::field::display),
+                    api_address = get_address(&api_listener).map(tracing::field::display),
+                    "validator started"
+                );
+            }
+            if let Some(listener) = api_listener {
+                tokio::spawn(api.serve(listener, wrap_stream));
+            }
+            let Some(listener) = peer_listener else { return };
+            if is_follower {
+                catch_up_runtime.spawn(transport.run_without_links(listener));
+            } else {
+                let peer_input = PeerInput::new(core, bulk_router, committee.get_size());
+                catch_up_runtime.spawn(transport.run(listener, peer_input));
+            }
+        });
         Ok(instance)
     }
 }

@@ -1,8 +1,8 @@
-//! The files and sockets that an instance opens at its start.
+//! The files that an instance opens at its start.
 
 use std::io;
-use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use kiravale_client::Consortium;
@@ -11,16 +11,18 @@ use kiravale_ledger::{
     Disk, FileSystem, Ledger, LedgerOptions, MissingSetChange, StorageKey, TradeIndex, VoteLog,
     store_committee,
 };
-use kiravale_network::socket::bind_listener;
-use kiravale_types::{Committee, SecretKey};
-use tokio::net::TcpListener;
+use kiravale_types::Committee;
 use tokio::runtime::Runtime;
+use tokio::time::timeout;
 
 use super::Environment;
 use crate::DataDirectory;
-use crate::data_directory::{OwnKeys, find_own_descriptor};
+use crate::data_directory::OwnKeys;
 use crate::log_recovery::{recover_log, upgrade_log};
-use crate::membership::{create_client, poll_peers};
+use crate::membership::{SetDiscovery, create_client};
+
+/// After this time without a later set, the start fails with [`MissingSetChange`].
+const DISCOVERY_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Opens the ledger, and returns it with the validator's keys in its newest validator set. If its
 /// validator-set history is damaged, the peers supply the changes.
@@ -29,7 +31,7 @@ pub(super) fn open_ledger(
     runtime: &Runtime,
 ) -> Result<(Ledger, OwnKeys)> {
     let path = directory.path.join(DataDirectory::LEDGER_DIRECTORY);
-    let committee = directory.load_committee();
+    let mut committee = directory.load_committee();
     let open = |mut committee: Arc<Committee>| loop {
         let keys = directory.load_keys(&committee).map_err(io::Error::other)?;
         let options = LedgerOptions {
@@ -45,17 +47,21 @@ pub(super) fn open_ledger(
             return io::Result::Ok((ledger, keys));
         }
     };
-    let result = match open(committee.clone()) {
-        Err(error) if has_cause::<MissingSetChange>(&error) => {
-            let consortium =
-                Consortium::from_committee(directory.genesis.clone(), committee.clone());
-            let key = directory.load_keys(&committee)?.secret;
-            let client = create_client(consortium.clone(), &key, &directory.config)?;
-            runtime.block_on(poll_peers(&client, committee.iter_validators()));
-            store_committee(disk, &path, consortium.get_committee())?;
-            open(consortium.get_committee())
+    let result = loop {
+        let error = match open(committee.clone()) {
+            Err(error) if has_cause::<MissingSetChange>(&error) => error,
+            result => break result,
+        };
+        let consortium = Consortium::from_committee(directory.genesis.clone(), committee.clone());
+        let key = directory.load_keys(&committee)?.secret;
+        let client = create_client(consortium, &key, &directory.config)?;
+        let discovery = SetDiscovery::new(directory, committee, &key, client);
+        let _ = runtime.block_on(timeout(DISCOVERY_TIMEOUT, discovery.wait_for_change(|_| true)));
+        committee = discovery.get_newest_set();
+        if committee.get_number() == discovery.committee.get_number() {
+            break Err(error);
         }
-        result => result,
+        store_committee(disk, &path, committee.clone())?;
     };
     result.with_context(|| format!("cannot open the ledger in {}", path.display()))
 }
@@ -101,33 +107,6 @@ pub(super) fn upgrade_unused_log(
             result.with_context(|| format!("cannot convert the vote log in {:?}", directory.path))
         }
     }
-}
-
-/// Binds the peer listener, unless `is_follower`, and the API listener, if an address is known.
-///
-/// A retired validator keeps its last API address, because its peers may need the seal from it.
-pub(crate) async fn bind_listeners(
-    directory: &DataDirectory,
-    committee: &Committee,
-    key: &SecretKey,
-    is_follower: bool,
-) -> Result<(Option<TcpListener>, Option<TcpListener>)> {
-    let bind = async |configured: Option<SocketAddr>, registered: Option<&String>| {
-        let address = configured.map(|address| address.to_string()).or(registered.cloned());
-        let Some(address) = address else { return Ok(None) };
-        let listener = bind_listener(&address).await;
-        listener.map(Some).with_context(|| format!("cannot listen on {address:?}"))
-    };
-    let descriptor = find_own_descriptor(committee, key);
-    let config = &directory.config;
-    let peer_listener = match is_follower {
-        true => None,
-        false => bind(config.peer_listen_address, descriptor.map(|it| &it.peer_address)).await?,
-    };
-    Ok((
-        peer_listener,
-        bind(config.api_listen_address, descriptor.map(|it| &it.api_address)).await?,
-    ))
 }
 
 fn has_cause<E: std::error::Error + 'static>(error: &io::Error) -> bool {

@@ -5,16 +5,12 @@ use std::time::Duration;
 
 use kiravale_client::Client;
 use kiravale_consensus::{Event, PeerStatus, Phase, RefusalReason, Status};
-use kiravale_types::{ChainState, Committee, Height, PublicKey};
+use kiravale_types::{ChainState, Committee, Height};
 use tokio::runtime::Handle;
-use tokio::sync::watch;
 use tokio::time::sleep;
 
-use crate::catch_up::CatchUpGoal;
 use crate::core_handle::CoreHandle;
 
-/// The time between two catch-up sessions, and so roughly the lag of a follower.
-const SESSION_INTERVAL: Duration = Duration::from_millis(200);
 const RETRY_DELAY: Duration = Duration::from_secs(2);
 
 /// The thread that takes the events of a follower.
@@ -70,9 +66,9 @@ impl Follower {
                 }
                 _ => {}
             }
-            if self.serving_height.get().is_some_and(|&height| status.height >= height) {
-                status.phase = Phase::Replica;
-            }
+            let is_serving = !core.is_release_incompatible()
+                && self.serving_height.get().is_some_and(|&height| status.height >= height);
+            status.phase = if is_serving { Phase::Replica } else { Phase::Starting };
             core.publish_status(Arc::new(status));
         }
     }
@@ -89,20 +85,85 @@ async fn read_latest_height(client: &Client) -> Height {
     }
 }
 
-/// Starts catch-up sessions with every other validator as a source. It never returns.
-pub(crate) async fn request_blocks(
-    goal: watch::Sender<CatchUpGoal>,
-    committee: Arc<Committee>,
-    own_key: PublicKey,
-) {
-    let own_index = committee.find_validator(&own_key);
-    let sources = committee.iter_validators().filter(|&index| Some(index) != own_index);
-    let sources: Vec<_> = sources.collect();
-    loop {
-        goal.send_replace(CatchUpGoal {
-            target_height: Height(u64::MAX),
-            sources: sources.clone(),
+#[cfg(test)]
+mod tests {
+    use std::thread;
+
+    use kiravale_client::Consortium;
+    use kiravale_ledger::{Ledger, LedgerOptions, StorageKey, TradeIndex};
+    use kiravale_types::ValidatorIndex;
+    use kiravale_types::fixtures::TestConsortium;
+    use tokio::sync::oneshot;
+
+    use super::*;
+    use crate::NodeConfig;
+    use crate::api::{Api, ApiContext};
+    use crate::catch_up::tests::{TEST_TIMEOUT, certify_range, sign_refused_entry};
+    use crate::clock::WallClock;
+    use crate::driver::ledger_thread::{
+        LedgerCommand, LedgerQueue, LedgerThread, run_append_thread,
+    };
+    use crate::membership::create_client;
+    use crate::verification::VerificationPool;
+
+    #[tokio::test]
+    async fn a_replica_that_cannot_apply_a_certified_block_stops_serving() {
+        let (fixture, directory) = (TestConsortium::new(4, 1), tempfile::tempdir().unwrap());
+        let (committee, key) = (&fixture.committee, &fixture.validator_keys[0]);
+        let (path, config) = (directory.path(), NodeConfig::default());
+        let ledger =
+            Ledger::open(&path.join("ledger"), committee.clone(), LedgerOptions::default());
+        let ledger = ledger.unwrap();
+        let core = CoreHandle::new(build_follower_status(&ledger.get_chain_state(), committee));
+        let api = Api::new(ApiContext {
+            clock: Arc::new(WallClock::load(path, &StorageKey::PUBLIC, Duration::ZERO)),
+            initial_state: ledger.get_chain_state(),
+            committee: committee.clone(),
+            own_index: ValidatorIndex(0),
+            key: key.clone(),
+            ledger: ledger.get_reader(),
+            core: core.clone(),
+            verification: VerificationPool::new(committee.clone(), core.clone()),
+            transport: None,
+            link_mbit_s: config.get_uplink_mbit_s(),
+            read_limits: config.get_read_limits(),
+            trade_index: TradeIndex::open(&path.join("index"), StorageKey::PUBLIC, 64)
+                .unwrap()
+                .into(),
         });
-        sleep(SESSION_INTERVAL).await;
+        let (append_jobs, log_pruners, checks) = Default::default();
+        let ledger_thread = LedgerThread {
+            ledger,
+            core: core.clone(),
+            api: api.clone(),
+            append_jobs,
+            log_pruners,
+            checks,
+        };
+        let (queue, jobs) = (Arc::new(LedgerQueue::default()), ledger_thread.append_jobs.clone());
+        let client = create_client(Consortium::new(fixture.genesis.clone()), key, &config).unwrap();
+        let serving_height = Arc::new(Height(1).into());
+        let follower = Follower { client, runtime: Handle::current(), serving_height };
+        let (thread_queue, thread_jobs) = (queue.clone(), jobs.clone());
+        let (thread_api, thread_core) = (api.clone(), core.clone());
+        let ledger_thread = thread::spawn(move || ledger_thread.run(&thread_queue));
+        thread::spawn(move || run_append_thread(&thread_jobs, &thread_api));
+        thread::spawn(move || follower.run(&thread_core));
+
+        let sign_record =
+            |number| fixture.sign_request(0, &TestConsortium::build_content(number, b"x"));
+        let requests = [sign_record(1), sign_record(2), sign_refused_entry(&fixture)];
+        for (block_count, expected_phase) in [(1, Phase::Replica), (3, Phase::Starting)] {
+            let range = certify_range(&fixture, &requests[..block_count]);
+            queue.push(LedgerCommand::Import(range.into(), oneshot::channel().0));
+            while core.get_status().phase != expected_phase {
+                tokio::time::timeout(TEST_TIMEOUT, core.wait_for_status()).await.unwrap();
+            }
+            assert_eq!(api.check_readiness().is_ok(), expected_phase == Phase::Replica);
+        }
+        queue.close();
+        ledger_thread.join().unwrap().expect("the refusal is no disk failure");
+        jobs.close();
+        core.inbox.close();
     }
 }

@@ -7,50 +7,39 @@
 //! | Event | Reaction |
 //! |---|---|
 //! | The ledger commits a seal that changes the set | After a delay, a new instance starts |
-//! | A peer is silent, and its API knows a later set | A new instance starts with that set, once the ledger has the seal or the core lacks its data |
+//! | A silent peer, or one that dials, proves a later set | A new instance starts with that set, once the ledger has the seal or the core lacks its data |
 //! | A follower's ledger reaches a set that has its key | A new instance starts, and votes |
 //! | The registry awaits this validator's Match | It re-reads its ledger, and submits the Match |
 
+mod discovery;
 mod follower;
 mod ledger_match;
 
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use futures::future::join_all;
 use kiravale_client::{Client, ClientConfig, Consortium};
 use kiravale_consensus::{Event, Message};
 use kiravale_types::{Committee, SecretKey, ValidatorIndex};
-use rand::seq::{IndexedRandom, IteratorRandom};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
-pub(crate) use self::follower::{Follower, build_follower_status, request_blocks};
+pub(crate) use self::discovery::SetDiscovery;
+pub(crate) use self::follower::{Follower, build_follower_status};
 pub(crate) use self::ledger_match::submit_matches;
 use crate::NodeConfig;
 use crate::api::Api;
 use crate::core_handle::CoreHandle;
-use crate::data_directory::read_next_key;
 
 /// How long an instance outlives its seal. Peers receive the certificate meanwhile, and clients
 /// their outcomes.
 const RETIREMENT_DELAY: Duration = Duration::from_millis(250);
-const POLL_INTERVAL: Duration = Duration::from_secs(1);
-/// The most silent peers that one poll asks.
-const POLLED_PEER_COUNT: usize = 3;
-/// A connection, a handshake and a call across the world.
-const POLL_TIMEOUT: Duration = Duration::from_secs(2);
 const STATUS_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Decides when an instance must be replaced.
 pub(crate) struct SetWatcher {
-    pub data_directory: PathBuf,
-    pub config: NodeConfig,
-    /// The set of the instance.
-    pub committee: Arc<Committee>,
-    /// Calls the validators with the key of the instance.
-    pub client: Client,
+    /// It starts from the set of the instance.
+    pub discovery: SetDiscovery,
     pub api: Api,
     pub core: CoreHandle,
     /// The index of the instance, unless it is a follower.
@@ -70,17 +59,6 @@ pub(crate) fn create_client(
     Ok(Client::new(consortium, Arc::new(key.clone()), client_config)?)
 }
 
-/// Asks each of `peers` for validator-set changes, which the consortium of `client` then adopts.
-pub(crate) async fn poll_peers(client: &Client, peers: impl IntoIterator<Item = ValidatorIndex>) {
-    let calls = peers.into_iter().map(|peer| async move {
-        let client = client.select_validator(peer);
-        if let Ok(Err(error)) = timeout(POLL_TIMEOUT, client.fetch_set_changes()).await {
-            tracing::debug!(%error, "cannot fetch validator-set changes");
-        }
-    });
-    join_all(calls).await;
-}
-
 impl SetWatcher {
     /// Returns, once the instance must be replaced, the newest known set.
     pub async fn wait_for_change(self) -> Arc<Committee> {
@@ -88,51 +66,27 @@ impl SetWatcher {
             self.api.wait_for_next_set().await;
             sleep(RETIREMENT_DELAY).await;
         };
+        // Peers in another set refuse this one's links, and so seem silent.
+        let is_silent = |peer: ValidatorIndex| {
+            self.core.get_status().peers.get(peer.as_usize()).is_none_or(|peer| !peer.is_alive)
+        };
         let discovery = async {
-            self.wait_for_later_set().await;
+            self.discovery.wait_for_change(is_silent).await;
             self.offer_seal().await;
         };
         tokio::select! {
             () = retirement => {}
             () = discovery => {}
-            () = self.wait_for_own_set(), if self.is_waiting_to_vote => {}
+            () = self.wait_for_follower_change(), if self.voting_index.is_none() => {}
         }
-        self.client.get_consortium().get_committee()
-    }
-
-    /// Peers that have moved to a later set refuse this one's connections, and so seem silent.
-    async fn wait_for_later_set(&self) {
-        let consortium = self.client.get_consortium();
-        while consortium.get_set_number() == self.committee.get_number() {
-            sleep(POLL_INTERVAL).await;
-            let status = self.core.get_status();
-            let peers = self.committee.iter_validators().zip(&status.peers);
-            let silent = peers.filter(|(_, peer)| !peer.is_alive).map(|(index, _)| index);
-            let silent = silent.sample(&mut rand::rng(), POLLED_PEER_COUNT);
-            if silent.is_empty() {
-                continue;
-            }
-            // After a rotation that this validator missed, peers accept only its next key.
-            let next_key = read_next_key(&self.data_directory).ok().flatten();
-            if next_key
-                .as_ref()
-                .is_some_and(|key| self.committee.find_validator(&key.get_public_key()).is_some())
-            {
-                return;
-            }
-            let next_client =
-                next_key.and_then(|key| create_client(consortium.clone(), &key, &self.config).ok());
-            let clients: Vec<_> = next_client.iter().chain([&self.client]).collect();
-            let client = *clients.choose(&mut rand::rng()).expect("there is a client");
-            poll_peers(client, silent).await;
-        }
+        self.discovery.get_newest_set()
     }
 
     /// G5: lets the core commit the seal. Its uncommitted blocks may be the only honest copies, and
     /// a follower would lack them. It returns only if the core lacks data to commit the seal.
     async fn offer_seal(&self) {
-        let newest = self.client.get_consortium().get_committee();
-        let changes = newest.get_changes_after(self.committee.get_number());
+        let newest = self.discovery.get_newest_set();
+        let changes = newest.get_changes_after(self.discovery.committee.get_number());
         let Some((own_index, seal)) = self.voting_index.zip(changes.first()) else { return };
         while self.core.get_status().missing_height < Some(seal.head.header.height) {
             self.core.push_event(Event::Message(own_index, Message::Head(seal.head.clone())));
@@ -140,8 +94,13 @@ impl SetWatcher {
         }
     }
 
-    async fn wait_for_own_set(&self) {
-        while self.api.get_chain_state().registry.get_set_number() < self.committee.get_number() {
+    /// Returns once the follower may vote, or one of its calls has revealed a later set.
+    async fn wait_for_follower_change(&self) {
+        let set_number = self.discovery.committee.get_number();
+        let has_reached_set = || self.api.get_chain_state().registry.get_set_number() >= set_number;
+        while self.discovery.get_newest_set().get_number() == set_number
+            && !(self.is_waiting_to_vote && has_reached_set())
+        {
             sleep(STATUS_CHECK_INTERVAL).await;
         }
     }

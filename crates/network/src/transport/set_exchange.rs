@@ -1,0 +1,190 @@
+//! Passes validator-set changes between two validators, whichever of them dials (G5).
+//!
+//! Each may have a key and addresses that the other does not know, so TLS pins no key here. The
+//! changes prove themselves, and are sent only to the holder of a key of the newest set.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use kiravale_types::encoding::{decode, encode};
+use kiravale_types::{Committee, Digest, PublicKey, SecretKey, Signable, Signature};
+use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::sync::watch;
+use tokio::time::timeout;
+use tokio_rustls::{TlsConnector, TlsStream};
+
+use crate::resolver::resolve_address;
+use crate::{socket, tls};
+
+/// The changes that have arrived by then are kept, and the next exchange continues after them.
+const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_GREETING_BYTES: u32 = 1 << 10;
+/// A change of 256 validators has 200 KB.
+const MAX_CHANGE_BYTES: u32 = 512 << 10;
+const EXPORTER_LABEL: &[u8] = b"EXPORTER-kiravale-set-exchange";
+
+/// The newest validator set that this validator knows. Clones share it.
+#[derive(Clone)]
+pub struct SetExchange {
+    key: Arc<SecretKey>,
+    next_key: Arc<Mutex<Option<SecretKey>>>,
+    newest_set: watch::Sender<Arc<Committee>>,
+}
+
+/// The first frame in each direction, the dialer's first.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Greeting {
+    ledger_id: Digest,
+    set_number: u64,
+    /// Signatures of the [`ChannelBinding`], by the sender's key and by its next key.
+    proofs: [Option<(PublicKey, Signature)>; 2],
+}
+
+/// One direction of one TLS connection.
+#[derive(BorshSerialize)]
+struct ChannelBinding {
+    keying_material: [u8; 32],
+    is_dialer: bool,
+}
+
+impl Signable for ChannelBinding {
+    const DOMAIN: &str = "kiravale/set-exchange/v1";
+}
+
+impl SetExchange {
+    /// `key` is the validator's current key.
+    pub fn new(committee: Arc<Committee>, key: SecretKey) -> Self {
+        Self {
+            key: key.into(),
+            next_key: Arc::default(),
+            newest_set: watch::Sender::new(committee),
+        }
+    }
+
+    /// Sets the key that a rotation which this validator has missed may have registered.
+    pub fn set_next_key(&self, next_key: Option<SecretKey>) {
+        *self.next_key.lock() = next_key;
+    }
+
+    /// Returns the newest set that an exchange has proven, or else the initial one.
+    pub fn get_committee(&self) -> Arc<Committee> {
+        self.newest_set.borrow().clone()
+    }
+
+    /// Waits until an exchange has proven a set whose number exceeds `set_number`.
+    pub async fn wait_for_set_after(&self, set_number: u64) {
+        let _ = self.newest_set.subscribe().wait_for(|set| set.get_number() > set_number).await;
+    }
+
+    /// Performs one exchange with the validator at `peer_address`.
+    pub async fn dial_peer(&self, peer_address: &str) -> io::Result<()> {
+        let connector = &TlsConnector::from(tls::build_set_exchange_client_config());
+        let connect = |address| async move {
+            connector.connect(tls::get_server_name(), socket::connect_socket(address).await?).await
+        };
+        let stream = socket::try_addresses(resolve_address(peer_address).await?, connect).await?;
+        self.run_exchange(stream.into()).await
+    }
+
+    pub(super) async fn run_exchange<S: AsyncRead + AsyncWrite + Unpin>(
+        &self,
+        mut stream: TlsStream<S>,
+    ) -> io::Result<()> {
+        let mut committee = self.get_committee();
+        let transfer = self.transfer_changes(&mut stream, &mut committee);
+        let result = timeout(EXCHANGE_TIMEOUT, transfer).await;
+        self.newest_set.send_if_modified(|newest| {
+            let is_later = committee.get_number() > newest.get_number();
+            if is_later {
+                *newest = committee;
+            }
+            is_later
+        });
+        result?
+    }
+
+    /// Sends the changes that the peer lacks, or applies those that it sends to `committee`.
+    async fn transfer_changes<S: AsyncRead + AsyncWrite + Unpin>(
+        &self,
+        stream: &mut TlsStream<S>,
+        committee: &mut Arc<Committee>,
+    ) -> io::Result<()> {
+        let (binding, ledger_id) = (ChannelBinding::new(stream)?, *committee.get_ledger_id());
+        if binding.is_dialer {
+            write_value(stream, &self.sign_greeting(committee, &binding)).await?;
+        }
+        let peer: Greeting = read_value(stream, MAX_GREETING_BYTES).await?;
+        if peer.ledger_id != ledger_id {
+            let message = format!("peer has ledger id {}, expected {ledger_id}", peer.ledger_id);
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        }
+        if !binding.is_dialer {
+            write_value(stream, &self.sign_greeting(committee, &binding)).await?;
+        }
+        while committee.get_number() < peer.set_number {
+            let change = read_value(stream, MAX_CHANGE_BYTES).await?;
+            *committee = committee.apply_change(&change).map_err(io::Error::other)?;
+        }
+        let peer_binding = ChannelBinding { is_dialer: !binding.is_dialer, ..binding };
+        let is_authorized = |(key, signature): &(PublicKey, Signature)| {
+            committee.find_validator(key).is_some()
+                && key.verify(&peer_binding.get_signing_message(&ledger_id), signature)
+        };
+        if peer.set_number < committee.get_number()
+            && peer.proofs.iter().flatten().any(is_authorized)
+        {
+            for change in committee.get_changes_after(peer.set_number) {
+                write_value(stream, &change).await?;
+            }
+        }
+        stream.shutdown().await
+    }
+
+    fn sign_greeting(&self, committee: &Committee, binding: &ChannelBinding) -> Greeting {
+        let ledger_id = *committee.get_ledger_id();
+        let message = binding.get_signing_message(&ledger_id);
+        let sign_binding = |key: &SecretKey| (key.get_public_key(), key.sign(&message));
+        let proofs =
+            [Some(sign_binding(&self.key)), self.next_key.lock().as_ref().map(sign_binding)];
+        Greeting { ledger_id, set_number: committee.get_number(), proofs }
+    }
+}
+
+impl ChannelBinding {
+    /// Returns the binding of the direction in which this side sends.
+    fn new<S>(stream: &TlsStream<S>) -> io::Result<Self> {
+        let (output, label) = ([0; 32], EXPORTER_LABEL);
+        let material = match stream {
+            TlsStream::Client(it) => it.get_ref().1.export_keying_material(output, label, None),
+            TlsStream::Server(it) => it.get_ref().1.export_keying_material(output, label, None),
+        };
+        let is_dialer = matches!(stream, TlsStream::Client(_));
+        Ok(Self { keying_material: material.map_err(io::Error::other)?, is_dialer })
+    }
+}
+
+async fn write_value(
+    stream: &mut (impl AsyncWrite + Unpin),
+    value: &impl BorshSerialize,
+) -> io::Result<()> {
+    // The encoding of a byte string is a frame.
+    stream.write_all(&encode(&encode(value))).await?;
+    stream.flush().await
+}
+
+async fn read_value<T: BorshDeserialize>(
+    stream: &mut (impl AsyncRead + Unpin),
+    max_bytes: u32,
+) -> io::Result<T> {
+    let length = stream.read_u32_le().await?;
+    if length > max_bytes {
+        let message = format!("frame has {length} bytes, expected at most {max_bytes}");
+        return Err(io::Error::other(message));
+    }
+    let mut frame = Vec::new();
+    stream.take(length.into()).read_to_end(&mut frame).await?;
+    decode(&frame).map_err(io::Error::other)
+}
