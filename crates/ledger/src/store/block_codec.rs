@@ -30,7 +30,7 @@ pub struct Corruption {
 pub struct HashedBlock {
     block: Block,
     hash: Digest,
-    entries: Vec<Request>,
+    pub entries: Vec<Request>,
     leaf_hashes: Vec<Digest>,
 }
 

@@ -5,13 +5,15 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
-use kiravale_types::{BlockDraft, CertifiedHead, ChainState, Committee, Digest, Header, Position};
+use kiravale_types::{
+    BlockDraft, CertifiedHead, ChainState, Committee, Digest, Header, Position, ValidatorSetHistory,
+};
 
 use super::appender::{Appender, PendingCommit};
 use super::catch_up::Commit;
 use super::reader::LedgerReader;
 use super::recovery::recover_ledger;
-use super::set_history::load_complete_committee;
+use super::set_history::{MissingSetChange, load_complete_committee, read_history};
 use super::shared::Shared;
 use crate::{BlockBuilder, ImportError, LedgerBlock, LedgerOptions, UnknownBlock, VerifiedRange};
 
@@ -22,6 +24,7 @@ pub struct Ledger {
     pub(super) shared: Arc<Shared>,
     pub(super) builder: BlockBuilder,
     pub(super) lost_positions: Option<Range<Position>>,
+    pub(super) is_new: bool,
     pub(super) appender: Arc<Appender>,
 }
 
@@ -37,8 +40,18 @@ impl Ledger {
         committee: Arc<Committee>,
         options: LedgerOptions,
     ) -> io::Result<Self> {
-        let committee = load_complete_committee(directory, committee)?;
-        let ledger = recover_ledger(directory, committee, options.clone())?;
+        let record_damage =
+            || options.damage_log.record_file(ValidatorSetHistory::FILE_NAME.as_ref());
+        if read_history(directory, committee.clone())?.is_err() {
+            record_damage();
+        }
+        let ledger = load_complete_committee(directory, committee)
+            .and_then(|committee| recover_ledger(directory, committee, options.clone()))
+            .inspect_err(|error| {
+                if error.get_ref().is_some_and(|cause| cause.is::<MissingSetChange>()) {
+                    record_damage();
+                }
+            })?;
         // A crash between a seal and its record in the history file.
         let Some(next_set) = ledger.shared.store_set_change(&ledger.get_chain_state())? else {
             return Ok(ledger);
@@ -61,6 +74,11 @@ impl Ledger {
     /// damaged, as opposed to lost by a crash. Catch-up fetches them again.
     pub fn get_lost_positions(&self) -> Option<Range<Position>> {
         self.lost_positions.clone()
+    }
+
+    /// Returns whether [`Ledger::open`] found neither a format file nor a segment.
+    pub fn is_new(&self) -> bool {
+        self.is_new
     }
 
     /// Returns a handle for reading.
@@ -167,6 +185,7 @@ impl Ledger {
             shared,
             builder,
             lost_positions: None,
+            is_new: false,
         }
     }
 

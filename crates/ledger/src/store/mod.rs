@@ -47,7 +47,7 @@ pub use ledger::{Ledger, LedgerSyncer};
 pub use reader::{EntryRange, LedgerReader};
 pub use scan::ScanError;
 pub use scanner::LedgerScanner;
-pub use set_history::{MissingSetChange, load_committee, store_committee};
+pub use set_history::{MissingSetChange, load_committee, store_committee, try_load_committee};
 
 use crate::{DamageLog, Disk, StorageKey};
 

@@ -45,11 +45,16 @@ pub fn recover_ledger(
     options.disk.create_directory(directory)?;
     layout::remove_link(&directory.join(INDEX_DIRECTORY))?;
     layout::check_subdirectories(directory)?;
-    if layout::names_other_key(directory, &options.key)? {
+    let has_other_key = layout::names_other_key(directory, &options.key)?;
+    if has_other_key {
         tracing::info!("rebuilding the indexes, which have an older format or another key");
         options.disk.remove_file(&directory.join(CHECKPOINT_FILE))?;
     }
-    layout::restore_format(directory, &committee, &options)?;
+    let segment_names = options.disk.list_files(&directory.join(SEGMENT_DIRECTORY))?;
+    let has_segments = segment_names.iter().any(|name| name.ends_with(".segment"));
+    let format_path =
+        layout::restore_format(directory, &committee, &options)?.filter(|_| !has_other_key);
+    format_path.iter().filter(|_| has_segments).for_each(|it| options.damage_log.record_file(it));
     layout::remove_obsolete_files(&options.disk, directory)?;
     for name in [SEGMENT_DIRECTORY, INDEX_DIRECTORY] {
         options.disk.create_directory(&directory.join(name))?;
@@ -78,6 +83,7 @@ pub fn recover_ledger(
                     ledger.lost_positions = Some(start..end);
                 }
                 restored_paths.iter().for_each(|path| ledger.shared.record_restored_file(path));
+                ledger.is_new = format_path.is_some() && !has_segments;
                 return finish_recovery(ledger, target, synced_offset);
             }
             Err(ScanError::Io(error)) => return Err(error),

@@ -2,12 +2,13 @@
 
 use std::io;
 use std::iter::Peekable;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use kiravale_types::limits::{MAX_LANE_QUOTA_BYTES, MAX_REQUEST_BYTES};
 use kiravale_types::merkle::Frontier;
-use kiravale_types::{CertifiedHead, Committee, Header};
+use kiravale_types::{CertifiedHead, Committee, Header, Request};
 
 use super::block_codec::{
     ChainVerifier, Corruption, HashedBlock, LENGTH_BYTES, count_block_bytes, peek_block_bytes,
@@ -92,18 +93,12 @@ impl BlockScan {
         end_offset: u64,
         workers: Workers,
     ) -> Self {
-        // One lane's worth more than the lanes hold covers the inputs and the system entry.
-        let lane_bytes = u64::from(MAX_LANE_QUOTA_BYTES) + MAX_REQUEST_BYTES as u64;
-        let mut reader = BatchReader {
+        let mut reader = BatchReader::new(
             segments,
-            offset: start.offset,
-            end_offset,
-            batch_bytes: BATCH_BYTES * workers.get_thread_count() as u64,
-            max_block_bytes: (committee.iter_sets().map(Committee::get_size).max().unwrap_or(0)
-                as u64
-                + 1)
-                * lane_bytes,
-        };
+            committee,
+            start.offset..end_offset,
+            workers.get_thread_count(),
+        );
         Self {
             next_batch: reader.read_batch(),
             reader,
@@ -191,7 +186,45 @@ impl<Heads: Iterator<Item = StoredHead>> HeadCursor<Heads> {
     }
 }
 
+/// Returns whether an entry of the well-formed blocks from the start of `offsets` satisfies
+/// `is_match`. No certificate is involved.
+pub fn contains_entry(
+    segments: Segments,
+    committee: &Committee,
+    offsets: Range<u64>,
+    is_match: impl Fn(&Request) -> bool,
+) -> io::Result<bool> {
+    let mut reader = BatchReader::new(segments, committee, offsets, 1);
+    while reader.offset < reader.end_offset {
+        for bytes in reader.read_batch()? {
+            let Ok(block) = HashedBlock::decode(bytes) else { return Ok(false) };
+            if block.entries.iter().any(&is_match) {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
+}
+
 impl BatchReader {
+    fn new(
+        segments: Segments,
+        committee: &Committee,
+        offsets: Range<u64>,
+        thread_count: usize,
+    ) -> Self {
+        let lane_count = committee.iter_sets().map(Committee::get_size).max().unwrap_or(0) as u64;
+        let lane_bytes = u64::from(MAX_LANE_QUOTA_BYTES) + MAX_REQUEST_BYTES as u64;
+        Self {
+            segments,
+            offset: offsets.start,
+            end_offset: offsets.end,
+            batch_bytes: BATCH_BYTES * thread_count as u64,
+            // One lane's worth more than the lanes hold covers the inputs and the system entry.
+            max_block_bytes: (lane_count + 1) * lane_bytes,
+        }
+    }
+
     /// Returns whole blocks, or one truncated block, or nothing at the end.
     fn read_batch(&mut self) -> io::Result<Vec<Bytes>> {
         if self.offset >= self.end_offset {

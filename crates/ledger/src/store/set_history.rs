@@ -1,19 +1,29 @@
 //! The certificates of the validator-set changes (B8). They are never pruned, and each is durable
 //! after its seal and before a block of the set that it starts.
 
+use std::error::Error;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use kiravale_types::encoding::format_json;
-use kiravale_types::{CertificateError, ChainState, Committee, Position, ValidatorSetHistory};
+use kiravale_types::encoding::{decode, format_json, parse_strict_json};
+use kiravale_types::governance::SetChange;
+use kiravale_types::{
+    CertificateError, ChainState, Committee, EntryKind, Height, Position, Request,
+    ValidatorSetHistory,
+};
 
-use super::certificates::read_newest_heads;
+use super::certificates::{find_last_head, read_newest_heads};
 use super::layout;
 use super::reader::LedgerReader;
+use super::scan::contains_entry;
+use super::segments::Segments;
 use super::shared::Shared;
-use crate::file_system::is_irregular_file;
-use crate::{Disk, FileSystem, Ledger};
+use crate::file_system::read_from_device;
+use crate::{Disk, FileSystem, Ledger, LedgerOptions};
+
+/// Bounds the memory that an edited file takes.
+const MAX_FILE_BYTES: u64 = 2 << 30;
 
 /// A ledger has blocks of a validator set that its history file lacks, so they cannot be verified.
 #[derive(Debug, thiserror::Error)]
@@ -23,21 +33,48 @@ use crate::{Disk, FileSystem, Ledger};
 )]
 pub struct MissingSetChange(pub(super) u64);
 
-/// Returns the newest set that `known` and the history file in the ledger `directory` define.
+/// Returns the newest set that `known` and the history file in the ledger `directory` define. A
+/// caller that writes anything must use [`try_load_committee`].
 pub fn load_committee(directory: &Path, known: Arc<Committee>) -> Arc<Committee> {
-    let path = directory.join(ValidatorSetHistory::FILE_NAME);
-    if is_irregular_file(&path) {
-        return known;
-    }
-    ValidatorSetHistory::load_committee(&path, known.clone()).unwrap_or_else(|error| {
-        tracing::warn!(?error, "ignoring a damaged validator-set history");
+    try_load_committee(directory, known.clone()).unwrap_or_else(|error| {
+        tracing::warn!(%error, "ignoring an unreadable validator-set history");
         known
     })
 }
 
+/// Like [`load_committee`], but fails if the disk cannot read the file at present.
+pub fn try_load_committee(directory: &Path, known: Arc<Committee>) -> io::Result<Arc<Committee>> {
+    Ok(read_history(directory, known.clone())?.unwrap_or_else(|error| {
+        tracing::warn!(?error, "ignoring a damaged validator-set history");
+        known
+    }))
+}
+
+/// Returns the newest set. The inner error says why the file is damaged.
+pub(super) fn read_history(
+    directory: &Path,
+    known: Arc<Committee>,
+) -> io::Result<Result<Arc<Committee>, Box<dyn Error>>> {
+    let path = directory.join(ValidatorSetHistory::FILE_NAME);
+    if layout::ignore_damage(path.symlink_metadata())?.is_none() {
+        return Ok(Ok(known));
+    }
+    let bytes = match read_from_device(&path, 0..MAX_FILE_BYTES) {
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+            return Ok(Err(error.into()));
+        }
+        bytes => bytes?,
+    };
+    let parse_history = || {
+        Ok(parse_strict_json::<ValidatorSetHistory>(str::from_utf8(&bytes)?)?
+            .extend_committee(known)?)
+    };
+    Ok(parse_history())
+}
+
 /// Durably adds the changes that led to `committee` to the history file in the ledger `directory`.
 pub fn store_committee(disk: &Disk, directory: &Path, committee: Arc<Committee>) -> io::Result<()> {
-    let committee = load_committee(directory, committee);
+    let committee = try_load_committee(directory, committee)?;
     let path = directory.join(ValidatorSetHistory::FILE_NAME);
     // There is no change to add, and the file may have some that are unreadable at present.
     if committee.get_number() == 0 && path.try_exists()? {
@@ -54,16 +91,37 @@ pub(super) fn load_complete_committee(
     known: Arc<Committee>,
 ) -> io::Result<Arc<Committee>> {
     // It fails for another ledger, whose heads name unknown sets too.
-    layout::read_segment_bytes(directory, &known)?;
-    let committee = load_committee(directory, known);
-    for head in read_newest_heads(directory, &committee)? {
-        if let Err(CertificateError::ValidatorSet(_)) = head.verify(&committee)
-            && head.votes.body.digest == head.header.compute_hash()
-        {
-            return Err(io::Error::other(MissingSetChange(committee.get_number())));
-        }
+    let segment_bytes = layout::read_segment_bytes(directory, &known)?;
+    let segment_bytes = segment_bytes.unwrap_or(LedgerOptions::default().segment_bytes);
+    let committee = try_load_committee(directory, known)?;
+    let names_unknown_set = read_newest_heads(directory, &committee)?
+        .iter()
+        .any(|head| matches!(head.verify(&committee), Err(CertificateError::ValidatorSet(_))));
+    if names_unknown_set && has_later_seal(directory, segment_bytes, &committee)? {
+        return Err(io::Error::other(MissingSetChange(committee.get_number())));
     }
     Ok(committee)
+}
+
+/// Returns whether the last blocks that `committee` certifies, or those after them, hold a seal of a
+/// later set that one of its validators has signed. An editor can forge a head, but not that.
+fn has_later_seal(directory: &Path, segment_bytes: u64, committee: &Committee) -> io::Result<bool> {
+    let last = find_last_head(directory, committee, Height(u64::MAX))?.head;
+    let last_height = last.map_or(Height(0), |stored| stored.head.header.height);
+    let offset = find_last_head(directory, committee, last_height)?.get_end_offset();
+    let is_later_seal = |entry: &Request| {
+        entry.get_kind() == EntryKind::SetChange
+            && decode(entry.get_payload())
+                .is_ok_and(|it: SetChange| it.number > committee.get_number())
+            && committee.find_validator(&entry.get_client()).is_some()
+            && entry.verify(committee.get_ledger_id()).is_ok()
+    };
+    contains_entry(
+        Segments::new(directory, segment_bytes),
+        committee,
+        offset..u64::MAX,
+        is_later_seal,
+    )
 }
 
 fn format_history(committee: &Committee) -> String {
@@ -78,7 +136,7 @@ impl Shared {
         if self.committee.get_number() == 0 && !path.try_exists()? {
             return Ok(None);
         }
-        let text = format_history(&load_committee(&self.directory, self.committee.clone()));
+        let text = format_history(&*try_load_committee(&self.directory, self.committee.clone())?);
         layout::restore_file(&self.options.disk, path, text.as_bytes())
     }
 }

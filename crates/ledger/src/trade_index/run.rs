@@ -46,7 +46,8 @@ impl Run {
         })
     }
 
-    /// Fails unless the first page is valid, which it is not after a change of `storage_key`.
+    /// Fails for a file of another `storage_key`: one of the right length whose first and last pages
+    /// are both invalid. Other damage is left to the reads and checks, which report it.
     pub fn open(path: &Path, positions: Range<u64>, storage_key: &StorageKey) -> io::Result<Self> {
         let key = derive_run_key(&positions, storage_key);
         let run = Self {
@@ -55,7 +56,15 @@ impl Run {
             path: path.to_owned(),
             key,
         };
-        run.read_page(0).map(|_| run)
+        let record_count = run.positions.end - run.positions.start;
+        let page_count = record_count.div_ceil(PAGE_RECORD_COUNT);
+        let expected_length = record_count
+            .saturating_mul(RECORD_BYTES as u64)
+            .saturating_add(page_count * MAC_BYTES as u64);
+        if run.file.get_length()? == expected_length {
+            run.read_page(0).or_else(|_| run.read_page(page_count - 1))?;
+        }
+        Ok(run)
     }
 
     /// Durably writes `records`, which are sorted and name each of `positions` once.

@@ -39,6 +39,7 @@ pub struct VoteLog<F: FileSystem = Disk> {
     writer: Option<FileWriter<F::File>>,
     sync_mark_file: Option<F::File>,
     is_poisoned: bool,
+    was_damaged: bool,
 }
 
 /// What [`VoteLog::open`] found.
@@ -91,10 +92,14 @@ impl<F: FileSystem> VoteLog<F> {
     ) -> io::Result<(Self, Recovery)> {
         let mut log = Self::new_lost(file_system, directory, key)?;
         let files = log.directory.read_files()?;
+        let is_foreign = files.as_ref().is_ok_and(|files| !has_authentic_record(key, files));
         let (last_tag, files) =
             match files.and_then(|it| Ok((log.directory.authenticate_files(key, &it)?, it))) {
                 Ok(result) => result,
-                Err(reason) => return Ok((log, Recovery::Lost(reason))),
+                Err(reason) => {
+                    log.was_damaged = log.sequence != 0 && !is_foreign;
+                    return Ok((log, Recovery::Lost(reason)));
+                }
             };
         // A file's name must be durable before its predecessor says that it exists.
         log.directory.sync_names()?;
@@ -171,6 +176,12 @@ impl<F: FileSystem> VoteLog<F> {
         self.writer = None;
     }
 
+    /// Returns whether [`VoteLog::open`] found damaged files, as opposed to none, or to those of
+    /// another key or version.
+    pub fn was_damaged(&self) -> bool {
+        self.was_damaged
+    }
+
     /// Returns the length of the newest file, from which the caller decides when to rotate.
     pub fn get_file_bytes(&self) -> u64 {
         self.writer.as_ref().map_or(0, FileWriter::get_length)
@@ -186,6 +197,7 @@ impl<F: FileSystem> VoteLog<F> {
             writer: None,
             sync_mark_file: None,
             is_poisoned: false,
+            was_damaged: false,
         })
     }
 
@@ -382,6 +394,13 @@ fn check_links(
         }
         _ => Ok(file),
     }
+}
+
+fn has_authentic_record(key: &StorageKey, files: &[ParsedFile]) -> bool {
+    files.iter().any(|ParsedFile { header, payloads, .. }| {
+        let key = FileKey::new(key, header);
+        payloads.iter().any(|(offset, payload)| key.verify_payload(*offset, payload).is_some())
+    })
 }
 
 fn collect_records(files: &[ParsedFile]) -> Vec<Bytes> {

@@ -1,9 +1,9 @@
-//! Damage that a rebuild of the indexes must neither keep nor hide.
+//! Damage that a start must neither keep nor hide.
 
 use std::fs;
 use std::sync::mpsc;
 
-use kiravale_ledger::{DamageLog, LedgerOptions, MAC_BYTES, StorageKey};
+use kiravale_ledger::{DamageLog, Disk, LedgerOptions, MAC_BYTES, StorageKey, VoteLog};
 
 use crate::repair::repair_ledger;
 use crate::support::*;
@@ -87,4 +87,26 @@ fn erased_certificate_is_no_finding_after_a_key_rotation() {
         let ledger = open_ledger(directory.path(), LedgerOptions { key, ..build_options() });
         ledger.get_reader().check_ledger().unwrap();
     }
+}
+
+#[test]
+fn start_reports_an_edited_format_or_history_file() {
+    for name in ["format", "validator-sets.json"] {
+        let ((directory, _), options) = (TestLedger::new(3).close_ledger(), build_options());
+        fs::write(directory.path().join(name), "edited").unwrap();
+        assert!(!open_ledger(directory.path(), options.clone()).is_new());
+        assert_eq!(options.damage_log.take_record().unwrap().files, [name]);
+    }
+}
+
+#[test]
+fn vote_log_is_damaged_if_it_is_edited_but_not_if_it_is_absent_or_has_another_key() {
+    let (directory, key) = (create_directory(), build_options().key);
+    let was_damaged =
+        |key| VoteLog::open(Disk::default(), directory.path(), key).unwrap().0.was_damaged();
+    assert!(!was_damaged(&key));
+    VoteLog::create(Disk::default(), directory.path(), &key).unwrap();
+    assert!(!was_damaged(&key) && !was_damaged(&StorageKey::PUBLIC));
+    flip_byte(&directory.path().join("000000000001.log"), 1000);
+    assert!(was_damaged(&key));
 }

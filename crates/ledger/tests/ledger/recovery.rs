@@ -173,7 +173,7 @@ fn torn_last_sectors_lose_no_synced_block() {
 }
 
 /// Commits the removal of the last of five validators, and returns the state after the seal.
-fn commit_set_change(ledger: &mut Ledger, consortium: &TestConsortium) -> Arc<ChainState> {
+pub fn commit_set_change(ledger: &mut Ledger, consortium: &TestConsortium) -> Arc<ChainState> {
     let committee = &consortium.committee;
     let member = committee.get_validators()[4].name.clone();
     let action = GovernanceAction::RemoveValidator { member };

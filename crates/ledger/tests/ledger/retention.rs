@@ -7,9 +7,13 @@ use kiravale_ledger::{
     Disk, FileFault, FileFaultGuard, FileOperation, Ledger, LedgerOptions, MissingSetChange,
     Recovery, StorageKey, VoteLog, emulate_unreadable_block, store_committee,
 };
+use kiravale_types::encoding::encode;
+use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::governance::{Addresses, GovernanceAction, GovernanceEntry};
+use kiravale_types::{Digest, Header};
 
-use crate::recovery::commit_seal;
+use crate::file_editor::overwrite_bytes;
+use crate::recovery::{commit_seal, commit_set_change};
 use crate::repair::{Peer, catch_up, repair_ledger, scan_directory};
 use crate::support::*;
 
@@ -215,6 +219,37 @@ fn start_without_the_history_of_an_address_change_is_refused() {
 }
 
 #[test]
+fn head_of_an_unknown_set_refuses_the_start_only_after_a_signed_seal() {
+    let consortium = TestConsortium::new(5, 0);
+    for has_seal in [true, false] {
+        let directory = create_directory();
+        let open = || Ledger::open(directory.path(), consortium.committee.clone(), build_options());
+        if has_seal {
+            commit_set_change(&mut open().unwrap(), &consortium);
+        }
+        let mut ledger = open().unwrap();
+        let state = ledger.build(&build_draft(&ledger.get_chain_state(), &[])).unwrap().unwrap();
+        ledger.commit(&consortium.certify_header(state.header).into()).unwrap();
+        drop(ledger);
+        if has_seal {
+            fs::remove_file(directory.path().join("validator-sets.json")).unwrap();
+            assert!(open().map(drop).unwrap_err().get_ref().unwrap().is::<MissingSetChange>());
+        } else {
+            let forged = Header { validator_set_hash: Digest::ZERO, ..state.header };
+            let path = directory.path().join("head");
+            let mut bytes = fs::read(&path).unwrap();
+            overwrite_bytes(
+                &mut bytes,
+                size_of::<u64>(),
+                &encode(&consortium.certify_header(forged)),
+            );
+            fs::write(path, bytes).unwrap();
+            assert!(open().unwrap().get_lost_positions().is_some());
+        }
+    }
+}
+
+#[test]
 fn copy_ends_before_lost_blocks_only_if_they_were_never_synced() {
     let options = LedgerOptions { segment_bytes: 1 << 20, ..LedgerOptions::default() };
     let mut test = TestLedger::with_options(5, options.clone());
@@ -229,5 +264,23 @@ fn copy_ends_before_lost_blocks_only_if_they_were_never_synced() {
         let result = copy.ledger.copy_blocks(snapshot.path(), |_| {});
         assert_eq!(result.is_ok(), length >= synced_bytes, "{result:?}");
         assert_contents(&copy.ledger, &test.blocks[..if result.is_ok() { 5 } else { 0 }]);
+    }
+}
+
+#[test]
+fn failed_opens_never_shorten_the_history_file() {
+    let (consortium, source) = (TestConsortium::new(5, 0), create_directory());
+    let open = |path: &Path| Ledger::open(path, consortium.committee.clone(), build_options());
+    commit_set_change(&mut open(source.path()).unwrap(), &consortium);
+    let history = fs::read(source.path().join("validator-sets.json")).unwrap();
+    for call_indexes in [0..1, 1..2, 0..3] {
+        // A follower knows the change before it has the seal.
+        let directory = create_directory();
+        let path = directory.path().join("validator-sets.json");
+        fs::write(&path, &history).unwrap();
+        let _fault = FileFault { path: path.clone(), operation: FileOperation::Open, call_indexes }
+            .inject_fault();
+        assert!(open(directory.path()).is_err());
+        assert!(fs::read(path).unwrap() == history);
     }
 }

@@ -142,3 +142,17 @@ fn an_open_index_is_rebuilt_after_its_directory_is_deleted() {
     fill_index(&index);
     assert_complete(&index);
 }
+
+#[test]
+fn damage_before_the_start_is_left_for_the_check_to_report() {
+    for is_truncated in [false, true] {
+        let directory = tempfile::tempdir().unwrap();
+        fill_index(&open_index(directory.path()));
+        let path = directory.path().join(&crate::support::list_files(directory.path())[0]);
+        match is_truncated {
+            true => fs::write(&path, &fs::read(&path).unwrap()[..100]).unwrap(),
+            false => crate::support::flip_byte(&path, 0),
+        }
+        assert!(!open_index(directory.path()).check_files(|_| Ok(())).unwrap());
+    }
+}

@@ -112,7 +112,10 @@ impl ValidatorSetHistory {
     }
 
     /// Verifies the changes after `known`, and returns the newest set.
-    fn extend_committee(&self, known: Arc<Committee>) -> Result<Arc<Committee>, SetChangeError> {
+    pub fn extend_committee(
+        &self,
+        known: Arc<Committee>,
+    ) -> Result<Arc<Committee>, SetChangeError> {
         if self.version != Self::VERSION {
             return Err(SetChangeError::Version(self.version));
         }
