@@ -98,12 +98,16 @@ def test_the_package_installs_runs_and_restores_a_validator(
         (diagnosis,) = read_examples("monitoring.md", "Doctor")
         assert re.search(r"ok +configuration", host.run_script(tolerate_findings(diagnosis)))
 
+    def count_rejoin_entries() -> int:
+        return len(re.findall(r'"kind": ?"rejoin"', new_devnet.run_command("export")))
+
     for example in read_examples("runbooks.md", "A lost disk"):
         example = fill_placeholders(example, {"BACKUP": "backup", "KEY": "validator.key"})
         host.run_script(f"find /var/lib/kiravale -mindepth 1 -delete\n{example}{copy_config}")
-        assert host.run_script("find /var/lib/kiravale -path '*/vote-log/*.log'") == ""
+        rejoin_count = count_rejoin_entries()
         with host.run_service("kiravale"):
             new_devnet.wait_until_voting(3)
+        assert count_rejoin_entries() > rejoin_count
 
     host.run_script("apt purge kiravale; test ! -e /usr/bin/kiravale")
     assert (host.root / "var/lib/kiravale/validator.key").exists()

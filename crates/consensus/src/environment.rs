@@ -132,6 +132,14 @@ impl Environment {
         self.next_ticket
     }
 
+    pub fn is_sync_requested(&self) -> bool {
+        self.is_sync_requested
+    }
+
+    pub fn is_sync_running(&self) -> bool {
+        self.synced_ticket.map_or(0, |ticket| ticket.0 + 1) < self.next_ticket.0
+    }
+
     pub fn set_synced(&mut self, ticket: SyncTicket) {
         self.backlog.finish_job(Job::Sync(ticket));
         self.synced_ticket = self.synced_ticket.max(Some(ticket));

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kiravale_kernel::{BftProposal, OptimisticProposal, SignedHistory};
+use kiravale_kernel::{BftProposal, LogIdentity, OptimisticProposal, SignedHistory};
 use kiravale_types::evidence::Evidence;
 use kiravale_types::{
     AbortCertificate, BatchId, Block, CertifiedHead, Complaint, Digest, Epoch, Height, Incarnation,
@@ -47,6 +47,8 @@ pub enum Message {
     RecoveryQuery {
         /// Fresh at each start.
         nonce: [u8; 16],
+        /// The identity of the sender's vote log.
+        log_identity: Signed<LogIdentity>,
     },
     /// D3.
     RecoveryAnswer {
@@ -56,6 +58,8 @@ pub enum Message {
         head: Option<Arc<CertifiedHead>>,
         /// The receiver's highest known vote of each kind.
         votes: Vec<Signed<Vote>>,
+        /// The first log identity that the receiver has sent in this validator set.
+        log_identity: Option<Signed<LogIdentity>>,
     },
     /// T2: new evidence that has not committed.
     Evidence(Arc<Evidence>),

@@ -255,6 +255,8 @@ pub const INVALID_EVIDENCE_PENALTY: Duration = ms(1000);
 pub const RESEND_TIMEOUT: Duration = ms(400);
 /// The shortest time between two Rejoin entries that a lane carries for one peer.
 pub const MIN_REJOIN_INTERVAL: Duration = ms(500);
+/// The peers' votes are logged with the next sync, or once the log has been idle for this long.
+pub const WITNESS_SYNC_DELAY: Duration = ms(200);
 /// The time between two start-up queries.
 pub const QUERY_INTERVAL: Duration = ms(500);
 /// The time between two submissions of the own Rejoin entry.

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use kiravale_types::encoding::{decode, encode};
-use kiravale_types::{Batch, Block, Committee, DecodeError, Epoch, Height, View, Vote};
+use kiravale_types::{Batch, Block, Committee, DecodeError, Epoch, Height, Signed, View, Vote};
 
-use crate::Message;
+use crate::{LogIdentity, Message};
 
 const BATCH_TAG: &[u8] = &[0];
 const STATE_TAG: &[u8] = &[1];
@@ -26,7 +26,7 @@ pub enum Record {
 /// A record other than a batch.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum StateRecord {
-    /// The start counter of a process (L1).
+    /// The start counter of a process that passed D3 (L1), or 0 if a reconstruction has lost it (D6).
     Started(u64),
     /// The validator has lost state (D4).
     StateLost,
@@ -48,6 +48,15 @@ pub enum StateRecord {
     ValidatorSet(u64),
     /// The validator has rejoined at the block of this optimistic epoch and height (D4).
     RejoinedAtBlock(Epoch, Height),
+    /// The identity of this log (D3).
+    LogIdentity(Signed<LogIdentity>),
+    /// What this validator shows their signers at a start (D3). The signatures are unverified.
+    Witnessed {
+        /// The highest votes. Its own are those that no longer show a state loss.
+        votes: Vec<Signed<Vote>>,
+        /// The first log identities.
+        log_identities: Vec<Signed<LogIdentity>>,
+    },
 }
 
 /// Why a vote log cannot be replayed.
@@ -107,8 +116,13 @@ impl Record {
     }
 
     fn outlives_set(&self) -> bool {
-        use StateRecord::{Rejoined, RejoinedAtBlock, Started, StateLost};
-        matches!(self, Self::State(Started(_) | StateLost | Rejoined(..) | RejoinedAtBlock(..)))
+        use StateRecord::{LogIdentity, Rejoined, RejoinedAtBlock, Started, StateLost};
+        matches!(
+            self,
+            Self::State(
+                Started(_) | StateLost | Rejoined(..) | RejoinedAtBlock(..) | LogIdentity(_)
+            )
+        )
     }
 
     fn parse(bytes: Bytes) -> Result<Self, DecodeError> {
@@ -140,6 +154,10 @@ impl Record {
             Self::State(StateRecord::Message(message)) => message
                 .get_vote()
                 .is_none_or(|vote| vote.body.round <= MAX_ROUND && committee.contains(vote.signer)),
+            Self::State(StateRecord::Witnessed { votes, log_identities }) => {
+                votes.iter().all(|vote| committee.contains(vote.signer))
+                    && log_identities.iter().all(|identity| committee.contains(identity.signer))
+            }
             Self::State(_) => true,
         }
     }

@@ -139,7 +139,12 @@ fn extreme_reports_and_configurations_cause_no_panic() {
                 let choices = Digest::hash_value("test", &(step, peer)).0;
                 let values = choices.map(|it| [0, 1, u64::MAX - 1, u64::MAX][usize::from(it % 4)]);
                 let messages = [
-                    Message::RecoveryAnswer { nonce: NONCE, head: None, votes: Vec::new() },
+                    Message::RecoveryAnswer {
+                        nonce: NONCE,
+                        head: None,
+                        votes: Vec::new(),
+                        log_identity: None,
+                    },
                     Message::Heartbeat(build_heartbeat(values)),
                     Message::RoundTrips(vec![values[20] as u16; size]),
                     Message::Fetch(vec![FetchItem::Chain(*batch.get_id(), values[21] as u8)]),

@@ -43,7 +43,12 @@ fn is_nullify_sent(logged_kind: VoteKind) -> bool {
     };
     let mut validator = Validator::new(config, recovered, NOW);
     for peer in [1, 2].map(ValidatorIndex) {
-        let answer = Message::RecoveryAnswer { nonce: NONCE, head: None, votes: Vec::new() };
+        let answer = Message::RecoveryAnswer {
+            nonce: NONCE,
+            head: None,
+            votes: Vec::new(),
+            log_identity: None,
+        };
         validator.handle_event(Event::Message(peer, answer), NOW);
         validator.handle_event(Event::Message(peer, sign_vote(VoteKind::Nullify, peer)), NOW);
     }

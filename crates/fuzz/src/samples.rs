@@ -4,8 +4,8 @@ use std::path::Path;
 use std::sync::{Arc, LazyLock};
 
 use kiravale_consensus::{
-    AbortHistory, Announcement, BftProposal, FetchItem, Heartbeat, Message, OptimisticProposal,
-    SignedHistory,
+    AbortHistory, Announcement, BftProposal, FetchItem, Heartbeat, LogIdentity, Message,
+    OptimisticProposal, SignedHistory,
 };
 use kiravale_ledger::{Ledger, LedgerOptions};
 use kiravale_types::fixtures::TestConsortium;
@@ -153,11 +153,15 @@ pub fn build_messages(signer_count: usize) -> Vec<Message> {
         })),
         Message::Match(CONSORTIUM.sign(statement, SIGNER)),
         Message::Rejoin(CONSORTIUM.sign_request(0, &rejoin)),
-        Message::RecoveryQuery { nonce },
+        Message::RecoveryQuery {
+            nonce,
+            log_identity: CONSORTIUM.sign(LogIdentity { set_number: 0, nonce }, SIGNER),
+        },
         Message::RecoveryAnswer {
             nonce,
             head: Some(head),
             votes: vec![sign_vote(VoteKind::Finalize)],
+            log_identity: Some(CONSORTIUM.sign(LogIdentity { set_number: 0, nonce }, SIGNER)),
         },
     ]
 }

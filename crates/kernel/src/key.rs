@@ -6,6 +6,8 @@ use kiravale_types::{
     VrfProof,
 };
 
+use crate::LogIdentity;
+
 /// Each signed type has its own domain tag (R4), so no public method yields the signature of a vote.
 ///
 /// ```compile_fail,E0277
@@ -26,6 +28,7 @@ trait Sealed {}
 impl Sealed for Complaint {}
 impl Sealed for FaultReport {}
 impl Sealed for LedgerMatch {}
+impl Sealed for LogIdentity {}
 impl Sealed for RelayAssignment {}
 impl<T: Signable + Sealed> UnloggedStatement for T {}
 

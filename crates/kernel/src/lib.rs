@@ -53,7 +53,9 @@ pub use bft::{JustifiedProposal, Parent};
 pub use handover::{AbortedEpoch, InitHistory};
 pub use init_history::BlockReference;
 pub use key::{UnloggedStatement, ValidatorKey};
-pub use messages::{AbortHistory, BftProposal, OptimisticProposal, SignedHistory, VoteMessage};
+pub use messages::{
+    AbortHistory, BftProposal, LogIdentity, OptimisticProposal, SignedHistory, VoteMessage,
+};
 pub use optimistic::ACCEPT_WINDOW;
 pub use terms::TermLength;
 pub use verified::Verified;

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kiravale_types::{Block, Digest, Header, Signed, View, Vote, VoteCertificate, VrfProof};
+use kiravale_types::{
+    Block, Digest, Header, Signable, Signed, View, Vote, VoteCertificate, VrfProof,
+};
 
 /// A vote, with the data that its digest names if that travels with it.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -60,6 +62,19 @@ pub struct SignedHistory {
     pub history: AbortHistory,
     /// The abort vote, for [`AbortHistory::compute_digest`].
     pub vote: Signed<Vote>,
+}
+
+/// Identifies a vote log from its first start in one validator set (D3).
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LogIdentity {
+    /// The number of the set.
+    pub set_number: u64,
+    /// The nonce of that start.
+    pub nonce: [u8; 16],
+}
+
+impl Signable for LogIdentity {
+    const DOMAIN: &str = "kiravale/log-identity/v1";
 }
 
 impl VoteMessage {

@@ -59,7 +59,7 @@ pub(crate) fn measure_disk_space(path: &Path) -> io::Result<DiskSpace> {
 
 /// Creates the data directory of the validator that has `key`. `path` must be absent or empty.
 ///
-/// Call it once per key: the new vote log states that the key has never voted (D4). If the
+/// If the key has run before, the first start finds that out and rejoins (D3, D4). If the
 /// key is not in the genesis file, the validator follows the ledger until governance adds it.
 pub fn init_data_directory(
     path: &Path,

@@ -19,7 +19,7 @@ pub struct Arguments {
     data_directory: PathBuf,
     #[command(flatten)]
     genesis: GenesisArgument,
-    /// The validator's private key file. The key must never have voted on this ledger
+    /// The validator's private key file. If the key has run before, the validator rejoins before it votes
     #[arg(long, value_name = "FILE")]
     key: PathBuf,
     /// The initial settings (docs/operations.md)

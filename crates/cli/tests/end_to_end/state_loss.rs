@@ -35,6 +35,20 @@ async fn a_validator_with_an_old_backup_detects_it_and_rejoins_above_its_earlier
 }
 
 #[tokio::test]
+async fn a_validator_rejoins_after_a_second_init_and_a_restart_of_its_peers() -> Result<()> {
+    let cluster = LoadedCluster::start(ModeKind::Optimistic).await?;
+    cluster.processes.stop_all().await?;
+    cluster.processes.start_all()?;
+    let [genesis, key] = [DataDirectory::GENESIS_FILE, DataDirectory::KEY_FILE]
+        .map(|name| cluster.get_path(AFFECTED, name).display().to_string());
+    let arguments = format!("init --data-directory second --genesis {genesis} --key {key}");
+    cluster.workspace.run_command(&arguments);
+    let second = cluster.workspace.get_path("second");
+    fs::create_dir_all(second.join(LEDGER))?;
+    restart_with_backup(cluster, Some(&second)).await
+}
+
+#[tokio::test]
 async fn reconstructed_logs_resume_a_ledger_that_lost_more_than_f() -> Result<()> {
     let mut cluster = LoadedCluster::start(ModeKind::Optimistic).await?;
     let lost = &VALIDATORS[2..];

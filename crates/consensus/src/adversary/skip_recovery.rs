@@ -26,7 +26,8 @@ impl Strategy for SkipRecovery {
             _ => return Some(event),
         }
         let nonce = context.config.start_nonce;
-        let answer = Message::RecoveryAnswer { nonce, head: None, votes: Vec::new() };
+        let answer =
+            Message::RecoveryAnswer { nonce, head: None, votes: Vec::new(), log_identity: None };
         Some(Event::Message(self.unanswered.pop()?, answer))
     }
 }

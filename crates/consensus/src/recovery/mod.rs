@@ -2,8 +2,8 @@
 //!
 //! - At every start: ask the peers for their heads and for this validator's last votes, wait for
 //!   q - 1 answers, and catch up (D3).
-//! - The log is missing, or a peer shows a vote above its marks: the state is lost. Abort optimistic
-//!   mode, commit a Rejoin entry, and vote only in views after the one that finalizes it (D4).
+//! - The log is missing, or a peer or the ledger shows a signature that it lacks: the state is lost.
+//!   Abort optimistic mode, commit a Rejoin entry, and vote only above its certificate (D4).
 
 mod reconstruction;
 mod replay;
@@ -25,14 +25,34 @@ pub(crate) use self::witness::Witness;
 use crate::environment::Environment;
 use crate::instance::Context;
 use crate::policy::{QUERY_INTERVAL, REJOIN_INTERVAL};
-use crate::{Message, Phase, Recipient, Record, StateRecord, SyncTicket};
+use crate::{LogIdentity, Message, Phase, Recipient, Record, StateRecord, SyncTicket};
+
+/// The start counter of a reconstructed log, which may be below that of the validator's batches (D6).
+pub(crate) const UNKNOWN_START_COUNTER: u64 = 0;
+
+/// What the vote log says about the earlier starts.
+#[derive(Default)]
+pub(crate) struct LoggedStarts {
+    /// `None` if no start has passed D3, as after `init`.
+    pub start_counter: Option<u64>,
+    /// The highest start counter of the validator's own logged batches.
+    pub batch_counter: u64,
+    pub log_identity: Option<Signed<LogIdentity>>,
+    pub is_state_lost: bool,
+}
 
 pub(crate) struct Recovery {
     is_starting: bool,
     is_state_lost: bool,
-    start_counter: u64,
-    /// Covers the record of `start_counter` (L1).
-    start_ticket: SyncTicket,
+    /// That of the last start which passed D3. An interrupted start must not raise it, because the
+    /// ledger would then no longer prove the age of an old log.
+    start_counter: Option<u64>,
+    batch_counter: u64,
+    /// Covers the record of this start's counter (L1).
+    start_ticket: Option<SyncTicket>,
+    log_identity: Signed<LogIdentity>,
+    /// Covers the record of `log_identity`, unless that was restored.
+    identity_ticket: Option<SyncTicket>,
     answered: ValidatorSet,
     query_at: Duration,
     /// The nonce of the Rejoin entry, and this validator's last committed Rejoin when it was chosen.
@@ -41,16 +61,24 @@ pub(crate) struct Recovery {
 }
 
 impl Recovery {
-    /// Logs the start. `last_start_counter` and `is_state_lost` come from the log.
-    pub fn new(env: &mut Environment, last_start_counter: u64, is_state_lost: bool) -> Self {
-        // The clock keeps the counter rising across an undetected rollback.
-        let start_counter = last_start_counter.saturating_add(1).max(env.now.wall.0);
-        env.log(Record::State(StateRecord::Started(start_counter)));
+    /// Logs a new identity at the log's first start in the validator set.
+    pub fn new(env: &mut Environment, logged: LoggedStarts) -> Self {
+        let (set_number, mut identity_ticket) = (env.get_committee().get_number(), None);
+        let log_identity = logged.log_identity.filter(|it| it.body.set_number == set_number);
+        let log_identity = log_identity.unwrap_or_else(|| {
+            let identity = env.sign(LogIdentity { set_number, nonce: env.config.start_nonce });
+            env.log(Record::State(StateRecord::LogIdentity(identity)));
+            identity_ticket = Some(env.request_sync());
+            identity
+        });
         Self {
             is_starting: true,
-            is_state_lost,
-            start_counter,
-            start_ticket: env.request_sync(),
+            is_state_lost: logged.is_state_lost,
+            start_counter: logged.start_counter,
+            batch_counter: logged.batch_counter,
+            start_ticket: None,
+            log_identity,
+            identity_ticket,
             answered: ValidatorSet::default(),
             query_at: Duration::ZERO,
             rejoin: None,
@@ -69,69 +97,122 @@ impl Recovery {
     /// L1.
     pub fn get_incarnation(&self, context: &Context) -> Incarnation {
         let rejoin_position = get_own_rejoin(context).map(|rejoin| rejoin.position);
-        Incarnation { rejoin_position, start_counter: self.start_counter }
+        Incarnation { rejoin_position, start_counter: self.start_counter.unwrap_or_default() }
     }
 
     /// D3: sends the query to `peer` unless it has answered. Answers that arrive after the start
     /// are still checked.
     pub fn send_query(&self, env: &mut Environment, peer: ValidatorIndex) {
-        if !self.answered.contains(peer) {
-            env.send(
-                Recipient::One(peer),
-                Message::RecoveryQuery { nonce: env.config.start_nonce },
-            );
+        if !self.answered.contains(peer) && self.can_send_queries(env) {
+            let (nonce, log_identity) = (env.config.start_nonce, self.log_identity);
+            env.send(Recipient::One(peer), Message::RecoveryQuery { nonce, log_identity });
         }
     }
 
-    /// D3, D4: `votes` are the votes of this validator that `from` shows.
+    /// D3, D4: `log_identity` and `votes` are the statements of this validator that `from` shows.
     pub fn handle_answer(
         &mut self,
         context: &mut Context,
-        from: ValidatorIndex,
-        nonce: [u8; 16],
-        mut votes: impl Iterator<Item = Signed<Vote>>,
+        witness: &mut Witness,
+        (from, nonce): (ValidatorIndex, [u8; 16]),
+        log_identity: Option<Signed<LogIdentity>>,
+        votes: impl Iterator<Item = Signed<Vote>>,
     ) {
-        let Context { env, voter, .. } = context;
+        let env = &mut context.env;
         if nonce != env.config.start_nonce || !self.answered.insert(from) {
             return;
         }
-        let is_forgotten = |vote: Signed<Vote>| {
-            vote.signer == env.config.own_index
-                && vote.body.epoch >= env.get_committee().get_first_epoch()
-                && voter.is_above_mark(vote.body.kind, vote.body.get_slot())
-                && env.get_committee().verify(&vote)
+        let Signed { body: own, signer: own_index, .. } = self.log_identity;
+        let is_other_log = |shown: Signed<LogIdentity>| {
+            (shown.signer, shown.body.set_number) == (own_index, own.set_number)
+                && shown.body.nonce != own.nonce
+                && env.get_committee().verify(&shown)
         };
-        if votes.any(is_forgotten) {
+        // A log that has passed D3 has already accounted for every earlier log.
+        if self.start_counter.is_none() && log_identity.is_some_and(is_other_log) {
             self.set_state_lost(env);
         }
+        votes.for_each(|vote| self.check_shown_vote(context, witness, &vote));
     }
 
-    pub fn poll(&mut self, context: &mut Context, is_caught_up: bool) {
+    pub fn poll(&mut self, context: &mut Context, witness: &mut Witness, is_caught_up: bool) {
         let env = &mut context.env;
         let unanswered = env.peers.get_alive().difference(self.answered);
-        if unanswered.len() > 1 && env.is_interval_due(&mut self.query_at, QUERY_INTERVAL) {
+        if unanswered.len() > 1
+            && self.can_send_queries(env)
+            && env.is_interval_due(&mut self.query_at, QUERY_INTERVAL)
+        {
             unanswered.iter().for_each(|peer| self.send_query(env, peer));
         }
-        if self.is_starting {
+        if self.start_ticket.is_none() {
             let has_answers = self.answered.len() + 1 >= env.get_committee().get_quorum();
-            if !has_answers || !is_caught_up || !env.is_synced(self.start_ticket) {
-                return;
+            let head = context.chain.get_head();
+            if let Some(vote) = head.and_then(|head| head.votes.get_signed(env.config.own_index)) {
+                self.check_shown_vote(context, witness, &vote);
             }
-            self.is_starting = false;
-            // Each counter is durable before it signs a batch, so only a rollback explains this.
-            let own_tip = context.chain.get_committed().cut.get_tip(context.env.config.own_index);
-            if own_tip.is_some_and(|tip| tip.incarnation >= self.get_incarnation(context)) {
-                self.set_state_lost(&mut context.env);
+            if has_answers && is_caught_up {
+                self.log_start(context);
             }
         }
-        if self.is_state_lost {
+        self.is_starting = !self.start_ticket.is_some_and(|ticket| context.env.is_synced(ticket));
+        if self.is_state_lost && !self.is_starting {
             self.poll_rejoin(context);
         }
     }
 
     pub fn append_records(&self, records: &mut Vec<Record>) {
-        records.push(Record::State(StateRecord::Started(self.start_counter)));
-        records.extend(self.is_state_lost.then_some(Record::State(StateRecord::StateLost)));
+        let states = [
+            Some(StateRecord::LogIdentity(self.log_identity)),
+            self.start_counter.map(StateRecord::Started),
+            self.is_state_lost.then_some(StateRecord::StateLost),
+        ];
+        records.extend(states.into_iter().flatten().map(Record::State));
+    }
+
+    /// A new log that lost its identity in a crash would take its own for that of another log.
+    fn can_send_queries(&self, env: &Environment) -> bool {
+        self.start_counter.is_some() || self.identity_ticket.is_none_or(|it| env.is_synced(it))
+    }
+
+    /// D4: an own vote above the marks is a state loss. The rejoin accounts for it, so `witness`
+    /// keeps it from counting again.
+    fn check_shown_vote(
+        &mut self,
+        Context { env, voter, .. }: &mut Context,
+        witness: &mut Witness,
+        vote: &Signed<Vote>,
+    ) {
+        if vote.signer == env.config.own_index
+            && vote.body.epoch >= env.get_committee().get_first_epoch()
+            && voter.is_above_mark(vote.body.kind, vote.body.get_slot())
+            && witness.is_new_vote(vote)
+            && env.get_committee().verify(vote)
+        {
+            self.set_state_lost(env);
+            witness.record_vote(vote);
+        }
+    }
+
+    /// D4: compares the log with the ledger. L1: then logs the counter of this start.
+    fn log_start(&mut self, context: &mut Context) {
+        let logged_incarnation = self.get_incarnation(context);
+        let Context { env, chain, .. } = context;
+        let (committed, own_index) = (chain.get_committed(), env.config.own_index);
+        let tip = committed.cut.get_tip(own_index).map(|tip| tip.incarnation).unwrap_or_default();
+        // The last seal into optimistic mode has a Match of every validator that is not exempt.
+        let has_signed_match = committed.epoch > env.get_committee().get_first_epoch()
+            && !committed.validators[own_index.as_usize()].is_exempt;
+        let mut last_counter = logged_incarnation.start_counter;
+        if self.start_counter == Some(UNKNOWN_START_COUNTER) {
+            last_counter = tip.start_counter.max(self.batch_counter);
+        } else if tip > logged_incarnation || (self.start_counter.is_none() && has_signed_match) {
+            // Each counter is durable before its start signs a batch or a Match.
+            self.set_state_lost(env);
+        }
+        // The clock keeps the counter rising across an undetected rollback.
+        let start_counter = last_counter.saturating_add(1).max(env.now.wall.0);
+        env.log(Record::State(StateRecord::Started(start_counter)));
+        (self.start_counter, self.start_ticket) = (Some(start_counter), Some(env.request_sync()));
     }
 
     fn set_state_lost(&mut self, env: &mut Environment) {

@@ -12,7 +12,8 @@ use kiravale_types::{
     ValidatorSet, Vote, VoteKind,
 };
 
-use crate::{Message, Record, StateRecord};
+use super::{UNKNOWN_START_COUNTER, Witness};
+use crate::{LogIdentity, Message, Record, StateRecord};
 
 /// Why donors' logs cannot replace a lost one. A donor is named by its index in the argument.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -25,7 +26,7 @@ pub enum ReconstructionError {
     #[error("donor log {0} is this validator's own, and may be out of date")]
     OwnLog(usize),
     #[error(
-        "the donor logs hold votes of {found} distinct validators, expected at least {expected}"
+        "the donor logs hold the identities or votes of {found} distinct validators, expected at least {expected}"
     )]
     TooFewDonors { found: usize, expected: usize },
 }
@@ -70,6 +71,13 @@ pub fn reconstruct_log(
     let slots = certificates.keys().chain(&accepted).map(Vote::get_slot);
     let slot = slots.max().unwrap_or_default();
     records.push(Record::State(StateRecord::Reconstructed { slot, accepted }));
+    records.push(Record::State(StateRecord::Started(UNKNOWN_START_COUNTER)));
+    // D6 disregards the single votes above `slot`, which the donors will show at the start (D3).
+    let mut witness = Witness::new(committee, own_index);
+    donor_logs.iter().flatten().for_each(|record| witness.restore_record(record));
+    let mut votes = witness.get_last_votes(own_index);
+    votes.retain(|vote| committee.verify(vote));
+    records.push(Record::State(StateRecord::Witnessed { votes, log_identities: Vec::new() }));
     records.extend(certificates.into_values());
     // The sequencer's proposals may be lost, so an optimistic epoch with votes cannot continue.
     if let Some(Vote { epoch, .. }) = accepted {
@@ -88,6 +96,16 @@ pub fn verify_logged_message(message: &Message, committee: &Committee) -> bool {
         Message::Abort(abort) => abort.verify(committee),
         _ => message.get_vote().is_some_and(|vote| committee.verify(vote)),
     }
+}
+
+/// Returns the validator of `committee` whose member signed `identity`, in this set or an earlier one.
+fn find_owner(committee: &Committee, identity: &Signed<LogIdentity>) -> Option<ValidatorIndex> {
+    let mut sets = committee.iter_sets();
+    let set =
+        sets.find(|set| set.get_number() == identity.body.set_number && set.verify(identity))?;
+    let name = &set.get_validators()[identity.signer.as_usize()].name;
+    let mut members = committee.iter_validators().zip(committee.get_validators());
+    members.find_map(|(index, member)| (member.name == *name).then_some(index))
 }
 
 #[derive(Default)]
@@ -114,6 +132,11 @@ impl MergedLog {
             }
             Record::State(StateRecord::Reconstructed { accepted, .. }) => {
                 self.accepted = self.accepted.max(*accepted);
+                return true;
+            }
+            Record::State(StateRecord::LogIdentity(identity)) => {
+                self.donors =
+                    self.donors.union(find_owner(committee, identity).into_iter().collect());
                 return true;
             }
             Record::State(_) => return true,

@@ -46,14 +46,10 @@ impl Validator {
                     items.iter().for_each(|item| self.answer_fetch(from, item, block_count));
                 }
             }
-            Message::RecoveryQuery { nonce } => {
-                let heads = self.replay.get_head().into_iter().chain(chain.get_head());
-                let head = heads.max_by_key(|head| head.header.height).cloned();
-                for message in self.instance.get_retained_messages(&self.context) {
-                    self.witness.record_held_vote(from, &message);
+            Message::RecoveryQuery { nonce, log_identity } => {
+                if env.require_valid(from, log_identity.signer == from) {
+                    self.witness.handle_query(env, nonce, log_identity);
                 }
-                let votes = self.witness.get_last_votes(from);
-                self.send_answer(from, Message::RecoveryAnswer { nonce, head, votes });
             }
             Message::DamageReport(report) => {
                 switch_policy.handle_damage_report(chain, from, &report)
@@ -65,12 +61,13 @@ impl Validator {
             }
             Message::Block(block) => self.handle_block(from, &block),
             Message::Head(head) => self.handle_head(from, &head),
-            Message::RecoveryAnswer { nonce, head, votes } => {
+            Message::RecoveryAnswer { nonce, head, votes, log_identity } => {
                 let certified_vote =
                     head.as_ref().and_then(|head| head.votes.get_signed(env.config.own_index));
                 let votes =
                     certified_vote.into_iter().chain(votes.into_iter().take(MAX_ANSWER_VOTE_COUNT));
-                self.recovery.handle_answer(&mut self.context, from, nonce, votes);
+                let Self { recovery, context, witness, .. } = self;
+                recovery.handle_answer(context, witness, (from, nonce), log_identity, votes);
                 head.inspect(|head| self.handle_head(from, head));
             }
             Message::Rejoin(entry) => {
@@ -83,6 +80,20 @@ impl Validator {
             }
             Message::Vote(vote) if vote.signer != from => env.report_faulty(from),
             message => self.route_to_instance(from, message),
+        }
+    }
+
+    /// D3.
+    pub(super) fn answer_recovery_queries(&mut self) {
+        while let Some((peer, nonce)) = self.witness.take_query(&self.context.env) {
+            let heads = self.replay.get_head().into_iter().chain(self.context.chain.get_head());
+            let head = heads.max_by_key(|head| head.header.height).cloned();
+            for message in self.instance.get_retained_messages(&self.context) {
+                self.witness.record_held_vote(peer, &message);
+            }
+            let (votes, log_identity) =
+                (self.witness.get_last_votes(peer), self.witness.get_log_identity(peer));
+            self.send_answer(peer, Message::RecoveryAnswer { nonce, head, votes, log_identity });
         }
     }
 

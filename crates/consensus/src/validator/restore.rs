@@ -12,7 +12,7 @@ use crate::evidence::{EvidencePool, VoteHistory};
 use crate::flow::{Dissemination, Forwarding};
 use crate::instance::Context;
 use crate::lane::{Lanes, OwnLane};
-use crate::recovery::{Recovery, ReplayProgress, Witness};
+use crate::recovery::{LoggedStarts, Recovery, ReplayProgress, UNKNOWN_START_COUNTER, Witness};
 use crate::switch_policy::SwitchPolicy;
 use crate::{Action, Config, Message, Now, Record, RecoveredState, StateRecord, own_votes};
 
@@ -41,13 +41,9 @@ impl Validator {
             records
         });
         let mut replay = Replay::default();
-        let mut witness = Witness::new(&committee);
+        let mut witness = Witness::new(&committee, own_index);
         for record in records {
-            if let Record::State(StateRecord::Message(message)) = &record {
-                committee
-                    .iter_validators()
-                    .for_each(|peer| witness.record_held_vote(peer, message));
-            }
+            witness.restore_record(&record);
             replay.apply_record(&mut context, record);
         }
         let tree = &context.chain.tree;
@@ -62,7 +58,7 @@ impl Validator {
             dissemination: Dissemination::new(&context.env),
             forwarding: Forwarding::new(&committee),
             heartbeat_timers: Default::default(),
-            recovery: Recovery::new(&mut context.env, replay.start_counter, replay.is_state_lost),
+            recovery: Recovery::new(&mut context.env, replay.starts),
             witness,
             vote_history: VoteHistory::default(),
             answer_budget: AnswerBudget::new(&committee),
@@ -88,6 +84,7 @@ impl Validator {
         let mut records = Vec::from_iter(Record::build_set_marker(committee));
         own_votes::append_records(&self.context.voter, &mut records);
         self.recovery.append_records(&mut records);
+        self.witness.append_records(&mut records);
         self.context.lanes.append_records(&mut records);
         self.context.chain.append_records(&mut records, committee.get_first_epoch());
         records.extend(
@@ -105,8 +102,7 @@ impl Validator {
 #[derive(Default)]
 struct Replay {
     set_number: u64,
-    start_counter: u64,
-    is_state_lost: bool,
+    starts: LoggedStarts,
     instance_messages: Vec<Message>,
 }
 
@@ -117,21 +113,32 @@ impl Replay {
         record: Record,
     ) {
         match record {
-            Record::Batch(batch) => lanes.restore_batch(env, batch),
+            Record::Batch(batch) => {
+                if batch.get_id().owner == env.config.own_index {
+                    let counter = batch.get_id().incarnation.start_counter;
+                    self.starts.batch_counter = self.starts.batch_counter.max(counter);
+                }
+                lanes.restore_batch(env, batch)
+            }
+            Record::State(StateRecord::LogIdentity(identity)) => {
+                self.starts.log_identity = Some(identity)
+            }
+            Record::State(StateRecord::Witnessed { .. }) => {}
             Record::State(StateRecord::Started(counter)) => {
-                self.start_counter = self.start_counter.max(counter)
+                self.starts.start_counter = self.starts.start_counter.max(Some(counter))
             }
             Record::State(StateRecord::ValidatorSet(number)) => self.set_number = number,
-            Record::State(StateRecord::StateLost) => self.is_state_lost = true,
+            Record::State(StateRecord::StateLost) => self.starts.is_state_lost = true,
             Record::State(StateRecord::Rejoined(epoch, view)) => {
-                self.is_state_lost = false;
+                self.starts.is_state_lost = false;
                 voter.set_rejoin_slot(epoch, view);
             }
             Record::State(StateRecord::RejoinedAtBlock(epoch, height)) => {
-                self.is_state_lost = false;
+                self.starts.is_state_lost = false;
                 voter.set_rejoin_block(epoch, height);
             }
             Record::State(StateRecord::Reconstructed { slot, accepted }) => {
+                self.starts.start_counter.get_or_insert(UNKNOWN_START_COUNTER);
                 voter.set_reconstruction(slot, accepted)
             }
             Record::State(StateRecord::Block(block)) => chain.tree.restore_block(block),

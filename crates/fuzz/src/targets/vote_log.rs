@@ -155,7 +155,12 @@ pub fn start_core(chain_state: Arc<ChainState>, records: Vec<Record>) {
     let mut validator = Validator::new(config, recovered, now);
     for _ in 0..5 {
         for peer in committee.iter_validators().filter(|&peer| peer != SIGNER) {
-            let answer = Message::RecoveryAnswer { nonce: [0; 16], head: None, votes: Vec::new() };
+            let answer = Message::RecoveryAnswer {
+                nonce: [0; 16],
+                head: None,
+                votes: Vec::new(),
+                log_identity: None,
+            };
             validator.handle_event(Event::Message(peer, answer), now);
         }
         for action in validator.poll_actions(now) {

@@ -3,12 +3,12 @@
 
 use std::time::Duration;
 
-use kiravale_consensus::Event;
+use kiravale_consensus::{Event, Phase};
 use kiravale_simulator::{Disk, NodeId};
 use kiravale_types::VoteKind::{Abort, Accept, Commit, Finalize, Notarize, Propose};
 use kiravale_types::{ValidatorIndex, VoteKind};
 
-use crate::script::{Outcome, Script, has_kind, run_optimistic, run_with_settings};
+use crate::script::{Outcome, Script, has_kind, run_bft, run_optimistic, run_with_settings};
 
 /// Hides the votes of `hidden_kinds` from the donors for `duration_ms`, stops every validator, and
 /// reconstructs the logs of the others. Those include the leader if `first_donor` is 0.
@@ -117,4 +117,37 @@ fn reconstructed_validator_repeats_no_pipelined_vote() {
             lose_logs(script, &[Propose, Notarize, Finalize], (100, first_donor))
         });
     }
+}
+
+fn reconstruct_last_two_logs(script: &mut Script) -> Outcome {
+    let nodes = script.list_nodes();
+    script.run_for_ms(500)?;
+    nodes.iter().for_each(|&node| script.kill_node(node));
+    script.run_for_ms(1000)?;
+    for node in [2, 3] {
+        script.replace_disk(node, Disk::new_empty());
+        script.reconstruct_log(node, &[0, 1]);
+    }
+    script.heal_nodes(&nodes)?;
+    [2, 3].into_iter().try_for_each(|node| script.require_progress(&[node]))
+}
+
+#[test]
+fn donors_that_have_not_voted_are_counted() {
+    run_bft(reconstruct_last_two_logs);
+}
+
+/// L1: an earlier start with a fast clock has raised the counter of the committed tips.
+#[test]
+fn reconstructed_start_counter_is_above_the_committed_tip() {
+    run_bft(|script| {
+        for node in [2, 3] {
+            script.set_clock_offset(node, 86_400_000);
+            script.restart_after_power_loss(&[node], Duration::ZERO)?;
+            script.wait_for_phase(node, Phase::Voting)?;
+            script.set_clock_offset(node, 0);
+            script.require_progress(&[node])?;
+        }
+        reconstruct_last_two_logs(script)
+    });
 }

@@ -58,15 +58,23 @@ pub fn run_with_settings(
     edit_settings: impl Fn(&mut Settings),
     script: impl Fn(&mut Script) -> Outcome,
 ) {
-    for seed in SEEDS {
-        let mut settings = Settings::new(validator_count, seed);
-        edit_settings(&mut settings);
-        let mut cluster =
-            Script { cluster: Cluster::new(settings).unwrap(), seed, sent: Rc::default() };
-        cluster.deliver_all();
-        let outcome = cluster.wait_for_start().and_then(|()| script(&mut cluster));
-        outcome.unwrap_or_else(|violation| panic!("{violation}"));
-    }
+    SEEDS.for_each(|seed| run_with_seed(validator_count, seed, &edit_settings, &script));
+}
+
+/// Like [`run_with_settings`], for a script that is too long to run with every seed.
+pub fn run_with_seed(
+    validator_count: usize,
+    seed: u64,
+    edit_settings: impl Fn(&mut Settings),
+    script: impl Fn(&mut Script) -> Outcome,
+) {
+    let mut settings = Settings::new(validator_count, seed);
+    edit_settings(&mut settings);
+    let mut cluster =
+        Script { cluster: Cluster::new(settings).unwrap(), seed, sent: Rc::default() };
+    cluster.deliver_all();
+    let outcome = cluster.wait_for_start().and_then(|()| script(&mut cluster));
+    outcome.unwrap_or_else(|violation| panic!("{violation}"));
 }
 
 /// Returns whether `packet` carries a vote, proposal or certificate of `kind`.

@@ -75,7 +75,11 @@ fn forged_vote_in_an_answer_is_no_state_loss() {
         let vote =
             Vote { kind: VoteKind::Nullify, epoch: Epoch(0), round: 99, digest: Digest::ZERO };
         let votes = vec![Signed { signer: ValidatorIndex(a as u16), ..script.sign(z, vote) }];
-        script.inject_message(z, &[a], Message::RecoveryAnswer { nonce, head: None, votes });
+        script.inject_message(
+            z,
+            &[a],
+            Message::RecoveryAnswer { nonce, head: None, votes, log_identity: None },
+        );
         script.run_for(Duration::from_secs(1))?;
         assert_eq!(script.count_branch("state_loss_detected"), 0);
         assert_eq!(script.read_status(a).phase, Phase::Voting);

@@ -6,7 +6,7 @@ use kiravale_consensus::Event;
 use kiravale_simulator::{NodeId, Payload, Settings};
 use kiravale_types::{ValidatorIndex, VoteKind};
 
-use crate::script::{Outcome, Script, has_kind, run_bft, run_with_settings};
+use crate::script::{Outcome, Script, has_kind, run_bft, run_with_seed};
 
 /// More than the limits of pending certificates (1,024), of a lane (768) and of the tree (512).
 const BLOCK_COUNT: u64 = 1200;
@@ -35,7 +35,7 @@ fn restart_without_ledgers(script: &mut Script) -> Outcome {
 /// D1: every ledger is back in the BFT epoch, and the logs hold its seal and the next epoch.
 #[test]
 fn replay_of_more_certificates_than_the_limit_restores_every_block() {
-    run_with_settings(4, disable_ledger_sync, |script| {
+    run_with_seed(4, 0, disable_ledger_sync, |script| {
         script.wait_for_optimistic_mode()?;
         commit_blocks(script, 0, BLOCK_COUNT)?;
         let (nodes, header) = (script.list_nodes(), script.read_state(0).header);
@@ -49,7 +49,7 @@ fn replay_of_more_certificates_than_the_limit_restores_every_block() {
 /// D1: only the sequencer has its last proposals, which are far above its ledger.
 #[test]
 fn replay_keeps_the_own_proposals_beyond_the_depth_limit() {
-    run_with_settings(4, disable_ledger_sync, |script| {
+    run_with_seed(4, 0, disable_ledger_sync, |script| {
         script.wait_for_optimistic_mode()?;
         let nodes @ [.., sequencer] = script.assign_roles();
         commit_blocks(script, sequencer, BLOCK_COUNT / 2)?;
