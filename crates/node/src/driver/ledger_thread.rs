@@ -62,6 +62,7 @@ pub struct LedgerThread {
     pub log_pruners: Arc<WorkQueue<Pruning>>,
     /// The `reread_number` of each requested check.
     pub checks: Arc<WorkQueue<u64>>,
+    pub is_follower: bool,
 }
 
 impl LedgerThread {
@@ -144,7 +145,10 @@ impl LedgerThread {
 
     fn report_imports(&self) -> io::Result<()> {
         // The vote log holds no copy of these blocks, and later votes will vouch for them (D1).
-        self.ledger.get_syncer().sync()?;
+        // A follower has no votes, and each sync stores a certificate permanently.
+        if !self.is_follower {
+            self.ledger.get_syncer().sync()?;
+        }
         let head = self.ledger.get_head().expect("an import has set the head");
         self.core.push_event(Event::CaughtUp(head, self.ledger.get_chain_state()));
         publish_registry(&self.api, self.ledger.get_chain_state(), self.ledger.find_next_set()?);

@@ -60,6 +60,7 @@ impl Instance {
         api: Api,
         checks: Arc<WorkQueue<u64>>,
         append_jobs: Arc<WorkQueue<AppendJob>>,
+        is_follower: bool,
     ) -> io::Result<Arc<LedgerQueue>> {
         let (log_pruners, syncer) = (Arc::new(WorkQueue::new()), ledger.get_syncer());
         let queue = Arc::new(LedgerQueue::new());
@@ -70,6 +71,7 @@ impl Instance {
             append_jobs: append_jobs.clone(),
             log_pruners: log_pruners.clone(),
             checks,
+            is_follower,
         };
         self.spawn_worker(
             "ledger-append",

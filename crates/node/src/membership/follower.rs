@@ -133,6 +133,7 @@ mod tests {
         });
         let (append_jobs, log_pruners, checks) = Default::default();
         let ledger_thread = LedgerThread {
+            is_follower: true,
             ledger,
             core: core.clone(),
             api: api.clone(),

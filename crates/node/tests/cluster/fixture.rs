@@ -8,12 +8,15 @@ use kiravale_client::{Client, ClientConfig, Consortium, Record};
 use kiravale_consensus::{Phase, Status};
 use kiravale_node::{Node, NodeConfig, init_data_directory};
 use kiravale_types::fixtures::TestConsortium;
-use kiravale_types::{CommitCertificate, EntryKind, Mode, Position, ValidatorIndex};
+use kiravale_types::{
+    Auditor, CommitCertificate, EntryKind, Mode, Position, SecretKey, ValidatorIndex,
+};
 use tempfile::TempDir;
 use tokio::net::TcpSocket;
 use tokio::runtime::Runtime;
 
 pub const VALIDATOR_COUNT: usize = 4;
+pub const AUDITOR_SEED: [u8; 32] = [0xa1; 32];
 const TIMEOUT: Duration = Duration::from_secs(90);
 
 pub struct Cluster {
@@ -36,6 +39,8 @@ impl Cluster {
         let filter = tracing_subscriber::EnvFilter::from_default_env();
         let _ = tracing_subscriber::fmt().with_env_filter(filter).with_test_writer().try_init();
         let mut consortium = TestConsortium::new(VALIDATOR_COUNT, VALIDATOR_COUNT);
+        let public_key = SecretKey::from_seed(AUDITOR_SEED).get_public_key();
+        consortium.genesis.auditors.push(Auditor { name: "auditor".to_owned(), public_key });
         let mut port_reservations = Vec::new();
         let mut reserve_address = || {
             let socket = TcpSocket::new_v4().unwrap();

@@ -7,6 +7,7 @@ mod file_faults;
 mod fixture;
 #[cfg(feature = "fault-injection")]
 mod set_change;
+mod storage;
 
 use std::fs;
 

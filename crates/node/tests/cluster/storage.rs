@@ -1,0 +1,42 @@
+//! What validators and replicas store, and which damage they report.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+
+use kiravale_node::{DataDirectory, Node, NodeConfig, init_data_directory};
+use kiravale_types::SecretKey;
+
+use crate::fixture::{AUDITOR_SEED, Cluster};
+
+#[test]
+fn start_reports_an_edited_vote_log_and_a_deleted_ledger() {
+    let mut cluster = Cluster::start(NodeConfig::default());
+    cluster.submit_records(4, 512);
+    (0..3).for_each(|index| cluster.stop_node(index));
+    let log_paths = cluster.get_path(0).join(DataDirectory::VOTE_LOG_DIRECTORY).read_dir().unwrap();
+    let log_paths = log_paths.map(|entry| entry.unwrap().path());
+    let log_path = log_paths.filter(|path| path.extension() == Some("log".as_ref())).max().unwrap();
+    fs::File::options().write(true).open(log_path).unwrap().write_all_at(b"edit", 1000).unwrap();
+    fs::remove_dir_all(cluster.get_path(1).join(DataDirectory::LEDGER_DIRECTORY)).unwrap();
+    (0..3).for_each(|index| cluster.start_node(index));
+
+    let read_findings = |index| fs::read_to_string(cluster.get_path(index).join("damage.json"));
+    assert!(read_findings(0).unwrap().contains(r#""vote-log""#));
+    assert!(read_findings(1).unwrap().contains(r#""ledger""#));
+    assert!(read_findings(2).is_err());
+}
+
+#[test]
+fn replica_stores_no_certificate_for_each_small_import() {
+    let mut cluster = Cluster::start(NodeConfig::default());
+    let (directory, key) = (tempfile::tempdir().unwrap(), SecretKey::from_seed(AUDITOR_SEED));
+    let api_listen_address = Some("127.0.0.1:0".parse().unwrap());
+    let config = NodeConfig { is_replica: true, api_listen_address, ..NodeConfig::default() };
+    init_data_directory(directory.path(), &cluster.consortium.genesis, &key, &config).unwrap();
+    let replica = Node::start(directory.path()).unwrap();
+    for entry_count in 1..=5 {
+        cluster.submit_records(1, 512);
+        cluster.wait_until(|| replica.get_status().is_some_and(|it| it.entry_count >= entry_count));
+    }
+    assert_eq!(directory.path().join("ledger/certificates").metadata().unwrap().len(), 0);
+}
