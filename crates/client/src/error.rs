@@ -14,7 +14,8 @@ use crate::{RefusalReason, RejectionReason};
 const CLOCK_TOLERANCE: Duration = Duration::from_secs(10);
 
 /// Why a call failed. The variants that name a validator prove nothing about the ledger, and a
-/// submission through [`crate::Client`] ends in one only if a quorum refuses its key.
+/// submission through [`crate::Client`] ends in one only if a quorum refuses its key or its author,
+/// or f + 1 validators reject its bytes.
 #[derive(Debug, Clone, thiserror::Error)]
 #[allow(missing_docs)]
 pub enum Error {

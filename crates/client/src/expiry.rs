@@ -1,18 +1,21 @@
 //! Decides the outcome of expired requests (R3). After a long outage every client has many, so one
 //! look-up covers all that wait for it.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use kiravale_types::{
     CommitCertificate, Header, Position, Request, RequestId, RequestKey, Timestamp,
 };
 use tokio::sync::{Mutex, Semaphore, oneshot};
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::reads::Reader;
 use crate::verifier::check_content;
-use crate::{Error, RequestOutcome};
+use crate::{Error, RequestOutcome, ValidatorClient};
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The most look-ups of single requests in progress. Each asks at least f + 1 validators.
@@ -47,13 +50,14 @@ impl ExpiryResolver {
         }
     }
 
-    /// Waits for a certificate, or for f + 1 reports of absence after `expires_at`.
+    /// Waits for a certificate, or for f + 1 reports of absence after `expires_at`. It also ends
+    /// once a quorum refuses the key.
     pub async fn resolve_request(
         self: Arc<Self>,
         request: Request,
     ) -> Result<CommitCertificate, Error> {
         let (key, expires_at) = (request.get_key(), request.get_expires_at());
-        if let Some(header) = self.wait_for_expiry(key, expires_at).await
+        if let Some(header) = self.wait_for_expiry(key, expires_at).await?
             // A bulk look-up finds only the requests of the caller's member.
             && key.client == self.reader.pool.identity.signer.get_public_key()
             && self.prove_absence(key.request_id, Position(header.entry_count)).await
@@ -70,7 +74,10 @@ impl ExpiryResolver {
                     let ledger_time = head.map_or(Timestamp(0), |head| head.header.timestamp);
                     return Err(Error::new_expired(expires_at, ledger_time));
                 }
-                Err(_) => sleep(RETRY_DELAY.mul_f32(rand::random_range(1.0..1.25))).await,
+                Err(error) => {
+                    self.reader.check_token_refusal(error).await?;
+                    sleep(RETRY_DELAY.mul_f32(rand::random_range(1.0..1.25))).await;
+                }
             }
         }
     }
@@ -78,31 +85,53 @@ impl ExpiryResolver {
     /// Returns a certified header later than `expires_at`, or `None` once `key` is recorded.
     ///
     /// It asks one validator per timeout. Without a quorum no validator has such a header, and
-    /// [`Reader::get_outcome`] would connect to all of them on every attempt.
-    async fn wait_for_expiry(&self, key: RequestKey, expires_at: Timestamp) -> Option<Header> {
+    /// [`Reader::get_outcome`] would connect to all of them on every attempt. A late call is not
+    /// cancelled, because its handshake and the signature of its token may take longer than that.
+    async fn wait_for_expiry(
+        &self,
+        key: RequestKey,
+        expires_at: Timestamp,
+    ) -> Result<Option<Header>, Error> {
         let (reader, mut latest_header) = (&self.reader, self.latest_header.lock().await);
         if latest_header.is_some_and(|header| header.timestamp > expires_at) {
-            return *latest_header;
+            return Ok(*latest_header);
         }
-        let mut validators = reader.order_validators().into_iter().cycle();
+        let mut validators = std::iter::repeat_with(|| reader.order_validators()).flatten();
+        let (mut calls, mut called_validators) = (FuturesUnordered::new(), HashSet::new());
+        let mut next_call_at = Instant::now();
         loop {
-            let client = reader.pool.select_validator(validators.next()?);
-            let deadline = Instant::now() + reader.pool.identity.config.response_timeout;
-            let header =
-                match timeout_at(deadline, client.query_outcome(key, Some(expires_at))).await {
-                    Ok(Ok((RequestOutcome::Committed(_), _))) => None,
-                    Ok(Ok((RequestOutcome::Absent(Some(head)), _)))
-                        if head.header.timestamp > expires_at =>
+            let (result, client) = tokio::select! {
+                Some(answer) = calls.next() => answer,
+                () = sleep_until(next_call_at) => {
+                    next_call_at = Instant::now() + reader.pool.identity.config.response_timeout;
+                    if let Some(validator) = validators.next()
+                        && called_validators.insert(validator)
                     {
-                        Some(*latest_header.insert(head.header))
+                        let client = reader.pool.select_validator(validator);
+                        calls.push(query_outcome(client, key, expires_at));
                     }
-                    _ => {
-                        sleep_until(deadline).await;
-                        continue;
+                    continue;
+                }
+            };
+            called_validators.remove(&ValidatorClient::get_validator(&client));
+            let header = match result {
+                Ok(RequestOutcome::Committed(_)) => None,
+                Ok(RequestOutcome::Absent(Some(head))) if head.header.timestamp > expires_at => {
+                    Some(*latest_header.insert(head.header))
+                }
+                Ok(RequestOutcome::Absent(_)) => continue,
+                Err(error) => {
+                    // A suspended call could hold the lock of its connection.
+                    if matches!(error, Error::Unauthenticated { .. }) {
+                        calls.clear();
+                        called_validators.clear();
                     }
-                };
+                    reader.check_token_refusal(error).await?;
+                    continue;
+                }
+            };
             *reader.preferred.lock() = client;
-            return header;
+            return Ok(header);
         }
     }
 
@@ -128,4 +157,12 @@ impl ExpiryResolver {
             let _ = query.is_absent.send(origin.is_none());
         }
     }
+}
+
+async fn query_outcome(
+    client: ValidatorClient,
+    key: RequestKey,
+    expires_at: Timestamp,
+) -> (Result<RequestOutcome, Error>, ValidatorClient) {
+    (client.query_outcome(key, Some(expires_at)).await.map(|(outcome, _)| outcome), client)
 }

@@ -36,6 +36,7 @@ mod outcome;
 mod read_verifier;
 mod reads;
 pub mod record_file;
+mod rejections;
 mod status;
 mod status_reports;
 mod submission;

@@ -22,6 +22,7 @@ use crate::expiry::ExpiryResolver;
 use crate::ordering::EntryGuard;
 use crate::outcome::Outcome;
 use crate::reads::Reader;
+use crate::rejections::{RejectionResolver, is_plausible};
 use crate::status_reports::query_report;
 use crate::token_refusals::TokenRefusals;
 use crate::verifier::SubmitReply;
@@ -54,6 +55,8 @@ pub(crate) struct SubmissionTask {
     streams: BTreeMap<ValidatorIndex, SubmitStream>,
     expiry_resolver: Arc<ExpiryResolver>,
     expiry_queries: Queries,
+    rejection_resolver: Arc<RejectionResolver>,
+    rejection_queries: Queries,
     status_queries: Queries,
 }
 
@@ -68,6 +71,7 @@ struct SubmitStream {
 enum Event {
     Reply(ValidatorIndex, Result<SubmitReply, Error>),
     ExpiryResolved(u64, Result<CommitCertificate, Error>),
+    RejectionResolved(ValidatorIndex, u64, Option<Result<CommitCertificate, Error>>),
     Status(ValidatorIndex, Option<StatusReport>),
 }
 
@@ -119,6 +123,8 @@ impl SubmissionTask {
             set_number: committee.get_number(),
             home,
             expiry_resolver: ExpiryResolver::new(reader.clone()).into(),
+            rejection_resolver: RejectionResolver::new(reader.clone()).into(),
+            rejection_queries: Queries::new(),
             reader,
             token_refusals: TokenRefusals::default(),
             expiry_claims: BTreeMap::new(),
@@ -164,7 +170,9 @@ impl SubmissionTask {
     }
 
     fn poll_event(&mut self, context: &mut Context<'_>) -> Poll<Event> {
-        for queries in [&mut self.expiry_queries, &mut self.status_queries] {
+        for queries in
+            [&mut self.expiry_queries, &mut self.rejection_queries, &mut self.status_queries]
+        {
             if !queries.is_empty()
                 && let Poll::Ready(Some(event)) = queries.poll_next_unpin(context)
             {
@@ -187,6 +195,18 @@ impl SubmissionTask {
                 self.handle_reply(validator, reply, now);
             }
             Event::Reply(validator, Err(error)) => self.handle_failure(validator, &error, now),
+            Event::RejectionResolved(_, tag, Some(outcome)) => {
+                if let Some(job) = self.submitter.confirm_rejection(tag) {
+                    self.complete_job(tag, job, outcome);
+                }
+            }
+            Event::RejectionResolved(validator, _, None) => {
+                self.rejection_queries.clear();
+                self.submitter.refute_rejections(validator, now);
+            }
+            Event::ExpiryResolved(_, Err(error @ Error::Unauthenticated { .. })) => {
+                self.fail_all_jobs(&error);
+            }
             Event::ExpiryResolved(tag, outcome) => {
                 if let Some(job) = self.submitter.handle_outcome(tag) {
                     self.complete_job(tag, job, outcome);
@@ -225,6 +245,8 @@ impl SubmissionTask {
                 if let Err(cause) = request.verify(ledger_id) {
                     outcome = Err(cause.into());
                     Reply::Invalid
+                } else if is_plausible(reason) {
+                    return self.handle_unconfirmed_rejection(validator, tag, reason, now);
                 } else if reason == RejectionReason::Expired
                     && self.record_expiry_claim(validator, expires_at)
                 {
@@ -237,6 +259,23 @@ impl SubmissionTask {
         };
         if let Some(job) = self.submitter.handle_reply(validator, tag, reply, now) {
             self.complete_job(tag, job, outcome);
+        }
+    }
+
+    fn handle_unconfirmed_rejection(
+        &mut self,
+        validator: ValidatorIndex,
+        tag: u64,
+        reason: RejectionReason,
+        now: Duration,
+    ) {
+        let was_rejected = self.submitter.is_rejected(tag);
+        self.submitter.handle_reply(validator, tag, Reply::Unconfirmed, now);
+        if !was_rejected && self.submitter.is_rejected(tag) {
+            let request = self.get_request(tag).clone();
+            let outcome = self.rejection_resolver.clone().resolve_request(request, reason);
+            let event = outcome.map(move |it| Event::RejectionResolved(validator, tag, it));
+            self.rejection_queries.push(event.boxed());
         }
     }
 
@@ -255,11 +294,17 @@ impl SubmissionTask {
         tracing::debug!(%error, "stream of submissions failed");
         let committee = self.reader.pool.identity.consortium.get_committee();
         if self.token_refusals.record_error(error, &committee, self.clock_origin + now) {
-            for job in self.submitter.remove_requests(0, |_| true) {
-                job.send_outcome(Err(error.clone()));
-            }
+            self.fail_all_jobs(error);
         }
         self.submitter.handle_failure(validator, now);
+    }
+
+    fn fail_all_jobs(&mut self, error: &Error) {
+        self.expiry_queries.clear();
+        self.rejection_queries.clear();
+        for job in self.submitter.remove_all_requests() {
+            job.send_outcome(Err(error.clone()));
+        }
     }
 
     fn complete_job(&mut self, tag: u64, job: Job, outcome: Result<CommitCertificate, Error>) {

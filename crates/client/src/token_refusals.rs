@@ -2,13 +2,16 @@
 
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use kiravale_types::{Committee, ValidatorSet};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
-use crate::Error;
+use crate::reads::Reader;
+use crate::{Error, ValidatorClient};
 
 /// A key that was just registered reaches every working validator within this time.
-const MIN_REFUSAL_DURATION: Duration = Duration::from_secs(2);
+pub(crate) const MIN_REFUSAL_DURATION: Duration = Duration::from_secs(2);
 
 /// The refusals since the last response that accepted the token.
 #[derive(Default)]
@@ -40,5 +43,39 @@ impl TokenRefusals {
         refusals.validators.insert(validator);
         refusals.validators.len() >= committee.get_quorum()
             && now - refusals.started_at >= MIN_REFUSAL_DURATION
+    }
+}
+
+impl Reader {
+    /// Fails with `error` if it is a refusal of the token that a quorum repeats for
+    /// [`MIN_REFUSAL_DURATION`].
+    pub async fn check_token_refusal(&self, error: Error) -> Result<(), Error> {
+        let is_refusal = |client: ValidatorClient| async move {
+            matches!(client.get_head().await, Err(Error::Unauthenticated { .. }))
+        };
+        if matches!(error, Error::Unauthenticated { .. })
+            && self.is_refused_by_quorum(is_refusal).await
+        {
+            sleep(MIN_REFUSAL_DURATION).await;
+            if self.is_refused_by_quorum(is_refusal).await {
+                return Err(error);
+            }
+        }
+        Ok(())
+    }
+
+    /// Calls all validators, and returns whether `is_refusal` holds for a quorum.
+    pub async fn is_refused_by_quorum<F: Future<Output = bool>>(
+        &self,
+        is_refusal: impl Fn(ValidatorClient) -> F,
+    ) -> bool {
+        let committee = self.pool.identity.consortium.get_committee();
+        let clients = committee.iter_validators().map(|it| self.pool.select_validator(it));
+        let mut calls = FuturesUnordered::from_iter(clients.map(is_refusal));
+        let mut missing_count = committee.get_quorum();
+        while (1..=calls.len()).contains(&missing_count) {
+            missing_count -= usize::from(calls.next().await == Some(true));
+        }
+        missing_count == 0
     }
 }

@@ -65,7 +65,10 @@ pub enum Reply {
     Invalid,
     /// A rejection for expiry that the client's clock confirms.
     Expired,
-    /// A rejection that the client cannot confirm.
+    /// A rejection that may be true. The driver asks other validators, and then calls
+    /// [`crate::Submitter::confirm_rejection`] or [`crate::Submitter::refute_rejections`].
+    Unconfirmed,
+    /// A rejection that the client knows to be false.
     Rejected,
 }
 

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import math
 import random
 import time
 from collections.abc import AsyncGenerator
@@ -12,7 +13,7 @@ from kiravale._reader import Reader
 from kiravale._responses import EntryFilter, ResponseVerifier, covers_position
 from kiravale._validator import CALL_TIMEOUT_S, ValidatorClient
 from kiravale.committee import Validator
-from kiravale.errors import UnauthorizedError, UnavailableError
+from kiravale.errors import SignerError, UnauthorizedError, UnavailableError
 from kiravale.request import Entry
 from kiravale.v1 import ledger_pb2
 
@@ -22,6 +23,8 @@ _RETRY_DELAY_S = 0.1
 #: A stream is reopened after this time, so that its receipts name a recent head. A follower that
 #: has left its replica returns to it then.
 _STREAM_LIFETIME_S = 20
+#: A follower that has had a stream reports a signer that fails for this long.
+_SIGNER_TIMEOUT_S = 60
 
 
 async def follow_ranges(
@@ -50,6 +53,7 @@ async def follow_ranges(
                 await _receive_entries(reader, call, start), start, entry_filter
             )
 
+    signer_deadline: float | None = -math.inf
     while True:
         sources = ([replica] if replica else []) + reader.order_validators()
         client = reader.session.select_validator(sources[failure_count % len(sources)])
@@ -61,6 +65,7 @@ async def follow_ranges(
         try:
             with client.report_failures():
                 async with client.open_call("Ledger/Follow", message) as call:
+                    signer_deadline = None
                     while time.monotonic() < reopen_at and verifier.is_dated_in_current_epoch():
                         response = await _receive_entries(reader, call, position)
                         verifier.read_once = functools.partial(read_one_range, client, position)
@@ -76,6 +81,11 @@ async def follow_ranges(
                 key_refusers.add(client.validator)
             if len(key_refusers) >= reader.session.consortium.weak_quorum:
                 raise
+        except SignerError:
+            signer_deadline = signer_deadline or time.monotonic() + _SIGNER_TIMEOUT_S
+            if time.monotonic() >= signer_deadline:
+                raise
+            await asyncio.sleep(_RETRY_DELAY_S)
         except UnavailableError:
             await asyncio.sleep(_RETRY_DELAY_S)
         failure_count += 1
@@ -95,6 +105,6 @@ async def _receive_entries(reader: Reader, call: Call, position: int) -> ledger_
         if is_withheld:
             raise UnavailableError(f"it withholds the entry at position {position}")
         other = reader.session.select_validator(random.choice(reader.session.consortium.validators))
-        with contextlib.suppress(TimeoutError, UnavailableError):
+        with contextlib.suppress(TimeoutError, UnavailableError, SignerError):
             async with asyncio.timeout(_CHECK_INTERVAL_S):
                 is_withheld = covers_position((await other.read_range(0, 0)).head, position)

@@ -10,6 +10,7 @@ from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
 from typing import Any
 
+from kiravale._final_outcomes import confirm_rejection, resolve_expired_requests
 from kiravale._hedger import Hedger
 from kiravale._reader import Reader, cancel_tasks
 from kiravale._responses import ResponseVerifier
@@ -22,19 +23,19 @@ from kiravale._router import (
     compute_retry_interval,
 )
 from kiravale._stream import Stream, get_certificate_message
-from kiravale._validator import CALL_TIMEOUT_S
+from kiravale._validator import CALL_TIMEOUT_S, FORMAT_REJECTIONS
 from kiravale.certificate import CommitCertificate
 from kiravale.committee import Validator
 from kiravale.errors import (
     ClosedError,
     ExpiredError,
+    FormatError,
     KiravaleError,
     SignerError,
     UnauthorizedError,
     UnavailableError,
     VerificationError,
 )
-from kiravale.receipt import RequestQuery
 from kiravale.request import Request, read_clock_ms
 from kiravale.v1 import ledger_pb2, status_pb2
 
@@ -57,10 +58,7 @@ _PAUSING_REFUSALS = (
     status_pb2.REFUSAL_REASON_OVERLOADED,
     status_pb2.REFUSAL_REASON_PREDECESSOR_MISSING,
 )
-_MAX_EXPIRY_QUERY_COUNT = 32
 _EXPIRY_RETRY_DELAY_S = 1.0
-#: How far ledger time can be ahead of a correct clock.
-_CLOCK_TOLERANCE_S = 10
 
 logger = logging.getLogger("kiravale")
 
@@ -102,7 +100,9 @@ class Submitter:
         self._send_timer: asyncio.Handle | None = None
         self._tasks: set[asyncio.Task[None]] = set()
         self._is_watching = False
-        self._expiry_slots = asyncio.Semaphore(_MAX_EXPIRY_QUERY_COUNT)
+        self._expiry_task: asyncio.Task[None] | None = None
+        #: The requests that one validator has rejected, each with that stream and its message.
+        self._rejected: dict[int, tuple[Stream, str]] = {}
         #: For each validator, the latest `expires_at` that it has called expired.
         self._expiry_claims: dict[Validator, int] = {}
         #: The validators that refused the key since the last certificate.
@@ -279,7 +279,7 @@ class Submitter:
     def _handle_rejection(
         self, stream: Stream, sequence: int, job: _Job, rejection: ledger_pb2.Rejection
     ) -> None:
-        """A rejection counts only if the SDK finds the cause in the request itself."""
+        """A rejection counts only if the SDK finds its cause, or other validators repeat it."""
         try:
             job.request.verify(self._session.consortium.ledger_id)
         except VerificationError as error:
@@ -292,11 +292,29 @@ class Submitter:
         consortium = self._session.consortium
         claim_count = sum(claims.get(it, 0) >= expires_at for it in consortium.validators)
         if expires_at < read_clock_ms() or claim_count >= consortium.weak_quorum:
-            self._expire_request(sequence, job)
+            self._expire_request(job)
+            return
+        if rejection.reason in FORMAT_REJECTIONS:
+            if not self._rejected:
+                self.start_task(self._resolve_rejections())
+            self._rejected[sequence] = stream, rejection.message
             return
         is_refused = rejection.reason == ledger_pb2.REJECTION_REASON_UNAUTHORIZED
         error_type = UnauthorizedError if is_refused else UnavailableError
         raise error_type(f"it rejected the request: {rejection.message!r}")
+
+    async def _resolve_rejections(self) -> None:
+        """Uses calls of its own, so that the other requests continue on their stream."""
+        while self._rejected:
+            sequence, (stream, message) = next(iter(self._rejected.items()))
+            job = self._jobs.get(sequence)
+            if job and not await confirm_rejection(self._reader, job.request):
+                self._abandon_stream(stream, f"others do not repeat the rejection {message!r}")
+                while self._rejected:
+                    self._requeue_request(self._rejected.popitem()[0])
+                return
+            del self._rejected[sequence]
+            self._fail_request(sequence, FormatError(f"validators reject the record: {message!r}"))
 
     def _complete_request(self, sequence: int, certificate: CommitCertificate) -> None:
         self._key_refusers.clear()
@@ -318,10 +336,10 @@ class Submitter:
         while self._jobs:
             await asyncio.sleep(_WATCH_INTERVAL_S)
             now = read_clock_ms()
-            for sequence, job in self._jobs.items():
+            for job in self._jobs.values():
                 if job.request.envelope.expires_at >= now:
                     break
-                self._expire_request(sequence, job)
+                self._expire_request(job)
             factor = 1 << min(max(self._timeout_count - 2, 0), _MAX_TIMEOUT_EXPONENT)
             for stream in list(self._streams.values()):
                 self._check_silence(
@@ -450,41 +468,26 @@ class Submitter:
         else:
             self._switch_to(home)
 
-    def _expire_request(self, sequence: int, job: _Job) -> None:
-        if not job.is_expired:
-            job.is_expired = True
-            self.start_task(self._resolve_expired_request(sequence, job.request))
+    def _expire_request(self, job: _Job) -> None:
+        job.is_expired = True
+        if not self._expiry_task or self._expiry_task.done():
+            self._expiry_task = self.start_task(self._resolve_expired_requests())
 
-    async def _resolve_expired_request(self, sequence: int, request: Request) -> None:
-        """Waits for a certificate, or for f + 1 reports of absence after `expires_at`."""
-        envelope = request.envelope
-        query = RequestQuery(envelope.client, envelope.request_id)
-        async with self._expiry_slots:
-            while sequence in self._jobs:
-                try:
-                    outcome = await self._reader.get_outcome(query, envelope.expires_at)
-                except UnauthorizedError as error:
-                    self._fail_all_requests(error)
-                except (UnavailableError, SignerError):
-                    await asyncio.sleep(add_jitter(_EXPIRY_RETRY_DELAY_S))
-                else:
-                    if outcome:
-                        self._complete_request(sequence, outcome)
+    async def _resolve_expired_requests(self) -> None:
+        while requests := {key: job.request for key, job in self._jobs.items() if job.is_expired}:
+            try:
+                async for sequence, outcome in resolve_expired_requests(self._reader, requests):
+                    if isinstance(outcome, ExpiredError):
+                        self._fail_request(sequence, outcome)
                     else:
-                        self._fail_request(sequence, _build_expiry_error(request))
+                        self._complete_request(sequence, outcome)
+            except UnauthorizedError as error:
+                self._fail_all_requests(error)
+            except (UnavailableError, SignerError):
+                await asyncio.sleep(add_jitter(_EXPIRY_RETRY_DELAY_S))
 
     def start_task(self, coroutine: Coroutine[Any, Any, None]) -> "asyncio.Task[None]":
         task = asyncio.create_task(coroutine)
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
         return task
-
-
-def _build_expiry_error(request: Request) -> ExpiredError:
-    message = f"request {request.envelope.request_id} expired"
-    if (lead_s := (request.envelope.expires_at - read_clock_ms()) // 1000) > _CLOCK_TOLERANCE_S:
-        message += (
-            f" on arrival, because ledger time is at least {lead_s} s ahead of this machine's"
-            " clock; correct that clock or, if it is right, run `kiravale doctor` on a validator"
-        )
-    return ExpiredError(message)

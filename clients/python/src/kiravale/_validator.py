@@ -46,6 +46,14 @@ _MAX_CACHED_HEAD_COUNT = 1024
 _LAG_RETRY_DELAY_S = 0.05
 
 
+#: These rejections depend only on the request's bytes.
+FORMAT_REJECTIONS = (ledger_pb2.REJECTION_REASON_MALFORMED, ledger_pb2.REJECTION_REASON_OVERSIZED)
+
+
+class FormatRejectionError(UnavailableError):
+    """One validator rejected a request for one of `FORMAT_REJECTIONS`."""
+
+
 class Session:
     """What the calls of one client share."""
 
@@ -61,7 +69,7 @@ class Session:
         self.handle_evidence: Callable[[FalseReadReport], None] = lambda _: None
         self._heads: dict[Header, CertifiedHead] = {}
         self._clients: dict[Validator, ValidatorClient] = {}
-        self._is_closed = False
+        self.is_closed = False
 
     def select_validator(self, validator: Validator) -> "ValidatorClient":
         if validator not in self._clients:
@@ -84,11 +92,11 @@ class Session:
         return self._heads[head.header]
 
     def check_open(self) -> None:
-        if self._is_closed:
+        if self.is_closed:
             raise ClosedError("the client is closed")
 
     def close(self) -> None:
-        self._is_closed = True
+        self.is_closed = True
         for client in self._clients.values():
             client.close()
 
@@ -122,6 +130,8 @@ class ValidatorClient:
                     stream.flush_messages()
                     await self.check_set_number(stream.call)
                     response = stream.decode_response(await stream.call.receive_message())
+            if response.rejected.reason in FORMAT_REJECTIONS:
+                raise FormatRejectionError(repr(response.rejected.message))
             if not (certificate := get_certificate_message(response)):
                 raise UnavailableError("the request was refused or rejected")
             return await ResponseVerifier(self).verify_submission(certificate, request)
@@ -285,6 +295,9 @@ class ValidatorClient:
                 self.session.check_open()
                 address, key = self.validator.api_address, self.validator.public_key
                 self._connection = await Connection.open(address, key)
+                if self.session.is_closed:
+                    self.close()
+            self.session.check_open()
             connection = self._connection
         with await connection.start_call(method, self._token) as call:
             if message is not None:

@@ -36,6 +36,10 @@ class ConflictError(KiravaleError):
         )
         self.certificate = certificate
 
+    def __reduce__(self) -> tuple[object, ...]:
+        """The default would pass the message to `__init__`."""
+        return type(self), (self.certificate,), self.__dict__
+
 
 class ExpiredError(KiravaleError):
     """The request never commits: f + 1 validators report it absent after `expires_at`."""

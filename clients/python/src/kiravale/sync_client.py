@@ -1,6 +1,7 @@
 """The blocking client."""
 
 import asyncio
+import os
 import threading
 from collections.abc import Awaitable, Callable, Collection, Generator, Iterable
 from typing import Self, TypeVar
@@ -22,12 +23,15 @@ from kiravale.v1.status_pb2 import ValidatorStatus
 
 T = TypeVar("T")
 
+#: A call ends this long after its `timeout_s` even if a signer blocks the event loop.
+_TIMEOUT_MARGIN_S = 1
+
 
 class Client:
     """The methods of `AsyncClient`, run on a background thread. Threads may share one client.
 
     A call raises `TimeoutError` after its `timeout_s`. A submission may then still commit, so
-    submit the same record again.
+    submit the same record again. A forked process must create its own client.
     """
 
     def __init__(
@@ -38,6 +42,7 @@ class Client:
         self._thread = threading.Thread(target=self._loop.run_forever, name="kiravale", daemon=True)
         self._thread.start()
         self._closing_lock = threading.Lock()
+        self._process_id = os.getpid()
 
     def __enter__(self) -> Self:
         return self
@@ -53,6 +58,8 @@ class Client:
             await cancel_tasks(asyncio.all_tasks() - {asyncio.current_task()})
             await self._loop.shutdown_asyncgens()
 
+        if os.getpid() != self._process_id:
+            return
         with self._closing_lock:
             if not self._loop.is_closed():
                 asyncio.run_coroutine_threadsafe(stop_tasks(), self._loop).result()
@@ -128,11 +135,20 @@ class Client:
             except asyncio.CancelledError:
                 raise ClosedError("the client was closed") from None
 
+        # A forked process lacks the loop's thread, and shares the parent's TLS connections.
+        if os.getpid() != self._process_id:
+            raise ClosedError(
+                f"the client belongs to process {self._process_id}; create another after a fork"
+            )
         with self._closing_lock:
             if self._loop.is_closed():
                 raise ClosedError("the client is closed")
             result = asyncio.run_coroutine_threadsafe(await_call(), self._loop)
         try:
-            return result.result()
+            return result.result(
+                None
+                if timeout_s is None
+                else min(timeout_s + _TIMEOUT_MARGIN_S, threading.TIMEOUT_MAX)
+            )
         finally:
             result.cancel()

@@ -20,5 +20,6 @@ mod second_process;
 mod setup_files;
 mod slow_consumers;
 mod state_loss;
+mod submission_outcomes;
 mod support;
 mod verify;

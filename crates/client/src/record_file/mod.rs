@@ -15,6 +15,7 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use kiravale_types::limits::MAX_PAYLOAD_BYTES;
 use kiravale_types::{EntryKind, RequestId, check_trade_id};
+use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 use sha2::{Digest, Sha256};
 
@@ -91,7 +92,7 @@ struct Fields {
 struct JsonRow<'a> {
     kind: String,
     trade_id: String,
-    #[serde(borrow)]
+    #[serde(borrow, default, deserialize_with = "deserialize_present")]
     payload: Option<&'a RawValue>,
     payload_base64: Option<String>,
     request_id: Option<String>,
@@ -230,12 +231,20 @@ fn build_format_error() -> RowError {
     RowError { line_number: 1, message: format!("{FORMAT_MESSAGE}; {SAVE_ADVICE}") }
 }
 
+/// Keeps `null` as a value, which `Option` would read as a missing key.
+fn deserialize_present<'a, D: Deserializer<'a>>(
+    input: D,
+) -> Result<Option<&'a RawValue>, D::Error> {
+    Deserialize::deserialize(input).map(Some)
+}
+
 fn parse_json_row(line: &str) -> Result<Fields, String> {
     // The parser sees one line, so the line number in its messages is always 1.
     let describe = |error: serde_json::Error| error.to_string().replace(" at line 1 ", " at ");
     let JsonRow { kind, trade_id, payload, payload_base64, request_id } =
         serde_json::from_str(line.trim_end()).map_err(describe)?;
-    let payload = payload.map(RawValue::get).map(|json| {
+    let payload = payload.map(RawValue::get).filter(|&it| it != "null" || payload_base64.is_none());
+    let payload = payload.map(|json| {
         if json.starts_with('"') { serde_json::from_str(json) } else { Ok(json.to_owned()) }
     });
     let payload = payload.transpose().map_err(describe)?;

@@ -191,3 +191,13 @@ fn only_a_chain_to_the_label_proves_a_row_in_any_order() {
         assert!(![foreign, orphan, colliding].iter().any(|&id| own_rows.is_proven(id)));
     }
 }
+
+#[test]
+fn a_null_payload_is_recorded_as_written_unless_the_row_has_base64() {
+    let read_payload = |fields: &str| {
+        let row = format!(r#"{{"kind": "payment_release", "trade_id": "LC-1", {fields}}}"#);
+        read_records(&row).remove(0).payload
+    };
+    assert_eq!(read_payload(r#""payload": null"#), "null");
+    assert_eq!(read_payload(r#""payload": null, "payload_base64": "YQ==""#), "a");
+}

@@ -7,6 +7,7 @@
 //! | Refusal for overload or a missing predecessor | It is resent to the same validator, after a pause. |
 //! | Any other refusal | It and all new requests go to another validator. The admitted ones stay. |
 //! | Disconnection, or a reply that is wrong | All of that validator's requests are resent. |
+//! | A rejection that may be true | Only that request waits, while the driver asks other validators. |
 //! | Silence | A ping, and perhaps a change of validator: see `silence`. |
 //! | A request is late | A hedge, and perhaps a change of validator: see `hedges`. |
 //! | `expires_at` passes | f + 1 validators are asked for the outcome (R3). |
@@ -146,6 +147,28 @@ impl<T: PendingRequest> Submitter<T> {
         self.queue.remove_requests(get_sequence(first_tag), is_selected)
     }
 
+    /// Removes every request. The driver cancels its outcome queries.
+    pub fn remove_all_requests(&mut self) -> Vec<T> {
+        self.expiry_query_count = 0;
+        self.remove_requests(0, |_| true)
+    }
+
+    /// Returns whether the request of `tag` waits after a [`Reply::Unconfirmed`].
+    pub fn is_rejected(&self, tag: u64) -> bool {
+        self.queue.is_rejected(get_sequence(tag))
+    }
+
+    /// Removes a request whose [`Reply::Unconfirmed`] other validators have repeated.
+    pub fn confirm_rejection(&mut self, tag: u64) -> Option<T> {
+        self.queue.remove_request(get_sequence(tag))
+    }
+
+    /// Leaves `validator`, whose rejection others have not repeated, and resends all rejected requests.
+    pub fn refute_rejections(&mut self, validator: ValidatorIndex, now: Duration) {
+        self.queue.requeue_rejected();
+        self.handle_failure(validator, now);
+    }
+
     /// Returns the request if `reply` completes it. Every reply must be reported,
     /// with any value if its request is no longer pending.
     pub fn handle_reply(
@@ -169,6 +192,7 @@ impl<T: PendingRequest> Submitter<T> {
             (_, Some(true)) => self.queue.mark_absent(sequence),
             (Reply::Invalid, _) => return self.queue.remove_request(sequence),
             (Reply::Expired, _) => self.queue.mark_expired(sequence),
+            (Reply::Unconfirmed, _) => self.queue.mark_rejected(sequence),
             (Reply::Rejected, _) => self.handle_failure(validator, now),
             (Reply::Refused { cause, retry_after, alternatives }, _) => {
                 let is_current = self.current == Some(validator);

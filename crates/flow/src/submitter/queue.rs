@@ -60,6 +60,8 @@ enum State {
     },
     /// It is past `expires_at`, so it is not sent again, and waits for its outcome query (R3).
     Expired,
+    /// A validator has rejected it, and the driver asks others.
+    Rejected,
     /// Its outcome is being queried, or it is being inserted or removed.
     Withdrawn,
 }
@@ -196,6 +198,21 @@ impl<T: PendingRequest> PendingQueue<T> {
         }
     }
 
+    pub fn mark_rejected(&mut self, sequence: u64) {
+        self.release_request(sequence, State::Rejected);
+    }
+
+    pub fn is_rejected(&self, sequence: u64) -> bool {
+        self.requests.get(&sequence).is_some_and(|pending| pending.state == State::Rejected)
+    }
+
+    pub fn requeue_rejected(&mut self) {
+        let rejected = self.requests.iter().filter(|(_, it)| it.state == State::Rejected);
+        for sequence in rejected.map(|(&sequence, _)| sequence).collect::<Vec<_>>() {
+            self.set_state(sequence, State::Unsent);
+        }
+    }
+
     /// Stops sending a request.
     pub fn mark_expired(&mut self, sequence: u64) {
         self.release_request(sequence, State::Expired);
@@ -256,7 +273,7 @@ impl<T: PendingRequest> PendingQueue<T> {
                 index.sent_counts.entry(validator).and_modify(|count| *count -= 1);
                 index.sent_counts.retain(|_, count| *count > 0);
             }
-            State::Withdrawn => {}
+            State::Rejected | State::Withdrawn => {}
         }
         match state {
             State::Unsent => {
@@ -269,7 +286,7 @@ impl<T: PendingRequest> PendingQueue<T> {
                 index.lookup_count += usize::from(is_lookup);
                 *index.sent_counts.entry(validator).or_default() += 1;
             }
-            State::Withdrawn => {}
+            State::Rejected | State::Withdrawn => {}
         }
     }
 }
