@@ -174,6 +174,26 @@ def test_a_validator_learns_the_corrections_of_its_address_and_its_vrf_key(
     devnet.wait_until_voting(3)
 
 
+def test_logs_are_reconstructed_beside_ledgers_that_precede_the_set(new_devnet: Devnet) -> None:
+    devnet = new_devnet
+    rotate_last_key(devnet)
+    devnet.wait_until_voting(3)
+    # Both donors must vote in the new set.
+    lost_paths = [devnet.stop_devnet_validator(2)]
+    position = devnet.submit_record("LC-1", "x")["entry"]["position"]
+    lost_paths.append(devnet.stop_devnet_validator(3))
+    donor_logs = [f"{devnet.stop_devnet_validator(donor)}/vote-log" for donor in (0, 1)]
+    for path in lost_paths:
+        shutil.rmtree(path / "ledger")
+        shutil.rmtree(path / "vote-log")
+        options = [f"--data-directory={path}", "--all-validators-stopped", "--donor-logs"]
+        devnet.run_command("kiravale", "reconstruct-log", *options, *donor_logs)
+    with ExitStack() as stack:
+        for validator in range(4):
+            stack.enter_context(devnet.run_validator(validator))
+        assert devnet.submit_record("LC-1", "y")["entry"]["position"] > position
+
+
 def test_a_replica_does_not_wait_for_a_paused_validator(
     new_devnet: Devnet, stack: ExitStack
 ) -> None:

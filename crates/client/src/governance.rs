@@ -2,7 +2,6 @@
 
 mod submission;
 
-use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use kiravale_proto::v1::{self, governance_client::GovernanceClient};
@@ -126,13 +125,6 @@ impl ValidatorClient {
             Err(_) => Box::pin(self.0.open_unpinned_channel()).await?,
         };
         self.fetch_changes_through(channel).await
-    }
-
-    /// Sends one request of the catch-up protocol. Only validators may.
-    pub async fn exchange_catch_up(&self, frame: Bytes) -> Result<Bytes, Error> {
-        let message = v1::CatchUpFrame { frame };
-        let call = |channel| async move { build_stub(channel).exchange_catch_up(message).await };
-        Ok(self.call_channel(call).await?.frame)
     }
 
     /// It keeps to `channel`, because this client's index may name another validator in the next set.

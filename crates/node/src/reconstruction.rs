@@ -2,9 +2,10 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Error, Result, ensure};
-use kiravale_consensus::{Record, decode_log, is_state_lost, reconstruct_log};
-use kiravale_ledger::{Disk, UnauthenticatedLog};
+use anyhow::{Context, Error, Result, anyhow, ensure};
+use kiravale_consensus::{LogError, Record, decode_log, is_state_lost, reconstruct_log};
+use kiravale_ledger::{Disk, UnauthenticatedLog, load_committee, store_committee};
+use kiravale_types::ValidatorSetHistory;
 
 use crate::DataDirectory;
 use crate::data_directory::find_own_index;
@@ -15,7 +16,10 @@ use crate::log_recovery::recover_log;
 /// `donor_paths`. `docs/runbooks.md` states when that is safe.
 pub fn reconstruct_vote_log(data_directory: &Path, donor_paths: &[PathBuf]) -> Result<()> {
     let directory = DataDirectory::open(data_directory)?;
-    let committee = directory.load_committee();
+    // The own ledger may be older than the set of the donors.
+    let committee = donor_paths
+        .iter()
+        .fold(directory.load_committee(), |known, path| load_committee(path, known));
     let keys = directory.load_keys(&committee)?;
     let own_index =
         find_own_index(&committee, &keys.secret)?.context("the key is not in the validator set")?;
@@ -35,11 +39,24 @@ pub fn reconstruct_vote_log(data_directory: &Path, donor_paths: &[PathBuf]) -> R
             let log = UnauthenticatedLog::read(Disk::default(), path)?.map_err(Error::msg)?;
             anyhow::Ok(decode_log(log.records, &committee)?)
         };
-        read_records().with_context(|| format!("{} holds no intact vote log", path.display()))
+        read_records().map_err(|error| match error.downcast_ref() {
+            Some(LogError::LaterSet(set_number)) => anyhow!(
+                "{} belongs to the unknown validator set {set_number}; copy that donor's ledger/{} into it",
+                path.display(),
+                ValidatorSetHistory::FILE_NAME
+            ),
+            _ => error.context(format!("{} holds no intact vote log", path.display())),
+        })
     };
     let donor_logs = donor_paths.iter().map(read_donor_log).collect::<Result<Vec<_>>>()?;
     let records = reconstruct_log(&committee, (own_index, &keys.secret), &donor_logs)
         .with_context(|| format!("cannot use the donor logs {donor_paths:?}"))?;
+    if committee.get_number() > 0 {
+        let ledger_path = data_directory.join(DataDirectory::LEDGER_DIRECTORY);
+        store_committee(&Disk::default(), &ledger_path, committee).with_context(|| {
+            format!("cannot store the validator-set changes in {}", ledger_path.display())
+        })?;
+    }
     log.mark_lost();
     log.rotate(records.iter().map(Record::encode))
         .with_context(|| format!("cannot write the vote log in {}", log_path.display()))?;

@@ -81,11 +81,17 @@ pub(super) fn open_trade_index(
 pub(super) fn open_vote_log(
     disk: &Disk,
     directory: &DataDirectory,
-    committee: &Committee,
+    committee: &Arc<Committee>,
     keys: &OwnKeys,
 ) -> Result<Option<(VoteLog, Option<Vec<Record>>)>> {
     let path = directory.path.join(DataDirectory::VOTE_LOG_DIRECTORY);
     disk.create_directory(&path).with_context(|| format!("cannot create {}", path.display()))?;
+    // A copy of the directory must prove the set of its votes to a validator with an old ledger (D6).
+    if committee.get_number() > 0 {
+        store_committee(disk, &path, committee.clone()).with_context(|| {
+            format!("cannot store the validator-set changes in {}", path.display())
+        })?;
+    }
     match recover_log(disk, &directory.path, committee, keys) {
         Err(error) if has_cause::<LogError>(&error) => Ok(None),
         result => result
