@@ -6,6 +6,7 @@ import socket
 import time
 from collections.abc import Iterator
 from contextlib import AbstractContextManager, ExitStack
+from pathlib import Path
 
 import pytest
 
@@ -174,16 +175,16 @@ def test_a_validator_learns_the_corrections_of_its_address_and_its_vrf_key(
     devnet.wait_until_voting(3)
 
 
-def test_logs_are_reconstructed_beside_ledgers_that_precede_the_set(new_devnet: Devnet) -> None:
-    devnet = new_devnet
-    rotate_last_key(devnet)
-    devnet.wait_until_voting(3)
-    # Both donors must vote in the new set.
-    lost_paths = [devnet.stop_devnet_validator(2)]
-    position = devnet.submit_record("LC-1", "x")["entry"]["position"]
-    lost_paths.append(devnet.stop_devnet_validator(3))
-    donor_logs = [f"{devnet.stop_devnet_validator(donor)}/vote-log" for donor in (0, 1)]
-    for path in lost_paths:
+def test_logs_are_reconstructed_beside_ledgers_that_precede_the_set(tmp_path: Path) -> None:
+    devnet = Devnet(tmp_path)
+    with devnet.start_command("Press Ctrl-C", "devnet", "--validators=4"):
+        rotate_last_key(devnet)
+        devnet.wait_until_voting(3)
+        # Both donors must vote in the new set.
+        devnet.stop_devnet_validator(2)
+        position = devnet.submit_record("LC-1", "x")["entry"]["position"]
+    donor_logs = [f"{devnet.get_data_directory(donor)}/vote-log" for donor in (0, 1)]
+    for path in map(devnet.get_data_directory, (2, 3)):
         shutil.rmtree(path / "ledger")
         shutil.rmtree(path / "vote-log")
         options = [f"--data-directory={path}", "--all-validators-stopped", "--donor-logs"]

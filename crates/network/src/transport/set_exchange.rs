@@ -188,3 +188,52 @@ async fn read_value<T: BorshDeserialize>(
     stream.take(length.into()).read_to_end(&mut frame).await?;
     decode(&frame).map_err(io::Error::other)
 }
+
+#[cfg(test)]
+mod tests {
+    use kiravale_types::fixtures::TestConsortium;
+    use kiravale_types::{Height, ValidatorIndex};
+    use tokio::net::TcpListener;
+
+    use super::*;
+    use crate::transport::handshake::{PeerServices, accept_peer};
+    use crate::{Transport, TransportConfig};
+
+    /// Returns once both sides have ended the exchange.
+    async fn connect_pair(dialer: &SetExchange, acceptor: &SetExchange) {
+        let (committee, key) = (acceptor.get_committee(), SecretKey::clone(&acceptor.key));
+        let set_exchange = tls::Identity::new(&key).build_set_exchange_server_config();
+        let services = PeerServices { links: None, set_exchange };
+        let transport =
+            Transport::new(TransportConfig::from_committee(&committee, ValidatorIndex(0), key));
+        transport.attach_set_exchange(acceptor.clone());
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let accept = async { accept_peer(&transport, &services, listener.accept().await?.0).await };
+        let _ = tokio::join!(dialer.dial_peer(&address), accept);
+    }
+
+    #[tokio::test]
+    async fn changes_pass_in_either_direction_and_only_to_a_key_of_the_newest_set() {
+        let first = TestConsortium::new(5, 0);
+        let (second, _) = first.change_validator_set(Height(1), &[0, 1, 2, 3, 4]);
+        let (third, _) = second.change_validator_set(Height(2), &[0, 1, 2, 3]);
+        let (kept_key, removed_key) = (&first.validator_keys[1], &first.validator_keys[4]);
+        for (key, next_key, expected_number) in [
+            (kept_key, None, 2),
+            (removed_key, Some(kept_key), 2),
+            (removed_key, Some(&SecretKey::generate()), 0),
+        ] {
+            for is_dialer_behind in [false, true] {
+                let ahead = SetExchange::new(third.committee.clone(), SecretKey::generate());
+                let behind = SetExchange::new(first.committee.clone(), key.clone());
+                behind.set_next_key(next_key.cloned());
+                match is_dialer_behind {
+                    true => connect_pair(&behind, &ahead).await,
+                    false => connect_pair(&ahead, &behind).await,
+                }
+                assert_eq!(behind.get_committee().get_number(), expected_number);
+            }
+        }
+    }
+}

@@ -9,7 +9,7 @@ use kiravale_client::Consortium;
 use kiravale_consensus::{LogError, Record};
 use kiravale_ledger::{
     Disk, FileSystem, Ledger, LedgerOptions, MissingSetChange, StorageKey, TradeIndex, VoteLog,
-    store_committee,
+    store_committee, try_load_committee,
 };
 use kiravale_types::Committee;
 use tokio::runtime::Runtime;
@@ -31,7 +31,8 @@ pub(super) fn open_ledger(
     runtime: &Runtime,
 ) -> Result<(Ledger, OwnKeys)> {
     let path = directory.path.join(DataDirectory::LEDGER_DIRECTORY);
-    let mut committee = directory.load_committee();
+    let mut committee = try_load_committee(&path, Arc::new(Committee::new(&directory.genesis)))
+        .with_context(|| format!("cannot read the validator-set changes in {}", path.display()))?;
     let open = |mut committee: Arc<Committee>| loop {
         let keys = directory.load_keys(&committee).map_err(io::Error::other)?;
         let options = LedgerOptions {
