@@ -8,9 +8,9 @@ client key. The last approval was then rejected, in every attempt.
 **Cause.** A proof of possession signed only the member's name, so it served for both roles.
 
 **Fix.** A governance key's proof has its own domain tag (`prove-key --role governance`), which `register-client` does not
-accept. A replacement with the old tag is skipped if it would open a proposal. A member's own replacement may keep the old
-tag: it takes effect at once, a thief who could act before it could as well replace the key, and files that were signed
-before the upgrade stay usable.
+accept. A replacement with the old tag is skipped if it would open a proposal. For a member's own replacement the command
+keeps the old tag: it takes effect at once, a thief who could act before it could as well replace the key, and released readers
+and signed files keep working.
 
 Reserving the key of an open proposal was considered and not built. A thief who also has a validator sees the proposal in
 its batch, and can have the registration ordered first.
@@ -24,4 +24,6 @@ and `a_voted_block_of_protocol_2_is_rebuilt_with_its_governance_rules` cover the
 
 **Cost.** A new signed statement and a changed block rule. A proof for another member's `replace-key` must be made again. An
 older Rust SDK does not apply a replacement with the new tag, so its subscription by member misses the client keys that the
-new governance key registers. Subscribers must upgrade first.
+new governance key registers. That is confined to a recovery by the quorum and to a replacement at the registration limit
+(K41), before which subscribers must upgrade. It cannot be avoided there: the released code accepts only a proof that also
+registers a client key, and ignores an entry that it cannot apply, so no entry can make it fail visibly.

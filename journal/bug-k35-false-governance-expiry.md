@@ -18,6 +18,6 @@ outcomes had the same gap:
 
 A rejection cannot be final before the expiry, which for a signed file is up to 30 days away. So the command states that limit.
 
-**Test.** `expiry_is_reported_only_at_a_head_later_than_expires_at`.
+**Test.** `expiry_is_reported_only_at_a_head_later_than_expires_at`, which fails if the look-up ignores `expires_at`.
 
 **Cost.** A rejection takes a second round and two linearizable reads. Without a quorum the command waits for its timeout.

@@ -18,7 +18,7 @@ proofs, which `docs/formats.md` states. Refusing the approval that makes a remov
 one member block every removal by approving and withdrawing.
 
 **Test.** `a_quorum_that_withdrawn_removals_reduce_reserves_the_key`, for one and for two removals. It runs each case under
-the previous rules too, where the second member's registration succeeds.
+the previous rules too, where the second member's registration succeeds. It fails with the fix removed.
 
 **Cost.** A changed block rule. All validators must derive the same reservations from the whole history, so the first start
 after the upgrade discards the checkpoint and rebuilds the indexes.

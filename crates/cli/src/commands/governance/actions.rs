@@ -12,7 +12,7 @@ use crate::commands::read_public_key;
 use crate::descriptor::{Descriptor, MemberDescriptor};
 
 /// What a member does alone. With `--member` of another member, it is a proposal.
-#[derive(clap::Subcommand)]
+#[derive(Clone, clap::Subcommand)]
 pub enum MemberAction {
     /// Register the key of a member system
     RegisterClient(NewKey),
@@ -39,7 +39,7 @@ pub enum MemberAction {
 }
 
 /// What needs the approval of a quorum of members.
-#[derive(clap::Subcommand)]
+#[derive(Clone, clap::Subcommand)]
 pub enum QuorumAction {
     /// Add a member and its validator
     AddValidator {
@@ -75,14 +75,14 @@ pub enum QuorumAction {
     ReinstateAuditor { auditor: String },
 }
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct Owner {
     /// The member to act on, if it is not the signer's own
     #[arg(long, value_name = "NAME")]
     member: Option<String>,
 }
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct NewKey {
     /// The new private key file or, with --proof, the public key in hexadecimal or as a file
     new_key: String,
@@ -110,9 +110,11 @@ impl KeyRole {
 
 impl MemberAction {
     /// `get_signer` returns the name of the member whose governance key signs.
+    /// `own_key_role` selects the proof with which that member replaces its own governance key.
     pub fn build_action(
         self,
         ledger_id: &Digest,
+        own_key_role: KeyRole,
         get_signer: impl Fn() -> Result<String>,
     ) -> Result<GovernanceAction> {
         let get_name = |owner: Owner| owner.member.map_or_else(&get_signer, Ok);
@@ -132,7 +134,9 @@ impl MemberAction {
                 GovernanceAction::RegisterClient { member, key }
             }
             Self::ReplaceKey(arguments) => {
-                let (member, key) = prove_key(arguments, KeyRole::Governance)?;
+                let is_own = get_signer().ok() == Some(get_name(arguments.owner.clone())?);
+                let role = if is_own { own_key_role } else { KeyRole::Governance };
+                let (member, key) = prove_key(arguments, role)?;
                 GovernanceAction::ReplaceGovernanceKey { member, key }
             }
             Self::RevokeClient { client_key, owner } => {

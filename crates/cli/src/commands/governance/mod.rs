@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use kiravale_client::{ClientConfig, Consortium, Error};
-use kiravale_types::governance::GovernanceEntry;
+use kiravale_types::governance::{GovernanceEntry, GovernanceError};
 use kiravale_types::key_file::read_key_file;
 use kiravale_types::{Digest, PublicKey, Role};
 use serde_json::json;
@@ -59,7 +59,7 @@ enum Command {
     Sign(SigningCommand),
 }
 
-#[derive(clap::Subcommand)]
+#[derive(Clone, clap::Subcommand)]
 enum SigningCommand {
     /// Open a proposal, with the signer's approval
     #[command(subcommand)]
@@ -96,13 +96,16 @@ impl SigningCommand {
     fn build_entry(
         self,
         ledger_id: &Digest,
+        own_key_role: KeyRole,
         get_signer: impl Fn() -> Result<String>,
     ) -> Result<GovernanceEntry> {
         Ok(match self {
             Self::Propose(action) => GovernanceEntry::Propose(action.build_action()?),
-            Self::Member(action) => {
-                GovernanceEntry::Propose(action.build_action(ledger_id, get_signer)?)
-            }
+            Self::Member(action) => GovernanceEntry::Propose(action.build_action(
+                ledger_id,
+                own_key_role,
+                get_signer,
+            )?),
             Self::Approve { id } => GovernanceEntry::Approve(id),
             Self::Withdraw { id } => GovernanceEntry::Withdraw(id),
         })
@@ -117,7 +120,7 @@ pub async fn run_governance(mut arguments: Arguments) -> Result<()> {
     let request_lifetime = arguments.connection.credentials.extend_lifetime(ENTRY_LIFETIME);
     let config = ClientConfig { request_lifetime, ..connection.config.clone() };
     connection.client = connection.create_client(config)?;
-    let (client, ledger_id) = (&connection.client, connection.get_consortium().get_ledger_id());
+    let ledger_id = connection.get_consortium().get_ledger_id();
     let outcome = match arguments.command {
         Command::List { clients } => {
             return list_registry(&connection, clients.as_deref(), arguments.json).await;
@@ -128,23 +131,7 @@ pub async fn run_governance(mut arguments: Arguments) -> Result<()> {
             let action = submission::find_action(&connection, &entry).await?;
             submission::submit_entry(&connection, &request, action).await?
         }
-        Command::Sign(command) => {
-            check_governance_key(connection.get_consortium(), &connection.public_key)?;
-            let signer =
-                retry_read(&connection, || client.find_member(connection.public_key)).await?;
-            let signer = signer.context("--key is not the governance key of a member")?;
-            let entry = command.build_entry(ledger_id, || Ok(signer.clone()))?;
-            let action = submission::find_action(&connection, &entry).await?;
-            if let GovernanceEntry::Approve(id) | GovernanceEntry::Withdraw(id) = entry
-                && action.is_none()
-            {
-                bail!(
-                    "no open proposal has the id {id}; it was executed or withdrawn, or has expired"
-                );
-            }
-            let request = client.sign_governance(&entry).await?;
-            submission::submit_entry(&connection, &request, action).await?
-        }
+        Command::Sign(command) => sign_and_submit(&connection, command).await?,
     };
     if arguments.json {
         return print_json(&outcome);
@@ -159,6 +146,40 @@ pub fn print_key_proof(arguments: &ProofArguments) -> Result<()> {
     let ledger_id = arguments.genesis.read_genesis()?.compute_ledger_id();
     let key = read_key_file(&arguments.key_file)?;
     print_json(&json!(arguments.role.prove_possession(&key, &ledger_id, &arguments.member)))
+}
+
+async fn sign_and_submit(
+    connection: &Connection,
+    command: SigningCommand,
+) -> Result<submission::Outcome> {
+    let (client, consortium) = (&connection.client, connection.get_consortium());
+    check_governance_key(consortium, &connection.public_key)?;
+    let signer = retry_read(connection, || client.find_member(connection.public_key)).await?;
+    let signer = signer.context("--key is not the governance key of a member")?;
+    let build_entry = |own_key_role| {
+        command.clone().build_entry(consortium.get_ledger_id(), own_key_role, || Ok(signer.clone()))
+    };
+    let submit_entry = async |entry: &GovernanceEntry| {
+        let action = submission::find_action(connection, entry).await?;
+        if let GovernanceEntry::Approve(id) | GovernanceEntry::Withdraw(id) = entry
+            && action.is_none()
+        {
+            bail!("no open proposal has the id {id}; it was executed or withdrawn, or has expired");
+        }
+        submission::submit_entry(connection, &client.sign_governance(entry).await?, action).await
+    };
+    // Readers of every release apply a member's own replacement with a client proof. Only at the
+    // registration limit does it need a governance proof (G1).
+    let (entry, fallback) = (build_entry(KeyRole::Client)?, || build_entry(KeyRole::Governance));
+    match submit_entry(&entry).await {
+        Err(error)
+            if error.to_string().contains(&GovernanceError::InvalidGovernanceProof.to_string())
+                && fallback()? != entry =>
+        {
+            submit_entry(&fallback()?).await
+        }
+        result => result,
+    }
 }
 
 async fn list_registry(

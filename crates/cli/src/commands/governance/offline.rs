@@ -9,7 +9,7 @@ use kiravale_types::governance::GovernanceEntry;
 use kiravale_types::text_file::parse_text_file;
 use kiravale_types::{Digest, EntryKind, Request, RequestContent, RequestId, Timestamp};
 
-use super::{Arguments, Command, listing};
+use super::{Arguments, Command, KeyRole, listing};
 use crate::output::{OutputFile, print_json, print_line};
 use crate::record::format_timestamp;
 
@@ -21,7 +21,7 @@ pub(super) fn write_signed_entry(arguments: Arguments, path: &Path) -> Result<()
         Command::List { .. } | Command::Submit { .. } => {
             bail!("--signed-output needs a subcommand that signs an entry")
         }
-        Command::Sign(command) => command.build_entry(ledger_id, || {
+        Command::Sign(command) => command.build_entry(ledger_id, KeyRole::Client, || {
             let member = consortium.find_member(&public_key);
             member.context("--key is not in the genesis file; name its member with --member")
         })?,
