@@ -168,18 +168,18 @@ impl Reader {
         Ok(head)
     }
 
-    /// Repeats `read` at one validator until `get_head` of its result is at least as high as the
-    /// last linearizable read. A result without a head to compare is final.
+    /// Repeats `read` at one validator until `get_head_height` of its result is at least that of
+    /// the last linearizable read.
     async fn read_at_min_height<T, F: Future<Output = Result<T, Error>>>(
         &self,
         client: ValidatorClient,
         read: impl Fn(ValidatorClient) -> F,
-        get_head: impl Fn(&T) -> Option<&Option<Arc<CertifiedHead>>>,
+        get_head_height: impl Fn(&T) -> Height,
     ) -> Result<T, Error> {
         let min_height = self.get_min_height();
         for _ in 0..MAX_LAG_RETRY_COUNT {
             let result = read(client.clone()).await?;
-            if get_head(&result).is_none_or(|head| get_height(head) >= min_height) {
+            if get_head_height(&result) >= min_height {
                 return Ok(result);
             }
             sleep(LAG_RETRY_DELAY).await;
@@ -189,14 +189,14 @@ impl Reader {
 
     pub async fn get_entry(&self, position: Position) -> Result<Option<CommitCertificate>, Error> {
         let query = |client: ValidatorClient| async move { client.query_entry(position).await };
-        let read = |client| self.read_at_min_height(client, query, get_absence_head);
+        let read = |client| self.read_at_min_height(client, query, get_outcome_height);
         Ok(self.read_until_proven(read, is_committed).await?.into_certificate())
     }
 
     pub async fn read_range(&self, start: Position, max_count: u32) -> Result<EntryRange, Error> {
         let query =
             |client: ValidatorClient| async move { client.read_range(start, max_count).await };
-        let read = |client| self.read_at_min_height(client, query, |range| Some(&range.head));
+        let read = |client| self.read_at_min_height(client, query, |range| get_height(&range.head));
         let is_proven = |range: &EntryRange| max_count == 0 || !range.entries.is_empty();
         self.read_until_proven(read, is_proven).await
     }
@@ -222,7 +222,7 @@ impl Reader {
             }
             Ok(outcome)
         };
-        let read = |client| self.read_at_min_height(client, query, get_absence_head);
+        let read = |client| self.read_at_min_height(client, query, get_outcome_height);
         let outcome = self.read_until_proven(read, is_committed).await?;
         if let RequestOutcome::Committed(certificate) = &outcome {
             let claims = std::mem::take(&mut *claims.lock());
@@ -262,9 +262,9 @@ fn is_committed(outcome: &RequestOutcome) -> bool {
     matches!(outcome, RequestOutcome::Committed(_))
 }
 
-fn get_absence_head(outcome: &RequestOutcome) -> Option<&Option<Arc<CertifiedHead>>> {
+fn get_outcome_height(outcome: &RequestOutcome) -> Height {
     match outcome {
-        RequestOutcome::Committed(_) => None,
-        RequestOutcome::Absent(head) => Some(head),
+        RequestOutcome::Committed(certificate) => certificate.head.header.height,
+        RequestOutcome::Absent(head) => get_height(head),
     }
 }

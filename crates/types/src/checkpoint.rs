@@ -25,6 +25,8 @@ pub struct Checkpoint {
 pub struct Prefix {
     ledger_id: Digest,
     last_index: u64,
+    /// The last position under the head of `siblings`. A sibling that extends beyond it is partial.
+    last_certified_index: u64,
     last_leaf: Digest,
     /// By level, the sibling of the last leaf's ancestor in the certified tree, if it has one.
     siblings: Vec<Option<Digest>>,
@@ -80,6 +82,7 @@ impl Prefix {
         Self {
             ledger_id: last_entry.entry.request.get_ledger_id(),
             last_index,
+            last_certified_index,
             last_leaf: last_entry.entry.compute_leaf_hash(),
             siblings: siblings.collect(),
         }
@@ -117,7 +120,9 @@ impl Prefix {
     }
 
     fn build_path(&self, shorter: &Self, first_level: u32) -> Option<Vec<Digest>> {
-        (shorter.last_index <= self.last_index).then_some(())?;
+        (shorter.last_index..=shorter.last_certified_index)
+            .contains(&self.last_index)
+            .then_some(())?;
         let mut path = Vec::new();
         for level in first_level..u64::BITS {
             let (sibling_index, last_index) =
