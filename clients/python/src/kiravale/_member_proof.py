@@ -9,7 +9,7 @@ from kiravale.errors import VerificationError
 from kiravale.request import Entry, EntryKind
 
 #: The version and the variant index of a governance entry.
-_PROPOSE, _APPROVE = bytes([1, 0]), bytes([1, 1])
+_PROPOSE, _APPROVE, _WITHDRAW = bytes([1, 0]), bytes([1, 1]), bytes([1, 2])
 #: The variant indexes of actions. Each begins with a name, and those that register a key continue
 #: with that key.
 _REGISTER_CLIENT, _REPLACE_GOVERNANCE_KEY, _ADD_VALIDATOR, _REMOVE_VALIDATOR = 0, 2, 4, 5
@@ -21,13 +21,30 @@ class MemberProofVerifier:
     def __init__(self, find_initial_member: Callable[[bytes], str | None]) -> None:
         self._find_initial_member = find_initial_member
         self._members: dict[bytes, str] = {}
-        #: The encoded action and the approving members, by proposal id.
-        self._proposals: dict[bytes, tuple[bytes, set[str]]] = {}
+        #: The client keys that the entries have authorized, in order, each after its member.
+        self.client_keys: list[tuple[str, bytes]] = []
+        #: The encoded action, the proposer and the approving members, by proposal id.
+        self._proposals: dict[bytes, tuple[bytes, str, set[str]]] = {}
         self._removals: set[tuple[Committee, str]] = set()
         self._next_position = 0
 
     def find_member(self, key: bytes) -> str | None:
         return self._find_initial_member(key) or self._members.get(key)
+
+    def replay_entry(self, entry: Entry, committee: Committee) -> None:
+        """Like `apply_entry`, for a caller that passes every governance entry of the ledger.
+
+        It ignores the entries that it has seen, and those that authorize nothing.
+        """
+        envelope, payload = entry.request.envelope, entry.request.payload
+        if envelope.kind != EntryKind.GOVERNANCE or entry.position < self._next_position:
+            return
+        prefix, body = payload[:2], payload[2:]
+        if prefix in (_PROPOSE, _APPROVE):
+            self.apply_entry(entry, committee)
+        elif prefix == _WITHDRAW and self._proposals[body][1] == self.find_member(envelope.client):
+            del self._proposals[body]
+        self._next_position = entry.position + 1
 
     def apply_entry(self, entry: Entry, committee: Committee) -> None:
         """`committee` is the validator set at the entry's height."""
@@ -47,12 +64,12 @@ class MemberProofVerifier:
         if prefix == _PROPOSE:
             position = entry.position.to_bytes(8, "little")
             proposal_id = compute_hash("kiravale/governance-proposal/v1", position + body)
-            self._proposals[proposal_id] = (body, {signer})
+            self._proposals[proposal_id] = (body, signer, {signer})
             variant, member, key = decode_action(body)
             if key and variant != _ADD_VALIDATOR and member == signer:
-                self._members[key] = member
+                self._execute_action(body, committee)
         else:
-            action, approvals = self._proposals[body]
+            action, _, approvals = self._proposals[body]
             approvals.add(signer)
             count = sum((committee, it.member) not in self._removals for it in committee.validators)
             if len(approvals) >= count - (count - 1) // 3:
@@ -62,6 +79,8 @@ class MemberProofVerifier:
         variant, member, key = decode_action(action)
         if key:
             self._members[key] = member
+            if variant == _REGISTER_CLIENT:
+                self.client_keys.append((member, key))
         elif variant == _REMOVE_VALIDATOR:
             self._removals.add((committee, member))
 
@@ -72,12 +91,3 @@ def decode_action(action: bytes) -> tuple[int, str, bytes | None]:
     variant, name = reader.read_integer(1), get_codec(str).read_value(reader)
     has_key = variant in (_REGISTER_CLIENT, _REPLACE_GOVERNANCE_KEY, _ADD_VALIDATOR)
     return variant, name, reader.read_bytes(32) if has_key else None
-
-
-def decode_client_registration(entry: Entry) -> tuple[str, bytes] | None:
-    """Returns the member and the key that `entry` registers, or only proposes to register."""
-    payload = entry.request.payload
-    if entry.request.envelope.kind != EntryKind.GOVERNANCE or not payload.startswith(_PROPOSE):
-        return None
-    variant, member, key = decode_action(payload.removeprefix(_PROPOSE))
-    return (member, key) if key and variant == _REGISTER_CLIENT else None

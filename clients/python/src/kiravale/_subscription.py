@@ -10,7 +10,7 @@ from collections.abc import AsyncGenerator, Collection
 from dataclasses import dataclass
 
 from kiravale._follower import follow_ranges
-from kiravale._member_proof import decode_client_registration
+from kiravale._member_proof import MemberProofVerifier
 from kiravale._reader import Reader
 from kiravale._responses import EntryFilter
 from kiravale._timeline import search_ledger
@@ -18,6 +18,8 @@ from kiravale.errors import UnauthorizedError, UnavailableError
 from kiravale.request import Entry, EntryKind
 
 _RETRY_DELAY_S = 0.25
+#: Validators refuse a longer filter. Beyond it all payloads are requested, and filtered here.
+_MAX_FILTER_CLIENT_COUNT = 16_384
 
 
 @dataclass(frozen=True)
@@ -33,14 +35,20 @@ async def subscribe_entries(
 ) -> AsyncGenerator[SubscriptionUpdate]:
     consortium, position = reader.session.consortium, start
     keys = {key for it in consortium.genesis.members if it.name in members for key in it.clients}
+    verifier = MemberProofVerifier(consortium.find_member)
 
     def add_key(entry: Entry) -> bool:
-        """Returns whether `entry` registers or proposes a further key for one of `members`."""
-        registration = decode_client_registration(entry)
-        if not registration or registration[0] not in members or registration[1] in keys:
+        """Returns whether `entry` authorizes a further key for one of `members`.
+
+        A mere proposal does not, because any member can make those without limit.
+        """
+        if entry.request.envelope.kind != EntryKind.GOVERNANCE:
             return False
-        keys.add(registration[1])
-        return True
+        known_count = len(verifier.client_keys)
+        verifier.replay_entry(entry, consortium.get_committee_at(entry.height))
+        new_keys = [key for member, key in verifier.client_keys[known_count:] if member in members]
+        keys.update(new_keys)
+        return bool(new_keys)
 
     if members:
         async for page in search_ledger(reader, None, 0):
@@ -53,7 +61,9 @@ async def subscribe_entries(
             raise ValueError(f"members has the unknown name {min(unknown_names)!r}")
     while True:
         entry_filter = EntryFilter(frozenset(kinds), frozenset(keys) if members else None)
-        async with contextlib.aclosing(follow_ranges(reader, position, entry_filter)) as ranges:
+        is_too_long = len(keys) > _MAX_FILTER_CLIENT_COUNT
+        sent_filter = EntryFilter(entry_filter.kinds) if is_too_long else entry_filter
+        async with contextlib.aclosing(follow_ranges(reader, position, sent_filter)) as ranges:
             async for entries, end in ranges:
                 # After a registration, the rest of the range lacks the payloads of the new key.
                 registration = next(filter(add_key, entries), None) if members else None
@@ -71,7 +81,7 @@ async def subscribe_entries(
 
 
 async def _is_member_record(reader: Reader, entry: Entry, members: Collection[str]) -> bool:
-    """A proposal can name another member's key, so only the signer's proof decides."""
+    """Withdrawn approvals can authorize another member's key, so the signer's proof decides."""
     while entry.request.envelope.kind < EntryKind.HANDOVER:
         try:
             if member := await reader.find_member(entry.request.envelope.client):
