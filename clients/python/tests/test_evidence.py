@@ -46,8 +46,8 @@ def test_a_lie_to_a_new_client_is_flagged_before_and_after_a_clearance(
         faults: dict[str, object] = {fault: false_history if fault == "false_history" else True}
         found_evidence: list[Evidence] = []
 
-        def read_status() -> Any:
-            return json.loads(devnet.run_command("status", "--validator=1", "--json"))[0]["status"]
+        def read_statuses() -> list[Any]:
+            return [it["status"] for it in json.loads(devnet.run_command("status", "--json"))]
 
         def read_and_count_convictions() -> int:
             arguments, read_with_python = read
@@ -57,8 +57,10 @@ def test_a_lie_to_a_new_client_is_flagged_before_and_after_a_clearance(
                 config = ClientConfig(on_evidence=found_evidence.append)
                 with devnet.open_client(config=config) as client:
                     assert read_with_python(client, entry)
-            return len(read_status()["convictions"])
+            return len(read_statuses()[1]["convictions"])
 
+        # A lagging validator would confirm a false absence.
+        wait_until(lambda: all(it["entry_count"] > entry.position for it in read_statuses()))
         devnet.inject_faults(0, faults)
         wait_until(lambda: read_and_count_convictions() >= 1)
         # Evidence against a flagged validator is not recorded, so this follows a clearance.
@@ -66,3 +68,23 @@ def test_a_lie_to_a_new_client_is_flagged_before_and_after_a_clearance(
         consortium = devnet.read_consortium()
         accused = {evidence.verify(consortium) for evidence in found_evidence}
         assert accused == ({consortium.validators[0].member} if sdk == "python" else set())
+
+
+@pytest.mark.parametrize("sdk", ["rust", "python"])
+def test_a_false_absence_of_the_record_of_another_key_is_flagged(tmp_path: Path, sdk: str) -> None:
+    record = Record(EntryKind.PAYMENT_RELEASE, "LC-1", b"x")
+    with Devnet(tmp_path) as devnet:
+        with Client(devnet.read_consortium(), devnet.register_key(tmp_path / "a.key")) as client:
+            client.submit(record, TIMEOUT_S)
+        devnet.inject_faults(0, {"sends_false_replies": True})
+
+        def read_and_check_conviction() -> bool:
+            if sdk == "rust":
+                devnet.run_command("get", "--request-id", record.request_id, "--linearizable")
+            else:
+                with devnet.open_client() as client:
+                    client.get_latest_head(TIMEOUT_S)
+                    assert client.get_outcome(record.request_id)
+            return bool(json.loads(devnet.run_command("evidence", "list", "--json")))
+
+        wait_until(read_and_check_conviction)

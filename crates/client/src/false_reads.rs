@@ -27,7 +27,7 @@ use crate::{Error, ValidatorClient};
 const SUBMISSION_WAIT: Duration = Duration::from_secs(2);
 /// Each submission opens f + 1 connections, so a validator that keeps lying causes one per interval.
 const SUBMISSION_INTERVAL: Duration = Duration::from_secs(10);
-/// Limits a head query, and the wait for the first range of a stream.
+/// Limits a head query, a look-up, and the wait for the first range of a stream.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The last submission against each accused key.
@@ -104,9 +104,20 @@ pub(crate) async fn report_false_read(
 /// Reports the search in `dated` if it omits the entry of `certificate`.
 pub(crate) async fn report_omission(
     connection: &Arc<Connection>,
-    dated: DatedReceipt,
+    mut dated: DatedReceipt,
     certificate: &CommitCertificate,
 ) -> Option<Error> {
+    // The receipt of an absence covers only the queried key, so a server that has denied the record
+    // of another key of the member is asked for that key's.
+    let recorded_key = certificate.entry.request.get_key();
+    if let ServedContent::Search(search) = &dated.receipt.body.content
+        && matches!(search.query, SearchQuery::Request(key) if key != recorded_key)
+        && certificate.entry.position < search.end
+    {
+        let accused = ValidatorClient(connection.clone());
+        let query = Box::pin(accused.query_outcome(recorded_key, None));
+        dated = timeout(RESPONSE_TIMEOUT, query).await.ok()?.ok()?.1;
+    }
     let read = FalseRead { receipt: dated.receipt, omitted: Some(Box::new(certificate.into())) };
     report_false_read(connection, read, dated.recent_head, None).await
 }

@@ -42,9 +42,26 @@ class Reader:
             lambda it: it.get_outcome(query, expires_at, verifiers), bool
         )
         if certificate:
-            for verifier in verifiers:
-                verifier.report_omission(OmittedEntry.from_certificate(certificate))
+            await self._report_absences(query, certificate, verifiers)
         return certificate
+
+    async def _report_absences(
+        self, query: RequestQuery, certificate: CommitCertificate, verifiers: list[ResponseVerifier]
+    ) -> None:
+        """The receipt of an absence covers only the queried key.
+
+        So a server that has denied the record of another key of the member is asked for that key's.
+        """
+        omitted = OmittedEntry.from_certificate(certificate)
+        recorded_query = RequestQuery(omitted.envelope.client, query.request_id)
+        if recorded_query != query:
+            clients = {it.client for it in verifiers if it.has_searched(omitted.position)}
+            calls = [client.get_outcome(recorded_query, None, verifiers) for client in clients]
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(self._response_timeout_s):
+                    await asyncio.gather(*calls, return_exceptions=True)
+        for verifier in verifiers:
+            verifier.report_omission(omitted)
 
     async def read_until_proven(self, read: Read[T], is_proven: Callable[[T], bool]) -> T:
         """Returns the first answer that `is_proven`, or else the last of f + 1 validators'."""

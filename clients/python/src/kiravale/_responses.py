@@ -76,7 +76,7 @@ class ResponseVerifier:
         read_once: "Callable[[ResponseVerifier], Awaitable[object]] | None" = None,
     ) -> None:
         """`read_once` makes the same call with another verifier."""
-        self._client, self._session, self.read_once = client, client.session, read_once
+        self.client, self._session, self.read_once = client, client.session, read_once
         self._receipt: SignedReceipt | None = None
         self._recent_head = recent_head = self._session.recent_head
         header = (
@@ -94,7 +94,7 @@ class ResponseVerifier:
 
     async def update_head(self, data: bytes) -> None:
         if data and (head := self.decode_head(data)):
-            self.head = await self._session.verify_head(head, self._client)
+            self.head = await self._session.verify_head(head, self.client)
 
     async def verify_submission(
         self, message: ledger_pb2.Certificate, submitted: Request
@@ -112,7 +112,7 @@ class ResponseVerifier:
         if request is not submitted:
             envelope = submitted.envelope
             query = RequestQuery(envelope.client, envelope.request_id)
-            await self._client.verify_same_request(query, request.envelope)
+            await self.client.verify_same_request(query, request.envelope)
         return certificate
 
     async def verify_lookup(
@@ -159,19 +159,24 @@ class ResponseVerifier:
     async def verify_receipt(self, content: Content, signature: bytes) -> SignedReceipt:
         """Verifies `content` under the served head. A signed false response becomes evidence."""
         body = Receipt(self.recent_hash, self._served_head, content)
-        receipt = SignedReceipt(body, self._client.validator.public_key, signature)
+        receipt = SignedReceipt(body, self.client.validator.public_key, signature)
         receipt.verify_signature(self._session.consortium.ledger_id)
         try:
             if not body.is_content_proven():
                 raise VerificationError("the proof does not prove the entries")
             if body.head:
-                self.head = await self._session.verify_head(body.head, self._client)
+                self.head = await self._session.verify_head(body.head, self.client)
         except VerificationError as error:
             is_proven = not isinstance(error, UnknownValidatorSetError)
             self.report_false_read(FalseRead(receipt, None), is_proven)
             raise
         self._receipt = receipt
         return receipt
+
+    def has_searched(self, position: int) -> bool:
+        """Returns whether the last verified response is a search that covers `position`."""
+        content = self._receipt.body.content if self._receipt else None
+        return isinstance(content, SearchContent) and content.start <= position < content.end
 
     def report_omission(self, omitted: OmittedEntry) -> None:
         """Reports the last verified response if it is a search that wrongly lacks `omitted`."""
@@ -184,7 +189,7 @@ class ResponseVerifier:
             self.report_false_read(FalseRead(receipt, omitted))
 
     def report_false_read(self, read: FalseRead, is_proven: bool = True) -> None:
-        if self._client.is_replica:
+        if self.client.is_replica:
             return  # Only a validator's key can be convicted.
         offense, ledger_id = (
             FalseResponse(read, self._recent_head),
@@ -198,8 +203,8 @@ class ResponseVerifier:
 
     async def _repeat_read(self, read: FalseRead) -> None:
         if self.read_once:
-            with self._client.report_failures():
-                await self.read_once(verifier := ResponseVerifier(self._client))
+            with self.client.report_failures():
+                await self.read_once(verifier := ResponseVerifier(self.client))
             if read.omitted:
                 verifier.report_omission(read.omitted)
 

@@ -1,0 +1,20 @@
+# K132: a false absence was not flagged if another key of the member had recorded the id
+
+**Found by** the model-made client test.
+
+**Symptom.** A validator denied a record to a replacement key, and was never convicted. The reader still got the right
+answer.
+
+**Cause.** A look-up covers all client keys of a member, but the receipt of an absence states only that the queried key has
+no such record.
+
+**Fix.** Both SDKs ask the validator again under the key that signed the record, and a second denial is evidence.
+
+This is a partial fix. A validator that answers the second query truthfully is not flagged. Judging the first receipt by
+member would convict honest validators: release 0.1.0 signed the same bytes with the meaning per key, and anyone may have
+kept such a receipt. A full fix needs a second receipt format that readers negotiate, and evidence with two member proofs.
+The absence of a governance entry is not evidence either.
+
+**Test.** `test_a_false_absence_of_the_record_of_another_key_is_flagged`, for both SDKs. It fails on bf8be8d.
+
+**Cost.** One more look-up after such a lie.
