@@ -10,10 +10,6 @@
 end. `timeline` prints at most the certified entry count, as it does with `--from`. The API and the SDKs still return an empty
 page that ends at its start, because a caller resumes from that end.
 
-A lead had the same cause: if the head query of `--validator N` failed briefly, the range was empty, and the command succeeded
-without comparing anything. The end now includes the head that the command verified at its start.
-
-**Tests.** `test_no_command_vouches_for_a_position_beyond_the_ledger` and `test_compare_reads_a_validator_whose_head_query_failed`.
-Both fail on bf8be8d.
+**Test.** `test_no_command_vouches_for_a_position_beyond_the_ledger` fails on bf8be8d.
 
 **Cost.** None.

@@ -3,12 +3,14 @@
 import json
 import re
 import shutil
+import socket
+import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from system_tests.faulty_api import ResponseEditor, edit_responses
-from system_tests.support import TIMEOUT_S, Devnet, wait_until
+from system_tests.support import EXECUTABLE, TIMEOUT_S, Devnet, wait_until
 
 
 def test_no_command_vouches_for_a_position_beyond_the_ledger(devnet: Devnet) -> None:
@@ -84,3 +86,90 @@ def test_follow_fails_if_the_ledger_has_lost_verified_entries(tmp_path: Path) ->
             assert f"but this audit verified {state['next_position']}" in result.stderr
             assert not result.stdout
     assert json.loads((tmp_path / "audit-state.json").read_text()) == state
+
+
+def test_an_interrupted_single_audit_fails(devnet: Devnet) -> None:
+    devnet.submit_record("LC-1", "marker")
+    is_following = threading.Event()
+
+    def drop_range(_: bytes, data: bytes) -> bytes:
+        if b"marker" not in data:
+            return data
+        is_following.set()
+        return b""
+
+    with edit_responses(devnet, dict.fromkeys(range(4), drop_range)) as genesis:
+        command = [str(EXECUTABLE), "audit", "follow", "--once", genesis]
+        with subprocess.Popen(
+            command, cwd=devnet.working_directory, env=devnet.environment, stderr=subprocess.PIPE
+        ) as process:
+            assert is_following.wait(TIMEOUT_S)
+            process.terminate()
+            assert b"interrupted by SIGTERM" in process.communicate(timeout=TIMEOUT_S)[1]
+    assert process.returncode == 1
+
+
+def test_compare_refuses_an_index_that_a_removal_has_ended(tmp_path: Path) -> None:
+    devnet = Devnet(tmp_path)
+    with devnet.start_command("Press Ctrl-C", "devnet", "--validators=5"):
+        devnet.pass_proposal("propose remove-validator member-2", [0, 1, 3, 4])
+        wait_until(lambda: devnet.run_json_command("governance", "list")["set_number"] == 1)
+        devnet.wait_until_voting(3)
+        options = ["--validator=4", "--validator-sets=outdated.json"]
+        assert "expected 0 to 3" in devnet.run_failing_command("audit", "compare", *options)
+
+
+def test_verify_names_the_position_of_an_edited_field_in_an_archive(devnet: Devnet) -> None:
+    positions = [devnet.submit_record(f"LC-7{it}", "x")["entry"]["position"] for it in range(3)]
+    devnet.run_command("kiravale", "export", "--output=edited.archive")
+    path = devnet.working_directory / "edited.archive"
+    path.write_bytes(path.read_bytes().replace(b"LC-71", b"LC-99"))
+    assert f"position {positions[1]}: " in devnet.run_failing_command("audit", "verify", str(path))
+
+
+def test_a_partial_archive_does_not_deny_a_record_of_an_unknown_member(devnet: Devnet) -> None:
+    with devnet.register_temporary_client() as key_path:
+        public_key = devnet.run_json_command("keygen", key_path, "--show")["public_key"]
+    entry = devnet.submit_record("LC-1", "x")["entry"]
+    devnet.run_script(f"kiravale export --start-position {entry['position']} --output part.archive")
+    options = ["--request-id", entry["request"]["envelope"]["request_id"], "--client", public_key]
+    error = devnet.run_failing_command("get", "--from=part.archive", *options)
+    assert f"the id is at the positions [{entry['position']}]" in error
+
+
+def test_a_lagging_replica_does_not_change_a_checkpoint_proof(new_devnet: Devnet) -> None:
+    devnet, is_disconnected = new_devnet, threading.Event()
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        address = f"127.0.0.1:{listener.getsockname()[1]}"
+    key_path = str(devnet.path / "keys/auditor-0.key")
+    public_key = devnet.run_json_command("keygen", key_path, "--show")["public_key"]
+    replica = f"--replica {address} --replica-key {public_key}"
+
+    def extend_ledger(entry_count: int) -> None:
+        while devnet.submit_record("LC-1", "x")["entry"]["position"] + 1 < entry_count:
+            pass
+
+    def drop_if_disconnected(_: bytes, data: bytes) -> bytes:
+        return b"" if is_disconnected.is_set() else data
+
+    def is_replica_current() -> bool:
+        (report,) = json.loads(devnet.run_script(f"kiravale status {replica} --json || true"))
+        status = report.get("status")
+        return bool(status and status["phase"] == "replica" and status["entry_count"] >= 9)
+
+    # The replica's head ends inside the subtree of positions 8 to 15, which both proofs hold.
+    extend_ledger(9)
+    devnet.run_script("kiravale checkpoint get --size 3 > old.note")
+    with edit_responses(devnet, dict.fromkeys(range(4), drop_if_disconnected)) as genesis:
+        directory = "--data-directory=replica"
+        devnet.run_script(
+            f"kiravale init {directory} {genesis} --replica {address} --key {key_path}"
+        )
+        with devnet.start_command("", "run", directory):
+            wait_until(is_replica_current)
+            is_disconnected.set()
+            extend_ledger(17)
+            devnet.run_script("kiravale checkpoint get > new.note")
+            for claim in ["--position 0", "--extends old.note"]:
+                command = f"kiravale checkpoint prove new.note {claim}"
+                assert devnet.run_script(f"{command} {replica}") == devnet.run_script(command)

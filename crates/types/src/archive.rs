@@ -36,6 +36,12 @@ pub struct VerifiedArchive {
     pub checkpoint: Checkpoint,
 }
 
+/// The entries of an archive do not hash to the certified root. An archive has no hash for a part
+/// of these positions, so only [`ArchiveReader::verify_signatures`] can locate an edit.
+#[derive(Debug, thiserror::Error)]
+#[error("the entries are not those of the certified ledger; the edit is within positions {} to {}", .0.start, .0.end - 1)]
+pub struct RootMismatch(Range<u64>);
+
 impl ArchiveHeader {
     /// Returns the start of the file.
     pub fn encode_file_start(&self) -> Vec<u8> {
@@ -97,12 +103,22 @@ impl<Input: Read> ArchiveReader<Input> {
         }
         let checkpoint = Prefix::new(&self.header.last).build_checkpoint();
         if positions.is_empty() || tree.compute_root() != checkpoint.root {
-            return Err(build_error("the entries are not those of the certified ledger"));
+            return Err(io::Error::new(io::ErrorKind::InvalidData, RootMismatch(positions)));
         }
         if self.input.read(&mut [0])? != 0 {
             return Err(build_error("bytes follow the last entry"));
         }
         Ok(VerifiedArchive { positions, checkpoint })
+    }
+
+    /// Fails at the first entry whose client signature is invalid. Success certifies nothing.
+    pub fn verify_signatures(mut self) -> io::Result<()> {
+        for position in self.header.first.entry.position.0..=self.header.last.entry.position.0 {
+            let entry = read_entry(&mut self.input, Position(position))?;
+            let result = entry.request.verify(self.committee.get_ledger_id());
+            result.map_err(|error| build_error(format!("position {position}: {error}")))?;
+        }
+        Ok(())
     }
 }
 

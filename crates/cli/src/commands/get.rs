@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use kiravale_client::RequestOutcome;
 use kiravale_types::{CommitCertificate, Position, PublicKey, RequestId, RequestKey};
 
@@ -66,6 +66,13 @@ fn get_stored_record(arguments: &Arguments, path: &Path) -> Result<()> {
         selection.entries.iter().map(|it| selection.build_certificate(it)).collect();
     if let Some((client, request_id)) = arguments.client.zip(arguments.request_id) {
         let position = selection.choose_position(RequestKey { client, request_id });
+        let undecided_positions = selection.list_undecided_positions(&client);
+        ensure!(
+            position.is_some() || undecided_positions.is_empty(),
+            "the id is at the positions {undecided_positions:?}, but {path:?} lacks the earlier \
+             entries that show whether --client is of the same member; omit --client, or pass \
+             --position"
+        );
         records.retain(|record| Some(record.entry.position) == position);
     }
     let (start, end) = (selection.positions.start, selection.positions.end);

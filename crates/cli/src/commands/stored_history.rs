@@ -12,11 +12,11 @@ use clap::builder::ArgPredicate;
 use kiravale_client::Consortium;
 use kiravale_ledger::{Corruption, IdQuery, LedgerBlock, LedgerScanner, ScanError};
 use kiravale_node::DataDirectory;
-use kiravale_types::archive::{ArchiveReader, VerifiedArchive};
+use kiravale_types::archive::{ArchiveReader, RootMismatch, VerifiedArchive};
 use kiravale_types::merkle::{Frontier, PathCollector};
 use kiravale_types::{
-    CertifiedHead, CommitCertificate, Committee, Digest, Entry, Position, Registry, Request,
-    RequestKey,
+    CertifiedHead, CommitCertificate, Committee, Digest, Entry, Position, PublicKey, Registry,
+    Request, RequestKey,
 };
 
 use super::GenesisArgument;
@@ -115,6 +115,19 @@ impl Selection {
         IdQuery::new(key, &self.registry).choose_position(&entries.collect(), &self.registry)
     }
 
+    /// Returns the positions of the records whose signer may or may not share a member with `client`,
+    /// because either key's registration can precede the first position.
+    pub fn list_undecided_positions(&self, client: &PublicKey) -> Vec<u64> {
+        let is_unknown = |key: &PublicKey| {
+            self.positions.start > 0 && self.registry.find_member_name(key).is_none()
+        };
+        let entries = self.entries.iter().filter(|Entry { request, .. }| {
+            !request.get_kind().is_system()
+                && (is_unknown(client) || is_unknown(&request.get_client()))
+        });
+        entries.map(|entry| entry.position.0).collect()
+    }
+
     fn add_entry(&mut self, entry: Entry, leaf_hash: Digest, is_match: impl Fn(&Entry) -> bool) {
         let is_governance = self.registry.replay_entry(&entry, *self.consortium.get_ledger_id());
         if is_governance {
@@ -141,7 +154,13 @@ pub fn scan_archive(
     archive: ArchiveReader<impl std::io::Read>,
     visit: impl FnMut(Entry, Digest),
 ) -> Result<VerifiedArchive> {
-    archive.verify_entries(visit).with_context(|| format!("archive {path:?} is not valid"))
+    let committee = archive.committee.clone();
+    let mut result = archive.verify_entries(visit);
+    if result.as_ref().is_err_and(|error| error.get_ref().is_some_and(|it| it.is::<RootMismatch>()))
+    {
+        result = open_archive(path, &committee)?.verify_signatures().and(result);
+    }
+    result.with_context(|| format!("archive {path:?} is not valid"))
 }
 
 /// The blocks that `visit` receives are certified history only if this succeeds.

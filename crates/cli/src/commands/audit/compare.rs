@@ -13,6 +13,7 @@ use kiravale_types::{Digest, Position, ValidatorIndex};
 
 use super::evidence_files::EvidenceArguments;
 use crate::commands::connection::ConnectionArguments;
+use crate::commands::get_validator;
 use crate::output::{create_progress_bar, escape_text, print_line};
 use crate::signals::StopSignals;
 
@@ -71,6 +72,9 @@ pub async fn compare_validators(arguments: &Arguments) -> Result<()> {
     // It also learns the current validator set.
     connection.limit_wait(client.get_head()).await??;
     let committee = connection.get_consortium().get_committee();
+    if let Some(validator) = connection.validator {
+        get_validator(&committee, validator.0)?;
+    }
     let validators = committee.iter_validators();
     let validators = validators.filter(|&it| connection.validator.is_none_or(|only| only == it));
     let validators: Vec<_> = validators

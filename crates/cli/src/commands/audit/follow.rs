@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use futures::StreamExt;
 use futures::future::join_all;
 use kiravale_client::{Client, EntryRange};
@@ -100,7 +100,10 @@ pub async fn follow_ledger(arguments: &Arguments) -> Result<()> {
             let current = *state.borrow();
             if std::mem::replace(&mut reported, current) == current { Ok(()) } else { current.report(arguments) }
         }) => result,
-        _ = signals.receive_signal() => Ok(()),
+        name = signals.receive_signal() => match arguments.once {
+            true => Err(anyhow!("interrupted by {name}")),
+            false => Ok(()),
+        },
     };
     let last = *state.borrow();
     if last != reported || (last == initial && result.is_ok()) {
