@@ -166,7 +166,7 @@ pub fn restore_backup(
         }
         (true, _) => None,
     };
-    let directory = DataDirectory::open(data_path)?;
+    let directory = DataDirectory::open_as_owner(data_path)?;
     let (found, expected) = (genesis.compute_ledger_id(), directory.genesis.compute_ledger_id());
     ensure!(found == expected, "{backup_path:?} holds ledger {found}, expected {expected}");
     let OwnKeys { secret: own_key, storage: storage_key } =

@@ -2,21 +2,24 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use kiravale_ledger::{StorageKey, load_committee};
+use kiravale_ledger::{Disk, FileSystem, StorageKey, load_committee};
 use kiravale_types::key_file::{read_key_file, write_key_file};
 use kiravale_types::text_file::parse_text_file;
 use kiravale_types::{Committee, Genesis, Role, SecretKey, ValidatorDescriptor, ValidatorIndex};
 
 use crate::NodeConfig;
 use crate::directory_lock::{DirectoryLock, is_directory_locked};
-use crate::log_recovery::{create_log, replace_log_key};
+use crate::log_recovery::{UPGRADE_FILE, create_log, replace_log_key};
 use crate::volumes::{create_private_directory, deny_access_to_others, is_unused_directory};
 
 pub(crate) const LAYOUT_VERSION: &str = "1";
+/// The name of the version file until the directory is complete. No validator has run beside it.
+const INCOMPLETE_FILE: &str = "init-incomplete";
 pub(crate) const UNMOVED_KEY_ADVICE: &str = "validator.key holds a retired key and was not \
     replaced, so the validator uses next-validator.key; provide that key as validator.key before \
     the next rotation";
@@ -40,21 +43,6 @@ impl OwnKeys {
     pub fn new(secret: SecretKey, committee: &Committee) -> Self {
         Self { storage: StorageKey::new(&secret, committee.get_ledger_id()), secret }
     }
-}
-
-/// The size and the free space of a file system.
-pub(crate) struct DiskSpace {
-    pub size_bytes: u64,
-    /// What a process without privileges may still use.
-    pub available_bytes: u64,
-}
-
-pub(crate) fn measure_disk_space(path: &Path) -> io::Result<DiskSpace> {
-    let statistics = rustix::fs::statvfs(path)?;
-    Ok(DiskSpace {
-        size_bytes: statistics.f_blocks.saturating_mul(statistics.f_frsize),
-        available_bytes: statistics.f_bavail.saturating_mul(statistics.f_frsize),
-    })
 }
 
 /// Creates the data directory of the validator that has `key`. `path` must be absent or empty.
@@ -91,8 +79,14 @@ pub(crate) fn create_data_directory(
     let create_files = || -> Result<()> {
         create_private_directory(path)?;
         let _lock = DirectoryLock::acquire_without_writing(path)?;
+        let marker_path = path.join(INCOMPLETE_FILE);
+        if marker_path.try_exists()? && !path.join(DataDirectory::VERSION_FILE).try_exists()? {
+            remove_incomplete_files(path, key)?;
+        }
         ensure!(is_unused_directory(path)?, "it is not empty");
         deny_access_to_others(path)?;
+        write_layout_version(&marker_path)?;
+        File::open(path)?.sync_all()?;
         write_key_file(&path.join(DataDirectory::KEY_FILE), key)?;
         write_new_file(&path.join(DataDirectory::GENESIS_FILE), &genesis.to_json())?;
         write_new_file(&path.join(DataDirectory::CONFIG_FILE), &config.to_toml())?;
@@ -101,10 +95,31 @@ pub(crate) fn create_data_directory(
         }
         // The version file is last, so a directory that has it is complete.
         File::open(path)?.sync_all()?;
-        write_layout_version(&path.join(DataDirectory::VERSION_FILE))?;
+        fs::rename(marker_path, path.join(DataDirectory::VERSION_FILE))?;
         Ok(File::open(path)?.sync_all()?)
     };
     create_files().with_context(|| format!("cannot initialize data directory {}", path.display()))
+}
+
+/// Removes what an interrupted [`create_data_directory`] has written.
+fn remove_incomplete_files(path: &Path, key: &SecretKey) -> Result<()> {
+    let stored_key = read_key_file(&path.join(DataDirectory::KEY_FILE)).ok();
+    ensure!(
+        stored_key.is_none_or(|it| it.get_public_key() == key.get_public_key()),
+        "it holds another key"
+    );
+    let (disk, log_path) = (Disk::default(), path.join(DataDirectory::VOTE_LOG_DIRECTORY));
+    let log_files = disk.list_files(&log_path)?.into_iter().map(|name| log_path.join(name));
+    let names = [
+        DataDirectory::KEY_FILE,
+        DataDirectory::GENESIS_FILE,
+        DataDirectory::CONFIG_FILE,
+        UPGRADE_FILE,
+        &format!("{UPGRADE_FILE}.tmp"),
+        INCOMPLETE_FILE,
+    ];
+    let mut paths = log_files.filter(|it| it.is_file()).chain(names.map(|name| path.join(name)));
+    Ok(paths.try_for_each(|path| disk.remove_file(&path))?)
 }
 
 impl DataDirectory {
@@ -129,6 +144,18 @@ impl DataDirectory {
     pub fn open(path: &Path) -> Result<Self> {
         let directory = Self::read_unlocked(path)?;
         Ok(Self { lock: Some(DirectoryLock::acquire(path)?), ..directory })
+    }
+
+    /// Like [`Self::open`], for a tool that creates files which the validator must be able to write.
+    pub(crate) fn open_as_owner(path: &Path) -> Result<Self> {
+        if let Ok(metadata) = path.join(Self::VERSION_FILE).metadata() {
+            let owner_id = metadata.uid();
+            ensure!(
+                owner_id == rustix::process::geteuid().as_raw(),
+                "{path:?} belongs to user {owner_id}; run this command with `sudo -u '#{owner_id}'`"
+            );
+        }
+        Self::open(path)
     }
 
     /// Returns the genesis of the directory at `path`, if its configuration and key are valid too.

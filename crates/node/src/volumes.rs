@@ -6,14 +6,57 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
+use kiravale_ledger::SEGMENT_DIRECTORY;
+
+use crate::DataDirectory;
+
 /// The prefix of the directories that hold state which a restore has replaced.
 pub(crate) const REPLACED_PREFIX: &str = "replaced-";
 /// The directory in which a restore builds its ledger.
 pub(crate) const STAGING_DIRECTORY: &str = "restoring";
-/// The subdirectories of a ledger. Any other link in it is moved as a link.
-const LINKABLE_DIRECTORIES: [&str; 2] = [kiravale_ledger::SEGMENT_DIRECTORY, "index"];
 /// Directories of ext4, NFS servers, Snapper and ZFS. Often only root can open them.
 const FILE_SYSTEM_ENTRIES: [&str; 4] = ["lost+found", ".snapshot", ".snapshots", ".zfs"];
+
+/// The size and the free space of the file system of a directory.
+pub(crate) struct DiskSpace {
+    pub path: PathBuf,
+    pub size_bytes: u64,
+    /// What a process without privileges may still use.
+    pub available_bytes: u64,
+}
+
+impl DiskSpace {
+    pub fn get_available_percent(&self) -> u64 {
+        self.available_bytes / (self.size_bytes / 100).max(1)
+    }
+}
+
+/// Returns the data directory and its existing state directories, each of which may be a volume.
+pub(crate) fn list_state_directories(data_path: &Path) -> Vec<PathBuf> {
+    let ledger_path = data_path.join(DataDirectory::LEDGER_DIRECTORY);
+    let mut paths = vec![
+        data_path.to_owned(),
+        data_path.join(DataDirectory::VOTE_LOG_DIRECTORY),
+        data_path.join(DataDirectory::TRADE_INDEX_DIRECTORY),
+        ledger_path.clone(),
+        ledger_path.join(SEGMENT_DIRECTORY),
+    ];
+    paths.retain(|path| path.is_dir());
+    paths
+}
+
+/// Measures the file system of each of [`list_state_directories`].
+pub(crate) fn measure_disk_spaces(data_path: &Path) -> io::Result<Vec<DiskSpace>> {
+    let measure_space = |path: PathBuf| {
+        let statistics = rustix::fs::statvfs(&path)?;
+        Ok(DiskSpace {
+            path,
+            size_bytes: statistics.f_blocks.saturating_mul(statistics.f_frsize),
+            available_bytes: statistics.f_bavail.saturating_mul(statistics.f_frsize),
+        })
+    };
+    list_state_directories(data_path).into_iter().map(measure_space).collect()
+}
 
 /// Returns the entries of `directory` in order, without those of its file system.
 pub(crate) fn list_entries(directory: &Path) -> io::Result<Vec<PathBuf>> {
@@ -52,7 +95,8 @@ pub(crate) fn deny_access_to_others(path: &Path) -> io::Result<()> {
     }
 }
 
-/// Durably moves the files below `source` to `destination`. Mount points and links stay in place.
+/// Durably moves the files below `source` to `destination`. Mount points stay in place, as do
+/// the links of `source` and of the segments. Other links are moved, and not followed.
 /// Files on another volume go to the subdirectory `aside_name` of their own directory instead, which
 /// is added to `other_destinations`.
 pub(crate) fn move_files(
@@ -68,9 +112,7 @@ pub(crate) fn move_files(
             || name == STAGING_DIRECTORY
         {
             continue;
-        } else if path.is_dir()
-            && (!path.is_symlink() || LINKABLE_DIRECTORIES.iter().any(|it| name == *it))
-        {
+        } else if path.is_dir() && (!path.is_symlink() || name == SEGMENT_DIRECTORY) {
             move_files(&path, &destination.join(name), aside_name, other_destinations)?;
             continue;
         }

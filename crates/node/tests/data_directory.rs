@@ -76,3 +76,14 @@ fn config_accepts_a_byte_order_mark_and_crlf() {
     assert_eq!(NodeConfig::from_toml(text).unwrap(), expected);
     assert_eq!(NodeConfig::from_toml(&expected.to_toml()).unwrap(), expected);
 }
+
+#[test]
+fn interrupted_init_is_repeated_with_the_same_key() {
+    let (directory, TestConsortium { genesis, validator_keys, .. }) = create_directory();
+    let path = directory.path();
+    fs::rename(path.join(DataDirectory::VERSION_FILE), path.join("init-incomplete")).unwrap();
+    let run_init = |key| init_data_directory(path, &genesis, key, &NodeConfig::default());
+    assert!(format!("{:#}", run_init(&validator_keys[1]).unwrap_err()).contains("another key"));
+    run_init(&validator_keys[0]).unwrap();
+    DataDirectory::open(path).unwrap();
+}

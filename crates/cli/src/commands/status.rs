@@ -141,8 +141,12 @@ fn describe_blockers(reports: &[Report], committee: &Committee) -> Vec<String> {
     let statuses: Vec<_> = reports.iter().filter_map(Report::get_status).collect();
     let (mut flags, mut blockers) = (BTreeMap::<_, usize>::new(), BTreeMap::<_, usize>::new());
     let mut conditions = BTreeMap::<_, usize>::new();
+    let hears_quorum =
+        |status: &ValidatorStatus| count_alive_peers(status) >= committee.get_quorum();
+    let has_quorum =
+        statuses.iter().filter(|it| hears_quorum(it)).count() >= committee.get_quorum();
     for status in &statuses {
-        if status.phase != Phase::Replica && count_alive_peers(status) < committee.get_quorum() {
+        if status.phase != Phase::Replica && !hears_quorum(status) && !has_quorum {
             let (quorum, size) = (committee.get_quorum(), committee.get_size());
             let text = format!(
                 "no quorum: nothing commits until {quorum} of the {size} validators reach each other"

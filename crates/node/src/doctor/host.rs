@@ -1,20 +1,24 @@
 //! The checks that need no other validator.
 
+use std::cmp::Reverse;
 use std::fs;
 use std::io::Write;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use kiravale_ledger::{Disk, FileSystem};
 use kiravale_network::socket;
 use kiravale_types::Timestamp;
+use rustix::fs::{Access, access};
 use rustix::process::{Resource, getrlimit};
 
 use super::{Severity, Subject};
 use crate::DataDirectory;
 use crate::damage_reporter::DamageHistory;
-use crate::data_directory::{UNMOVED_KEY_ADVICE, measure_disk_space};
+use crate::data_directory::{UNMOVED_KEY_ADVICE, read_next_key};
 use crate::instance::bind_listeners;
+use crate::volumes::{list_state_directories, measure_disk_spaces};
 
 const DAMAGE_WARNING_HOURS: u64 = 30 * 24;
 const MIN_OPEN_FILE_COUNT: u64 = 16_384;
@@ -36,30 +40,45 @@ pub(super) async fn check_configuration(subject: &Subject) -> Result<(Severity, 
     if !directory.is_locked()? {
         bind_listeners(config, committee, key).await?;
     }
+    read_next_key(path)?;
+    for path in list_state_directories(path) {
+        access(&path, Access::READ_OK | Access::WRITE_OK | Access::EXEC_OK)
+            .with_context(|| format!("this user cannot write to {path:?}"))?;
+    }
     let summary = format!("the files are valid; the ledger id is {}", genesis.compute_ledger_id());
     let public_address = config.metrics_listen_address.filter(|it| !it.ip().is_loopback());
-    let warning = if own_index.is_none() && !config.is_replica {
-        "its key is not in the validator set, so it only follows the ledger".to_owned()
-    } else if *is_key_unmoved {
-        UNMOVED_KEY_ADVICE.to_owned()
-    } else if cfg!(feature = "fault-injection") {
-        "this binary has the fault-injection feature, which is only for tests".to_owned()
-    } else if !config.is_replica && !path.join(DataDirectory::VOTE_LOG_DIRECTORY).try_exists()? {
-        "the vote log is missing, so the validator will rejoin before it votes".to_owned()
-    } else if config.pin_bft_mode {
-        "pin_bft_mode holds the whole ledger in BFT mode".to_owned()
-    } else if let Some(address) = public_address {
+    let log_names = Disk::default().list_files(&path.join(DataDirectory::VOTE_LOG_DIRECTORY))?;
+    let address_warning = public_address.map(|address| {
         format!("metrics_listen_address {address} is not loopback and needs no credential")
-    } else if option_env!("AWS_LC_SYS_NO_JITTER_ENTROPY").is_none()
-        || cfg!(all(target_arch = "x86_64", not(curve25519_dalek_backend = "avx512")))
-    {
-        "this binary was built without .cargo/config.toml, so it is slower; reinstall it as \
-         docs/operations.md says"
-            .to_owned()
-    } else {
-        return Ok((Severity::Ok, summary));
-    };
-    Ok((Severity::Warning, format!("{summary}; {warning}")))
+    });
+    let conditions = [
+        (
+            own_index.is_none() && !config.is_replica,
+            "its key is not in the validator set, so it only follows the ledger",
+        ),
+        (*is_key_unmoved, UNMOVED_KEY_ADVICE),
+        (
+            cfg!(feature = "fault-injection"),
+            "this binary has the fault-injection feature, which is only for tests",
+        ),
+        (
+            !config.is_replica && !log_names.iter().any(|name| name.ends_with(".log")),
+            "the vote log is missing, so the validator will rejoin before it votes",
+        ),
+        (config.pin_bft_mode, "pin_bft_mode holds the whole ledger in BFT mode"),
+        (
+            option_env!("AWS_LC_SYS_NO_JITTER_ENTROPY").is_none()
+                || cfg!(all(target_arch = "x86_64", not(curve25519_dalek_backend = "avx512"))),
+            "this binary was built without .cargo/config.toml, so it is slower; reinstall it as \
+             docs/operations.md says",
+        ),
+    ];
+    let warnings = conditions.into_iter().filter_map(|(holds, warning)| holds.then_some(warning));
+    let warnings = Vec::from_iter(warnings.chain(address_warning.as_deref()));
+    Ok(match warnings.is_empty() {
+        true => (Severity::Ok, summary),
+        false => (Severity::Warning, format!("{summary}; {}", warnings.join("; "))),
+    })
 }
 
 pub(super) fn check_congestion_control() -> (Severity, String) {
@@ -103,26 +122,40 @@ pub(super) fn check_open_file_limit() -> (Severity, String) {
     }
 }
 
+/// Reports the worst of the volumes.
 pub(super) fn check_disk_space(path: &Path) -> Result<(Severity, String)> {
-    let space = measure_disk_space(path)?;
-    let percent = space.available_bytes / (space.size_bytes / 100).max(1);
-    let severity = if space.available_bytes < MIN_AVAILABLE_BYTES {
-        Severity::Error
-    } else if percent < LOW_AVAILABLE_PERCENT {
-        Severity::Warning
-    } else {
-        Severity::Ok
-    };
-    Ok((severity, format!("{:.1} GB ({percent}%) is free", space.available_bytes as f64 / 1e9)))
+    let results = measure_disk_spaces(path)?.into_iter().map(|space| {
+        let percent = space.get_available_percent();
+        let severity = if space.available_bytes < MIN_AVAILABLE_BYTES {
+            Severity::Error
+        } else if percent < LOW_AVAILABLE_PERCENT {
+            Severity::Warning
+        } else {
+            Severity::Ok
+        };
+        (Reverse(severity), percent, space.path, space.available_bytes)
+    });
+    let (Reverse(severity), percent, path, available_bytes) =
+        results.min().context("the data directory is missing")?;
+    let available_gb = available_bytes as f64 / 1e9;
+    Ok((severity, format!("{available_gb:.1} GB ({percent}%) is free in {path:?}")))
 }
 
-pub(super) fn check_sync_latency(path: &Path) -> Result<(Severity, String)> {
-    #[allow(clippy::unnecessary_cast, reason = "the field's type depends on the platform")]
-    if rustix::fs::statfs(path)?.f_type as i64 == TMPFS_TYPE {
-        let message = "the data directory is on tmpfs, so a reboot loses the votes and the key";
-        return Ok((Severity::Error, message.to_owned()));
+pub(super) fn check_sync_latency(data_path: &Path) -> Result<(Severity, String)> {
+    let mut paths = list_state_directories(data_path);
+    // It is rebuilt from the ledger.
+    paths.retain(|path| *path != data_path.join(DataDirectory::TRADE_INDEX_DIRECTORY));
+    for path in paths {
+        #[allow(clippy::unnecessary_cast, reason = "the field's type depends on the platform")]
+        if rustix::fs::statfs(&path)?.f_type as i64 == TMPFS_TYPE {
+            let message = format!("{path:?} is on tmpfs, so a reboot loses its files");
+            return Ok((Severity::Error, message));
+        }
     }
-    let mut file = tempfile::tempfile_in(path).context("cannot write to the data directory")?;
+    let log_path = data_path.join(DataDirectory::VOTE_LOG_DIRECTORY);
+    let path = if log_path.is_dir() { &log_path } else { data_path };
+    let mut file =
+        tempfile::tempfile_in(path).with_context(|| format!("cannot write to {path:?}"))?;
     let mut latencies = Vec::new();
     for _ in 0..SYNC_SAMPLE_COUNT {
         let started_at = Instant::now();

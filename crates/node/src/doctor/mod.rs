@@ -27,7 +27,7 @@ pub struct Finding {
 }
 
 /// The grades of a [`Finding`].
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Severity {
     /// Nothing needs to change.
@@ -64,7 +64,7 @@ pub async fn diagnose_validator(path: &Path) -> Vec<Finding> {
     findings.push(Finding::new("disk space", host::check_disk_space(path)));
     findings.push(Finding::new("disk latency", host::check_sync_latency(path)));
     findings.push(Finding::new("stored files", host::check_damage_history(path)));
-    match peers::check_cluster(&subject).await {
+    match peers::check_cluster(subject).await {
         Ok(cluster_findings) => findings.extend(cluster_findings),
         Err(error) => findings.push(Finding::new("peers", Err(error))),
     }
@@ -75,7 +75,11 @@ impl Subject {
     fn read_files(path: &Path) -> Result<Self> {
         let directory = DataDirectory::read_unlocked(path)?;
         let committee = directory.load_committee();
-        let key = read_key_file(&path.join(DataDirectory::KEY_FILE))?;
+        Self::new(directory, committee)
+    }
+
+    fn new(directory: DataDirectory, committee: Arc<Committee>) -> Result<Self> {
+        let key = read_key_file(&directory.path.join(DataDirectory::KEY_FILE))?;
         let rotated_key = directory.find_rotated_key(&committee, &key);
         let (is_key_unmoved, key) = (rotated_key.is_some(), rotated_key.unwrap_or(key));
         Ok(Self {

@@ -28,9 +28,24 @@ struct Probe {
     clock_offset_ms: i64,
 }
 
-pub(super) async fn check_cluster(subject: &Subject) -> Result<Vec<Finding>> {
+/// A probe may reveal a later validator set, whose validators are then probed instead.
+pub(super) async fn check_cluster(mut subject: Subject) -> Result<Vec<Finding>> {
+    let genesis = subject.directory.genesis.clone();
+    let consortium = Consortium::from_committee(genesis, subject.committee.clone());
+    loop {
+        let findings = check_validator_set(&subject, consortium.clone()).await;
+        if consortium.get_set_number() == subject.committee.get_number() {
+            return findings;
+        }
+        subject = Subject::new(subject.directory, consortium.get_committee())?;
+    }
+}
+
+async fn check_validator_set(
+    subject: &Subject,
+    consortium: Arc<Consortium>,
+) -> Result<Vec<Finding>> {
     let Subject { directory, committee, key, own_index, .. } = subject;
-    let consortium = Consortium::from_committee(directory.genesis.clone(), committee.clone());
     let client = Client::new(consortium, Arc::new(key.clone()), ClientConfig::default())?;
     let members: Vec<_> = committee.iter_validators().zip(committee.get_validators()).collect();
     let probes = members.iter().map(async |&(index, member)| {
@@ -62,6 +77,10 @@ pub(super) async fn check_cluster(subject: &Subject) -> Result<Vec<Finding>> {
         };
         let problem = match probe {
             Err(error) => format!("{error:#}"),
+            Ok(probe) if misses_own(probe) && probe.status.version != env!("CARGO_PKG_VERSION") => {
+                let version = &probe.status.version;
+                format!("it does not hear this validator, and runs another release: {version:?}")
+            }
             Ok(probe) if misses_own(probe) => {
                 "it does not hear this validator; check the firewall of peer_address".to_owned()
             }

@@ -11,8 +11,8 @@ use strum::IntoEnumIterator;
 
 use super::Monitor;
 use crate::api::Api;
-use crate::data_directory::measure_disk_space;
 use crate::logging::count_dropped_lines;
+use crate::volumes::{DiskSpace, measure_disk_spaces};
 
 /// The metrics of one scrape.
 struct Scrape(Registry);
@@ -33,10 +33,11 @@ pub(super) fn encode_metrics(monitor: &Monitor) -> Result<String> {
     scrape.0.register(Box::new(dropped_line_count))?;
     let help = "1 while it recovers from its files, at a start or after a disk failure.";
     scrape.add_gauge("recovering", help, api.is_none())?;
-    if let Ok(space) = measure_disk_space(&monitor.data_directory) {
-        let help = "The free space of the data directory's file system.";
+    let spaces = measure_disk_spaces(&monitor.data_directory).unwrap_or_default();
+    if let Some(space) = spaces.into_iter().min_by_key(DiskSpace::get_available_percent) {
+        let help = "The free space of the data directory's fullest file system.";
         scrape.add_gauge("disk_available_bytes", help, space.available_bytes as f64)?;
-        let help = "The size of the data directory's file system.";
+        let help = "The size of the data directory's fullest file system.";
         scrape.add_gauge("disk_size_bytes", help, space.size_bytes as f64)?;
     }
     let help = "The edits and other damage that this process has found in its files.";
@@ -48,8 +49,8 @@ pub(super) fn encode_metrics(monitor: &Monitor) -> Result<String> {
     scrape.add_gauge("damage_found_timestamp_seconds", help, found_at)?;
     if let Some(api) = api {
         scrape.add_ledger_metrics(api)?;
-        // A replica observes no mode and no peers, and their defaults would raise alerts.
-        if api.get_context().core.get_status().phase != Phase::Replica {
+        // A follower observes no mode and no peers, and their defaults would raise alerts.
+        if api.get_context().transport.is_some() {
             scrape.add_consensus_metrics(api)?;
             scrape.add_peer_metrics(api)?;
             scrape.add_link_metrics(api)?;
