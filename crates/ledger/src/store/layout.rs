@@ -81,15 +81,14 @@ fn compute_key_id(key: &StorageKey) -> [u8; MAC_BYTES] {
     key.derive_key("kiravale/storage-key-id/v2", &()).compute_mac(0, &[])
 }
 
-/// Fails if a symbolic link has replaced a directory of the ledger, which would direct writes out
-/// of it.
-pub fn check_subdirectories(directory: &Path) -> io::Result<()> {
-    let paths = [SEGMENT_DIRECTORY, INDEX_DIRECTORY].map(|name| directory.join(name));
-    let Some(path) = paths.iter().find(|path| path.is_symlink()) else { return Ok(()) };
-    let path = path.display();
-    Err(io::Error::other(format!(
-        "{path} is a symbolic link, expected a directory or a mount point"
-    )))
+/// Fails if a symbolic link has replaced the index directory, which would direct writes out of the
+/// ledger. Operators may link [`SEGMENT_DIRECTORY`], in which only regular `*.segment` files are used.
+pub fn check_index_directory(directory: &Path) -> io::Result<()> {
+    let path = directory.join(INDEX_DIRECTORY);
+    if path.is_symlink() {
+        return Err(io::Error::other(format!("{path:?} is a symbolic link, expected a directory")));
+    }
+    Ok(())
 }
 
 /// Removes `path` if it is a symbolic link.

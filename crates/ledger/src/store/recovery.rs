@@ -44,7 +44,6 @@ pub fn recover_ledger(
 ) -> io::Result<Ledger> {
     options.disk.create_directory(directory)?;
     layout::remove_link(&directory.join(INDEX_DIRECTORY))?;
-    layout::check_subdirectories(directory)?;
     let has_other_key = layout::names_other_key(directory, &options.key)?;
     if has_other_key {
         tracing::info!("rebuilding the indexes, which have an older format or another key");

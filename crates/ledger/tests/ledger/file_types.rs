@@ -71,9 +71,9 @@ fn directory_is_replaced() {
 }
 
 #[test]
-fn nothing_is_written_through_a_linked_subdirectory() {
+fn nothing_is_written_through_a_linked_index_or_discarded_directory() {
     let source = TestLedger::new(BLOCK_COUNT);
-    for name in ["segments", "index", "discarded"] {
+    for name in ["index", "discarded"] {
         let (test, outside) = (TestLedger::new(BLOCK_COUNT).reopen_ledger(), create_directory());
         let path = test.directory.path().join(name);
         flip_stream_byte(test.directory.path(), 7);
@@ -81,10 +81,18 @@ fn nothing_is_written_through_a_linked_subdirectory() {
         symlink(outside.path(), path).unwrap();
         _ = test.ledger.get_reader().create_checker(Peer::new(&source)).check_ledger(None);
         let (directory, _) = test.close_ledger();
-        let result = Ledger::open(directory.path(), CONSORTIUM.committee.clone(), build_options());
-        assert_eq!(result.is_err(), name == "segments");
+        open_ledger(directory.path(), build_options());
         assert!(list_files(outside.path()).is_empty(), "{name}");
     }
+}
+
+#[test]
+fn segment_directory_may_be_a_link() {
+    let ((directory, blocks), volume) =
+        (TestLedger::new(BLOCK_COUNT).close_ledger(), create_directory());
+    let [link_path, target] = [&directory, &volume].map(|it| it.path().join("segments"));
+    fs::rename(&link_path, &target).and_then(|()| symlink(target, link_path)).unwrap();
+    assert_contents(&open_ledger(directory.path(), build_options()), &blocks);
 }
 
 #[test]
