@@ -180,7 +180,9 @@ impl Handlers {
     /// stays so (R2).
     /// It returns the request if that must enter the lane.
     fn register_request(&self, request: Request, ticket: Ticket) -> Option<Request> {
-        self.pending.insert_request(request.clone(), ticket);
+        if !self.pending.insert_request(request.clone(), ticket) {
+            return None;
+        }
         match self.resolve_if_recorded(&request.get_key()) {
             Ok(true) => {}
             Ok(false) if request.get_expires_at() < self.context.clock.read_block_time() => {

@@ -12,6 +12,9 @@ use parking_lot::Mutex;
 use super::session::{Decision, RefusalCause, Rejection, Ticket};
 use crate::monitoring::EventMetrics;
 
+/// Every operation on a key scans its waiters, also on the thread that appends blocks.
+const MAX_WAITER_COUNT: usize = 64;
+
 /// The lane's window bounds its size. A key has several waiters if it was submitted several times;
 /// each of them has its own copy in the lane.
 #[derive(Default)]
@@ -25,10 +28,19 @@ struct Waiter {
 
 impl PendingTable {
     /// `request` must be verified, or a forgery could take the outcome of the genuine request.
-    pub fn insert_request(&self, request: Request, ticket: Ticket) {
+    /// It refuses the request, and returns `false`, if its key has too many waiters.
+    pub fn insert_request(&self, request: Request, ticket: Ticket) -> bool {
         let key = request.get_key();
         let waiter = Waiter { request, ticket, admitted_at: Instant::now() };
-        self.0.lock().entry(key).or_insert_with(|| Vec::with_capacity(1)).push(waiter);
+        let mut table = self.0.lock();
+        let waiters = table.entry(key).or_insert_with(|| Vec::with_capacity(1));
+        if waiters.len() >= MAX_WAITER_COUNT {
+            drop(table);
+            waiter.ticket.send_decision(Decision::Refused(RefusalCause::Overloaded));
+            return false;
+        }
+        waiters.push(waiter);
+        true
     }
 
     /// Returns whether a request with exactly these bytes is pending, and therefore verified.

@@ -14,6 +14,7 @@ use kiravale_types::{
 use tokio::sync::mpsc;
 
 use super::Handlers;
+use super::authentication::Caller;
 use super::grpc::encode_refusal;
 use super::limits::{Connection, RetainedBytes};
 use crate::monitoring::{AdmissionOutcome, Stage};
@@ -28,7 +29,7 @@ const CACHED_ENTRY_COUNT: u64 = 1 << 20;
 /// Passes requests to the lane in the order of submission. Each gets exactly one outcome.
 pub(super) struct Session {
     handlers: Arc<Handlers>,
-    role: Role,
+    caller: Caller,
     /// `None` if the caller belongs to no member.
     source: Option<Source>,
     is_credit_sent: bool,
@@ -146,12 +147,12 @@ impl Handlers {
 }
 
 impl Session {
-    pub fn new(handlers: Arc<Handlers>, role: Role) -> Self {
+    pub fn new(handlers: Arc<Handlers>, caller: Caller) -> Self {
         let (sender, receiver) = mpsc::unbounded_channel();
-        let source = handlers.find_submitting_member(role).map(Source::Uncredited);
+        let source = handlers.find_submitting_member(caller.role).map(Source::Uncredited);
         Self {
             handlers,
-            role,
+            caller,
             source,
             is_credit_sent: false,
             charged_connection: None,
@@ -205,14 +206,14 @@ impl Session {
         let ticket = self.create_ticket(tag, bytes.len());
         // A slice would keep the decoder's whole buffer alive, while only its own length is counted.
         let bytes = Bytes::copy_from_slice(&bytes);
-        self.handlers.admit_request(self.role, self.source, bytes, ticket);
+        self.handlers.admit_request(self.caller.role, self.source, bytes, ticket);
     }
 
     /// Answers with the certificate of `key`, or with [`Rejection::Absent`].
     pub fn look_up_request(&mut self, tag: u64, key: &RequestKey, signature: Signature) {
         // Other members' entries are read through the read budget.
         let is_own_key = self.source.is_some()
-            && self.handlers.authority.get_role(&key.client) == Some(self.role);
+            && self.handlers.authority.get_role(&key.client) == Some(self.caller.role);
         let recorded = is_own_key.then(|| self.handlers.find_recorded(key).ok()?).flatten();
         self.create_ticket(tag, 0).send_decision(match recorded {
             Some((position, head)) => Decision::Found { signature, position, head },
@@ -247,7 +248,7 @@ impl Session {
         };
         let outcome = match decision {
             Decision::RecordedUnverified { submitted, source, position, head } => {
-                let certificate = self.read_certificate(position, head).await;
+                let certificate = self.read_certificate(byte_count, position, head).await;
                 let Some(certificate) = certificate.filter(|it| it.entry.request == submitted)
                 else {
                     let ticket = self.create_ticket(tag, byte_count);
@@ -263,7 +264,7 @@ impl Session {
                 Outcome::Recorded { submitted, certificate }
             }
             Decision::Recorded { submitted, position, head } => {
-                let read = self.read_certificate(position, head);
+                let read = self.read_certificate(byte_count, position, head);
                 // Only the index vouches for `position`.
                 let has_key = |it: &CommitCertificate| {
                     let registry = &self.handlers.context.ledger.get_chain_state().registry;
@@ -275,7 +276,7 @@ impl Session {
                 }
             }
             Decision::Found { signature, position, head } => {
-                let certificate = self.read_certificate(position, head).await;
+                let certificate = self.read_certificate(byte_count, position, head).await;
                 match certificate.filter(|it| it.entry.request.get_signature() == signature) {
                     Some(certificate) => Outcome::Recorded {
                         submitted: certificate.entry.request.clone(),
@@ -311,13 +312,17 @@ impl Session {
 
     async fn read_certificate(
         &self,
+        uploaded_bytes: usize,
         position: Position,
         head: Arc<CertifiedHead>,
     ) -> Option<CommitCertificate> {
         let entry_count = self.handlers.context.core.get_status().entry_count;
         let newer_count = entry_count.max(head.header.entry_count).saturating_sub(position.0);
         let is_cached = newer_count <= CACHED_ENTRY_COUNT;
-        self.handlers.read_certificate(position, head, is_cached).await.ok()?
+        self.handlers
+            .read_reply((self.caller, uploaded_bytes), position, head, is_cached)
+            .await
+            .ok()?
     }
 
     fn build_refusal(&self, cause: RefusalCause) -> Outcome {

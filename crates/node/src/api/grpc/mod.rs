@@ -205,7 +205,7 @@ impl Handlers {
 
 impl GrpcService {
     fn open_session<T>(&self, call: &Request<T>) -> Result<Session> {
-        Ok(Session::new(self.0.clone(), get_caller(call)?.role))
+        Ok(Session::new(self.0.clone(), get_caller(call)?))
     }
 }
 

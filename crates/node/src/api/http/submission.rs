@@ -39,7 +39,7 @@ pub(super) async fn submit_request(
     Extension(caller): Extension<Caller>,
     JsonBody(request): JsonBody<Request>,
 ) -> Result<OutcomeJson, HttpError> {
-    Ok(submit_in_order(Session::new(handlers, caller.role), &[request]).await.remove(0))
+    Ok(submit_in_order(Session::new(handlers, caller), &[request]).await.remove(0))
 }
 
 pub(super) async fn submit_batch(
@@ -53,7 +53,7 @@ pub(super) async fn submit_batch(
             format!("batch has {count} requests, expected at most {MAX_BATCH_REQUEST_COUNT}");
         return Err(HttpError::new(StatusCode::PAYLOAD_TOO_LARGE, message));
     }
-    Ok(Json(submit_in_order(Session::new(handlers, caller.role), &requests).await))
+    Ok(Json(submit_in_order(Session::new(handlers, caller), &requests).await))
 }
 
 pub(super) async fn submit_evidence(

@@ -40,7 +40,7 @@ use crate::process::get_open_file_limit;
 const MAX_AUTHENTICATED_COUNT: usize = 8192;
 /// All member systems can connect at once.
 pub(super) const MAX_UNAUTHENTICATED_COUNT: usize = 2048;
-/// The most connections that one key may hold. Further ones are refused.
+/// The most connections that one key may hold. A further one replaces one without a call, or is refused.
 pub(super) const MAX_KEY_CONNECTION_COUNT: usize = 32;
 pub(super) const MAX_KEY_BYTES: usize = 64 << 20;
 /// Without a token there are only health checks and the OpenAPI document.
@@ -110,7 +110,7 @@ enum OwnerId {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-enum GroupId {
+pub(super) enum GroupId {
     Addresses,
     Member(ValidatorIndex),
     Key(PublicKey),
@@ -225,6 +225,15 @@ impl TableState {
         self.pools.iter().flatten().map(|(_, connection)| connection)
     }
 
+    fn find_longest_idle(&self, owner: OwnerId) -> Option<Arc<Connection>> {
+        let idle = self.iter_connections().filter_map(|connection| {
+            let state = connection.state.lock();
+            (state.owner.id == owner && state.calls.is_empty())
+                .then_some((state.active_at, connection))
+        });
+        idle.min_by_key(|(active_at, _)| *active_at).map(|(_, connection)| connection.clone())
+    }
+
     fn acquire_owner(&mut self, id: OwnerId, group: GroupId) -> Arc<Owner> {
         let group_usage = self.groups.entry(group).or_default().clone();
         let create_owner = || Arc::new(Owner { id, usage: Usage::default(), group_usage });
@@ -297,7 +306,8 @@ impl Connection {
         let connection_count =
             table.owners.get(&id).map(|it| it.usage.connection_count.load(Relaxed));
         if connection_count >= Some(MAX_KEY_CONNECTION_COUNT) {
-            return Err(LimitError::Connections(caller.key));
+            let idle = table.find_longest_idle(id).ok_or(LimitError::Connections(caller.key))?;
+            table.close_connection(&idle, "its key has opened another connection");
         }
         let mut state = self.state.lock();
         if table.release_slot(&mut state) {

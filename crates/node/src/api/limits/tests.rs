@@ -110,3 +110,13 @@ fn member_that_fills_the_slots_with_one_connection_per_key_loses_its_own() {
         Vec::from_iter(key_numbers.map(|it| open_connection(&table, it, build_client_role(3))));
     assert_eq!((list_closed_indexes(&others).len(), list_closed_indexes(&holders).len()), (0, 4));
 }
+
+#[test]
+fn key_at_its_limit_replaces_its_longest_idle_connection() {
+    let table = Arc::default();
+    let open_next = |_| open_connection(&table, 0, Role::Auditor);
+    let connections = Vec::from_iter((0..MAX_KEY_CONNECTION_COUNT).map(open_next));
+    let _call = Call::open(connections[0].0.clone());
+    let _replacement = open_next(0);
+    assert_eq!(list_closed_indexes(&connections), [1]);
+}

@@ -1,18 +1,25 @@
 //! The read budget: a rate for each key, and one for all keys together.
 //!
-//! A read reserves the most that it can cost and refunds the rest. Each key waits for one
-//! reservation at a time, so the keys share the total evenly however many calls they make.
+//! A read reserves the most that it can cost and refunds the rest. Each key, and each member, waits for
+//! one reservation at a time. So members and auditors share the total evenly, and a member's keys its
+//! part, however many keys and calls there are.
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::time::Duration;
 
 use kiravale_types::PublicKey;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
+use crate::api::authentication::Caller;
+use crate::api::limits::GroupId;
+
 /// The unused time that a budget saves for a later burst.
 const BURST_DURATION: Duration = Duration::from_millis(250);
+/// Replies are paid for in parts of this size, so that small ones rarely wait behind bulk reads.
+const MAX_REPLY_DEBT_BYTES: i64 = 1 << 20;
 
 /// The rates of the budget, both positive.
 #[derive(Debug, Clone, Copy)]
@@ -28,6 +35,29 @@ pub(super) struct ReadBudget {
     total: Arc<RateLimiter>,
     /// Only registered keys reach this table.
     keys: Mutex<HashMap<PublicKey, Arc<KeyBudget>>>,
+    groups: Mutex<HashMap<GroupId, Arc<GroupBudget>>>,
+}
+
+/// Whose budgets a read uses.
+#[derive(Clone, Copy)]
+pub(super) struct Reader {
+    key: PublicKey,
+    group: GroupId,
+}
+
+/// Bytes that a reply may hold beyond its request. Dropping it refunds nothing.
+pub(in crate::api) struct ReplyCharge {
+    group: Arc<GroupBudget>,
+    byte_count: usize,
+}
+
+#[derive(Default)]
+struct GroupBudget {
+    /// Held while a bulk read waits for the total.
+    bulk_queue: tokio::sync::Mutex<()>,
+    /// Held while `reply_debt_bytes` is paid.
+    reply_queue: tokio::sync::Mutex<()>,
+    reply_debt_bytes: AtomicI64,
 }
 
 /// Whether a read also counts against the total.
@@ -60,35 +90,70 @@ struct RateLimiter {
 
 impl ReadBudget {
     pub fn new(limits: ReadLimits) -> Self {
-        Self { limits, total: RateLimiter::new(limits.total_mbit_s), keys: Mutex::default() }
+        Self {
+            limits,
+            total: RateLimiter::new(limits.total_mbit_s),
+            keys: Mutex::default(),
+            groups: Mutex::default(),
+        }
     }
 
-    /// Waits until `key` may read `byte_count` bytes. A cancelled wait reserves nothing.
+    /// Waits until `reader` may read `byte_count` bytes. A cancelled wait reserves nothing.
     pub async fn reserve_bytes(
         &self,
-        key: PublicKey,
+        reader: impl Into<Reader>,
         class: ReadClass,
         byte_count: u64,
     ) -> Reservation {
-        let budget = self.get_key_budget(key);
-        let mut limiters = vec![budget.limiter.clone()];
-        let _queue = match class {
-            ReadClass::Essential => budget.essential_queue.lock().await,
-            ReadClass::Bulk => {
-                limiters.push(self.total.clone());
-                budget.bulk_queue.lock().await
-            }
-        };
+        let wait = self.try_reserve_bytes(reader.into(), class, byte_count, Duration::MAX);
+        wait.await.expect("the timeout never passes")
+    }
+
+    /// Like [`Self::reserve_bytes`], but fails if the key's own reads delay it for `timeout`. The
+    /// wait for other keys, one read of each at most, has no limit: calls would starve behind streams.
+    pub async fn try_reserve_bytes(
+        &self,
+        reader: Reader,
+        class: ReadClass,
+        byte_count: u64,
+        timeout: Duration,
+    ) -> Option<Reservation> {
+        let budget = self.get_key_budget(reader.key);
         // Until the function returns, dropping `pending` refunds everything.
         let mut pending = PendingReservation(Reservation { limiters: Vec::new(), byte_count });
-        for limiter in limiters {
-            let start = limiter.reserve_bytes(byte_count);
-            pending.0.limiters.push(limiter);
-            if start > Instant::now() {
-                sleep_until(start).await;
-            }
+        let wait_for_key = async {
+            let queue = match class {
+                ReadClass::Essential => budget.essential_queue.lock().await,
+                ReadClass::Bulk => budget.bulk_queue.lock().await,
+            };
+            pending.wait_for_limiter(&budget.limiter).await;
+            queue
+        };
+        let _key_queue = tokio::time::timeout(timeout, wait_for_key).await.ok()?;
+        if class == ReadClass::Bulk {
+            let group = self.get_group_budget(reader.group);
+            let _group_queue = group.bulk_queue.lock().await;
+            pending.wait_for_limiter(&self.total).await;
         }
-        Reservation { limiters: std::mem::take(&mut pending.0.limiters), byte_count }
+        Some(Reservation { limiters: std::mem::take(&mut pending.0.limiters), byte_count })
+    }
+
+    /// Adds `byte_count` to the debt of the reader's member, which first pays a large debt as a bulk read.
+    pub async fn charge_reply(&self, reader: Reader, byte_count: usize) -> ReplyCharge {
+        let group = self.get_group_budget(reader.group);
+        let queue = group.reply_queue.lock().await;
+        let debt_bytes = group.reply_debt_bytes.load(Relaxed);
+        if debt_bytes > MAX_REPLY_DEBT_BYTES {
+            self.reserve_bytes(reader, ReadClass::Bulk, debt_bytes as u64).await;
+            group.reply_debt_bytes.fetch_sub(debt_bytes, Relaxed);
+        }
+        group.reply_debt_bytes.fetch_add(byte_count as i64, Relaxed);
+        drop(queue);
+        ReplyCharge { group, byte_count }
+    }
+
+    fn get_group_budget(&self, group: GroupId) -> Arc<GroupBudget> {
+        self.groups.lock().entry(group).or_default().clone()
     }
 
     fn get_key_budget(&self, key: PublicKey) -> Arc<KeyBudget> {
@@ -98,6 +163,19 @@ impl ReadBudget {
             essential_queue: Default::default(),
         };
         self.keys.lock().entry(key).or_insert_with(|| Arc::new(create_budget())).clone()
+    }
+}
+
+impl From<Caller> for Reader {
+    fn from(caller: Caller) -> Self {
+        Self { key: caller.key, group: caller.into() }
+    }
+}
+
+impl ReplyCharge {
+    /// Replaces the charged bytes with the actual cost.
+    pub fn settle_cost(self, used_bytes: usize) {
+        self.group.reply_debt_bytes.fetch_add(used_bytes as i64 - self.byte_count as i64, Relaxed);
     }
 }
 
@@ -114,6 +192,16 @@ impl Reservation {
 }
 
 struct PendingReservation(Reservation);
+
+impl PendingReservation {
+    async fn wait_for_limiter(&mut self, limiter: &Arc<RateLimiter>) {
+        let start = limiter.reserve_bytes(self.0.byte_count);
+        self.0.limiters.push(limiter.clone());
+        if start > Instant::now() {
+            sleep_until(start).await;
+        }
+    }
+}
 
 impl Drop for PendingReservation {
     fn drop(&mut self) {
@@ -150,6 +238,16 @@ mod tests {
     const MEGABYTE: u64 = 1_000_000;
     const KEYS: [PublicKey; 3] = [PublicKey([0; 32]), PublicKey([1; 32]), PublicKey([2; 32])];
 
+    impl From<PublicKey> for Reader {
+        fn from(key: PublicKey) -> Self {
+            Self { key, group: GroupId::Key(key) }
+        }
+    }
+
+    fn build_member_reader(key_number: u8) -> Reader {
+        Reader { key: PublicKey([key_number; 32]), group: GroupId::Member(Default::default()) }
+    }
+
     /// 10 MB/s for a key, and 15 MB/s in total.
     fn create_budget() -> ReadBudget {
         ReadBudget::new(ReadLimits { key_mbit_s: 80, total_mbit_s: 120 })
@@ -158,7 +256,7 @@ mod tests {
     /// Returns the megabytes that `call_count` concurrent loops read in 10 s.
     async fn read_megabytes(
         budget: &ReadBudget,
-        key: PublicKey,
+        key: impl Into<Reader> + Copy,
         class: ReadClass,
         call_count: usize,
     ) -> u64 {
@@ -188,6 +286,35 @@ mod tests {
         assert!((145..=156).contains(&(concurrent + sequential)), "{concurrent} + {sequential}");
         assert!(concurrent.abs_diff(sequential) <= 6, "{concurrent} and {sequential}");
         assert!((98..=104).contains(&essential), "{essential}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn member_with_many_keys_gets_one_share() {
+        let budget = create_budget();
+        let read_as_member =
+            |number| read_megabytes(&budget, build_member_reader(number), ReadClass::Bulk, 1);
+        let (_, megabytes) = tokio::join!(
+            join_all((100..200).map(read_as_member)),
+            read_megabytes(&budget, KEYS[0], ReadClass::Bulk, 1),
+        );
+        assert!((70..=80).contains(&megabytes), "{megabytes}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn wait_for_other_keys_refuses_no_call() {
+        let budget = create_budget();
+        let read_as_auditor =
+            |number| read_megabytes(&budget, PublicKey([number; 32]), ReadClass::Bulk, 1);
+        let (_, reservation) = tokio::join!(
+            join_all((100..130).map(read_as_auditor)),
+            budget.try_reserve_bytes(
+                KEYS[0].into(),
+                ReadClass::Bulk,
+                MEGABYTE,
+                Duration::from_secs(1)
+            ),
+        );
+        assert!(reservation.is_some());
     }
 
     #[tokio::test(start_paused = true)]

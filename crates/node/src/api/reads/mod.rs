@@ -43,7 +43,7 @@ use super::authentication::Caller;
 const MAX_RANGE_BYTES: u64 = 1 << 20;
 /// What a response costs besides its entries: about the CPU time of its proof and signature.
 const RESPONSE_COST_BYTES: u64 = 32 << 10;
-/// A call that waits this long for its budget is refused. A stream waits without a limit.
+/// A call that waits this long for its key's budget is refused. A stream waits without a limit.
 const BUDGET_TIMEOUT: Duration = Duration::from_secs(1);
 /// The shortest time between two responses to a follower that has reached the head.
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(50);
@@ -194,8 +194,8 @@ impl Handlers {
         start: Position,
         max_count: u64,
     ) -> Result<ReadResponse, ReadError> {
-        let wait = self.reserve_range(call, max_count);
-        let reservation = timeout(BUDGET_TIMEOUT, wait).await.map_err(|_| ReadError::OverBudget)?;
+        let (class, max_bytes) = call.estimate_range_cost(max_count);
+        let reservation = self.reserve_call(call, class, max_bytes).await?;
         self.serve_range(call, reservation, start, max_count).await
     }
 
@@ -212,9 +212,13 @@ impl Handlers {
             let (mut head_changes, handlers, position, is_behind) = state;
             if !is_behind {
                 sleep(FOLLOW_INTERVAL).await;
-                head_changes.changed().await.expect("`handlers` holds the sender");
+                if timeout_at(call.caller.deadline.into(), head_changes.changed()).await.is_err() {
+                    return Ok(None);
+                }
             }
-            let reservation = handlers.reserve_range(call, max_count).await;
+            let (class, max_bytes) = call.estimate_range_cost(max_count);
+            let (budget, byte_count) = (&handlers.reads.budget, RESPONSE_COST_BYTES + max_bytes);
+            let reservation = budget.reserve_bytes(call.caller, class, byte_count).await;
             head_changes.mark_unchanged();
             let response = handlers.serve_range(call, reservation, position, max_count).await?;
             if call.caller.deadline < std::time::Instant::now() {
@@ -241,6 +245,23 @@ impl Handlers {
         Ok(response)
     }
 
+    /// Reads the reply to a submission or a look-up of `uploaded_bytes`. What the entry has beyond
+    /// those counts as a read of `caller`.
+    pub(super) async fn read_reply(
+        &self,
+        (caller, uploaded_bytes): (Caller, usize),
+        position: Position,
+        head: Arc<CertifiedHead>,
+        is_cached: bool,
+    ) -> Result<Option<CommitCertificate>, ReadError> {
+        let max_bytes = MAX_REQUEST_BYTES.saturating_sub(uploaded_bytes);
+        let charge = self.reads.budget.charge_reply(caller.into(), max_bytes).await;
+        let certificate = self.read_certificate(position, head, is_cached).await?;
+        let entry_bytes = certificate.as_ref().map_or(0, |it| it.entry.request.as_bytes().len());
+        charge.settle_cost(entry_bytes.saturating_sub(uploaded_bytes));
+        Ok(certificate)
+    }
+
     /// With `is_cached`, the read needs no disk and runs on the calling thread.
     pub(super) async fn read_certificate(
         &self,
@@ -254,15 +275,6 @@ impl Handlers {
         let ledger = self.context.ledger.clone();
         let read = move || ledger.read_certificate(position, &head);
         Ok(self.reads.threads.run_read(ReadClass::Essential, read).await?)
-    }
-
-    async fn reserve_range(&self, call: ReadCall, max_count: u64) -> Reservation {
-        let class = if max_count == 0 { ReadClass::Essential } else { call.get_class() };
-        let max_bytes = max_count.saturating_mul(MAX_REQUEST_BYTES as u64).min(MAX_RANGE_BYTES);
-        self.reads
-            .budget
-            .reserve_bytes(call.caller.key, class, RESPONSE_COST_BYTES + max_bytes)
-            .await
     }
 
     async fn serve_range(
@@ -321,10 +333,13 @@ impl Handlers {
         max_bytes: u64,
     ) -> Result<Reservation, ReadError> {
         let byte_count = RESPONSE_COST_BYTES + max_bytes;
-        let reservation = self.reads.budget.reserve_bytes(call.caller.key, class, byte_count);
-        let reservation = timeout(BUDGET_TIMEOUT, reservation).await;
+        let reservation = self
+            .reads
+            .budget
+            .try_reserve_bytes(call.caller.into(), class, byte_count, BUDGET_TIMEOUT)
+            .await;
         self.authority.check_access(call.caller)?;
-        reservation.map_err(|_| ReadError::OverBudget)
+        reservation.ok_or(ReadError::OverBudget)
     }
 
     /// Runs `read` under the served head, unless the ledger is empty.
@@ -384,6 +399,12 @@ impl Handlers {
 }
 
 impl ReadCall {
+    /// Returns the class and the most entry bytes of a range of `max_count` entries.
+    fn estimate_range_cost(&self, max_count: u64) -> (ReadClass, u64) {
+        let class = if max_count == 0 { ReadClass::Essential } else { self.get_class() };
+        (class, max_count.saturating_mul(MAX_REQUEST_BYTES as u64).min(MAX_RANGE_BYTES))
+    }
+
     /// Challenges are essential: auditors that exhaust the total must not make them fail.
     fn get_class(&self) -> ReadClass {
         match self.caller.role {

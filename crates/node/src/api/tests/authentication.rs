@@ -155,9 +155,15 @@ async fn connection_without_a_token_is_closed() {
 #[tokio::test]
 async fn connections_are_limited_per_key() {
     let cluster = Cluster::start().await;
-    let clients: Vec<_> = (0..MAX_KEY_CONNECTION_COUNT).map(|_| cluster.create_client(0)).collect();
-    for client in &clients {
-        client.connect().await.unwrap();
+    let (fixture, mut clients) = (&cluster.fixture, Vec::new());
+    let token = sign_token(
+        build_claims(&cluster),
+        &fixture.client_keys[0],
+        fixture.committee.get_ledger_id(),
+    );
+    for _ in 0..MAX_KEY_CONNECTION_COUNT {
+        let call = build_call(v1::FollowRequest::default(), &token);
+        clients.push(open_stub(&cluster).await.follow(call).await.unwrap());
     }
     let excess_client = cluster.create_client(0);
     assert!(excess_client.connect().await.unwrap_err().to_string().contains("connections"));

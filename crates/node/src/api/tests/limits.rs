@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::stream::FuturesUnordered;
@@ -22,10 +22,11 @@ use tonic::codegen::Service;
 
 use super::authentication::{build_call, build_claims, open_channel, open_stub, sign_token};
 use super::cluster::{Cluster, build_config, wait_for, wait_until};
+use crate::api::authentication::Caller;
 use crate::api::limits::{
     ConnectionTable, IDLE_TIMEOUT, MAX_KEY_BYTES, MAX_UNAUTHENTICATED_COUNT, STALL_TIMEOUT,
 };
-use crate::api::session::Session;
+use crate::api::session::{self, Session};
 
 const UPLOAD_BYTES: usize = 1_000_000;
 
@@ -37,6 +38,17 @@ fn build_token(cluster: &Cluster) -> String {
 fn start_request(cluster: &Cluster, path: &str) -> hyper::http::request::Builder {
     let builder = Request::builder().uri(format!("https://kiravale{path}"));
     builder.header(AUTHORIZATION_HEADER, build_token(cluster))
+}
+
+fn open_session(cluster: &Cluster) -> Session {
+    let (key, role) = (
+        cluster.fixture.client_keys[0].get_public_key(),
+        Role::Client { member: ValidatorIndex(0) },
+    );
+    Session::new(
+        cluster.validators[0].api.0.clone(),
+        Caller { key, role, deadline: Instant::now() },
+    )
 }
 
 fn is_refused(response: &Response<Incoming>) -> bool {
@@ -143,8 +155,7 @@ async fn unread_decisions_count_toward_the_limit_of_their_connection() {
     let client = cluster.create_client_without_timeout(0);
     wait_for(client.submit_signed(request.clone())).await.unwrap();
     let registration = Arc::<ConnectionTable>::default().add_connection([127, 0, 0, 1].into());
-    let role = Role::Client { member: ValidatorIndex(0) };
-    let mut session = Session::new(cluster.validators[0].api.0.clone(), role);
+    let mut session = open_session(&cluster);
     session.charge_decisions(registration.0.clone());
     while session.has_capacity() {
         session.submit_request(0, request.as_bytes().clone());
@@ -217,4 +228,65 @@ async fn validator_is_served_while_idle_connections_hold_every_slot() {
     peer.select_validator(ValidatorIndex(0)).get_status().await.unwrap();
     assert!(streams.last().unwrap().readable().now_or_never().is_none(), "it waited for a timeout");
     wait_for(streams[0].readable()).await.unwrap();
+}
+
+#[tokio::test]
+async fn lookups_and_conflicts_of_a_document_are_paced_by_the_read_budget() {
+    const REPLY_COUNT: u32 = 400;
+    let cluster = Cluster::start().await;
+    let document = cluster.sign_request(0, &[1; MAX_PAYLOAD_BYTES]);
+    let client = cluster.create_client_without_timeout(0);
+    wait_for(client.submit_signed(document.clone())).await.unwrap();
+    let (mut session, handlers) = (open_session(&cluster), &cluster.validators[0].api.0);
+    let bytes_per_s = f64::from(handlers.context.read_limits.total_mbit_s) * 125_000.0;
+    let min_duration =
+        Duration::from_secs_f64(MAX_PAYLOAD_BYTES as f64 / bytes_per_s) * REPLY_COUNT / 2;
+    // A paused clock advances only while every task waits.
+    tokio::time::pause();
+    let start = tokio::time::Instant::now();
+    for _ in 0..REPLY_COUNT {
+        session.look_up_request(0, &document.get_key(), document.get_signature());
+        assert!(matches!(session.receive_outcome().await.1, session::Outcome::Recorded { .. }));
+    }
+    assert!(start.elapsed() > min_duration, "{:?}", start.elapsed());
+
+    let (start, conflict) = (tokio::time::Instant::now(), cluster.sign_request(0, b"other"));
+    for _ in 0..REPLY_COUNT {
+        let mut session = open_session(&cluster);
+        session.submit_request(0, conflict.as_bytes().clone());
+        let notice = session.receive_notice().now_or_never().unwrap();
+        session.build_outcome(notice).await;
+        tokio::task::yield_now().await;
+    }
+    assert!(start.elapsed() > min_duration, "{:?}", start.elapsed());
+}
+
+#[tokio::test]
+async fn pending_copies_of_one_id_are_limited() {
+    let cluster = Cluster::start().await;
+    cluster.is_stalled.store(true, Ordering::Relaxed);
+    let (mut session, request) = (open_session(&cluster), cluster.sign_request(0, b"record"));
+    (0..100).for_each(|tag| session.submit_request(tag, request.as_bytes().clone()));
+    for _ in 64..100 {
+        let (_, outcome) = wait_for(session.receive_outcome()).await;
+        assert!(matches!(
+            outcome,
+            session::Outcome::Refused { cause: session::RefusalCause::Overloaded, .. }
+        ));
+    }
+}
+
+#[tokio::test]
+async fn follower_of_an_idle_ledger_ends_when_its_token_expires() {
+    let cluster = Cluster::start().await;
+    let (fixture, mut claims) = (&cluster.fixture, build_claims(&cluster));
+    claims.expires_at =
+        kiravale_types::Timestamp::read_system_clock().saturating_add(STALL_TIMEOUT);
+    let token = sign_token(claims, &fixture.client_keys[0], fixture.committee.get_ledger_id());
+    let call =
+        open_stub(&cluster).await.follow(build_call(v1::FollowRequest::default(), &token)).await;
+    let mut ranges = call.unwrap().into_inner();
+    wait_for(ranges.next()).await.unwrap().unwrap();
+    skip_time(STALL_TIMEOUT).await;
+    assert!(wait_for(ranges.next()).await.is_none());
 }
