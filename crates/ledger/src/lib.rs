@@ -31,7 +31,7 @@ pub use store::{
     AppendedCommit, CheckHandler, CheckReport, Corruption, Damage, EntryRange, ImportError, Ledger,
     LedgerChecker, LedgerOptions, LedgerReader, LedgerScanner, LedgerSyncer, MissingSetChange,
     PendingCommit, RangeHeader, SEGMENT_DIRECTORY, ScanError, VerifiedHeader, VerifiedRange,
-    load_committee, store_committee, try_load_committee,
+    has_first_format, load_committee, store_committee, try_load_committee,
 };
 #[cfg(feature = "fault-injection")]
 pub use store::{EditKind, HistoryEdit, edit_history};

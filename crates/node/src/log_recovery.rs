@@ -5,7 +5,9 @@ use std::path::Path;
 
 use bytes::Bytes;
 use kiravale_consensus::{LogError, Record, StateRecord, decode_log, verify_logged_message};
-use kiravale_ledger::{Disk, Recovery, StorageKey, UnauthenticatedLog, VoteLog};
+use kiravale_ledger::{
+    Disk, FileSystem, Recovery, StorageKey, UnauthenticatedLog, VoteLog, has_first_format,
+};
 use kiravale_types::{Committee, Digest, SecretKey};
 
 use crate::DataDirectory;
@@ -78,6 +80,32 @@ pub(crate) fn upgrade_log(
         record_upgrade(disk, data_path)?;
     }
     Ok(())
+}
+
+/// Allows another conversion if version 0.1.0 was the last to open the ledger, as after a rollback
+/// with its `restore`. It must precede the opening of the ledger.
+pub(crate) fn reset_upgrade_after_rollback(disk: &Disk, data_path: &Path) -> io::Result<()> {
+    if has_first_format(&data_path.join(DataDirectory::LEDGER_DIRECTORY))? {
+        disk.remove_file(&data_path.join(UPGRADE_FILE))?;
+        disk.sync_directory(data_path)?;
+    }
+    Ok(())
+}
+
+/// Returns whether the log shows that the validator has run with a vote, in `committee` or later.
+pub(crate) fn has_earlier_start(
+    disk: &Disk,
+    data_path: &Path,
+    committee: &Committee,
+) -> io::Result<bool> {
+    let path = data_path.join(DataDirectory::VOTE_LOG_DIRECTORY);
+    let Ok(log) = UnauthenticatedLog::read(disk.clone(), &path)? else { return Ok(false) };
+    Ok(match decode_log(log.records, committee) {
+        Ok(records) => {
+            records.iter().any(|it| matches!(it, Record::State(StateRecord::Started(_))))
+        }
+        Err(error) => matches!(error, LogError::LaterSet(_)),
+    })
 }
 
 pub(crate) fn is_log_upgraded(data_path: &Path) -> io::Result<bool> {

@@ -32,7 +32,7 @@ pub struct Signer {
 /// The registry at the next position of the block under construction.
 pub struct GovernanceFilter<'a> {
     cache: &'a RoleCache,
-    rules: RuleVersion,
+    pub rules: RuleVersion,
     pub registry: Arc<Registry>,
     /// Its `position` is that of the last evaluated entry.
     location: EntryLocation,

@@ -58,6 +58,12 @@ pub fn read_segment_bytes(directory: &Path, committee: &Committee) -> io::Result
     Ok(Some(segment_bytes.get()))
 }
 
+/// Returns whether the ledger in `directory` has version 1, so that no later release has opened it.
+pub fn has_first_format(directory: &Path) -> io::Result<bool> {
+    let content = read_checked_file(&directory.join(FORMAT_FILE))?.unwrap_or_default();
+    Ok(matches!(content.strip_prefix(&MAGIC), Some([1, ..])))
+}
+
 /// Durably writes the format file, and returns its path if it had another content.
 pub fn restore_format(
     directory: &Path,

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use kiravale_ledger::{BlockBuilder, LedgerBlock, MemoryIndex, SkipReason};
 use kiravale_types::fixtures::TestConsortium;
-use kiravale_types::governance::{GovernanceAction, GovernanceEntry, ProvenKey};
+use kiravale_types::governance::{DamageRecord, GovernanceAction, GovernanceEntry, ProvenKey};
 use kiravale_types::merkle::Frontier;
 use kiravale_types::{
-    BlockDraft, Entry, Header, Position, Request, RequestContent, RequestId, SecretKey,
+    BlockDraft, Entry, Header, Position, Request, RequestContent, RequestId, SecretKey, Timestamp,
 };
 
 use crate::support::{
@@ -118,6 +118,28 @@ fn a_voted_block_of_protocol_2_is_rebuilt_with_its_governance_rules() {
     assert_ne!(voted, current);
     let draft = BlockDraft { voted_hash: Some(voted.compute_hash()), ..draft };
     assert_eq!(test.ledger.build(&draft).unwrap().unwrap().header, voted);
+}
+
+#[test]
+fn a_voted_block_that_skips_a_label_or_a_damage_record_is_rebuilt() {
+    let after = Some(RequestId::new_label([1; 16]));
+    let labelled = CONSORTIUM
+        .sign_request(0, &RequestContent { after, ..TestConsortium::build_content(1, b"") });
+    let record =
+        DamageRecord { found_at: Timestamp(1), files: vec!["index".into()], positions: None };
+    let damage = GovernanceEntry::Damage { member: "member-0".into(), record };
+    for request in
+        [labelled, CONSORTIUM.sign_governance_entry(&CONSORTIUM.validator_keys[0], 1, &damage)]
+    {
+        let mut test = TestLedger::new(0);
+        let draft = build_draft(&test.ledger.get_chain_state(), &[request]);
+        let current = test.ledger.build(&draft).unwrap().unwrap().header;
+        assert_eq!(current.entry_count, 1);
+        let voted =
+            Header { entry_count: 0, tree_root: Frontier::default().compute_root(), ..current };
+        let draft = BlockDraft { voted_hash: Some(voted.compute_hash()), ..draft };
+        assert_eq!(test.ledger.build(&draft).unwrap().unwrap().header, voted);
+    }
 }
 
 #[test]

@@ -10,8 +10,8 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use kiravale_client::Consortium;
-use kiravale_consensus::{Config, Parameters, Record, RecoveredState, StateRecord};
-use kiravale_ledger::{Disk, Ledger, VoteLog};
+use kiravale_consensus::{Config, Parameters, RecoveredState};
+use kiravale_ledger::Disk;
 use kiravale_network::{Transport, TransportConfig};
 use kiravale_types::{Committee, SecretKey, ValidatorIndex};
 use tokio::net::TcpListener;
@@ -95,8 +95,9 @@ impl Instance {
             Some(_) => open_vote_log(disk, directory, &committee, &keys)?,
             None => upgrade_unused_log(disk, directory, &committee, &keys).map(|()| None)?,
         };
-        if let Some((log, records)) = &vote_log {
-            record_state_loss(&ledger, log, records.as_deref().unwrap_or_default());
+        if vote_log.as_ref().is_some_and(|(log, _)| log.was_damaged()) {
+            let damage_log = &environment.monitor.damage_reporter.log;
+            damage_log.record_file(DataDirectory::VOTE_LOG_DIRECTORY.as_ref());
         }
         let is_follower = vote_log.is_none();
         // A follower opens no link and admits no request, so its index is not used.
@@ -295,18 +296,6 @@ impl Instance {
             }
         });
         Ok(instance)
-    }
-}
-
-/// Records as damage a damaged vote log, and a missing ledger whose vote log shows an earlier start.
-fn record_state_loss(ledger: &Ledger, log: &VoteLog, records: &[Record]) {
-    let reader = ledger.get_reader();
-    if log.was_damaged() {
-        reader.get_damage_log().record_file(DataDirectory::VOTE_LOG_DIRECTORY.as_ref());
-    }
-    let is_start = |record: &Record| matches!(record, Record::State(StateRecord::Started(_)));
-    if ledger.is_new() && records.iter().any(is_start) {
-        reader.get_damage_log().record_file(DataDirectory::LEDGER_DIRECTORY.as_ref());
     }
 }
 

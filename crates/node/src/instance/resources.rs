@@ -18,7 +18,9 @@ use tokio::time::timeout;
 use super::Environment;
 use crate::DataDirectory;
 use crate::data_directory::OwnKeys;
-use crate::log_recovery::{recover_log, upgrade_log};
+use crate::log_recovery::{
+    has_earlier_start, recover_log, reset_upgrade_after_rollback, upgrade_log,
+};
 use crate::membership::{SetDiscovery, create_client};
 
 /// After this time without a later set, the start fails with [`MissingSetChange`].
@@ -31,6 +33,7 @@ pub(super) fn open_ledger(
     runtime: &Runtime,
 ) -> Result<(Ledger, OwnKeys)> {
     let path = directory.path.join(DataDirectory::LEDGER_DIRECTORY);
+    reset_upgrade_after_rollback(disk, &directory.path)?;
     let mut committee = try_load_committee(&path, Arc::new(Committee::new(&directory.genesis)))
         .with_context(|| format!("cannot read the validator-set changes in {}", path.display()))?;
     let open = |mut committee: Arc<Committee>| loop {
@@ -43,6 +46,9 @@ pub(super) fn open_ledger(
         };
         let ledger = Ledger::open(&path, committee, options)?;
         committee = ledger.get_committee().clone();
+        if ledger.is_new() && has_earlier_start(disk, &directory.path, &committee)? {
+            monitor.damage_reporter.log.record_file(&path);
+        }
         // Opening may find the seal of a later set, which rotates the key.
         if directory.find_rotated_key(&committee, &keys.secret).is_none() {
             return io::Result::Ok((ledger, keys));

@@ -8,7 +8,8 @@ use crate::Request;
 /// The rules by which a block's entries are chosen.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum RuleVersion {
-    /// Validator protocol 1: an id is unique per key, and no key is reserved (G6).
+    /// Validator protocol 1: an id is unique per key, no key is reserved (G6), a label is an ordinary
+    /// `after`, and a damage record is malformed.
     First,
     /// Validator protocol 2: a proof of possession names no role (G1), and only an executed removal
     /// lowers the quorum that reserves a key (G6).
@@ -28,9 +29,12 @@ impl Registry {
         if rules != RuleVersion::First {
             self.check_provability(request, rules)?;
         }
-        let Ok(GovernanceEntry::Propose(action)) = GovernanceEntry::decode(request.get_payload())
-        else {
-            return Ok(());
+        let action = match GovernanceEntry::decode(request.get_payload()) {
+            Ok(GovernanceEntry::Propose(action)) => action,
+            Ok(GovernanceEntry::Damage { .. }) if rules == RuleVersion::First => {
+                return Err(GovernanceError::Malformed);
+            }
+            _ => return Ok(()),
         };
         let GovernanceAction::ReplaceGovernanceKey { member, key } = &action else { return Ok(()) };
         match (rules, key.verify_governance_possession(&location.ledger_id, member)) {
