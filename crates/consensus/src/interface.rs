@@ -98,7 +98,7 @@ pub enum Event {
 }
 
 /// An output of the core. The driver performs the log actions in order, and the ledger actions
-/// (`Build`, `Commit`, `RotateLog`, `CheckLedger`) in order.
+/// (`Build`, `Commit`, `DiscardBlocks`, `RotateLog`, `CheckLedger`) in order.
 #[derive(Debug, Clone)]
 pub enum Action {
     /// Send a control message. It may be lost.
@@ -126,6 +126,8 @@ pub enum Action {
     /// Append the built blocks up to this head to the ledger, unless it already has them. Built
     /// blocks that do not descend from the head are discarded.
     Commit(Arc<CertifiedHead>),
+    /// Forget these uncommitted blocks, if they are built.
+    DiscardBlocks(Vec<Digest>),
     /// These requests were not admitted to the lane (L5).
     Refuse(Vec<Request>, RefusalReason),
     /// Download certified blocks (D5) and report [`Event::CaughtUp`]. The core repeats this action

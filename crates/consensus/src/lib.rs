@@ -43,7 +43,7 @@ pub use interface::{Action, BuildId, Event, Now, Recipient, RecoveredState};
 use kiravale_kernel::readiness;
 pub use kiravale_kernel::{
     AbortHistory, BftProposal, BlockReference, LogIdentity, OptimisticProposal, SignedHistory,
-    SyncTicket, TermLength, ValidatorKey,
+    Skip, SkipCertificate, SyncTicket, TermLength, ValidatorKey,
 };
 pub use kiravale_types::status::{PeerStatus, Phase, RefusalReason, Status};
 pub use message::{Announcement, DamageReport, FetchItem, FlowReport, Heartbeat, Message};

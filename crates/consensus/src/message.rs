@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kiravale_kernel::{BftProposal, LogIdentity, OptimisticProposal, SignedHistory};
+use kiravale_kernel::{
+    BftProposal, LogIdentity, OptimisticProposal, SignedHistory, Skip, SkipCertificate,
+};
 use kiravale_types::evidence::Evidence;
 use kiravale_types::{
     AbortCertificate, BatchId, Block, CertifiedHead, Complaint, Digest, Epoch, Height, Incarnation,
@@ -67,6 +69,10 @@ pub enum Message {
     DamageReport(DamageReport),
     /// F7: the sender's unloaded round trip to each validator, in milliseconds.
     RoundTrips(Vec<u16>),
+    /// B1: the sender's own statement.
+    Skip(Signed<Skip>),
+    /// B1.
+    SkipCertificate(Arc<SkipCertificate>),
 }
 
 /// The sender's statement that its stored ledger was damaged. It is repeated until the next seal.
@@ -187,6 +193,8 @@ impl Message {
             Self::Certificate(certificate) => Some(certificate.body.epoch),
             Self::Complaint(complaint) => Some(complaint.body.epoch),
             Self::Abort(abort) => Some(abort.get_epoch()),
+            Self::Skip(statement) => Some(statement.body.epoch),
+            Self::SkipCertificate(certificate) => Some(certificate.skip.epoch),
             Self::Match(statement) => Some(statement.body.epoch),
             _ => self.get_vote().map(|vote| vote.body.epoch),
         }

@@ -213,7 +213,12 @@ pub const MAX_EXCHANGE_GROWTH: Duration = ms(200);
 pub const MAX_STEP_GROWTH: Duration = ms(600);
 /// The same after premature timeouts, which show that a quorum needs the time.
 pub const MAX_PREMATURE_STEP_GROWTH: Duration = ms(2600);
-/// None
+/// While nothing finalizes, a skip certificate replaces the older certificates once per this many
+/// terms (B1). That many stay.
+pub const SKIP_TERM_COUNT: u64 = 16;
+/// After this many terms beyond f without a finalization, proposals add no block (B7).
+pub const MAX_FAILING_TERM_COUNT: u64 = 32;
+/// The wait before a proposal while views keep failing (B7).
 pub const FAILING_VIEW_DELAY: Duration = ms(250);
 /// How long one premature timeout keeps the timeouts doubled.
 pub const PREMATURE_TIMEOUT_MEMORY: Duration = ms(20_000);

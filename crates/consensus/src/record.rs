@@ -5,6 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use kiravale_types::encoding::{decode, encode};
+use kiravale_types::evidence::Evidence;
 use kiravale_types::{Batch, Block, Committee, DecodeError, Epoch, Height, Signed, View, Vote};
 
 use crate::{LogIdentity, Message};
@@ -57,6 +58,8 @@ pub enum StateRecord {
         /// The first log identities.
         log_identities: Vec<Signed<LogIdentity>>,
     },
+    /// Verified evidence that had not committed (T2).
+    Evidence(Arc<Evidence>),
 }
 
 /// Why a vote log cannot be replayed.
@@ -116,11 +119,16 @@ impl Record {
     }
 
     fn outlives_set(&self) -> bool {
-        use StateRecord::{LogIdentity, Rejoined, RejoinedAtBlock, Started, StateLost};
+        use StateRecord::{Evidence, LogIdentity, Rejoined, RejoinedAtBlock, Started, StateLost};
         matches!(
             self,
             Self::State(
-                Started(_) | StateLost | Rejoined(..) | RejoinedAtBlock(..) | LogIdentity(_)
+                Started(_)
+                    | StateLost
+                    | Rejoined(..)
+                    | RejoinedAtBlock(..)
+                    | LogIdentity(_)
+                    | Evidence(_)
             )
         )
     }

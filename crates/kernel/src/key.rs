@@ -2,8 +2,7 @@
 
 use kiravale_types::{
     Batch, BatchHeader, Complaint, Digest, FaultReport, LedgerMatch, RelayAssignment, Request,
-    RequestContent, RequestError, SecretKey, Signable, Signed, ValidatorIndex, Vote, VrfInput,
-    VrfProof,
+    RequestContent, RequestError, SecretKey, Signable, Signed, ValidatorIndex, VrfInput, VrfProof,
 };
 
 use crate::LogIdentity;
@@ -79,12 +78,13 @@ impl ValidatorKey {
         &self.0
     }
 
-    pub(crate) fn sign_vote(
+    /// Signs a vote or another statement that this crate has checked.
+    pub(crate) fn sign_checked<T: Signable>(
         &self,
-        vote: Vote,
+        body: T,
         ledger_id: &Digest,
         signer: ValidatorIndex,
-    ) -> Signed<Vote> {
-        Signed::sign(vote, ledger_id, signer, &self.0)
+    ) -> Signed<T> {
+        Signed::sign(body, ledger_id, signer, &self.0)
     }
 }

@@ -12,6 +12,7 @@
 //! | | or on this validator's notarize vote in the previous view | B9 |
 //! | | or, for a handover, on the init history of a quorum of abort histories | H1, H2 |
 //! | | and, for a seal, a Match of every validator | B8, S3 |
+//! | Skip statement | A nullification of each skipped view, for which a skip certificate can stand | B1 |
 //! | Finalize vote | The notarization, and no binding nullify vote | B2 |
 //! | Nullify vote | No finalize vote in that view or a later one | B3 |
 //! | Commit | The commit certificate | O3, B4 |
@@ -44,6 +45,7 @@ mod messages;
 mod optimistic;
 pub mod readiness;
 pub mod seal;
+mod skips;
 mod terms;
 mod verified;
 mod views;
@@ -57,6 +59,7 @@ pub use messages::{
     AbortHistory, BftProposal, LogIdentity, OptimisticProposal, SignedHistory, VoteMessage,
 };
 pub use optimistic::ACCEPT_WINDOW;
+pub use skips::{Skip, SkipCertificate};
 pub use terms::TermLength;
 pub use verified::Verified;
 pub use views::CertifiedViews;

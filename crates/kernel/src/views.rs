@@ -5,7 +5,7 @@ use std::ops::RangeBounds;
 
 use kiravale_types::{Epoch, View, Vote, VoteCertificate, VoteKind};
 
-use crate::{TermLength, Verified, VoteLog, Voter};
+use crate::{Skip, SkipCertificate, TermLength, Verified, VoteLog, Voter};
 
 type Certificate = Verified<VoteCertificate>;
 
@@ -20,6 +20,8 @@ pub struct CertifiedViews {
     notarizations: BTreeMap<View, Certificate>,
     /// Each covers its view and the rest of that term (B3).
     nullifications: BTreeMap<View, Certificate>,
+    /// The latest one. It stands in for the nullifications of its views.
+    skip_certificate: Option<Verified<SkipCertificate>>,
 }
 
 impl CertifiedViews {
@@ -31,6 +33,7 @@ impl CertifiedViews {
             finalized_view: View(0),
             notarizations: BTreeMap::new(),
             nullifications: BTreeMap::new(),
+            skip_certificate: None,
         }
     }
 
@@ -69,8 +72,47 @@ impl CertifiedViews {
         self.notarizations = self.notarizations.split_off(&view);
         self.notarizations.insert(view, certificate.clone());
         self.nullifications = self.nullifications.split_off(&view);
+        self.skip_certificate.take_if(|certificate| certificate.skip.view <= view);
         voter.finalized_slot = voter.finalized_slot.max((epoch, round));
         true
+    }
+
+    /// Returns whether `skip` leads from a held notarization, or view 0, beyond the last skip.
+    pub fn is_new_skip(&self, skip: &Skip) -> bool {
+        skip.epoch == self.epoch
+            && skip.view > self.get_compacted_view()
+            && skip.parent_view <= self.get_parent_view(skip.view)
+    }
+
+    /// Keeps `certificate` if [`CertifiedViews::is_new_skip`] holds, and returns whether it did. Of the
+    /// certificates before its last `term_count` terms, only its parent and the finalization then stay.
+    pub fn insert_skip(&mut self, certificate: Verified<SkipCertificate>, term_count: u64) -> bool {
+        if !self.is_new_skip(&certificate.skip) {
+            return false;
+        }
+        let (terms, view) = (self.terms, certificate.skip.view);
+        let first_term = terms.get_term(view).saturating_sub(term_count);
+        let parents = [self.finalized_view, self.get_parent_view(view)];
+        self.notarizations
+            .retain(|it, _| terms.get_term(*it) >= first_term || parents.contains(it));
+        self.nullifications.retain(|it, _| terms.get_term(*it) >= first_term);
+        self.skip_certificate = Some(certificate);
+        true
+    }
+
+    /// Returns the latest skip certificate above the finalized view.
+    pub fn get_skip_certificate(&self) -> Option<&Verified<SkipCertificate>> {
+        self.skip_certificate.as_ref()
+    }
+
+    /// Returns the view that the skip certificate leads to, or with none, the finalized view.
+    pub fn get_compacted_view(&self) -> View {
+        self.skip_certificate.as_ref().map_or(self.finalized_view, |it| it.skip.view)
+    }
+
+    /// Returns the highest notarized view below `view`, or 0.
+    pub fn get_parent_view(&self, view: View) -> View {
+        self.notarizations.range(..view).next_back().map_or(View(0), |(&view, _)| view)
     }
 
     /// Returns the highest finalized view, or 0.
@@ -110,9 +152,15 @@ impl CertifiedViews {
     ) -> impl Iterator<Item = View> {
         let is_parent_missing =
             parent_view != View(0) && !self.notarizations.contains_key(&parent_view);
-        let get_next_term = |&view: &View| Some(self.terms.get_last_view(view).next());
-        let skipped_views = std::iter::successors(Some(parent_view.next()), get_next_term)
-            .take_while(move |&skipped_view| skipped_view < view);
+        let skip = self.skip_certificate.as_ref().map(|certificate| certificate.skip);
+        let apply_skip = move |view: View| {
+            skip.filter(|skip| skip.parent_view < view).map_or(view, |skip| skip.view.max(view))
+        };
+        let get_next_term =
+            move |&view: &View| Some(apply_skip(self.terms.get_last_view(view).next()));
+        let skipped_views =
+            std::iter::successors(Some(apply_skip(parent_view.next())), get_next_term)
+                .take_while(move |&skipped_view| skipped_view < view);
         let missing_views = skipped_views.filter(|&view| self.get_nullification(view).is_none());
         is_parent_missing.then_some(parent_view).into_iter().chain(missing_views)
     }

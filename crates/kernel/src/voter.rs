@@ -32,7 +32,7 @@ pub trait VoteLog {
 pub struct Voter {
     pub(crate) committee: Arc<Committee>,
     pub(crate) own_index: ValidatorIndex,
-    key: ValidatorKey,
+    pub(crate) key: ValidatorKey,
     pub(crate) terms: TermLength,
     /// False until D3 is complete, and from state loss until the rejoin (D4).
     pub(crate) is_enabled: bool,
@@ -190,7 +190,7 @@ impl Voter {
             return false;
         }
         let ledger_id = self.committee.get_ledger_id();
-        let message = build_message(self.key.sign_vote(vote, ledger_id, self.own_index));
+        let message = build_message(self.key.sign_checked(vote, ledger_id, self.own_index));
         self.unsynced.push_back((log.append_vote(&message), message.clone()));
         self.last_votes.insert(vote.kind, message);
         true

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use kiravale_kernel::readiness::NotReady;
 use kiravale_kernel::{
-    AbortedEpoch, CertifiedViews, Parent, SignedHistory, SyncTicket, TermLength, Verified, VoteLog,
-    VoteMessage, Voter,
+    AbortedEpoch, CertifiedViews, Parent, SignedHistory, Skip, SkipCertificate, SyncTicket,
+    TermLength, Verified, VoteLog, VoteMessage, Voter,
 };
 use kiravale_types::VoteKind::{Accept, Commit, Finalize, Notarize};
 use kiravale_types::fixtures::TestConsortium;
@@ -270,4 +270,39 @@ impl Fixture {
         });
         history.unwrap()
     }
+}
+
+#[test]
+fn skip_needs_every_nullification_or_the_statements_of_f_plus_one_validators() {
+    let mut fixture = Fixture::new(Mode::Bft);
+    let mut views = CertifiedViews::new(&fixture.voter, EPOCH);
+    let nullification = fixture.certify_vote(VoteKind::Nullify, 1, Digest::ZERO);
+    views.insert_certificate(&mut fixture.log, nullification);
+    assert!(fixture.voter.sign_skip(&views, View(5)).is_some());
+    assert!(fixture.voter.sign_skip(&views, View(9)).is_none());
+
+    let skip = Skip { epoch: EPOCH, parent_view: View(0), view: View(9) };
+    let verify_statements = |statements: &[(u16, Skip)]| {
+        let sign = |&(signer, body)| fixture.consortium.sign(body, ValidatorIndex(signer));
+        let certificate =
+            SkipCertificate { skip, statements: statements.iter().map(sign).collect() };
+        Verified::verify_skip(&fixture.consortium.committee, Arc::new(certificate))
+    };
+    assert!(verify_statements(&[(1, skip)]).is_none());
+    for second in [
+        (1, skip),
+        (2, Skip { view: View(5), ..skip }),
+        (2, Skip { parent_view: View(1), ..skip }),
+        (2, Skip { epoch: Epoch(3), ..skip }),
+    ] {
+        assert!(verify_statements(&[(1, skip), second]).is_none());
+    }
+    let certificate =
+        verify_statements(&[(1, skip), (2, Skip { view: View(13), ..skip })]).unwrap();
+    let mut forged = SkipCertificate::clone(&certificate);
+    forged.statements[1].signer = ValidatorIndex(3);
+    assert!(Verified::verify_skip(&fixture.consortium.committee, Arc::new(forged)).is_none());
+    assert!(views.insert_skip(certificate, 0));
+    assert_eq!(views.iter_nullifications().count(), 0);
+    assert_eq!(Vec::from_iter(views.iter_missing_views((View(0), View(13)))), [View(9)]);
 }

@@ -30,6 +30,8 @@ pub struct CoreHandle {
     is_version_refused: Arc<AtomicBool>,
     /// The peers whose API did not answer the last attempt of a challenge.
     unreachable_peers: Arc<Mutex<ValidatorSet>>,
+    /// The validators that uncommitted evidence in the synced vote log accuses.
+    pub(crate) durably_accused: Arc<Mutex<ValidatorSet>>,
 }
 
 /// An event that waits for the core.
@@ -53,6 +55,7 @@ impl CoreHandle {
             has_inapplicable_block: Arc::default(),
             is_version_refused: Arc::default(),
             unreachable_peers: Arc::default(),
+            durably_accused: Arc::default(),
             status_signal: Arc::default(),
             status: Arc::new(Mutex::new(Arc::new(status))),
         }

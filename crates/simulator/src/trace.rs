@@ -96,6 +96,7 @@ pub(crate) fn describe_action(action: &Action) -> Option<String> {
         Action::Commit(head) => {
             format!("COMMITS height {} by {}", head.header.height, describe_votes(&head.votes))
         }
+        Action::DiscardBlocks(hashes) => format!("discards {} blocks", hashes.len()),
         Action::Refuse(requests, reason) => format!("refuses {}: {reason:?}", requests.len()),
         Action::CatchUp { .. } | Action::CheckLedger { .. } => format!("{action:?}"),
     })

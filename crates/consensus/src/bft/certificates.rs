@@ -3,7 +3,7 @@
 use std::ops::Deref;
 use std::sync::Arc;
 
-use kiravale_kernel::{CertifiedViews, Verified};
+use kiravale_kernel::{CertifiedViews, SkipCertificate, Verified};
 use kiravale_types::{
     Digest, Epoch, Signed, ValidatorIndex, ValidatorSet, View, Vote, VoteCertificate, VoteKind,
 };
@@ -11,6 +11,7 @@ use kiravale_types::{
 use crate::chain::Chain;
 use crate::environment::Environment;
 use crate::instance::Context;
+use crate::policy::SKIP_TERM_COUNT;
 use crate::readiness::{NotReady, Readiness};
 use crate::tally::Tally;
 use crate::{FetchItem, Message, Recipient, TermLength};
@@ -106,6 +107,25 @@ impl ViewCertificates {
         }
     }
 
+    /// Takes a skip certificate, and drops the certificates and votes that it replaces.
+    pub fn handle_skip_certificate(
+        &mut self,
+        env: &mut Environment,
+        from: ValidatorIndex,
+        certificate: Arc<SkipCertificate>,
+    ) {
+        if self.is_new_skip(&certificate.skip)
+            && let verified = Verified::verify_skip(env.get_committee(), certificate.clone())
+            && let Some(verified) = env.require_verified(from, verified)
+            && self.certified.insert_skip(verified, SKIP_TERM_COUNT)
+        {
+            env.count_branch("views_compacted");
+            let view_count = SKIP_TERM_COUNT * self.terms.get_last_view(View(1)).0;
+            self.prune_votes(View(certificate.skip.view.0.saturating_sub(view_count)));
+            env.log(Message::SkipCertificate(certificate));
+        }
+    }
+
     /// Combines votes into certificates, and broadcasts those that begin or end a term.
     pub fn certify_votes(&mut self, Context { env, chain, .. }: &mut Context) {
         let (quorum, finalized_view) =
@@ -154,16 +174,20 @@ impl ViewCertificates {
         if !finalization.is_some_and(|votes| self.certified.insert_finalization(voter, votes)) {
             return false;
         }
-        for tally in [&mut self.notarize_votes, &mut self.nullify_votes, &mut self.finalize_votes] {
-            tally.prune(self.certified.get_finalized_view().0);
-        }
+        self.prune_votes(self.get_finalized_view());
         true
+    }
+
+    /// Forgets the votes up to and including `view`.
+    fn prune_votes(&mut self, view: View) {
+        for tally in [&mut self.notarize_votes, &mut self.nullify_votes, &mut self.finalize_votes] {
+            tally.prune(view.0);
+        }
     }
 
     /// B1: returns the view that this validator's proposal for `view` extends.
     pub fn find_parent_view(&self, context: &mut Context, view: View) -> Readiness<View> {
-        let notarization = self.iter_notarizations(..view).next_back();
-        let parent_view = View(notarization.map_or(0, |votes| votes.body.round));
+        let parent_view = self.get_parent_view(view);
         let holders = context.env.peers.get_healthy();
         self.check_parent_view(context, (parent_view, view), holders).map(|()| parent_view)
     }
@@ -186,13 +210,16 @@ impl ViewCertificates {
     }
 
     /// Returns the certificates of `view`, or the finalization that has replaced them, and those
-    /// that take a peer from there to the end of its term.
+    /// that take a peer from there to the end of its term, or past the compacted views.
     pub fn get_view_messages(&self, view: View) -> impl Iterator<Item = Message> {
         let view = view.max(self.get_finalized_view());
         let last_view = self.terms.get_last_view(view);
         let mut notarizations = self.iter_notarizations(view..=last_view);
         let certificates = [notarizations.next(), notarizations.next_back()].into_iter().flatten();
-        certificates.chain(self.get_nullification(last_view)).map(Message::from)
+        let skip = self.get_skip_certificate().filter(|it| view < it.skip.view);
+        let parent = skip.and_then(|it| self.get_notarization(self.get_parent_view(it.skip.view)));
+        let certificates = certificates.chain(self.get_nullification(last_view)).chain(parent);
+        certificates.map(Message::from).chain(skip.map(Message::from))
     }
 
     pub fn count_items(&self) -> usize {
@@ -202,7 +229,14 @@ impl ViewCertificates {
     }
 
     pub fn iter_messages(&self) -> impl Iterator<Item = Message> {
-        self.iter_notarizations(..).chain(self.iter_nullifications()).map(Message::from)
+        let certificates = self.iter_notarizations(..).chain(self.iter_nullifications());
+        certificates.map(Message::from).chain(self.get_skip_certificate().map(Message::from))
+    }
+}
+
+impl From<&Verified<SkipCertificate>> for Message {
+    fn from(certificate: &Verified<SkipCertificate>) -> Self {
+        Self::SkipCertificate(certificate.to_shared())
     }
 }
 

@@ -57,6 +57,7 @@ impl Bft {
             View(view.0 - 1)
         };
         let (parent, inputs) = self.select_inputs(context, (parent_view, view))?;
+        let are_views_failing = self.are_views_failing(context);
         let Context { env, lanes, chain, .. } = context;
         if inputs.tips.is_empty() && inputs.system_entry.is_none() {
             // The parent's finalization is usually on its way, and makes an empty view needless.
@@ -69,7 +70,12 @@ impl Bft {
             }
             return Ok(());
         }
-        let timestamp = env.choose_timestamp(parent.header.timestamp);
+        // B7: a handover cannot be empty, so it is the same block in every view.
+        let timestamp = if are_views_failing {
+            parent.header.timestamp
+        } else {
+            env.choose_timestamp(parent.header.timestamp)
+        };
         let id = chain.tree.start_own_build(env, lanes, &parent, (self.epoch, timestamp), inputs);
         self.build = id.map(|id| OwnBuild { id, parent_view, view });
         self.propose_at = env.get_time() + env.timing.block_interval;
@@ -118,6 +124,9 @@ impl Bft {
             }
             inputs.system_entry =
                 Some(context.env.sign_epoch_entry(EntryKind::Handover, self.epoch, &handover));
+            if self.are_views_failing(context) {
+                return Ok((parent, inputs));
+            }
             parent
         };
         inputs.tips = if self.current.is_open {

@@ -50,7 +50,13 @@ impl Bft {
         require_condition(
             block.inputs.failed_leader == failed_leader.filter(|_| init_history.is_none()),
         )?;
-        context.env.check_timestamp(timestamp, parent.header.timestamp)?;
+        // B7: this block holds no request, and does not move ledger time.
+        let is_minimal_handover = init_history.is_some()
+            && block.inputs.tips.is_empty()
+            && timestamp == parent.header.timestamp;
+        if !(is_minimal_handover && self.are_views_failing(context)) {
+            context.env.check_timestamp(timestamp, parent.header.timestamp)?;
+        }
         if let Ok(seal) = proposal.decode_system_entry(EntryKind::Seal) {
             require_condition(is_seal_acceptable(context, &parent, timestamp, &seal))?;
         }

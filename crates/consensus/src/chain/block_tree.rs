@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use kiravale_types::{
     BatchId, Block, BlockDraft, BlockInputs, ChainState, Digest, Epoch, Header, Height, Timestamp,
-    ValidatorSet,
+    ValidatorSet, View,
 };
 
 use crate::environment::Environment;
@@ -36,6 +36,8 @@ pub(crate) struct BlockTree {
     blocked_at: Duration,
     /// This validator's latest proposal build, and its result.
     own_build: Option<(BuildId, Readiness<Arc<Block>>)>,
+    /// The epoch and last view of the current BFT term. No vote is cast beyond it.
+    term_end: (Epoch, u64),
 }
 
 struct Node {
@@ -47,6 +49,8 @@ struct Node {
     received_at: Option<Duration>,
     /// The earliest time of the next prefetch for it and its unbuilt ancestors.
     prefetch_at: Duration,
+    /// The `term_end` at its last use, and so the highest view in which it can have got a vote.
+    used_until: (Epoch, u64),
 }
 
 enum Stage {
@@ -72,12 +76,17 @@ impl BlockTree {
             builds: BTreeMap::new(),
             next_build_id: BuildId(0),
             own_build: None,
+            term_end: Default::default(),
             blocked_at: Duration::ZERO,
         }
     }
 
     pub fn get_root(&self) -> &Arc<ChainState> {
         &self.root
+    }
+
+    pub fn set_term_end(&mut self, epoch: Epoch, view: View) {
+        self.term_end = (epoch, view.0);
     }
 
     pub fn get_block(&self, hash: &Digest) -> Option<&Arc<Block>> {
@@ -134,14 +143,15 @@ impl BlockTree {
             let received_at = Some(env.get_time());
             self.nodes
                 .entry(hash)
-                .or_insert(Node { received_at, ..Node::new(block.clone(), false) });
+                .or_insert(Node { received_at, ..Node::new(block.clone(), false, self.term_end) });
         }
     }
 
     /// Keeps a block from the vote log.
     pub fn restore_block(&mut self, block: Arc<Block>) {
         if block.header.height > self.root.header.height {
-            self.nodes.insert(block.header.compute_hash(), Node::new(block, true));
+            let used_until = (block.header.epoch, u64::MAX);
+            self.nodes.insert(block.header.compute_hash(), Node::new(block, true, used_until));
         }
     }
 
@@ -156,6 +166,9 @@ impl BlockTree {
         holders: ValidatorSet,
         is_certified: bool,
     ) -> Readiness<Arc<ChainState>> {
+        if let Some(node) = self.nodes.get_mut(&hash) {
+            node.used_until = node.used_until.max(self.term_end);
+        }
         if let Some(state) = self.get_state(&hash) {
             return Ok(state.clone());
         }
@@ -264,7 +277,9 @@ impl BlockTree {
             Some(BuildTarget::OwnProposal(inputs)) => {
                 let block = state.map(|state| {
                     let block = Arc::new(Block { header: state.header, inputs });
-                    self.nodes.entry(state.head).or_insert_with(|| Node::new(block.clone(), false));
+                    self.nodes
+                        .entry(state.head)
+                        .or_insert_with(|| Node::new(block.clone(), false, self.term_end));
                     self.set_built(env, state);
                     block
                 });
@@ -304,6 +319,26 @@ impl BlockTree {
         }
         self.root = root;
         committed
+    }
+
+    /// Drops the blocks of the views up to `slot`, which has finalized the root itself. No later
+    /// proposal can extend those views (B1).
+    pub(super) fn discard_failed_blocks(&mut self, env: &mut Environment, slot: (Epoch, u64)) {
+        let mut retained = BTreeSet::new();
+        for (&hash, node) in &self.nodes {
+            if node.used_until > slot
+                || node.block.header.epoch != slot.0
+                || matches!(node.stage, Stage::Building)
+            {
+                self.iter_ancestors(hash).take_while(|it| retained.insert(it.0)).for_each(drop);
+            }
+        }
+        let discarded = self.nodes.extract_if(.., |hash, _| !retained.contains(hash));
+        let hashes: Vec<_> = discarded.map(|(hash, _)| hash).collect();
+        if !hashes.is_empty() {
+            env.count_branch("failed_blocks_discarded");
+            env.push_action(Action::DiscardBlocks(hashes));
+        }
     }
 
     pub(super) fn count_items(&self) -> usize {
@@ -353,13 +388,14 @@ impl BlockTree {
 }
 
 impl Node {
-    fn new(block: Arc<Block>, is_logged: bool) -> Self {
+    fn new(block: Arc<Block>, is_logged: bool, used_until: (Epoch, u64)) -> Self {
         Self {
             block,
             stage: Stage::Received,
             is_logged,
             received_at: None,
             prefetch_at: Duration::ZERO,
+            used_until,
         }
     }
 }

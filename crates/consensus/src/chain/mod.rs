@@ -165,6 +165,8 @@ impl Chain {
         let Some(head) = voter.commit_block(&state, &certificate) else { return false };
         if state.header.height > self.get_height() {
             env.push_action(Action::Commit(head.clone()));
+        } else {
+            self.tree.discard_failed_blocks(env, certificate.body.get_slot());
         }
         self.advance_head(env, (head, certificate), state)
     }

@@ -4,6 +4,7 @@
 //! - A peer sends new evidence: hold it, and do the same if it has not committed in time.
 //! - Evidence is held, or the ledger flags a validator: complain in optimistic mode (A1), and sign
 //!   no Ready in BFT mode (S2).
+//! - The core is replaced, at a restart or a set change: take the evidence from the vote log.
 //! - The validator is flagged, or the evidence is no longer new: drop it.
 
 mod vote_history;
@@ -23,7 +24,7 @@ pub(crate) use self::vote_history::VoteHistory;
 use crate::environment::Environment;
 use crate::lane::{Lanes, OwnLane};
 use crate::policy::{INVALID_EVIDENCE_PENALTY, MAX_PUBLISH_DELAY, PUBLISH_DELAY};
-use crate::{Config, Message, Recipient};
+use crate::{Config, Message, Recipient, Record, StateRecord, SyncTicket};
 
 /// The batches that one arriving batch is compared with. More than one exists only if some are
 /// not correctly signed.
@@ -32,6 +33,8 @@ const MAX_COMPARED_BATCH_COUNT: usize = 4;
 /// The verified new evidence that has not committed, at most one piece per validator.
 pub(crate) struct EvidencePool {
     pending: BTreeMap<ValidatorIndex, PendingEvidence>,
+    /// From the vote log. Whether it is new can be judged only once the ledger has caught up (D3).
+    restored: Vec<Arc<Evidence>>,
     /// Per peer, the end of [`INVALID_EVIDENCE_PENALTY`].
     ignored_until: Vec<Duration>,
     /// The epoch of the current instance.
@@ -40,6 +43,8 @@ pub(crate) struct EvidencePool {
 
 struct PendingEvidence {
     evidence: Arc<Evidence>,
+    /// Covers its record in the vote log.
+    ticket: SyncTicket,
     publish_at: Duration,
     publish_delay: Duration,
 }
@@ -48,6 +53,7 @@ impl EvidencePool {
     pub fn new(committee: &Committee) -> Self {
         Self {
             pending: BTreeMap::new(),
+            restored: Vec::new(),
             ignored_until: vec![Duration::ZERO; committee.get_size()],
             epoch: Epoch(0),
         }
@@ -56,6 +62,30 @@ impl EvidencePool {
     /// Returns the validators that pending evidence accuses.
     pub fn get_accused(&self) -> ValidatorSet {
         self.pending.keys().copied().collect()
+    }
+
+    /// Returns the validators that pending evidence in the synced vote log accuses.
+    pub fn get_durably_accused(&self, env: &Environment) -> ValidatorSet {
+        let durable = self.pending.iter().filter(|(_, pending)| env.is_synced(pending.ticket));
+        durable.map(|(&accused, _)| accused).collect()
+    }
+
+    /// Keeps logged `evidence` until [`EvidencePool::insert_restored`].
+    pub fn restore_evidence(&mut self, evidence: Arc<Evidence>) {
+        if !self.restored.contains(&evidence) {
+            self.restored.push(evidence);
+        }
+    }
+
+    pub fn insert_restored(&mut self, env: &mut Environment, committed: &ChainState) {
+        for evidence in std::mem::take(&mut self.restored) {
+            self.insert(env, committed, evidence, None);
+        }
+    }
+
+    pub fn append_records(&self, records: &mut Vec<Record>) {
+        let held = self.pending.values().map(|pending| &pending.evidence).chain(&self.restored);
+        records.extend(held.cloned().map(StateRecord::Evidence).map(Record::State));
     }
 
     /// Keeps `evidence` if it is new and valid. `from` is the peer that sent it, if one did.
@@ -85,7 +115,10 @@ impl EvidencePool {
         }
         env.count_branch("evidence_accepted");
         let publish_at = if from.is_some() { now + PUBLISH_DELAY } else { now };
-        let pending = PendingEvidence { evidence, publish_at, publish_delay: PUBLISH_DELAY };
+        env.log(Record::State(StateRecord::Evidence(evidence.clone())));
+        let ticket = env.request_sync();
+        let pending =
+            PendingEvidence { evidence, ticket, publish_at, publish_delay: PUBLISH_DELAY };
         self.pending.insert(accused, pending);
     }
 

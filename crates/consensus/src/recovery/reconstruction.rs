@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use kiravale_kernel::Verified;
 use kiravale_types::{
     AbortCertificate, Committee, Digest, FaultReport, SecretKey, Signed, ValidatorIndex,
     ValidatorSet, Vote, VoteKind,
@@ -65,7 +66,7 @@ pub fn reconstruct_log(
         return Err(ReconstructionError::TooFewDonors { found, expected });
     }
 
-    let MergedLog { records, certificates, accepted, .. } = merged;
+    let MergedLog { records, certificates, skip_certificates, accepted, .. } = merged;
     let mut records: Vec<_> =
         Record::build_set_marker(committee).into_iter().chain(records).collect();
     let slots = certificates.keys().chain(&accepted).map(Vote::get_slot);
@@ -78,7 +79,7 @@ pub fn reconstruct_log(
     let mut votes = witness.get_last_votes(own_index);
     votes.retain(|vote| committee.verify(vote));
     records.push(Record::State(StateRecord::Witnessed { votes, log_identities: Vec::new() }));
-    records.extend(certificates.into_values());
+    records.extend(certificates.into_values().chain(skip_certificates));
     // The sequencer's proposals may be lost, so an optimistic epoch with votes cannot continue.
     if let Some(Vote { epoch, .. }) = accepted {
         let report = Signed::sign(FaultReport { epoch }, committee.get_ledger_id(), own_index, key);
@@ -94,6 +95,7 @@ pub fn verify_logged_message(message: &Message, committee: &Committee) -> bool {
             committee.verify_threshold(certificate, committee.get_quorum())
         }
         Message::Abort(abort) => abort.verify(committee),
+        Message::SkipCertificate(skip) => Verified::verify_skip(committee, skip.clone()).is_some(),
         _ => message.get_vote().is_some_and(|vote| committee.verify(vote)),
     }
 }
@@ -111,11 +113,13 @@ fn find_owner(committee: &Committee, identity: &Signed<LogIdentity>) -> Option<V
 #[derive(Default)]
 struct MergedLog {
     donors: ValidatorSet,
-    /// Batches, blocks and abort certificates.
+    /// Batches, blocks, evidence and abort certificates.
     records: Vec<Record>,
     /// Of the batches and blocks in `records`.
     digests: BTreeSet<Digest>,
     certificates: BTreeMap<Vote, Record>,
+    /// They are replayed after the notarizations that they lead from.
+    skip_certificates: Vec<Record>,
     /// The highest accept vote. Its chain holds every block of its epoch with n accept votes (O3).
     accepted: Option<Vote>,
 }
@@ -139,6 +143,10 @@ impl MergedLog {
                     self.donors.union(find_owner(committee, identity).into_iter().collect());
                 return true;
             }
+            Record::State(StateRecord::Evidence(_)) => {
+                self.records.push(record.clone());
+                return true;
+            }
             Record::State(_) => return true,
         };
         if self.digests.insert(digest) {
@@ -152,6 +160,7 @@ impl MergedLog {
             (Message::Certificate(certificate), _) => {
                 self.certificates.insert(certificate.body, message.clone().into());
             }
+            (Message::SkipCertificate(_), _) => self.skip_certificates.push(message.clone().into()),
             (_, Some(vote)) => {
                 self.donors.insert(vote.signer);
                 if vote.body.kind == VoteKind::Accept {

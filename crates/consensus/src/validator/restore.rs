@@ -85,6 +85,7 @@ impl Validator {
         own_votes::append_records(&self.context.voter, &mut records);
         self.recovery.append_records(&mut records);
         self.witness.append_records(&mut records);
+        self.context.evidence.append_records(&mut records);
         self.context.lanes.append_records(&mut records);
         self.context.chain.append_records(&mut records, committee.get_first_epoch());
         records.extend(
@@ -109,7 +110,7 @@ struct Replay {
 impl Replay {
     fn apply_record(
         &mut self,
-        Context { env, lanes, chain, voter, .. }: &mut Context,
+        Context { env, lanes, chain, voter, evidence, .. }: &mut Context,
         record: Record,
     ) {
         match record {
@@ -123,6 +124,7 @@ impl Replay {
             Record::State(StateRecord::LogIdentity(identity)) => {
                 self.starts.log_identity = Some(identity)
             }
+            Record::State(StateRecord::Evidence(logged)) => evidence.restore_evidence(logged),
             Record::State(StateRecord::Witnessed { .. }) => {}
             Record::State(StateRecord::Started(counter)) => {
                 self.starts.start_counter = self.starts.start_counter.max(Some(counter))

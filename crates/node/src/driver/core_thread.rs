@@ -114,6 +114,7 @@ impl CoreThread {
                 status.phase = Phase::Starting;
             }
             log_status_change(&handle.get_status(), &status);
+            *handle.durably_accused.lock() = self.validator.get_durably_accused();
             handle.publish_status(Arc::new(status));
             handle.metrics.stages.record_stage(Stage::CoreRound, started_at.elapsed());
             let paced_interval = self.validator.get_pacing_interval() / ROUNDS_PER_PACING_INTERVAL;
@@ -209,6 +210,9 @@ impl Dispatcher {
                 Action::Build(id, draft) => ledger_commands.push(LedgerCommand::Build(id, draft)),
                 Action::Commit(head) => {
                     ledger_commands.push(LedgerCommand::Commit(head, Instant::now()))
+                }
+                Action::DiscardBlocks(hashes) => {
+                    ledger_commands.push(LedgerCommand::Discard(hashes))
                 }
                 Action::CheckLedger { reread_number } => {
                     ledger_commands.push(LedgerCommand::Check { reread_number });

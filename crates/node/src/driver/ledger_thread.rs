@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use kiravale_consensus::{BuildId, Event};
 use kiravale_ledger::{ImportError, Ledger, LedgerSyncer, LogPruner, PendingCommit, VerifiedRange};
-use kiravale_types::{BlockDraft, CertifiedHead, ChainState, Committee};
+use kiravale_types::{BlockDraft, CertifiedHead, ChainState, Committee, Digest};
 use tokio::sync::oneshot;
 
 use crate::api::Api;
@@ -29,6 +29,8 @@ pub enum LedgerCommand {
     Build(BuildId, BlockDraft),
     /// Appends the blocks up to a head, which the core committed at this time.
     Commit(Arc<CertifiedHead>, Instant),
+    /// Forgets these uncommitted blocks.
+    Discard(Vec<Digest>),
     /// Appends a downloaded range, and replies whether it connects to the head.
     Import(Box<VerifiedRange>, oneshot::Sender<bool>),
     Check {
@@ -131,6 +133,7 @@ impl LedgerThread {
                     self.api.notify_state(self.ledger.get_chain_state());
                 }
             }
+            LedgerCommand::Discard(hashes) => self.ledger.discard_blocks(&hashes),
             LedgerCommand::Check { reread_number } => {
                 let checks = self.checks.clone();
                 self.run_after_appends(move || checks.push(reread_number));

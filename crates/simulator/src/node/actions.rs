@@ -155,6 +155,9 @@ impl Node {
                 process.commit_height = process.commit_height.max(head.header.height);
                 process.push_ledger_operation(LedgerOperation::Commit(head), world);
             }
+            Action::DiscardBlocks(hashes) => {
+                process.push_ledger_operation(LedgerOperation::Discard(hashes), world)
+            }
             Action::Refuse(requests, _) => {
                 world.refusing_nodes.push(self.id);
                 world.refused_keys.extend(requests.iter().map(|request| request.get_key()));

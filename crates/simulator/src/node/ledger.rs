@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kiravale_consensus::{BuildId, Event};
 use kiravale_ledger::{BlockBuilder, IdQuery, LedgerBlock, MemoryIndex, RequestIndex};
-use kiravale_types::{BlockDraft, CertifiedHead, ChainState, Position, RequestKey};
+use kiravale_types::{BlockDraft, CertifiedHead, ChainState, Digest, Position, RequestKey};
 
 use super::disk::{Disk, StoredBlock};
 use crate::Violation;
@@ -19,6 +19,7 @@ pub(super) struct Ledger {
 pub(super) enum LedgerOperation {
     Build(BuildId, BlockDraft),
     Commit(Arc<CertifiedHead>),
+    Discard(Vec<Digest>),
     /// Consecutive downloaded blocks, of which the last has a certificate.
     Import(Vec<StoredBlock>),
     Check,
@@ -78,6 +79,10 @@ impl Ledger {
                     let head = (*block.get_header() == head.header).then(|| head.clone());
                     self.append_block(block, head, disk, invariants)?;
                 }
+                Ok(None)
+            }
+            LedgerOperation::Discard(hashes) => {
+                self.builder.discard_blocks(&hashes);
                 Ok(None)
             }
             LedgerOperation::Import(blocks) => {

@@ -1,5 +1,6 @@
 //! Evidence and flags (T2). `z` is Byzantine, and `a`, `b` and `c` are honest.
 
+mod durability;
 mod switching_back;
 
 use std::sync::Arc;

@@ -1,11 +1,14 @@
 //! The submission of evidence (T2). It is paid from the caller's read budget, and verified on the
 //! read threads, so that fabricated evidence never reaches the core.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use kiravale_consensus::Phase;
 use kiravale_types::DecodeError;
 use kiravale_types::encoding::decode;
 use kiravale_types::evidence::{Evidence, EvidenceError, MAX_EVIDENCE_BYTES, Standing};
+use tokio::time::{Instant, sleep};
 
 use super::budget::ReadClass;
 use super::{ReadCall, ReadError};
@@ -13,6 +16,9 @@ use crate::api::Handlers;
 
 /// About the CPU time of the most expensive verification. The default budget pays for 15 a second.
 const SUBMISSION_COST_BYTES: u64 = 4 << 20;
+/// How long a call waits for new evidence to become durable.
+const STORAGE_TIMEOUT: Duration = Duration::from_secs(10);
+const STORAGE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Why a validator does not take evidence.
 #[derive(Debug, thiserror::Error)]
@@ -26,7 +32,8 @@ pub(in crate::api) enum EvidenceRefusal {
 }
 
 impl Handlers {
-    /// Verifies the canonical encoding `bytes`, and hands the evidence to the core if it is new.
+    /// Verifies the canonical encoding `bytes`, and hands the evidence to the core. It reports new
+    /// evidence only once the vote log, or in a replica the ledger, has evidence against the accused.
     pub(in crate::api) async fn submit_evidence(
         &self,
         call: ReadCall,
@@ -52,12 +59,25 @@ impl Handlers {
             }
             result => result?,
         };
-        let state = self.authority.get_state();
-        // The state is already that of the next validator set while this instance shuts down.
-        let record = state.validators.get(accused.as_usize()).ok_or(ReadError::Starting)?;
-        let standing = evidence.get_standing(&record.conduct, status.epoch.max(state.epoch));
+        let get_standing = || {
+            // A retired core passes evidence to no peer, and its validator may be leaving the set.
+            let state = self.authority.get_state();
+            let is_current = !state.is_set_retired
+                && state.registry.get_set_number() == self.context.committee.get_number();
+            let record = state.validators.get(accused.as_usize()).filter(|_| is_current);
+            let conduct = &record.ok_or(ReadError::Starting)?.conduct;
+            Ok::<_, ReadError>(evidence.get_standing(conduct, status.epoch.max(state.epoch)))
+        };
+        let (core, standing) = (&self.context.core, get_standing()?);
         // The core judges again, with a state that may be newer.
-        self.context.core.submit_evidence(evidence);
+        core.submit_evidence(evidence.clone());
+        let deadline = Instant::now() + STORAGE_TIMEOUT;
+        while !core.durably_accused.lock().contains(accused) && get_standing()? == Standing::New {
+            if Instant::now() >= deadline {
+                return Err(ReadError::Behind.into());
+            }
+            sleep(STORAGE_POLL_INTERVAL).await;
+        }
         Ok(standing)
     }
 }

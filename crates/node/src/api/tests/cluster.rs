@@ -225,6 +225,14 @@ impl FakeValidator {
         }
     }
 
+    /// Reports the evidence so far as durable.
+    pub fn sync_evidence(&self) {
+        let (context, evidence) = (&self.api.0.context, self.evidence.lock());
+        let accused =
+            evidence.iter().filter_map(|it| context.committee.find_validator(&it.accused));
+        *context.core.durably_accused.lock() = accused.collect();
+    }
+
     pub fn update_status(&self, update: impl FnOnce(&mut Status)) {
         let (core, _guard) = (&self.api.0.context.core, self.status_lock.lock());
         let mut status = Status::clone(&core.get_status());
@@ -239,7 +247,12 @@ impl FakeValidator {
         for queued in events.unwrap() {
             let Event::Requests(requests) = queued.event else {
                 match queued.event {
-                    Event::Evidence(evidence) => self.evidence.lock().push(evidence),
+                    Event::Evidence(evidence) => {
+                        self.evidence.lock().push(evidence);
+                        if *self.behavior.lock() != LaneBehavior::Drop {
+                            self.sync_evidence();
+                        }
+                    }
                     Event::Demand(_) => {}
                     _ => is_head_requested = true,
                 }

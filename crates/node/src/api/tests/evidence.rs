@@ -1,12 +1,14 @@
 //! SubmitEvidence, and the SDK's submission of what its reads find.
 
+use std::time::Duration;
+
 use futures::future::join_all;
 use kiravale_client::Error;
 use kiravale_consensus::Phase;
 use kiravale_types::evidence::{MAX_EVIDENCE_BYTES, Offense, OffenseKind, Standing};
 use kiravale_types::{Digest, Epoch, Position, ValidatorIndex};
 
-use super::cluster::{Cluster, wait_until};
+use super::cluster::{Cluster, LaneBehavior, wait_until};
 use crate::api::FalseHistorySettings;
 
 const ACCUSED: ValidatorIndex = ValidatorIndex(0);
@@ -60,4 +62,18 @@ async fn flood_of_evidence_exhausts_only_its_own_keys_budget() {
         results.iter().any(|it| it.as_ref().is_err_and(|it| it.to_string().contains("budget")))
     );
     assert_eq!(other_result.unwrap(), Standing::New);
+}
+
+#[tokio::test]
+async fn evidence_is_accepted_only_once_it_is_durable() {
+    let cluster = Cluster::start().await;
+    let evidence = cluster.fixture.sign_conflicting_votes(ACCUSED, Epoch(0));
+    *cluster.validators[1].behavior.lock() = LaneBehavior::Drop;
+    let client = cluster.create_client(1).select_validator(ValidatorIndex(1));
+    let submission = tokio::spawn(async move { client.submit_evidence(&evidence).await });
+    wait_until(|| count_evidence(&cluster) == [0, 1, 0, 0]).await;
+    tokio::time::sleep(Duration::from_millis(200)).await;
+    assert!(!submission.is_finished());
+    cluster.validators[1].sync_evidence();
+    assert_eq!(submission.await.unwrap().unwrap(), Standing::New);
 }

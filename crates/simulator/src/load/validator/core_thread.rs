@@ -160,6 +160,8 @@ impl Process {
                     env.ledger.commit_head(&head)?;
                     self.push_ledger_work(LedgerWork::Commit(head.header.height.0 as usize), env);
                 }
+                // The builder is shared, and another validator may still need the blocks.
+                Action::DiscardBlocks(_) => {}
                 Action::CheckLedger { .. } => self.push_ledger_work(LedgerWork::Check, env),
                 Action::CatchUp { target_height, sources } => {
                     self.set_catch_up_goal(target_height, sources, env)
