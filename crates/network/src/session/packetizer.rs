@@ -178,5 +178,8 @@ impl Packetizer {
 /// each that covers it. Lengths double, so that most equal their parity's and share a system call with it.
 fn choose_symbol_bytes(chunk_bytes: usize, open_parity_count: usize) -> usize {
     let factor = chunk_bytes / (2 * open_parity_count * ETHERNET_SYMBOL_BYTES);
-    ETHERNET_SYMBOL_BYTES << factor.max(1).ilog2()
+    // The receiver refuses a chunk of more than `MAX_SHARD_COUNT` shards.
+    let min_bytes = chunk_bytes.div_ceil(MAX_SHARD_COUNT) + SHARD_HEADER_BYTES;
+    let min_factor = min_bytes.div_ceil(ETHERNET_SYMBOL_BYTES).next_power_of_two();
+    ETHERNET_SYMBOL_BYTES << factor.max(min_factor).ilog2()
 }
