@@ -141,7 +141,7 @@ impl Environment {
     }
 
     pub fn set_synced(&mut self, ticket: SyncTicket) {
-        self.backlog.finish_job(Job::Sync(ticket));
+        self.backlog.finish_sync(ticket, self.get_time());
         self.synced_ticket = self.synced_ticket.max(Some(ticket));
     }
 

@@ -103,6 +103,10 @@ pub struct Heartbeat {
     pub verifier_round_trip_us: u32,
     /// The round trip within which a quorum answers it (B7).
     pub quorum_round_trip_us: u32,
+    /// How long its votes wait for its disk (A1, B7).
+    pub sync_duration_ms: u32,
+    /// How long they wait for the build of their block (B7).
+    pub build_duration_ms: u32,
     /// The interval that its queueing delay calls for between blocks (F8).
     pub pacing_interval_ms: u8,
     /// Its wall clock (R5).

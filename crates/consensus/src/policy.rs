@@ -199,6 +199,12 @@ pub const MIN_ANSWER_BYTES: usize = 4096;
 pub const COMPLAINT_INTERVAL: Duration = ms(500);
 /// A complaint counts for this long after it arrives, so that separate incidents do not add up.
 pub const COMPLAINT_LIFETIME: Duration = ms(1200);
+/// What a sequencer's sync may take beyond twice a quorum's and half a round trip.
+pub const SLOW_DISK_MARGIN: Duration = ms(30);
+/// A sequencer is replaced once its disk has been slow for this long, and for this many blocks.
+pub const SLOW_DISK_TIMEOUT: Duration = ms(3000);
+/// See [`SLOW_DISK_TIMEOUT`]. An idle sequencer keeps reporting its last sync.
+pub const SLOW_DISK_BLOCK_COUNT: u64 = 4;
 
 // Views (B5 to B7, H4).
 

@@ -26,7 +26,7 @@ fn restored_batches_of_no_block_are_evicted_for_a_proposal() {
     let batches = sign_chain(&consortium, 9, FULL_LANE_BATCH_COUNT);
     let mut core = Core::start(consortium, None, batches.into_iter().map(Record::Batch).collect());
     let parent = core.genesis.header;
-    assert!(core.is_proposed_batch_admitted(parent, ValidatorIndex(2)));
+    assert!(core.is_proposed_batch_admitted(parent, View(1)));
 }
 
 #[test]
@@ -39,13 +39,13 @@ fn batches_of_a_built_block_are_evicted_only_after_a_conflicting_commit() {
     let records = batches.into_iter().map(Record::Batch);
     let records = records.chain([Record::State(StateRecord::Block(block))]);
     let mut core = Core::start(consortium, None, records.collect());
-    assert!(!core.is_proposed_batch_admitted(genesis.header, ValidatorIndex(2)));
+    assert!(!core.is_proposed_batch_admitted(genesis.header, View(1)));
     assert!(!core.validator.get_diagnostics().branch_counts.contains_key("batch_evicted"));
 
     let head = core.consortium.certify_header(header);
     let state = ChainState { header, head: header.compute_hash(), ..genesis };
     core.run_step([Event::CaughtUp(head.into(), state.into())]);
-    assert!(core.is_proposed_batch_admitted(header, ValidatorIndex(3)));
+    assert!(core.is_proposed_batch_admitted(header, View(2)));
 }
 
 /// The built block has failed, and no conflicting one can commit without this validator.
@@ -238,15 +238,16 @@ impl Core {
         })
     }
 
-    /// Waits until the held batches are old enough for eviction. Then `proposer` proposes a batch of
+    /// Waits until the held batches are old enough for eviction. Then the leader proposes a batch of
     /// [`OWNER`], and answers the fetch.
-    fn is_proposed_batch_admitted(&mut self, parent: Header, proposer: ValidatorIndex) -> bool {
+    fn is_proposed_batch_admitted(&mut self, parent: Header, view: View) -> bool {
         (0..11).for_each(|_| drop(self.run_step([])));
+        let proposer = self.validator.get_status().leader.unwrap();
         let batch = sign_chain(&self.consortium, 1, 1).remove(0);
         let block = build_block(parent, &batch);
         let (parent_view, head) = (View(0), block.header.compute_hash());
         let digest = BftProposal::compute_digest(parent_view, head, true, None);
-        let vote = Vote { kind: VoteKind::Propose, epoch: Epoch(0), round: 1, digest };
+        let vote = Vote { kind: VoteKind::Propose, epoch: Epoch(0), round: view.0, digest };
         let vote = self.consortium.sign(vote, proposer);
         let proposal = BftProposal { parent_view, head, block: Some(block), vrf_proof: None, vote };
         let message = Message::BftProposal(proposal.into());
@@ -317,6 +318,8 @@ fn build_heartbeat(values: [u64; 32]) -> Heartbeat {
         },
         verifier_round_trip_us: values[12] as u32,
         quorum_round_trip_us: values[13] as u32,
+        sync_duration_ms: values[19] as u32,
+        build_duration_ms: values[22] as u32,
         pacing_interval_ms: values[13] as u8,
         wall_clock: Timestamp(values[14]),
         sent_at_us: values[15],

@@ -115,6 +115,8 @@ pub fn build_messages(signer_count: usize) -> Vec<Message> {
             flow: Default::default(),
             verifier_round_trip_us: 2000,
             quorum_round_trip_us: 3000,
+            sync_duration_ms: 1,
+            build_duration_ms: 1,
             pacing_interval_ms: 20,
             wall_clock: Timestamp(1),
             sent_at_us,

@@ -49,7 +49,7 @@ impl Timeouts {
     /// timeouts extend only the wait for the others' votes (`has_voted`), because faulty leaders can
     /// provoke them and could then stall for longer.
     pub fn get_step_timeout(&self, env: &Environment, has_voted: bool) -> Duration {
-        let base = 2 * env.timing.common_round_trip + STEP_MARGIN;
+        let base = 2 * env.timing.common_round_trip + STEP_MARGIN + 2 * env.timing.get_vote_delay();
         let premature_count = if has_voted { self.count_premature_timeouts(env) } else { 0 };
         grow(base, self.count_excess_views(env), MAX_STEP_GROWTH).max(grow(
             base,
@@ -97,7 +97,7 @@ impl Timeouts {
 }
 
 fn get_base_exchange_timeout(env: &Environment) -> Duration {
-    env.timing.common_round_trip * 3 / 2 + EXCHANGE_MARGIN
+    env.timing.common_round_trip * 3 / 2 + EXCHANGE_MARGIN + env.timing.get_vote_delay()
 }
 
 fn grow(timeout: Duration, doubling_count: u32, max_growth: Duration) -> Duration {

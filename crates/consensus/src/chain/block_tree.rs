@@ -263,7 +263,7 @@ impl BlockTree {
         id: BuildId,
         state: Option<Arc<ChainState>>,
     ) {
-        env.backlog.finish_job(Job::Build(id));
+        env.backlog.finish_build(id, env.get_time());
         // A commit since the build began may have discarded the parent.
         let state = state.filter(|state| self.get_state(&state.header.parent).is_some());
         match self.builds.remove(&id) {

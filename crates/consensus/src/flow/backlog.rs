@@ -30,6 +30,8 @@ pub(crate) struct BacklogMeter {
     verifications: JobQueue,
     builds: JobQueue,
     syncs: JobQueue,
+    last_sync_duration: Duration,
+    last_build_duration: Duration,
     /// The last [`crate::Event::Backlog`].
     pub reported: Backlogs,
     /// The sum of the samples, each weighted by its duration in seconds.
@@ -52,6 +54,26 @@ impl BacklogMeter {
     pub fn finish_job(&mut self, job: Job) {
         let is_cumulative = matches!(job, Job::Sync(_));
         self.get_queue(job).0.retain(|&(other, _)| other > job || (other < job && !is_cumulative));
+    }
+
+    pub fn finish_sync(&mut self, ticket: SyncTicket, now: Duration) {
+        self.last_sync_duration = self.syncs.get_age(now);
+        self.finish_job(Job::Sync(ticket));
+    }
+
+    pub fn finish_build(&mut self, id: BuildId, now: Duration) {
+        self.last_build_duration = self.builds.get_age(now);
+        self.finish_job(Job::Build(id));
+    }
+
+    /// Like [`BacklogMeter::get_sync_duration`], for builds.
+    pub fn get_build_duration(&self, now: Duration) -> Duration {
+        self.last_build_duration.max(self.builds.get_age(now))
+    }
+
+    /// Returns the time from the request of the last sync to its end, or of the running one if longer.
+    pub fn get_sync_duration(&self, now: Duration) -> Duration {
+        self.last_sync_duration.max(self.syncs.get_age(now))
     }
 
     /// Accounts for the time from `start` to `end`, in which no job started or finished.

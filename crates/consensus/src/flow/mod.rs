@@ -13,7 +13,9 @@ use kiravale_types::Batch;
 pub use self::backlog::Backlogs;
 pub(crate) use self::backlog::{BacklogMeter, Job};
 pub(crate) use self::dissemination::Dissemination;
-pub(crate) use self::forwarding::{Forwarding, sign_route};
+pub(crate) use self::forwarding::Forwarding;
+#[cfg(feature = "fault-injection")]
+pub(crate) use self::forwarding::sign_route;
 pub(crate) use self::grants::{Grants, get_reserved_rate};
 pub(crate) use self::slack::Slack;
 use crate::policy::SIGNATURE_COST_BYTES;

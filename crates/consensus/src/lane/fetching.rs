@@ -13,7 +13,7 @@ use crate::policy::{
 use crate::{Announcement, FetchItem, Record};
 
 impl Lanes {
-    /// Takes a batch that was fetched, or that its owner signed, if the lane admits it. It returns
+    /// Takes a batch that is attributable to its owner, if the lane admits it. It returns
     /// whether the batch is new and was stored. `is_assigned` states that its owner has signed its id.
     pub fn handle_batch(
         &mut self,
@@ -25,8 +25,9 @@ impl Lanes {
         let (id, now, is_leader) = (*batch.get_id(), env.get_time(), self.is_leader(env));
         let chain_fetch = env.fetcher.complete_chain(id);
         let was_announced = env.fetcher.complete(&FetchItem::Batch(id));
-        // A forged batch would use the room and the rate of an honest lane.
-        let is_expected = from == id.owner || is_assigned || was_announced || chain_fetch.is_some();
+        // A forged batch would use the room and the rate of an honest lane. A proposer can invent a
+        // chain, but an announced id is fetched only if its owner or an honest holder named it.
+        let is_expected = from == id.owner || is_assigned || was_announced;
         if !env.get_committee().contains(id.owner)
             || !self.committed_cut.is_below(&id)
             || self.get_slot(&id).is_some_and(|slot| !slot.is_missing())

@@ -6,13 +6,15 @@ use std::time::Duration;
 
 use kiravale_kernel::Verified;
 use kiravale_types::{
-    AbortCertificate, Committee, Complaint, ComplaintCause, Epoch, Signature, Signed,
+    AbortCertificate, Committee, Complaint, ComplaintCause, Epoch, Height, Signature, Signed,
     ValidatorIndex,
 };
 
 use crate::environment::Environment;
 use crate::instance::Context;
-use crate::policy::{COMPLAINT_INTERVAL, COMPLAINT_LIFETIME};
+use crate::policy::{
+    COMPLAINT_INTERVAL, COMPLAINT_LIFETIME, SLOW_DISK_BLOCK_COUNT, SLOW_DISK_TIMEOUT,
+};
 use crate::{Message, Recipient, tally};
 
 /// F5: since when the oldest uncommitted work of each kind has been pending.
@@ -35,6 +37,8 @@ pub(super) struct Complaints {
     /// The signature and arrival time of each validator's last complaint, per cause.
     received: BTreeMap<ComplaintCause, BTreeMap<ValidatorIndex, (Signature, Duration)>>,
     repeat_at: BTreeMap<ComplaintCause, Duration>,
+    /// The time and committed height since which the sequencer has reported a slow disk.
+    slow_disk_since: Option<(Duration, Height)>,
 }
 
 impl Complaints {
@@ -82,6 +86,17 @@ impl Complaints {
         })
     }
 
+    fn is_disk_slow(&mut self, context: &Context, sequencer: ValidatorIndex) -> bool {
+        let (env, height) = (&context.env, context.chain.get_height());
+        let sync_duration = env.peers.get_sync_duration(sequencer).unwrap_or_default();
+        let since = self.slow_disk_since.unwrap_or((env.get_time(), height));
+        self.slow_disk_since = env.timing.is_disk_slow(sync_duration).then_some(since);
+        self.slow_disk_since.is_some_and(|(time, start_height)| {
+            time + SLOW_DISK_TIMEOUT <= env.get_time()
+                && start_height.0 + SLOW_DISK_BLOCK_COUNT <= height.0
+        })
+    }
+
     /// Complains about each condition of A1 that holds.
     pub fn poll(
         &mut self,
@@ -94,7 +109,9 @@ impl Complaints {
         if !context.voter.is_enabled() || !context.env.peers.has_quorum() {
             return;
         }
-        for cause in find_causes(context, sequencer, pending_work) {
+        let slow_disk =
+            self.is_disk_slow(context, sequencer).then_some(ComplaintCause::BatchDelayed);
+        for cause in find_causes(context, sequencer, pending_work).into_iter().chain(slow_disk) {
             let env = &mut context.env;
             if env.is_interval_due(self.repeat_at.entry(cause).or_default(), COMPLAINT_INTERVAL) {
                 let complaint = env.sign(Complaint { epoch, cause });

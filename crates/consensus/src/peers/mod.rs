@@ -248,6 +248,16 @@ impl Peers {
         self.peers[peer.as_usize()].heartbeat.as_ref().map(|(heartbeat, _)| heartbeat)
     }
 
+    /// Returns [`Heartbeat::sync_duration_ms`] of `peer`.
+    pub fn get_sync_duration(&self, peer: ValidatorIndex) -> Option<Duration> {
+        Some(Duration::from_millis(self.get_heartbeat(peer)?.sync_duration_ms.into()))
+    }
+
+    /// Returns [`Heartbeat::build_duration_ms`] of `peer`.
+    pub fn get_build_duration(&self, peer: ValidatorIndex) -> Option<Duration> {
+        Some(Duration::from_millis(self.get_heartbeat(peer)?.build_duration_ms.into()))
+    }
+
     /// Returns the last report of `peer`, unless it is silent.
     pub fn get_flow_report(&self, peer: ValidatorIndex) -> Option<&FlowReport> {
         self.get_heartbeat(peer).filter(|_| self.alive.contains(peer)).map(|it| &it.flow)

@@ -6,9 +6,11 @@ use std::time::Duration;
 use super::Peers;
 use super::round_trips::{compute_median, select_lowest};
 use crate::Config;
+use crate::flow::BacklogMeter;
 use crate::policy::{
-    DEFAULT_ROUND_TRIP, MAX_PACING_INTERVAL, MAX_ROUND_TRIP, NORMAL_QUEUEING_DELAY, PACING_GAIN,
-    SATURATED_PACING_GAIN, SATURATED_QUEUEING_DELAY,
+    DEFAULT_ROUND_TRIP, MAX_PACING_INTERVAL, MAX_ROUND_TRIP, NORMAL_QUEUEING_DELAY,
+    NORMAL_SYNC_DURATION, PACING_GAIN, SATURATED_PACING_GAIN, SATURATED_QUEUEING_DELAY,
+    SLOW_DISK_MARGIN, SYNCS_PER_COMMIT, TARGET_BACKLOG,
 };
 
 pub(crate) struct Timing {
@@ -21,6 +23,11 @@ pub(crate) struct Timing {
     /// L4: the unloaded round trip to f others. It follows only large changes, so that the ranks of
     /// verifiers are stable.
     pub verifier_round_trip: Duration,
+    /// B7: the time within which a quorum of voters syncs. It has no cap, because f liars cannot raise
+    /// it while a quorum of honest validators is alive, and it falls with the next fast sync.
+    quorum_sync_duration: Duration,
+    /// B7: the same for builds.
+    quorum_build_duration: Duration,
     /// F5: how long work may stay uncommitted.
     pub commit_timeout: Duration,
     /// F8: the time between two batches or announcements. It grows with the queueing
@@ -37,23 +44,56 @@ impl Timing {
             quorum_round_trip: DEFAULT_ROUND_TRIP,
             common_round_trip: DEFAULT_ROUND_TRIP,
             verifier_round_trip: MAX_ROUND_TRIP,
+            quorum_sync_duration: Duration::ZERO,
+            quorum_build_duration: Duration::ZERO,
             commit_timeout: config.parameters.progress_timeout,
             pacing_interval: config.get_min_pacing_interval(),
             block_interval: config.get_min_pacing_interval(),
         }
     }
 
-    /// Without a quorum, the times that depend on one stay as they are.
-    pub fn update_times(&mut self, config: &Config, peers: &Peers) {
+    /// B7: returns what a quorum's slow disks and builds add to each step, beyond the timeouts' margins.
+    pub fn get_vote_delay(&self) -> Duration {
+        self.get_sync_delay() + self.quorum_build_duration.saturating_sub(TARGET_BACKLOG)
+    }
+
+    fn get_sync_delay(&self) -> Duration {
+        self.quorum_sync_duration.saturating_sub(NORMAL_SYNC_DURATION)
+    }
+
+    /// A1, S5: returns whether a sequencer with `sync_duration` would be slower than BFT mode.
+    pub fn is_disk_slow(&self, sync_duration: Duration) -> bool {
+        sync_duration
+            > 2 * self.quorum_sync_duration + self.quorum_round_trip / 2 + SLOW_DISK_MARGIN
+    }
+
+    /// Without a quorum, the times that depend on its round trip stay as they are.
+    pub fn update_times(
+        &mut self,
+        config: &Config,
+        peers: &Peers,
+        backlog: &BacklogMeter,
+        now: Duration,
+    ) {
         let Config { committee, parameters, .. } = config;
         let (quorum, weak_quorum) = (committee.get_quorum(), committee.get_weak_quorum());
         let alive = || peers.get_alive().iter();
         let select_unloaded =
             |rank| select_lowest(alive().map(|peer| peers.get_unloaded_round_trip(peer)), rank);
+        let select_duration = |get_reported: fn(&Peers, _) -> Option<Duration>, own_duration| {
+            let voters = alive().filter(|&peer| peers.is_voting(peer));
+            let durations = voters.map(|peer| get_reported(peers, peer).unwrap_or(own_duration));
+            select_lowest(durations, quorum).unwrap_or_default()
+        };
+        self.quorum_sync_duration =
+            select_duration(Peers::get_sync_duration, backlog.get_sync_duration(now));
+        self.quorum_build_duration =
+            select_duration(Peers::get_build_duration, backlog.get_build_duration(now));
         let current = select_lowest(alive().map(|peer| peers.get_round_trip(peer)), quorum);
         if let Some((current, unloaded)) = current.zip(select_unloaded(quorum)) {
             self.quorum_round_trip = current;
-            self.commit_timeout = parameters.progress_timeout.max(4 * unloaded);
+            self.commit_timeout = parameters.progress_timeout.max(4 * unloaded)
+                + SYNCS_PER_COMMIT * self.get_sync_delay();
         }
         let heartbeats = alive().filter_map(|peer| peers.get_heartbeat(peer));
         let reports = heartbeats.map(|heartbeat| Reverse(heartbeat.quorum_round_trip_us));

@@ -266,8 +266,13 @@ impl SwitchPolicy {
         }
         statement.is_ready = self.observation.get_longest_remaining(env, committed).is_zero()
             && !self.has_objection(committed);
-        let round_trips =
-            env.get_committee().iter_validators().map(|peer| env.peers.get_round_trip(peer));
+        // S5: a slow disk delays every vote as a long link does.
+        let sync_duration = env.backlog.get_sync_duration(env.get_time());
+        let disk_delay = sync_duration * u32::from(env.timing.is_disk_slow(sync_duration));
+        let round_trips = env
+            .get_committee()
+            .iter_validators()
+            .map(|peer| env.peers.get_round_trip(peer) + disk_delay);
         statement.round_trips_ms =
             round_trips.map(|time| time.as_millis().try_into().unwrap_or(u16::MAX)).collect();
         self.own_match = Some(statement.clone());

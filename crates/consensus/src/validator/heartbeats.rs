@@ -34,7 +34,7 @@ impl Validator {
         if !is_burst && !env.is_due(self.heartbeat_timers.heartbeat_at) {
             return;
         }
-        env.timing.update_times(&env.config, &env.peers);
+        env.timing.update_times(&env.config, &env.peers, &env.backlog, env.get_time());
         let elapsed = env.backlog.update_mean();
         let backlog = env.backlog.mean.max(self.own_lane.send_window.get_backlog());
         self.own_demand = self.own_lane.measure_demand(env);
@@ -112,6 +112,7 @@ impl Validator {
             is_subscribed: !self.catch_up.is_active()
                 || target_height.0 <= chain.get_height().0 + SUBSCRIBED_BLOCK_COUNT,
         };
+        let saturate_ms = |duration: Duration| duration.as_millis().try_into().unwrap_or(u32::MAX);
         let heartbeat = Heartbeat {
             epoch: summary.epoch,
             view: summary.view,
@@ -120,6 +121,8 @@ impl Validator {
             flow,
             verifier_round_trip_us: env.timing.verifier_round_trip.as_micros() as u32,
             quorum_round_trip_us: env.timing.quorum_round_trip.as_micros() as u32,
+            sync_duration_ms: saturate_ms(env.backlog.get_sync_duration(env.get_time())),
+            build_duration_ms: saturate_ms(env.backlog.get_build_duration(env.get_time())),
             pacing_interval_ms: env.timing.pacing_interval.as_millis() as u8,
             wall_clock: env.now.wall,
             // Peers add the time for which they held it, which a pause here does not shorten.

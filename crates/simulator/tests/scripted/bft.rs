@@ -181,7 +181,25 @@ fn ten_adjacent_leaders_with_late_empty_proposals_delay_no_commit_beyond_the_lim
     );
 }
 
-/// B7: each view is notarized only after the other two have given it up.
+/// B7: no heartbeat shows the delay, so each view is notarized only after two have given it up.
+#[test]
+fn quorum_that_needs_late_votes_keeps_committing() {
+    run_bft(|script| {
+        let [a, b, slow, down] = script.assign_roles();
+        script.kill_node(down);
+        script.hold_packets(move |packet| packet.source == slow && packet.get_vote().is_some());
+        script.set_request_rate(5.0);
+        for _ in 0..16 {
+            script.run_for_ms(1200)?;
+            script.release_packets(|_| true);
+        }
+        assert!(script.get_max_height(&[a, b]).0 >= 3);
+        assert!(script.count_branch("timeout_premature") > 0);
+        Ok(())
+    });
+}
+
+/// B7.
 #[test]
 fn quorum_that_needs_a_slow_disk_keeps_committing() {
     run_bft(|script| {
@@ -191,7 +209,6 @@ fn quorum_that_needs_a_slow_disk_keeps_committing() {
         script.set_disk_faults(slow, DiskFaults { fsync_delay, ..DiskFaults::default() })?;
         script.set_request_rate(5.0);
         script.wait_until("blocks commit", |script| script.get_max_height(&[a, b]).0 >= 3)?;
-        assert!(script.count_branch("timeout_premature") > 0);
         script.drain_clients()
     });
 }

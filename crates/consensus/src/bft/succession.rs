@@ -1,0 +1,110 @@
+//! B5: the proposer of a notarized view leads the rest of its term. The winner of an open view thus
+//! replaces the scheduled leader, of which f in a row may be faulty.
+//!
+//! A notarization names only a head, and a faulty validator can propose the same head as another.
+
+use std::time::Duration;
+
+use kiravale_types::{Digest, ValidatorIndex, View, Vote, VoteKind};
+
+use super::Bft;
+use super::views::CurrentView;
+use crate::FetchItem;
+use crate::chain::Chain;
+use crate::instance::Context;
+use crate::policy::PROCESSING_MARGIN;
+
+/// A notarized head that the validator followed in its view is not known to have proposed.
+#[derive(Clone, Copy)]
+pub(super) struct LeaderCheck {
+    pub view: View,
+    head: Digest,
+    followed: Option<ValidatorIndex>,
+    /// When the proposal that the honest voters chose has had time to arrive.
+    due_at: Duration,
+}
+
+impl Bft {
+    /// Returns the leader of the view after `view`, in which `head` is notarized, if it is known.
+    pub(super) fn choose_next_leader(
+        &mut self,
+        context: &mut Context,
+        view: View,
+        head: Digest,
+    ) -> Option<ValidatorIndex> {
+        let CurrentView { selected_proposer, leader, is_open, .. } = self.current;
+        let is_same_term = self.terms.get_term(view) == self.terms.get_term(self.current.view);
+        let followed = if is_open { selected_proposer } else { leader }.filter(|_| is_same_term);
+        let is_confirmed =
+            self.proposals.find_by_head(view, head).any(|it| Some(it.vote.signer) == followed);
+        let mut leader = followed;
+        if !is_confirmed {
+            let env = &context.env;
+            let due_at = env.get_time() + env.timing.quorum_round_trip + PROCESSING_MARGIN;
+            let check = LeaderCheck { view, head, followed, due_at };
+            self.leader_check.get_or_insert(check);
+            if self.is_draw_undecided() {
+                return None;
+            }
+            leader = followed.or_else(|| self.find_proposer(context, check));
+        }
+        leader.filter(|&leader| can_lead(&context.chain, leader, head))
+    }
+
+    /// Returns whether the leader depends on the proposals of the term's first view.
+    pub(super) fn is_draw_undecided(&self) -> bool {
+        self.leader_check.is_some_and(|check| check.view == self.terms.get_first_view(check.view))
+    }
+
+    /// Decides the leader once the proposal of the honest voters is held or late.
+    pub(super) fn poll_leader_check(&mut self, context: &mut Context) {
+        let Some(check @ LeaderCheck { view, head, .. }) = self.leader_check else { return };
+        let vote =
+            Vote { kind: VoteKind::Notarize, epoch: self.epoch, round: view.0, digest: head };
+        // B6: an honest voter relays its choice before its vote.
+        let is_relayed = self.is_draw_undecided()
+            && self.certificates.get_notarize_votes().has_honest_vote(&context.env, &vote)
+            && self.proposals.find_by_head(view, head).next().is_some();
+        if is_relayed || context.env.is_due(check.due_at) {
+            self.leader_check = None;
+            let leader =
+                self.find_proposer(context, check).or(self.current.leader).or(check.followed);
+            self.current.leader = leader.filter(|&leader| can_lead(&context.chain, leader, head));
+        } else if self.is_draw_undecided()
+            && let Some(notarization) = self.certificates.get_notarization(view)
+        {
+            context.env.fetch(FetchItem::Proposal(vote), notarization.iter_signers().collect());
+        }
+    }
+
+    /// Prefers the followed proposer, and then the lowest verified VRF output. Only a term's first view
+    /// has VRF proofs.
+    fn find_proposer(&self, context: &Context, check: LeaderCheck) -> Option<ValidatorIndex> {
+        let LeaderCheck { view, head, followed, .. } = check;
+        let mut proposals = Vec::from_iter(self.proposals.find_by_head(view, head));
+        proposals.sort_by_cached_key(|proposal| {
+            let (signer, output) =
+                (proposal.vote.signer, proposal.vrf_proof.map(|it| it.get_output()));
+            (
+                Some(signer) != followed,
+                self.proposals.is_rejected(view, signer),
+                output.is_none(),
+                output,
+            )
+        });
+        let (committee, input) = (context.env.get_committee(), self.get_vrf_input(view));
+        let proposal = proposals.into_iter().find(|proposal| {
+            proposal.vrf_proof.is_none_or(|proof| {
+                view == self.terms.get_first_view(view)
+                    && committee.verify_vrf(proposal.vote.signer, &input, &proof)
+            })
+        });
+        proposal.map(|proposal| proposal.vote.signer)
+    }
+}
+
+/// Returns whether `validator` is neither flagged nor suspended after the block `head`.
+fn can_lead(chain: &Chain, validator: ValidatorIndex, head: Digest) -> bool {
+    let state = chain.tree.get_state(&head).unwrap_or(chain.get_committed());
+    !state.get_flagged().union(state.registry.get_suspended()).contains(validator)
+}
