@@ -369,3 +369,18 @@ async fn blockage_of_control_datagrams_moves_the_idle_lane_to_tcp_too() {
     wait_until(|| first.transport.get_datagram_peers(Channel::Lane).is_empty()).await;
     assert!(second.connections.try_recv().is_err());
 }
+
+/// Expected to fail: the timeouts of connection set-up are fixed.
+#[cfg(feature = "fault-injection")]
+#[tokio::test]
+#[should_panic(expected = "no result within 30 s")]
+async fn links_connect_at_a_round_trip_of_six_seconds() {
+    let cluster = Cluster::new(2);
+    let [mut first, second] = [FIRST, SECOND].map(|index| cluster.start_node(index));
+    for (node, peer) in [(&first, SECOND), (&second, FIRST)] {
+        let links = [(peer, LinkConditions { delay_ms: 3000.0, ..Default::default() })].into();
+        let conditions = NetworkConditions { links, bandwidth_mbit_s: None };
+        node.transport.get_emulator().set_conditions(&conditions);
+    }
+    first.wait_for_connections(Channel::ALL.len()).await;
+}

@@ -14,7 +14,7 @@ use tokio::task::JoinHandle;
 
 use super::chunk::RecentHead;
 use super::download::{DownloadError, download_range};
-use super::hedging::{HedgePolicy, fetch_hedged};
+use super::hedging::{HEADER_HEDGE_FACTOR, HedgePolicy, fetch_hedged, wait_until_overdue};
 use super::progress::{ProgressMeter, Sample};
 use super::requests::{RangeOffer, Requester};
 use super::{CatchUpContext, RANGE_BYTES};
@@ -28,8 +28,6 @@ const MAX_BUFFERED_BYTES: u64 = 512 << 20;
 /// A longer range is compared with the offers of other sources before it is downloaded.
 const MAX_UNCONFIRMED_BYTES: u64 = 2 * RANGE_BYTES;
 
-/// A range header can be as long as four chunks.
-const HEADER_HEDGE_FACTOR: u32 = 8;
 /// The header of at most this many blocks is cheap, so a request for it is repeated sooner, and at f
 /// sources at once.
 const MAX_SHORT_GAP_BLOCK_COUNT: u64 = 32;
@@ -178,6 +176,7 @@ impl Client {
             .map(|&source| self.fetch_offer(source, offer.header.get_header().start_offset))
             .collect();
         let others = requests.filter_map(ready).take(self.context.committee.get_weak_quorum() - 1);
+        let others = others.take_until(wait_until_overdue(&self.requester, sources));
         let select_shorter = |best: RangeOffer, other: RangeOffer| {
             ready(if count_bytes(&other) < count_bytes(&best) { other } else { best })
         };

@@ -5,10 +5,12 @@ use std::time::{Duration, Instant};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use kiravale_types::{ValidatorIndex, ValidatorSet};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::requests::{PendingRequest, Requester};
 
+/// A range header can be as long as four chunks.
+pub(super) const HEADER_HEDGE_FACTOR: u32 = 8;
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// When and where a request is repeated.
@@ -57,5 +59,14 @@ pub(super) async fn fetch_hedged<'a, T, F: Future<Output = Option<T>>>(
         pending_sources.remove(source);
         failed_sources.insert(source);
         start_count = 1;
+    }
+}
+
+/// Waits until header requests that have just been sent to `sources` are overdue.
+pub(super) async fn wait_until_overdue(requester: &Requester, sources: &[ValidatorIndex]) {
+    let started_at = Instant::now();
+    let get_delay = || requester.lock_selector().get_hedge_delay(sources, HEADER_HEDGE_FACTOR);
+    while started_at.elapsed() < get_delay() {
+        sleep(CHECK_INTERVAL).await;
     }
 }

@@ -1,6 +1,7 @@
 //! Downloads the peers' copy of a damaged range (T3).
 
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 
 use futures::StreamExt;
@@ -9,6 +10,7 @@ use kiravale_ledger::VerifiedRange;
 use kiravale_types::{Header, ValidatorIndex};
 
 use super::download::download_range;
+use super::hedging::{HEADER_HEDGE_FACTOR, HedgePolicy, fetch_hedged, wait_until_overdue};
 use super::requests::{RangeOffer, Requester};
 
 /// Fetches ranges that the ledger should already hold.
@@ -23,9 +25,14 @@ impl RepairClient {
         requester.lock_selector().start_session();
         let peers = requester.list_connected_peers();
         let (start, witnesses) = self.confirm_start(offsets.start, &peers).await?;
-        let source = requester.lock_selector().select_source(witnesses)?;
-        let offer =
-            requester.fetch_offer(source, offsets.start, offsets.end - offsets.start).await?;
+        let get_policy = |_| {
+            let delay = requester.lock_selector().get_hedge_delay(&witnesses, HEADER_HEDGE_FACTOR);
+            HedgePolicy { sources: witnesses.clone(), delay, fan_out: 1 }
+        };
+        let fetch =
+            |request| requester.request_offer(request, offsets.start, offsets.end - offsets.start);
+        let offer = fetch_hedged(requester, &mut Default::default(), get_policy, fetch).await?;
+        let source = offer.source;
         if get_start(&offer) == start
             && let Ok(range) = download_range(requester.clone(), offer, peers).await
         {
@@ -41,8 +48,9 @@ impl RepairClient {
         offset: u64,
         peers: &[ValidatorIndex],
     ) -> Option<((u64, Header), Vec<ValidatorIndex>)> {
-        let mut offers: FuturesUnordered<_> =
+        let offers: FuturesUnordered<_> =
             peers.iter().map(|&peer| self.0.fetch_offer(peer, offset, 1)).collect();
+        let mut offers = pin!(offers.take_until(wait_until_overdue(&self.0, peers)));
         let mut claims = Vec::new();
         while let Some(offer) = offers.next().await {
             let Some(offer) = offer else { continue };
