@@ -16,5 +16,6 @@ kept such a receipt. A full fix needs a second receipt format that readers negot
 The absence of a governance entry is not evidence either.
 
 **Test.** `test_a_false_absence_of_the_record_of_another_key_is_flagged`, for both SDKs. It fails on bf8be8d.
+`test_a_denial_only_under_another_key_becomes_evidence` shows the rest, and is expected to fail.
 
 **Cost.** One more look-up after such a lie.

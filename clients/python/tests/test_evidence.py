@@ -8,7 +8,11 @@ from typing import Any
 import pytest
 
 from devnet import TIMEOUT_S, Devnet, wait_until
-from kiravale import Client, ClientConfig, Entry, EntryKind, Evidence, Record
+from kiravale import CertifiedHead, Client, ClientConfig, Entry, EntryKind, Evidence, Record, Signer
+from kiravale._validator import ValidatorClient
+from kiravale.crypto import build_statement
+from kiravale.encoding import decode_binary, encode_binary
+from kiravale.receipt import RECEIPT_TAG, Receipt, RequestQuery, SearchContent
 
 #: The command's arguments, and the same read with the Python SDK.
 Read = tuple[str, Callable[[Client, Entry], object]]
@@ -88,3 +92,41 @@ def test_a_false_absence_of_the_record_of_another_key_is_flagged(tmp_path: Path,
             return bool(json.loads(devnet.run_command("evidence", "list", "--json")))
 
         wait_until(read_and_check_conviction)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="an absence receipt covers one key")
+def test_a_denial_only_under_another_key_becomes_evidence(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    record = Record(EntryKind.PAYMENT_RELEASE, "LC-1", b"x")
+    with Devnet(tmp_path) as devnet:
+        with Client(devnet.read_consortium(), devnet.register_key(tmp_path / "a.key")) as client:
+            client.submit(record, TIMEOUT_S)
+        call_method, ledger_id = ValidatorClient.call_method, devnet.read_consortium().ledger_id
+        signer = Signer.read_key_file(devnet.directory / "validator-0/validator.key")
+        denied = RequestQuery(devnet.read_signer().public_key, record.request_id)
+
+        async def call_and_deny(
+            server: ValidatorClient, method: str, query: Any, *rest: Any
+        ) -> Any:
+            response = await call_method(server, method, query, *rest)
+            is_lookup = method.endswith("GetOutcome") and response.HasField("found")
+            if is_lookup and (server.validator.public_key, query.client) == (
+                signer.public_key,
+                denied.client,
+            ):
+                head = decode_binary(CertifiedHead, response.found.head)
+                search = SearchContent(denied, 0, head.header.entry_count, (), ())
+                body = encode_binary(Receipt(query.recent_head, head, search))
+                response.absent_at_head = encode_binary(head)
+                response.receipt_signature = await signer.sign_message(
+                    build_statement(RECEIPT_TAG, ledger_id, body)
+                )
+            return response
+
+        monkeypatch.setattr(ValidatorClient, "call_method", call_and_deny)
+        found_evidence: list[Evidence] = []
+        with devnet.open_client(config=ClientConfig(on_evidence=found_evidence.append)) as client:
+            client.get_latest_head(TIMEOUT_S)
+            client.get_outcome(record.request_id)
+        assert found_evidence
