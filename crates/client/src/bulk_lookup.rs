@@ -38,6 +38,15 @@ impl Client {
     ) -> Result<Vec<Option<RequestOrigin>>, Error> {
         self.get_reader().find_requests(request_ids, end).await
     }
+
+    /// Like [`Client::find_requests`], for the prefix of `request_ids` that one response covers.
+    pub async fn find_first_requests(
+        &self,
+        request_ids: &[RequestId],
+        end: Position,
+    ) -> Result<Vec<Option<RequestOrigin>>, Error> {
+        self.get_reader().find_first_requests(request_ids, end).await
+    }
 }
 
 impl Reader {
@@ -47,15 +56,18 @@ impl Reader {
         end: Position,
     ) -> Result<Page, Error> {
         let mut origins = Vec::new();
-        while let Some(ids) = request_ids[origins.len()..].chunks(MAX_LOOKUP_ID_COUNT).next() {
-            let message = v1::FindRequestsRequest {
-                request_ids: ids.iter().flat_map(|id| id.0).collect(),
-                end_position: end.0,
-            };
-            let page = self.read_within_one_set(|| self.find_agreed_page(&message)).await?;
-            origins.extend(page);
+        while origins.len() < request_ids.len() {
+            origins.extend(self.find_first_requests(&request_ids[origins.len()..], end).await?);
         }
         Ok(origins)
+    }
+
+    async fn find_first_requests(&self, ids: &[RequestId], end: Position) -> Result<Page, Error> {
+        let message = v1::FindRequestsRequest {
+            request_ids: ids.iter().take(MAX_LOOKUP_ID_COUNT).flat_map(|id| id.0).collect(),
+            end_position: end.0,
+        };
+        self.read_within_one_set(|| self.find_agreed_page(&message)).await
     }
 
     /// A failed, slow or differing call starts another, to a further validator.

@@ -9,8 +9,8 @@ use futures::future::{MaybeDone, maybe_done};
 use futures::stream::BoxStream;
 use kiravale_types::evidence::{Evidence, Standing};
 use kiravale_types::{
-    CertifiedHead, CommitCertificate, EntryKind, Envelope, Position, Request, RequestContent,
-    RequestId, RequestKey, Role, Timestamp, ValidatorIndex,
+    CertifiedHead, CommitCertificate, Committee, EntryKind, Envelope, Position, Request,
+    RequestContent, RequestId, RequestKey, Role, Timestamp, ValidatorIndex,
 };
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
@@ -81,31 +81,9 @@ impl Client {
         signer: Arc<dyn Signer>,
         config: ClientConfig,
     ) -> Result<Self, Error> {
-        Self::build_client(consortium, signer, config, None)
-    }
-
-    /// Returns a client of the same key that submits to `home`, over its own connections. It shares
-    /// this client's order, and its connections for the look-ups that order needs.
-    pub fn clone_with_home(&self, home: Option<ValidatorIndex>) -> Result<Self, Error> {
-        let Identity { consortium, signer, config, .. } = self.get_identity();
-        let config = ClientConfig { home, ..config.clone() };
-        Self::build_client(consortium.clone(), signer.clone(), config, Some(self.0.chains.clone()))
-    }
-
-    fn build_client(
-        consortium: Arc<Consortium>,
-        signer: Arc<dyn Signer>,
-        config: ClientConfig,
-        chains: Option<Arc<Chains>>,
-    ) -> Result<Self, Error> {
         let committee = consortium.get_committee();
         let home = match (config.home, consortium.get_initial_role(&signer.get_public_key())) {
-            (Some(home), _) => {
-                let member = committee.get_validators().get(home.as_usize());
-                let build_error =
-                    || Error::new_unavailable(home, "index is not in the validator set");
-                &member.ok_or_else(build_error)?.name
-            }
+            (Some(home), _) => get_member_name(&committee, home)?,
             (
                 _,
                 Some(
@@ -115,15 +93,27 @@ impl Client {
             _ => &committee.get_validators()[rand::random_range(0..committee.get_size())].name,
         };
         let home = home.clone();
-        let capacity = Semaphore::new(config.max_pending_requests.min(Semaphore::MAX_PERMITS));
         let identity =
             Arc::new(Identity { consortium, signer, config, submission_log: Default::default() });
-        let reader = Arc::new(Reader::new(ConnectionPool::new(identity, home)));
+        let reader = Arc::new(Reader::new(ConnectionPool::new(identity, home.clone())));
+        Ok(Self::start_submitter(reader.clone(), Chains::new(reader), home))
+    }
+
+    /// Returns a client with its own queue of submissions, which go to `home` or else to this client's
+    /// default. It shares this client's connections and order.
+    pub fn clone_with_home(&self, home: Option<ValidatorIndex>) -> Result<Self, Error> {
+        let (reader, committee) = (&self.0.reader, self.get_consortium().get_committee());
+        let home = home.map_or(Ok(&reader.pool.home), |home| get_member_name(&committee, home))?;
+        Ok(Self::start_submitter(reader.clone(), self.0.chains.clone(), home.clone()))
+    }
+
+    fn start_submitter(reader: Arc<Reader>, chains: Arc<Chains>, home_member: String) -> Self {
+        let permit_count = reader.pool.identity.config.max_pending_requests;
+        let capacity = Semaphore::new(permit_count.min(Semaphore::MAX_PERMITS));
         let (jobs, job_receiver) = mpsc::unbounded_channel();
-        tokio::spawn(SubmissionTask::new(reader.clone()).run(job_receiver));
-        let chains = chains.unwrap_or_else(|| Chains::new(reader.clone()));
+        tokio::spawn(SubmissionTask::new(reader.clone(), home_member).run(job_receiver));
         let (capacity, call_order) = (Arc::new(capacity), Mutex::new(()));
-        Ok(Self(Arc::new(Shared { reader, jobs, capacity, chains, call_order })))
+        Self(Arc::new(Shared { reader, jobs, capacity, chains, call_order }))
     }
 
     /// Opens and authenticates the connection to the home validator now.
@@ -342,4 +332,10 @@ impl Client {
         let _ = self.0.jobs.send(Job::new(request, Recipient::Caller(caller), permit));
         submission
     }
+}
+
+fn get_member_name(committee: &Committee, validator: ValidatorIndex) -> Result<&String, Error> {
+    let member = committee.get_validators().get(validator.as_usize());
+    let build_error = || Error::new_unavailable(validator, "index is not in the validator set");
+    Ok(&member.ok_or_else(build_error)?.name)
 }

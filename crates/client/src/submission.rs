@@ -47,6 +47,7 @@ pub(crate) struct SubmissionTask {
     clock_origin: Instant,
     /// The validator set that the indexes of `submitter` refer to.
     set_number: u64,
+    home_member: String,
     /// It keeps the connection open while it is unused.
     home: ValidatorClient,
     token_refusals: TokenRefusals,
@@ -114,13 +115,16 @@ impl PendingRequest for Job {
 }
 
 impl SubmissionTask {
-    pub fn new(reader: Arc<Reader>) -> Self {
-        let (committee, home) =
-            (reader.pool.identity.consortium.get_committee(), reader.pool.get_home());
+    pub fn new(reader: Arc<Reader>, home_member: String) -> Self {
+        let (committee, home) = (
+            reader.pool.identity.consortium.get_committee(),
+            reader.pool.select_member(&home_member),
+        );
         Self {
             submitter: Submitter::new(build_config(&home, &committee)),
             clock_origin: Instant::now(),
             set_number: committee.get_number(),
+            home_member,
             home,
             expiry_resolver: ExpiryResolver::new(reader.clone()).into(),
             rejection_resolver: RejectionResolver::new(reader.clone()).into(),
@@ -320,7 +324,8 @@ impl SubmissionTask {
         let consortium = &self.reader.pool.identity.consortium;
         if consortium.get_set_number() != self.set_number {
             let committee = consortium.get_committee();
-            (self.set_number, self.home) = (committee.get_number(), self.reader.pool.get_home());
+            (self.set_number, self.home) =
+                (committee.get_number(), self.reader.pool.select_member(&self.home_member));
             self.submitter.handle_set_change(build_config(&self.home, &committee));
             self.status_queries.clear();
             self.expiry_claims.clear();
@@ -362,6 +367,9 @@ impl SubmissionTask {
             Action::OpenStream(validator) => {
                 let (requests, mut receiver) = mpsc::unbounded_channel();
                 let messages = stream::poll_fn(move |context| receiver.poll_recv(context));
+                if self.submitter.is_probing() {
+                    pool.forget_connection(validator);
+                }
                 let replies = pool.select_validator(validator).open_submit_stream(messages);
                 self.streams.insert(validator, SubmitStream { requests, replies });
             }

@@ -38,7 +38,7 @@ pub struct ValidatorClient(pub(crate) Arc<Connection>);
 /// At most one connection per validator. It closes with its last client.
 pub(crate) struct ConnectionPool {
     pub identity: Arc<Identity>,
-    home: String,
+    pub home: String,
     connections: Mutex<HashMap<ValidatorIndex, Weak<Connection>>>,
 }
 
@@ -355,13 +355,22 @@ impl ConnectionPool {
         Self { identity, home, connections: Mutex::default() }
     }
 
-    /// Returns the home member's validator, or a random one if the member is not in the set.
     pub fn get_home(&self) -> ValidatorClient {
+        self.select_member(&self.home)
+    }
+
+    /// Returns the validator of the member `name`, or a random one if that is not in the set.
+    pub fn select_member(&self, name: &str) -> ValidatorClient {
         let committee = self.identity.consortium.get_committee();
         let validators = committee.get_validators();
-        let index = validators.iter().position(|member| member.name == self.home);
+        let index = validators.iter().position(|member| member.name == name);
         let index = index.unwrap_or_else(|| rand::random_range(0..validators.len()));
         self.select_validator(ValidatorIndex(index as u16))
+    }
+
+    /// Makes the next [`Self::select_validator`] open a new connection.
+    pub fn forget_connection(&self, validator: ValidatorIndex) {
+        self.connections.lock().remove(&validator);
     }
 
     pub fn select_validator(&self, validator: ValidatorIndex) -> ValidatorClient {

@@ -99,7 +99,6 @@ class Connection(asyncio.Protocol):
         self._server_key = server_key
         self._state = h2.connection.H2Connection(h2.config.H2Configuration(client_side=True))
         self._calls: dict[int, Call] = {}
-        self._call_slots = asyncio.Semaphore(_MAX_CALL_COUNT)
         self._transport: asyncio.Transport | None = None
         self._keep_alive_timer: asyncio.TimerHandle | None = None
         self._silent_interval_count = 0
@@ -156,8 +155,13 @@ class Connection(asyncio.Protocol):
             raise connection.error
         return connection
 
-    async def start_call(self, method: str, token: str) -> Call:
-        await self._call_slots.acquire()
+    def is_idle(self) -> bool:
+        return not self._calls
+
+    def has_capacity(self) -> bool:
+        return not self.error and len(self._calls) < _MAX_CALL_COUNT
+
+    def start_call(self, method: str, token: str) -> Call:
         headers = {
             ":method": "POST",
             ":scheme": "https",
@@ -174,14 +178,12 @@ class Connection(asyncio.Protocol):
         except h2.exceptions.H2Error as error:
             self.close(f"HTTP/2 failed: {error!r}")
         if self.error:
-            self._call_slots.release()
             raise self.error
         call = self._calls[stream_id] = Call(self, stream_id)
         return call
 
     def close_call(self, call: Call) -> None:
         del self._calls[call.stream_id]
-        self._call_slots.release()
         call.record_end(UnavailableError("the call was cancelled"))
         stream = self._state.streams.get(call.stream_id)
         if not self.error and stream and stream.open:

@@ -11,8 +11,8 @@ from kiravale.request import Request
 from kiravale.v1 import ledger_pb2
 
 _INITIAL_CREDIT_BYTES = 16 << 10
-#: A ping waits behind the uploads before it. This allows for a link of 4 Mbit/s.
-_MIN_UPLOAD_BYTES_PER_S = 500_000
+#: A ping waits behind the uploads before it. This allows for a link of 2 Mbit/s.
+_MIN_UPLOAD_BYTES_PER_S = 250_000
 #: An honest validator sends far fewer consecutive responses without an outcome in one second.
 _MAX_CREDITS_PER_S = 500
 _MAX_PING_LEAD_S = 0.2
@@ -32,6 +32,9 @@ class Stream:
         self.sending_times: dict[int, float] = {}
         #: Those of them that were sent as lookups.
         self.lookups: set[int] = set()
+        #: The sizes of the others, and their sum.
+        self._upload_sizes: dict[int, int] = {}
+        self.unanswered_bytes = 0
         #: Since when requests have waited for credit, or been refused, without a break.
         self.blocked_since = math.inf
         self.hedged_at = self.next_probe_at = -math.inf
@@ -62,6 +65,8 @@ class Stream:
         largest_bytes = self._largest_upload_bytes if self.sending_times else 0
         self._largest_upload_bytes = max(largest_bytes, len(data))
         self._sent_bytes += len(data)
+        self.unanswered_bytes += len(data)
+        self._upload_sizes[sequence] = len(data)
         self._queue_message(ledger_pb2.SubmitRequest(tag=sequence, request=data))
 
     def send_lookup(self, sequence: int, request: Request) -> None:
@@ -72,6 +77,13 @@ class Stream:
         )
         self.lookups.add(sequence)
         self._queue_message(ledger_pb2.SubmitRequest(tag=sequence, lookup=lookup))
+
+    def remove_request(self, sequence: int) -> tuple[int, float]:
+        """Returns the uploaded bytes and the latency of a request that has been answered."""
+        self.lookups.discard(sequence)
+        byte_count = self._upload_sizes.pop(sequence, 0)
+        self.unanswered_bytes -= byte_count
+        return byte_count, time.monotonic() - self.sending_times.pop(sequence)
 
     def declare_demand(self, backlog_bytes: int, next_request_bytes: int) -> None:
         """Sends a demand if the validator lacks it. A backlog of 0 withdraws the last one."""

@@ -23,6 +23,7 @@ from kiravale._router import (
     compute_retry_interval,
 )
 from kiravale._stream import Stream, get_certificate_message
+from kiravale._upload_window import UploadWindow
 from kiravale._validator import CALL_TIMEOUT_S, FORMAT_REJECTIONS
 from kiravale.certificate import CommitCertificate
 from kiravale.committee import Validator
@@ -90,6 +91,7 @@ class Submitter:
         self._streams: dict[Validator, Stream] = {}
         self._current: Stream | None = None
         self._hedger = Hedger(self._session, response_timeout_s)
+        self._upload_window = UploadWindow()
         #: The changes of validator that timeouts have caused since the last timely certificate.
         #: From the third on each doubles the timeouts: the cause may be the client's own link.
         self._timeout_count = 0
@@ -149,6 +151,19 @@ class Submitter:
             stream.blocked_since = min(stream.blocked_since, now) if is_blocked else math.inf
             stream.declare_demand(byte_count * len(self._unsent), byte_count)
             stream.flush_messages()
+            if self._upload_window.poll_rotation(bool(self._unsent) and self._is_window_full()):
+                self._leave_stream(stream, FAULT_AVOIDANCE_S)
+
+    def _is_window_full(self) -> bool:
+        sent_bytes = sum(stream.unanswered_bytes for stream in self._streams.values())
+        return sent_bytes >= self._upload_window.limit_bytes
+
+    def _record_timeout(self, stream: Stream) -> None:
+        """Counts a change of validator. A slow link, unlike a stopped validator, still delivers."""
+        self._timeout_count += 1
+        oldest_at, _ = self._find_oldest_request(stream)
+        if stream.certified_at > oldest_at + self._response_timeout_s or self._timeout_count > 2:
+            self._upload_window.record_timeout(stream.unanswered_bytes)
 
     def _fill_stream(self, stream: Stream) -> int:
         """Returns the size of the next request if that lacks only credit, and else 0."""
@@ -160,7 +175,9 @@ class Submitter:
             elif job.needs_lookup:
                 job.needs_lookup = False
                 stream.send_lookup(sequence, job.request)
-            elif job.request.envelope.after and (stream.has_gap or stream.lookups):
+            elif self._is_window_full() or (
+                job.request.envelope.after and (stream.has_gap or stream.lookups)
+            ):
                 break
             elif stream.has_credit(len(data := job.request.encode_bytes())):
                 stream.send_request(sequence, data)
@@ -260,9 +277,11 @@ class Submitter:
             self._requeue_request(sequence)
         else:
             self._handle_rejection(stream, sequence, job, response.rejected)
-        stream.lookups.discard(sequence)
-        latency_s = time.monotonic() - stream.sending_times.pop(sequence)
-        if message and latency_s < self._response_timeout_s:
+        byte_count, latency_s = stream.remove_request(sequence)
+        is_timely = latency_s < self._response_timeout_s
+        if message:
+            self._upload_window.record_certificate(byte_count, is_timely)
+        if message and is_timely:
             self._timeout_count = self._hedger.committed_count = self._router.pause_count = 0
 
     def _handle_refusal(self, stream: Stream, sequence: int, refusal: ledger_pb2.Refusal) -> None:
@@ -362,13 +381,15 @@ class Submitter:
     async def _probe_alternative(self, stream: Stream, timeout_s: float) -> None:
         """Moves only if the silence lasts twice as long as another validator takes to answer."""
         target, started_at = self._router.choose_validator(stream.validator), time.monotonic()
+        # The cause, such as a NAT that has lost its state, may affect every open connection.
+        self._session.select_validator(target).retire_connections()
         if await self._hedger.query_overload(target) is None:
             self._router.avoid_validator(target, FAULT_AVOIDANCE_S)
             return
         duration_s = time.monotonic() - started_at
         await asyncio.sleep(max(duration_s, _MIN_PROBE_DURATION_S - duration_s))
         if stream.check_silence(timeout_s):
-            self._timeout_count += 1
+            self._record_timeout(stream)
             if self._current is stream:
                 self._switch_to(target)
             self._abandon_stream(stream, f"{stream.validator.member!r} is silent")
@@ -454,7 +475,8 @@ class Submitter:
 
     def _leave_suspect(self, stream: Stream, successor: Validator) -> None:
         logger.info("changing validators: %r holds requests", stream.validator.member)
-        self._timeout_count, self._hedger.committed_count = self._timeout_count + 1, 0
+        self._record_timeout(stream)
+        self._hedger.committed_count = 0
         is_home = stream.validator.member == self._router.home_member
         avoidance = LATE_HOME_AVOIDANCE_S if is_home else FAULT_AVOIDANCE_S
         self._router.avoid_validator(stream.validator, avoidance)

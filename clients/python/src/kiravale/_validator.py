@@ -43,6 +43,8 @@ CALL_TIMEOUT_S = 20
 #: A token is renewed at half of its lifetime, which tolerates 15 minutes of clock error.
 _TOKEN_LIFETIME_MS = 1_800_000
 _MAX_CACHED_HEAD_COUNT = 1024
+#: Further calls wait for these to end, so only streams can need a second connection.
+_MAX_UNARY_CALL_COUNT = 56
 _LAG_RETRY_DELAY_S = 0.05
 
 
@@ -109,7 +111,11 @@ class ValidatorClient:
         self.validator = validator
         self.is_replica = validator == session.replica
         self._lock = asyncio.Lock()
-        self._connection: Connection | None = None
+        #: Those that take new calls. A further one is opened when all are full.
+        self._connections: list[Connection] = []
+        #: Each is closed after its last call.
+        self._retired_connections: list[Connection] = []
+        self._unary_slots = asyncio.Semaphore(_MAX_UNARY_CALL_COUNT)
         self._token = ""
         #: Outside it the token is renewed. A clock that is corrected backward leaves it too.
         self._token_period = range(0)
@@ -259,7 +265,11 @@ class ValidatorClient:
 
     async def call_method(self, method: str, message: Message, response_type: type[M]) -> M:
         """Also learns the validator's newer sets, even from a failed call."""
-        async with asyncio.timeout(CALL_TIMEOUT_S), self.open_call(method, message) as call:
+        async with (
+            asyncio.timeout(CALL_TIMEOUT_S),
+            self._unary_slots,
+            self.open_call(method, message) as call,
+        ):
             await self.check_set_number(call)
             return response_type.FromString(await call.receive_message())
 
@@ -291,18 +301,21 @@ class ValidatorClient:
         async with self._lock:
             if read_clock_ms() not in self._token_period:
                 await self._renew_token()
-            if not self._connection or self._connection.error:
-                self.session.check_open()
-                address, key = self.validator.api_address, self.validator.public_key
-                self._connection = await Connection.open(address, key)
-                if self.session.is_closed:
-                    self.close()
-            self.session.check_open()
-            connection = self._connection
-        with await connection.start_call(method, self._token) as call:
-            if message is not None:
-                call.send_messages([message.SerializeToString()], is_last=True)
-            yield call
+            connection = await self._acquire_connection()
+            call = connection.start_call(method, self._token)
+        try:
+            with call:
+                if message is not None:
+                    call.send_messages([message.SerializeToString()], is_last=True)
+                yield call
+        finally:
+            self._close_unused_connections()
+
+    def retire_connections(self) -> None:
+        """Makes the next call open a new connection."""
+        self._retired_connections += self._connections
+        self._connections.clear()
+        self._close_unused_connections()
 
     @contextlib.contextmanager
     def report_failures(self) -> Iterator[None]:
@@ -317,8 +330,25 @@ class ValidatorClient:
             raise UnavailableError(f"{name} sent an invalid response: {error}") from None
 
     def close(self) -> None:
-        if self._connection:
-            self._connection.close("the client was closed")
+        for connection in self._connections + self._retired_connections:
+            connection.close("the client was closed")
+
+    async def _acquire_connection(self) -> Connection:
+        self.session.check_open()
+        if connection := next(filter(Connection.has_capacity, self._connections), None):
+            return connection
+        connection = await Connection.open(self.validator.api_address, self.validator.public_key)
+        self._connections = [it for it in self._connections if not it.error] + [connection]
+        if self.session.is_closed:
+            self.close()
+        self.session.check_open()
+        return connection
+
+    def _close_unused_connections(self) -> None:
+        for connection in self._connections[1:] + self._retired_connections:
+            if connection.is_idle():
+                connection.close("the connection is not needed")
+        self._retired_connections = [it for it in self._retired_connections if not it.error]
 
     async def _renew_token(self) -> None:
         signer, now = self.session.signer, read_clock_ms()

@@ -297,7 +297,7 @@ impl<T: PendingRequest> Submitter<T> {
     fn leave_suspect(&mut self, suspicion: Suspicion, now: Duration) {
         let Suspicion { suspect, successor, .. } = suspicion;
         self.hedges.committed_count = 0;
-        self.timeout_count += 1;
+        self.record_timeout(suspect, now);
         if self.current == Some(suspect) {
             self.set_current_validator(successor, now);
         }

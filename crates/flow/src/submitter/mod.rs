@@ -10,6 +10,7 @@
 //! | A rejection that may be true | Only that request waits, while the driver asks other validators. |
 //! | Silence | A ping, and perhaps a change of validator: see `silence`. |
 //! | A request is late | A hedge, and perhaps a change of validator: see `hedges`. |
+//! | A validator is left although it delivers | The bytes in flight are limited: see `upload_window`. |
 //! | `expires_at` passes | f + 1 validators are asked for the outcome (R3). |
 //! | The validator set changes | All requests are resent, first to the home validator. |
 //! | The home validator is no longer avoided | If it is ready, new requests go there. |
@@ -21,6 +22,7 @@ mod router;
 mod silence;
 mod stream;
 mod survey;
+mod upload_window;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -33,6 +35,7 @@ use self::queue::{PendingQueue, get_sequence};
 use self::router::Router;
 use self::silence::Probe;
 use self::stream::Stream;
+use self::upload_window::UploadWindow;
 use crate::{ClientMessage, Credit, Demand, Reply, StatusReport};
 
 /// One unused stream stays open for this long, which spares the next hedge or probe a handshake.
@@ -91,6 +94,7 @@ pub struct Submitter<T> {
     /// The validator that gets new requests. It has a stream.
     current: Option<ValidatorIndex>,
     hedges: Hedges,
+    upload_window: UploadWindow,
     /// When a request is late. It exceeds the delay of a mode switch, in which every client would
     /// hedge at once.
     request_timeout: Duration,
@@ -118,6 +122,7 @@ impl<T: PendingRequest> Submitter<T> {
             streams: BTreeMap::new(),
             current: None,
             hedges: Hedges::default(),
+            upload_window: UploadWindow::default(),
             probe: None,
             timeout_count: 0,
             expiry_query_count: 0,
@@ -284,6 +289,7 @@ impl<T: PendingRequest> Submitter<T> {
         }
         self.send_hedges(now);
         self.send_requests(now);
+        self.check_upload_window(now);
         self.check_home(now);
         self.send_pings(now);
         self.close_unused_streams(now);
@@ -314,8 +320,11 @@ impl<T: PendingRequest> Submitter<T> {
         now: Duration,
     ) -> Option<T> {
         let holder = self.queue.get_holder(sequence);
+        let sent_bytes = self.queue.get_sent_bytes();
         let request = self.queue.remove_request(sequence)?;
+        let uploaded_bytes = sent_bytes - self.queue.get_sent_bytes();
         let is_timely = holder.is_some_and(|it| now < it.since + self.config.response_timeout);
+        self.upload_window.record_certificate(uploaded_bytes, is_timely);
         if is_timely {
             self.timeout_count = 0;
         }
@@ -356,6 +365,30 @@ impl<T: PendingRequest> Submitter<T> {
         }
     }
 
+    /// Counts a change of validator. A slow link, unlike a stopped validator, still delivers.
+    fn record_timeout(&mut self, suspect: ValidatorIndex, now: Duration) {
+        self.timeout_count += 1;
+        let oldest_at = self.queue.iter_held().map(|(_, holder)| holder.since).min().unwrap_or(now);
+        let is_delivering = self
+            .streams
+            .get(&suspect)
+            .is_some_and(|it| it.certified_at > oldest_at + self.config.response_timeout);
+        if is_delivering || self.timeout_count > 2 {
+            self.upload_window.record_timeout(self.queue.get_sent_bytes());
+        }
+    }
+
+    fn check_upload_window(&mut self, now: Duration) {
+        let is_limited = self.queue.get_first_unsent().is_some()
+            && self.upload_window.is_full(self.queue.get_sent_bytes());
+        if self.upload_window.poll_rotation(is_limited, now)
+            && let Some(validator) = self.current
+        {
+            self.router.record_fault(validator, now);
+            self.leave_current_validator(now);
+        }
+    }
+
     fn check_home(&mut self, now: Duration) {
         let home = self.config.home;
         if self.current.is_some_and(|current| current != home)
@@ -378,6 +411,8 @@ impl<T: PendingRequest> Submitter<T> {
                 let (sequence, byte_count) = self.queue.get_next_upload(validator)?;
                 if !stream.has_credit(byte_count) {
                     return Some(byte_count);
+                } else if self.upload_window.is_full(self.queue.get_sent_bytes()) {
+                    return None;
                 }
                 stream.record_transmission(sequence, byte_count);
                 ClientMessage::Request {

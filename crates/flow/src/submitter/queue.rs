@@ -32,6 +32,8 @@ pub(super) struct Holder {
 struct StateIndex {
     unsent: BTreeSet<u64>,
     unsent_bytes: u64,
+    /// Without look-ups.
+    sent_bytes: u64,
     unqueried: BTreeSet<u64>,
     expired: BTreeSet<u64>,
     /// It has no element that is zero.
@@ -123,6 +125,10 @@ impl<T: PendingRequest> PendingQueue<T> {
 
     pub fn get_unsent_bytes(&self) -> u64 {
         self.index.unsent_bytes
+    }
+
+    pub fn get_sent_bytes(&self) -> u64 {
+        self.index.sent_bytes
     }
 
     pub fn has_sent_requests(&self, validator: ValidatorIndex) -> bool {
@@ -270,6 +276,7 @@ impl<T: PendingRequest> PendingQueue<T> {
             State::Expired => _ = index.expired.remove(&sequence),
             State::Sent { validator, is_lookup } => {
                 index.lookup_count -= usize::from(is_lookup);
+                index.sent_bytes -= if is_lookup { 0 } else { byte_count };
                 index.sent_counts.entry(validator).and_modify(|count| *count -= 1);
                 index.sent_counts.retain(|_, count| *count > 0);
             }
@@ -284,6 +291,7 @@ impl<T: PendingRequest> PendingQueue<T> {
             State::Expired => _ = index.expired.insert(sequence),
             State::Sent { validator, is_lookup } => {
                 index.lookup_count += usize::from(is_lookup);
+                index.sent_bytes += if is_lookup { 0 } else { byte_count };
                 *index.sent_counts.entry(validator).or_default() += 1;
             }
             State::Rejected | State::Withdrawn => {}

@@ -55,6 +55,12 @@ impl Probe {
 }
 
 impl<T: PendingRequest> Submitter<T> {
+    /// Returns whether a validator is silent. The cause, such as a NAT that has lost its state, may
+    /// affect every open connection, so a stream that is opened meanwhile needs a new one.
+    pub fn is_probing(&self) -> bool {
+        self.probe.is_some()
+    }
+
     pub(super) fn get_silence_timeout(&self) -> Duration {
         self.scale_timeout(self.config.response_timeout.max(MIN_SILENCE_TIMEOUT))
     }
@@ -138,7 +144,7 @@ impl<T: PendingRequest> Submitter<T> {
         successor: ValidatorIndex,
         now: Duration,
     ) {
-        self.timeout_count += 1;
+        self.record_timeout(suspect, now);
         if self.current == Some(suspect) {
             self.set_current_validator(successor, now);
         }

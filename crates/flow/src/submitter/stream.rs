@@ -6,8 +6,8 @@ use kiravale_types::TokenBucket;
 
 use crate::{Credit, INITIAL_CREDIT_BYTES, MAX_STREAM_REQUEST_COUNT};
 
-/// A ping waits behind the uploads before it. This allows for a link of 4 Mbit/s.
-const UPLOAD_DURATION_PER_BYTE: Duration = Duration::from_micros(2);
+/// A ping waits behind the uploads before it. This allows for a link of 2 Mbit/s.
+const UPLOAD_DURATION_PER_BYTE: Duration = Duration::from_micros(4);
 
 /// An honest validator sends far fewer messages without an outcome, except two for each reply.
 const MAX_CREDITS_PER_S: u64 = 100;

@@ -204,3 +204,28 @@ fn validator_that_declines_credit_sets_no_limit() {
     assert_eq!(poll_at(&mut submitter, 0).len(), 10);
     assert_eq!(poll_at(&mut submitter, 1100), []);
 }
+
+/// The load takes 60% of the link, and the backlog is that of 15 s.
+#[test]
+fn backlog_behind_a_slow_uplink_drains() {
+    for (uplink_bytes_s, delay_ms) in [(250_000, 150), (500_000, 10), (1_250_000, 50)] {
+        for rate in [1, 5, 200] {
+            let byte_count = (uplink_bytes_s * 6 / 10 / rate).min(256 << 10);
+            let mut model = Model::new(31, LANE_RATE, [0]);
+            model.one_way_delay = Duration::from_millis(delay_ms);
+            model.uplink_bytes_s = Some(uplink_bytes_s);
+            (0..15 * rate).for_each(|_| model.submit_request(0, byte_count));
+            model.run_load(80_000, rate, byte_count);
+            let pending_count = model.requests.iter().filter(|it| it.latency.is_none()).count();
+            println!(
+                "{uplink_bytes_s} {rate}: {pending_count} {} {}",
+                model.get_upload_count(),
+                model.requests.len()
+            );
+            assert!(
+                pending_count as u64 <= 3 * rate,
+                "{pending_count} pending of {byte_count} bytes"
+            );
+        }
+    }
+}

@@ -25,6 +25,10 @@ pub struct Model {
     /// What admission is told about the rate of a lane.
     pub granted_rate_bytes_s: u64,
     pub status_query_count: usize,
+    /// If set, all streams share a link of this rate evenly.
+    pub uplink_bytes_s: Option<u64>,
+    /// For each stream, the messages that wait for that link.
+    send_buffers: Vec<(StreamId, VecDeque<BufferedMessage>)>,
     clients: Vec<Client>,
     /// Each with its arrival time and client index.
     messages: VecDeque<(Duration, usize, ValidatorIndex, Message)>,
@@ -78,6 +82,13 @@ struct Upload {
     stream: StreamId,
     tag: u64,
     request: Request,
+}
+
+struct BufferedMessage {
+    unsent_bytes: u64,
+    client: usize,
+    validator: ValidatorIndex,
+    message: Message,
 }
 
 enum Message {
@@ -137,6 +148,8 @@ impl Model {
             is_overloaded: false,
             granted_rate_bytes_s: lane_rate_bytes_s,
             status_query_count: 0,
+            uplink_bytes_s: None,
+            send_buffers: Vec::new(),
             clients: clients.collect(),
             messages: VecDeque::new(),
         }
@@ -192,7 +205,24 @@ impl Model {
         }
         (0..self.clients.len()).for_each(|client| self.poll_client(client));
         (0..self.validators.len() as u16).for_each(|it| self.poll_validator(ValidatorIndex(it)));
+        self.drain_send_buffers();
         self.now += STEP;
+    }
+
+    fn drain_send_buffers(&mut self) {
+        let mut buffers = std::mem::take(&mut self.send_buffers);
+        let step_bytes = self.uplink_bytes_s.unwrap_or(0) * STEP.as_millis() as u64 / 1000;
+        let share_bytes = step_bytes / buffers.len().max(1) as u64;
+        for (_, buffer) in &mut buffers {
+            let mut free_bytes = share_bytes;
+            while let Some(sent) = buffer.pop_front_if(|it| it.unsent_bytes <= free_bytes) {
+                free_bytes -= sent.unsent_bytes;
+                self.send_message(sent.client, sent.validator, sent.message);
+            }
+            buffer.front_mut().into_iter().for_each(|it| it.unsent_bytes -= free_bytes);
+        }
+        buffers.retain(|(_, buffer)| !buffer.is_empty());
+        self.send_buffers = buffers;
     }
 
     fn send_message(&mut self, client: usize, validator: ValidatorIndex, message: Message) {
@@ -281,6 +311,7 @@ impl Model {
             Action::CloseStream(validator) => {
                 let stream = client.streams.remove(&validator).unwrap();
                 self.validators[validator.as_usize()].admission.close_stream(stream);
+                self.send_buffers.retain(|(id, _)| *id != stream);
             }
             Action::Send(validator, message) => {
                 let stream = client.streams[&validator];
@@ -292,7 +323,18 @@ impl Model {
                     }
                     ClientMessage::Demand(_) => None,
                 };
-                self.send_message(index, validator, Message::Client(stream, message, upload));
+                let is_upload = matches!(message, ClientMessage::Request { .. });
+                let unsent_bytes =
+                    upload.filter(|_| is_upload).map_or(0, |it| it.request.byte_count);
+                let message = Message::Client(stream, message, upload);
+                if self.uplink_bytes_s.is_none() {
+                    return self.send_message(index, validator, message);
+                }
+                let message = BufferedMessage { unsent_bytes, client: index, validator, message };
+                match self.send_buffers.iter_mut().find(|(id, _)| *id == stream) {
+                    Some((_, buffer)) => buffer.push_back(message),
+                    None => self.send_buffers.push((stream, [message].into())),
+                }
             }
             Action::QueryStatus(validator) => {
                 self.status_query_count += 1;

@@ -2,6 +2,7 @@
 
 mod authentication;
 mod challenges;
+mod client_connections;
 mod cluster;
 mod credentials;
 mod drain;

@@ -2,23 +2,18 @@
 
 use std::collections::{HashMap, HashSet};
 use std::fmt;
-use std::time::Duration;
+use std::pin::pin;
 
 use anyhow::{Context, Result, anyhow};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::TryStreamExt;
+use kiravale_client::RequestOrigin;
 use kiravale_client::record_file::{FileId, LEGACY_ID_COUNT, OwnRows, RowError};
-use kiravale_client::{Error, RequestOrigin};
-use kiravale_proto::MAX_LOOKUP_ID_COUNT;
 use kiravale_types::{Position, Request, RequestId};
 
 use super::input::{CheckedFile, RowErrors, RowId};
+use super::lookup::Lookup;
 use crate::commands::connection::Connection;
 
-/// At a round trip of 300 ms, this many calls look up 100,000 rows per second.
-const CONCURRENT_LOOKUP_COUNT: usize = 8;
-const RETRY_DELAY: Duration = Duration::from_millis(250);
-/// A key that was just registered is refused until the validators have committed its entry.
-const MAX_KEY_REFUSAL_COUNT: u32 = 8;
 const MATCH_ADVICE: &str = "If these rows are further events, add `--matching-rows new` to record them too.\n\
     If they are the recorded events, as in a corrected or extended file, add `--matching-rows existing`.\n\
     If there are both, give each further event a request_id and add `--matching-rows existing`.";
@@ -86,8 +81,7 @@ impl<'a> Matches<'a> {
         file: &'a CheckedFile,
         meaning: Option<MatchMeaning>,
     ) -> Result<Self> {
-        let head = retry_read(connection, || connection.client.get_latest_head()).await?;
-        let end = Position(head.map_or(0, |head| head.header.entry_count));
+        let end = Lookup::new(connection).get_ledger_end().await?;
         let mut matches = Self::new(file, None, meaning, end);
         if !file.rows.iter().any(|row| row.has_derived_id) {
             return Ok(matches);
@@ -224,10 +218,8 @@ impl<'a> Matches<'a> {
 
     async fn look_up_rows(&mut self, connection: &Connection, indexes: &[usize]) -> Result<()> {
         let request_ids = Vec::from_iter(indexes.iter().map(|&index| self.get_request_id(index)));
-        let end = self.end;
-        let mut pages = stream::iter(request_ids.chunks(MAX_LOOKUP_ID_COUNT))
-            .map(|ids| retry_read(connection, move || connection.client.find_requests(ids, end)))
-            .buffered(CONCURRENT_LOOKUP_COUNT);
+        let lookup = Lookup::new(connection);
+        let mut pages = pin!(lookup.find_requests(&request_ids, self.end));
         let mut indexes = indexes.iter();
         while let Some(page) = pages.try_next().await? {
             for (origin, &index) in page.into_iter().zip(&mut indexes) {
@@ -245,30 +237,4 @@ impl<'a> Matches<'a> {
             _ => RowState::Foreign,
         };
     }
-}
-
-/// Repeats `read` until the timeout, as a submission is during a mode switch or an outage.
-async fn retry_read<T, F: Future<Output = Result<T, Error>>>(
-    connection: &Connection,
-    read: impl Fn() -> F,
-) -> Result<T> {
-    let mut last_error = None;
-    let attempts = async {
-        for attempt_count in 1.. {
-            match read().await {
-                Err(error @ Error::Unauthenticated { .. })
-                    if attempt_count > MAX_KEY_REFUSAL_COUNT =>
-                {
-                    return Err(error);
-                }
-                Err(error) => last_error = Some(error),
-                Ok(value) => return Ok(value),
-            }
-            tokio::time::sleep(RETRY_DELAY).await;
-        }
-        unreachable!("the timeout ends the loop")
-    };
-    let result = connection.limit_wait(attempts).await;
-    let cause = last_error.map_or_else(String::new, |error| format!(" ({error})"));
-    Ok(result.with_context(|| format!("cannot look up the rows{cause}"))??)
 }

@@ -1,6 +1,7 @@
 //! `kiravale submit --file`: checks every row, and then submits all of them.
 
 mod input;
+mod lookup;
 mod matches;
 mod scheduler;
 
@@ -26,7 +27,7 @@ use crate::signals::StopSignals;
 
 /// Each client submits to another validator, whose lane and uplink limit its rate.
 const MAX_CLIENT_COUNT: usize = 32;
-/// A validator accepts 32 connections per key, and other commands may use that key too.
+/// They sign and verify in parallel, and share one connection.
 const MAX_CLIENTS_PER_VALIDATOR: usize = 4;
 const MIN_ROWS_PER_CLIENT: u64 = 500;
 const MIN_PAYLOAD_BYTES_PER_CLIENT: u64 = 512 << 10;
