@@ -29,9 +29,9 @@ pub struct Config {
 /// Timing parameters. Safety depends only on `term_length` being the same on all validators.
 #[derive(Debug, Clone)]
 pub struct Parameters {
-    /// Never sign Match, which keeps the whole ledger in BFT mode (S3). It costs a third more
-    /// latency, so it is off by default; turn it on to measure plain BFT or to hold BFT mode during
-    /// an investigation.
+    /// Abort optimistic mode and never sign Match, which keeps the whole ledger in BFT mode (S3).
+    /// It costs a third more latency, so it is off by default; turn it on to measure plain BFT
+    /// or to hold BFT mode during an investigation.
     pub pin_bft_mode: bool,
     /// F3, F7: the speed of this validator's link, which limits its grants and its copies.
     pub uplink_mbit_s: Option<NonZeroU32>,

@@ -274,5 +274,7 @@ pub const QUERY_INTERVAL: Duration = ms(500);
 pub const REJOIN_INTERVAL: Duration = ms(1000);
 /// How long the live path gets to reach a certified height.
 pub const LIVE_PATH_TIMEOUT: Duration = ms(300);
+/// The first pause of batch fetches during a download. It doubles after each round of requests.
+pub const CATCH_UP_FETCH_DELAY: Duration = ms(10_000);
 /// The time between two requests for a download.
 pub const CATCH_UP_INTERVAL: Duration = ms(200);

@@ -326,3 +326,26 @@ fn build_heartbeat(values: [u64; 32]) -> Heartbeat {
         echo_us: Some(values[16]),
     }
 }
+
+/// D5: f + 1 ledgers have the block, and no answer arrives in time, as on a slow link. One peer alone
+/// may be lying about its ledger.
+#[test]
+fn batch_fetches_back_off_while_an_honest_peer_can_serve_the_block() {
+    for (ahead_count, expected_counts) in [(1, 100..usize::MAX), (2, 4..15)] {
+        let mut core = Core::start(TestConsortium::new(4, 0), None, Vec::new());
+        let block = build_block(core.genesis.header, &sign_chain(&core.consortium, 1, 1)[0]);
+        let head = Message::Head(core.consortium.certify_header(block.header).into());
+        for message in [head, Message::Block(block)] {
+            core.run_step([Event::Message(OWNER, message)]);
+        }
+        let heartbeats = (1..4).map(|peer| {
+            let height = Height((peer <= ahead_count).into());
+            let heartbeat = Heartbeat { height, echo_us: None, ..build_heartbeat([0; 32]) };
+            Event::Message(ValidatorIndex(peer), Message::Heartbeat(heartbeat))
+        });
+        let actions = (0..600).flat_map(|_| core.run_step(heartbeats.clone()));
+        let fetch_count =
+            actions.filter(|it| matches!(it, Action::Send(_, Message::Fetch(_)))).count();
+        assert!(expected_counts.contains(&fetch_count), "fetch_count is {fetch_count}");
+    }
+}

@@ -11,7 +11,7 @@ use kiravale_types::VoteKind::{Accept, Commit, Finalize, Notarize};
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::{
     AbortCertificate, Block, BlockInputs, ChainState, Digest, Epoch, FaultReport, Handover, Header,
-    Mode, Timestamp, ValidatorIndex, View, Vote, VoteCertificate, VoteKind,
+    Height, Mode, Timestamp, ValidatorIndex, View, Vote, VoteCertificate, VoteKind,
 };
 
 const OWN_INDEX: ValidatorIndex = ValidatorIndex(0);
@@ -213,6 +213,34 @@ impl VoteLog for TestLog {
     fn is_synced(&self, ticket: SyncTicket) -> bool {
         ticket.0 <= self.synced_count
     }
+}
+
+#[test]
+fn rejoin_in_an_optimistic_epoch_leaves_only_its_abort_history_and_a_nullify_vote() {
+    let mut fixture = Fixture::new(OPTIMISTIC);
+    fixture.voter.set_rejoin_block(EPOCH, Height(7));
+    for kind in [Accept, Commit] {
+        assert!(!fixture.voter.can_cast(kind, EPOCH, 1000));
+        assert!(fixture.voter.can_cast(kind, Epoch(3), 9));
+    }
+    for kind in [VoteKind::Propose, Notarize, Finalize] {
+        assert!(!fixture.voter.can_cast(kind, EPOCH.next(), 4));
+        assert!(fixture.voter.can_cast(kind, EPOCH.next(), 5));
+    }
+    let aborted = fixture.abort_epoch(EPOCH).unwrap();
+    for (height, is_expected) in [(6, false), (7, true), (8, false)] {
+        let commit = fixture.certify_vote(Commit, height, HEAD);
+        let is_signed = fixture.voter.sign_abort_history(&mut fixture.log, &aborted, Some(&commit));
+        assert_eq!(is_signed, is_expected);
+    }
+    let signed = fixture.get_own_history();
+    assert_eq!(signed.vote.body.round, 7);
+    for (round, is_valid) in [(7, true), (8, false)] {
+        let vote = fixture.consortium.sign(Vote { round, ..signed.vote.body }, OWN_INDEX);
+        let history = SignedHistory { history: signed.history.clone(), vote };
+        assert_eq!(aborted.verify_history(Arc::new(history)).is_some(), is_valid);
+    }
+    assert!(fixture.voter.vote_nullify(&mut fixture.log, EPOCH.next(), View(1)));
 }
 
 impl Fixture {

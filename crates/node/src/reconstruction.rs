@@ -15,7 +15,7 @@ use crate::log_recovery::recover_log;
 /// Replaces the lost vote log in `data_directory` with one derived from the vote log directories
 /// `donor_paths`. `docs/runbooks.md` states when that is safe.
 pub fn reconstruct_vote_log(data_directory: &Path, donor_paths: &[PathBuf]) -> Result<()> {
-    let directory = DataDirectory::open(data_directory)?;
+    let directory = DataDirectory::open_as_owner(data_directory)?;
     // The own ledger may be older than the set of the donors.
     let committee = donor_paths
         .iter()

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kiravale_types::{Height, ValidatorIndex};
+use kiravale_types::{Height, ValidatorIndex, ValidatorSet};
 
 use crate::Action;
 use crate::environment::Environment;
@@ -41,12 +41,14 @@ impl CatchUp {
         if self.last_request.0 != height {
             self.last_request = (height, Duration::ZERO);
         }
+        let is_ahead = |&peer: &ValidatorIndex| {
+            self.is_active && env.peers.get_heartbeat(peer).is_some_and(|it| it.height > height)
+        };
+        let peers_ahead: ValidatorSet = env.peers.get_alive().iter().filter(is_ahead).collect();
+        let has_honest_source = peers_ahead.len() >= env.get_committee().get_weak_quorum();
+        env.fetcher.set_downloading(has_honest_source, env.get_time());
         if self.is_active && env.is_interval_due(&mut self.last_request.1, CATCH_UP_INTERVAL) {
-            let is_ahead = |&peer: &ValidatorIndex| {
-                env.peers.get_heartbeat(peer).is_some_and(|heartbeat| heartbeat.height > height)
-            };
-            let mut sources =
-                env.peers.sort_by_distance(env.peers.get_alive().iter().filter(is_ahead).collect());
+            let mut sources = env.peers.sort_by_distance(peers_ahead);
             // The owner of a busy lane has no uplink to spare.
             let is_spare = |&peer: &ValidatorIndex| !env.grants.is_lane_busy(peer);
             if sources.iter().copied().filter(is_spare).count() >= env.get_committee().get_quorum()

@@ -11,7 +11,8 @@ use kiravale_types::{BatchId, ValidatorIndex, ValidatorSet};
 use self::selector::HolderSelector;
 use crate::peers::Peers;
 use crate::policy::{
-    FETCH_DELAY, FETCH_LIFETIME, FETCH_MARGIN, FETCH_RETRY_DELAY, MAX_FETCH_DELAY_FACTOR,
+    CATCH_UP_FETCH_DELAY, FETCH_DELAY, FETCH_LIFETIME, FETCH_MARGIN, FETCH_RETRY_DELAY,
+    MAX_FETCH_DELAY_FACTOR,
 };
 use crate::{Config, FetchItem};
 
@@ -26,6 +27,8 @@ pub(crate) struct Fetcher {
     /// Until when a request for each lane is outstanding. An answer holds a limited number of bytes
     /// per lane, so this limits the bytes in flight.
     lane_timeouts: BTreeMap<LaneKey, Duration>,
+    /// D5: the start and length of the current pause of batch fetches.
+    pause: Option<(Duration, Duration)>,
 }
 
 /// A lane's owner, and whether a proposal needs the batches.
@@ -52,6 +55,7 @@ impl Fetcher {
             deadline: Duration::MAX,
             selector: HolderSelector::new(config),
             lane_timeouts: BTreeMap::new(),
+            pause: None,
         }
     }
 
@@ -130,6 +134,16 @@ impl Fetcher {
         self.deadline = self.deadline.min(now + FETCH_DELAY);
     }
 
+    /// D5: while catch-up has an honest source, batch fetches would download the same bytes. They
+    /// back off but do not end, because that source's ledger may be damaged.
+    pub fn set_downloading(&mut self, is_downloading: bool, now: Duration) {
+        if is_downloading {
+            self.pause.get_or_insert((now, CATCH_UP_FETCH_DELAY));
+        } else if self.pause.take().is_some() {
+            self.deadline = self.deadline.min(now);
+        }
+    }
+
     pub fn cancel_range(&mut self, items: RangeInclusive<FetchItem>) {
         self.fetches.extract_if(items, |_, _| true).for_each(drop);
     }
@@ -167,9 +181,11 @@ impl Fetcher {
         let silent_holders = timed_out.flat_map(|fetch| std::mem::take(&mut fetch.awaited).iter());
         self.selector.record_timeouts(peers, silent_holders.collect(), now);
         let mut new_timeouts = BTreeMap::new();
+        let resume_at = self.pause.map(|(start, length)| start + length);
         for (item, fetch) in &mut self.fetches {
             let lane = get_lane_key(item);
-            if let Some(&timeout_at) = lane.and_then(|lane| self.lane_timeouts.get(&lane))
+            if let Some(timeout_at) =
+                lane.and_then(|lane| self.lane_timeouts.get(&lane).copied().max(resume_at))
                 && now < timeout_at
             {
                 self.deadline = self.deadline.min(fetch.due_at.max(timeout_at));
@@ -186,6 +202,9 @@ impl Fetcher {
                 }
             }
             self.deadline = self.deadline.min(fetch.due_at);
+        }
+        if let Some((start, length)) = self.pause.as_mut().filter(|_| !new_timeouts.is_empty()) {
+            (*start, *length) = (now, 2 * *length);
         }
         self.lane_timeouts.extend(new_timeouts);
         requests

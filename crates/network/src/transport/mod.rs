@@ -398,6 +398,20 @@ impl Outbox<'_> {
         }
     }
 
+    /// Like [`Outbox::send_with_priority`], but the queue to `peer` holds at most one clone of `frame`.
+    pub fn send_deduplicated(
+        &mut self,
+        peer: ValidatorIndex,
+        channel: Channel,
+        frame: Bytes,
+        priority: Priority,
+    ) {
+        let queue = self.transport.find_queue(peer, channel);
+        if !queue.is_some_and(|queue| queue.deduplicate_frame(&frame, priority)) {
+            self.send_with_priority(peer, channel, frame, priority);
+        }
+    }
+
     /// Queues `frame` for every peer.
     pub fn broadcast(&mut self, channel: Channel, frame: Bytes) {
         for peer in self.transport.iter_peers() {

@@ -118,6 +118,27 @@ impl SendQueue {
         is_accepted
     }
 
+    /// Returns whether a clone of `frame` is queued that leaves no later than one with `priority`
+    /// would. It removes an ordinary clone that an urgent one would pass.
+    pub(super) fn deduplicate_frame(&self, frame: &Bytes, priority: Priority) -> bool {
+        let state = &mut *self.state.lock();
+        let is_clone =
+            |(queued, _): &(Bytes, Instant)| queued.as_ptr_range() == frame.as_ptr_range();
+        let is_started = !state.remainder.is_empty()
+            && state.remainder.as_ptr_range().end == frame.as_ptr_range().end;
+        if is_started || state.urgent.frames.iter().any(is_clone) {
+            return true;
+        }
+        let Some(index) = state.ordinary.frames.iter().position(is_clone) else { return false };
+        let is_replaced = matches!(priority, Priority::Urgent)
+            && state.urgent.get_memory_bytes() < self.limit_bytes / 4;
+        if is_replaced {
+            state.ordinary.frames.remove(index);
+            state.ordinary.wire_bytes -= HEADER_BYTES + frame.len();
+        }
+        !is_replaced
+    }
+
     /// Waits for capacity and queues `frame`. Returns `false` if there is no connection.
     pub(super) async fn push_when_ready(&self, frame: Bytes) -> bool {
         loop {
@@ -312,6 +333,23 @@ mod tests {
         assert_eq!(open_queue.take_chunk(20).concat(), b"ed\x06\0\0\0urgent");
         assert!(!open_queue.is_urgent());
         assert_eq!(open_queue.take_chunk(20).concat(), b"\x08\0\0\0ordinary");
+    }
+
+    #[test]
+    fn repeated_frame_is_queued_once_at_its_highest_priority() {
+        let queue = SendQueue::new(Channel::Lane);
+        let open_queue = queue.open();
+        let [first, second] = ["first", "second"].map(Bytes::from);
+        let push_frame = |frame: &Bytes, priority| {
+            !queue.deduplicate_frame(frame, priority) && queue.push(frame.clone(), priority)
+        };
+        assert!(push_frame(&first, Priority::NORMAL) && push_frame(&second, Priority::NORMAL));
+        assert!(!push_frame(&first, Priority::NORMAL));
+        assert!(push_frame(&second, Priority::Urgent) && !push_frame(&second, Priority::Urgent));
+        assert_eq!(open_queue.take_chunk(7).concat(), b"\x06\0\0\0sec");
+        assert!(!push_frame(&second, Priority::Urgent));
+        assert_eq!(open_queue.take_chunk(100).concat(), b"ond\x05\0\0\0first");
+        assert!(push_frame(&second, Priority::NORMAL));
     }
 
     #[test]

@@ -1,8 +1,8 @@
 //! A validator's wall clock: the system clock without its large forward steps.
 //!
 //! Ledger time never decreases, so one block with a timestamp in the future would expire every
-//! request until then. A large forward step therefore applies at once only if f + 1 other validators
-//! have that time already, and otherwise slowly. The state outlives a restart, but not a reboot.
+//! request until then. A large forward step therefore applies at once only up to the time that f + 1
+//! validators have, and beyond it slowly. The state outlives a restart, but not a reboot.
 
 mod step_filter;
 
@@ -155,15 +155,19 @@ impl WallClock {
     /// Validators report their filtered clocks, so those that share a step cannot confirm it.
     async fn confirm_step(&self, client: &Client) {
         let (system_time, boot_ms) = (self.read_system_clock(), read_boot_clock_ms());
-        let min_time = Timestamp(system_time.0.saturating_sub_signed(MAX_STEP_MS));
         let committee = client.get_consortium().get_committee();
         let queries = committee.iter_validators().map(async |validator| {
             let client = client.select_validator(validator);
-            let status = timeout(QUERY_TIMEOUT, client.get_status()).await;
-            usize::from(matches!(status, Ok(Ok(status)) if status.wall_clock >= min_time))
+            let status = timeout(QUERY_TIMEOUT, client.get_status()).await.ok()?.ok()?;
+            // The answer's delay only lowers this, so validators cannot raise one another in turn.
+            Some(i64::try_from(status.wall_clock.0).ok()? - read_boot_clock_ms())
         });
-        if join_all(queries).await.iter().sum::<usize>() > committee.get_fault_limit() {
-            *self.filter.lock() = StepFilter::new(system_time.0 as i64 - boot_ms, boot_ms);
+        let mut origins_ms: Vec<_> = join_all(queries).await.into_iter().flatten().collect();
+        origins_ms.sort_unstable();
+        let system_origin_ms = system_time.0 as i64 - boot_ms;
+        if let Some(&confirmed_ms) = origins_ms.iter().nth_back(committee.get_fault_limit())
+            && self.filter.lock().confirm_origin(confirmed_ms, system_origin_ms)
+        {
             tracing::info!("other validators confirmed the step of the system clock");
         }
     }

@@ -38,6 +38,16 @@ impl StepFilter {
         self.max_origin_ms = self.max_origin_ms.max(self.origin_ms);
     }
 
+    /// Advances to `confirmed_origin_ms`, which an honest validator has, or to `system_origin_ms` if
+    /// that is at most a small step beyond it. Returns whether the whole step is applied.
+    pub fn confirm_origin(&mut self, confirmed_origin_ms: i64, system_origin_ms: i64) -> bool {
+        let is_confirmed = system_origin_ms <= confirmed_origin_ms.saturating_add(MAX_STEP_MS);
+        let origin_ms = if is_confirmed { system_origin_ms } else { confirmed_origin_ms };
+        self.origin_ms = self.origin_ms.max(origin_ms);
+        self.max_origin_ms = self.max_origin_ms.max(self.origin_ms);
+        is_confirmed
+    }
+
     /// Continues in a new process. Nobody saw the clock meanwhile, so that time earns no slew.
     pub fn resume_at(self, boot_ms: i64) -> Self {
         Self { slewed_until_ms: boot_ms, ..self }

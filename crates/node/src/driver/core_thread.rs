@@ -175,6 +175,10 @@ impl Dispatcher {
         let mut outbox = self.transport.create_outbox();
         let mut send_frame = |recipient, channel, frame: Bytes, priority| match recipient {
             Recipient::All => outbox.broadcast(channel, frame),
+            // F6: a peer repeats its fetch while the answer waits for a slow link.
+            Recipient::One(peer) if channel == Channel::Lane => {
+                outbox.send_deduplicated(peer, channel, frame, priority)
+            }
             Recipient::One(peer) => outbox.send_with_priority(peer, channel, frame, priority),
         };
         let (mut log_commands, mut ledger_commands) = (Vec::new(), Vec::new());

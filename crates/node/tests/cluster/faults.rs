@@ -93,3 +93,25 @@ fn blocking_only_the_udp_of_the_sequencer_causes_no_switch() {
         assert_eq!(cluster.get_node(index).get_status().unwrap().epoch, epoch);
     }
 }
+
+/// The validators boot with clocks that are 12 s apart, and all are then set to the latest.
+#[test]
+fn commits_after_differently_slow_clocks_are_corrected() {
+    let mut cluster = Cluster::start(NodeConfig::default());
+    let build_faults = |index: usize| FaultSettings {
+        clock_offset_ms: 60_000 + 12_000 * index as i64,
+        ..FaultSettings::default()
+    };
+    (0..VALIDATOR_COUNT).for_each(|index| cluster.stop_node(index));
+    for index in 0..VALIDATOR_COUNT {
+        // A reboot invalidates this file.
+        std::fs::write(cluster.get_path(index).join("clock.json"), "").unwrap();
+        build_faults(index).write_file(&cluster.get_path(index)).unwrap();
+        cluster.start_node(index);
+    }
+    for index in 0..VALIDATOR_COUNT {
+        cluster.get_node(index).set_faults(build_faults(VALIDATOR_COUNT - 1));
+    }
+    cluster.submit_records(4, 512);
+    cluster.assert_ledgers_match_certificates();
+}

@@ -64,6 +64,11 @@ impl Cluster {
         Some(Arc::new(Block { header: state.header, inputs: draft.inputs.clone() }))
     }
 
+    /// Sets `pin_bft_mode` for the processes that start from now on.
+    pub fn set_bft_mode_pinned(&mut self, is_pinned: bool) {
+        self.world.settings.parameters.pin_bft_mode = is_pinned;
+    }
+
     /// Reads the wall clock of `node`.
     pub fn read_wall_clock(&self, node: NodeId) -> Timestamp {
         self.nodes[node].read_wall_clock(&self.world)

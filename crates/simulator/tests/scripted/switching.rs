@@ -13,7 +13,9 @@ use kiravale_types::{
     ValidatorIndex, View, VoteKind, VrfInput,
 };
 
-use crate::script::{Outcome, Script, has_kind, is_protocol_packet_from, run_with_settings};
+use crate::script::{
+    Outcome, Script, has_kind, is_protocol_packet_from, run_optimistic, run_with_settings,
+};
 
 /// B3, S1: the damaged validator is the last to become Ready, long after the last commit.
 #[test]
@@ -190,5 +192,20 @@ fn require_seal_rejection(falsify_seal: impl Fn(&Script, NodeId, &mut Seal)) {
         script.require_progress(&[a, b, c])?;
         assert!(script.count_branch("proposal_rejected") >= 3 && !script.has_committed(a, &block));
         Ok(())
+    });
+}
+
+/// The restart is too short for a complaint.
+#[test]
+fn validator_that_restarts_with_bft_mode_pinned_ends_optimistic_mode() {
+    run_optimistic(|script| {
+        let nodes @ [a, ..] = script.assign_roles();
+        script.set_bft_mode_pinned(true);
+        script.restart_after_power_loss(&[a], Duration::ZERO)?;
+        script.run_for(Duration::from_secs(10))?;
+        assert!(nodes.iter().all(|&node| script.read_state(node).mode == Mode::Bft));
+        script.set_bft_mode_pinned(false);
+        script.restart_after_power_loss(&[a], Duration::ZERO)?;
+        script.wait_for_optimistic_mode()
     });
 }
