@@ -151,3 +151,29 @@ fn reconstructed_start_counter_is_above_the_committed_tip() {
         reconstruct_last_two_logs(script)
     });
 }
+
+/// D3: only the donor that starts last has the ledger, and its log has only the last blocks.
+#[test]
+fn reconstructed_validators_serve_nothing_until_they_have_the_donors_blocks() {
+    run_bft(|script| {
+        let nodes = script.list_nodes();
+        script.require_progress(&nodes)?;
+        script.kill_node(1);
+        (0..100).try_for_each(|_| script.require_progress(&[0, 2, 3]))?;
+        script.run_for_ms(1000)?;
+        let height = script.read_status(0).height;
+        nodes.iter().for_each(|&node| script.kill_node(node));
+        script.run_for_ms(1000)?;
+        for node in [2, 3] {
+            script.replace_disk(node, Disk::new_empty());
+            script.reconstruct_log(node, &[0, 1]);
+        }
+        script.heal_nodes(&[1, 2, 3])?;
+        script.run_for_ms(5000)?;
+        for status in [1, 2, 3].map(|node| script.read_status(node)) {
+            assert!(status.phase == Phase::Starting || status.height >= height);
+        }
+        script.heal_nodes(&nodes)?;
+        script.require_progress(&nodes)
+    });
+}
