@@ -8,7 +8,7 @@ use kiravale_types::{CertifiedHead, ChainState, Committee};
 use parking_lot::Mutex;
 
 use super::block_codec::{count_block_bytes, encode_prefix};
-use super::cache::CachedBlock;
+use super::cache::compact_block;
 use super::certificates::StoredHead;
 use super::index::{MemberBounds, Memtable};
 use super::scan::ScanStart;
@@ -127,7 +127,7 @@ impl Appender {
         let end_offset = offset + blocks.iter().map(|block| count_block_bytes(block)).sum::<u64>();
         let head = StoredHead { end_offset, head: head.clone() };
         shared.certificates.store_head(head.clone())?;
-        let cached: Vec<_> = blocks.iter().map(|block| Arc::new(CachedBlock::new(block))).collect();
+        let cached: Vec<_> = blocks.iter().map(compact_block).collect();
 
         let mut guard = shared.state.write();
         let state = &mut *guard;

@@ -1,49 +1,32 @@
-//! The newest blocks, which are served from memory.
+//! The newest blocks, which are served from memory and evicted by their stored length.
+
+use std::sync::Arc;
 
 use bytes::Bytes;
-use kiravale_types::{Entry, Header, Position, Request};
+use kiravale_types::Request;
 
 use crate::LedgerBlock;
 
-/// A copy of a block's entries, whose memory is about its stored length. A [`LedgerBlock`] also keeps
-/// its skipped requests alive, and each of its entries the whole buffer of a batch.
-#[derive(Debug)]
-pub struct CachedBlock {
-    header: Header,
-    bytes: Bytes,
-    /// The start of each entry in `bytes`, and the end of the last.
-    offsets: Vec<usize>,
-}
+/// The entries of a shorter block may be a small part of the buffers in which they arrived.
+const MIN_SHARED_BYTES: usize = 128 << 10;
 
-impl CachedBlock {
-    pub fn new(block: &LedgerBlock) -> Self {
-        let entries = block.entries.iter().map(Request::as_bytes);
-        let mut bytes = Vec::with_capacity(entries.clone().map(Bytes::len).sum());
-        let ends = entries.map(|entry| {
-            bytes.extend_from_slice(entry);
-            bytes.len()
-        });
-        let offsets = std::iter::once(0).chain(ends).collect();
-        Self { header: *block.get_header(), bytes: bytes.into(), offsets }
+/// Returns `block` in a form whose memory is about its stored length. Each entry keeps the whole
+/// buffer of its batch alive, with the skipped requests in it, so such entries are copied.
+pub fn compact_block(block: &Arc<LedgerBlock>) -> Arc<LedgerBlock> {
+    let parts = block.entries.iter().map(|entry| &entry.as_bytes()[..]);
+    if block.skipped.is_empty() && parts.clone().map(<[u8]>::len).sum::<usize>() >= MIN_SHARED_BYTES
+    {
+        return block.clone();
     }
-
-    pub fn get_header(&self) -> &Header {
-        &self.header
-    }
-
-    pub fn get_first_position(&self) -> Position {
-        Position(self.header.entry_count + 1 - self.offsets.len() as u64)
-    }
-
-    /// Iterates over the entries whose position is at least `start`.
-    pub fn iter_entries_from(&self, start: Position) -> impl Iterator<Item = Entry> {
-        let Header { height, timestamp, entry_count, .. } = self.header;
-        let first = self.get_first_position().0;
-        (start.0.max(first)..entry_count).map(move |position| {
-            let index = (position - first) as usize;
-            let bytes = self.bytes.slice(self.offsets[index]..self.offsets[index + 1]);
-            let request = Request::parse(bytes).expect("the bytes are a copy of a parsed request");
-            Entry { position: Position(position), height, timestamp, request }
-        })
-    }
+    let mut bytes = Bytes::from(Vec::from_iter(parts.clone()).concat());
+    let entries = parts.map(|part| {
+        Request::parse(bytes.split_to(part.len())).expect("it is a copy of a parsed request")
+    });
+    Arc::new(LedgerBlock {
+        block: block.block.clone(),
+        hash: block.hash,
+        entries: entries.collect(),
+        skipped: Vec::new(),
+        tree: block.tree.clone(),
+    })
 }

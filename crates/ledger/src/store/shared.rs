@@ -14,7 +14,6 @@ use kiravale_types::{ChainState, Committee, Digest, Header, Height, Position, Re
 use parking_lot::{Mutex, RwLock};
 
 use super::block_codec::{HEADER_BYTES, LENGTH_BYTES};
-use super::cache::CachedBlock;
 use super::certificates::{Certificates, StoredHead};
 use super::checkpoint::Catalog;
 use super::index::{ClientTable, EntryLocation, MemberBounds, Memtable, Run, RunDirectory, Tables};
@@ -24,7 +23,7 @@ use super::record_file::RecordFile;
 use super::scan::ScanStart;
 use super::segment_writer::SegmentWriter;
 use super::segments::Segments;
-use crate::{IdEntries, IdQuery, LedgerOptions, RequestIndex};
+use crate::{IdEntries, IdQuery, LedgerBlock, LedgerOptions, RequestIndex};
 
 #[derive(Debug)]
 pub struct Shared {
@@ -79,7 +78,7 @@ pub struct State {
     /// The request index of the blocks before the memtables.
     pub runs: Arc<[Arc<Run>]>,
     /// The newest blocks, up to the head, each with the end offset of its commit.
-    pub cache: VecDeque<(Arc<CachedBlock>, u64)>,
+    pub cache: VecDeque<(Arc<LedgerBlock>, u64)>,
 }
 
 impl State {

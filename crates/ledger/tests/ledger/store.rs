@@ -214,15 +214,16 @@ fn commit_larger_than_the_cache_stays_in_memory_until_cache_bytes_follow_it() {
 
 #[test]
 fn cached_blocks_keep_no_batch_alive() {
-    let mut test = TestLedger::new(0);
-    // The first block records the request, and the second skips it.
-    let batch_slices = [(); 2].map(|()| {
-        let draft = build_draft(&test.ledger.get_chain_state(), &[sign_request_at(0)]);
+    let mut test = TestLedger::with_options(0, LedgerOptions::default());
+    let large = CONSORTIUM.sign_request(0, &TestConsortium::build_content(1, &[0; 200_000]));
+    let small = sign_record(0, 2);
+    // Each block skips a repetition of `large`.
+    let batch_slices = [&large, &small, &large].map(|request| {
+        let draft = build_draft(&test.ledger.get_chain_state(), &[request.clone(), large.clone()]);
         let state = test.ledger.build(&draft).unwrap().unwrap();
         test.ledger.commit(&certify_state(&state)).unwrap();
         draft.batches[0].get_requests()[0].as_bytes().clone()
     });
     test.commit_blocks(1);
-    assert!(test.ledger.get_reader().get_byte_count() < build_options().cache_bytes);
-    assert_eq!(batch_slices.map(|bytes| bytes.is_unique()), [true; 2]);
+    assert_eq!(batch_slices.map(|bytes| bytes.is_unique()), [true; 3]);
 }
