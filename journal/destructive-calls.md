@@ -1,0 +1,35 @@
+# Calls that truncate, overwrite or delete
+
+The rule since [K20](bug-k20-read-outage.md): nothing removes synced blocks, certificates or votes before a verified
+replacement is durable. This is a model-made list of the calls in the `ledger` crate, without fault injection.
+
+| Caller | Effect | Why it is safe |
+|---|---|---|
+| `truncate_stream` | Cuts and deletes segments | Only beyond the head and `durable-length`. Without that file it cuts no block |
+| `SegmentWriter::get_file` | Sets the length of the last segment | Never below the head or the retained bytes |
+| `remove_excess` of segments, tables and certificates | Cuts a file | To the length in memory, so only foreign bytes go |
+| `Segments::overwrite_bytes`, appends over retained bytes | Overwrites blocks; cuts an oversized segment | The new bytes are certified. The old ones go to `discarded/` if there is room |
+| `open_private_file`, `open_random_access` | Replaces a file by its copy | The copy is durable first. An outage fails it; a bad sector becomes zeros, which the checks fetch |
+| `DiscardedFiles::move_file` | Moves a segment without read permission | It is kept, and a certified range of it is at hand |
+| `restore_tails` | Overwrites the last sectors | With their authenticated, durable copy |
+| `change_blocks` | Zeroes a sector | It failed a write and three reads while the device read a new file |
+| `reset_head` | Cuts `certificates`, empties `head` | The head is durable first, and so are the later synced records, in `retained-certificates` |
+| `erase_torn_records` | Overwrites invalid records | They were never synced, or were erased under a previous key |
+| `replace_heads` | Overwrites the records of a range | With verified ones of that range, from peers. It refuses an unreadable file |
+| `store_head`, `restore_values` | Overwrites `head` or `durable-length` | From memory. A synced head is also in `certificates` |
+| `retain_certificates`, `release_certificates` | Replaces or deletes `retained-certificates` | Its records are in the new file, or the ledger is synced beyond them |
+| `restore_file`, `store_checkpoint`, `update_tail_copy`, `remove_table_tails` | Replaces a small file | Atomic, and from memory |
+| `store_committee`, `restore_set_history` | Replaces the set history | It keeps the changes of a valid file. A failed read is an error |
+| `discard_checkpoint`, `recover_ledger`, `truncate_after`, `remove_other_runs`, `remove_obsolete_files`, `write_records`, `write_run` | Deletes, cuts or overwrites index files | They are derived from the segments |
+| `merge_runs` | Deletes its inputs | After the checkpoint that names the output is durable |
+| `TradeIndex::open`, `clear_entries`, `merge_last_runs` | Deletes runs | They are derived, and have the index's own names |
+| `VoteLog::open` | Cuts a torn tail | After a whole read, and beyond every recorded sync |
+| `rename_damaged_files` | Renames a lost log | It is kept |
+| `LogPruner::prune`, `start_file` | Overwrites an old log file | After the next file and the ledger are synced |
+| `rewrite_records` | Prunes the old log | After the same records are durable under the new key |
+| `VoteLog::sync` | Overwrites `sync-mark` | It holds no vote |
+| `Disk::create_file` | Deletes its temporary file | It never had its final name |
+| `remove_irregular_file`, `remove_link` | Unlinks a link, FIFO or device; renames a directory | No target or content changes |
+
+One loss remains possible: `reset_head` drops records after the head that it cannot read. That takes an outage of
+`certificates` alone, during a start that has no valid `tail-copy`, as after a key rotation. The blocks stay.
