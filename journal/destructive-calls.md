@@ -31,5 +31,5 @@ replacement is durable. This is a model-made list of the calls in the `ledger` c
 | `Disk::create_file` | Deletes its temporary file | It never had its final name |
 | `remove_irregular_file`, `remove_link` | Unlinks a link, FIFO or device; renames a directory | No target or content changes |
 
-One loss remains possible: `reset_head` drops records after the head that it cannot read. That takes an outage of
-`certificates` alone, during a start that has no valid `tail-copy`, as after a key rotation. The blocks stay.
+`reset_head` does drop records after the head that lie in a bad sector, if the rest of `certificates` is readable and
+`tail-copy` cannot restore them. Their blocks stay.

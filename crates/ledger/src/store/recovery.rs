@@ -25,6 +25,7 @@ use super::set_history::MissingSetChange;
 use super::shared::{Shared, State, read_header};
 use super::tail_copy::{remove_table_tails, restore_tails};
 use super::workers::Workers;
+use crate::file_system::check_file_readable;
 use crate::{BlockBuilder, FileSystem, Ledger, LedgerOptions, ScanError};
 
 /// A replay writes checkpoints at this many intervals. That is more than a crash leaves, so only a
@@ -59,6 +60,8 @@ pub fn recover_ledger(
         options.disk.create_directory(&directory.join(name))?;
     }
     let restored_paths = restore_tails(directory, &options)?;
+    // After a key rotation no tail is read back, so this is the only sign of an outage of that file.
+    layout::ignore_damage(check_file_readable(&directory.join(layout::CERTIFICATE_FILE)))?;
     restore_certificates(directory, &committee, &options.disk)?;
     let recovery = Recovery { directory, committee, options };
     let durable_length = layout::read_durable_length(directory)?;

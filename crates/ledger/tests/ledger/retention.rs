@@ -284,3 +284,13 @@ fn failed_opens_never_shorten_the_history_file() {
         assert!(fs::read(path).unwrap() == history);
     }
 }
+
+#[test]
+fn outage_of_the_certificates_during_a_key_rotation_loses_none() {
+    let (directory, blocks) = TestLedger::new(BLOCK_COUNT).reopen_ledger().close_ledger();
+    let options = LedgerOptions { key: StorageKey::PUBLIC, ..build_options() };
+    let fault = fail_reads(directory.path().join("certificates"));
+    drop(try_open(directory.path(), options.clone()));
+    drop(fault);
+    assert_contents(&open_ledger(directory.path(), options), &blocks);
+}
