@@ -22,3 +22,7 @@ concurrently, and an original with mixed line ends.
 **Cost.** A row with a line end is hashed four times, and looked up under three or four ids. A file that an earlier release
 began with mixed line ends in its payloads, and that is then converted, cannot be recognized: its ids depend on bytes that
 are gone.
+
+**Rows in flight.** The first fix kept the released ids only for a tagged file. A CRLF file that was resumed at once after 9913da4
+was killed then had 360 rows twice. Any recorded row with a line end now selects its ids, and 12 such runs with both releases had no
+duplicate. If no such row is recorded yet, the ledger cannot show the earlier run: let that run's requests expire before resuming.

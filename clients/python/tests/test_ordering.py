@@ -1,6 +1,7 @@
 """Ordered mode: one seeded set of call sequences, for both SDKs and `submit --file`."""
 
 import asyncio
+import contextlib
 import dataclasses
 import itertools
 import json
@@ -8,6 +9,7 @@ import random
 import subprocess
 from collections.abc import Callable
 from dataclasses import dataclass
+from pathlib import Path
 from uuid import UUID, uuid4
 
 import pytest
@@ -24,6 +26,8 @@ from kiravale import (
     Signer,
     SignerError,
 )
+from kiravale._submitter import OutcomeHandler, Submitter
+from kiravale.request import Request
 
 RUST_DRIVER = REPOSITORY / "target/debug/examples/ordered_calls"
 FAULTS = ["invalid_signature", "signer_error", "expiry"]
@@ -232,3 +236,53 @@ def test_a_cancelled_call_fails_later_records_until_it_is_repeated(
 
     positions = asyncio.run(submit_records())
     assert positions == sorted(positions)
+
+
+def test_a_row_never_depends_on_an_id_of_another_trade_or_submitter(
+    devnet: Devnet, tmp_path: Path
+) -> None:
+    """Another system may record an explicit id after the look-up, with its own `after`."""
+    trade_id, explicit_id = uuid4().hex, uuid4()
+    rows = [f"{trade_id},{explicit_id},a", f"LC-1,{uuid4()},b", f"{trade_id},,c", f"{trade_id},,d"]
+    text = "".join(f"payment_release,{row}\n" for row in rows)
+    (tmp_path / "rows.csv").write_text("kind,trade_id,request_id,payload\n" + text)
+    devnet.run_command("submit", "--file", tmp_path / "rows.csv", "--timeout-s", TIMEOUT_S)
+    with devnet.open_client() as client:
+        client.get_latest_head(TIMEOUT_S)
+        timeline = client.get_timeline(trade_id, timeout_s=TIMEOUT_S)
+    first, second, third = (certificate.entry for certificate in timeline.entries)
+    assert [it.request.payload for it in [first, second, third]] == [b"a", b"c", b"d"]
+    label = first.request.envelope.after
+    assert second.request.envelope.after == label and first.height < second.height
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="`after` holds only one id")
+def test_a_backlog_keeps_its_order_if_another_client_records_one_of_its_ids(
+    devnet: Devnet, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    records = [build_record("LC-1", str(uuid4())) for _ in range(40)]
+    queue_request, is_queued = Submitter.queue_request, asyncio.Event()
+
+    def drop_first_record(submitter: Submitter, request: Request, handler: OutcomeHandler) -> int:
+        """As a faulty validator can. It returns the sequence number of no request."""
+        if request.envelope.request_id == records[0].request_id:
+            return 0
+        if request.envelope.request_id == records[2].request_id:
+            is_queued.set()
+        return queue_request(submitter, request, handler)
+
+    async def is_third_record_certified() -> bool:
+        client = open_faulty_client(devnet, {}, ClientConfig(is_ordered=True))
+        async with client, open_faulty_client(devnet, {}, ClientConfig()) as other:
+            futures = [await client.start_submission(record) for record in records]
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(TIMEOUT_S):
+                    await is_queued.wait()
+                    await other.submit(records[1])
+                    await futures[2]
+            for future in futures:
+                future.cancel()
+            return not futures[2].cancelled()
+
+    monkeypatch.setattr(Submitter, "queue_request", drop_first_record)
+    assert not asyncio.run(is_third_record_certified())

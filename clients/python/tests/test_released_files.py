@@ -73,4 +73,7 @@ def test_a_partly_recorded_file_resumes_with_any_line_ends(
     summary = json.loads(devnet.run_command(*command))
     assert summary["existing_count"] == row_count
     timeline = devnet.run_command("timeline", "--linearizable", "--json", trade_id)
-    assert len(timeline.splitlines()) == len(PAYLOADS)
+    envelopes = [json.loads(it)["entry"]["request"]["envelope"] for it in timeline.splitlines()]
+    # With other ids, the rows that the first run left in flight would be recorded twice.
+    expected_ids = [str(derive_released_id(trade_id, payloads, it)) for it in range(len(payloads))]
+    assert [envelope["request_id"] for envelope in envelopes] == expected_ids

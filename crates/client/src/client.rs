@@ -22,7 +22,7 @@ use crate::evidence::submit_evidence;
 use crate::ordering::{ChainKey, Chains};
 use crate::outcome::Outcome;
 use crate::reads::Reader;
-use crate::record_file::FileId;
+use crate::record_file::{FileId, RowIdKind};
 use crate::submission::{Job, Recipient, SubmissionTask};
 use crate::validator_client::ConnectionPool;
 use crate::{
@@ -135,25 +135,25 @@ impl Client {
     }
 
     /// Like [`Client::start_submission`], for a row of the file `file_id`. The rows of each trade
-    /// are ordered, except those that the caller knows as `is_recorded`.
+    /// are ordered, except recorded ones.
     pub async fn start_row_submission(
         &self,
         record: Record,
         file_id: FileId,
-        is_recorded: bool,
+        id_kind: RowIdKind,
     ) -> Result<Submission, Error> {
-        if is_recorded {
+        if id_kind == RowIdKind::Recorded {
             return self.queue_unordered_record(record, Some(file_id)).await;
         }
         let key = Some(record.trade_id.as_str().into());
-        let result = self.queue_ordered_record(&key, record, Some(file_id)).await;
+        let result = self.queue_ordered_record(&key, record, Some(file_id), id_kind).await;
         result.or_else(|outcome| self.return_outcome(&key, outcome))
     }
 
     /// The error is the outcome of a record that was not queued.
     async fn queue_record(&self, record: Record) -> Result<Submission, Outcome> {
         if self.get_identity().config.is_ordered {
-            self.queue_ordered_record(&None, record, None).await
+            self.queue_ordered_record(&None, record, None, RowIdKind::Explicit).await
         } else {
             self.queue_unordered_record(record, None).await.map_err(|error| Err(error).into())
         }
@@ -173,6 +173,7 @@ impl Client {
         key: &ChainKey,
         record: Record,
         file_id: Option<FileId>,
+        id_kind: RowIdKind,
     ) -> Result<Submission, Outcome> {
         let Shared { jobs, capacity, chains, call_order, .. } = &*self.0;
         let (caller, submission) = Submission::open_channel();
@@ -182,7 +183,7 @@ impl Client {
             let _guard = call_order.lock();
             // The first poll enters the semaphore's queue.
             permit.as_mut().now_or_never();
-            chains.add_call(key, record.request_id, caller)
+            chains.add_call(key, record.request_id, id_kind == RowIdKind::Derived, caller)
         };
         let Some((entry, after)) = entry else {
             permit.set(MaybeDone::Gone);

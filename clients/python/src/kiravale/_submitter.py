@@ -12,6 +12,7 @@ from typing import Any
 
 from kiravale._final_outcomes import confirm_rejection, resolve_expired_requests
 from kiravale._hedger import Hedger
+from kiravale._key_refusals import confirm_key_refusal
 from kiravale._reader import Reader, cancel_tasks
 from kiravale._responses import ResponseVerifier
 from kiravale._router import (
@@ -248,8 +249,11 @@ class Submitter:
             self._abandon_stream(stream, error)
             if isinstance(error, UnauthorizedError):
                 self._key_refusers.add(stream.validator)
-                if len(self._key_refusers) >= self._session.consortium.weak_quorum:
-                    self._fail_all_requests(error)
+                self.start_task(self._check_key_refusal(error))
+
+    async def _check_key_refusal(self, error: UnauthorizedError) -> None:
+        if await confirm_key_refusal(self._reader, self._key_refusers):
+            self._fail_all_requests(error)
 
     async def _handle_response(
         self, stream: Stream, response: ledger_pb2.SubmitResponse, verifier: ResponseVerifier

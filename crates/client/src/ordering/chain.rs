@@ -27,7 +27,8 @@ pub(super) struct Chain {
 
 struct Entry {
     request_id: RequestId,
-    /// The number of the entry that its `after` names, if that one was pending.
+    has_derived_id: bool,
+    /// The number of the entry that its `after` names, if it names a pending one.
     predecessor: Option<u64>,
     /// The result of a look-up that began after the call.
     is_recorded: Option<bool>,
@@ -92,17 +93,29 @@ impl Chain {
         Some(callers)
     }
 
-    /// Appends an entry, and returns the id of the pending one before it.
+    /// Appends an entry, and returns the id of the pending one that its `after` names.
+    ///
+    /// A derived id names no explicit one. If another submitter recorded that first, no later row of
+    /// the trade would lead to its file's label.
     pub fn push_entry(
         &mut self,
         number: u64,
         request_id: RequestId,
+        has_derived_id: bool,
         caller: oneshot::Sender<Outcome>,
     ) -> Option<RequestId> {
-        let last = self.entries.last_key_value();
+        let last =
+            self.entries.last_key_value().filter(|(_, it)| it.has_derived_id || !has_derived_id);
         let (predecessor, after) = last.map(|(&number, it)| (number, it.request_id)).unzip();
         let callers = vec![caller];
-        let entry = Entry { request_id, predecessor, is_recorded: None, unsent: None, callers };
+        let entry = Entry {
+            request_id,
+            has_derived_id,
+            predecessor,
+            is_recorded: None,
+            unsent: None,
+            callers,
+        };
         self.entries.insert(number, entry);
         self.numbers.insert(request_id, number);
         after
@@ -118,14 +131,10 @@ impl Chain {
     /// orders the request behind the entries before the predecessor only if that id is absent.
     pub fn take_sendable_request(&mut self) -> Option<(u64, UnsentRequest)> {
         let (&number, entry) = self.entries.range(self.sent_end..).next()?;
+        let predecessor = entry.predecessor.and_then(|it| self.entries.get(&it));
         let is_sendable = entry.is_recorded == Some(true)
-            || entry.predecessor.is_none_or(|predecessor| {
-                self.entries.range(..predecessor).next().is_none()
-                    || self
-                        .entries
-                        .get(&predecessor)
-                        .is_some_and(|it| it.is_recorded == Some(false))
-            });
+            || self.entries.range(..entry.predecessor.unwrap_or(number)).next().is_none()
+            || predecessor.is_some_and(|it| it.is_recorded == Some(false));
         let request = self.entries.get_mut(&number)?.unsent.take_if(|_| is_sendable)?;
         self.sent_end = number + 1;
         Some((number, request))

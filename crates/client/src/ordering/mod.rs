@@ -63,6 +63,7 @@ impl Chains {
         self: &Arc<Self>,
         key: &ChainKey,
         request_id: RequestId,
+        has_derived_id: bool,
         caller: oneshot::Sender<Outcome>,
     ) -> Option<(EntryGuard, Option<RequestId>)> {
         let state = &mut *self.state.lock();
@@ -79,7 +80,7 @@ impl Chains {
         let number = state.last_number;
         // A row without a pending predecessor names its file's label.
         let recorded_id = chain.last_recorded_id.filter(|&id| id != request_id && key.is_none());
-        let after = chain.push_entry(number, request_id, caller).or(recorded_id);
+        let after = chain.push_entry(number, request_id, has_derived_id, caller).or(recorded_id);
         Some((self.build_guard(key, number, Error::PredecessorFailed), after))
     }
 

@@ -1,5 +1,6 @@
 //! Finds the rows that are identical to rows that another file has recorded (`docs/bulk.md`).
 
+use std::cmp::Reverse;
 use std::collections::{HashMap, HashSet};
 use std::fmt;
 use std::pin::pin;
@@ -150,8 +151,15 @@ impl<'a> Matches<'a> {
                 candidates.push(candidate);
             }
         }
+        // The first release wrote no tag, and further rows of its run may still be in flight.
+        let rank_candidate = |&index: &usize| {
+            let candidate: &Self = &candidates[index];
+            let recorded_count =
+                file.legacy_ids.keys().filter(|&&it| candidate.is_recorded(it)).count();
+            (candidate.has_own_row(), recorded_count, Reverse(index))
+        };
         let mut matches =
-            candidates.remove(candidates.iter().position(Self::has_own_row).unwrap_or(0));
+            candidates.remove((0..candidates.len()).max_by_key(rank_candidate).unwrap_or(0));
         if meaning == Some(MatchMeaning::New) {
             return Ok(matches);
         }

@@ -11,7 +11,7 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use kiravale_client::record_file::{FileId, Row, RowError, normalize_line_ends};
+use kiravale_client::record_file::{FileId, Row, RowError, RowIdKind, normalize_line_ends};
 use kiravale_client::{Client, Error, Record};
 use kiravale_types::{CommitCertificate, Position, Request, RequestId, ValidatorIndex};
 use serde::Serialize;
@@ -53,7 +53,7 @@ struct RowResult {
 struct RowJob {
     index: usize,
     record: Record,
-    is_recorded: bool,
+    id_kind: RowIdKind,
     /// Whether a record with other line ends has the same id, and so is no conflict.
     ignores_line_ends: bool,
     assignment: Assignment,
@@ -142,7 +142,8 @@ async fn submit_rows(
         while scheduler.has_capacity()
             && let Some((index, row)) = rows.next()
         {
-            let Row { mut record, legacy_ids, .. } = row.context(FILE_CHANGE_MESSAGE)?;
+            let Row { mut record, has_derived_id, legacy_ids, .. } =
+                row.context(FILE_CHANGE_MESSAGE)?;
             let checked_id = checked_rows.next().map(|row| row.request_id);
             ensure!(checked_id == Some(record.request_id), FILE_CHANGE_MESSAGE);
             record.request_id = matches.get_request_id(index);
@@ -152,7 +153,11 @@ async fn submit_rows(
             let _ = sender.send(RowJob {
                 index,
                 record,
-                is_recorded: matches.is_recorded(index),
+                id_kind: match (matches.is_recorded(index), has_derived_id) {
+                    (true, _) => RowIdKind::Recorded,
+                    (_, true) => RowIdKind::Derived,
+                    _ => RowIdKind::Explicit,
+                },
                 ignores_line_ends: legacy_ids.is_some(),
                 assignment,
             });
@@ -213,9 +218,9 @@ async fn run_client(
         let outcome: Outcome = tokio::select! {
             biased;
             Some(outcome) = submissions.next() => outcome,
-            Some(RowJob { index, record, is_recorded, ignores_line_ends, assignment }) = rows.recv() => {
+            Some(RowJob { index, record, id_kind, ignores_line_ends, assignment }) = rows.recv() => {
                 let text_record = ignores_line_ends.then(|| record.clone());
-                match client.start_row_submission(record, file_id, is_recorded).await {
+                match client.start_row_submission(record, file_id, id_kind).await {
                     Ok(submission) => {
                         let submission = submission.map(|it| ignore_line_ends(it, text_record));
                         submissions.push(submission.map(move |it| (index, assignment, it)));
