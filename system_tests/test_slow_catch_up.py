@@ -1,6 +1,7 @@
-"""Catch-up on a link on which a response takes longer than the delay of its repetition."""
+"""Catch-up over a slow link, and within a small read budget."""
 
 import json
+from pathlib import Path
 
 from system_tests.support import Devnet
 
@@ -14,3 +15,22 @@ def test_a_validator_catches_up_although_each_range_header_is_overdue(new_devnet
     (path / "faults.json").write_text(json.dumps({"network": {"bandwidth_mbit_s": 0.9}}))
     with devnet.run_validator(3):
         devnet.wait_until_voting(3)
+
+
+def test_a_replica_catches_up_within_a_small_read_budget(tmp_path: Path) -> None:
+    devnet, row_count, payload_bytes = Devnet(tmp_path), 1200, 20_000
+    rows = (f"payment_release,LC-{index},{'x' * payload_bytes}\n" for index in range(row_count))
+    (tmp_path / "rows.csv").write_text("kind,trade_id,payload\n" + "".join(rows))
+    with devnet.start_command("Press Ctrl-C", "devnet", "--validators=4"):
+        devnet.run_command("kiravale", "submit", "--file=rows.csv")
+    for validator in range(4):
+        with (devnet.get_data_directory(validator) / "config.toml").open("a") as config:
+            config.write("\nread_key_mbit_s = 4\n")
+    option, key_option = "--data-directory=replica", f"--key={devnet.path}/keys/auditor-0.key"
+    devnet.run_command("kiravale", "init", option, "--replica=127.0.0.1:0", key_option)
+    with (
+        devnet.start_command("Press Ctrl-C", "devnet"),
+        devnet.start_command(r"(?s)\A.*session ended.*byte_count=(\d+) ", "run", option) as log,
+    ):
+        assert "dropped a catch-up source" not in log[0]
+        assert int(log[1]) > row_count * payload_bytes

@@ -2,10 +2,12 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use kiravale_ledger::{Corruption, VerifiedHeader, VerifiedRange};
 use kiravale_types::{Position, ValidatorIndex};
+use tokio::time::sleep;
 
 use super::CHUNK_BYTES;
 use super::chunk::{Chunk, ChunkVerdict};
@@ -14,6 +16,9 @@ use super::sources::MAX_WINDOW;
 
 /// Exceeds the window, so that one late chunk does not stop the others.
 const REORDER_BUFFER_CHUNK_COUNT: usize = 2 * MAX_WINDOW;
+const RETRY_DELAY: Duration = Duration::from_millis(250);
+/// How long a chunk is retried after every source has failed.
+const RETRY_PERIOD: Duration = Duration::from_secs(3);
 
 /// A failure of the source of the range header.
 #[derive(Debug, thiserror::Error)]
@@ -108,8 +113,7 @@ impl Download {
     ) -> Result<Vec<Chunk>, DownloadError> {
         let mut chunks: Vec<Chunk> = Vec::new();
         while !positions.is_empty() {
-            let chunk = self.requester.fetch_chunk(&self.sources, positions.clone()).await;
-            let chunk = chunk.ok_or(DownloadError::Unavailable)?;
+            let chunk = self.fetch_chunk_with_retries(positions.clone()).await?;
             let is_last = chunk.get_end() == positions.end;
             chunks.extend(if is_last {
                 vec![chunk]
@@ -123,6 +127,21 @@ impl Download {
             }
         }
         Ok(chunks)
+    }
+
+    /// A failure discards the range's other chunks, so a short outage of all sources must not cause one.
+    async fn fetch_chunk_with_retries(
+        &self,
+        positions: Range<Position>,
+    ) -> Result<Chunk, DownloadError> {
+        let mut chunk = self.requester.fetch_chunk(&self.sources, positions.clone()).await;
+        let deadline = Instant::now() + RETRY_PERIOD;
+        while chunk.is_none() && Instant::now() < deadline {
+            sleep(RETRY_DELAY).await;
+            let peers = self.requester.list_connected_peers();
+            chunk = self.requester.fetch_chunk(&peers, positions.clone()).await;
+        }
+        chunk.ok_or(DownloadError::Unavailable)
     }
 
     /// Drops the chunks that are not certified history, and their sources.

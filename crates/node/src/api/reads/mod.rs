@@ -238,8 +238,11 @@ impl Handlers {
         caller: Caller,
         serve: impl Future<Output = Result<Bytes, E>>,
     ) -> Result<Bytes, E> {
-        let call = ReadCall { caller, recent_head: Digest::ZERO };
-        let mut reservation = self.reserve_call(call, ReadClass::Bulk, 0).await?;
+        // It waits with no timeout, because a replica adapts its window to the latency.
+        let reservation =
+            self.reads.budget.reserve_bytes(caller, ReadClass::Bulk, RESPONSE_COST_BYTES);
+        let mut reservation = reservation.await;
+        self.authority.check_access(caller)?;
         let response = serve.await?;
         reservation.settle_cost(RESPONSE_COST_BYTES + response.len() as u64);
         Ok(response)
