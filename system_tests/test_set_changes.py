@@ -125,6 +125,21 @@ def test_a_poll_with_one_key_does_not_delay_that_with_the_other(new_devnet: Devn
         devnet.wait_until_voting(3)
 
 
+def test_a_poll_outlasts_a_slow_answer(new_devnet: Devnet) -> None:
+    devnet = new_devnet
+    devnet.stop_devnet_validator(3)
+    devnet.stop_devnet_validator(2)
+    with (
+        devnet.pause_validators(0, 1),
+        occupy_address(get_first_address(devnet, 2, "api_address")) as listener,
+    ):
+        start_time = time.monotonic()
+        with run_last_validator(devnet), listener.accept()[0] as connection:
+            wait_until(lambda: not is_connection_open(connection))
+            # Only the timeout of the handshake ends the poll.
+            assert time.monotonic() - start_time >= 5
+
+
 @pytest.mark.parametrize("is_key_rotated", [False, True])
 def test_a_validator_learns_that_all_peers_have_moved(
     new_devnet: Devnet, stack: ExitStack, is_key_rotated: bool

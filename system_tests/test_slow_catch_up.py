@@ -17,6 +17,20 @@ def test_a_validator_catches_up_although_each_range_header_is_overdue(new_devnet
         devnet.wait_until_voting(3)
 
 
+def test_a_validator_catches_up_although_each_chunk_is_overdue(new_devnet: Devnet) -> None:
+    devnet = new_devnet
+    path = devnet.stop_devnet_validator(3)
+    rows = (f"payment_release,LC-{index},{'x' * 20_000}\n" for index in range(450))
+    (devnet.working_directory / "rows.csv").write_text("kind,trade_id,payload\n" + "".join(rows))
+    devnet.run_command("kiravale", "submit", "--file=rows.csv")
+    # These put the large blocks beyond the live path, so that only catch-up downloads them.
+    for _ in range(600):
+        devnet.submit_record("LC-1", "x")
+    (path / "faults.json").write_text(json.dumps({"network": {"bandwidth_mbit_s": 4}}))
+    with devnet.start_command(r"(?s)\A.*session ended", "run", f"--data-directory={path}") as log:
+        assert "dropped a catch-up source" not in log[0]
+
+
 def test_a_replica_catches_up_within_a_small_read_budget(tmp_path: Path) -> None:
     devnet, row_count, payload_bytes = Devnet(tmp_path), 1200, 20_000
     rows = (f"payment_release,LC-{index},{'x' * payload_bytes}\n" for index in range(row_count))
