@@ -1,10 +1,13 @@
 """A validator whose standard error or disk blocks."""
 
+import json
 import os
 import re
 import signal
 import subprocess
 from contextlib import suppress
+
+import pytest
 
 from system_tests.support import EXECUTABLE, TIMEOUT_S, Devnet, wait_until
 from system_tests.test_monitoring import fetch_endpoint
@@ -49,3 +52,21 @@ def test_a_hung_disk_fails_both_probes_and_does_not_block_shutdown(new_devnet: D
     assert "a thread hangs" in fetch_endpoint(devnet, "/readyz")
     devnet.stop_devnet_validator(0)
     assert "did not stop within" in (devnet.path / "logs/validator-0.log").read_text()
+
+
+@pytest.mark.xfail(strict=True, reason="no probe watches the start of an instance")
+def test_a_disk_that_hangs_during_recovery_fails_the_liveness_probe(new_devnet: Devnet) -> None:
+    path = new_devnet.stop_devnet_validator(3)
+    faults = {"disk": {"fsync_delay": {"secs": 3600, "nanos": 0}}}
+    (path / "faults.json").write_text(json.dumps(faults))
+    command = [str(EXECUTABLE), "run", f"--data-directory={path}"]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+        try:
+            assert process.stderr
+            [address] = re.findall(r"serving metrics address=(\S+)", process.stderr.readline())
+            # This lasts for twice the longest permitted step.
+            probe = f"curl -sS --noproxy '*' {address}/healthz"
+            answers = new_devnet.run_script(f"for _ in {{1..20}}; do sleep 1; {probe}; done")
+            assert "thread has made no progress" in answers
+        finally:
+            process.kill()

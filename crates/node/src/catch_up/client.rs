@@ -20,9 +20,9 @@ use super::requests::{RangeOffer, Requester};
 use super::{CatchUpContext, RANGE_BYTES};
 use crate::driver::ledger_thread::LedgerCommand;
 
-/// The most ranges that wait for their import. Four cover the chunks in flight, and more would only
-/// use memory while the import is the slower step.
-const MAX_QUEUED_RANGE_COUNT: usize = 4;
+/// The most ranges behind the one that is imported next. The three cover the chunks in flight, and
+/// more would only use memory while the import is the slower step.
+const MAX_QUEUED_RANGE_COUNT: usize = 2;
 /// The limit of the total length of those ranges. A longer range is downloaded alone.
 const MAX_BUFFERED_BYTES: u64 = 512 << 20;
 /// A longer range is compared with the offers of other sources before it is downloaded.
