@@ -117,7 +117,7 @@ def alter_responses(
 
     async def receive_altered_message(call: Call) -> bytes:
         original = await receive_message(call)
-        message = alter(original) if call._connection._server_key == key else original
+        message = alter(original) if call._connection.server_key == key else original
         if message != original:
             changed_messages.append(message)
         return message

@@ -3,12 +3,10 @@
 
 use std::collections::HashMap;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use kiravale_proto::{MAX_LOOKUP_ID_COUNT, v1};
 use kiravale_types::{Position, Request, RequestId, Timestamp};
-use tokio::time::timeout;
 
+use crate::hedged_calls::HedgedCalls;
 use crate::reads::Reader;
 use crate::{Client, Error, ValidatorClient};
 
@@ -67,44 +65,33 @@ impl Reader {
             request_ids: ids.iter().take(MAX_LOOKUP_ID_COUNT).flat_map(|id| id.0).collect(),
             end_position: end.0,
         };
-        self.read_within_one_set(|| self.find_agreed_page(&message)).await
+        self.retry_read(|| self.find_agreed_page(&message)).await
     }
 
     /// A failed, slow or differing call starts another, to a further validator.
     async fn find_agreed_page(&self, message: &v1::FindRequestsRequest) -> Result<Page, Error> {
-        let identity = &self.pool.identity;
-        let weak_quorum = identity.consortium.get_committee().get_weak_quorum();
-        let mut validators = self.order_validators().into_iter();
-        let (mut calls, mut start_count) = (FuturesUnordered::new(), weak_quorum);
-        let (mut reporters, mut first_error) = (HashMap::<_, Vec<_>>::new(), None);
-        loop {
-            for validator in validators.by_ref().take(start_count) {
-                let client = self.pool.select_validator(validator);
-                calls.push(async move { (client.query_page(message).await, client) });
-            }
-            match timeout(identity.config.response_timeout, calls.next()).await {
-                Ok(Some((Ok(page), client))) => {
+        let weak_quorum = self.pool.identity.consortium.get_committee().get_weak_quorum();
+        let read = |client: ValidatorClient| async move { client.query_page(message).await };
+        let mut calls = HedgedCalls::new(&self.pool, self.order_validators(), read);
+        let (mut reporters, mut errors) = (HashMap::<_, Vec<_>>::new(), Vec::new());
+        let mut needed_count = weak_quorum;
+        while let Some((result, client)) = calls.receive_result(needed_count).await {
+            match result {
+                Ok(page) => {
                     let clients = reporters.entry(page.clone()).or_default();
                     clients.push(client);
-                    if clients.len() == weak_quorum {
+                    needed_count = needed_count.min(weak_quorum - clients.len());
+                    if needed_count == 0 {
                         self.prefer_validators(std::mem::take(clients));
                         return Ok(page);
                     }
                 }
-                Ok(Some((Err(error), _))) => first_error = first_error.or(Some(error)),
-                Ok(None) => {
-                    let validator = self.preferred.lock().get_validator();
-                    let cause = "fewer than f + 1 validators gave the same response";
-                    return Err(first_error.unwrap_or(Error::new_unavailable(validator, cause)));
-                }
-                Err(_) => {
-                    start_count = calls.len();
-                    continue;
-                }
+                Err(error) => errors.push(error),
             }
-            let agreeing_count = reporters.values().map(Vec::len).max().unwrap_or(0);
-            start_count = (weak_quorum - agreeing_count).saturating_sub(calls.len());
         }
+        let cause = "fewer than f + 1 validators gave the same response";
+        errors.push(Error::new_unavailable(self.preferred.lock().get_validator(), cause));
+        Err(self.choose_error(errors))
     }
 }
 

@@ -1,31 +1,34 @@
 //! Collects the validators' signatures of a checkpoint.
 
 use aws_lc_rs::signature::{ED25519, UnparsedPublicKey};
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use kiravale_proto::v1;
 use kiravale_types::checkpoint::Checkpoint;
 use kiravale_types::{PublicKey, Signature};
 
+use crate::hedged_calls::HedgedCalls;
 use crate::{Client, Error, ValidatorClient};
 
 impl Client {
     /// Returns `checkpoint` as a C2SP note with the signatures of f + 1 validators, of which one is
     /// honest and signs only certified history.
     pub async fn sign_checkpoint(&self, checkpoint: &Checkpoint) -> Result<String, Error> {
-        let committee = self.get_reader().pool.identity.consortium.get_committee();
-        let calls = committee.iter_validators().map(|validator| {
-            let key = *committee.get_public_key(validator).expect("the index is of this set");
-            let client = self.select_validator(validator);
+        self.get_reader().retry_read(|| self.collect_signatures(checkpoint)).await
+    }
+
+    async fn collect_signatures(&self, checkpoint: &Checkpoint) -> Result<String, Error> {
+        let (reader, committee) = (self.get_reader(), self.get_consortium().get_committee());
+        let sign = |client: ValidatorClient| {
+            let key = committee.get_public_key(client.get_validator());
+            let key = *key.expect("the index is of this set");
             async move { Ok((key, client.sign_checkpoint(checkpoint, &key).await?)) }
-        });
-        let mut calls: FuturesUnordered<_> = calls.collect();
-        let (mut signatures, mut last_error) = (Vec::new(), None);
+        };
+        let mut calls = HedgedCalls::new(&reader.pool, committee.iter_validators().collect(), sign);
+        let (mut signatures, mut errors) = (Vec::new(), Vec::new());
         while signatures.len() < committee.get_weak_quorum() {
-            match calls.next().await {
-                Some(Ok(signature)) => signatures.push(signature),
-                Some(Err(error)) => last_error = Some(error),
-                None => return Err(last_error.expect("fewer than f + 1 calls succeeded")),
+            match calls.receive_result(committee.get_size()).await {
+                Some((Ok(signature), _)) => signatures.push(signature),
+                Some((Err(error), _)) => errors.push(error),
+                None => return Err(reader.choose_error(errors)),
             }
         }
         Ok(checkpoint.format_note(&signatures))

@@ -26,6 +26,9 @@ pub struct ClientConfig {
     /// A request that stays unanswered for 1.6 times this long is sent to a second validator too,
     /// and then to further ones at growing intervals.
     pub response_timeout: Duration,
+    /// How long a read is repeated while too few validators are available, as at a change of the
+    /// validator set. A read that only the read budget delays is repeated without a limit.
+    pub read_retry_period: Duration,
     /// The most submissions without an outcome.
     pub max_pending_requests: usize,
     /// Opens the byte streams below TLS.
@@ -102,6 +105,7 @@ impl Default for ClientConfig {
             is_ordered: false,
             request_lifetime: Duration::from_secs(300),
             response_timeout: Duration::from_millis(1200),
+            read_retry_period: Duration::from_secs(10),
             max_pending_requests: 65_536,
             connector: Arc::new(TcpConnector),
             replica: None,

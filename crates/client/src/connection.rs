@@ -2,12 +2,15 @@
 
 use std::io;
 use std::ops::Range;
+use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use bytes::Bytes;
+use futures::TryFutureExt;
 use futures::future::BoxFuture;
-use hyper::body::Incoming;
+use hyper::body::{Frame, Incoming};
 use hyper::client::conn::http2::{Builder, SendRequest};
 use hyper::header::HeaderValue;
 use hyper::{Request, Response, Uri};
@@ -18,10 +21,12 @@ use kiravale_proto::{AUTHORIZATION_HEADER, AccessClaims, STREAM_WINDOW_BYTES};
 use kiravale_types::{Committee, PublicKey, Signable, Timestamp, ValidatorIndex};
 use tokio::io::BufReader;
 use tokio::sync::Mutex;
+use tokio::time::Instant;
 use tokio_rustls::TlsConnector;
 use tonic::body::Body;
 
 use crate::false_reads::SubmissionLog;
+use crate::progress::record_received_bytes;
 use crate::{ClientConfig, Consortium, Error, Replica, Signer};
 
 /// Without a buffer, rustls reads 4 KiB per system call.
@@ -48,6 +53,8 @@ pub(crate) struct Connection {
     pub identity: Arc<Identity>,
     pub validator: ValidatorIndex,
     channel: Mutex<Option<Channel>>,
+    /// When a channel was last retired for its silence.
+    retired_at: parking_lot::Mutex<Option<Instant>>,
 }
 
 /// Adds the token to each call. It replaces tonic's channel, which costs one more task and queue.
@@ -59,11 +66,39 @@ pub(crate) struct Channel {
     token: HeaderValue,
     /// Outside it the token is renewed. A clock that is corrected backward leaves it too.
     token_period: Range<Timestamp>,
+    /// The time of the handshake, or of the last response data.
+    active_at: Arc<parking_lot::Mutex<Instant>>,
+}
+
+/// Records the arrival of its data.
+pub(crate) struct ResponseBody {
+    body: Incoming,
+    active_at: Arc<parking_lot::Mutex<Instant>>,
 }
 
 impl Connection {
     pub fn new(identity: Arc<Identity>, validator: ValidatorIndex) -> Self {
-        Self { identity, validator, channel: Mutex::new(None) }
+        Self { identity, validator, channel: Mutex::new(None), retired_at: None.into() }
+    }
+
+    /// Closes the socket after its running calls. Only that discards the rest of a cancelled response,
+    /// which would otherwise drain from the server's send buffer through the client's link.
+    pub fn retire_channel(&self) {
+        if let Ok(mut slot) = self.channel.try_lock() {
+            *slot = None;
+        }
+    }
+
+    /// Makes the next call reconnect if nothing has arrived since `since`, as after a NAT has lost its
+    /// state. Running calls keep their socket. Returns whether any caller has done so since then.
+    pub fn retire_silent_channel(&self, since: Instant) -> bool {
+        let mut retired_at = self.retired_at.lock();
+        if let Ok(mut slot) = self.channel.try_lock()
+            && slot.take_if(|channel| *channel.active_at.lock() < since).is_some()
+        {
+            *retired_at = Some(Instant::now());
+        }
+        *retired_at > Some(since)
     }
 
     /// Returns an open connection, with a valid token, to the validator at this index of the newest
@@ -162,6 +197,7 @@ impl Connection {
             set_number: committee.get_number(),
             token,
             token_period: now..now.saturating_add(TOKEN_LIFETIME / 2),
+            active_at: Arc::new(Instant::now().into()),
         })
     }
 
@@ -186,7 +222,7 @@ pub(crate) fn get_origin() -> Uri {
 }
 
 impl tonic::codegen::Service<Request<Body>> for Channel {
-    type Response = Response<Incoming>;
+    type Response = Response<ResponseBody>;
     type Error = hyper::Error;
     type Future = BoxFuture<'static, Result<Self::Response, Self::Error>>;
 
@@ -196,6 +232,25 @@ impl tonic::codegen::Service<Request<Body>> for Channel {
 
     fn call(&mut self, mut request: Request<Body>) -> Self::Future {
         request.headers_mut().insert(AUTHORIZATION_HEADER, self.token.clone());
-        Box::pin(self.sender.send_request(request))
+        let active_at = self.active_at.clone();
+        let response = self.sender.send_request(request);
+        Box::pin(response.map_ok(|response| response.map(|body| ResponseBody { body, active_at })))
+    }
+}
+
+impl hyper::body::Body for ResponseBody {
+    type Data = Bytes;
+    type Error = hyper::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, Self::Error>>> {
+        let frame = ready!(Pin::new(&mut self.body).poll_frame(context));
+        if let Some(Ok(frame)) = &frame {
+            *self.active_at.lock() = Instant::now();
+            record_received_bytes(frame.data_ref().map_or(0, Bytes::len));
+        }
+        Poll::Ready(frame)
     }
 }

@@ -46,7 +46,7 @@ type HeadCell = Arc<OnceCell<Arc<CertifiedHead>>>;
 
 impl Consortium {
     /// Returns the consortium that `genesis` defines. It learns later validator sets from the
-    /// validators, which needs one of the genesis file to have kept its key and address.
+    /// validators, which needs one of the genesis file to have kept its address.
     pub fn new(genesis: Genesis) -> Arc<Self> {
         let committee = Arc::new(Committee::new(&genesis));
         Self::from_committee(genesis, committee)

@@ -97,6 +97,14 @@ impl Error {
         Self::InvalidResponse { validator, message: cause.to_string() }
     }
 
+    /// Returns whether [`Self::from_status`] built this error from a refusal by the read budget.
+    /// Other limits have the same code, but waiting need not end them.
+    pub(crate) fn is_over_budget(&self) -> bool {
+        let prefix = format!("{:?}:", tonic::Code::ResourceExhausted);
+        matches!(self, Self::Unavailable { message, .. }
+            if message.starts_with(&prefix) && message.contains("read budget"))
+    }
+
     pub(crate) fn from_status(validator: ValidatorIndex, status: &tonic::Status) -> Self {
         match status.code() {
             tonic::Code::Unauthenticated => {

@@ -1,21 +1,30 @@
-//! A stream of the ledger that changes its source when that fails, lies or withholds.
+//! A stream of the ledger. It leaves its source when that fails or lies, or when a second stream,
+//! the hedge, delivers the next entries first.
 
+use std::future::poll_fn;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use kiravale_proto::PayloadFilter;
-use kiravale_types::{Height, Position, ValidatorIndex};
+use kiravale_types::{CertifiedHead, Height, Position, ValidatorIndex};
 use rand::seq::IteratorRandom;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use crate::progress::Progress;
 use crate::reads::{Reader, get_height};
 use crate::token_refusals::TokenRefusals;
 use crate::{EntryRange, Error, Replica, ValidatorClient};
 
 /// The time without progress after which a follower compares its head with another validator's.
 const FOLLOW_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// A source that sends is compared at this interval, because it may send less than it could.
+const BUSY_CHECK_INTERVAL: Duration = Duration::from_secs(10);
+/// It allows for a handshake and a call behind the queue of a saturated link.
+const HEAD_QUERY_TIMEOUT: Duration = Duration::from_secs(4);
 /// The delay before a follower opens a stream to the next validator.
 const FOLLOW_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// A follower that has left its replica returns to it after this time.
@@ -23,10 +32,19 @@ const REPLICA_RETRY_DELAY: Duration = Duration::from_secs(10);
 
 struct Follower {
     reader: Arc<Reader>,
-    source: ValidatorIndex,
-    opened_at: Instant,
     filter: Arc<PayloadFilter>,
-    ranges: BoxStream<'static, Result<EntryRange, Error>>,
+    source: Source,
+    hedge: Option<Source>,
+    /// Tasks, so that no handshake waits for the follower's consumer.
+    head_queries: JoinSet<Option<(ValidatorClient, Arc<CertifiedHead>)>>,
+    /// The start of the last of them.
+    queried_at: Instant,
+    /// The last of their results.
+    reference_head: Option<Arc<CertifiedHead>>,
+    progressed_at: Instant,
+    is_first_poll: bool,
+    /// The sources that have failed since the last response.
+    failure_count: usize,
     /// `None` if only heads are followed.
     next_position: Option<Position>,
     /// The highest head yielded so far.
@@ -34,6 +52,19 @@ struct Follower {
     /// That of the last linearizable read before the stream was created.
     min_height: Height,
     token_refusals: TokenRefusals,
+}
+
+struct Source {
+    client: ValidatorClient,
+    opened_at: Instant,
+    ranges: BoxStream<'static, Result<EntryRange, Error>>,
+    /// Of the message that is arriving.
+    progress: Progress,
+}
+
+enum Event {
+    Source(Result<EntryRange, Error>),
+    Hedge(Result<EntryRange, Error>),
 }
 
 impl Reader {
@@ -48,9 +79,14 @@ impl Reader {
         let follower = Follower {
             min_height: self.get_min_height(),
             reader: self,
-            source: client.get_validator(),
-            opened_at: Instant::now(),
-            ranges: client.follow_filtered(start, filter.clone()),
+            source: Source::open(&client, start, &filter),
+            hedge: None,
+            head_queries: JoinSet::new(),
+            queried_at: Instant::now(),
+            reference_head: None,
+            progressed_at: Instant::now(),
+            is_first_poll: true,
+            failure_count: 0,
             filter,
             next_position: start,
             height: Height(0),
@@ -70,76 +106,191 @@ impl Reader {
 }
 
 impl Follower {
+    /// Returns the next range that holds an entry or a higher head.
     async fn receive_range(&mut self) -> Result<EntryRange, Error> {
         if let Some(replica) = self.reader.replica.clone()
-            && self.source != Replica::INDEX
-            && self.opened_at.elapsed() >= REPLICA_RETRY_DELAY
+            && self.source.client.get_validator() != Replica::INDEX
+            && self.source.opened_at.elapsed() >= REPLICA_RETRY_DELAY
         {
             self.open_source(&replica);
         }
+        self.is_first_poll = true;
+        let mut check_at = Instant::now() + FOLLOW_CHECK_INTERVAL;
         loop {
-            let (reader, source) = (self.reader.clone(), self.source);
-            let (position, height) = (self.next_position, self.height);
-            let next_source = tokio::select! {
-                biased;
-                range = self.receive_from_source() => match range {
-                    Ok(range) => return Ok(range),
-                    Err(error) => {
-                        let committee = reader.pool.identity.consortium.get_committee();
-                        if self.token_refusals.record_error(&error, &committee, Instant::now()) {
-                            return Err(error);
-                        }
-                        tracing::debug!(%error, "follower changes its validator");
-                        sleep(FOLLOW_RETRY_DELAY).await;
-                        reader.select_other_validator(source)
-                    }
+            if self.queried_at.elapsed() >= BUSY_CHECK_INTERVAL {
+                self.cancel_redundant_hedge();
+                self.start_head_query();
+                check_at = Instant::now() + FOLLOW_CHECK_INTERVAL;
+            }
+            let result = match timeout_at(check_at, poll_fn(|it| self.poll_event(it))).await {
+                Ok(Event::Source(result)) => result,
+                Ok(Event::Hedge(result)) => match self.resolve_hedge(result) {
+                    Some(range) => Ok(range),
+                    None => continue,
                 },
-                client = find_validator_ahead(&reader, source, position, height) => client,
+                Err(_) => {
+                    self.cancel_redundant_hedge();
+                    if !self.source.progress.is_transferring() {
+                        self.start_head_query();
+                    }
+                    check_at = Instant::now() + FOLLOW_CHECK_INTERVAL;
+                    continue;
+                }
             };
-            self.open_source(&next_source);
+            match result.and_then(|range| self.accept_range(range)) {
+                Ok(Some(range)) => return Ok(range),
+                Ok(None) => {}
+                Err(error) => self.replace_failed_source(error).await?,
+            }
         }
+    }
+
+    fn poll_event(&mut self, context: &mut Context<'_>) -> Poll<Event> {
+        while let Poll::Ready(Some(result)) = self.head_queries.poll_join_next(context) {
+            if let Ok(Some((client, head))) = result {
+                self.compare_head(&client, head);
+            }
+        }
+        // A source that has a range ready is fast enough for the consumer.
+        if std::mem::take(&mut self.is_first_poll)
+            && let Poll::Ready(result) = self.source.poll_range(context)
+        {
+            return Poll::Ready(Event::Source(result));
+        }
+        // Otherwise the hedge is first, so that a flood of useless messages cannot starve it.
+        match self.hedge.as_mut().map(|hedge| hedge.poll_range(context)) {
+            Some(Poll::Ready(result)) => Poll::Ready(Event::Hedge(result)),
+            _ => self.source.poll_range(context).map(Event::Source),
+        }
+    }
+
+    /// Opens a hedge if the source is behind. One that delivers has until the next query to catch up.
+    fn compare_head(&mut self, client: &ValidatorClient, head: Arc<CertifiedHead>) {
+        let is_ahead = |head: &Arc<CertifiedHead>| {
+            head.header.height > self.height
+                || self.next_position.is_some_and(|it| it.0 < head.header.entry_count)
+        };
+        let is_slow = self.progressed_at.elapsed() >= FOLLOW_CHECK_INTERVAL
+            || self.reference_head.as_ref().is_some_and(is_ahead);
+        if is_slow && is_ahead(&head) && self.hedge.as_ref().is_none_or(Source::is_stalled) {
+            self.hedge = Some(Source::open(client, self.next_position, &self.filter));
+        }
+        self.reference_head = Some(head);
+    }
+
+    /// Ends the hedge at its first result. If that is ahead, its validator becomes the source, and
+    /// the range is returned unless the old source has delivered a part of it.
+    fn resolve_hedge(&mut self, result: Result<EntryRange, Error>) -> Option<EntryRange> {
+        let (hedge, range) = (self.hedge.take()?, result.ok()?);
+        match (&range.proof, self.next_position) {
+            (Some(proof), Some(position)) if proof.start != position => {
+                if proof.end > position {
+                    self.open_source(&hedge.client);
+                }
+                return None;
+            }
+            (None, _) if get_height(&range.head) <= self.height => return None,
+            _ => self.source = hedge,
+        }
+        Some(range)
+    }
+
+    /// Cancels a hedge that only takes a share of the source's link.
+    fn cancel_redundant_hedge(&mut self) {
+        self.source.progress.end_interval();
+        self.hedge.take_if(|hedge| {
+            hedge.progress.end_interval();
+            hedge.progress.is_redundant(&self.source.progress)
+        });
+    }
+
+    /// Only another validator's head distinguishes a source that withholds from an idle ledger.
+    fn start_head_query(&mut self) {
+        let client = self.reader.select_other_validator(self.source.client.get_validator());
+        let started_at = Instant::now();
+        self.queried_at = started_at;
+        self.head_queries.spawn(async move {
+            let Ok(result) = timeout(HEAD_QUERY_TIMEOUT, client.get_head()).await else {
+                client.0.retire_silent_channel(started_at);
+                let head = timeout(HEAD_QUERY_TIMEOUT, client.get_head()).await.ok()?.ok()??;
+                return Some((client, head));
+            };
+            Some((client, result.ok()??))
+        });
+    }
+
+    async fn replace_failed_source(&mut self, error: Error) -> Result<(), Error> {
+        let committee = self.reader.pool.identity.consortium.get_committee();
+        if self.token_refusals.record_error(&error, &committee, Instant::now()) {
+            return Err(error);
+        }
+        tracing::debug!(%error, "follower changes its validator");
+        self.hedge = None;
+        self.failure_count += usize::from(matches!(error, Error::Unavailable { .. }));
+        if self.failure_count >= committee.get_size() {
+            self.failure_count = 0;
+            self.reader.discover_validator_set().await;
+        }
+        sleep(FOLLOW_RETRY_DELAY).await;
+        self.open_source(&self.reader.select_other_validator(self.source.client.get_validator()));
+        Ok(())
     }
 
     fn open_source(&mut self, client: &ValidatorClient) {
-        (self.source, self.opened_at) = (client.get_validator(), Instant::now());
-        self.ranges = client.follow_filtered(self.next_position, self.filter.clone());
+        self.source = Source::open(client, self.next_position, &self.filter);
     }
 
-    /// Returns the next range that holds an entry or a higher head.
-    async fn receive_from_source(&mut self) -> Result<EntryRange, Error> {
-        while let Some(range) = self.ranges.next().await.transpose()? {
-            self.token_refusals.clear();
-            let height = get_height(&range.head);
-            if range.proof.is_some() && height < self.min_height {
-                let cause = format!("head is below {}", self.min_height);
-                return Err(Error::new_unavailable(self.source, cause));
-            }
-            let is_newer = height > self.height && height >= self.reader.get_min_height();
-            if is_newer || range.proof.is_some() {
-                self.height = self.height.max(height);
-                self.next_position = range.proof.as_ref().map(|it| it.end).or(self.next_position);
-                return Ok(range);
-            }
+    /// Returns `range` if it holds an entry or a higher head.
+    fn accept_range(&mut self, range: EntryRange) -> Result<Option<EntryRange>, Error> {
+        self.token_refusals.clear();
+        self.source.progress = Progress::default();
+        self.failure_count = 0;
+        let height = get_height(&range.head);
+        if range.proof.is_some() && height < self.min_height {
+            let cause = format!("head is below {}", self.min_height);
+            return Err(Error::new_unavailable(self.source.client.get_validator(), cause));
         }
-        Err(Error::new_unavailable(self.source, "stream ended"))
+        let is_newer = height > self.height && height >= self.reader.get_min_height();
+        if !is_newer && range.proof.is_none() {
+            return Ok(None);
+        }
+        (self.height, self.progressed_at) = (self.height.max(height), Instant::now());
+        self.next_position = range.proof.as_ref().map(|it| it.end).or(self.next_position);
+        Ok(Some(range))
     }
 }
 
-/// Only another validator's head distinguishes a source that withholds from an idle ledger.
-async fn find_validator_ahead(
-    reader: &Reader,
-    source: ValidatorIndex,
-    next_position: Option<Position>,
-    height: Height,
-) -> ValidatorClient {
-    loop {
-        sleep(FOLLOW_CHECK_INTERVAL).await;
-        let client = reader.select_other_validator(source);
-        if let Ok(Ok(Some(head))) = timeout(FOLLOW_CHECK_INTERVAL, client.get_head()).await
-            && (head.header.height > height
-                || next_position.is_some_and(|position| position.0 < head.header.entry_count))
-        {
-            return client;
+impl Source {
+    fn open(
+        client: &ValidatorClient,
+        start: Option<Position>,
+        filter: &Arc<PayloadFilter>,
+    ) -> Self {
+        Self {
+            client: client.clone(),
+            opened_at: Instant::now(),
+            ranges: client.follow_filtered(start, filter.clone()),
+            progress: Progress::default(),
+        }
+    }
+
+    fn is_stalled(&self) -> bool {
+        !self.progress.is_transferring() && self.opened_at.elapsed() >= HEAD_QUERY_TIMEOUT
+    }
+
+    fn poll_range(&mut self, context: &mut Context<'_>) -> Poll<Result<EntryRange, Error>> {
+        self.progress.measure_poll(|| self.ranges.poll_next_unpin(context)).map(|result| {
+            result.unwrap_or_else(|| {
+                Err(Error::new_unavailable(self.client.get_validator(), "stream ended"))
+            })
+        })
+    }
+}
+
+impl Drop for Source {
+    fn drop(&mut self) {
+        if self.progress.is_long_transfer() {
+            self.client.0.retire_channel();
         }
     }
 }

@@ -2,8 +2,6 @@
 
 mod submission;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use kiravale_proto::v1::{self, governance_client::GovernanceClient};
 use kiravale_types::encoding::decode;
 use kiravale_types::governance::{GovernanceAction, GovernanceEntry, RegistryView};
@@ -11,6 +9,7 @@ use kiravale_types::{CommitCertificate, Digest, EntryKind, Request};
 
 use self::submission::GovernanceSubmission;
 use crate::connection::{Channel, get_origin};
+use crate::hedged_calls::HedgedCalls;
 use crate::{Client, Error, Record, ValidatorClient};
 
 /// The client keys of a genesis file, or one block of a catch-up response, fit into this.
@@ -48,7 +47,7 @@ impl Client {
     pub async fn get_registry(&self, clients_of: Option<&str>) -> Result<RegistryView, Error> {
         let entry_count = self.get_latest_head().await?.map_or(0, |head| head.header.entry_count);
         let read = || self.find_agreed_registry(clients_of, entry_count);
-        self.get_reader().read_within_one_set(read).await
+        self.get_reader().retry_read(read).await
     }
 
     /// Returns the action of the open proposal `id`, or `None` if f + 1 validators lack it at the
@@ -72,12 +71,13 @@ impl Client {
         entry_count: u64,
     ) -> Result<RegistryView, Error> {
         let committee = self.get_consortium().get_committee();
-        let read_view = |validator| async move {
-            self.select_validator(validator).get_current_registry(clients_of, entry_count).await
+        let read_view = |client: ValidatorClient| async move {
+            client.get_current_registry(clients_of, entry_count).await
         };
-        let mut calls: FuturesUnordered<_> = committee.iter_validators().map(read_view).collect();
+        let validators = committee.iter_validators().collect();
+        let mut calls = HedgedCalls::new(&self.get_reader().pool, validators, read_view);
         let mut views = Vec::new();
-        while let Some(result) = calls.next().await {
+        while let Some((result, _)) = calls.receive_result(committee.get_size()).await {
             let Ok(view) = result else { continue };
             if views.iter().filter(|other| **other == view).count() == committee.get_fault_limit() {
                 return Ok(view);

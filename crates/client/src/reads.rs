@@ -4,22 +4,24 @@ use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::future::join_all;
-use futures::stream::FuturesUnordered;
 use kiravale_types::{
     CertifiedHead, CommitCertificate, Height, Position, RequestKey, Timestamp, ValidatorIndex,
 };
 use parking_lot::Mutex;
-use tokio::time::{sleep, timeout};
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::false_reads::report_omission;
+use crate::hedged_calls::HedgedCalls;
 use crate::validator_client::ConnectionPool;
-use crate::{EntryRange, Error, Replica, RequestOutcome, ValidatorClient};
+use crate::{Client, EntryRange, Error, Replica, RequestOutcome, ValidatorClient};
 
 /// A validator that is below the last linearizable read is asked again after this delay.
 const LAG_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_LAG_RETRY_COUNT: usize = 40;
+/// A validator serves 128 streams per connection.
+const MAX_CONCURRENT_READ_COUNT: usize = 112;
 
 pub(crate) struct Reader {
     pub pool: ConnectionPool,
@@ -36,6 +38,22 @@ pub(crate) struct Reader {
     fallback_order: RandomState,
     /// The height of the last linearizable read. No later read returns a lower head.
     min_height: Mutex<Height>,
+    /// No discovery of the validator set starts before this time.
+    pub next_discovery_at: Mutex<Instant>,
+    pub read_permits: Semaphore,
+}
+
+impl Client {
+    /// Like [`Client::read_range`], but asks `first` before any other server, and also returns the
+    /// server that answered. A caller can so spread its reads over several read budgets.
+    pub async fn read_range_preferring(
+        &self,
+        first: Option<ValidatorIndex>,
+        start: Position,
+        max_count: u32,
+    ) -> Result<(EntryRange, ValidatorIndex), Error> {
+        self.get_reader().read_range_preferring(first, start, max_count).await
+    }
 }
 
 impl Reader {
@@ -52,6 +70,8 @@ impl Reader {
             quorum_clients: Mutex::default(),
             fallback_order: RandomState::new(),
             min_height: Mutex::default(),
+            next_discovery_at: Instant::now().into(),
+            read_permits: Semaphore::new(MAX_CONCURRENT_READ_COUNT),
             pool,
         }
     }
@@ -75,7 +95,16 @@ impl Reader {
         read: impl Fn(ValidatorClient) -> F,
         is_proven: impl Fn(&T) -> bool,
     ) -> Result<T, Error> {
-        self.read_within_one_set(|| self.read_until_proven_once(&read, &is_proven)).await
+        self.retry_read(|| self.read_until_proven_once(None, &read, &is_proven)).await
+    }
+
+    /// Like [`Self::read_until_proven`], but fails once every validator has been called.
+    pub async fn call_until_proven<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        call: impl Fn(ValidatorClient) -> F,
+        is_proven: impl Fn(&T) -> bool,
+    ) -> Result<T, Error> {
+        self.read_within_one_set(|| self.read_until_proven_once(None, &call, &is_proven)).await
     }
 
     /// Repeats `read` until no validator-set change is learned during it, because its answers count
@@ -93,54 +122,42 @@ impl Reader {
 
     async fn read_until_proven_once<T, F: Future<Output = Result<T, Error>>>(
         &self,
+        first: Option<ValidatorIndex>,
         read: impl Fn(ValidatorClient) -> F,
         is_proven: impl Fn(&T) -> bool,
     ) -> Result<T, Error> {
-        let identity = &self.pool.identity;
-        let weak_quorum = identity.consortium.get_committee().get_weak_quorum();
+        let weak_quorum = self.pool.identity.consortium.get_committee().get_weak_quorum();
         let replica = self.replica.as_ref().map(ValidatorClient::get_validator);
-        let mut validators = replica.into_iter().chain(self.order_validators());
-        let mut calls = FuturesUnordered::new();
-        let (mut reporters, mut start_count) = (Vec::new(), 1);
-        let mut first_error = None;
-        loop {
-            for validator in validators.by_ref().take(start_count) {
-                let client = self.pool.select_validator(validator);
-                let call = read(client.clone());
-                calls.push(async move { (call.await, client) });
-            }
-            start_count = match timeout(identity.config.response_timeout, calls.next()).await {
-                Ok(Some((Ok(answer), client))) if Some(client.get_validator()) == replica => {
-                    if is_proven(&answer) {
-                        return Ok(answer);
+        let mut validators = Vec::from_iter(replica.into_iter().chain(self.order_validators()));
+        validators.sort_by_key(|&validator| Some(validator) != first);
+        let mut calls = HedgedCalls::new(&self.pool, validators, read);
+        let (mut reporters, mut errors, mut needed_count) = (Vec::new(), Vec::new(), 1);
+        while let Some((result, client)) = calls.receive_result(needed_count).await {
+            let validator = (Some(client.get_validator()) != replica).then_some(client);
+            match result {
+                Ok(answer) if is_proven(&answer) => {
+                    if let Some(validator) = validator {
+                        *self.preferred.lock() = validator;
                     }
-                    (weak_quorum - reporters.len()).saturating_sub(calls.len())
-                }
-                Ok(Some((Ok(answer), client))) if is_proven(&answer) => {
-                    *self.preferred.lock() = client;
                     return Ok(answer);
                 }
-                Ok(Some((Ok(answer), client))) => {
-                    reporters.push(client);
-                    if reporters.len() == weak_quorum {
+                Ok(answer) => {
+                    reporters.extend(validator);
+                    needed_count = weak_quorum - reporters.len();
+                    if needed_count == 0 {
                         self.prefer_validators(reporters);
                         return Ok(answer);
                     }
-                    (weak_quorum - reporters.len()).saturating_sub(calls.len())
                 }
-                Ok(Some((Err(error), _))) => {
-                    first_error.get_or_insert(error);
-                    1
-                }
-                Ok(None) => return Err(first_error.expect("fewer than f + 1 calls succeeded")),
-                Err(_) => calls.len(),
-            };
+                Err(error) => errors.extend(validator.map(|_| error)),
+            }
         }
+        Err(self.choose_error(errors))
     }
 
     /// Returns the highest head among the answers of q validators (T5).
     pub async fn get_latest_head(&self) -> Result<Option<Arc<CertifiedHead>>, Error> {
-        self.read_within_one_set(|| self.query_latest_heads()).await
+        self.retry_read(|| self.query_latest_heads()).await
     }
 
     async fn query_latest_heads(&self) -> Result<Option<Arc<CertifiedHead>>, Error> {
@@ -149,17 +166,26 @@ impl Reader {
             .iter_validators()
             .map(|validator| self.pool.select_validator(validator))
             .collect();
-        *self.quorum_clients.lock() = clients.clone();
-        let mut calls: FuturesUnordered<_> =
-            clients.iter().map(|it| it.get_latest_head()).collect();
+        *self.quorum_clients.lock() = clients;
+        let read = |client: ValidatorClient| async move { client.get_latest_head().await };
+        let mut calls = HedgedCalls::new(&self.pool, committee.iter_validators().collect(), read);
+        calls.start_calls(committee.get_size());
         let (mut heads, mut errors) = (Vec::new(), Vec::new());
         while heads.len() < committee.get_quorum() {
-            match calls.next().await.expect("at most f calls have failed") {
+            let result = calls.receive_result(committee.get_quorum() - heads.len()).await;
+            match result.expect("at most f calls have failed").0 {
                 Ok(head) => heads.push(head),
                 Err(error) => errors.push(error),
             }
             if errors.len() > committee.get_fault_limit() {
-                return Err(errors.swap_remove(0));
+                // Failed handshakes precede the responses that reveal a later set or refuse the key.
+                let collect_errors = async {
+                    while let Some((result, _)) = calls.receive_result(1).await {
+                        errors.extend(result.err());
+                    }
+                };
+                let _ = timeout(self.pool.identity.config.response_timeout, collect_errors).await;
+                return Err(self.choose_error(errors));
             }
         }
         let head = heads.into_iter().flatten().max_by_key(|head| head.header.height);
@@ -194,11 +220,21 @@ impl Reader {
     }
 
     pub async fn read_range(&self, start: Position, max_count: u32) -> Result<EntryRange, Error> {
-        let query =
-            |client: ValidatorClient| async move { client.read_range(start, max_count).await };
-        let read = |client| self.read_at_min_height(client, query, |range| get_height(&range.head));
-        let is_proven = |range: &EntryRange| max_count == 0 || !range.entries.is_empty();
-        self.read_until_proven(read, is_proven).await
+        Ok(self.read_range_preferring(None, start, max_count).await?.0)
+    }
+
+    async fn read_range_preferring(
+        &self,
+        first: Option<ValidatorIndex>,
+        start: Position,
+        max_count: u32,
+    ) -> Result<(EntryRange, ValidatorIndex), Error> {
+        let query = |client: ValidatorClient| async move {
+            Ok((client.read_range(start, max_count).await?, client.get_validator()))
+        };
+        let read = |client| self.read_at_min_height(client, query, |it| get_height(&it.0.head));
+        let is_proven = |it: &(EntryRange, _)| max_count == 0 || !it.0.entries.is_empty();
+        self.retry_read(|| self.read_until_proven_once(first, read, is_proven)).await
     }
 
     /// Looks up `key`. With `expires_at`, only absence at a later head counts (R3). A certificate
@@ -223,7 +259,11 @@ impl Reader {
             Ok(outcome)
         };
         let read = |client| self.read_at_min_height(client, query, get_outcome_height);
-        let outcome = self.read_until_proven(read, is_committed).await?;
+        let outcome = match expires_at {
+            // The callers schedule the retries, because no head may be late enough for a long time.
+            Some(_) => self.call_until_proven(read, is_committed).await?,
+            None => self.read_until_proven(read, is_committed).await?,
+        };
         if let RequestOutcome::Committed(certificate) = &outcome {
             let claims = std::mem::take(&mut *claims.lock());
             let reports = claims.into_iter().map(|(client, receipt)| async move {

@@ -70,7 +70,7 @@ impl RejectionResolver {
                 Err(error) => Err(error),
             }
         };
-        self.reader.read_until_proven(submit, Option::is_none).await.ok()?
+        self.reader.call_until_proven(submit, Option::is_none).await.ok()?
     }
 
     /// Validators check the author before they look a request up, so a revoked key's is rejected.

@@ -17,10 +17,11 @@ use kiravale_types::{
     CertifiedHead, CommitCertificate, Position, Request, RequestKey, Timestamp, ValidatorIndex,
 };
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 use crate::connection::{Channel, Connection, Identity, get_origin};
 use crate::governance::build_stub;
+use crate::progress::limit_stall;
 use crate::read_verifier::{DatedReceipt, LookupKey, ReadVerifier};
 use crate::timeline::{PageAnswer, PageQuery};
 use crate::verifier::{ResponseVerifier, SubmitReply};
@@ -319,7 +320,7 @@ impl ValidatorClient {
         call: impl Future<Output = tonic::Result<T>>,
     ) -> Result<T, Error> {
         let validator = self.get_validator();
-        let result = timeout(call_timeout, call).await;
+        let result = limit_stall(call_timeout, call).await;
         let result = result.map_err(|_| Error::new_unavailable(validator, "call timed out"))?;
         result.map_err(|status| Error::from_status(validator, &status))
     }

@@ -43,7 +43,9 @@ class EvidenceReporter:
                 await validator.read_range(0, 0)
             return standing
 
-        return await self._reader.collect_answers(submit_to_validator, lambda it: it.weak_quorum)
+        return await self._reader.collect_answers(
+            submit_to_validator, lambda it: it.weak_quorum, retries=False
+        )
 
     async def close(self) -> None:
         if self._tasks:

@@ -28,7 +28,7 @@ async def confirm_rejection(reader: Reader, request: Request) -> bool:
         return True
 
     try:
-        return not await reader.read_until_proven(is_accepted, bool)
+        return not await reader.read_until_proven(is_accepted, bool, retries=False)
     except (UnavailableError, SignerError):
         return False
 

@@ -6,6 +6,7 @@
 import asyncio
 import functools
 import ssl
+import time
 from collections.abc import Iterable
 from typing import Self, cast
 from urllib.parse import unquote
@@ -19,6 +20,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from h2.errors import ErrorCodes
 from h2.settings import SettingCodes
 
+from kiravale._progress import record_received_bytes
 from kiravale._resolver import resolve_host
 from kiravale.errors import UnauthorizedError, UnavailableError
 
@@ -35,6 +37,10 @@ _ATTEMPT_DELAY_S = 0.25
 #: A connection that is silent for one interval is sent a ping, and closed after a second one.
 _KEEP_ALIVE_INTERVAL_S = 10
 _REFUSED_KEY_STATUSES = (b"7", b"16")
+
+
+class OverBudgetError(UnavailableError):
+    """The read budget is exhausted."""
 
 
 class Call:
@@ -83,6 +89,7 @@ class Call:
                     return message
             if self.error:
                 raise self.error
+            record_received_bytes(self.unacknowledged_count)
             self._connection.acknowledge_data(self)
             self.has_news.clear()
             await self.has_news.wait()
@@ -95,8 +102,11 @@ class Call:
 
 
 class Connection(asyncio.Protocol):
-    def __init__(self, server_key: bytes) -> None:
-        self._server_key = server_key
+    def __init__(self, server_key: bytes | None) -> None:
+        #: If `None`, it becomes that of the handshake.
+        self.server_key = server_key
+        #: The time of the last received data.
+        self.active_at = time.monotonic()
         self._state = h2.connection.H2Connection(h2.config.H2Configuration(client_side=True))
         self._calls: dict[int, Call] = {}
         self._transport: asyncio.Transport | None = None
@@ -105,7 +115,7 @@ class Connection(asyncio.Protocol):
         self.error: UnavailableError | None = None
 
     @classmethod
-    async def open(cls, address: str, server_key: bytes) -> Self:
+    async def open(cls, address: str, server_key: bytes | None) -> Self:
         """Tries the host's addresses until one proves `server_key`.
 
         The next is tried as soon as an attempt fails, or beside the earlier ones after a delay.
@@ -141,7 +151,9 @@ class Connection(asyncio.Protocol):
         raise UnavailableError(f"connection to {address} failed: {error!r}")
 
     @classmethod
-    async def _connect_socket(cls, ip_address: str, port: str, host: str, key: bytes) -> Self:
+    async def _connect_socket(
+        cls, ip_address: str, port: str, host: str, key: bytes | None
+    ) -> Self:
         loop, connection = asyncio.get_running_loop(), cls(key)
         async with asyncio.timeout(_CONNECT_TIMEOUT_S):
             await loop.create_connection(
@@ -223,9 +235,12 @@ class Connection(asyncio.Protocol):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
         certificate = transport.get_extra_info("ssl_object").getpeercert(binary_form=True)
-        if not _has_public_key(certificate, self._server_key):
-            self.close(f"the server's TLS key is not {self._server_key.hex()}")
+        key = _parse_public_key(certificate)
+        if key is None or self.server_key not in (None, key):
+            expected = "an Ed25519 key" if self.server_key is None else self.server_key.hex()
+            self.close(f"the server's TLS key is not {expected}")
             return
+        self.server_key = key
         self._state.initiate_connection()
         self._state.update_settings(
             {SettingCodes.INITIAL_WINDOW_SIZE: _STREAM_WINDOW_BYTES, SettingCodes.ENABLE_PUSH: 0}
@@ -237,7 +252,7 @@ class Connection(asyncio.Protocol):
         self.close(f"the connection was lost: {exc or 'closed by the server'}")
 
     def data_received(self, data: bytes) -> None:
-        self._silent_interval_count = 0
+        self._silent_interval_count, self.active_at = 0, time.monotonic()
         try:
             for event in self._state.receive_data(data):
                 self._handle_event(event)
@@ -263,6 +278,9 @@ class Connection(asyncio.Protocol):
                     message = unquote(headers.get(b"grpc-message", b""))
                     is_refused = status in _REFUSED_KEY_STATUSES
                     error_type = UnauthorizedError if is_refused else UnavailableError
+                    # Other limits have the same status, but waiting need not end them.
+                    if status == b"8" and "read budget" in message:
+                        error_type = OverBudgetError
                     call.record_end(error_type(f"gRPC status {unquote(status)!r}: {message!r}"))
             case h2.events.StreamEnded() | h2.events.StreamReset():
                 call.record_end(UnavailableError("the stream ended"))
@@ -297,9 +315,9 @@ def _get_tls_context() -> ssl.SSLContext:
     return context
 
 
-def _has_public_key(certificate: bytes | None, expected_key: bytes) -> bool:
+def _parse_public_key(certificate: bytes | None) -> bytes | None:
     try:
         key = x509.load_der_x509_certificate(certificate or b"").public_key()
     except Exception:  # The library has several unrelated exception types for bad certificates.
-        return False
-    return isinstance(key, Ed25519PublicKey) and key.public_bytes_raw() == expected_key
+        return None
+    return key.public_bytes_raw() if isinstance(key, Ed25519PublicKey) else None

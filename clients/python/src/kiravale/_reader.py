@@ -3,24 +3,38 @@
 import asyncio
 import contextlib
 import random
-from collections.abc import Callable, Coroutine, Iterable
+import time
+from collections.abc import Callable, Iterable
 from typing import Any, TypeVar
 
+from kiravale._grpc import OverBudgetError
+from kiravale._hedged_calls import HedgedCalls, Read
 from kiravale._responses import ResponseVerifier
-from kiravale._validator import Session, ValidatorClient
+from kiravale._validator import Session
 from kiravale.certificate import CommitCertificate
 from kiravale.committee import Committee, Validator
-from kiravale.errors import UnauthorizedError, UnavailableError
+from kiravale.errors import SignerError, UnauthorizedError, UnavailableError
 from kiravale.receipt import OmittedEntry, RequestQuery
 
 T = TypeVar("T")
-Read = Callable[[ValidatorClient], Coroutine[Any, Any, T]]
+
+#: Further reads wait here, so that the client's own queue does not count as a validator's delay.
+_MAX_CONCURRENT_READ_COUNT = 48
+_MIN_RETRY_DELAY_S, _MAX_RETRY_DELAY_S = 0.1, 1.0
+#: It allows for two handshakes and two calls over a long round trip.
+_DISCOVERY_TIMEOUT_S = 4
+#: The least time between two discoveries of one client.
+_DISCOVERY_INTERVAL_S = 1
 
 
 class Reader:
-    def __init__(self, session: Session, home_member: str, response_timeout_s: float) -> None:
+    def __init__(
+        self, session: Session, home_member: str, response_timeout_s: float, retry_period_s: float
+    ) -> None:
         self.session = session
         self._response_timeout_s = response_timeout_s
+        self._retry_period_s, self._next_discovery_at = retry_period_s, time.monotonic()
+        self._read_permits = asyncio.Semaphore(_MAX_CONCURRENT_READ_COUNT)
         self._preferred_member = home_member
         #: The order of the others is random but fixed, so that reads share connections.
         self._order_seed = random.randbytes(16)
@@ -38,8 +52,9 @@ class Reader:
     ) -> CommitCertificate | None:
         """A certificate turns the earlier claims of absence that it refutes into evidence."""
         verifiers: list[ResponseVerifier] = []
+        # With `expires_at` the caller retries, because no head may be late enough for a long time.
         certificate = await self.read_until_proven(
-            lambda it: it.get_outcome(query, expires_at, verifiers), bool
+            lambda it: it.get_outcome(query, expires_at, verifiers), bool, retries=not expires_at
         )
         if certificate:
             await self._report_absences(query, certificate, verifiers)
@@ -63,75 +78,113 @@ class Reader:
         for verifier in verifiers:
             verifier.report_omission(omitted)
 
-    async def read_until_proven(self, read: Read[T], is_proven: Callable[[T], bool]) -> T:
+    async def read_until_proven(
+        self, read: Read[T], is_proven: Callable[[T], bool], retries: bool = True
+    ) -> T:
         """Returns the first answer that `is_proven`, or else the last of f + 1 validators'."""
-        if replica := self.session.replica:
-            with contextlib.suppress(TimeoutError, UnavailableError):
-                async with asyncio.timeout(self._response_timeout_s):
-                    if is_proven(answer := await read(self.session.select_validator(replica))):
-                        return answer
-        return (await self.collect_answers(read, lambda it: it.weak_quorum, is_proven))[-1]
+        answers = await self.collect_answers(
+            read, lambda it: it.weak_quorum, is_proven, retries, self.session.replica
+        )
+        return answers[-1]
 
     async def collect_answers(
         self,
         read: Read[T],
         get_answer_count: Callable[[Committee], int],
         is_proven: Callable[[T], bool] | None = None,
+        retries: bool = True,
+        replica: Validator | None = None,
     ) -> list[T]:
-        """Starts again if it learns of a new validator set, because only that one counts."""
+        """Starts again if it learns of a new validator set, because only that one counts.
+
+        With `retries` it repeats a failed read for the retry period, because all validators restart
+        at a seal, and without a limit while the cause is the read budget.
+        """
         committees = self.session.consortium.committees
+        deadline, delay_s = None, _MIN_RETRY_DELAY_S
         while True:
-            committee = committees[-1]
             try:
-                answers = await self._call_validators(read, get_answer_count(committee), is_proven)
-            except UnavailableError:
-                if committee is committees[-1]:
+                async with self._read_permits if retries else contextlib.nullcontext():
+                    committee = committees[-1]
+                    answer_count = get_answer_count(committee)
+                    answers = await self._call_validators(read, answer_count, is_proven, replica)
+            except UnavailableError as error:
+                if committee is not committees[-1]:
+                    continue
+                if not retries or isinstance(error, UnauthorizedError):
                     raise
+                if isinstance(error, OverBudgetError):
+                    deadline = None
+                else:
+                    deadline = deadline or time.monotonic() + self._retry_period_s
+                    if time.monotonic() >= deadline:
+                        raise
+                    await self.discover_validator_set()
+                await asyncio.sleep(delay_s * random.uniform(0.5, 1))
+                delay_s = min(2 * delay_s, _MAX_RETRY_DELAY_S)
             else:
                 if committee is committees[-1]:
                     return answers
 
+    async def discover_validator_set(self) -> None:
+        """Asks every known address for set changes, until one has some or a quorum has none."""
+        if time.monotonic() < self._next_discovery_at:
+            return
+        self._next_discovery_at = time.monotonic() + _DISCOVERY_TIMEOUT_S
+        committees, answer_count = self.session.consortium.committees, 0
+        committee = committees[-1]
+        clients = map(self.session.select_validator, self.session.consortium.validators)
+        tasks = [asyncio.create_task(client.discover_set_changes()) for client in clients]
+        try:
+            for task in asyncio.as_completed(tasks, timeout=_DISCOVERY_TIMEOUT_S):
+                with contextlib.suppress(TimeoutError, UnavailableError, SignerError):
+                    await task
+                    answer_count += 1
+                if answer_count == committee.quorum or committee is not committees[-1]:
+                    break
+        finally:
+            await cancel_tasks(tasks)
+        self._next_discovery_at = time.monotonic() + _DISCOVERY_INTERVAL_S
+
     async def _call_validators(
-        self, read: Read[T], answer_count: int, is_proven: Callable[[T], bool] | None
+        self,
+        read: Read[T],
+        answer_count: int,
+        is_proven: Callable[[T], bool] | None,
+        replica: Validator | None,
     ) -> list[T]:
         """Returns `answer_count` validators' answers, or fewer if the last one `is_proven`.
 
-        A failed or slow call starts another, to a further validator.
+        `replica` is asked first, but only a proven answer of it counts.
         """
-        validators = self.order_validators()
-        calls: dict[asyncio.Task[T], Validator] = {}
+        servers = ([replica] if replica else []) + self.order_validators()
+        clients = [self.session.select_validator(it) for it in servers]
+        calls = HedgedCalls(clients, read, self._response_timeout_s)
         answers: list[T] = []
         errors: list[UnavailableError] = []
-        start_count = 1 if is_proven else answer_count
+        needed_count = 1 if is_proven else answer_count
         try:
-            while True:
-                for validator in validators[:start_count]:
-                    call = asyncio.create_task(read(self.session.select_validator(validator)))
-                    calls[call] = validator
-                del validators[:start_count]
-                if not calls:
-                    raise self._choose_error(errors)
-                finished_calls, _ = await asyncio.wait(
-                    calls, timeout=self._response_timeout_s, return_when=asyncio.FIRST_COMPLETED
-                )
-                start_count = 0 if finished_calls else len(calls)
-                for call in finished_calls:
-                    validator = calls.pop(call)
-                    try:
-                        answers.append(call.result())
-                    except UnavailableError as error:
+            while call := await calls.receive_result(needed_count):
+                try:
+                    answer = call.task.result()
+                except UnavailableError as error:
+                    if not call.client.is_replica:
                         errors.append(error)
-                        start_count += 1
-                        continue
-                    is_final = bool(is_proven and is_proven(answers[-1]))
-                    if is_final or len(answers) == 1:
-                        self._preferred_member = validator.member
-                    if is_final or len(answers) == answer_count:
-                        return answers
-                if answers:
-                    start_count = max(start_count, answer_count - len(answers) - len(calls))
+                    continue
+                is_final = bool(is_proven and is_proven(answer))
+                if call.client.is_replica:
+                    if is_final:
+                        return [answer]
+                    continue
+                answers.append(answer)
+                if is_final or len(answers) == 1:
+                    self._preferred_member = call.client.validator.member
+                needed_count = answer_count - len(answers)
+                if is_final or not needed_count:
+                    return answers
+            raise self._choose_error(errors)
         finally:
-            await cancel_tasks(calls)
+            await calls.close()
 
     def order_validators(self) -> list[Validator]:
         validators = list(self.session.consortium.validators)
@@ -142,7 +195,10 @@ class Reader:
         refusals = [error for error in errors if isinstance(error, UnauthorizedError)]
         if len(refusals) >= self.session.consortium.weak_quorum:
             return refusals[0]
-        return UnavailableError(f"{len(errors)} validators failed; the first: {errors[0]}")
+        refusal_count = sum(isinstance(error, OverBudgetError) for error in errors)
+        is_over_budget = refusal_count >= self.session.consortium.weak_quorum
+        error_type = OverBudgetError if is_over_budget else UnavailableError
+        return error_type(f"{len(errors)} validators failed; the first: {errors[0]}")
 
 
 def cancel_tasks(tasks: Iterable["asyncio.Future[Any]"]) -> "asyncio.Future[Any]":

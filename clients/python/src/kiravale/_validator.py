@@ -3,12 +3,16 @@
 import asyncio
 import base64
 import contextlib
+import dataclasses
+import math
+import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from typing import TypeVar
 
 from google.protobuf.message import DecodeError, Message
 
 from kiravale._grpc import Call, Connection
+from kiravale._progress import limit_stall
 from kiravale._responses import (
     EntryRange,
     FalseReadReport,
@@ -116,6 +120,8 @@ class ValidatorClient:
         #: Each is closed after its last call.
         self._retired_connections: list[Connection] = []
         self._unary_slots = asyncio.Semaphore(_MAX_UNARY_CALL_COUNT)
+        #: When the connections were last retired for their silence.
+        self._retired_at = -math.inf
         self._token = ""
         #: Outside it the token is renewed. A clock that is corrected backward leaves it too.
         self._token_period = range(0)
@@ -224,7 +230,7 @@ class ValidatorClient:
         """Repeats a read while the validator's head is below the session's minimum height."""
         minimum_height = self.session.minimum_height
         with self.report_failures():
-            async with asyncio.timeout(CALL_TIMEOUT_S):
+            async with limit_stall(CALL_TIMEOUT_S):
                 while True:
                     result = await read_once(verifier := ResponseVerifier(self, read_once))
                     if get_height(verifier.head) >= minimum_height:
@@ -266,7 +272,7 @@ class ValidatorClient:
     async def call_method(self, method: str, message: Message, response_type: type[M]) -> M:
         """Also learns the validator's newer sets, even from a failed call."""
         async with (
-            asyncio.timeout(CALL_TIMEOUT_S),
+            limit_stall(CALL_TIMEOUT_S),
             self._unary_slots,
             self.open_call(method, message) as call,
         ):
@@ -279,6 +285,22 @@ class ValidatorClient:
         if number.isdigit() and int(number) >= len(self.session.consortium.committees):
             await self.fetch_set_changes()
 
+    async def discover_set_changes(self) -> None:
+        """The changes prove themselves, so the server may have rotated to an unknown key.
+
+        The token then names that key, so the server cannot use it at any validator.
+        """
+        with contextlib.suppress(UnavailableError), self.report_failures():
+            return await self.fetch_set_changes()
+        with self.report_failures():
+            connection = await Connection.open(self.validator.api_address, None)
+            assert connection.server_key, "the handshake has set it"
+            keys = dataclasses.replace(self.validator.keys, public_key=connection.server_key)
+            client = ValidatorClient(self.session, dataclasses.replace(self.validator, keys=keys))
+            client._connections.append(connection)
+            with contextlib.closing(client):
+                await client.fetch_set_changes()
+
     async def fetch_set_changes(self) -> None:
         consortium = self.session.consortium
         while True:
@@ -286,7 +308,7 @@ class ValidatorClient:
                 known_number=len(consortium.committees) - 1
             )
             async with (
-                asyncio.timeout(CALL_TIMEOUT_S),
+                limit_stall(CALL_TIMEOUT_S),
                 self.open_call("Governance/GetSetChanges", message) as call,
             ):
                 response = governance_pb2.SetChanges.FromString(await call.receive_message())
@@ -310,6 +332,16 @@ class ValidatorClient:
                 yield call
         finally:
             self._close_unused_connections()
+
+    def retire_silent_connections(self, since: float) -> bool:
+        """Retires them if nothing has arrived since `since`, as after a NAT has lost its state.
+
+        Returns whether any caller has done so since then.
+        """
+        if self._connections and all(it.active_at < since for it in self._connections):
+            self._retired_at = time.monotonic()
+            self.retire_connections()
+        return self._retired_at > since
 
     def retire_connections(self) -> None:
         """Makes the next call open a new connection."""

@@ -75,6 +75,8 @@ class ClientConfig:
     replica: Replica | None = None
     #: Receives the evidence of each signed false response. The client also submits it.
     on_evidence: Callable[[Evidence], object] | None = None
+    #: How long a read is repeated while too few validators are available, as at a set change.
+    read_retry_period_s: float = 10
 
 
 class AsyncClient:
@@ -96,7 +98,9 @@ class AsyncClient:
         if replica := config.replica:
             keys = ValidatorKeys(replica.public_key, vrf_key=b"")
             self._session.replica = Validator(member="", keys=keys, api_address=replica.address)
-        self._reader = Reader(self._session, home, config.response_timeout_s)
+        self._reader = Reader(
+            self._session, home, config.response_timeout_s, config.read_retry_period_s
+        )
         self._evidence_reporter = EvidenceReporter(self._reader, config.on_evidence)
         self._session.handle_evidence = self._evidence_reporter.handle_report
         router = Router(consortium, home)

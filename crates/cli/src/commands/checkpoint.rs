@@ -7,7 +7,7 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use kiravale_types::checkpoint::{Checkpoint, Prefix, format_verifier_key};
 use kiravale_types::text_file::parse_text_file;
-use kiravale_types::{CommitCertificate, Digest, Position, encoding};
+use kiravale_types::{Digest, Position, encoding};
 use serde_json::json;
 
 use super::GenesisArgument;
@@ -79,7 +79,7 @@ async fn print_checkpoint(connection: &Connection, size: Option<u64>) -> Result<
         None => connection.get_latest_entry_count().await?,
     };
     let last_position = size.checked_sub(1).context("the ledger has no entry yet")?;
-    let checkpoint = Prefix::new(&fetch_certificate(connection, Position(last_position)).await?)
+    let checkpoint = Prefix::new(&connection.fetch_certificate(Position(last_position)).await?)
         .build_checkpoint();
     print_line(connection.client.sign_checkpoint(&checkpoint).await?.trim_end())
 }
@@ -98,7 +98,7 @@ async fn print_proof(connection: &Connection, arguments: &ProveArguments) -> Res
         return print_json(&json!({ "old_size": old_size, "size": size, "proof": proof }));
     }
     let position = arguments.position.expect("the claim group is required");
-    let certificate = fetch_certificate(connection, Position(position)).await?;
+    let certificate = connection.fetch_certificate(Position(position)).await?;
     let proof = encode_proof(prefix.prove_inclusion(&Prefix::new(&certificate)))?;
     let entry = &certificate.entry;
     let leaf =
@@ -111,20 +111,11 @@ async fn print_proof(connection: &Connection, arguments: &ProveArguments) -> Res
 async fn read_certified_prefix(connection: &Connection, path: &Path) -> Result<(u64, Prefix)> {
     let ledger_id = *connection.get_consortium().get_ledger_id();
     let checkpoint = parse_text_file(path, |note| Checkpoint::parse_note(note, &ledger_id))?;
-    let prefix = Prefix::new(&fetch_certificate(connection, Position(checkpoint.size - 1)).await?);
+    let prefix = Prefix::new(&connection.fetch_certificate(Position(checkpoint.size - 1)).await?);
     ensure!(
         prefix.build_checkpoint() == checkpoint,
         "the root in {path:?} is not that of the first {} certified entries",
         checkpoint.size
     );
     Ok((checkpoint.size, prefix))
-}
-
-/// Unlike `get --validator`, it fails over if the first server lags.
-async fn fetch_certificate(
-    connection: &Connection,
-    position: Position,
-) -> Result<CommitCertificate> {
-    let certificate = connection.client.get_entry(position).await?;
-    certificate.with_context(|| format!("found no entry at position {position}"))
 }

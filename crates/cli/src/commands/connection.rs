@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use kiravale_client::{Client, ClientConfig, Consortium, Replica, ValidatorStatus};
+use kiravale_client::{Client, ClientConfig, Consortium, Replica, ValidatorStatus, limit_stall};
 use kiravale_types::key_file::read_key_file;
-use kiravale_types::{PublicKey, SecretKey, ValidatorIndex};
+use kiravale_types::{CommitCertificate, Position, PublicKey, SecretKey, ValidatorIndex};
 use rand::seq::SliceRandom;
 
 use super::GenesisArgument;
@@ -85,9 +85,11 @@ impl ConnectionArguments {
         let replica = replica.map(|(address, public_key)| Replica { address, public_key });
         let mut config = ClientConfig { home: validator, replica, ..ClientConfig::default() };
         config.request_lifetime = self.credentials.extend_lifetime(config.request_lifetime);
+        let timeout = Duration::from_secs(self.timeout_s);
+        // A read that fails before the timeout reports its cause.
+        config.read_retry_period = timeout / 3;
         let client = Client::new(consortium.clone(), key.clone(), config.clone())
             .with_context(|| format!("cannot use key file {:?}", self.credentials.key))?;
-        let timeout = Duration::from_secs(self.timeout_s);
         Ok(Connection { client, public_key, validator, timeout, config, consortium, key })
     }
 }
@@ -121,6 +123,12 @@ impl Connection {
         Ok(self.client.get_latest_head().await?.map_or(0, |head| head.header.entry_count))
     }
 
+    /// Unlike `get --validator`, it fails over if the first server fails or lags.
+    pub async fn fetch_certificate(&self, position: Position) -> Result<CommitCertificate> {
+        let certificate = self.client.get_entry(position).await?;
+        certificate.with_context(|| format!("found no entry at position {position}"))
+    }
+
     /// Returns a further client of the same key, with its own connections.
     pub fn create_client(&self, config: ClientConfig) -> Result<Client> {
         Ok(Client::new(self.consortium.clone(), self.key.clone(), config)?)
@@ -128,9 +136,16 @@ impl Connection {
 
     /// Waits for `response` until the timeout.
     pub async fn limit_wait<T>(&self, response: impl Future<Output = T>) -> Result<T> {
-        tokio::time::timeout(self.timeout, response).await.map_err(|_| {
-            anyhow!("timeout after {:?}; `kiravale status` shows the validators", self.timeout)
-        })
+        tokio::time::timeout(self.timeout, response).await.map_err(|_| self.build_timeout_error())
+    }
+
+    /// Like [`Self::limit_wait`], but extends the timeout while a large response is arriving.
+    pub async fn limit_download<T>(&self, response: impl Future<Output = T>) -> Result<T> {
+        limit_stall(self.timeout, response).await.map_err(|_| self.build_timeout_error())
+    }
+
+    pub fn build_timeout_error(&self) -> anyhow::Error {
+        anyhow!("timeout after {:?}; `kiravale status` shows the validators", self.timeout)
     }
 
     /// Waits for `response` until the timeout or a stop signal.

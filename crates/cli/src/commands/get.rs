@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use kiravale_client::RequestOutcome;
+use kiravale_client::{RequestOutcome, ValidatorClient};
 use kiravale_types::{CommitCertificate, Position, PublicKey, RequestId, RequestKey};
 
 use super::connection::Connection;
@@ -94,7 +94,10 @@ pub(super) async fn get_by_position(
     position: Position,
 ) -> Result<CommitCertificate> {
     let certificate = match connection.validator {
-        Some(validator) => connection.client.select_validator(validator).get_entry(position).await,
+        Some(validator) => {
+            let read = |client: ValidatorClient| async move { client.get_entry(position).await };
+            connection.client.read_from_validator(validator, read).await
+        }
         None => connection.client.get_entry(position).await,
     };
     certificate?.with_context(|| format!("found no entry at position {position}"))
@@ -102,7 +105,10 @@ pub(super) async fn get_by_position(
 
 async fn get_by_request_key(connection: &Connection, key: RequestKey) -> Result<CommitCertificate> {
     let outcome = match connection.validator {
-        Some(validator) => connection.client.select_validator(validator).get_outcome(key).await,
+        Some(validator) => {
+            let read = |client: ValidatorClient| async move { client.get_outcome(key).await };
+            connection.client.read_from_validator(validator, read).await
+        }
         None => connection.client.get_outcome(key).await,
     };
     match outcome? {

@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
 use futures::future::join_all;
-use kiravale_client::{Phase, Replica, ValidatorStatus};
+use kiravale_client::{Phase, Replica, ValidatorClient, ValidatorStatus};
 use kiravale_network::resolver::resolve_address;
 use kiravale_types::{Committee, Conviction, Mode, ValidatorIndex};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::connection::{Connection, ConnectionArguments};
 use crate::output::{escape_text, print_json, print_line};
@@ -96,6 +97,7 @@ pub async fn print_statuses(arguments: &Arguments) -> Result<()> {
 /// Asks the validator of `--validator`, or all of the newest set.
 pub(super) async fn query_validators(connection: &Connection) -> Vec<Report> {
     let consortium = connection.get_consortium();
+    let deadline = Instant::now() + connection.timeout;
     loop {
         let committee = consortium.get_committee();
         let members = committee.iter_validators().zip(committee.get_validators());
@@ -103,7 +105,11 @@ pub(super) async fn query_validators(connection: &Connection) -> Vec<Report> {
             .filter(|(validator, _)| connection.validator.is_none_or(|it| it == *validator))
             .map(|(validator, member)| query_validator(connection, validator, member.name.clone()));
         let reports = join_all(queries).await;
-        if consortium.get_set_number() == committee.get_number() {
+        // A read that fails over waits for a restart of all validators, and discovers their set.
+        let has_recovered = connection.validator.is_none()
+            && reports.iter().all(|report| report.get_status().is_none())
+            && matches!(timeout_at(deadline, connection.client.get_status()).await, Ok(Ok(_)));
+        if !has_recovered && consortium.get_set_number() == committee.get_number() {
             break reports;
         }
     }
@@ -114,7 +120,16 @@ async fn query_validator(
     validator: ValidatorIndex,
     member: String,
 ) -> Report {
-    let result = connection.query_status(validator).await;
+    let result = if connection.validator.is_some() || validator == Replica::INDEX {
+        let read = |client: ValidatorClient| async move { client.get_status().await };
+        let status = connection.client.read_from_validator(validator, read);
+        match timeout(connection.timeout, status).await {
+            Ok(result) => result.map_err(|error| error.to_string()),
+            Err(_) => Err(format!("timeout after {:?}", connection.timeout)),
+        }
+    } else {
+        connection.query_status(validator).await
+    };
     let response = result.map(Box::new).map_or_else(Response::Error, Response::Status);
     Report { validator, member, response }
 }

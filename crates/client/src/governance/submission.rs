@@ -79,7 +79,7 @@ impl<'a> GovernanceSubmission<'a> {
             }
         };
         let is_certified = |it: &Outcome| !matches!(it, Err(Error::GovernanceRejected(_)));
-        self.reader.read_until_proven(submit, is_certified).await
+        self.reader.call_until_proven(submit, is_certified).await
     }
 
     /// A validator that lags rejects a signer that it does not know yet, and one that has recorded

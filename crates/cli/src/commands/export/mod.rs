@@ -14,7 +14,6 @@ use kiravale_types::{Entry, Position};
 
 use self::download::Download;
 use super::connection::{Connection, ConnectionArguments};
-use super::get::get_by_position;
 use crate::output::{OutputFile, create_progress_bar};
 use crate::signals::StopSignals;
 
@@ -86,7 +85,7 @@ async fn write_entries(
     );
     if let Some(last_position) = positions.clone().next_back() {
         // An end beyond the ledger fails before the download instead of after it.
-        connection.limit_wait(get_by_position(connection, Position(last_position))).await??;
+        connection.limit_wait(connection.fetch_certificate(Position(last_position))).await??;
     }
     let append_entry = match format {
         Format::Jsonl => text::append_json_line,
@@ -105,7 +104,7 @@ async fn write_entries(
     };
     let progress_bar = create_progress_bar(end - positions.start);
     let mut download = Download::new(connection, positions, append_entry);
-    while let Some(chunk) = connection.limit_wait(download.receive_chunk()).await?? {
+    while let Some(chunk) = download.receive_chunk().await? {
         output.write_all(&chunk.output)?;
         progress_bar.inc(chunk.entry_count);
     }
@@ -117,8 +116,8 @@ async fn build_archive_header(
     positions: &Range<u64>,
 ) -> Result<ArchiveHeader> {
     let last_position = positions.clone().next_back().context("an archive needs an entry")?;
-    let first = get_by_position(connection, Position(positions.start)).await?;
-    let last = get_by_position(connection, Position(last_position)).await?;
+    let first = connection.fetch_certificate(Position(positions.start)).await?;
+    let last = connection.fetch_certificate(Position(last_position)).await?;
     let set_changes = connection.get_consortium().get_committee().get_changes_after(0);
     Ok(ArchiveHeader { set_changes, first, last })
 }

@@ -4,9 +4,11 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::TryStreamExt;
 use futures::future::{BoxFuture, try_join_all};
-use kiravale_client::{Client, ClientConfig, Connector, TcpConnector, Transport};
+use kiravale_client::{Client, ClientConfig, Connector, ReadObserver, TcpConnector, Transport};
 use kiravale_types::ValidatorIndex;
+use kiravale_types::receipt::SignedReceipt;
 use parking_lot::Mutex;
 use tokio::io::{copy, copy_bidirectional, duplex, sink};
 use tokio::sync::Notify;
@@ -71,4 +73,44 @@ async fn client_whose_connections_are_all_dead_commits_before_their_keepalive_ti
     gateway.state_loss.notify_waiters();
     cluster.submit_records(&client, 1).await;
     assert!(!gateway.relays.lock()[0].is_finished(), "the home connection has timed out");
+}
+
+#[tokio::test]
+async fn reads_replace_dead_connections_before_their_keepalive_timeout() {
+    let cluster = Cluster::start().await;
+    for is_linearizable in [false, true] {
+        let (client, gateway) = create_client(&cluster, build_config());
+        let validators = [0, 1, 2, 3].map(|index| client.select_validator(ValidatorIndex(index)));
+        // Each stream keeps its socket open until the keepalive closes it.
+        let mut streams = validators.each_ref().map(|it| it.follow(None));
+        wait_for(try_join_all(streams.iter_mut().map(|it| it.try_next()))).await.unwrap();
+        gateway.state_loss.notify_waiters();
+        match is_linearizable {
+            true => wait_for(client.get_latest_head()).await.unwrap(),
+            false => wait_for(client.get_head()).await.unwrap(),
+        };
+        assert!(!gateway.relays.lock()[..4].iter().any(JoinHandle::is_finished));
+    }
+}
+
+/// Makes 6,000 reads outlast a `response_timeout` of 10 s on any machine.
+struct SlowObserver;
+
+impl ReadObserver for SlowObserver {
+    fn observe_receipt(&self, _receipt: &SignedReceipt) {
+        std::thread::sleep(Duration::from_millis(2));
+    }
+}
+
+#[tokio::test]
+async fn queued_reads_are_not_repeated_at_every_validator() {
+    let cluster = Cluster::start().await;
+    let config = ClientConfig {
+        read_observer: Some(Arc::new(SlowObserver)),
+        response_timeout: Duration::from_secs(10),
+        ..build_config()
+    };
+    let (client, gateway) = create_client(&cluster, config);
+    try_join_all((0..6000).map(|_| client.get_head())).await.unwrap();
+    assert_eq!(gateway.relays.lock().len(), 1);
 }

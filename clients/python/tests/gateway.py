@@ -1,0 +1,92 @@
+"""A proxy between clients and a devnet that emulates the clients' link."""
+
+import asyncio
+import contextlib
+import functools
+import json
+import socket
+import threading
+import time
+from pathlib import Path
+from typing import Self
+
+from devnet import Devnet
+
+_SEGMENT_BYTES = 4096
+
+
+class Gateway:
+    """Clients reach it through `genesis_path`. Its attributes may change while it runs."""
+
+    def __init__(self, devnet: Devnet, directory: Path) -> None:
+        self.genesis_path = directory / "genesis.json"
+        self._genesis = json.loads(devnet.genesis_path.read_text())
+        #: The downlink, which all connections share.
+        self.rate_bytes_s, self.round_trip_s = float("inf"), 0.0
+        #: A further limit for each connection of a validator.
+        self.validator_rates_bytes_s: dict[int, float] = {}
+        self.downloaded_bytes = self.connection_count = 0
+        #: The first so many connections discard their data.
+        self.dead_connection_count = 0
+        #: A connection is closed at once while `connection_count` is at most this.
+        self.refused_connection_count = 0
+        self._available_at = 0.0
+        self._is_ready, self._is_stopped = threading.Event(), threading.Event()
+        self._thread = threading.Thread(target=lambda: asyncio.run(self._serve_clients()))
+
+    def __enter__(self) -> Self:
+        self._thread.start()
+        self._is_ready.wait()
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._is_stopped.set()
+        self._thread.join()
+
+    async def _serve_clients(self) -> None:
+        with contextlib.ExitStack() as stack:
+            for index, member in enumerate(self._genesis["members"]):
+                address = member["validator"]["api_address"]
+                relay = functools.partial(self._relay_connection, index, address)
+                server = await asyncio.start_server(relay, "127.0.0.1", 0)
+                stack.callback(server.close)
+                port = server.sockets[0].getsockname()[1]
+                member["validator"]["api_address"] = f"127.0.0.1:{port}"
+            self.genesis_path.write_text(json.dumps(self._genesis))
+            self._is_ready.set()
+            await asyncio.to_thread(self._is_stopped.wait)
+
+    async def _relay_connection(
+        self, index: int, address: str, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+    ) -> None:
+        self.connection_count = number = self.connection_count + 1
+
+        def deliver_data(sink: asyncio.StreamWriter, data: bytes) -> None:
+            if number > self.dead_connection_count and not sink.is_closing():
+                sink.write(data)
+
+        async def copy_data(source: asyncio.StreamReader, sink: asyncio.StreamWriter) -> None:
+            with contextlib.closing(sink), contextlib.suppress(OSError):
+                while not sink.is_closing() and (data := await source.read(_SEGMENT_BYTES)):
+                    if sink is writer:
+                        await self._wait_for_downlink(index, len(data))
+                    loop = asyncio.get_running_loop()
+                    loop.call_later(self.round_trip_s / 2, deliver_data, sink, data)
+
+        with contextlib.closing(writer), contextlib.suppress(OSError, asyncio.CancelledError):
+            if number > self.refused_connection_count:
+                host, port = address.split(":")
+                responses, requests = await asyncio.open_connection(
+                    host, port, limit=_SEGMENT_BYTES
+                )
+                upstream = requests.get_extra_info("socket")
+                upstream.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 64 << 10)
+                await asyncio.gather(copy_data(reader, requests), copy_data(responses, writer))
+
+    async def _wait_for_downlink(self, index: int, byte_count: int) -> None:
+        if rate_bytes_s := self.validator_rates_bytes_s.get(index):
+            await asyncio.sleep(byte_count / rate_bytes_s)
+        now = time.monotonic()
+        self._available_at = max(self._available_at, now) + byte_count / self.rate_bytes_s
+        self.downloaded_bytes += byte_count
+        await asyncio.sleep(self._available_at - now)

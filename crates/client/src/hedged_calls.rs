@@ -1,0 +1,125 @@
+//! The concurrent calls of one read. A failed or silent call starts others. A response that is
+//! arriving is kept, and one further validator at a time may prove faster.
+
+use std::cmp::Reverse;
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::task::Poll;
+
+use kiravale_types::ValidatorIndex;
+use tokio::time::{Instant, timeout};
+
+use crate::ValidatorClient;
+use crate::progress::Progress;
+use crate::validator_client::ConnectionPool;
+
+/// A transfer is hedged once in this many intervals of `response_timeout`, first after half as many.
+const TRANSFER_HEDGE_INTERVAL_COUNT: u32 = 8;
+
+/// Yields at most one result per validator.
+pub(crate) struct HedgedCalls<'a, R, F> {
+    pool: &'a ConnectionPool,
+    read: R,
+    /// The validators that have neither a call nor a result.
+    queue: VecDeque<ValidatorIndex>,
+    calls: Vec<Call<F>>,
+    started_at: Instant,
+    interval_count: u32,
+}
+
+struct Call<F> {
+    client: ValidatorClient,
+    future: Pin<Box<F>>,
+    progress: Progress,
+    /// Whether its connection may have been dead before the read began.
+    is_connection_unchecked: bool,
+}
+
+impl<'a, R: Fn(ValidatorClient) -> F, F: Future> HedgedCalls<'a, R, F> {
+    pub fn new(pool: &'a ConnectionPool, validators: Vec<ValidatorIndex>, read: R) -> Self {
+        let (queue, started_at) = (validators.into(), Instant::now());
+        Self { pool, read, queue, calls: Vec::new(), started_at, interval_count: 0 }
+    }
+
+    /// Keeps at least `needed_count` calls running, and returns the next result, or `None` once every
+    /// validator has given one.
+    pub async fn receive_result(
+        &mut self,
+        needed_count: usize,
+    ) -> Option<(F::Output, ValidatorClient)> {
+        self.start_calls(needed_count.saturating_sub(self.calls.len()));
+        while !self.calls.is_empty() {
+            let next_result = poll_fn(|context| {
+                for index in 0..self.calls.len() {
+                    let Call { future, progress, .. } = &mut self.calls[index];
+                    if let Poll::Ready(result) =
+                        progress.measure_poll(|| future.as_mut().poll(context))
+                    {
+                        *progress = Progress::default();
+                        return Poll::Ready((result, self.calls.remove(index).client.clone()));
+                    }
+                }
+                Poll::Pending
+            });
+            match timeout(self.pool.identity.config.response_timeout, next_result).await {
+                Ok(result) => return Some(result),
+                Err(_) => self.hedge_calls(needed_count),
+            }
+        }
+        None
+    }
+
+    pub fn start_calls(&mut self, count: usize) {
+        for validator in self.queue.drain(..count.min(self.queue.len())) {
+            let client = self.pool.select_validator(validator);
+            let is_connection_unchecked = self.interval_count == 0;
+            if !is_connection_unchecked {
+                client.0.retire_silent_channel(self.started_at);
+            }
+            let (future, progress) = (Box::pin((self.read)(client.clone())), Progress::default());
+            self.calls.push(Call { client, future, progress, is_connection_unchecked });
+        }
+    }
+
+    fn hedge_calls(&mut self, needed_count: usize) {
+        self.interval_count += 1;
+        self.calls.iter_mut().for_each(|call| call.progress.end_interval());
+        self.cancel_redundant_calls(needed_count);
+        let transfer_count = self.calls.iter().filter(|it| it.progress.is_transferring()).count();
+        let phase = self.interval_count % TRANSFER_HEDGE_INTERVAL_COUNT;
+        let hedge_count = match transfer_count < needed_count {
+            true => self.calls.len() - transfer_count,
+            false => usize::from(phase == TRANSFER_HEDGE_INTERVAL_COUNT / 2),
+        };
+        if hedge_count > self.queue.len() {
+            let dead_calls = self.calls.extract_if(.., |call| {
+                call.is_connection_unchecked
+                    && call.progress.total_bytes == 0
+                    && call.client.0.retire_silent_channel(self.started_at)
+            });
+            self.queue.extend(dead_calls.map(|call| call.client.get_validator()));
+        }
+        self.start_calls(hedge_count);
+    }
+
+    /// Keeps the `needed_count` most advanced transfers, and those that are faster than one of them.
+    fn cancel_redundant_calls(&mut self, needed_count: usize) {
+        self.calls
+            .sort_by_key(|it| Reverse((it.progress.is_transferring(), it.progress.total_bytes)));
+        for index in (needed_count..self.calls.len()).rev() {
+            let progress = &self.calls[index].progress;
+            if self.calls[..needed_count].iter().all(|it| progress.is_redundant(&it.progress)) {
+                self.queue.push_back(self.calls.remove(index).client.get_validator());
+            }
+        }
+    }
+}
+
+impl<F> Drop for Call<F> {
+    fn drop(&mut self) {
+        if self.progress.is_long_transfer() {
+            self.client.0.retire_channel();
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! Repeats a read that too few validators have answered: they all restart at a seal, their keys and
+//! addresses may have changed, and their read budgets may be exhausted.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use kiravale_types::ValidatorIndex;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::reads::Reader;
+use crate::{Client, Error, ValidatorClient};
+
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// It allows for two handshakes and two calls over a long round trip.
+const DISCOVERY_TIMEOUT: Duration = Duration::from_secs(4);
+/// The least time between two discoveries of one client.
+const DISCOVERY_INTERVAL: Duration = Duration::from_secs(1);
+
+impl Client {
+    /// Runs `read` at `validator` alone, with the retries of this client's own reads. The index refers
+    /// to the newest set, for which the other validators are asked after a failure.
+    pub async fn read_from_validator<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        validator: ValidatorIndex,
+        read: impl Fn(ValidatorClient) -> F,
+    ) -> Result<T, Error> {
+        self.get_reader().retry_attempts(|| read(self.select_validator(validator))).await
+    }
+}
+
+impl Reader {
+    /// Like [`Self::retry_attempts`]. Each attempt first waits for a permit, so that the client's own
+    /// queue does not count as a validator's delay. `read` must not call this function.
+    pub async fn retry_read<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        read: impl Fn() -> F,
+    ) -> Result<T, Error> {
+        let attempt = || async {
+            let _permit = self.read_permits.acquire().await;
+            read().await
+        };
+        self.retry_attempts(attempt).await
+    }
+
+    /// Repeats `read` for `read_retry_period` while it fails with [`Error::Unavailable`], and without
+    /// a limit while the cause is the read budget.
+    async fn retry_attempts<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        read: impl Fn() -> F,
+    ) -> Result<T, Error> {
+        let identity = &self.pool.identity;
+        let (mut failed_at, mut delay) = (None, MIN_RETRY_DELAY);
+        loop {
+            match self.read_within_one_set(&read).await {
+                Err(error) if error.is_over_budget() => failed_at = None,
+                Err(error @ Error::Unavailable { .. }) => {
+                    let elapsed = failed_at.get_or_insert_with(Instant::now).elapsed();
+                    if elapsed >= identity.config.read_retry_period {
+                        return Err(error);
+                    }
+                    Box::pin(self.discover_validator_set()).await;
+                }
+                result => return result,
+            }
+            sleep(delay.mul_f64(rand::random_range(0.5..1.0))).await;
+            delay = MAX_RETRY_DELAY.min(2 * delay);
+        }
+    }
+
+    /// Asks every known address for set changes, until one has some or a quorum has none.
+    pub async fn discover_validator_set(&self) {
+        let consortium = &self.pool.identity.consortium;
+        let committee = consortium.get_committee();
+        {
+            let mut next_discovery_at = self.next_discovery_at.lock();
+            if Instant::now() < *next_discovery_at {
+                return;
+            }
+            *next_discovery_at = Instant::now() + DISCOVERY_TIMEOUT;
+        }
+        let fetch = |it| async move { self.pool.select_validator(it).fetch_set_changes().await };
+        let mut calls: FuturesUnordered<_> = committee.iter_validators().map(fetch).collect();
+        let discovery = async {
+            let mut answer_count = 0;
+            while answer_count < committee.get_quorum()
+                && consortium.get_set_number() == committee.get_number()
+                && let Some(result) = calls.next().await
+            {
+                answer_count += usize::from(result.is_ok());
+            }
+        };
+        let _ = timeout(DISCOVERY_TIMEOUT, discovery).await;
+        *self.next_discovery_at.lock() = Instant::now() + DISCOVERY_INTERVAL;
+    }
+
+    /// Returns the error that stands for `errors`, which is not empty. It takes f + 1 validators to
+    /// end a read at once or to prolong it without a limit.
+    pub fn choose_error(&self, errors: Vec<Error>) -> Error {
+        let weak_quorum = self.pool.identity.consortium.get_committee().get_weak_quorum();
+        let (refusals, others): (Vec<_>, Vec<_>) =
+            errors.into_iter().partition(Error::is_over_budget);
+        let (transient, permanent): (Vec<_>, Vec<_>) =
+            others.into_iter().partition(|error| matches!(error, Error::Unavailable { .. }));
+        let confirmed = [&permanent, &refusals].into_iter().filter(|it| it.len() >= weak_quorum);
+        let mut ranked = confirmed.chain([&transient, &permanent, &refusals]).flatten();
+        ranked.next().expect("errors is not empty").clone()
+    }
+}

@@ -1,0 +1,19 @@
+# K88: `export` failed on an ordinary link
+
+**Found by.** The model-made test of the commands.
+
+**Symptom.** An export of 52 MB at 20 Mbit/s downloaded 64 MB, and then blamed a healthy validator.
+
+**Cause.** A fixed number of reads had fixed timeouts, which discarded partial responses. Each read was then repeated at
+every validator, because both SDKs took a slow response for silence.
+
+**Fix.** Both SDKs count each call's response bytes. An arriving response extends its timeout and is hedged by one call
+at a time, which is cancelled unless it has twice the rate. Cancelling also closes the socket: with a stream reset
+alone, the server's send buffer still drained through the link, and a timeline of 2 MB took 6.0 MB instead of 2.3 MB.
+`export` starts with one read, and adapts their number to their durations. That export then took 22 s and 53 MB.
+
+**Test.** `test_reads_keep_what_has_arrived_over_a_slow_link` in `clients/python/tests/test_reads.py`.
+`test_a_validator_that_sends_slowly_is_left` guards the opposite case, which passed before too.
+
+**Cost.** An export needs some rounds to reach its full window. A validator that sends a large response slowly holds a
+read for 4.8 s instead of 1.2 s.
