@@ -4,7 +4,9 @@
 
 **Cause.** A fetch is repeated after a round trip and at most 200 ms, and each repetition queued another copy behind the first.
 
-**Fix.** A peer's send queues hold a batch once. An urgent request moves a waiting copy forward instead of adding one.
+**Fix.** A link holds a batch once, from its queueing until the peer acknowledges it. An urgent request moves a waiting copy
+forward instead of adding one. Our first fix looked only at the queue, and the case still failed: a session's window of 16 MiB
+empties the queue at once. Records now commit 6.8 s after the burst, and one validator sent 10 MB of urgent batches instead of 66 MB.
 
 The same repetitions also downloaded, from several holders, the blocks that catch-up was downloading (K71). While f + 1 peers can
 serve that download, batch fetches now pause for 10 s, doubled after each round.

@@ -27,4 +27,7 @@ or requested again. `bug-k12-failing-views.md` has the tables without a bound.
 
 **Tests.** The three in `scripted/table_limits.rs` fail without the fix; the first does not end. `chain/pending.rs` tests the eviction order.
 
-**Cost.** None measured. A replay is still quadratic in the number of unsynced blocks.
+With the loop gone, the first commit still came 9.1 s after the restart, because each replayed block visited all later ones. A replay now
+commits 32 blocks at a time and prefetches nothing, and the same case took 1.5 s (one run each, on a busy machine).
+
+**Cost.** None measured.

@@ -331,7 +331,7 @@ fn build_heartbeat(values: [u64; 32]) -> Heartbeat {
 /// may be lying about its ledger.
 #[test]
 fn batch_fetches_back_off_while_an_honest_peer_can_serve_the_block() {
-    for (ahead_count, expected_counts) in [(1, 100..usize::MAX), (2, 4..15)] {
+    for (ahead_count, expected_counts) in [(1, 100..usize::MAX), (2, 3..6)] {
         let mut core = Core::start(TestConsortium::new(4, 0), None, Vec::new());
         let block = build_block(core.genesis.header, &sign_chain(&core.consortium, 1, 1)[0]);
         let head = Message::Head(core.consortium.certify_header(block.header).into());

@@ -1,13 +1,13 @@
-//! Broadcasts old messages and batches again, and answers a recovery query with genuine votes that
-//! their signer has long pruned (D4).
+//! Broadcasts old messages and batches again, relayed ones with their signed assignment (F7), and
+//! answers a recovery query with genuine votes that their signer has long pruned (D4).
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kiravale_types::{Signed, ValidatorIndex, Vote, VoteKind};
+use kiravale_types::{Batch, Signed, ValidatorIndex, Vote, VoteKind};
 
 use super::{Context, Strategy};
-use crate::{Action, Event, Message, Recipient};
+use crate::{Action, Event, Message, Recipient, Route};
 
 const MAX_RECORDED_COUNT: usize = 1024;
 /// One broadcast per this many recorded messages and validator, so that replays of replays die out.
@@ -21,6 +21,11 @@ pub(super) struct Replay {
 }
 
 impl Replay {
+    fn record_batch(&mut self, batch: &Batch, route: Route, context: &mut Context) {
+        let action = Action::SendBatch(Recipient::All, batch.clone(), route, Duration::ZERO);
+        self.record_and_replay(action, context);
+    }
+
     fn record_and_replay(&mut self, action: Action, context: &mut Context) {
         self.recorded_count += 1;
         if self.recorded.len() < MAX_RECORDED_COUNT {
@@ -46,16 +51,9 @@ impl Strategy for Replay {
                 }
                 self.record_and_replay(Action::Send(Recipient::All, message.clone()), context);
             }
-            Event::Batch(_, batch) => {
-                self.record_and_replay(
-                    Action::SendBatch(
-                        Recipient::All,
-                        batch.clone(),
-                        crate::Route::Direct,
-                        Duration::ZERO,
-                    ),
-                    context,
-                );
+            Event::Batch(_, batch) => self.record_batch(batch, Route::Direct, context),
+            Event::RelayedBatch(_, batch, header) => {
+                self.record_batch(batch, Route::Relay(*header), context)
             }
             _ => {}
         }

@@ -106,6 +106,11 @@ impl BlockTree {
         self.nodes.get(hash).is_some_and(|node| matches!(node.stage, Stage::Building))
     }
 
+    /// Returns whether the block `hash` is being built again from the vote log.
+    pub fn is_rebuilding(&self, hash: &Digest) -> bool {
+        self.is_building(hash) && self.nodes[hash].is_logged
+    }
+
     pub fn has_builds(&self) -> bool {
         !self.builds.is_empty()
     }

@@ -44,11 +44,14 @@ impl CatchUp {
         let is_ahead = |&peer: &ValidatorIndex| {
             self.is_active && env.peers.get_heartbeat(peer).is_some_and(|it| it.height > height)
         };
-        let peers_ahead: ValidatorSet = env.peers.get_alive().iter().filter(is_ahead).collect();
+        // A download can fill the link, so that its sources seem silent.
+        let peers_ahead: ValidatorSet =
+            env.get_committee().iter_validators().filter(is_ahead).collect();
         let has_honest_source = peers_ahead.len() >= env.get_committee().get_weak_quorum();
         env.fetcher.set_downloading(has_honest_source, env.get_time());
         if self.is_active && env.is_interval_due(&mut self.last_request.1, CATCH_UP_INTERVAL) {
-            let mut sources = env.peers.sort_by_distance(peers_ahead);
+            let mut sources =
+                env.peers.sort_by_distance(peers_ahead.intersection(env.peers.get_alive()));
             // The owner of a busy lane has no uplink to spare.
             let is_spare = |&peer: &ValidatorIndex| !env.grants.is_lane_busy(peer);
             if sources.iter().copied().filter(is_spare).count() >= env.get_committee().get_quorum()

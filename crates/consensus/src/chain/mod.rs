@@ -21,6 +21,8 @@ use crate::environment::Environment;
 use crate::lane::Lanes;
 use crate::{Action, Message, Record};
 
+/// A commit visits all uncommitted blocks and batches, so a replay commits this many at a time.
+const REPLAY_COMMIT_BLOCK_COUNT: u64 = 32;
 const RECENT_COMMIT_COUNT: usize = 4096;
 
 pub(crate) struct Chain {
@@ -145,23 +147,27 @@ impl Chain {
         lanes: &mut Lanes,
         voter: &mut Voter,
     ) -> bool {
-        let mut highest = None;
-        let mut resolve_block = |certificate: &Verified<VoteCertificate>| {
+        let (mut highest, mut is_replaying) = (None, false);
+        let mut resolve_block = |tree: &mut BlockTree, certificate: &Verified<VoteCertificate>| {
             let signers = certificate.iter_signers().collect();
-            self.tree.resolve_block(env, lanes, certificate.body.digest, signers, true)
+            tree.resolve_block(env, lanes, certificate.body.digest, signers, true)
         };
         let mut certificates = self.pending.iter_certificates();
         for certificate in certificates.by_ref() {
-            match resolve_block(certificate) {
-                Ok(state) => highest = Some((state, certificate.clone())),
-                Err(_) => break,
-            }
+            let Ok(state) = resolve_block(&mut self.tree, certificate) else {
+                is_replaying = self.tree.is_rebuilding(&certificate.body.digest);
+                break;
+            };
+            highest = Some((state, certificate.clone()));
         }
         // F6: the later blocks would otherwise wait for their data one after another.
-        if let Some(last) = certificates.next_back() {
-            let _ = resolve_block(last);
+        if let Some(last) = certificates.next_back().filter(|_| !is_replaying) {
+            let _ = resolve_block(&mut self.tree, last);
         }
         let Some((state, certificate)) = highest else { return false };
+        if is_replaying && state.header.height.0 < self.get_height().0 + REPLAY_COMMIT_BLOCK_COUNT {
+            return false;
+        }
         let Some(head) = voter.commit_block(&state, &certificate) else { return false };
         if state.header.height > self.get_height() {
             env.push_action(Action::Commit(head.clone()));

@@ -137,6 +137,7 @@ impl Fetcher {
     /// D5: while catch-up has an honest source, batch fetches would download the same bytes. They
     /// back off but do not end, because that source's ledger may be damaged.
     pub fn set_downloading(&mut self, is_downloading: bool, now: Duration) {
+        self.selector.is_downloading = is_downloading;
         if is_downloading {
             self.pause.get_or_insert((now, CATCH_UP_FETCH_DELAY));
         } else if self.pause.take().is_some() {

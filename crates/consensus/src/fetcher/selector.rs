@@ -12,6 +12,8 @@ use crate::{Config, FetchItem};
 
 pub(crate) struct HolderSelector {
     pub leader: Option<ValidatorIndex>,
+    /// D5: whether catch-up shares the link with the answers.
+    pub(super) is_downloading: bool,
     weak_quorum: usize,
     /// By peer, when the penalty for its unanswered requests has decayed to zero.
     penalties_expire_at: Vec<Duration>,
@@ -21,6 +23,7 @@ impl HolderSelector {
     pub fn new(Config { committee, .. }: &Config) -> Self {
         Self {
             leader: None,
+            is_downloading: false,
             weak_quorum: committee.get_weak_quorum(),
             penalties_expire_at: vec![Duration::ZERO; committee.get_size()],
         }
@@ -51,6 +54,7 @@ impl HolderSelector {
     ) -> Vec<ValidatorIndex> {
         let (owner, leader, fan_out) = match item {
             FetchItem::Batch(id) => (Some(id.owner), None, 1),
+            FetchItem::Chain(id, _) if self.is_downloading => (Some(id.owner), self.leader, 1),
             FetchItem::Chain(id, _) => (Some(id.owner), self.leader, CHAIN_FAN_OUT),
             _ => (None, None, self.weak_quorum),
         };

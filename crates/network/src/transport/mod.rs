@@ -398,7 +398,7 @@ impl Outbox<'_> {
         }
     }
 
-    /// Like [`Outbox::send_with_priority`], but the queue to `peer` holds at most one clone of `frame`.
+    /// Like [`Outbox::send_with_priority`], but the link to `peer` holds at most one clone of `frame`.
     pub fn send_deduplicated(
         &mut self,
         peer: ValidatorIndex,

@@ -1,6 +1,8 @@
 //! The byte-bounded queue between senders and one connection's writer.
 
 use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -30,6 +32,7 @@ impl Priority {
 
 pub(super) struct SendQueue {
     limit_bytes: usize,
+    tracks_sent_frames: bool,
     state: Mutex<State>,
     writer_notify: Notify,
     capacity_notify: Notify,
@@ -55,6 +58,9 @@ struct State {
     last_queue_time: Option<Instant>,
     urgent: Frames,
     ordinary: Frames,
+    /// The addresses of the frames that the writer has started, oldest first. The session holds a
+    /// frame's parts until the peer has acknowledged them.
+    sent_frames: VecDeque<(Range<usize>, Weak<Bytes>)>,
     /// The bytes that have accumulated while the peer's window was full, or `usize::MAX` meanwhile.
     window_blocked_bytes: usize,
     is_connected: bool,
@@ -72,10 +78,24 @@ struct Frames {
     wire_bytes: usize,
 }
 
+/// Keeps the weak reference in `State::sent_frames` alive while a part of the frame exists.
+struct FrameOwner(Arc<Bytes>);
+
+impl AsRef<[u8]> for FrameOwner {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+fn get_addresses(frame: &Bytes) -> Range<usize> {
+    frame.as_ptr().addr()..frame.as_ptr().addr() + frame.len()
+}
+
 impl SendQueue {
     pub(super) fn new(channel: Channel) -> Self {
         Self {
             limit_bytes: channel.get_queue_limit_bytes(),
+            tracks_sent_frames: channel == Channel::Lane,
             state: Mutex::default(),
             writer_notify: Notify::new(),
             capacity_notify: Notify::new(),
@@ -118,15 +138,17 @@ impl SendQueue {
         is_accepted
     }
 
-    /// Returns whether a clone of `frame` is queued that leaves no later than one with `priority`
-    /// would. It removes an ordinary clone that an urgent one would pass.
+    /// Returns whether a clone of `frame` is unacknowledged, or is queued to leave no later than one
+    /// with `priority` would. It removes an ordinary clone that an urgent one would pass.
     pub(super) fn deduplicate_frame(&self, frame: &Bytes, priority: Priority) -> bool {
         let state = &mut *self.state.lock();
         let is_clone =
             |(queued, _): &(Bytes, Instant)| queued.as_ptr_range() == frame.as_ptr_range();
-        let is_started = !state.remainder.is_empty()
-            && state.remainder.as_ptr_range().end == frame.as_ptr_range().end;
-        if is_started || state.urgent.frames.iter().any(is_clone) {
+        let addresses = get_addresses(frame);
+        let mut sent = state.sent_frames.iter();
+        let is_in_flight =
+            sent.any(|(range, owner)| *range == addresses && owner.strong_count() > 0);
+        if is_in_flight || state.urgent.frames.iter().any(is_clone) {
             return true;
         }
         let Some(index) = state.ordinary.frames.iter().position(is_clone) else { return false };
@@ -221,7 +243,7 @@ impl OpenQueue<'_> {
     /// A frame is split only if it exceeds `max_bytes` by itself. So the peers of a broadcast mostly
     /// get the same chunks, which share their parity.
     pub(super) fn take_chunk(&self, max_bytes: usize) -> Vec<Bytes> {
-        let parts = self.0.state.lock().take_chunk(max_bytes);
+        let parts = self.0.state.lock().take_chunk(max_bytes, self.0.tracks_sent_frames);
         self.0.capacity_notify.notify_waiters();
         parts
     }
@@ -256,14 +278,22 @@ impl State {
         }
     }
 
-    fn take_chunk(&mut self, max_bytes: usize) -> Vec<Bytes> {
+    fn take_chunk(&mut self, max_bytes: usize, tracks_sent_frames: bool) -> Vec<Bytes> {
         let (mut parts, mut free_bytes) = (Vec::new(), max_bytes);
         while free_bytes > 0 {
             if self.remainder.is_empty() {
                 let is_urgent = !self.urgent.frames.is_empty();
                 let max_frame_bytes = if parts.is_empty() { usize::MAX } else { free_bytes };
                 let frames = self.get_frames(is_urgent);
-                let Some((frame, queued_at)) = frames.take_frame(max_frame_bytes) else { break };
+                let Some((mut frame, queued_at)) = frames.take_frame(max_frame_bytes) else {
+                    break;
+                };
+                if tracks_sent_frames {
+                    while self.sent_frames.pop_front_if(|it| it.1.strong_count() == 0).is_some() {}
+                    let owner = Arc::new(frame);
+                    self.sent_frames.push_back((get_addresses(&owner), Arc::downgrade(&owner)));
+                    frame = Bytes::from_owner(FrameOwner(owner));
+                }
                 self.last_queue_time = Some(queued_at);
                 parts.push(Bytes::copy_from_slice(&(frame.len() as u32).to_le_bytes()));
                 free_bytes -= HEADER_BYTES;
@@ -348,7 +378,10 @@ mod tests {
         assert!(push_frame(&second, Priority::Urgent) && !push_frame(&second, Priority::Urgent));
         assert_eq!(open_queue.take_chunk(7).concat(), b"\x06\0\0\0sec");
         assert!(!push_frame(&second, Priority::Urgent));
-        assert_eq!(open_queue.take_chunk(100).concat(), b"ond\x05\0\0\0first");
+        let unacknowledged_parts = open_queue.take_chunk(100);
+        assert_eq!(unacknowledged_parts.concat(), b"ond\x05\0\0\0first");
+        assert!(!push_frame(&first, Priority::Urgent));
+        drop(unacknowledged_parts);
         assert!(push_frame(&second, Priority::NORMAL));
     }
 

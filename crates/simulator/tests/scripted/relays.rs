@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use kiravale_consensus::{Event, RelayHeader, Route};
+use kiravale_consensus::{Behavior, Event, RelayHeader, Route};
 use kiravale_simulator::{NodeId, Packet, Payload, Settings, Verdict};
 use kiravale_types::{Batch, Epoch, RelayAssignment, ValidatorIndex, ValidatorSet};
 
@@ -152,4 +152,19 @@ fn count_batches(
         if is_batch && is_dropped(packet) { Verdict::Drop } else { Verdict::Deliver }
     });
     count
+}
+
+#[test]
+fn replayed_assignments_harm_neither_their_owner_nor_their_relay() {
+    run_with_relays(|script, [owner, z, _]| {
+        script.set_behavior(z, Some(Behavior::Replay));
+        // No assignment names its owner as a recipient.
+        let is_replay = move |it: &Packet| {
+            (it.source, it.destination) == (z, owner) && matches!(it.route, Route::Relay(_))
+        };
+        let replay_count = count_batches(script, is_replay, |_| false);
+        send_busy_load(script, owner, 300)?;
+        assert!(replay_count.get() > 0);
+        script.require_progress(&[owner])
+    });
 }
