@@ -8,12 +8,14 @@ from kiravale._reader import Reader, cancel_tasks
 from kiravale._responses import FalseReadReport
 from kiravale._submitter import logger
 from kiravale._validator import ValidatorClient
-from kiravale.errors import KiravaleError, UnavailableError
+from kiravale.errors import KiravaleError, SignerError, UnavailableError
 from kiravale.evidence import Evidence
 from kiravale.v1.ledger_pb2 import STANDING_NOT_CURRENT
 
 #: How long `close` waits for the submission of evidence.
 _CLOSE_TIMEOUT_S = 5
+#: The delays between attempts in the background, which outlast a restart of all validators.
+_RETRY_DELAYS_S = (1, 2, 2, 5, 5, 15, 30)
 
 
 class EvidenceReporter:
@@ -52,15 +54,24 @@ class EvidenceReporter:
             await asyncio.wait(self._tasks.values(), timeout=_CLOSE_TIMEOUT_S)
             await cancel_tasks(self._tasks.values())
 
+    async def _submit_with_retries(self, evidence: Evidence) -> list[int]:
+        for delay_s in _RETRY_DELAYS_S:
+            with contextlib.suppress(UnavailableError, SignerError):
+                return await self.submit_evidence(evidence)
+            await asyncio.sleep(delay_s)
+            # Validators may have rejected it, and a later report must not wait for its retries.
+            evidence = self._latest_reports[evidence.accused].evidence
+        return await self.submit_evidence(evidence)
+
     async def _submit_current_evidence(self, report: FalseReadReport) -> None:
         """Repeats the read if the evidence is dated before the last clearance."""
         accused = report.evidence.accused
         try:
-            if STANDING_NOT_CURRENT in await self.submit_evidence(report.evidence):
+            if STANDING_NOT_CURRENT in await self._submit_with_retries(report.evidence):
                 with contextlib.suppress(UnavailableError):
                     await report.repeat_read()
                 if (latest := self._latest_reports[accused]) is not report:
-                    await self.submit_evidence(latest.evidence)
+                    await self._submit_with_retries(latest.evidence)
         except KiravaleError as error:
             logger.warning("cannot submit evidence against %s: %s", accused.hex(), error)
         finally:

@@ -12,6 +12,7 @@ import time
 from collections.abc import AsyncGenerator
 
 from kiravale._grpc import Call
+from kiravale._key_refusals import confirm_key_refusal
 from kiravale._progress import Progress, limit_stall
 from kiravale._reader import Reader, cancel_tasks
 from kiravale._responses import EntryFilter, ResponseVerifier, covers_position
@@ -168,7 +169,7 @@ class _Follower:
         if isinstance(error, UnauthorizedError):
             if not self._source.client.is_replica:
                 self._key_refusers.add(self._source.client)
-            if len(self._key_refusers) >= self._session.consortium.weak_quorum:
+            if await confirm_key_refusal(self._reader, {it.validator for it in self._key_refusers}):
                 raise error
             return
         if isinstance(error, SignerError):
