@@ -13,6 +13,7 @@ use kiravale_types::PublicKey;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
+use super::fair_share::FairShare;
 use crate::api::authentication::Caller;
 use crate::api::limits::GroupId;
 
@@ -32,7 +33,7 @@ pub struct ReadLimits {
 
 pub(super) struct ReadBudget {
     limits: ReadLimits,
-    total: Arc<RateLimiter>,
+    total: Arc<FairShare>,
     /// Only registered keys reach this table.
     keys: Mutex<HashMap<PublicKey, Arc<KeyBudget>>>,
     groups: Mutex<HashMap<GroupId, Arc<GroupBudget>>>,
@@ -70,19 +71,20 @@ pub(super) enum ReadClass {
 
 /// Bytes that a read may serve. Dropping it refunds nothing.
 pub(super) struct Reservation {
-    limiters: Vec<Arc<RateLimiter>>,
+    key: Arc<KeyBudget>,
+    total: Option<(Arc<FairShare>, GroupId)>,
     byte_count: u64,
 }
 
 struct KeyBudget {
-    limiter: Arc<RateLimiter>,
+    limiter: RateLimiter,
     /// Held while a bulk read waits.
     bulk_queue: tokio::sync::Mutex<()>,
     /// Held while an essential read waits.
     essential_queue: tokio::sync::Mutex<()>,
 }
 
-struct RateLimiter {
+pub(super) struct RateLimiter {
     bytes_per_s: f64,
     /// The time at which all reservations so far are paid for.
     available_at: Mutex<Instant>,
@@ -92,7 +94,7 @@ impl ReadBudget {
     pub fn new(limits: ReadLimits) -> Self {
         Self {
             limits,
-            total: RateLimiter::new(limits.total_mbit_s),
+            total: Arc::new(FairShare::new(RateLimiter::new(limits.total_mbit_s))),
             keys: Mutex::default(),
             groups: Mutex::default(),
         }
@@ -119,23 +121,21 @@ impl ReadBudget {
         timeout: Duration,
     ) -> Option<Reservation> {
         let budget = self.get_key_budget(reader.key);
-        // Until the function returns, dropping `pending` refunds everything.
-        let mut pending = PendingReservation(Reservation { limiters: Vec::new(), byte_count });
         let wait_for_key = async {
             let queue = match class {
                 ReadClass::Essential => budget.essential_queue.lock().await,
                 ReadClass::Bulk => budget.bulk_queue.lock().await,
             };
-            pending.wait_for_limiter(&budget.limiter).await;
-            queue
+            (queue, PendingReservation::reserve_bytes(budget.clone(), byte_count).await)
         };
-        let _key_queue = tokio::time::timeout(timeout, wait_for_key).await.ok()?;
-        if class == ReadClass::Bulk {
-            let group = self.get_group_budget(reader.group);
-            let _group_queue = group.bulk_queue.lock().await;
-            pending.wait_for_limiter(&self.total).await;
+        let (_key_queue, pending) = tokio::time::timeout(timeout, wait_for_key).await.ok()?;
+        if class == ReadClass::Essential {
+            return Some(pending.confirm_reservation(None));
         }
-        Some(Reservation { limiters: std::mem::take(&mut pending.0.limiters), byte_count })
+        let group = self.get_group_budget(reader.group);
+        let _group_queue = group.bulk_queue.lock().await;
+        self.total.reserve_bytes(reader.group, byte_count).await;
+        Some(pending.confirm_reservation(Some((self.total.clone(), reader.group))))
     }
 
     /// Adds `byte_count` to the debt of the reader's member, which first pays a large debt as a bulk read.
@@ -144,7 +144,14 @@ impl ReadBudget {
         let queue = group.reply_queue.lock().await;
         let debt_bytes = group.reply_debt_bytes.load(Relaxed);
         if debt_bytes > MAX_REPLY_DEBT_BYTES {
-            self.reserve_bytes(reader, ReadClass::Bulk, debt_bytes as u64).await;
+            // It joins neither bulk queue, which may hold a read of each key of the member.
+            let pending = PendingReservation::reserve_bytes(
+                self.get_key_budget(reader.key),
+                debt_bytes as u64,
+            )
+            .await;
+            self.total.reserve_bytes(reader.group, debt_bytes as u64).await;
+            pending.confirm_reservation(None);
             group.reply_debt_bytes.fetch_sub(debt_bytes, Relaxed);
         }
         group.reply_debt_bytes.fetch_add(byte_count as i64, Relaxed);
@@ -183,40 +190,61 @@ impl Reservation {
     /// Replaces the reserved bytes with the actual cost.
     pub fn settle_cost(&mut self, used_bytes: u64) {
         let reserved_bytes = std::mem::replace(&mut self.byte_count, used_bytes);
-        for limiter in &self.limiters {
-            let mut available_at = limiter.available_at.lock();
-            *available_at += limiter.get_duration(used_bytes);
-            *available_at -= limiter.get_duration(reserved_bytes);
+        self.key.limiter.settle_cost(reserved_bytes, used_bytes);
+        if let Some((total, group)) = &self.total {
+            total.settle_cost(*group, reserved_bytes, used_bytes);
         }
     }
 }
 
-struct PendingReservation(Reservation);
+/// Bytes of a key's rate. Dropping it refunds them.
+struct PendingReservation {
+    key: Arc<KeyBudget>,
+    byte_count: u64,
+}
 
 impl PendingReservation {
-    async fn wait_for_limiter(&mut self, limiter: &Arc<RateLimiter>) {
-        let start = limiter.reserve_bytes(self.0.byte_count);
-        self.0.limiters.push(limiter.clone());
+    async fn reserve_bytes(key: Arc<KeyBudget>, byte_count: u64) -> Self {
+        let (start, pending) = (key.limiter.reserve_bytes(byte_count), Self { key, byte_count });
         if start > Instant::now() {
             sleep_until(start).await;
+        }
+        pending
+    }
+
+    fn confirm_reservation(mut self, total: Option<(Arc<FairShare>, GroupId)>) -> Reservation {
+        Reservation {
+            key: self.key.clone(),
+            total,
+            byte_count: std::mem::take(&mut self.byte_count),
         }
     }
 }
 
 impl Drop for PendingReservation {
     fn drop(&mut self) {
-        self.0.settle_cost(0);
+        self.key.limiter.settle_cost(self.byte_count, 0);
     }
 }
 
 impl RateLimiter {
-    fn new(mbit_s: u32) -> Arc<Self> {
+    fn new(mbit_s: u32) -> Self {
         let available_at = Mutex::new(Instant::now() - BURST_DURATION);
-        Arc::new(Self { bytes_per_s: f64::from(mbit_s) * 1e6 / 8.0, available_at })
+        Self { bytes_per_s: f64::from(mbit_s) * 1e6 / 8.0, available_at }
+    }
+
+    pub fn get_available_time(&self) -> Instant {
+        *self.available_at.lock()
+    }
+
+    pub fn settle_cost(&self, reserved_bytes: u64, cost_bytes: u64) {
+        let mut available_at = self.available_at.lock();
+        *available_at += self.get_duration(cost_bytes);
+        *available_at -= self.get_duration(reserved_bytes);
     }
 
     /// Returns the time at which the read may start.
-    fn reserve_bytes(&self, byte_count: u64) -> Instant {
+    pub fn reserve_bytes(&self, byte_count: u64) -> Instant {
         let mut available_at = self.available_at.lock();
         let start = (*available_at).max(Instant::now() - BURST_DURATION);
         *available_at = start + self.get_duration(byte_count);
@@ -298,6 +326,41 @@ mod tests {
             read_megabytes(&budget, KEYS[0], ReadClass::Bulk, 1),
         );
         assert!((70..=80).contains(&megabytes), "{megabytes}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn total_is_shared_by_bytes_and_not_by_reads() {
+        let (budget, start) = (create_budget(), Instant::now());
+        let read_as_auditor =
+            |number| read_megabytes(&budget, PublicKey([number; 32]), ReadClass::Bulk, 1);
+        let read_small_range = async |number| {
+            let reader = build_member_reader(number);
+            budget
+                .reserve_bytes(reader, ReadClass::Bulk, MEGABYTE)
+                .await
+                .settle_cost(MEGABYTE / 100);
+            start.elapsed()
+        };
+        let (_, durations) = tokio::join!(
+            join_all((0..10).map(read_as_auditor)),
+            join_all((100..164).map(read_small_range))
+        );
+        assert!(durations.iter().all(|it| it.as_secs() < 1), "{durations:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn reply_debt_is_paid_before_the_queued_reads_of_its_member() {
+        let (budget, start) = (create_budget(), Instant::now());
+        let read_as_member =
+            |number| read_megabytes(&budget, build_member_reader(number), ReadClass::Bulk, 1);
+        let send_replies = async {
+            for _ in 0..2 {
+                budget.charge_reply(build_member_reader(0), 2 * MEGABYTE as usize).await;
+            }
+            start.elapsed()
+        };
+        let (_, duration) = tokio::join!(join_all((100..200).map(read_as_member)), send_replies);
+        assert!(duration.as_secs() < 1, "{duration:?}");
     }
 
     #[tokio::test(start_paused = true)]

@@ -5,6 +5,7 @@ mod budget;
 mod bulk_lookup;
 mod checkpoint;
 mod evidence;
+mod fair_share;
 #[cfg(any(test, feature = "fault-injection"))]
 pub(crate) mod false_history;
 mod linearizable;
@@ -161,7 +162,11 @@ impl Handlers {
         let passed_expiry = expires_at.filter(|&time| time < self.context.clock.read_block_time());
         let mut head_changes = self.head_changes.subscribe();
         loop {
+            let charge = self.reads.budget.charge_reply(call.caller.into(), 0).await;
             let reading = self.find_request(key, class).await?;
+            if class == ReadClass::Essential {
+                charge.settle_cost((reading.count_cost_bytes() - RESPONSE_COST_BYTES) as usize);
+            }
             reservation.settle_cost(reading.count_cost_bytes());
             let head_time = reading.head.as_ref().map(|head| head.header.timestamp);
             let is_final =

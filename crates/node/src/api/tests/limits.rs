@@ -290,3 +290,37 @@ async fn follower_of_an_idle_ledger_ends_when_its_token_expires() {
     skip_time(STALL_TIMEOUT).await;
     assert!(wait_for(ranges.next()).await.is_none());
 }
+
+#[tokio::test]
+async fn outcome_reads_of_one_member_count_against_the_total() {
+    const READ_COUNT: u32 = 200;
+    let cluster = Cluster::start().await;
+    let document = cluster.sign_request(0, &[1; MAX_PAYLOAD_BYTES]);
+    wait_for(cluster.create_client_without_timeout(0).submit_signed(document.clone()))
+        .await
+        .unwrap();
+    let (handlers, fixture) = (&cluster.validators[0].api.0, &cluster.fixture);
+    let read_outcomes = async |key: &kiravale_types::SecretKey| {
+        let key = key.get_public_key();
+        let caller = Caller {
+            key,
+            role: handlers.authority.get_role(&key).unwrap(),
+            deadline: Instant::now(),
+        };
+        let call =
+            crate::api::reads::ReadCall { caller, recent_head: kiravale_types::Digest::ZERO };
+        for _ in 0..READ_COUNT {
+            handlers.get_outcome(call, document.get_key(), None).await.unwrap();
+        }
+    };
+    let start = Instant::now();
+    tokio::join!(read_outcomes(&fixture.client_keys[0]), read_outcomes(&fixture.validator_keys[0]));
+    let mbit_s = f64::from(2 * READ_COUNT) * MAX_PAYLOAD_BYTES as f64
+        / 125_000.0
+        / start.elapsed().as_secs_f64();
+    // The budget starts with a burst of 250 ms.
+    assert!(
+        mbit_s < 1.25 * f64::from(handlers.context.read_limits.total_mbit_s),
+        "{mbit_s} Mbit/s"
+    );
+}
