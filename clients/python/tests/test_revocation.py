@@ -20,6 +20,7 @@ def follow_until_refused(devnet: Devnet, key_path: Path) -> Iterator[list[int]]:
         yield entry_counts
         lines += process.stdout
     ranges = [json.loads(line) for line in lines if line.endswith(b"\n")]
+    assert "revoked or suspended" in ranges[-1].get("error", "")
     entry_counts += [it["head"]["header"]["entry_count"] for it in ranges if it.get("head")]
 
 
@@ -29,6 +30,14 @@ def test_a_replaced_governance_key_does_not_read_its_replacement(tmp_path: Path)
         with follow_until_refused(devnet, devnet.get_key_path("governance-1")) as entry_counts:
             output = devnet.run_governance(1, "replace-key", tmp_path / "new.key", "--json")
         assert max(entry_counts, default=0) <= json.loads(output)["position"]
+
+
+def test_the_stream_of_a_removed_auditor_ends_with_an_error_line(tmp_path: Path) -> None:
+    with (
+        Devnet(tmp_path, validator_count=5) as devnet,
+        follow_until_refused(devnet, devnet.get_key_path("auditor-0")),
+    ):
+        devnet.pass_proposal("propose", "remove-auditor", "auditor-0")
 
 
 def test_the_keys_that_a_seal_revokes_do_not_read_it(tmp_path: Path) -> None:

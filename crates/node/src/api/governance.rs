@@ -18,9 +18,9 @@ pub(super) const MAX_CHANGE_COUNT: usize = 16;
 const REGISTRY_COST_BYTES: u64 = 1 << 20;
 const CHANGE_COST_BYTES: u64 = 64 << 10;
 const PROOF_ENTRY_COST_BYTES: u64 = 8 << 10;
-/// A governance or client key can submit its own revocation, and must still receive that entry's
-/// certificate. Reads end at once, by [`Authority::check_access`].
-const GOVERNANCE_GRACE_PERIOD: Duration = Duration::from_secs(1);
+/// The time in which a revoked key receives the errors that end its streams and, if it submitted
+/// the revocation, that entry's certificate. Reads end at once, by [`Authority::check_access`].
+const REVOCATION_GRACE_PERIOD: Duration = Duration::from_secs(1);
 
 /// What the ledger says about keys, as of its head.
 pub(super) struct Authority {
@@ -74,14 +74,8 @@ impl Authority {
     pub async fn wait_for_revocation(&self, list_callers: impl Fn() -> Vec<Caller>) {
         let mut changes = self.state.subscribe();
         while changes.changed().await.is_ok() {
-            let mut revoked = list_callers();
-            revoked.retain(|caller| self.get_role(&caller.key).is_none());
-            let has_grace = |role| matches!(role, Role::Governance { .. } | Role::Client { .. });
-            if revoked.iter().any(|caller| !has_grace(caller.role)) {
-                return;
-            }
-            if !revoked.is_empty() {
-                return tokio::time::sleep(GOVERNANCE_GRACE_PERIOD).await;
+            if list_callers().iter().any(|caller| self.get_role(&caller.key).is_none()) {
+                return tokio::time::sleep(REVOCATION_GRACE_PERIOD).await;
             }
         }
     }
