@@ -181,9 +181,12 @@ impl Receiver {
         true
     }
 
-    /// Each attempt to leave TCP is judged by its own losses.
+    /// Each attempt to leave TCP is judged by its own losses. So is a path whose MTU has shrunk,
+    /// because it lost the datagrams that were too long.
     pub fn handle_probe(&mut self, probe: ProbeReceipt, is_on_tcp: bool) {
-        if is_on_tcp {
+        let has_mtu_shrunk =
+            probe.attempt > self.probe.attempt && probe.datagram_bytes < self.probe.datagram_bytes;
+        if is_on_tcp || has_mtu_shrunk {
             self.loss = LossEstimator::default();
         }
         (self.probe, self.is_status_due) = (probe.max(self.probe), true);

@@ -222,6 +222,23 @@ fn announcement_passes_a_blockage_within_150_ms_and_before_any_feedback() {
     }
 }
 
+/// An open bug: only the announcement arrives that early, and the chunks follow a round trip later.
+#[test]
+#[should_panic(expected = "the chunks wait for feedback")]
+fn control_chunks_pass_a_blockage_within_150_ms_and_before_any_feedback() {
+    for phase in 0..3 {
+        let mut pair =
+            Pair::start(SessionOptions { announces_every_chunk: true, ..OPTIONS }, ETHERNET_MTU);
+        pair.run_ticks(phase);
+        pair.loss_probability = 1.0;
+        pair.create_packets(100);
+        pair.create_packets(100);
+        (0..3).for_each(|_| pair.sender.handle_tick().unwrap());
+        pair.deliver_packets(Vec::new());
+        assert!(pair.received == pair.sent, "the chunks wait for feedback");
+    }
+}
+
 #[test]
 fn loss_of_the_last_chunk_is_repaired_without_a_fallback() {
     let mut pair = Pair::start_on_datagrams();
@@ -252,11 +269,6 @@ fn datagrams_fit_the_path_also_after_its_mtu_shrinks() {
         pair.path_mtu = path_mtu;
         pair.send_chunks(400);
         pair.assert_delivered();
-        // Symbols stay short until the estimate has forgotten those losses.
-        for _ in 0..30_000 {
-            let packets = pair.create_packets(1);
-            pair.deliver_packets(packets);
-        }
         let packets = pair.create_packets(pair.sender.get_max_chunk_bytes());
         assert_eq!(packets[0].1.len(), expected_bytes, "path_mtu = {path_mtu}");
         pair.deliver_packets(packets);
