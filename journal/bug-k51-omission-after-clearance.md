@@ -22,3 +22,5 @@ evidence, which are closed too but have no test:
 
 **Limit.** A validator that lies only to reads that are dated before its clearance answers the repetition truthfully, and is not
 flagged. Its receipt cannot be told from one that it signed before the clearance. The reader still gets the right answer.
+`test_a_lie_only_to_reads_that_are_dated_before_a_clearance_is_flagged` shows it, and is expected to fail. A client could first read a head from
+other validators, at the cost of a round trip. That is not built.

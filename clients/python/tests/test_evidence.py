@@ -1,6 +1,7 @@
 """Both SDKs convict a validator of the same lies, before and after its flag is cleared."""
 
 import json
+import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -43,15 +44,11 @@ def test_a_lie_to_a_new_client_is_flagged_before_and_after_a_clearance(
     tmp_path: Path, sdk: str, fault: str, read: Read
 ) -> None:
     with Devnet(tmp_path) as devnet:
-        with devnet.open_client() as client:
-            entry = client.submit(Record(EntryKind.PAYMENT_RELEASE, "LC-1", b"x"), TIMEOUT_S).entry
+        entry = submit_to_all_ledgers(devnet, Record(EntryKind.PAYMENT_RELEASE, "LC-1", b"x"))
         # Other validators get true answers, so their challenges convict nobody.
         false_history = {"start": 0, "readers": [devnet.read_signer().public_key.hex()]}
         faults: dict[str, object] = {fault: false_history if fault == "false_history" else True}
         found_evidence: list[Evidence] = []
-
-        def read_statuses() -> list[Any]:
-            return [it["status"] for it in json.loads(devnet.run_command("status", "--json"))]
 
         def read_and_count_convictions() -> int:
             arguments, read_with_python = read
@@ -61,10 +58,8 @@ def test_a_lie_to_a_new_client_is_flagged_before_and_after_a_clearance(
                 config = ClientConfig(on_evidence=found_evidence.append)
                 with devnet.open_client(config=config) as client:
                     assert read_with_python(client, entry)
-            return len(read_statuses()[1]["convictions"])
+            return len(read_statuses(devnet)[1]["convictions"])
 
-        # A lagging validator would confirm a false absence.
-        wait_until(lambda: all(it["entry_count"] > entry.position for it in read_statuses()))
         devnet.inject_faults(0, faults)
         wait_until(lambda: read_and_count_convictions() >= 1)
         # Evidence against a flagged validator is not recorded, so this follows a clearance.
@@ -94,6 +89,99 @@ def test_a_false_absence_of_the_record_of_another_key_is_flagged(tmp_path: Path,
         wait_until(read_and_check_conviction)
 
 
+def deny_lookups(
+    devnet: Devnet,
+    monkeypatch: pytest.MonkeyPatch,
+    record: Record,
+    is_denied: Callable[[Any], bool],
+    is_signed: bool = True,
+) -> list[RequestQuery]:
+    """Replaces validator 0's answers about `record` with false absences, and lists those."""
+    call_method, ledger_id = ValidatorClient.call_method, devnet.read_consortium().ledger_id
+    signer = Signer.read_key_file(devnet.directory / "validator-0/validator.key")
+    denied_queries: list[RequestQuery] = []
+
+    async def call_and_deny(server: ValidatorClient, method: str, query: Any, *rest: Any) -> Any:
+        response = await call_method(server, method, query, *rest)
+        is_lookup = method.endswith("GetOutcome") and response.HasField("found")
+        if is_lookup and server.validator.public_key == signer.public_key and is_denied(query):
+            denied_queries.append(RequestQuery(query.client, record.request_id))
+            head = decode_binary(CertifiedHead, response.found.head)
+            search = SearchContent(denied_queries[-1], 0, head.header.entry_count, (), ())
+            body = encode_binary(Receipt(query.recent_head, head, search))
+            signature = await signer.sign_message(build_statement(RECEIPT_TAG, ledger_id, body))
+            response.absent_at_head = encode_binary(head)
+            response.receipt_signature = signature if is_signed else bytes(len(signature))
+        return response
+
+    monkeypatch.setattr(ValidatorClient, "call_method", call_and_deny)
+    return denied_queries
+
+
+def read_until_denied(devnet: Devnet, record: Record, denied_queries: list[RequestQuery]) -> None:
+    """Looks `record` up with new clients, until one has had a denial and 5 s to report it."""
+
+    def read_and_check_denial() -> bool:
+        with devnet.open_client() as client:
+            assert client.get_outcome(record.request_id)
+            time.sleep(5 if denied_queries else 0)
+        return bool(denied_queries)
+
+    wait_until(read_and_check_denial)
+
+
+def read_statuses(devnet: Devnet) -> list[Any]:
+    return [it["status"] for it in json.loads(devnet.run_command("status", "--json"))]
+
+
+def submit_to_all_ledgers(devnet: Devnet, record: Record) -> Entry:
+    """Waits for every validator, because a lagging one would confirm a false absence."""
+    with devnet.open_client() as client:
+        entry = client.submit(record, TIMEOUT_S).entry
+    wait_until(lambda: all(it["entry_count"] > entry.position for it in read_statuses(devnet)))
+    return entry
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="evidence needs a signature")
+def test_a_lie_without_a_valid_receipt_is_flagged(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    record = Record(EntryKind.PAYMENT_RELEASE, "LC-1", b"x")
+    with Devnet(tmp_path) as devnet:
+        submit_to_all_ledgers(devnet, record)
+        denied_queries = deny_lookups(devnet, monkeypatch, record, lambda _: True, is_signed=False)
+        read_until_denied(devnet, record, denied_queries)
+        if not read_statuses(devnet)[1]["convictions"]:
+            pytest.fail("the lie without a valid receipt is not flagged")
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="the reader dates a receipt")
+def test_a_lie_only_to_reads_that_are_dated_before_a_clearance_is_flagged(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    record = Record(EntryKind.PAYMENT_RELEASE, "LC-1", b"x")
+    recent_heads: list[bytes] = []
+
+    def has_date_of_new_client(query: Any) -> bool:
+        recent_heads.append(query.recent_head)
+        return recent_heads[-1] == recent_heads[0]
+
+    with Devnet(tmp_path) as devnet:
+        submit_to_all_ledgers(devnet, record)
+        denied_queries = deny_lookups(devnet, monkeypatch, record, has_date_of_new_client)
+        read_until_denied(devnet, record, denied_queries)
+        wait_until(lambda: all(it["convictions"] for it in read_statuses(devnet)))
+        wait_until(
+            lambda: (
+                not any(peer["is_flagged"] for it in read_statuses(devnet) for peer in it["peers"])
+            )
+        )
+        denied_queries.clear()
+        read_until_denied(devnet, record, denied_queries)
+        if len(read_statuses(devnet)[1]["convictions"]) == 1:
+            pytest.fail("the lie after the clearance is not flagged")
+
+
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="an absence receipt covers one key")
 def test_a_denial_only_under_another_key_becomes_evidence(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
@@ -102,29 +190,8 @@ def test_a_denial_only_under_another_key_becomes_evidence(
     with Devnet(tmp_path) as devnet:
         with Client(devnet.read_consortium(), devnet.register_key(tmp_path / "a.key")) as client:
             client.submit(record, TIMEOUT_S)
-        call_method, ledger_id = ValidatorClient.call_method, devnet.read_consortium().ledger_id
-        signer = Signer.read_key_file(devnet.directory / "validator-0/validator.key")
-        denied = RequestQuery(devnet.read_signer().public_key, record.request_id)
-
-        async def call_and_deny(
-            server: ValidatorClient, method: str, query: Any, *rest: Any
-        ) -> Any:
-            response = await call_method(server, method, query, *rest)
-            is_lookup = method.endswith("GetOutcome") and response.HasField("found")
-            if is_lookup and (server.validator.public_key, query.client) == (
-                signer.public_key,
-                denied.client,
-            ):
-                head = decode_binary(CertifiedHead, response.found.head)
-                search = SearchContent(denied, 0, head.header.entry_count, (), ())
-                body = encode_binary(Receipt(query.recent_head, head, search))
-                response.absent_at_head = encode_binary(head)
-                response.receipt_signature = await signer.sign_message(
-                    build_statement(RECEIPT_TAG, ledger_id, body)
-                )
-            return response
-
-        monkeypatch.setattr(ValidatorClient, "call_method", call_and_deny)
+        reader_key = devnet.read_signer().public_key
+        deny_lookups(devnet, monkeypatch, record, lambda query: query.client == reader_key)
         found_evidence: list[Evidence] = []
         with devnet.open_client(config=ClientConfig(on_evidence=found_evidence.append)) as client:
             client.get_latest_head(TIMEOUT_S)

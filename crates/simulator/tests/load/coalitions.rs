@@ -3,7 +3,7 @@
 use kiravale_simulator::COMMIT_RESUME_TIMEOUT;
 use kiravale_simulator::load::coalition::Strategy;
 use kiravale_simulator::load::{LoadReport, LoadSettings};
-use kiravale_workload::{NonNegative, PayloadSize};
+use kiravale_workload::{NonNegative, PayloadSize, Workload};
 
 use crate::{get_path, read_workload, replace_load, run_to_completion};
 
@@ -38,6 +38,21 @@ fn demand_that_is_not_used_does_not_limit_a_busy_member() {
 #[test]
 fn ten_consecutive_leaders_that_propose_nothing_cost_no_goodput() {
     require_peak_goodput("stalling_leaders");
+}
+
+#[test]
+fn withholding_causes_no_stall_at_peak_load() {
+    assert_no_stall(&run_strategy(read_peak_workload(7), "withholding", 2));
+}
+
+/// Returns 40,000 tx/s for `duration_s`.
+pub fn read_peak_workload(duration_s: u64) -> Workload {
+    replace_load(read_workload("search/peak"), &[(3, 40_000), (duration_s - 3, 40_000)])
+}
+
+pub fn run_strategy(mut workload: Workload, strategy_name: &str, seed: u64) -> LoadReport {
+    workload.apply_seed(seed).unwrap();
+    run_to_completion(&workload, &LoadSettings::default(), Some(&read_strategy(strategy_name)))
 }
 
 pub fn read_strategy(name: &str) -> Strategy {

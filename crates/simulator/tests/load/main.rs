@@ -1,6 +1,7 @@
 //! Workloads on finite processors and links. Every time is simulated.
 
 mod coalitions;
+mod known_issues;
 mod overload;
 mod search;
 

@@ -50,6 +50,14 @@ fn saturated_disks_keep_their_goodput() {
 }
 
 #[test]
+fn burst_of_documents_on_disks_of_30_mb_s_causes_no_switch() {
+    let disk_mb_s = 30.try_into().unwrap();
+    let settings = LoadSettings { disk_mb_s, drain_timeout_s: 200, ..LoadSettings::default() };
+    let workload = replace_load(read_workload("document_overload"), &[(2, 20), (6, 1000)]);
+    assert_eq!(run_to_completion(&workload, &settings, None).mode_switches, []);
+}
+
+#[test]
 fn backlog_on_one_core_drains_at_the_goodput_of_the_overload() {
     let settings = LoadSettings {
         cores: 1.try_into().unwrap(),

@@ -8,6 +8,7 @@ use kiravale_types::encoding::encode;
 use kiravale_types::limits::MAX_BATCH_BYTES;
 use kiravale_types::{Batch, EntryKind, Epoch, Mode, Seal, ValidatorIndex, VoteKind, VrfProof};
 
+use crate::invalid_blocks::{add_batch, build_draft};
 use crate::script::{Script, is_protocol_packet_from, run_bft, run_optimistic, run_with_settings};
 use crate::withholding::{inject_announcements, inject_batches, sign_chain};
 
@@ -179,6 +180,29 @@ fn lane_that_is_full_only_at_the_sequencer_causes_no_abort() {
         script.require_progress(&[a, b, sequencer])?;
         assert_eq!(script.count_branch("aborted"), 0);
         Ok(())
+    });
+}
+
+/// F6: `owner` holds the only copy of its new batch, and a proposal names its full lane.
+#[test]
+fn full_lane_keeps_the_only_copy_of_a_batch_at_its_owner() {
+    run_optimistic(|script| {
+        let [owner, a, b, sequencer] = script.assign_roles();
+        script.drop_packets(move |packet| packet.source == owner && packet.get_message().is_none());
+        let key = script.submit_new_request(owner).get_key();
+        script.run_for_ms(50)?;
+        let earlier_batches = sign_chain(script, (owner, 0), 1025, &[]).split_off(1);
+        inject_batches(script, owner, &[owner], &earlier_batches);
+        // A batch becomes evictable after 1 s.
+        script.run_for_ms(1100)?;
+        let draft =
+            add_batch(build_draft(script, sequencer), &sign_chain(script, (owner, 0), 1, &[])[0]);
+        let block = script.build_block(sequencer, &draft).unwrap();
+        script.inject_proposals(sequencer, &[owner], &[block]);
+        script.wait_until("the owner evicts", |script| script.count_branch("batch_evicted") > 0)?;
+        script.deliver_all();
+        script.wait_until("the batch commits", |script| script.find_position(a, &key).is_some())?;
+        script.require_progress(&[owner, a, b])
     });
 }
 

@@ -9,7 +9,7 @@ use kiravale_types::{Epoch, ValidatorIndex};
 
 use crate::invalid_blocks::{add_batch, build_draft, sign_batch};
 use crate::script::{
-    Outcome, Script, has_kind, is_protocol_packet_from, run_optimistic, run_with_settings,
+    Outcome, Script, has_kind, is_protocol_packet_from, run_bft, run_optimistic, run_with_settings,
 };
 
 /// A batch then waits for three builds, which is twice the progress timeout.
@@ -23,7 +23,8 @@ fn requests_commit_although_all_validators_build_too_slowly_for_the_deadline() {
         start_overload(script, &script.list_nodes());
         script.run_for(Duration::from_secs(15))?;
         script.drain_clients()?;
-        assert!(script.count_branch("aborted") > 0);
+        // Each of the four validators counts the one abort.
+        assert_eq!(script.count_branch("aborted"), 4);
         Ok(())
     });
 }
@@ -70,6 +71,32 @@ fn sequencer_that_censors_under_overload_is_replaced() {
             script.run_for_ms(10)?;
         }
         assert!(script.read_status(a).epoch > Epoch(1));
+        Ok(())
+    });
+}
+
+/// The other lanes commit throughout, so only the deadline of the omitted batch ends the term.
+#[test]
+fn bft_leader_that_censors_is_replaced() {
+    run_bft(|script| {
+        let nodes = script.list_nodes();
+        script.require_progress(&nodes)?;
+        let [a, b, _, leader] = script.assign_roles();
+        // The leader ignores the lane of `a`, and never resigns.
+        script.drop_packets(move |packet| match &*packet.payload {
+            Payload::Batch(batch) => {
+                packet.destination == leader && batch.get_id().owner.as_usize() == a
+            }
+            _ => packet.source == leader && has_kind(packet, Nullify),
+        });
+        let keys = [a, b].map(|node| script.submit_new_request(node).get_key());
+        for (duration_ms, expected_commits) in [(500, [false, true]), (4500, [true, true])] {
+            for _ in 0..duration_ms / 20 {
+                script.submit_new_request(b);
+                script.run_for_ms(20)?;
+            }
+            assert_eq!(keys.map(|key| script.find_position(b, &key).is_some()), expected_commits);
+        }
         Ok(())
     });
 }
@@ -231,7 +258,7 @@ fn each_abort_doubles_the_bft_epoch_until_calm_minutes_halve_it() {
     }
 }
 
-fn start_overload(script: &mut Script, slow_nodes: &[NodeId]) {
+pub fn start_overload(script: &mut Script, slow_nodes: &[NodeId]) {
     slow_nodes.iter().for_each(|&node| script.set_build_delay(node, BUILD_DELAY));
     script.set_request_rate(20.0);
 }

@@ -1,0 +1,12 @@
+# K13: some lies are not flagged within 30 s (open)
+
+**Found by** the model-made comparison of the documented limits with the promises. In each case readers reject the false data.
+
+| Lie | Can it be flagged? | Test, expected to fail |
+|---|---|---|
+| False bytes without a valid receipt | No. Anyone can fabricate unsigned bytes, so such evidence could convict an honest validator | `test_a_lie_without_a_valid_receipt_is_flagged` |
+| About entries that nobody reads | No. Until a read there is no signed statement, and challenges cannot read a large ledger from each validator every 30 s | None: no lie is ever sent |
+| By a replica | With a new kind of evidence and conviction. A flag names a validator, and a replica has an auditor's key, which members can remove | None: no state could hold the expected flag |
+| An equivocation whose halves reach different validators | If validators exchanged every vote that they receive, which costs n times the vote traffic. A half that enters a certificate is compared already | `equivocation_whose_halves_reach_different_validators_is_flagged` |
+
+The last two are new features, and are not built.

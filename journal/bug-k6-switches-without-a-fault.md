@@ -1,0 +1,18 @@
+# K6: the mode switches with no faulty validator (open)
+
+**Found by** model-made overload runs ([send-windows.md](send-windows.md)).
+
+**Cause.** The commit deadline (F5) cannot tell a sequencer that stalls from one that is slow together with everybody else. Allowances for a
+validator's own slow work were removed, because a faulty sequencer can cause that work, and so postpone its replacement. We did not restore them.
+
+| Trigger | Now | Test |
+|---|---|---|
+| 1,000 documents/s on disks of 30 MB/s | No switch, where a like run had 8. We assume that the fix of K69 did that | `burst_of_documents_on_disks_of_30_mb_s_causes_no_switch` passes |
+| A load step on links with a third of the configured speed | One switch | `load_step_on_links_with_a_third_of_the_configured_speed_causes_no_switch`, expected to fail |
+| Builds of 700 ms on all validators, as on overloaded processors | One switch in 18 s | `slow_builds_on_all_validators_cause_no_abort`, expected to fail. `requests_commit_although_all_validators_build_too_slowly_for_the_deadline` now permits only that one |
+| One build of 1,500 ms | One switch | `one_build_of_1500_ms_causes_no_abort`, expected to fail |
+| Blocked UDP at peak load | Not run again | None: it needs the slow start of real TCP, which neither simulator has |
+
+After UDP is blocked, control messages also wait for a round trip, where they once took 150 ms.
+`control_chunks_pass_a_blockage_within_150_ms_and_before_any_feedback` restores that assertion, and is expected to fail. Only sending every
+chunk twice meets it. That [doubled the control bytes](circuit-breaker.md#the-copies-are-gone), and would not end the slow start of the lanes, so we left it out.

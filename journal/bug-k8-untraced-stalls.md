@@ -1,0 +1,11 @@
+# K8: untraced stalls on busy machines (open, with no test)
+
+**Found by** model-made runs beside other work ([flaky-tests-and-ci-time.md](flaky-tests-and-ci-time.md), [promise-check.md](promise-check.md)): a commit
+gap of 7.5 s, 70 MB of records in over 120 s, a test of 31 validators that had not ended after 140 s, a downlink that stayed full for 20 s, and
+a p99 of 2.5 s at 10 tx/s.
+
+**Cause.** Not known. Starved processors may explain some. K69, in which slow syncs halted commits, and K146, in which duplicate fetch
+answers filled a link, have like symptoms and are fixed. Nothing shows that they were the causes.
+
+**Test.** None. These runs have no seed, and we did not repeat them. A simulation with slow enough processors would exceed any limit, but would
+not show the cause of these stalls.
