@@ -8,6 +8,6 @@ tip, which looked like a rollback.
 **Fix.** A reconstructed log marks its counter as unknown. Its first start chooses one above the committed tip and above the
 validator's batches in the donors' logs.
 
-**Test.** `reconstructed_start_counter_is_above_the_committed_tip`.
+**Test.** `reconstructed_start_counter_is_above_the_committed_tip` fails with the mutant that undoes the fix.
 
 **Cost.** None.

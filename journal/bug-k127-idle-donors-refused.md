@@ -7,6 +7,6 @@
 **Fix.** A log's signed identity (`bug-k1-undetected-old-vote-log.md`) identifies it too. The identity outlasts set changes
 and is mapped through the member, so a donor that missed a change counts. A log that this release has never opened still needs a vote.
 
-**Test.** `donors_that_have_not_voted_are_counted`.
+**Test.** `donors_that_have_not_voted_are_counted` fails with the mutant that undoes the fix.
 
 **Cost.** None.

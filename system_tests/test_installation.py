@@ -99,7 +99,7 @@ def test_the_package_installs_runs_and_restores_a_validator(
         assert re.search(r"ok +configuration", host.run_script(tolerate_findings(diagnosis)))
 
     def count_rejoin_entries() -> int:
-        return len(re.findall(r'"kind": ?"rejoin"', new_devnet.run_command("export")))
+        return len(re.findall(r'"kind": ?"rejoin"', new_devnet.run_command("kiravale", "export")))
 
     for example in read_examples("runbooks.md", "A lost disk"):
         example = fill_placeholders(example, {"BACKUP": "backup", "KEY": "validator.key"})

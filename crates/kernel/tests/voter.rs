@@ -221,6 +221,7 @@ fn rejoin_in_an_optimistic_epoch_leaves_only_its_abort_history_and_a_nullify_vot
     fixture.voter.set_rejoin_block(EPOCH, Height(7));
     for kind in [Accept, Commit] {
         assert!(!fixture.voter.can_cast(kind, EPOCH, 1000));
+        assert!(!fixture.voter.is_above_mark(kind, (EPOCH, 1000)));
         assert!(fixture.voter.can_cast(kind, Epoch(3), 9));
     }
     for kind in [VoteKind::Propose, Notarize, Finalize] {

@@ -92,13 +92,16 @@ fn forged_vote_in_an_answer_is_no_state_loss() {
 fn lost_vote_shown_after_the_rejoin_is_no_second_state_loss() {
     run_bft(|script| {
         let nodes @ [a, _, _, d] = script.assign_roles();
+        script.hold_packets(move |packet| packet.source == a && packet.get_vote().is_some());
         script.require_progress(&nodes)?;
+        script.release_packets(|packet| packet.destination == d);
+        script.run_for_ms(100)?;
         script.hold_packets(move |packet| is_answer(packet) && packet.source == d);
         script.replace_disk(a, Disk::new_empty());
         script.start_node(a)?;
-        script.wait_until("d answers", |script| !script.get_held_packets().is_empty())?;
+        script.wait_until("d answers", |script| script.get_held_packets().iter().any(is_answer))?;
         script.wait_for_phase(a, Phase::Voting)?;
-        script.release_packets(|_| true);
+        script.release_packets(is_answer);
         script.run_for(Duration::from_secs(1))?;
         assert_eq!(script.count_branch("state_loss_detected"), 0);
         Ok(())
