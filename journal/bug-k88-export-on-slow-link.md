@@ -17,3 +17,11 @@ alone, the server's send buffer still drained through the link, and a timeline o
 
 **Cost.** An export needs some rounds to reach its full window. A validator that sends a large response slowly holds a
 read for 4.8 s instead of 1.2 s.
+
+**Concurrent reads.** A call that was queued behind the client's other responses still looked silent: 14 concurrent Python
+reads of 200 KB at 2 Mbit/s downloaded 9.1 MB. In both SDKs such a call now counts as a transfer, and one transfer per
+connection is hedged at a time. They download 3.7 MB (`test_concurrent_large_reads_share_a_slow_link`).
+
+**Open.** Of two runs with 30 such reads and 31 validators, one had not ended after 65 s. The responses together take
+longer than the call timeout of 20 s, which probably ends the queued calls.
+`test_concurrent_large_reads_may_together_outlast_the_call_timeout` is expected to fail.

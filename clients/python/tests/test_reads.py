@@ -99,6 +99,27 @@ def test_reads_keep_what_has_arrived_over_a_slow_link(ledger: Devnet, tmp_path: 
     check_reads_concurrently(tmp_path, check_read)
 
 
+def check_concurrent_large_reads(ledger: Devnet, tmp_path: Path, timeout_s: float) -> None:
+    with Gateway(ledger, tmp_path) as gateway, open_client(ledger, gateway.genesis_path) as client:
+        position = client.get_timeline("LC-1", 0, TIMEOUT_S).entries[0].entry.position
+        gateway.rate_bytes_s, gateway.downloaded_bytes = 250_000, 0
+        with ThreadPoolExecutor(14) as pool:
+            assert all(pool.map(lambda _: client.get_entry(position, timeout_s), range(14)))
+    assert gateway.downloaded_bytes < 2 * 14 * DOCUMENT_BYTES
+
+
+def test_concurrent_large_reads_share_a_slow_link(ledger: Devnet, tmp_path: Path) -> None:
+    check_concurrent_large_reads(ledger, tmp_path, TIMEOUT_S)
+
+
+@pytest.mark.xfail(reason="a call times out while it is queued behind the client's other responses")
+def test_concurrent_large_reads_may_together_outlast_the_call_timeout(
+    ledger: Devnet, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("kiravale._validator.CALL_TIMEOUT_S", 2)
+    check_concurrent_large_reads(ledger, tmp_path, 25)
+
+
 def test_a_validator_that_sends_slowly_is_left(ledger: Devnet, tmp_path: Path) -> None:
     def check_read(read: ReadDocuments, directory: Path) -> None:
         with Gateway(ledger, directory) as gateway:

@@ -26,7 +26,7 @@ use tokio_rustls::TlsConnector;
 use tonic::body::Body;
 
 use crate::false_reads::SubmissionLog;
-use crate::progress::record_received_bytes;
+use crate::progress::{MIN_TRANSFER_BYTES, record_received_bytes};
 use crate::{ClientConfig, Consortium, Error, Replica, Signer};
 
 /// Without a buffer, rustls reads 4 KiB per system call.
@@ -55,6 +55,8 @@ pub(crate) struct Connection {
     channel: Mutex<Option<Channel>>,
     /// When a channel was last retired for its silence.
     retired_at: parking_lot::Mutex<Option<Instant>>,
+    /// When one of its transfers was last hedged.
+    hedged_at: parking_lot::Mutex<Option<Instant>>,
 }
 
 /// Adds the token to each call. It replaces tonic's channel, which costs one more task and queue.
@@ -66,19 +68,48 @@ pub(crate) struct Channel {
     token: HeaderValue,
     /// Outside it the token is renewed. A clock that is corrected backward leaves it too.
     token_period: Range<Timestamp>,
+    activity: Arc<parking_lot::Mutex<Activity>>,
+}
+
+struct Activity {
     /// The time of the handshake, or of the last response data.
-    active_at: Arc<parking_lot::Mutex<Instant>>,
+    active_at: Instant,
+    /// The time of the last frame of a large response.
+    transferred_at: Option<Instant>,
 }
 
 /// Records the arrival of its data.
 pub(crate) struct ResponseBody {
     body: Incoming,
-    active_at: Arc<parking_lot::Mutex<Instant>>,
+    activity: Arc<parking_lot::Mutex<Activity>>,
 }
 
 impl Connection {
     pub fn new(identity: Arc<Identity>, validator: ValidatorIndex) -> Self {
-        Self { identity, validator, channel: Mutex::new(None), retired_at: None.into() }
+        Self {
+            identity,
+            validator,
+            channel: Mutex::new(None),
+            retired_at: None.into(),
+            hedged_at: None.into(),
+        }
+    }
+
+    /// Returns whether any call has received a part of a large response within `period`.
+    pub fn has_transferred_within(&self, period: Duration) -> bool {
+        let slot = self.channel.try_lock().ok();
+        let time = slot.and_then(|slot| slot.as_ref()?.activity.lock().transferred_at);
+        time.is_some_and(|time| time.elapsed() < period)
+    }
+
+    /// Succeeds once per `period`, so that the hedges of concurrent transfers do not saturate the link.
+    pub fn try_start_hedge(&self, period: Duration) -> bool {
+        let mut hedged_at = self.hedged_at.lock();
+        let is_allowed = hedged_at.is_none_or(|time| time.elapsed() >= period);
+        if is_allowed {
+            *hedged_at = Some(Instant::now());
+        }
+        is_allowed
     }
 
     /// Closes the socket after its running calls. Only that discards the rest of a cancelled response,
@@ -94,7 +125,7 @@ impl Connection {
     pub fn retire_silent_channel(&self, since: Instant) -> bool {
         let mut retired_at = self.retired_at.lock();
         if let Ok(mut slot) = self.channel.try_lock()
-            && slot.take_if(|channel| *channel.active_at.lock() < since).is_some()
+            && slot.take_if(|channel| channel.activity.lock().active_at < since).is_some()
         {
             *retired_at = Some(Instant::now());
         }
@@ -197,7 +228,7 @@ impl Connection {
             set_number: committee.get_number(),
             token,
             token_period: now..now.saturating_add(TOKEN_LIFETIME / 2),
-            active_at: Arc::new(Instant::now().into()),
+            activity: Arc::new(Activity { active_at: Instant::now(), transferred_at: None }.into()),
         })
     }
 
@@ -232,9 +263,9 @@ impl tonic::codegen::Service<Request<Body>> for Channel {
 
     fn call(&mut self, mut request: Request<Body>) -> Self::Future {
         request.headers_mut().insert(AUTHORIZATION_HEADER, self.token.clone());
-        let active_at = self.active_at.clone();
+        let activity = self.activity.clone();
         let response = self.sender.send_request(request);
-        Box::pin(response.map_ok(|response| response.map(|body| ResponseBody { body, active_at })))
+        Box::pin(response.map_ok(|response| response.map(|body| ResponseBody { body, activity })))
     }
 }
 
@@ -248,8 +279,13 @@ impl hyper::body::Body for ResponseBody {
     ) -> Poll<Option<Result<Frame<Bytes>, Self::Error>>> {
         let frame = ready!(Pin::new(&mut self.body).poll_frame(context));
         if let Some(Ok(frame)) = &frame {
-            *self.active_at.lock() = Instant::now();
-            record_received_bytes(frame.data_ref().map_or(0, Bytes::len));
+            let byte_count = frame.data_ref().map_or(0, Bytes::len);
+            record_received_bytes(byte_count);
+            let mut activity = self.activity.lock();
+            activity.active_at = Instant::now();
+            if byte_count as u64 >= MIN_TRANSFER_BYTES {
+                activity.transferred_at = Some(activity.active_at);
+            }
         }
         Poll::Ready(frame)
     }

@@ -26,6 +26,8 @@ pub(crate) struct HedgedCalls<'a, R, F> {
     calls: Vec<Call<F>>,
     started_at: Instant,
     interval_count: u32,
+    /// The `interval_count` from which a transfer is hedged.
+    next_hedge_interval: u32,
 }
 
 struct Call<F> {
@@ -39,7 +41,15 @@ struct Call<F> {
 impl<'a, R: Fn(ValidatorClient) -> F, F: Future> HedgedCalls<'a, R, F> {
     pub fn new(pool: &'a ConnectionPool, validators: Vec<ValidatorIndex>, read: R) -> Self {
         let (queue, started_at) = (validators.into(), Instant::now());
-        Self { pool, read, queue, calls: Vec::new(), started_at, interval_count: 0 }
+        Self {
+            pool,
+            read,
+            queue,
+            calls: Vec::new(),
+            started_at,
+            interval_count: 0,
+            next_hedge_interval: TRANSFER_HEDGE_INTERVAL_COUNT / 2,
+        }
     }
 
     /// Keeps at least `needed_count` calls running, and returns the next result, or `None` once every
@@ -86,12 +96,22 @@ impl<'a, R: Fn(ValidatorClient) -> F, F: Future> HedgedCalls<'a, R, F> {
         self.interval_count += 1;
         self.calls.iter_mut().for_each(|call| call.progress.end_interval());
         self.cancel_redundant_calls(needed_count);
-        let transfer_count = self.calls.iter().filter(|it| it.progress.is_transferring()).count();
-        let phase = self.interval_count % TRANSFER_HEDGE_INTERVAL_COUNT;
-        let hedge_count = match transfer_count < needed_count {
-            true => self.calls.len() - transfer_count,
-            false => usize::from(phase == TRANSFER_HEDGE_INTERVAL_COUNT / 2),
+        // A call that shares its connection with large responses may be queued behind them.
+        let interval = self.pool.identity.config.response_timeout;
+        let is_busy = |call: &&Call<F>| {
+            call.progress.is_transferring() || call.client.0.has_transferred_within(interval)
         };
+        let transfer_count = self.calls.iter().filter(is_busy).count();
+        let mut hedge_count = 0;
+        if transfer_count < needed_count {
+            hedge_count = self.calls.len() - transfer_count;
+        } else if transfer_count == needed_count
+            && self.interval_count >= self.next_hedge_interval
+            && self.calls.iter().filter(is_busy).any(|it| it.client.0.try_start_hedge(2 * interval))
+        {
+            hedge_count = 1;
+            self.next_hedge_interval = self.interval_count + TRANSFER_HEDGE_INTERVAL_COUNT;
+        }
         if hedge_count > self.queue.len() {
             let dead_calls = self.calls.extract_if(.., |call| {
                 call.is_connection_unchecked

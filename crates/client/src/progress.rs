@@ -9,7 +9,7 @@ use tokio::time::error::Elapsed;
 use tokio::time::timeout;
 
 /// Fewer bytes are no large response. A certified head has about as many.
-const MIN_TRANSFER_BYTES: u64 = 8 << 10;
+pub(crate) const MIN_TRANSFER_BYTES: u64 = 8 << 10;
 /// A transfer that has received fewer in each of this many intervals counts as silent.
 const MAX_IDLE_INTERVAL_COUNT: u32 = 3;
 /// The limit of a message. A stream that sends more without a result makes no progress.

@@ -5,6 +5,7 @@
 
 import asyncio
 import functools
+import math
 import ssl
 import time
 from collections.abc import Iterable
@@ -20,7 +21,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from h2.errors import ErrorCodes
 from h2.settings import SettingCodes
 
-from kiravale._progress import record_received_bytes
+from kiravale._progress import MIN_TRANSFER_BYTES, record_received_bytes
 from kiravale._resolver import resolve_host
 from kiravale.errors import UnauthorizedError, UnavailableError
 
@@ -107,6 +108,8 @@ class Connection(asyncio.Protocol):
         self.server_key = server_key
         #: The time of the last received data.
         self.active_at = time.monotonic()
+        #: The time of the last frame of a large response.
+        self.transferred_at = -math.inf
         self._state = h2.connection.H2Connection(h2.config.H2Configuration(client_side=True))
         self._calls: dict[int, Call] = {}
         self._transport: asyncio.Transport | None = None
@@ -268,6 +271,8 @@ class Connection(asyncio.Protocol):
             case _ if call is None:
                 pass
             case h2.events.DataReceived():
+                if len(event.data) >= MIN_TRANSFER_BYTES:
+                    self.transferred_at = self.active_at
                 call.received_bytes += event.data
                 call.unacknowledged_count += event.flow_controlled_length
                 call.has_news.set()

@@ -43,6 +43,7 @@ class HedgedCalls(Generic[T]):
         self._read, self._interval_s = read, interval_s
         self._calls: list[_Call[T]] = []
         self._started_at, self._interval_count = time.monotonic(), 0
+        self._next_hedge_interval = _TRANSFER_HEDGE_INTERVAL_COUNT // 2
         self._tasks: list[asyncio.Task[T]] = []
 
     async def receive_result(self, needed_count: int) -> _Call[T] | None:
@@ -80,11 +81,22 @@ class HedgedCalls(Generic[T]):
         for call in transfers[needed_count:]:
             if all(call.progress.is_redundant(it.progress) for it in transfers[:needed_count]):
                 self._requeue_call(call)
-        if len(transfers) < needed_count:
-            hedge_count = len(self._calls) - len(transfers)
-        else:
-            phase = self._interval_count % _TRANSFER_HEDGE_INTERVAL_COUNT
-            hedge_count = int(phase == _TRANSFER_HEDGE_INTERVAL_COUNT // 2)
+        # A call that shares its connection with large responses may be queued behind them.
+        busy_clients = [
+            it.client
+            for it in self._calls
+            if it.progress.is_transferring() or it.client.has_transferred_within(self._interval_s)
+        ]
+        hedge_count = 0
+        if len(busy_clients) < needed_count:
+            hedge_count = len(self._calls) - len(busy_clients)
+        elif (
+            len(busy_clients) == needed_count
+            and self._interval_count >= self._next_hedge_interval
+            and any(it.try_start_hedge(2 * self._interval_s) for it in busy_clients)
+        ):
+            hedge_count = 1
+            self._next_hedge_interval = self._interval_count + _TRANSFER_HEDGE_INTERVAL_COUNT
         if hedge_count > len(self._queue):
             for call in list(self._calls):
                 if (

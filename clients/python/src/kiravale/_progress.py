@@ -9,7 +9,7 @@ from typing import Any, TypeVar
 T = TypeVar("T")
 
 #: Fewer bytes are no large response. A certified head has about as many.
-_MIN_TRANSFER_BYTES = 8 << 10
+MIN_TRANSFER_BYTES = 8 << 10
 #: A transfer that has received fewer in each of this many intervals counts as silent.
 _MAX_IDLE_INTERVAL_COUNT = 3
 #: The limit of a message. A stream that sends more without a result makes no progress.
@@ -65,19 +65,19 @@ class Progress:
     def end_interval(self) -> None:
         self._last_interval_bytes = self.total_bytes - self._interval_start_bytes
         self._interval_start_bytes = self.total_bytes
-        is_idle = self._last_interval_bytes < _MIN_TRANSFER_BYTES
+        is_idle = self._last_interval_bytes < MIN_TRANSFER_BYTES
         self._idle_interval_count = self._idle_interval_count + 1 if is_idle else 0
 
     def is_transferring(self) -> bool:
         """Returns whether a large response is arriving."""
         return (
-            _MIN_TRANSFER_BYTES <= self.total_bytes <= _MAX_TRANSFER_BYTES
+            MIN_TRANSFER_BYTES <= self.total_bytes <= _MAX_TRANSFER_BYTES
             and self._idle_interval_count < _MAX_IDLE_INTERVAL_COUNT
         )
 
     def is_long_transfer(self) -> bool:
         """Returns whether such a response has been arriving since before the current interval."""
-        return self.is_transferring() and self._interval_start_bytes >= _MIN_TRANSFER_BYTES
+        return self.is_transferring() and self._interval_start_bytes >= MIN_TRANSFER_BYTES
 
     def is_redundant(self, leader: "Progress") -> bool:
         """Returns whether it trails `leader`, at no more than twice its rate for an interval.

@@ -122,6 +122,8 @@ class ValidatorClient:
         self._unary_slots = asyncio.Semaphore(_MAX_UNARY_CALL_COUNT)
         #: When the connections were last retired for their silence.
         self._retired_at = -math.inf
+        #: When one of its transfers was last hedged.
+        self._hedged_at = -math.inf
         self._token = ""
         #: Outside it the token is renewed. A clock that is corrected backward leaves it too.
         self._token_period = range(0)
@@ -332,6 +334,16 @@ class ValidatorClient:
                 yield call
         finally:
             self._close_unused_connections()
+
+    def has_transferred_within(self, period_s: float) -> bool:
+        """Returns whether any call has received a part of a large response within `period_s`."""
+        return any(time.monotonic() < it.transferred_at + period_s for it in self._connections)
+
+    def try_start_hedge(self, period_s: float) -> bool:
+        """Succeeds once per `period_s`, so that concurrent transfers are not all hedged at once."""
+        if is_allowed := time.monotonic() >= self._hedged_at + period_s:
+            self._hedged_at = time.monotonic()
+        return is_allowed
 
     def retire_silent_connections(self, since: float) -> bool:
         """Retires them if nothing has arrived since `since`, as after a NAT has lost its state.
