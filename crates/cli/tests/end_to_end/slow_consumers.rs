@@ -18,8 +18,8 @@ const BURST_RECORD_COUNT: usize = 40;
 #[tokio::test]
 async fn a_paused_validator_keeps_memory_bounded_everywhere() -> Result<()> {
     const WARM_UP_BURST_COUNT: usize = 15;
-    // Half of these bursts must exceed the 160 MiB of ranges that a catch-up may buffer.
     const BURST_COUNT: usize = 34;
+    const MAX_GROWTH_BYTES: usize = 100_000_000;
     let mut cluster = LoadedCluster::start(ModeKind::Bft).await?;
     cluster.processes.pause_validators(&[AFFECTED])?;
     // The warm-up fills every cache and send queue.
@@ -29,10 +29,9 @@ async fn a_paused_validator_keeps_memory_bounded_everywhere() -> Result<()> {
     cluster.processes.resume_validators(&[AFFECTED])?;
     cluster.require_votes_of_affected().await?;
 
-    // Any copy of the data that a validator kept would add all of `submitted_bytes`.
-    let submitted_bytes = BURST_COUNT * BURST_RECORD_COUNT * LARGE_PAYLOAD_BYTES;
+    // Any copy of the data that a validator kept would add 340 MB.
     let peak_bytes = read_peak_memory(&cluster, &VALIDATORS[1..])?;
-    assert!(peak_bytes < warm_bytes + submitted_bytes / 2, "{warm_bytes} grew to {peak_bytes}");
+    assert!(peak_bytes < warm_bytes + MAX_GROWTH_BYTES, "{warm_bytes} grew to {peak_bytes}");
     cluster.stop_and_check().await.map(drop)
 }
 
