@@ -90,13 +90,14 @@ fn bft_leader_that_censors_is_replaced() {
             _ => packet.source == leader && has_kind(packet, Nullify),
         });
         let keys = [a, b].map(|node| script.submit_new_request(node).get_key());
-        for (duration_ms, expected_commits) in [(500, [false, true]), (4500, [true, true])] {
+        for (duration_ms, expected_commits) in [(500, [false, true]), (1000, [true, true])] {
             for _ in 0..duration_ms / 20 {
                 script.submit_new_request(b);
                 script.run_for_ms(20)?;
             }
             assert_eq!(keys.map(|key| script.find_position(b, &key).is_some()), expected_commits);
         }
+        assert!(script.count_branch("nullify_work_overdue") > 0);
         Ok(())
     });
 }
