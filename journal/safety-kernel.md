@@ -79,6 +79,21 @@ This costs coverage and time. The earlier model ran four epochs at depth 2 in 5 
 cores; these take about 100 s of CPU time. A second abort is no longer modeled, so certificates of an earlier epoch are
 given from the start. The gain is that a bug in the code fails the check.
 
+## A second abort, and more depth
+
+A search of four epochs over the real kernel is out of reach. `--follows-abort` instead drives a real voter through one abort, handover and seal,
+and searches from there. Every honest validator starts with that voter's marks and stale prepare certificate. Other executions of the first two
+epochs are not covered, so this is still narrower than the earlier model. No run found a violation.
+
+| After an abort | Depth | Branches | Views | Term | Certificate sets | CPU time, at opt-level 1 | In CI |
+|---|---|---|---|---|---|---|---|
+| no | 2 | 2 | 1 | 1 | 3,337 | 160 s | |
+| yes | 2 | 2 | 1 | 1 | 3,337 | 192 s | yes |
+| no | 1 | 2 | 2 | 2 | 1,184 | 99 s | yes |
+| yes | 0 | 2 | 3 | 2 | 424 | 35 s | yes |
+| yes | 2 | 3 | 1 | 1 | | Stopped unfinished after 400 s on a busy machine | |
+| no | 2 | 1 | 2 | 2 | | The same | |
+
 ## Planted bugs
 
 Six bugs outside the kernel are options of the model: n - 1 accept votes commit, and a restart forgets one kind of

@@ -7,7 +7,7 @@ use kiravale_types::{Digest, Epoch, Vote, VoteCertificate, VoteKind};
 use rustc_hash::FxHashMap;
 
 use crate::HONEST_COUNT;
-use crate::tree::{BFT_EPOCH, BlockIndex, FIRST_EPOCH, ROOT, Tree};
+use crate::tree::{BlockIndex, ROOT, Tree};
 
 /// A state of the search: the certificates that exist.
 pub type State = BTreeSet<Certificate>;
@@ -80,11 +80,14 @@ impl SignedCertificates {
     ) -> Option<Verified<VoteCertificate>> {
         let vote = match certificate {
             Certificate::InitHistory(_) => return None,
-            Certificate::EarlierEpoch(kind) => {
-                Vote { kind, epoch: Epoch(FIRST_EPOCH.0 - 2), round: 200, digest: Digest::ZERO }
-            }
+            Certificate::EarlierEpoch(kind) => Vote {
+                kind,
+                epoch: Epoch(tree.get_first_epoch().0 - 2),
+                round: 200,
+                digest: Digest::ZERO,
+            },
             Certificate::Quorum(Statement { kind: kind @ VoteKind::Nullify, round, .. }) => {
-                Vote { kind, epoch: BFT_EPOCH, round, digest: Digest::ZERO }
+                Vote { kind, epoch: tree.get_bft_epoch(), round, digest: Digest::ZERO }
             }
             Certificate::Quorum(Statement { kind, round, block })
             | Certificate::Unanimous(Statement { kind, round, block }) => {

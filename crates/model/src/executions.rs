@@ -52,11 +52,16 @@ impl Explorer {
         self.call_results.values().map(FxHashMap::len).sum()
     }
 
-    /// Returns every execution of a validator that has the certificates of `state`.
-    pub fn list_executions(&mut self, policy: &mut Policy, state: &State) -> Vec<&Execution> {
+    /// Returns every execution of a validator that starts as `voter`, with the certificates of `state`.
+    pub fn list_executions(
+        &mut self,
+        policy: &mut Policy,
+        voter: &Voter,
+        state: &State,
+    ) -> Vec<&Execution> {
         let calls = policy.list_calls(state).into_iter();
         let calls: Vec<_> = calls.map(|call| self.calls.insert_full(call).0 as u32).collect();
-        let initial_voter = self.insert_voter(policy.tree.create_voter());
+        let initial_voter = self.insert_voter(voter.clone());
         let initial = (initial_voter, self.executions.insert_full(Execution::default()).0);
         let (mut visited, mut pending) = (FxHashSet::from_iter([initial]), vec![initial]);
         let mut successors = FxHashMap::default();

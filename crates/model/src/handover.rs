@@ -11,7 +11,7 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use crate::HONEST_COUNT;
 use crate::certificates::{SignedCertificates, State, iter_optional, iter_vote_certificates};
-use crate::tree::{BlockIndex, FIRST_EPOCH, Tree};
+use crate::tree::{BlockIndex, Tree};
 
 /// Identifies a valid abort history.
 pub type HistoryIndex = usize;
@@ -56,7 +56,8 @@ impl Handovers {
     pub fn insert_history(&mut self, tree: &Tree, history: AbortHistory) -> Option<HistoryIndex> {
         let digest = history.compute_digest();
         let sign_history = |signer| {
-            let vote = Vote { kind: VoteKind::Abort, epoch: FIRST_EPOCH, round: 0, digest };
+            let vote =
+                Vote { kind: VoteKind::Abort, epoch: tree.get_first_epoch(), round: 0, digest };
             let vote = tree.consortium.sign(vote, ValidatorIndex(signer));
             self.aborted.verify_history(Arc::new(SignedHistory { history: history.clone(), vote }))
         };
@@ -79,7 +80,8 @@ impl Handovers {
     ) -> BTreeSet<HistoryIndex> {
         let certificates =
             iter_vote_certificates(state).filter_map(|it| signed.get_signed(tree, it));
-        let certificates: Vec<_> = certificates.filter(|it| it.body.epoch <= FIRST_EPOCH).collect();
+        let certificates: Vec<_> =
+            certificates.filter(|it| it.body.epoch <= tree.get_first_epoch()).collect();
         let certificates = iter_optional(certificates.iter().map(Verified::to_shared));
         let segments = (0..tree.first_epoch_block_count).flat_map(|tip| {
             let path = tree.build_history(tip).accepted;

@@ -15,9 +15,11 @@
 //! forms later, which the proofs in `docs/protocol.md` do not exclude either. Sibling blocks that no
 //! certificate names are interchangeable, so only the first is tried.
 //!
-//! Liveness, state loss (D4, D6), set changes and a second abort are not modeled.
+//! A second abort is searched from one fixed execution of the first ([`Bounds::follows_abort`]).
+//! Liveness, state loss (D4, D6) and set changes are not modeled.
 
 mod certificates;
+mod earlier_epochs;
 mod executions;
 mod handover;
 mod policy;
@@ -46,6 +48,9 @@ pub struct Bounds {
     /// The number of views of a term (B9).
     #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(1..=5))]
     pub term_length: u8,
+    /// Starts after an abort, a handover and a seal, with the votes of those two epochs.
+    #[arg(long)]
+    pub follows_abort: bool,
 }
 
 /// A planted bug outside the kernel. `tools/mutants.toml` plants those inside it.

@@ -16,7 +16,7 @@ use crate::certificates::{
     Certificate, SignedCertificates, State, is_canonical, iter_optional, iter_vote_certificates,
 };
 use crate::handover::Handovers;
-use crate::tree::{BFT_EPOCH, BlockIndex, Node, SIGNER, Tree};
+use crate::tree::{BlockIndex, Node, SIGNER, Tree};
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub enum Call {
@@ -44,10 +44,10 @@ pub enum Call {
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Proposal {
-    parent_view: View,
-    view: View,
-    head: BlockIndex,
-    has_block: bool,
+    pub parent_view: View,
+    pub view: View,
+    pub head: BlockIndex,
+    pub has_block: bool,
 }
 
 pub struct Policy<'a> {
@@ -93,8 +93,8 @@ impl<'a> Policy<'a> {
         let blocks = (1..tree.nodes.len()).filter(|&block| {
             block < tree.first_epoch_block_count || is_canonical(tree, state, block)
         });
-        let (bft_blocks, optimistic_blocks): (Vec<_>, Vec<_>) =
-            blocks.partition(|&block| tree.nodes[block].block.header.epoch == BFT_EPOCH);
+        let (bft_blocks, optimistic_blocks): (Vec<_>, Vec<_>) = blocks
+            .partition(|&block| tree.nodes[block].block.header.epoch == self.tree.get_bft_epoch());
         let mut calls = vec![Call::VoteCommit, Call::AbortEpoch];
         calls.extend([false, true].map(|has_blocks| Call::Restart { has_blocks }));
         for block in optimistic_blocks {
@@ -176,9 +176,11 @@ impl<'a> Policy<'a> {
                 let views = self.collect_views(voter, &[certificate]);
                 voter.to_mut().vote_finalize(log, &views, View(certificate.get_statement()?.round));
             }
-            Call::VoteNullify(view) => _ = voter.to_mut().vote_nullify(log, BFT_EPOCH, view),
+            Call::VoteNullify(view) => {
+                _ = voter.to_mut().vote_nullify(log, self.tree.get_bft_epoch(), view)
+            }
             Call::InsertFinalization(certificate) => {
-                CertifiedViews::new(voter, BFT_EPOCH)
+                CertifiedViews::new(voter, self.tree.get_bft_epoch())
                     .insert_finalization(voter.to_mut(), &self.get_signed(certificate)?);
             }
             Call::Restart { has_blocks } => {
@@ -220,7 +222,7 @@ impl<'a> Policy<'a> {
 
     /// A finalization among `certificates` does not change `voter`: that is a call of its own.
     fn collect_views(&mut self, voter: &Voter, certificates: &[Certificate]) -> CertifiedViews {
-        let mut views = CertifiedViews::new(voter, BFT_EPOCH);
+        let mut views = CertifiedViews::new(voter, self.tree.get_bft_epoch());
         for certificate in certificates.iter().filter_map(|&it| self.get_signed(it)) {
             if certificate.body.kind == VoteKind::Finalize {
                 views.insert_finalization(&mut voter.clone(), &certificate);
@@ -271,7 +273,12 @@ impl<'a> Policy<'a> {
             let (node, consortium) = (&self.tree.nodes[head], &self.tree.consortium);
             let (head, block) = (node.state.head, has_block.then(|| node.block.clone()));
             let digest = BftProposal::compute_digest(parent_view, head, has_block, None);
-            let vote = Vote { kind: VoteKind::Propose, epoch: BFT_EPOCH, round: view.0, digest };
+            let vote = Vote {
+                kind: VoteKind::Propose,
+                epoch: self.tree.get_bft_epoch(),
+                round: view.0,
+                digest,
+            };
             let vote = consortium.sign(vote, SIGNER);
             let signed = Arc::new(BftProposal { parent_view, head, block, vrf_proof: None, vote });
             Verified::verify_proposal(&consortium.committee, signed)

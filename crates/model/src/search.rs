@@ -9,10 +9,11 @@ use kiravale_types::VoteKind;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use crate::certificates::{Certificate, State, Statement, is_canonical};
+use crate::earlier_epochs::run_earlier_epochs;
 use crate::executions::{Execution, Explorer};
 use crate::handover::{HistoryIndex, InitHead};
 use crate::policy::Policy;
-use crate::tree::{BlockIndex, FIRST_EPOCH, ROOT, Tree};
+use crate::tree::{BlockIndex, ROOT, Tree};
 use crate::{Bounds, HONEST_COUNT, Mutation, Property};
 
 /// The size of a search that found no violation.
@@ -59,7 +60,12 @@ pub fn check_model(
     bounds: Bounds,
     mutation: Option<Mutation>,
 ) -> Result<Statistics, Counterexample> {
-    let tree = &Tree::new(bounds);
+    let (voter, tree) = &if bounds.follows_abort {
+        run_earlier_epochs(bounds)
+    } else {
+        let tree = Tree::new(bounds);
+        (tree.create_voter(), tree)
+    };
     let (policy, mut explorer) = (&mut Policy::new(tree, mutation), Explorer::default());
     // Each state has the certificates that led to it, in order.
     let mut states = IndexMap::<State, Vec<Certificate>, FxBuildHasher>::default();
@@ -71,7 +77,7 @@ pub fn check_model(
     let mut index = 0;
     while let Some((state, path)) = states.get_index(index) {
         let (state, path) = (&state.clone(), path.clone());
-        let executions = explorer.list_executions(policy, state);
+        let executions = explorer.list_executions(policy, voter, state);
         let byzantine_histories =
             policy.handovers.list_byzantine_histories(tree, &mut policy.certificates, state);
         let mut analysis = Analysis {
@@ -85,7 +91,7 @@ pub fn check_model(
             let steps = path.iter().map(|certificate| certificate.format_description(tree));
             Counterexample { property, steps: steps.collect() }
         })?;
-        for (epoch, count) in (FIRST_EPOCH.0..).zip(&mut committed_block_counts) {
+        for (epoch, count) in (tree.get_first_epoch().0..).zip(&mut committed_block_counts) {
             let epochs =
                 tree.nodes[head].path.iter().map(|&block| tree.nodes[block].block.header.epoch);
             *count = epochs.filter(|other| other.0 == epoch).count().max(*count);

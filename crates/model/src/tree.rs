@@ -14,8 +14,7 @@ use kiravale_types::{
 use crate::{Bounds, HONEST_COUNT};
 
 /// The first modeled epoch. Certificates of an earlier optimistic epoch exist.
-pub const FIRST_EPOCH: Epoch = Epoch(3);
-pub const BFT_EPOCH: Epoch = Epoch(4);
+const FIRST_EPOCH: Epoch = Epoch(3);
 /// The kernel treats all validators alike, so each honest one runs with this index. It is also that
 /// of the sequencer and of every proposer, which here sign every block.
 pub const SIGNER: ValidatorIndex = ValidatorIndex(0);
@@ -33,6 +32,7 @@ pub struct Tree {
     pub first_epoch_block_count: usize,
 }
 
+#[derive(Clone)]
 pub struct Node {
     pub block: Arc<Block>,
     pub state: Arc<ChainState>,
@@ -49,14 +49,28 @@ pub struct Node {
 impl Tree {
     pub fn new(bounds: Bounds) -> Self {
         let consortium = TestConsortium::new(HONEST_COUNT + 1, 0);
-        let nodes = vec![build_root(&consortium)];
+        let root = build_root(&consortium);
+        Self::from_seal(bounds, consortium, &root)
+    }
+
+    /// Returns the tree of the epochs that follow `seal`.
+    pub fn from_seal(bounds: Bounds, consortium: TestConsortium, seal: &Node) -> Self {
+        let nodes = vec![Node { path: vec![ROOT], previous_sibling: None, ..seal.clone() }];
         let mut tree = Self { bounds, consortium, nodes, first_epoch_block_count: 0 };
-        tree.add_optimistic_blocks(ROOT, FIRST_EPOCH, bounds.depth);
+        tree.add_optimistic_blocks(ROOT, tree.get_first_epoch(), bounds.depth);
         tree.first_epoch_block_count = tree.nodes.len();
         if bounds.epoch_count > 1 {
             (0..tree.first_epoch_block_count).for_each(|parent| tree.add_handovers(parent));
         }
         tree
+    }
+
+    pub fn get_first_epoch(&self) -> Epoch {
+        self.nodes[ROOT].state.epoch
+    }
+
+    pub fn get_bft_epoch(&self) -> Epoch {
+        self.get_first_epoch().next()
     }
 
     /// Returns whether `block` is `ancestor` or descends from it.
@@ -83,7 +97,7 @@ impl Tree {
 
     pub fn sign_abort_certificate(&self) -> AbortCertificate {
         AbortCertificate::FaultReport(
-            self.consortium.sign(FaultReport { epoch: FIRST_EPOCH }, SIGNER),
+            self.consortium.sign(FaultReport { epoch: self.get_first_epoch() }, SIGNER),
         )
     }
 
@@ -117,7 +131,7 @@ impl Tree {
         let (entry, root_entry) = (sign_handover(parent), sign_handover(ROOT));
         // Handovers on different init heads already conflict.
         let count = if self.bounds.depth == 0 { self.bounds.branch_count } else { 1 };
-        for child in self.add_siblings(parent, BFT_EPOCH, entry, count) {
+        for child in self.add_siblings(parent, self.get_bft_epoch(), entry, count) {
             self.add_bft_blocks(child, self.bounds.view_count - 1);
         }
         // H1: a first block without a handover, or one that does not extend its init history.
@@ -128,17 +142,18 @@ impl Tree {
         if depth == 0 {
             return;
         }
-        for child in self.add_siblings(parent, BFT_EPOCH, None, self.bounds.branch_count) {
+        for child in self.add_siblings(parent, self.get_bft_epoch(), None, self.bounds.branch_count)
+        {
             self.add_bft_blocks(child, depth - 1);
         }
         if self.bounds.epoch_count > 2 {
             // S3: a seal that lacks one Match.
             self.add_invalid_block(parent, Some(self.sign_seal(parent, HONEST_COUNT)));
             let entry = Some(self.sign_seal(parent, HONEST_COUNT + 1));
-            let seal = self.add_siblings(parent, BFT_EPOCH, entry, 1)[0];
+            let seal = self.add_siblings(parent, self.get_bft_epoch(), entry, 1)[0];
             // B8: a block of the sealed epoch.
             self.add_invalid_block(seal, None);
-            self.add_optimistic_blocks(seal, BFT_EPOCH.next(), 1);
+            self.add_optimistic_blocks(seal, self.get_bft_epoch().next(), 1);
         }
     }
 
@@ -158,7 +173,7 @@ impl Tree {
     }
 
     fn add_invalid_block(&mut self, parent: BlockIndex, entry: Option<Request>) {
-        let block = self.add_block(parent, BFT_EPOCH, entry);
+        let block = self.add_block(parent, self.get_bft_epoch(), entry);
         self.nodes[block].is_valid = false;
     }
 

@@ -3,9 +3,16 @@
 
 use kiravale_model::{Bounds, Mutation, Property, check_model};
 
-const OPTIMISTIC: Bounds =
-    Bounds { epoch_count: 1, depth: 2, branch_count: 2, view_count: 1, term_length: 1 };
+const OPTIMISTIC: Bounds = Bounds {
+    epoch_count: 1,
+    depth: 2,
+    branch_count: 2,
+    view_count: 1,
+    term_length: 1,
+    follows_abort: false,
+};
 const BFT: Bounds = Bounds { epoch_count: 2, depth: 0, view_count: 2, ..OPTIMISTIC };
+const SECOND_ABORT: Bounds = Bounds { follows_abort: true, ..OPTIMISTIC };
 
 /// `committed_block_counts` shows that the search reached the end of `bounds`.
 #[track_caller]
@@ -27,6 +34,27 @@ fn holds_for_chains_of_three_blocks() {
 #[test]
 fn holds_across_a_handover() {
     assert_no_violation(Bounds { epoch_count: 2, depth: 1, ..OPTIMISTIC }, &[1, 1]);
+}
+
+#[test]
+fn holds_across_a_second_handover_of_two_blocks() {
+    assert_no_violation(Bounds { epoch_count: 2, ..SECOND_ABORT }, &[2, 1]);
+}
+
+#[test]
+fn holds_for_a_second_abort_of_three_conflicting_chains() {
+    assert_no_violation(Bounds { branch_count: 3, ..SECOND_ABORT }, &[2]);
+}
+
+#[test]
+fn holds_with_a_pipelined_term_after_a_handover() {
+    assert_no_violation(Bounds { depth: 1, term_length: 2, ..BFT }, &[1, 2]);
+}
+
+#[test]
+fn holds_with_pipelined_terms_after_a_second_abort() {
+    let bounds = Bounds { view_count: 3, term_length: 2, follows_abort: true, ..BFT };
+    assert_no_violation(bounds, &[0, 3]);
 }
 
 #[test]
@@ -54,6 +82,7 @@ define_mutation_tests! {
     detects_low_unanimous_threshold: (LowUnanimousThreshold, OPTIMISTIC) => AbortOrder,
     detects_forgotten_accept_vote: (ForgottenAcceptVote, OPTIMISTIC) => AbortOrder,
     detects_forgotten_commit_vote: (ForgottenCommitVote, OPTIMISTIC) => AbortOrder,
+    detects_forgotten_accept_vote_in_a_second_abort: (ForgottenAcceptVote, SECOND_ABORT) => AbortOrder,
     detects_forgotten_notarize_vote: (ForgottenNotarizeVote, BFT) => CommitOrder,
     detects_forgotten_finalize_vote: (ForgottenFinalizeVote, BFT) => CommitOrder,
     detects_forgotten_nullify_vote: (ForgottenNullifyVote, BFT) => CommitOrder,
