@@ -135,7 +135,9 @@ impl Validator {
     }
 
     pub(super) fn route_to_instance(&mut self, from: ValidatorIndex, message: Message) {
-        let Some(epoch) = message.get_epoch() else { return };
+        // G4: the kernel of a retired set has no epoch, and would find every proposal invalid.
+        let is_set_retired = self.context.chain.get_committed().is_set_retired;
+        let Some(epoch) = message.get_epoch().filter(|_| !is_set_retired) else { return };
         match epoch.cmp(&self.instance.get_summary().epoch) {
             Ordering::Less => self.count_late_commit_vote(&message),
             Ordering::Equal => self.instance.handle_message(&mut self.context, from, message),

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kiravale_consensus::{Message, Phase};
+use kiravale_consensus::{Event, Message, OptimisticProposal, Phase};
 use kiravale_simulator::{Disk, NodeId};
 use kiravale_types::encoding::encode;
 use kiravale_types::governance::{GovernanceAction, GovernanceEntry, SetChange};
@@ -11,7 +11,8 @@ use kiravale_types::{
 };
 
 use crate::script::{
-    Outcome, Script, has_kind, is_protocol_packet_from, run_bft, run_optimistic, run_with_settings,
+    Outcome, Script, build_vote, has_kind, is_protocol_packet_from, run_bft, run_optimistic,
+    run_with_settings,
 };
 
 pub fn pass_action(script: &mut Script, action: GovernanceAction, nodes: &[NodeId]) -> Outcome {
@@ -291,6 +292,34 @@ fn one_id_from_two_keys_of_a_member_in_two_lanes_is_one_record() {
         script.run_for_ms(3000)?;
         let [first, second] = [original, retry].map(|it| script.find_position(2, &it.get_key()));
         assert!(first.is_some() && first == second);
+        Ok(())
+    });
+}
+
+/// G4: `a` misses the abort, so its core is still in the optimistic epoch when it commits the seal.
+#[test]
+fn retired_core_penalizes_nobody_for_a_late_proposal() {
+    run_optimistic(|script| {
+        let [a, b, _, sequencer] = script.assign_roles();
+        let timestamp = script.read_wall_clock(sequencer);
+        let block = script.build_chain(sequencer, timestamp, 100).pop().unwrap();
+        let vote = script.sign(sequencer, build_vote(VoteKind::Accept, &block));
+        let proposal = OptimisticProposal { block, vote };
+        script.hold_packets(move |packet| packet.destination == a);
+        let action = script.prepare_rotation(b);
+        pass_action(script, action, &[b])?;
+        script.wait_until("b commits the seal", |script| script.read_state(b).is_set_retired)?;
+        let mut messages = script.get_held_packets().iter().rev().filter_map(|it| it.get_message());
+        let Some(Message::Head(head)) = messages.find(|it| matches!(it, Message::Head(_))).cloned()
+        else {
+            unreachable!("a retired core sends its head");
+        };
+        let state = script.read_state(b);
+        script.push_event(a, Event::CaughtUp(head, state));
+        let message = Message::OptimisticProposal(proposal);
+        script.push_event(a, Event::Message(vote.signer, message));
+        script.run_for_ms(5)?;
+        assert_eq!(script.read_status(a).height, script.read_status(b).height);
         Ok(())
     });
 }
