@@ -1,12 +1,15 @@
 //! Governance entries, the registry, and the download of validator-set changes.
 
+mod agreement;
 mod submission;
 
 use kiravale_proto::v1::{self, governance_client::GovernanceClient};
 use kiravale_types::encoding::decode;
 use kiravale_types::governance::{GovernanceAction, GovernanceEntry, RegistryView};
-use kiravale_types::{CommitCertificate, Digest, EntryKind, Request};
+use kiravale_types::{CommitCertificate, Digest, EntryKind, PublicKey, Request};
 
+pub(crate) use self::agreement::merge_lists;
+use self::agreement::merge_views;
 use self::submission::GovernanceSubmission;
 use crate::connection::{Channel, get_origin};
 use crate::hedged_calls::HedgedCalls;
@@ -41,13 +44,14 @@ impl Client {
         GovernanceSubmission::new(self.get_reader(), request).wait_for_outcome().await
     }
 
-    /// Returns the registry that f + 1 validators report, with the client keys of the member
-    /// `clients_of`. It reflects every entry that was certified before the call. It can fail with
-    /// [`Error::Unavailable`] while the registry changes.
+    /// Returns the registry, with the client keys of the member `clients_of`. f + 1 validators report
+    /// each part. It reflects every entry that was certified before the call, and perhaps later ones.
     pub async fn get_registry(&self, clients_of: Option<&str>) -> Result<RegistryView, Error> {
         let entry_count = self.get_latest_head().await?.map_or(0, |head| head.header.entry_count);
-        let read = || self.find_agreed_registry(clients_of, entry_count);
-        self.get_reader().retry_read(read).await
+        let read = |client: ValidatorClient| async move {
+            client.get_current_registry(clients_of, entry_count).await
+        };
+        self.read_until_agreed(read, merge_views).await
     }
 
     /// Returns the action of the open proposal `id`, or `None` if f + 1 validators lack it at the
@@ -64,57 +68,64 @@ impl Client {
         self.get_reader().read_until_proven(read, Option::is_some).await
     }
 
-    /// It asks all validators at once, so that f + 1 answer between two changes of the registry.
-    async fn find_agreed_registry(
+    /// Calls all validators at once, until `merge`, given their answers and f, returns a result.
+    pub(crate) async fn read_until_agreed<T, F: Future<Output = Result<T, Error>>>(
         &self,
-        clients_of: Option<&str>,
-        entry_count: u64,
-    ) -> Result<RegistryView, Error> {
-        let committee = self.get_consortium().get_committee();
-        let read_view = |client: ValidatorClient| async move {
-            client.get_current_registry(clients_of, entry_count).await
-        };
-        let validators = committee.iter_validators().collect();
-        let mut calls = HedgedCalls::new(&self.get_reader().pool, validators, read_view);
-        let mut views = Vec::new();
-        while let Some((result, _)) = calls.receive_result(committee.get_size()).await {
-            let Ok(view) = result else { continue };
-            if views.iter().filter(|other| **other == view).count() == committee.get_fault_limit() {
-                return Ok(view);
+        read: impl Fn(ValidatorClient) -> F,
+        merge: fn(&[T], usize) -> Option<T>,
+    ) -> Result<T, Error> {
+        let attempt = || async {
+            let committee = self.get_consortium().get_committee();
+            let validators = committee.iter_validators().collect();
+            let mut calls = HedgedCalls::new(&self.get_reader().pool, validators, &read);
+            let mut answers = Vec::new();
+            while let Some((result, _)) = calls.receive_result(committee.get_size()).await {
+                answers.extend(result.ok());
+                if let Some(answer) = merge(&answers, committee.get_fault_limit()) {
+                    return Ok(answer);
+                }
             }
-            views.push(view);
-        }
-        let validator = self.get_reader().preferred.lock().get_validator();
-        Err(Error::new_unavailable(
-            validator,
-            "fewer than f + 1 validators report the same registry",
-        ))
+            let validator = self.get_reader().preferred.lock().get_validator();
+            let cause = "fewer than f + 1 validators report the same registry";
+            Err(Error::new_unavailable(validator, cause))
+        };
+        self.get_reader().retry_read(attempt).await
     }
 }
 
 impl ValidatorClient {
     /// Returns this validator's registry, with the client keys of the member `clients_of`.
     pub async fn get_registry(&self, clients_of: Option<&str>) -> Result<RegistryView, Error> {
-        let message = v1::GetRegistryRequest { clients_of: clients_of.map(str::to_owned) };
-        let call = |channel| async move { build_stub(channel).get_registry(message).await };
-        let response = self.call_channel(call).await?;
-        decode(&response.view)
-            .map_err(|cause| Error::new_invalid_response(self.get_validator(), cause))
+        Ok(self.query_registry(clients_of, 0).await?.0)
     }
 
-    /// Fails unless the registry reflects `entry_count` entries or more. The result has exactly that
-    /// count, so that equal registries at different heads compare equal.
+    /// The result has exactly `entry_count`, so that equal registries at later heads compare equal.
     async fn get_current_registry(
         &self,
         clients_of: Option<&str>,
         entry_count: u64,
     ) -> Result<RegistryView, Error> {
-        let view = self.get_registry(clients_of).await?;
-        if view.entry_count < entry_count {
-            let cause = format!("its registry reflects fewer than {entry_count} entries");
+        let (view, _) = self.query_registry(clients_of, entry_count).await?;
+        Ok(RegistryView { entry_count, ..view })
+    }
+
+    /// Returns the registry, and every client key that the member `clients_of` holds or held. It
+    /// fails unless they reflect `min_entry_count` entries or more.
+    pub(crate) async fn query_registry(
+        &self,
+        clients_of: Option<&str>,
+        min_entry_count: u64,
+    ) -> Result<(RegistryView, Vec<PublicKey>), Error> {
+        let message = v1::GetRegistryRequest { clients_of: clients_of.map(str::to_owned) };
+        let call = |channel| async move { build_stub(channel).get_registry(message).await };
+        let response = self.call_channel(call).await?;
+        let view: RegistryView = decode(&response.view)
+            .map_err(|cause| Error::new_invalid_response(self.get_validator(), cause))?;
+        if view.entry_count < min_entry_count {
+            let cause = format!("its registry reflects fewer than {min_entry_count} entries");
             return Err(Error::new_unavailable(self.get_validator(), cause));
         }
-        Ok(RegistryView { entry_count, ..view })
+        Ok((view, response.all_clients.as_chunks().0.iter().copied().map(PublicKey).collect()))
     }
 
     /// Downloads, verifies and adopts the validator-set changes that this validator knows. They prove

@@ -11,7 +11,7 @@ use kiravale_types::{
     CommitCertificate, Entry, EntryKind, PublicKey, Request, RequestId, RequestKey,
 };
 
-use crate::governance::build_stub;
+use crate::governance::{build_stub, merge_lists};
 use crate::{Client, Error, RequestOutcome, ValidatorClient};
 
 /// Below a validator's limit of calls per connection.
@@ -56,8 +56,7 @@ impl Client {
         Ok(self.get_consortium().attribute_certificate(certificate))
     }
 
-    /// Returns the records of all members that have `request_id`, in ledger order. The lists of
-    /// client keys come from one validator.
+    /// Returns the records of all members that have `request_id`, in ledger order.
     pub async fn search_request_id(
         &self,
         request_id: RequestId,
@@ -98,8 +97,12 @@ impl Client {
         request_id: RequestId,
     ) -> Result<Vec<CommitCertificate>, Error> {
         let name = &name;
-        let read = |client: ValidatorClient| async move { client.list_all_clients(name).await };
-        let clients = self.get_reader().read_any(read).await?;
+        let head = self.get_consortium().get_newest_head();
+        let entry_count = head.map_or(0, |head| head.header.entry_count);
+        let read = |client: ValidatorClient| async move {
+            Ok(client.query_registry(Some(name), entry_count).await?.1)
+        };
+        let clients = self.read_until_agreed(read, merge_lists).await?;
         let look_up = |client| {
             self.get_outcome(RequestKey { client, request_id })
                 .map_ok(RequestOutcome::into_certificate)
@@ -127,21 +130,6 @@ impl ValidatorClient {
         let proof = proof.map_err(|cause| Error::new_invalid_response(validator, cause))?;
         let member = consortium.add_member_proof(key, proof);
         member.map_err(|cause| Error::new_invalid_response(validator, cause))
-    }
-
-    async fn list_all_clients(&self, member: &str) -> Result<Vec<PublicKey>, Error> {
-        let message = v1::GetRegistryRequest { clients_of: Some(member.to_owned()) };
-        let call = |channel| async move { build_stub(channel).get_registry(message).await };
-        Ok(self
-            .call_channel(call)
-            .await?
-            .all_clients
-            .as_chunks()
-            .0
-            .iter()
-            .copied()
-            .map(PublicKey)
-            .collect())
     }
 
     /// Fetches the proofs that show whether `first` and `second` are keys of one member.

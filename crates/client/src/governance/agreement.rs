@@ -1,0 +1,103 @@
+//! Derives one answer from the unproven registries of several validators, each at its own head.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kiravale_types::governance::{Proposal, RegistryView};
+
+/// Returns the registry that `views` establish if at most `fault_limit` of them are false. One
+/// member can change the proposals and clients in every block, so each of those is decided alone.
+pub(super) fn merge_views(views: &[RegistryView], fault_limit: usize) -> Option<RegistryView> {
+    if let Some(view) = find_agreed_value(views, fault_limit) {
+        return Some(view);
+    }
+    let remove_lists = |view| RegistryView { proposals: Vec::new(), clients: Vec::new(), ..view };
+    let bases: Vec<_> = views.iter().cloned().map(remove_lists).collect();
+    let base = find_agreed_value(&bases, fault_limit)?;
+    let clients: Vec<_> = views.iter().map(|view| view.clients.clone()).collect();
+    let clients = merge_lists(&clients, fault_limit)?;
+    Some(RegistryView { clients, proposals: merge_proposals(views, fault_limit)?, ..base })
+}
+
+/// Returns a list with every item that all true `lists` have, and none that no true one has.
+pub(crate) fn merge_lists<T: Ord + Clone>(lists: &[Vec<T>], fault_limit: usize) -> Option<Vec<T>> {
+    find_agreed_value(lists, fault_limit).or_else(|| {
+        let mut counts = BTreeMap::<&T, usize>::new();
+        for item in lists.iter().flat_map(BTreeSet::from_iter) {
+            *counts.entry(item).or_default() += 1;
+        }
+        counts.retain(|_, count| *count > fault_limit);
+        (lists.len() > 2 * fault_limit).then(|| counts.into_keys().cloned().collect())
+    })
+}
+
+fn merge_proposals(views: &[RegistryView], fault_limit: usize) -> Option<Vec<Proposal>> {
+    // It covers every field except `approvals`.
+    let compute_key =
+        |it: &Proposal| (it.position, it.get_id(), it.proposer.clone(), it.expires_at);
+    let indexes: Vec<BTreeMap<_, _>> = views
+        .iter()
+        .map(|view| view.proposals.iter().map(|it| (compute_key(it), it)).collect())
+        .collect();
+    let keys: Vec<Vec<_>> = indexes.iter().map(|index| index.keys().collect()).collect();
+    let merge_proposal = |key| {
+        let mut copies = indexes.iter().map(|index| index.get(key).copied());
+        let approvals: Vec<_> =
+            copies.clone().map(|copy| copy.map_or(Vec::new(), |it| it.approvals.clone())).collect();
+        let approvals = merge_lists(&approvals, fault_limit)?;
+        Some(Proposal { approvals, ..copies.find_map(|copy| copy)?.clone() })
+    };
+    merge_lists(&keys, fault_limit)?.into_iter().map(merge_proposal).collect()
+}
+
+/// Returns a value that occurs more than `fault_limit` times.
+fn find_agreed_value<T: PartialEq + Clone>(values: &[T], fault_limit: usize) -> Option<T> {
+    let count_copies = |value| values.iter().filter(|&other| other == value).count();
+    values.iter().find(|&value| count_copies(value) > fault_limit).cloned()
+}
+
+#[cfg(test)]
+mod tests {
+    use kiravale_types::governance::GovernanceAction;
+    use kiravale_types::{Position, PublicKey, Timestamp};
+
+    use super::*;
+
+    /// Each of `numbers` becomes a client key and a proposal with `approvals`.
+    fn build_view(numbers: &[u8], approvals: &[&str]) -> RegistryView {
+        let build_proposal = |&number: &u8| Proposal {
+            position: Position(number.into()),
+            action: GovernanceAction::SuspendValidator { member: "d".into() },
+            proposer: "a".into(),
+            approvals: approvals.iter().map(ToString::to_string).collect(),
+            expires_at: Timestamp(1),
+        };
+        RegistryView {
+            entry_count: 1,
+            set_number: 0,
+            approval_quorum: 3,
+            members: Vec::new(),
+            auditors: Vec::new(),
+            proposals: numbers.iter().map(build_proposal).collect(),
+            clients: numbers.iter().map(|&number| PublicKey([number; 32])).collect(),
+        }
+    }
+
+    #[test]
+    fn views_at_different_heads_yield_what_did_not_change() {
+        let views = [(2, "b"), (3, "c"), (4, "d")];
+        let views = views.map(|(number, name)| build_view(&[1, number], &["a", name]));
+        assert_eq!(merge_views(&views, 1), Some(build_view(&[1], &["a"])));
+    }
+
+    #[test]
+    fn a_false_view_neither_hides_nor_adds_an_item() {
+        for numbers in [&[9, 9][..], &[1, 1]] {
+            let false_view =
+                RegistryView { approval_quorum: 1, ..build_view(numbers, &["x", "x"]) };
+            let views = [false_view, build_view(&[1, 2], &["a"]), build_view(&[1, 3], &["a"])];
+            assert_eq!(merge_views(&views[..2], 1), None);
+            assert_eq!(merge_views(&views, 1), Some(build_view(&[1], &["a"])));
+        }
+        assert_eq!(merge_lists(&[vec![], vec![1]], 1), None);
+    }
+}
