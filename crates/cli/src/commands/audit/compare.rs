@@ -12,7 +12,7 @@ use kiravale_client::{Client, EntryRange, Error, ValidatorClient};
 use kiravale_types::{Digest, Position, ValidatorIndex};
 
 use super::evidence_files::EvidenceArguments;
-use crate::commands::connection::ConnectionArguments;
+use crate::commands::connection::{Connection, ConnectionArguments};
 use crate::commands::get_validator;
 use crate::output::{create_progress_bar, escape_text, print_line};
 use crate::signals::StopSignals;
@@ -65,7 +65,17 @@ enum Finding {
 
 pub async fn compare_validators(arguments: &Arguments) -> Result<()> {
     let connection = arguments.connection.open_connection()?;
-    let (client, _) = arguments.evidence.create_client(&connection)?;
+    let (client, evidence) = arguments.evidence.create_client(&connection)?;
+    let result = compare_histories(arguments, &connection, &client).await;
+    result.and(evidence.check_responses(&client).await)?;
+    print_line("no validator differs")
+}
+
+async fn compare_histories(
+    arguments: &Arguments,
+    connection: &Connection,
+    client: &Client,
+) -> Result<()> {
     let start = arguments.start_position;
     let is_ordered = arguments.end_position.is_none_or(|end| end > start);
     ensure!(is_ordered, "--end-position must be above --start-position, which is {start}");
@@ -80,12 +90,12 @@ pub async fn compare_validators(arguments: &Arguments) -> Result<()> {
     let validators: Vec<_> = validators
         .map(|validator| {
             let member = &committee.get_validators()[validator.as_usize()].name;
-            MemberReader { client: &client, member, validator, connection: Mutex::default() }
+            MemberReader { client, member, validator, connection: Mutex::default() }
         })
         .collect();
     let mut signals = StopSignals::install()?;
     let scans = tokio::select! {
-        scans = scan_all(&client, &validators, start, arguments.end_position) => scans?,
+        scans = scan_all(client, &validators, start, arguments.end_position) => scans?,
         name = signals.receive_signal() => bail!("interrupted by {name}"),
     };
     scans.iter().try_for_each(print_line)?;
@@ -102,7 +112,7 @@ pub async fn compare_validators(arguments: &Arguments) -> Result<()> {
         unavailable.is_empty(),
         "found no difference, but validators {unavailable:?} did not answer"
     );
-    print_line("no validator differs")
+    Ok(())
 }
 
 async fn scan_all(

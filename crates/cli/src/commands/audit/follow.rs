@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
-use super::evidence_files::EvidenceArguments;
-use crate::commands::connection::ConnectionArguments;
+use super::evidence_files::{EvidenceArguments, EvidenceFiles};
+use crate::commands::connection::{Connection, ConnectionArguments};
 use crate::output::{OutputFile, print_line};
 use crate::signals::StopSignals;
 
@@ -56,6 +56,16 @@ struct AuditState {
 pub async fn follow_ledger(arguments: &Arguments) -> Result<()> {
     let connection = arguments.connection.open_connection()?;
     let (client, evidence) = arguments.evidence.create_client(&connection)?;
+    let result = verify_ledger(arguments, &connection, &client, &evidence).await;
+    result.and(evidence.check_responses(&client).await)
+}
+
+async fn verify_ledger(
+    arguments: &Arguments,
+    connection: &Connection,
+    client: &Client,
+    evidence: &EvidenceFiles,
+) -> Result<()> {
     let initial = AuditState::load(arguments, connection.get_consortium().get_ledger_id())?;
     initial.save(&arguments.state)?;
     let head = match arguments.once {
@@ -68,8 +78,12 @@ pub async fn follow_ledger(arguments: &Arguments) -> Result<()> {
     let cross_check_all = async || {
         let state = *state.borrow();
         let validators = connection.get_consortium().get_committee().iter_validators();
-        let checks = validators.map(|validator| cross_check(&client, validator, state));
-        let (results, length_result) = tokio::join!(join_all(checks), check_length(&client, state));
+        let checks = validators.map(|validator| cross_check(client, validator, state));
+        let (results, length_result, _) = tokio::join!(
+            join_all(checks),
+            check_length(client, state),
+            evidence.judge_undecided(client)
+        );
         results.into_iter().collect::<Result<()>>().and(length_result)
     };
     let verify_entries = async {
@@ -109,10 +123,7 @@ pub async fn follow_ledger(arguments: &Arguments) -> Result<()> {
     if last != reported || (last == initial && result.is_ok()) {
         last.report(arguments)?;
     }
-    result?;
-    let accused = evidence.list_accused();
-    ensure!(accused.is_empty(), "validators {accused:?} signed false responses");
-    Ok(())
+    result
 }
 
 impl AuditState {
