@@ -88,11 +88,8 @@ impl Registry {
     ) -> Result<Proposal, GovernanceError> {
         let index = self.find_proposal(id, location.timestamp)?;
         let proposal = self.proposals[index].clone();
-        let approvals = &proposal.approvals;
-        let is_new = !approvals.contains(&member);
-        // A removal can lower the quorum to the approvals that a proposal has. A repeated approval
-        // then executes it.
-        if approvals.len() + usize::from(is_new) >= self.get_approval_quorum() {
+        let is_new = !proposal.approvals.contains(&member);
+        if self.completes_quorum(&proposal, &member) {
             self.check_action(&proposal.action, location)?;
             let action = self.proposals.remove(index).action;
             self.execute_action(action, location);
@@ -102,6 +99,13 @@ impl Registry {
             return Err(GovernanceError::AlreadyApproved);
         }
         Ok(proposal)
+    }
+
+    /// A removal can lower the quorum to the approvals that `proposal` has. A repeated approval of
+    /// `member` then completes it.
+    pub(super) fn completes_quorum(&self, proposal: &Proposal, member: &str) -> bool {
+        let other_count = proposal.approvals.iter().filter(|name| *name != member).count();
+        other_count + 1 >= self.get_approval_quorum()
     }
 
     /// The proposer's withdrawal closes the proposal.
@@ -129,7 +133,11 @@ impl Registry {
         }
     }
 
-    fn find_proposal(&self, id: &Digest, now: Timestamp) -> Result<usize, GovernanceError> {
+    pub(super) fn find_proposal(
+        &self,
+        id: &Digest,
+        now: Timestamp,
+    ) -> Result<usize, GovernanceError> {
         let is_match = |proposal: &Proposal| now <= proposal.expires_at && proposal.get_id() == *id;
         self.proposals.iter().position(is_match).ok_or(GovernanceError::UnknownProposal)
     }

@@ -26,6 +26,7 @@ pub struct Registry {
     pub(super) proof_index: ProofIndex,
     /// By member name.
     pub(super) damage_summaries: BTreeMap<String, DamageSummary>,
+    pub(super) requires_current_rules: bool,
 }
 
 /// A member's permanent number: the first index of its name in [`Registry::get_members`]. A member
@@ -163,6 +164,7 @@ impl Registry {
             proposals: Vec::new(),
             proof_index: ProofIndex::default(),
             damage_summaries: BTreeMap::new(),
+            requires_current_rules: false,
         }
     }
 

@@ -11,8 +11,8 @@ pub enum RuleVersion {
     /// Validator protocol 1: an id is unique per key, no key is reserved (G6), a label is an ordinary
     /// `after`, and a damage record is malformed.
     First,
-    /// Validator protocol 2: a proof of possession names no role (G1), and only an executed removal
-    /// lowers the quorum that reserves a key (G6).
+    /// Validator protocol 2: a proof of possession names no role, the registration limit binds a
+    /// quorum (G1), and only an executed removal lowers the quorum that reserves a key (G6).
     Second,
     /// The rules of every new block.
     Current,
@@ -29,22 +29,54 @@ impl Registry {
         if rules != RuleVersion::First {
             self.check_provability(request, rules)?;
         }
-        let action = match GovernanceEntry::decode(request.get_payload()) {
-            Ok(GovernanceEntry::Propose(action)) => action,
+        let find_signer = || self.find_governing_member(&request.get_client());
+        let is_current = rules == RuleVersion::Current;
+        match GovernanceEntry::decode(request.get_payload()) {
             Ok(GovernanceEntry::Damage { .. }) if rules == RuleVersion::First => {
-                return Err(GovernanceError::Malformed);
+                Err(GovernanceError::Malformed)
             }
-            _ => return Ok(()),
-        };
-        let GovernanceAction::ReplaceGovernanceKey { member, key } = &action else { return Ok(()) };
-        match (rules, key.verify_governance_possession(&location.ledger_id, member)) {
-            (RuleVersion::First | RuleVersion::Second, true) => Err(GovernanceError::InvalidProof),
+            Ok(GovernanceEntry::Propose(action)) if !is_current => {
+                self.check_earlier_rules(&action, location)
+            }
+            Ok(GovernanceEntry::Approve(id)) if !is_current => {
+                let signer = find_signer()?;
+                let proposal = &self.proposals[self.find_proposal(&id, location.timestamp)?];
+                match self.completes_quorum(proposal, &signer.validator.name) {
+                    true => self.check_earlier_rules(&proposal.action, location),
+                    false => Ok(()),
+                }
+            }
             // An open proposal is public, so its proof must not register the key as a client key.
-            (RuleVersion::Current, false) => {
-                let signer = self.find_governing_member(&request.get_client())?;
-                let is_executed = is_own_action(signer, &action, location);
+            Ok(GovernanceEntry::Propose(action))
+                if let GovernanceAction::ReplaceGovernanceKey { member, key } = &action
+                    && !key.verify_governance_possession(&location.ledger_id, member) =>
+            {
+                let is_executed = is_own_action(find_signer()?, &action, location);
                 is_executed.then_some(()).ok_or(GovernanceError::InvalidGovernanceProof)
             }
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns whether an action was executed that the earlier rules refuse. A reader that replays
+    /// the ledger by those rules skips it, and so lacks keys.
+    pub fn requires_current_rules(&self) -> bool {
+        self.requires_current_rules
+    }
+
+    /// Refuses an `action` that only [`RuleVersion::Current`] proposes or executes.
+    pub(super) fn check_earlier_rules(
+        &self,
+        action: &GovernanceAction,
+        location: &EntryLocation,
+    ) -> Result<(), GovernanceError> {
+        match action {
+            GovernanceAction::ReplaceGovernanceKey { member, key }
+                if key.verify_governance_possession(&location.ledger_id, member) =>
+            {
+                Err(GovernanceError::InvalidProof)
+            }
+            _ if self.exceeds_registration_limit(action) => Err(GovernanceError::RegistrationLimit),
             _ => Ok(()),
         }
     }

@@ -72,7 +72,9 @@ pub enum GovernanceError {
         "the proof of possession is not that of `kiravale prove-key --role governance` for this member and ledger"
     )]
     InvalidGovernanceProof,
-    #[error("the member has registered {MAX_REGISTRATION_COUNT} keys")]
+    #[error(
+        "the member has registered {MAX_REGISTRATION_COUNT} keys; another member must propose the next key"
+    )]
     RegistrationLimit,
     #[error(
         "the member has replaced its governance key {MAX_KEY_REPLACEMENT_COUNT} times; another member must propose the next key"
@@ -113,6 +115,8 @@ impl Registry {
                     self.index_approval(&proposal, name, authorization);
                     return Ok(());
                 }
+                let is_within_limit = !self.exceeds_registration_limit(&action);
+                require(is_within_limit, GovernanceError::RegistrationLimit)?;
                 self.check_action(&action, location)?;
                 self.proof_index.record_action(&action, vec![authorization]);
                 self.execute_action(action, location);
@@ -175,6 +179,14 @@ impl Registry {
         Ok(())
     }
 
+    /// Returns whether `action` registers a client of a member that has no registration left. A
+    /// thief can exhaust them, so the limit does not bind a quorum.
+    pub(super) fn exceeds_registration_limit(&self, action: &GovernanceAction) -> bool {
+        let GovernanceAction::RegisterClient { member, .. } = action else { return false };
+        let record = self.find_active_member(member);
+        record.is_ok_and(|record| record.registration_count >= MAX_REGISTRATION_COUNT)
+    }
+
     pub(super) fn check_action(
         &self,
         action: &GovernanceAction,
@@ -184,8 +196,7 @@ impl Registry {
         use GovernanceError as Error;
         match action {
             Action::RegisterClient { member, key } => {
-                let count = self.find_active_member(member)?.registration_count;
-                require(count < MAX_REGISTRATION_COUNT, Error::RegistrationLimit)?;
+                self.find_active_member(member)?;
                 self.check_proven_key(member, key, location)
             }
             Action::RevokeClient { member, public_key } => {
@@ -258,6 +269,7 @@ impl Registry {
     /// `action` must have passed [`Registry::check_action`].
     pub(super) fn execute_action(&mut self, action: GovernanceAction, location: &EntryLocation) {
         use GovernanceAction as Action;
+        self.requires_current_rules |= self.check_earlier_rules(&action, location).is_err();
         match action {
             Action::RegisterClient { member, key } => {
                 let (number, record) = self.get_checked_member(&member);

@@ -6,7 +6,22 @@ use kiravale_types::merkle::{Frontier, Subtree, build_inclusion_proof};
 
 use super::*;
 
+type ProveKey = fn(&Ledger, &SecretKey, usize) -> ProvenKey;
+
+/// Each proof of a new governance key, with the rules under which a quorum accepts it. A member's own
+/// replacement takes either under the current rules.
+const PROOF_KINDS: [(ProveKey, RuleVersion); 2] = [
+    (Ledger::prove_key, RuleVersion::Second),
+    (Ledger::prove_governance_key, RuleVersion::Current),
+];
+
 impl Ledger {
+    fn pass_action_with_rules(&mut self, action: Action, rules: RuleVersion) {
+        let previous_rules = std::mem::replace(&mut self.rules, rules);
+        self.pass_action(action).unwrap();
+        self.rules = previous_rules;
+    }
+
     fn certify_entry(&self, position: Position) -> CommitCertificate {
         let mut tree = Frontier::default();
         let levels = tree.append_leaves(kiravale_types::Entry::compute_leaf_hashes(&self.entries));
@@ -56,21 +71,23 @@ impl Ledger {
 
 #[test]
 fn a_proof_follows_replaced_governance_keys_and_outlives_the_revocation() {
-    let mut ledger = Ledger::new(4);
-    let [first, second, client] = [1, 2, 3].map(derive_key);
-    let [by_quorum, by_member] = [&first, &second].map(|key| Action::ReplaceGovernanceKey {
-        member: format_name(3),
-        key: ledger.prove_governance_key(key, 3),
-    });
-    ledger.pass_action(by_quorum).unwrap();
-    ledger.apply_signed(&first, Entry::Propose(by_member)).unwrap();
-    let revocation =
-        Action::RevokeClient { member: format_name(3), public_key: client.get_public_key() };
-    for action in [ledger.build_registration(&client, 3), revocation] {
-        ledger.apply_signed(&second, Entry::Propose(action)).unwrap();
+    for (prove_key, quorum_rules) in PROOF_KINDS {
+        let mut ledger = Ledger::new(4);
+        let [first, second, client] = [1, 2, 3].map(derive_key);
+        let [by_quorum, by_member] = [&first, &second].map(|key| Action::ReplaceGovernanceKey {
+            member: format_name(3),
+            key: prove_key(&ledger, key, 3),
+        });
+        ledger.pass_action_with_rules(by_quorum, quorum_rules);
+        ledger.apply_signed(&first, Entry::Propose(by_member)).unwrap();
+        let revocation =
+            Action::RevokeClient { member: format_name(3), public_key: client.get_public_key() };
+        for action in [ledger.build_registration(&client, 3), revocation] {
+            ledger.apply_signed(&second, Entry::Propose(action)).unwrap();
+        }
+        ledger.assert_minimal_proof(&client, 3, 5);
+        ledger.assert_minimal_proof(&ledger.consortium.client_keys[1], 1, 0);
     }
-    ledger.assert_minimal_proof(&client, 3, 5);
-    ledger.assert_minimal_proof(&ledger.consortium.client_keys[1], 1, 0);
 }
 
 #[test]
@@ -153,15 +170,17 @@ fn a_proof_holds_the_removal_that_lowered_its_quorum() {
 
 #[test]
 fn a_member_cannot_lengthen_its_proofs_without_bound() {
-    let mut ledger = Ledger::new(4);
-    for seed in 1..=101 {
-        let key = ledger.prove_governance_key(&derive_key(seed), 3);
-        let action = Action::ReplaceGovernanceKey { member: format_name(3), key };
-        let result = ledger.propose_action(3, action.clone());
-        assert_eq!(result.err(), (seed > 100).then_some(Error::ReplacementLimit));
-        if result.is_err() {
-            ledger.pass_action(action).unwrap();
+    for (prove_key, quorum_rules) in PROOF_KINDS {
+        let mut ledger = Ledger::new(4);
+        for seed in 1..=101 {
+            let key = prove_key(&ledger, &derive_key(seed), 3);
+            let action = Action::ReplaceGovernanceKey { member: format_name(3), key };
+            let result = ledger.propose_action(3, action.clone());
+            assert_eq!(result.err(), (seed > 100).then_some(Error::ReplacementLimit));
+            if result.is_err() {
+                ledger.pass_action_with_rules(action, quorum_rules);
+            }
+            ledger.consortium.governance_keys[3] = derive_key(seed);
         }
-        ledger.consortium.governance_keys[3] = derive_key(seed);
     }
 }
