@@ -12,6 +12,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{sleep, timeout};
 
 use super::Handlers;
+use super::authentication::Caller;
 use super::session::{Decision, RefusalCause, Rejection, Ticket};
 use crate::monitoring::{AdmissionOutcome, Stage};
 
@@ -31,7 +32,7 @@ impl Handlers {
     /// `None` for a caller that belongs to no member.
     pub(super) fn admit_request(
         &self,
-        caller: Role,
+        caller: Caller,
         source: Option<Source>,
         bytes: Bytes,
         ticket: Ticket,
@@ -41,7 +42,7 @@ impl Handlers {
             metrics.count_outcome(AdmissionOutcome::OverCredit);
             return ticket.send_decision(Decision::Refused(RefusalCause::Overloaded));
         }
-        let (request, source) = match self.screen_request(caller, source, bytes) {
+        let (request, source) = match self.screen_request(caller.role, source, bytes) {
             Ok(screened) => screened,
             Err(decision) => return ticket.send_decision(decision),
         };
@@ -50,7 +51,12 @@ impl Handlers {
             return ticket.send_decision(decision);
         }
         // After a failed look-up, the one that follows verification decides.
-        if let Ok(Some((position, head))) = self.find_recorded(&request.get_key()) {
+        let recorded = self.find_recorded(&request.get_key());
+        // A revoked caller's stream stays open only for its pending submissions. The request may
+        // be valid, so it is not rejected.
+        if self.authority.check_access(caller).is_err() {
+            ticket.send_decision(Decision::Refused(RefusalCause::NotReady));
+        } else if let Ok(Some((position, head))) = recorded {
             ticket.send_decision(Decision::RecordedUnverified {
                 submitted: request,
                 source,

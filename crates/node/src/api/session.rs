@@ -206,7 +206,7 @@ impl Session {
         let ticket = self.create_ticket(tag, bytes.len());
         // A slice would keep the decoder's whole buffer alive, while only its own length is counted.
         let bytes = Bytes::copy_from_slice(&bytes);
-        self.handlers.admit_request(self.caller.role, self.source, bytes, ticket);
+        self.handlers.admit_request(self.caller, self.source, bytes, ticket);
     }
 
     /// Answers with the certificate of `key`, or with [`Rejection::Absent`].
@@ -215,6 +215,8 @@ impl Session {
         let is_own_key = self.source.is_some()
             && self.handlers.authority.get_role(&key.client) == Some(self.caller.role);
         let recorded = is_own_key.then(|| self.handlers.find_recorded(key).ok()?).flatten();
+        let recorded =
+            recorded.filter(|_| self.handlers.authority.check_access(self.caller).is_ok());
         self.create_ticket(tag, 0).send_decision(match recorded {
             Some((position, head)) => Decision::Found { signature, position, head },
             None => Decision::Rejected(Rejection::Absent),
