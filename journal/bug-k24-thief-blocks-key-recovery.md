@@ -26,4 +26,5 @@ and `a_voted_block_of_protocol_2_is_rebuilt_with_its_governance_rules` cover the
 older Rust SDK does not apply a replacement with the new tag, so its subscription by member misses the client keys that the
 new governance key registers. That is confined to a recovery by the quorum and to a replacement at the registration limit
 (K41), before which subscribers must upgrade. It cannot be avoided there: the released code accepts only a proof that also
-registers a client key, and ignores an entry that it cannot apply, so no entry can make it fail visibly.
+registers a client key, and ignores an entry that it cannot apply, so no entry can make it fail visibly. Since K159, validators
+refuse such a subscription.

@@ -1,10 +1,11 @@
 """What `kiravale governance` signs and reports, despite a thief, a faulty validator or a loss."""
 
 import json
+from http.client import HTTPConnection
 from typing import Any
 
-from system_tests.faulty_api import edit_responses
-from system_tests.support import Devnet
+from system_tests.faulty_api import ResponseEditor, edit_responses
+from system_tests.support import TIMEOUT_S, Devnet
 
 
 def generate_key(devnet: Devnet, path: str) -> str:
@@ -94,3 +95,57 @@ def test_a_resubmitted_address_change_reports_its_original_effect(new_devnet: De
     assert proposals[0] is None
     devnet.run_json_command(*build_command(devnet, 3, "withdraw", proposals[1]))
     assert submit_files() == proposals
+
+
+def test_an_offline_replacement_has_a_governance_proof_only_as_a_proposal(
+    new_devnet: Devnet,
+) -> None:
+    devnet = new_devnet
+    generate_key(devnet, "signer.key")
+    devnet.run_json_command(*build_command(devnet, 1, "replace-key", "signer.key"))
+    for member, role in [("member-2", "governance"), ("member-1", "client")]:
+        generate_key(devnet, f"{role}.key")
+        arguments = [f"{role}.key", "--member", member]
+        options = ["--key=signer.key", f"--signed-output={role}.json"]
+        devnet.run_json_command("governance", *options, "replace-key", *arguments)
+        outcome = devnet.run_json_command("governance", "submit", f"{role}.json")
+        expected = devnet.run_command("kiravale", "prove-key", *arguments, "--role", role)
+        assert outcome["key"] == json.loads(expected)
+        assert outcome == devnet.run_json_command("governance", "submit", f"{role}.json")
+
+
+def test_a_false_registry_hides_no_record_from_the_console(devnet: Devnet) -> None:
+    entry = devnet.submit_record("LC-1", "x")["entry"]
+    envelope = entry["request"]["envelope"]
+
+    def hide_client(_: bytes, data: bytes) -> bytes:
+        key = bytes.fromhex(envelope["client"])
+        return data.replace(key, bytes(32)) if b"member-3" in data else data
+
+    with (
+        edit_responses(devnet, {0: hide_client}) as genesis,
+        devnet.start_command(r"http://(\S+)/#(\w+)\n", "console", genesis) as match,
+    ):
+        connection = HTTPConnection(match[1], timeout=TIMEOUT_S)
+        path = f"/api/search/request?text={envelope['request_id']}"
+        connection.request("GET", path, headers={"Authorization": f"Bearer {match[2]}"})
+        body = connection.getresponse().read().decode()
+        connection.close()
+    assert "LC-1" in body
+
+
+def test_list_needs_no_two_equal_lists_of_proposals(devnet: Devnet) -> None:
+    ids = []
+    for name in ["stable", "transient"]:
+        generate_key(devnet, f"{name}.key")
+        devnet.run_script(f"kiravale describe auditor {name} --key {name}.key > {name}.toml")
+        command = build_command(devnet, 3, "propose", "add-auditor", f"{name}.toml")
+        ids.append(devnet.run_json_command(*command)["proposal"])
+
+    def build_editor(validator: int) -> ResponseEditor:
+        """As if each validator answered between other changes of the second proposal."""
+        return lambda _, data: data.replace(b"transient", b"version-%d" % validator)
+
+    with edit_responses(devnet, {it: build_editor(it) for it in range(4)}) as genesis:
+        proposals = devnet.run_json_command("governance", "list", genesis)["proposals"]
+    assert [proposal["id"] for proposal in proposals] == ids[:1]

@@ -54,11 +54,16 @@ def test_a_member_replaces_its_key_with_a_client_proof_and_at_the_limit_without(
 ) -> None:
     with Devnet(tmp_path) as devnet:
         ledger_id = devnet.read_consortium().ledger_id
-        paths = [devnet.get_key_path("governance-0"), tmp_path / "1.key", tmp_path / "2.key"]
+        paths = [devnet.get_key_path("governance-0"), *(tmp_path / f"{it}.key" for it in "123")]
 
-        def replace_key(index: int, expected_role: str) -> None:
+        def replace_key(index: int, expected_role: str, *, is_offline: bool = False) -> None:
             devnet.run_command("keygen", paths[index])
             arguments = ["--key", paths[index - 1], "replace-key", paths[index], "--json"]
+            if is_offline:
+                devnet.run_command("governance", *arguments, "--signed-output", tmp_path / "entry")
+                arguments = ["submit", tmp_path / "entry", "--json"]
+                # The outcome below is that of a resubmission.
+                devnet.run_command("governance", *arguments)
             outcome = json.loads(devnet.run_command("governance", *arguments))
             options = ["--member", "member-0", "--role", expected_role]
             key = json.loads(devnet.run_command("prove-key", paths[index], *options))
@@ -85,3 +90,4 @@ def test_a_member_replaces_its_key_with_a_client_proof_and_at_the_limit_without(
             count = min(BATCH_SIZE, REGISTRATION_LIMIT - start)
             submit_batch(asyncio.run(sign_registrations(signer, ledger_id, "member-0", count)))
         replace_key(2, "governance")
+        replace_key(3, "governance", is_offline=True)

@@ -9,7 +9,7 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt, TryFutureExt};
 use kiravale_proto::v1::get_timeline_request::Query;
 use kiravale_proto::v1::{self, ledger_client::LedgerClient};
-use kiravale_proto::{FLOW_CONTROL_HEADER, PayloadFilter, VALIDATOR_SET_HEADER};
+use kiravale_proto::{FLOW_CONTROL_HEADER, PayloadFilter, USER_AGENT_HEADER, VALIDATOR_SET_HEADER};
 use kiravale_types::encoding::encode;
 use kiravale_types::evidence::{Evidence, Standing};
 use kiravale_types::receipt::SearchQuery;
@@ -18,6 +18,7 @@ use kiravale_types::{
 };
 use parking_lot::Mutex;
 use tokio::time::Instant;
+use tonic::metadata::MetadataValue;
 
 use crate::connection::{Channel, Connection, Identity, get_origin};
 use crate::governance::build_stub;
@@ -233,7 +234,10 @@ impl ValidatorClient {
         let (start_position, recent_head) = (start.map(|it| it.0), verifier.encode_recent_head());
         let message =
             v1::FollowRequest { start_position, recent_head, filter: Some(filter.into()) };
-        let responses = self.call(|mut stub| async move { stub.follow(message).await }).await?;
+        let mut request = tonic::Request::new(message);
+        let user_agent = concat!("kiravale-client/", env!("CARGO_PKG_VERSION"));
+        request.metadata_mut().insert(USER_AGENT_HEADER, MetadataValue::from_static(user_agent));
+        let responses = self.call(|mut stub| async move { stub.follow(request).await }).await?;
         Ok(FollowCall { verifier, responses, started_at: Instant::now() })
     }
 

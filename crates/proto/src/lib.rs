@@ -24,6 +24,9 @@ pub const VALIDATOR_SET_HEADER: &str = "kiravale-validator-set";
 /// The call metadata with which a stream of submissions negotiates credit (F1). Its value is 1.
 pub const FLOW_CONTROL_HEADER: &str = "kiravale-flow-control";
 
+/// The call metadata that names the caller's software. A `Follow` call with a filter by key needs it.
+pub const USER_AGENT_HEADER: &str = "user-agent";
+
 /// The upper bounds of `ValidatorStatus.commit_latency_counts`, which has one more, unbounded bucket.
 pub const COMMIT_LATENCY_BOUNDS_MS: [u32; 25] = [
     2, 5, 10, 15, 20, 30, 50, 75, 100, 150, 200, 250, 300, 350, 400, 450, 500, 600, 750, 1000,

@@ -86,7 +86,7 @@ pub struct Owner {
 pub struct NewKey {
     /// The new private key file or, with --proof, the public key in hexadecimal or as a file
     new_key: String,
-    /// What `kiravale prove-key` printed for the new key; for a governance key, with `--role governance`
+    /// What `kiravale prove-key` printed for the new key; for another member's governance key, with `--role governance`
     #[arg(long, value_name = "HEX")]
     proof: Option<Signature>,
     #[command(flatten)]
@@ -110,7 +110,8 @@ impl KeyRole {
 
 impl MemberAction {
     /// `get_signer` returns the name of the member whose governance key signs.
-    /// `own_key_role` selects the proof with which that member replaces its own governance key.
+    /// `own_key_role` selects the proof of a new governance key, unless that is known to be another
+    /// member's.
     pub fn build_action(
         self,
         ledger_id: &Digest,
@@ -134,8 +135,9 @@ impl MemberAction {
                 GovernanceAction::RegisterClient { member, key }
             }
             Self::ReplaceKey(arguments) => {
-                let is_own = get_signer().ok() == Some(get_name(arguments.owner.clone())?);
-                let role = if is_own { own_key_role } else { KeyRole::Governance };
+                let member = get_name(arguments.owner.clone())?;
+                let is_proposal = get_signer().is_ok_and(|signer| signer != member);
+                let role = if is_proposal { KeyRole::Governance } else { own_key_role };
                 let (member, key) = prove_key(arguments, role)?;
                 GovernanceAction::ReplaceGovernanceKey { member, key }
             }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use kiravale_client::{ClientConfig, Consortium, Error};
-use kiravale_types::governance::{GovernanceEntry, GovernanceError};
+use kiravale_types::governance::GovernanceEntry;
 use kiravale_types::key_file::read_key_file;
 use kiravale_types::{Digest, PublicKey, Role};
 use serde_json::json;
@@ -93,6 +93,23 @@ pub struct ProofArguments {
 }
 
 impl SigningCommand {
+    /// Returns the entry and, for a replacement of a governance key, a fallback with the other proof.
+    /// Readers of every release apply a client proof, but a proposal, or a replacement at the
+    /// registration limit, needs a governance proof (G1).
+    fn build_entries(
+        self,
+        ledger_id: &Digest,
+        get_signer: impl Fn() -> Result<String>,
+    ) -> Result<(GovernanceEntry, Option<GovernanceEntry>)> {
+        let entry = self.clone().build_entry(ledger_id, KeyRole::Client, &get_signer)?;
+        if !matches!(self, Self::Member(MemberAction::ReplaceKey(_))) {
+            return Ok((entry, None));
+        }
+        let fallback = self.build_entry(ledger_id, KeyRole::Governance, get_signer)?;
+        let fallback = (fallback != entry).then_some(fallback);
+        Ok((entry, fallback))
+    }
+
     fn build_entry(
         self,
         ledger_id: &Digest,
@@ -126,10 +143,10 @@ pub async fn run_governance(mut arguments: Arguments) -> Result<()> {
             return list_registry(&connection, clients.as_deref(), arguments.json).await;
         }
         Command::Submit { file } => {
-            let request = offline::read_signed_entry(&file, ledger_id)?;
+            let (request, fallback) = offline::read_signed_entry(&file, ledger_id)?;
             let entry = GovernanceEntry::decode(request.get_payload())?;
             let action = submission::find_action(&connection, &entry).await?;
-            submission::submit_entry(&connection, &request, action).await?
+            submission::submit_with_fallback(&connection, &request, fallback, action).await?
         }
         Command::Sign(command) => sign_and_submit(&connection, command).await?,
     };
@@ -156,30 +173,20 @@ async fn sign_and_submit(
     check_governance_key(consortium, &connection.public_key)?;
     let signer = retry_read(connection, || client.find_member(connection.public_key)).await?;
     let signer = signer.context("--key is not the governance key of a member")?;
-    let build_entry = |own_key_role| {
-        command.clone().build_entry(consortium.get_ledger_id(), own_key_role, || Ok(signer.clone()))
-    };
-    let submit_entry = async |entry: &GovernanceEntry| {
-        let action = submission::find_action(connection, entry).await?;
-        if let GovernanceEntry::Approve(id) | GovernanceEntry::Withdraw(id) = entry
-            && action.is_none()
-        {
-            bail!("no open proposal has the id {id}; it was executed or withdrawn, or has expired");
-        }
-        submission::submit_entry(connection, &client.sign_governance(entry).await?, action).await
-    };
-    // Readers of every release apply a member's own replacement with a client proof. Only at the
-    // registration limit does it need a governance proof (G1).
-    let (entry, fallback) = (build_entry(KeyRole::Client)?, || build_entry(KeyRole::Governance));
-    match submit_entry(&entry).await {
-        Err(error)
-            if error.to_string().contains(&GovernanceError::InvalidGovernanceProof.to_string())
-                && fallback()? != entry =>
-        {
-            submit_entry(&fallback()?).await
-        }
-        result => result,
+    let (entry, fallback) =
+        command.build_entries(consortium.get_ledger_id(), || Ok(signer.clone()))?;
+    let action = submission::find_action(connection, &entry).await?;
+    if let GovernanceEntry::Approve(id) | GovernanceEntry::Withdraw(id) = entry
+        && action.is_none()
+    {
+        bail!("no open proposal has the id {id}; it was executed or withdrawn, or has expired");
     }
+    let request = client.sign_governance(&entry).await?;
+    let fallback = match fallback {
+        Some(entry) => Some(client.sign_governance(&entry).await?),
+        None => None,
+    };
+    submission::submit_with_fallback(connection, &request, fallback, action).await
 }
 
 async fn list_registry(

@@ -9,7 +9,7 @@ use kiravale_types::governance::GovernanceEntry;
 use kiravale_types::text_file::parse_text_file;
 use kiravale_types::{Digest, EntryKind, Request, RequestContent, RequestId, Timestamp};
 
-use super::{Arguments, Command, KeyRole, listing};
+use super::{Arguments, Command, listing};
 use crate::output::{OutputFile, print_json, print_line};
 use crate::record::format_timestamp;
 
@@ -17,27 +17,35 @@ pub(super) fn write_signed_entry(arguments: Arguments, path: &Path) -> Result<()
     let (consortium, key) = arguments.connection.credentials.read_credentials()?;
     let (ledger_id, public_key) = (consortium.get_ledger_id(), key.get_public_key());
     super::check_governance_key(&consortium, &public_key)?;
-    let entry = match arguments.command {
+    let (entry, fallback) = match arguments.command {
         Command::List { .. } | Command::Submit { .. } => {
             bail!("--signed-output needs a subcommand that signs an entry")
         }
-        Command::Sign(command) => command.build_entry(ledger_id, KeyRole::Client, || {
+        Command::Sign(command) => command.build_entries(ledger_id, || {
             let member = consortium.find_member(&public_key);
             member.context("--key is not in the genesis file; name its member with --member")
         })?,
     };
     let lifetime =
         arguments.connection.credentials.extend_lifetime(Duration::from_secs(arguments.lifetime_s));
-    let content = RequestContent {
-        request_id: RequestId::generate(),
-        expires_at: Timestamp::read_system_clock().saturating_add(lifetime),
-        after: None,
-        kind: EntryKind::Governance,
-        trade_id: String::new(),
-        payload: entry.encode().into(),
+    let expires_at = Timestamp::read_system_clock().saturating_add(lifetime);
+    let sign_entry = |entry: &GovernanceEntry| {
+        let content = RequestContent {
+            request_id: RequestId::generate(),
+            expires_at,
+            after: None,
+            kind: EntryKind::Governance,
+            trade_id: String::new(),
+            payload: entry.encode().into(),
+        };
+        Request::sign(*ledger_id, &key, &content)
     };
-    let request = Request::sign(*ledger_id, &key, &content)?;
-    OutputFile::create(path)?.write_content(format_json(&request))?;
+    let request = sign_entry(&entry)?;
+    let text = match fallback {
+        Some(fallback) => format_json(&[&request, &sign_entry(&fallback)?]),
+        None => format_json(&request),
+    };
+    OutputFile::create(path)?.write_content(text)?;
     if arguments.json {
         return print_json(&request);
     }
@@ -45,16 +53,26 @@ pub(super) fn write_signed_entry(arguments: Arguments, path: &Path) -> Result<()
         GovernanceEntry::Propose(action) => listing::format_action(&action),
         _ => Vec::new(),
     };
-    let expiry = format_timestamp(content.expires_at);
+    let expiry = format_timestamp(expires_at);
     lines.push(format!(
         "Signed, and not recorded. Pass {path:?} to `kiravale governance submit` before {expiry}"
     ));
     print_line(lines.join("\n"))
 }
 
-pub(super) fn read_signed_entry(path: &Path, ledger_id: &Digest) -> Result<Request> {
-    let request: Request = parse_text_file(path, parse_json)?;
-    request.verify(ledger_id).with_context(|| format!("{path:?} is not valid"))?;
-    ensure!(request.get_kind() == EntryKind::Governance, "{path:?} is not a governance entry");
-    Ok(request)
+/// Returns the entry and its fallback. A file with both holds an array.
+pub(super) fn read_signed_entry(
+    path: &Path,
+    ledger_id: &Digest,
+) -> Result<(Request, Option<Request>)> {
+    let parse_requests = |text: &str| match text.trim_start().starts_with('[') {
+        true => parse_json::<[Request; 2]>(text).map(|[first, second]| (first, Some(second))),
+        false => parse_json(text).map(|request| (request, None)),
+    };
+    let (request, fallback) = parse_text_file(path, parse_requests)?;
+    for request in std::iter::once(&request).chain(&fallback) {
+        request.verify(ledger_id).with_context(|| format!("{path:?} is not valid"))?;
+        ensure!(request.get_kind() == EntryKind::Governance, "{path:?} is not a governance entry");
+    }
+    Ok((request, fallback))
 }

@@ -2,14 +2,15 @@
 
 mod encoder;
 mod governance;
+mod outdated_subscribers;
 mod retry;
 mod standard_services;
 mod submit_stream;
 
 use std::sync::Arc;
 
+use futures::StreamExt;
 use futures::stream::BoxStream;
-use futures::{StreamExt, TryStreamExt};
 use kiravale_proto::FLOW_CONTROL_HEADER;
 use kiravale_proto::v1::get_timeline_request::Query;
 use kiravale_proto::v1::{self, ledger_server::Ledger};
@@ -152,7 +153,15 @@ impl Ledger for GrpcService {
         if let Some(filter) = &call.get_ref().filter {
             encoder.filter = filter.try_into().map_err(build_argument_status)?;
         }
-        let responses = ranges.map_ok(move |range| encoder.encode_range(&range)).err_into();
+        let is_outdated = outdated_subscribers::is_outdated_subscription(&call);
+        let ledger = self.0.context.ledger.clone();
+        let responses = ranges.map(move |range| {
+            // The state is read after `range`, so it reflects all of its entries.
+            if is_outdated {
+                outdated_subscribers::check_replayable(&ledger.get_chain_state().registry)?;
+            }
+            Ok(encoder.encode_range(&range?))
+        });
         Ok(Response::new(responses.boxed()))
     }
 

@@ -1,16 +1,22 @@
-//! The outcomes that the SDK reports for governance entries.
+//! The outcomes of governance entries, and their effect on open streams.
 
 use std::pin::pin;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use kiravale_client::Error;
+use bytes::Bytes;
+use futures::TryStreamExt;
+use kiravale_client::{Error, SubscriptionFilter};
+use kiravale_proto::{FLOW_CONTROL_HEADER, v1};
 use kiravale_types::fixtures::TestConsortium;
-use kiravale_types::governance::{GovernanceAction, GovernanceEntry};
-use kiravale_types::{EntryKind, Request, RequestContent, Timestamp};
+use kiravale_types::governance::{GovernanceAction, GovernanceEntry, ProvenKey};
+use kiravale_types::{EntryKind, Position, Request, RequestContent, SecretKey, Timestamp};
 use tokio::time::timeout;
 
-use super::cluster::{Cluster, wait_for, wait_until};
+use super::authentication::{build_call, build_claims, open_stub, sign_token};
+use super::cluster::{Cluster, build_config, wait_for, wait_until};
+use super::limits::open_session;
+use crate::api::session::Outcome;
 
 /// Signs the revocation of client `index` by member 0, with request id 1.
 fn sign_revocation(cluster: &Cluster, index: usize, expires_at: Timestamp) -> Request {
@@ -56,4 +62,63 @@ async fn client_key_that_submits_its_own_revocation_gets_the_certificate() {
 
     let outcome = wait_for(cluster.create_client(4).submit_signed_governance(&conflicting)).await;
     assert!(matches!(outcome, Err(Error::Conflict(_))), "{outcome:?}");
+}
+
+/// It uses a session without a connection, which would close a second after the revocation.
+#[tokio::test]
+async fn open_session_of_a_revoked_key_gets_no_certificate_of_another_key() {
+    let cluster = Cluster::start_sized(4, 5).await;
+    let other_client = cluster.create_client(4);
+    let recorded = cluster.submit_records(&other_client, 1).await.remove(0).entry.request;
+    let mut session = open_session(&cluster);
+    let mut assert_outcomes = async |expects_certificate| {
+        session.look_up_request(0, &recorded.get_key(), recorded.get_signature());
+        session.submit_request(1, recorded.as_bytes().clone());
+        for _ in 0..2 {
+            let (tag, outcome) = wait_for(session.receive_outcome()).await;
+            assert_eq!(
+                matches!(outcome, Outcome::Recorded { .. }),
+                expects_certificate,
+                "tag {tag}"
+            );
+        }
+    };
+    assert_outcomes(true).await;
+    let revocation = sign_revocation(&cluster, 0, Timestamp(u64::MAX));
+    wait_for(other_client.submit_signed_governance(&revocation)).await.unwrap();
+    assert_outcomes(false).await;
+}
+
+#[tokio::test]
+async fn only_a_subscriber_with_earlier_rules_is_refused_after_an_entry_that_it_skips() {
+    let cluster = Cluster::start().await;
+    let ledger_id = cluster.consortium.get_ledger_id();
+    let token = sign_token(build_claims(&cluster), &cluster.fixture.client_keys[0], ledger_id);
+    let build_follow_call = |clients| {
+        let filter = Some(v1::PayloadFilter { clients, ..Default::default() });
+        build_call(
+            v1::FollowRequest { start_position: Some(0), filter, ..Default::default() },
+            &token,
+        )
+    };
+    let mut stub = open_stub(&cluster).await;
+    let mut ranges = stub.follow(build_follow_call(Some(Bytes::new()))).await.unwrap().into_inner();
+    wait_for(ranges.message()).await.unwrap().unwrap();
+
+    let key = ProvenKey::prove_governance_possession(&SecretKey::generate(), ledger_id, "member-1");
+    let action = GovernanceAction::ReplaceGovernanceKey { member: "member-1".into(), key };
+    let signer =
+        cluster.create_configured_client(&cluster.fixture.governance_keys[1], build_config());
+    wait_for(signer.submit_governance(&GovernanceEntry::Propose(action))).await.unwrap();
+    let status = wait_for(ranges.try_collect::<Vec<_>>()).await.unwrap_err();
+    assert_eq!(status.code(), tonic::Code::Unauthenticated);
+
+    let mut python_call = build_follow_call(Some(Bytes::new()));
+    python_call.metadata_mut().insert(FLOW_CONTROL_HEADER, 1.into());
+    for call in [python_call, build_follow_call(None)] {
+        wait_for(stub.follow(call).await.unwrap().into_inner().message()).await.unwrap().unwrap();
+    }
+    let filter = SubscriptionFilter { members: vec!["member-1".into()], kinds: Vec::new() };
+    let client = cluster.create_client(0);
+    wait_for(client.subscribe(Position(0), filter).try_next()).await.unwrap().unwrap();
 }

@@ -40,7 +40,7 @@ fn start_request(cluster: &Cluster, path: &str) -> hyper::http::request::Builder
     builder.header(AUTHORIZATION_HEADER, build_token(cluster))
 }
 
-fn open_session(cluster: &Cluster) -> Session {
+pub fn open_session(cluster: &Cluster) -> Session {
     let (key, role) = (
         cluster.fixture.client_keys[0].get_public_key(),
         Role::Client { member: ValidatorIndex(0) },
