@@ -7,6 +7,7 @@ import subprocess
 from hashlib import sha256
 from pathlib import Path
 
+import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from devnet import Devnet, wait_until
@@ -49,8 +50,9 @@ async def sign_registrations(signer: Signer, ledger_id: bytes, member: str, coun
     return json.dumps(requests).encode()
 
 
+@pytest.mark.parametrize("has_genesis_key", [False, True])
 def test_a_member_replaces_its_key_with_a_client_proof_and_at_the_limit_without(
-    tmp_path: Path,
+    tmp_path: Path, *, has_genesis_key: bool
 ) -> None:
     with Devnet(tmp_path) as devnet:
         ledger_id = devnet.read_consortium().ledger_id
@@ -60,6 +62,7 @@ def test_a_member_replaces_its_key_with_a_client_proof_and_at_the_limit_without(
             devnet.run_command("keygen", paths[index])
             arguments = ["--key", paths[index - 1], "replace-key", paths[index], "--json"]
             if is_offline:
+                arguments += ["--member", "member-0"]
                 devnet.run_command("governance", *arguments, "--signed-output", tmp_path / "entry")
                 arguments = ["submit", tmp_path / "entry", "--json"]
                 # The outcome below is that of a resubmission.
@@ -84,10 +87,12 @@ def test_a_member_replaces_its_key_with_a_client_proof_and_at_the_limit_without(
 
             wait_until(is_committed)
 
-        replace_key(1, "client")
-        signer = Signer.read_key_file(paths[1])
-        for start in range(1, REGISTRATION_LIMIT, BATCH_SIZE):
+        key_index = 0 if has_genesis_key else 1
+        if not has_genesis_key:
+            replace_key(1, "client")
+        signer = Signer.read_key_file(paths[key_index])
+        for start in range(key_index, REGISTRATION_LIMIT, BATCH_SIZE):
             count = min(BATCH_SIZE, REGISTRATION_LIMIT - start)
             submit_batch(asyncio.run(sign_registrations(signer, ledger_id, "member-0", count)))
-        replace_key(2, "governance")
-        replace_key(3, "governance", is_offline=True)
+        replace_key(key_index + 1, "governance", is_offline=has_genesis_key)
+        replace_key(key_index + 2, "governance", is_offline=not has_genesis_key)
