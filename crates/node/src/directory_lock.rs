@@ -12,7 +12,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
-use kiravale_ledger::{is_irregular_file, open_regular_file};
+use kiravale_ledger::{Disk, FileSystem, is_irregular_file, open_regular_file};
 use parking_lot::Mutex;
 
 use crate::DataDirectory;
@@ -39,6 +39,10 @@ impl DirectoryLock {
     pub(crate) fn acquire(path: &Path) -> Result<Self> {
         let lock = Self::acquire_without_writing(path)?;
         let lock_path = path.join(LOCK_FILE);
+        if is_irregular_file(&lock_path) {
+            (Disk::default().remove_file(&lock_path))
+                .with_context(|| format!("cannot replace {}", lock_path.display()))?;
+        }
         lock.lock_file(
             &lock_path,
             open_regular_file(&lock_path, File::options().create(true).append(true)),
@@ -51,7 +55,7 @@ impl DirectoryLock {
         let lock = Self { path: path.to_owned(), locked_files: Mutex::default() };
         lock.lock_file(path, File::open(path))?;
         let lock_path = path.join(LOCK_FILE);
-        if lock_path.exists() {
+        if lock_path.exists() && !is_irregular_file(&lock_path) {
             lock.lock_file(
                 &lock_path,
                 open_regular_file(&lock_path, File::options().append(true)),

@@ -87,3 +87,18 @@ fn interrupted_init_is_repeated_with_the_same_key() {
     run_init(&validator_keys[0]).unwrap();
     DataDirectory::open(path).unwrap();
 }
+
+#[test]
+fn lock_file_that_is_a_link_or_a_directory_is_replaced() {
+    for is_link in [false, true] {
+        let (directory, _) = create_directory();
+        let lock_path = directory.path().join("lock");
+        match is_link {
+            true => std::os::unix::fs::symlink(DataDirectory::KEY_FILE, &lock_path).unwrap(),
+            false => fs::create_dir(&lock_path).unwrap(),
+        }
+        let _opened = DataDirectory::open(directory.path()).unwrap();
+        assert!(lock_path.symlink_metadata().unwrap().is_file());
+        assert_open_fails(directory.path(), "locked by another process");
+    }
+}
