@@ -1,10 +1,16 @@
-# K154: `/healthz` ignores a disk that hangs during recovery (open)
+# K154: `/healthz` ignored a disk that hung during recovery
 
-**Found.** By the model-made history test, with a volume that filled and then froze. `/readyz` does fail.
+**Found by.** The model-made history test.
 
-**Cause.** Only the threads of a started instance are watched.
+**Symptom.** With a volume that filled and then froze, `/readyz` failed and `/healthz` did not.
 
-**Fix.** None. A start can rebuild indexes for hours, so a limit on its duration would make a liveness probe restart a
-healthy validator for ever. A fix must time each file operation.
+**Cause.** Only the threads of a started instance were watched.
 
-**Test.** `test_a_disk_that_hangs_during_recovery_fails_the_liveness_probe` is expected to fail.
+**Fix.** A start can rebuild indexes for hours, so a limit on its duration would make a liveness probe restart a healthy
+validator for ever. The ledger crate times each open, read, write, fsync, rename and removal instead. While no instance
+runs, one that lasts over 10 s fails `/healthz`. A `stat` is not timed.
+
+**Test.** `test_a_disk_that_hangs_during_recovery_fails_the_liveness_probe`, which was an expected failure before the
+fix.
+
+**Cost.** A clock read and two uncontended locks for each file operation; not measured.

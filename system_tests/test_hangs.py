@@ -7,8 +7,6 @@ import signal
 import subprocess
 from contextlib import suppress
 
-import pytest
-
 from system_tests.support import EXECUTABLE, TIMEOUT_S, Devnet, wait_until
 from system_tests.test_monitoring import fetch_endpoint
 
@@ -54,7 +52,6 @@ def test_a_hung_disk_fails_both_probes_and_does_not_block_shutdown(new_devnet: D
     assert "did not stop within" in (devnet.path / "logs/validator-0.log").read_text()
 
 
-@pytest.mark.xfail(strict=True, reason="no probe watches the start of an instance")
 def test_a_disk_that_hangs_during_recovery_fails_the_liveness_probe(new_devnet: Devnet) -> None:
     path = new_devnet.stop_devnet_validator(3)
     faults = {"disk": {"fsync_delay": {"secs": 3600, "nanos": 0}}}

@@ -19,7 +19,8 @@ pub use block::{LedgerBlock, SkipReason, SkippedRequest};
 pub use builder::{BlockBuilder, IdEntries, IdQuery, MemoryIndex, RequestIndex, UnknownBlock};
 pub use damage_log::DamageLog;
 pub use file_system::{
-    AppendFile, Disk, DiskFile, FileSystem, is_irregular_file, open_regular_file, read_from_device,
+    AppendFile, Disk, DiskFile, FileSystem, is_irregular_file, measure_pending_file_operation,
+    open_regular_file, read_from_device,
 };
 #[cfg(feature = "fault-injection")]
 pub use file_system::{

@@ -11,7 +11,7 @@ use std::path::Path;
 use bytes::Bytes;
 use rustix::io::Errno;
 
-use super::{FileOperation, check_operation, open_regular_file};
+use super::{FileOperation, begin_operation, open_regular_file};
 
 /// Direct I/O needs offsets, lengths and addresses that are multiples of the device's block size.
 pub const BLOCK_BYTES: usize = 4096;
@@ -116,7 +116,7 @@ pub(super) fn change_blocks<const COUNT: usize>(
 }
 
 pub(super) fn write_all(file: &File, path: &Path, bytes: &[u8], offset: u64) -> io::Result<()> {
-    check_operation(FileOperation::Write, path)?;
+    let _timer = begin_operation(FileOperation::Write, path)?;
     #[cfg(feature = "fault-injection")]
     super::faults::check_block_write(file, offset..offset + bytes.len() as u64)?;
     file.write_all_at(bytes, offset)
@@ -153,7 +153,7 @@ fn read_once(file: &File, path: &Path, buffer: &mut [u8], offset: u64) -> io::Re
     if offset.saturating_add(buffer.len() as u64) > i64::MAX as u64 {
         return Ok(0);
     }
-    check_operation(FileOperation::Read, path)?;
+    let _timer = begin_operation(FileOperation::Read, path)?;
     #[cfg(feature = "fault-injection")]
     super::faults::check_block_read(file, offset..offset + buffer.len() as u64)?;
     file.read_at(buffer, offset)

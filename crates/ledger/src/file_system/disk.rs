@@ -3,7 +3,7 @@
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, IoSlice, Seek, SeekFrom, Write};
 use std::ops::Range;
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -15,7 +15,8 @@ use super::device::{
 #[cfg(feature = "fault-injection")]
 use super::faults::{DiskFaults, SyncMarker};
 use super::open::{open_regular_file, remove_irregular_file};
-use super::{AppendFile, FileOperation, FileSystem, WRITE_BACK_BYTES, check_operation};
+use super::timing::OperationTimer;
+use super::{AppendFile, FileOperation, FileSystem, WRITE_BACK_BYTES, begin_operation};
 
 /// How long [`FileSystem::read_file`] retries an unreadable sector. No peer has a copy of the vote log.
 const UNREADABLE_SECTOR_TIMEOUT: Duration = Duration::from_secs(10);
@@ -123,12 +124,13 @@ impl Disk {
         self.sync_parent(path)
     }
 
-    /// Atomically and durably replaces `path` by a copy of its first `max_length` bytes that only this
-    /// user can open. Unreadable blocks become zeros.
+    /// Atomically and durably replaces `path` by a copy of its first `max_length` bytes, with the
+    /// same read permissions. Unreadable blocks become zeros.
     pub(crate) fn replace_by_copy(&self, path: &Path, max_length: u64) -> io::Result<()> {
         check_file_readable(path)?;
-        let length = path.symlink_metadata()?.len().min(max_length);
-        self.create_file(path, 0o600, |copy| {
+        let metadata = path.symlink_metadata()?;
+        let length = metadata.len().min(max_length);
+        self.create_file(path, 0o600 | (metadata.mode() & 0o044), |copy| {
             let mut offset = 0;
             while offset < length {
                 let bytes = read_from_device(path, offset..length.min(offset + WRITE_BACK_BYTES))?;
@@ -180,11 +182,13 @@ impl FileSystem for Disk {
     type File = DiskFile;
 
     fn create_directory(&self, directory: &Path) -> io::Result<()> {
+        let _timer = OperationTimer::new();
         fs::create_dir_all(directory)?;
         self.sync_directory(get_parent(directory))
     }
 
     fn list_files(&self, directory: &Path) -> io::Result<Vec<String>> {
+        let _timer = OperationTimer::new();
         match fs::read_dir(directory) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
             entries => entries?
@@ -223,7 +227,7 @@ impl FileSystem for Disk {
     }
 
     fn rename_file(&self, source: &Path, destination: &Path) -> io::Result<()> {
-        check_operation(FileOperation::Rename, destination)?;
+        let _timer = begin_operation(FileOperation::Rename, destination)?;
         remove_irregular_file(destination)?;
         #[cfg(feature = "fault-injection")]
         SyncMarker::rename(source, destination)?;
@@ -231,6 +235,7 @@ impl FileSystem for Disk {
     }
 
     fn remove_file(&self, path: &Path) -> io::Result<()> {
+        let _timer = OperationTimer::new();
         #[cfg(feature = "fault-injection")]
         SyncMarker::remove(path)?;
         remove_irregular_file(path)?;
@@ -238,8 +243,8 @@ impl FileSystem for Disk {
     }
 
     fn sync_directory(&self, directory: &Path) -> io::Result<()> {
+        let _timer = begin_operation(FileOperation::Sync, directory)?;
         self.check_sync()?;
-        check_operation(FileOperation::Sync, directory)?;
         // The last component makes the call fail for a FIFO, instead of blocking.
         File::open(directory.join("."))?.sync_all()
     }
@@ -261,7 +266,7 @@ impl DiskFile {
     }
 
     pub(crate) fn set_length(&self, length: u64) -> io::Result<()> {
-        check_operation(FileOperation::Write, &self.path)?;
+        let _timer = begin_operation(FileOperation::Write, &self.path)?;
         change_blocks(&self.file, &self.path, [length], || self.file.set_len(length))
     }
 
@@ -317,7 +322,7 @@ impl DiskFile {
 impl AppendFile for DiskFile {
     fn append_slices(&self, mut slices: &mut [IoSlice<'_>]) -> io::Result<()> {
         self.disk.check_write()?;
-        check_operation(FileOperation::Write, &self.path)?;
+        let _timer = begin_operation(FileOperation::Write, &self.path)?;
         IoSlice::advance_slices(&mut slices, 0);
         while !slices.is_empty() {
             match (&self.file).write_vectored(slices) {
@@ -335,8 +340,8 @@ impl AppendFile for DiskFile {
     }
 
     fn sync_data(&self) -> io::Result<()> {
+        let _timer = begin_operation(FileOperation::Sync, &self.path)?;
         self.disk.check_sync()?;
-        check_operation(FileOperation::Sync, &self.path)?;
         #[cfg(feature = "fault-injection")]
         if let Some(marker) = &self.marker {
             let length = if self.is_overwritten {

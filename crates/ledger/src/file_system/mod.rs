@@ -7,6 +7,7 @@ mod faults;
 #[cfg(feature = "fault-injection")]
 mod memory;
 mod open;
+mod timing;
 
 use std::io::{self, IoSlice};
 use std::path::Path;
@@ -23,6 +24,8 @@ pub use faults::{
 #[cfg(feature = "fault-injection")]
 pub use memory::{MemoryFile, MemoryFileSystem};
 pub use open::{is_irregular_file, open_regular_file};
+use timing::OperationTimer;
+pub use timing::measure_pending_file_operation;
 
 /// A long write is synced after each this many bytes. The vote log's fsync queues at the disk behind
 /// whatever is written back at once (`journal/write-back.md`).
@@ -49,6 +52,11 @@ use faults::check_operation;
 #[cfg(not(feature = "fault-injection"))]
 fn check_operation(_: FileOperation, _: &Path) -> io::Result<()> {
     Ok(())
+}
+
+/// Precedes a system call on `path`, which is timed until the result is dropped.
+fn begin_operation(operation: FileOperation, path: &Path) -> io::Result<OperationTimer> {
+    check_operation(operation, path).map(|()| OperationTimer::new())
 }
 
 /// A file system. Clones share it. A change to a directory is durable only after

@@ -9,11 +9,11 @@ use std::path::Path;
 use rustix::fs::OFlags;
 
 use super::disk::ignore_not_found;
-use super::{FileOperation, check_operation};
+use super::{FileOperation, begin_operation};
 
 /// Opens `path` if its last component is a regular file. Anything else counts as missing.
 pub fn open_regular_file(path: &Path, options: &mut OpenOptions) -> io::Result<File> {
-    check_operation(FileOperation::Open, path)?;
+    let _timer = begin_operation(FileOperation::Open, path)?;
     // O_NONBLOCK has no effect on a regular file.
     let flags = OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::NOCTTY;
     match options.custom_flags(flags.bits() as i32).open(path) {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use kiravale_ledger::measure_pending_file_operation;
 use parking_lot::Mutex;
 
 use crate::queue::WorkQueue;
@@ -47,6 +48,8 @@ impl ProgressProbes {
 
     pub(super) fn find_hung_thread(&self) -> Option<(&'static str, Duration)> {
         let longest = self.measure_steps().into_iter().max_by_key(|step| step.1);
-        longest.filter(|step| step.1 > MAX_STEP_DURATION)
+        // Recovery has no watched thread. It may take hours, so each file operation is one step.
+        let longest = longest.unwrap_or_else(|| ("recovery", measure_pending_file_operation()));
+        (longest.1 > MAX_STEP_DURATION).then_some(longest)
     }
 }
