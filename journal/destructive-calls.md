@@ -1,11 +1,13 @@
 # Calls that truncate, overwrite or delete
 
 The rule since [K20](bug-k20-read-outage.md): nothing removes synced blocks, certificates or votes before a verified
-replacement is durable. This is a model-made list of the calls in the `ledger` crate, without fault injection.
+replacement is durable. This is a model-made list of the calls, without fault injection.
+
+## The `ledger` crate
 
 | Caller | Effect | Why it is safe |
 |---|---|---|
-| `truncate_stream` | Cuts and deletes segments | Only beyond the head and `durable-length`. Without that file it cuts no block |
+| `truncate_stream` | Cuts and deletes segments | Only beyond the head and `durable-length`. Without that file it cuts no block that has a certificate or continues the chain |
 | `SegmentWriter::get_file` | Sets the length of the last segment | Never below the head or the retained bytes |
 | `remove_excess` of segments, tables and certificates | Cuts a file | To the length in memory, so only foreign bytes go |
 | `Segments::overwrite_bytes`, appends over retained bytes | Overwrites blocks; cuts an oversized segment | The new bytes are certified. The old ones go to `discarded/` if there is room |
@@ -29,7 +31,39 @@ replacement is durable. This is a model-made list of the calls in the `ledger` c
 | `rewrite_records` | Prunes the old log | After the same records are durable under the new key |
 | `VoteLog::sync` | Overwrites `sync-mark` | It holds no vote |
 | `Disk::create_file` | Deletes its temporary file | It never had its final name |
-| `remove_irregular_file`, `remove_link` | Unlinks a link, FIFO or device; renames a directory | No target or content changes |
+| `remove_irregular_file`, `remove_invalid_link` | Unlinks a link, FIFO or device; renames a directory | No target or content changes |
 
 `reset_head` does drop records after the head that lie in a bad sector, if the rest of `certificates` is readable and
 `tail-copy` cannot restore them. Their blocks stay.
+
+## The `node` crate
+
+| Caller | Effect | Why it is safe |
+|---|---|---|
+| `create_data_directory` | Renames `init-incomplete` to `version` | The directory is locked and was empty. Its key and configuration are created exclusively |
+| `remove_incomplete_files` | Deletes a key, a configuration and a vote log | Only beside `init-incomplete` and without `version`, so no validator has run. It refuses another valid key |
+| `load_keys` | Replaces `validator.key` | By the key that a certified set names, after the vote log is durable under it |
+| `upgrade_log`, `replace_log_key` | Rewrites the vote log | With the same records (`rewrite_records`) |
+| `recover_log`, `reconstruct_vote_log` | Replaces a lost vote log | Its files are kept (`rename_damaged_files`). Reconstruction refuses a log without a state loss |
+| `record_upgrade`, `reset_upgrade_after_rollback` | Replaces or deletes `vote-log-version` | It holds no vote |
+| `IdentityFiles::restore_file` | Replaces `genesis.json` or `version` | From memory, only if a restart would misread it. An outage is an error |
+| `store_history` | Replaces `damage.json` | Atomic. An outage at the start is an error |
+| `store_filter` | Replaces the clock file | Atomic, and from memory |
+| `DirectoryLock::acquire` | Frees the name `lock` | Only if it is no regular file, and with the directory locked |
+| `create_backup` | Deletes an empty `backup-version`; replaces the backup's genesis, configuration and owner files | The output is empty or a backup of the same ledger, and locked |
+| `replace_state`, `run_remaining_steps` | Deletes `segments/restoring/` and the markers | It is a copy of the backup, and no swap needs it any more. Links in it are not followed |
+| `move_files` | Moves the ledger and the vote log; deletes empty directories | They are kept, and their verified replacement is durable |
+| `install_files` | Renames or copies to the ledger's names | The earlier files have moved, so it overwrites only its own partial copy |
+
+## Tools
+
+| Caller | Effect | Why it is safe |
+|---|---|---|
+| `OutputFile::create`, `write_key_file` | None | They refuse an existing file |
+| `audit follow` | Replaces its state file | Atomic, and from the verified state |
+| `store_history` of the Rust SDK | Replaces the set history | Atomic. It reads the file first, and leaves an invalid one |
+| `demo` | Deletes `genesis.json` and `certificate.json`, and its temporary cluster | Only if that genesis file is a demo's |
+| The `cluster` crate, for `devnet` | Replaces genesis files and the manifest | Atomic. An existing cluster must be stopped and keeps its ledger id. Logs are appended to |
+| The harness and the simulator | Overwrite reports, traces and histories; delete their temporary clusters | These are test results, at the output path that the caller gave |
+| `tools/run_mutants.py` | Edits and deletes source files | In its copy of the repository |
+| `deploy/debian/build`, `postrm` | Deletes a temporary directory, the unit's link and an empty data directory | A purge keeps a data directory that has files |

@@ -11,21 +11,19 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use kiravale_ledger::{
-    Disk, Ledger, LedgerOptions, LedgerScanner, SEGMENT_DIRECTORY, StorageKey, load_committee,
-    store_committee,
+    Disk, Ledger, LedgerOptions, LedgerScanner, SEGMENT_DIRECTORY, ScanError, StorageKey,
+    load_committee, store_committee,
 };
 use kiravale_types::key_file::read_key_file;
 use kiravale_types::text_file::parse_text_file;
-use kiravale_types::{Committee, Genesis, Header, PublicKey, SecretKey, Timestamp};
+use kiravale_types::{Committee, Genesis, Header, PublicKey, SecretKey};
 
 use crate::data_directory::{
     OwnKeys, check_layout_version, create_data_directory, write_layout_version,
 };
 use crate::directory_lock::is_directory_locked;
-use crate::volumes::{
-    REPLACED_PREFIX, STAGING_DIRECTORY, create_private_directory, deny_access_to_others,
-    install_files, is_unused_directory, move_files,
-};
+use crate::state_replacement::replace_state;
+use crate::volumes::{create_private_directory, deny_access_to_others, is_unused_directory};
 use crate::{DataDirectory, DirectoryLock, NodeConfig};
 
 /// It differs from a data directory's, so that no validator runs on a backup.
@@ -38,6 +36,8 @@ const OWNER_FILE: &str = "owner-public-key";
 pub struct RestoreReport {
     /// The last restored block.
     pub header: Header,
+    /// The number of later, certified entries that a snapshot lacks because they were not synced.
+    pub omitted_entry_count: u64,
     /// Where the earlier ledger and vote log now are. They do not leave their volumes.
     pub replaced_paths: Vec<PathBuf>,
     /// The configuration of a new data directory, or `None` for an existing one.
@@ -97,8 +97,10 @@ pub fn create_backup<Handler: FnMut(Range<u64>)>(
     drop(ledger);
     let source_ledger = data_path.join(DataDirectory::LEDGER_DIRECTORY);
     let handle_progress = create_progress_handler();
-    let header =
-        copy_ledger(&source_ledger, backup_path, &genesis, StorageKey::PUBLIC, handle_progress)?;
+    let (header, ()) =
+        copy_ledger(&source_ledger, backup_path, &genesis, StorageKey::PUBLIC, |ledger| {
+            ledger.copy_blocks(&source_ledger, handle_progress)
+        })?;
     verify_ledger(backup_path, &genesis, &header, create_progress_handler()).with_context(
         || format!("{backup_path:?} does not verify; make a new backup in an empty directory"),
     )?;
@@ -175,36 +177,13 @@ pub fn restore_backup(
         key.is_none_or(|key| key.get_public_key() == own_key.get_public_key()),
         "{data_path:?} has another key than --key"
     );
-    // The segments are nearly all of a ledger, so it is built on their volume.
-    let own_ledger = data_path.join(DataDirectory::LEDGER_DIRECTORY);
-    let staging_path = own_ledger.join(SEGMENT_DIRECTORY).join(STAGING_DIRECTORY);
-    let replace_state = || -> Result<RestoreReport> {
-        if staging_path.try_exists()? {
-            fs::remove_dir_all(&staging_path)?;
-        }
-        create_private_directory(&staging_path)?;
-        let header =
-            copy_ledger(&source_ledger, &staging_path, &genesis, storage_key, handle_progress)
-                .with_context(|| format!("nothing in {data_path:?} was replaced"))?;
-        let aside_name = format!("{REPLACED_PREFIX}{}", Timestamp::read_system_clock());
-        let swap_ledgers = || -> Result<Vec<PathBuf>> {
-            let replaced_paths = move_state_aside(data_path, &aside_name)?;
-            install_files(&staging_path.join(DataDirectory::LEDGER_DIRECTORY), &own_ledger)?;
-            fs::File::open(data_path)?.sync_all()?;
-            Ok(replaced_paths)
-        };
-        let replaced_paths = swap_ledgers().with_context(|| {
-            format!(
-                "the restore is incomplete, so repeat it; the earlier state may be in directories \
-                 named {aside_name} below {data_path:?}; never move its vote log back"
-            )
+    let ((header, omitted_entry_count), replaced_paths) =
+        replace_state(data_path, |staging_path| {
+            copy_ledger(&source_ledger, staging_path, &genesis, storage_key, |ledger| {
+                ledger.copy_snapshot_blocks(&source_ledger, handle_progress)
+            })
         })?;
-        Ok(RestoreReport { header, replaced_paths, config_source })
-    };
-    let result = replace_state();
-    // The next restore removes what remains.
-    let _ = fs::remove_dir_all(&staging_path);
-    result
+    Ok(RestoreReport { header, omitted_entry_count, replaced_paths, config_source })
 }
 
 /// Returns the public key of the validator of a data directory, of its snapshot or of its backup.
@@ -258,36 +237,24 @@ fn read_genesis(path: &Path) -> Result<Genesis> {
     Ok(parse_text_file(&path.join(DataDirectory::GENESIS_FILE), Genesis::from_json)?)
 }
 
-/// The vote log goes first, so no crash leaves it beside an older ledger.
-fn move_state_aside(data_path: &Path, aside_name: &str) -> Result<Vec<PathBuf>> {
-    let mut aside_paths = vec![data_path.join(aside_name)];
-    for name in [DataDirectory::VOTE_LOG_DIRECTORY, DataDirectory::LEDGER_DIRECTORY] {
-        if data_path.join(name).try_exists()? {
-            let destination = aside_paths[0].join(name);
-            move_files(&data_path.join(name), &destination, aside_name, &mut aside_paths)?;
-        }
-    }
-    aside_paths.retain(|path| path.exists());
-    Ok(aside_paths)
-}
-
-fn copy_ledger(
+/// Returns the last header of the copy, and the result of `copy_blocks`.
+fn copy_ledger<Output>(
     source_ledger: &Path,
     destination: &Path,
     genesis: &Genesis,
     destination_key: StorageKey,
-    handle_progress: impl FnMut(Range<u64>),
-) -> Result<Header> {
+    copy_blocks: impl FnOnce(&mut Ledger) -> Result<Output, ScanError>,
+) -> Result<(Header, Output)> {
     let destination_ledger = destination.join(DataDirectory::LEDGER_DIRECTORY);
     let committee = load_committee(source_ledger, Arc::new(Committee::new(genesis)));
     store_committee(&Disk::default(), &destination_ledger, committee)?;
     let mut ledger = open_ledger(destination, genesis, destination_key)?;
-    let result = ledger.copy_blocks(source_ledger, handle_progress);
+    let result = copy_blocks(&mut ledger);
     let header = ledger.get_chain_state().header;
-    result.with_context(|| {
+    let output = result.with_context(|| {
         format!("cannot copy {source_ledger:?} beyond its first {} entries", header.entry_count)
     })?;
-    Ok(header)
+    Ok((header, output))
 }
 
 fn open_ledger(parent: &Path, genesis: &Genesis, key: StorageKey) -> Result<Ledger> {

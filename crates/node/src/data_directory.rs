@@ -15,6 +15,7 @@ use kiravale_types::{Committee, Genesis, Role, SecretKey, ValidatorDescriptor, V
 use crate::NodeConfig;
 use crate::directory_lock::{DirectoryLock, is_directory_locked};
 use crate::log_recovery::{UPGRADE_FILE, create_log, replace_log_key};
+use crate::state_replacement::complete_replacement;
 use crate::volumes::{create_private_directory, deny_access_to_others, is_unused_directory};
 
 pub(crate) const LAYOUT_VERSION: &str = "1";
@@ -140,10 +141,13 @@ impl DataDirectory {
     /// The name of the directory that holds the vote log.
     pub const VOTE_LOG_DIRECTORY: &str = "vote-log";
 
-    /// Locks the directory at `path` and reads its configuration, genesis and key.
+    /// Locks the directory at `path` and reads its configuration, genesis and key. It completes an
+    /// interrupted restore.
     pub fn open(path: &Path) -> Result<Self> {
         let directory = Self::read_unlocked(path)?;
-        Ok(Self { lock: Some(DirectoryLock::acquire(path)?), ..directory })
+        let lock = DirectoryLock::acquire(path)?;
+        complete_replacement(path)?;
+        Ok(Self { lock: Some(lock), ..directory })
     }
 
     /// Like [`Self::open`], for a tool that creates files which the validator must be able to write.

@@ -26,6 +26,7 @@ mod node;
 mod process;
 mod queue;
 mod reconstruction;
+mod state_replacement;
 mod verification;
 mod volumes;
 

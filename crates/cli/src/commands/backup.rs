@@ -52,13 +52,19 @@ pub fn back_up_ledger(arguments: &BackupArguments) -> Result<()> {
 pub fn restore_ledger(arguments: &RestoreArguments) -> Result<()> {
     let key = arguments.key.as_deref().map(read_key_file).transpose()?;
     let (backup, path) = (&arguments.backup, &arguments.data_directory);
-    let RestoreReport { header, replaced_paths, config_source } = restore_backup(
-        backup,
-        path,
-        key.as_ref(),
-        arguments.genesis.as_deref(),
-        create_progress_handler(f64::INFINITY),
-    )?;
+    let RestoreReport { header, omitted_entry_count, replaced_paths, config_source } =
+        restore_backup(
+            backup,
+            path,
+            key.as_ref(),
+            arguments.genesis.as_deref(),
+            create_progress_handler(f64::INFINITY),
+        )?;
+    if omitted_entry_count > 0 {
+        print_line(format_args!(
+            "The snapshot lacks its last {omitted_entry_count} certified entries, which were not synced. The validator fetches them from its peers."
+        ))?;
+    }
     for path in replaced_paths {
         print_line(format_args!(
             "The earlier state is in {}. Never move its vote log back.",

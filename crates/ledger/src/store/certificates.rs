@@ -200,7 +200,8 @@ impl Certificates {
         committee: &Committee,
     ) -> io::Result<()> {
         let sparse_end_offset = head.map_or(0, |head| head.end_offset);
-        let first_index = head.map_or(Ok(0), |head| self.count_before(head.end_offset))?;
+        let first_index =
+            head.map_or(Ok(0), |head| self.find_head_index(head.end_offset, synced_offset))?;
         self.erase_torn_records((first_index, sparse_end_offset), synced_offset)?;
         let sparse_count = first_index + u64::from(head.is_some());
         if let Some(head) = head {
@@ -387,6 +388,22 @@ impl Certificates {
     /// Returns the number of sparse records and the `end_offset` of the last.
     fn get_sparse_end(&self) -> (u64, u64) {
         self.writer.lock().as_ref().map_or((0, 0), |it| (it.sparse_count, it.sparse_end_offset))
+    }
+
+    /// Returns the index of the sparse record for the recovered head, which ends at `end_offset`.
+    ///
+    /// Each sync stores a record, so a file that ends before `synced_offset` has been truncated. The
+    /// index then leaves a missing record for each interval, which the checks report and fetch.
+    fn find_head_index(&self, end_offset: u64, synced_offset: u64) -> io::Result<u64> {
+        let (file, index) = (&self.sparse_file, self.count_before(end_offset)?);
+        let record_count = file.0.count_records()?;
+        if index < record_count {
+            return Ok(index);
+        }
+        let last = file.iter_valid(0..record_count).next_back().transpose()?;
+        let (next_index, offset) = last.map_or((0, 0), |(index, it)| (index + 1, it.end_offset));
+        let uncovered_bytes = synced_offset.min(end_offset).saturating_sub(offset);
+        Ok(index.max(next_index + uncovered_bytes / self.interval_bytes))
     }
 
     /// Marks as erased the invalid records, from the checkpoint to the index and offset `end`, that a

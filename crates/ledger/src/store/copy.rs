@@ -15,12 +15,39 @@ impl Ledger {
     pub fn copy_blocks(
         &mut self,
         source: &Path,
-        mut handle_progress: impl FnMut(Range<u64>),
+        handle_progress: impl FnMut(Range<u64>),
     ) -> Result<(), ScanError> {
-        let (shared, parent) = (self.shared.clone(), self.get_chain_state().header);
+        self.copy_commits(&mut self.open_source(source)?, handle_progress)
+    }
+
+    /// Like [`Ledger::copy_blocks`], for a `source` that may be a snapshot of a device. As in recovery,
+    /// it ends before lost blocks that were never synced. It returns the number of omitted entries.
+    pub fn copy_snapshot_blocks(
+        &mut self,
+        source: &Path,
+        handle_progress: impl FnMut(Range<u64>),
+    ) -> Result<u64, ScanError> {
+        let mut scanner = self.open_source(source)?;
+        match self.copy_commits(&mut scanner, handle_progress) {
+            Err(ScanError::Corrupt(_)) if scanner.has_lost_unsynced_blocks()? => {}
+            result => result?,
+        }
+        let entry_count = scanner.get_head().map_or(0, |head| head.header.entry_count);
+        Ok(entry_count.saturating_sub(self.get_chain_state().header.entry_count))
+    }
+
+    fn open_source(&self, source: &Path) -> std::io::Result<LedgerScanner> {
+        let (shared, parent) = (&self.shared, self.get_chain_state().header);
         let frontier = Frontier::load(parent.entry_count, |it| shared.get_subtree_hash(it))?;
         let start = ScanStart { offset: shared.get_byte_count(), parent, frontier };
-        let mut scanner = LedgerScanner::open_at(source, shared.committee.clone(), start)?;
+        LedgerScanner::open_at(source, shared.committee.clone(), start)
+    }
+
+    fn copy_commits(
+        &mut self,
+        scanner: &mut LedgerScanner,
+        mut handle_progress: impl FnMut(Range<u64>),
+    ) -> Result<(), ScanError> {
         let mut copy_commits = || {
             while let Some(commit) = scanner.read_commit()? {
                 self.import_commits(vec![commit]).map_err(|error| match error {
@@ -32,7 +59,7 @@ impl Ledger {
             Ok(())
         };
         let result = copy_commits();
-        shared.sync_head()?;
+        self.shared.sync_head()?;
         result
     }
 }

@@ -5,7 +5,7 @@ use std::{fs, io};
 
 use kiravale_types::Timestamp;
 
-use super::layout::{DISCARDED_DIRECTORY, remove_link};
+use super::layout::{DISCARDED_DIRECTORY, remove_invalid_link};
 use crate::Disk;
 
 /// The disk must have room for the whole directory this many times, so that it cannot fill the disk.
@@ -45,7 +45,7 @@ impl DiscardedFiles {
     }
 
     fn prepare_path(&self, source: &Path, offset: u64) -> io::Result<PathBuf> {
-        remove_link(&self.0)?;
+        remove_invalid_link(&self.0)?;
         fs::create_dir_all(&self.0)?;
         let (now, name) = (Timestamp::read_system_clock(), source.file_name().unwrap_or_default());
         Ok(self.0.join(format!("{now}-{}-from-{offset}", name.display())))

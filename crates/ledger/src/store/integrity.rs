@@ -100,7 +100,6 @@ impl Shared {
     pub fn reopen_replaced_files(&self) -> io::Result<()> {
         let _guard = self.repair_lock.lock();
         self.check_usable()?;
-        layout::check_index_directory(&self.directory)?;
         let files = self.tables.iter_files().chain(self.certificates.list_files());
         for file in files.chain([&self.durable_length]) {
             if file.reopen_if_replaced()? {

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use borsh::BorshDeserialize;
 use kiravale_types::encoding::{decode, encode};
 use kiravale_types::{Committee, Digest};
+use rustix::io::Errno;
 
 use super::certificates::read_newest_heads;
 use super::record_file::RecordFile;
@@ -28,9 +29,12 @@ const DURABLE_LENGTH_FILE: &str = "durable-length";
 const FORMAT_FILE: &str = "format";
 const MAX_CHECKED_FILE_BYTES: u64 = 4096;
 const MAGIC: [u8; 7] = *b"KVCHAIN";
-/// The version of every file in the directory. Version 1 differs only in the checkpoint and the
-/// request index, which have no MACs and are therefore rebuilt.
-const VERSION: u8 = 2;
+/// The version of every file in the directory. Versions 1 and 2 differ only in the checkpoint and
+/// the request index, which are rebuilt.
+///
+/// A validator opens its ledger before its vote log. A new kind of vote log record therefore raises
+/// this version too, so that an earlier release refuses to start instead of declaring the log lost.
+const VERSION: u8 = 3;
 
 /// Returns the segment length of an existing ledger, or `None` if its format file is missing or
 /// damaged. It fails for another version and for another ledger.
@@ -76,30 +80,32 @@ pub fn restore_format(
     restore_file(disk, directory.join(FORMAT_FILE), &content)
 }
 
-/// Returns whether the format file is intact and names another key or none, as it does after a key
+/// Returns whether the format file is intact and names another key or version, as it does after a key
 /// rotation or an upgrade. A rebuild is then no sign of damage.
-pub fn names_other_key(directory: &Path, key: &StorageKey) -> io::Result<bool> {
+pub fn names_other_key_or_version(directory: &Path, key: &StorageKey) -> io::Result<bool> {
     let content = read_checked_file(&directory.join(FORMAT_FILE))?;
-    Ok(content.is_some_and(|content| !content.ends_with(&compute_key_id(key))))
+    Ok(content.is_some_and(|content| {
+        content.get(MAGIC.len()) != Some(&VERSION) || !content.ends_with(&compute_key_id(key))
+    }))
 }
 
 fn compute_key_id(key: &StorageKey) -> [u8; MAC_BYTES] {
     key.derive_key("kiravale/storage-key-id/v2", &()).compute_mac(0, &[])
 }
 
-/// Fails if a symbolic link has replaced the index directory, which would direct writes out of the
-/// ledger. Operators may link [`SEGMENT_DIRECTORY`], in which only regular `*.segment` files are used.
-pub fn check_index_directory(directory: &Path) -> io::Result<()> {
-    let path = directory.join(INDEX_DIRECTORY);
-    if path.is_symlink() {
-        return Err(io::Error::other(format!("{path:?} is a symbolic link, expected a directory")));
+/// Removes `path` if it is a symbolic link to no directory. Operators may link each subdirectory of
+/// a ledger, in which only regular files with the ledger's own names are used.
+pub fn remove_invalid_link(path: &Path) -> io::Result<()> {
+    if !path.is_symlink() {
+        return Ok(());
     }
-    Ok(())
-}
-
-/// Removes `path` if it is a symbolic link.
-pub fn remove_link(path: &Path) -> io::Result<()> {
-    if path.is_symlink() { std::fs::remove_file(path) } else { Ok(()) }
+    match rustix::fs::stat(path.join(".")) {
+        Err(Errno::NOENT | Errno::NOTDIR | Errno::LOOP) => {
+            tracing::error!(?path, "replacing a symbolic link whose target is not a directory");
+            std::fs::remove_file(path)
+        }
+        result => Ok(result.map(drop)?),
+    }
 }
 
 pub fn remove_obsolete_files(disk: &Disk, directory: &Path) -> io::Result<()> {

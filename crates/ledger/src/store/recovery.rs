@@ -44,16 +44,17 @@ pub fn recover_ledger(
     options: LedgerOptions,
 ) -> io::Result<Ledger> {
     options.disk.create_directory(directory)?;
-    layout::remove_link(&directory.join(INDEX_DIRECTORY))?;
-    let has_other_key = layout::names_other_key(directory, &options.key)?;
-    if has_other_key {
+    layout::remove_invalid_link(&directory.join(INDEX_DIRECTORY))?;
+    let is_outdated = layout::names_other_key_or_version(directory, &options.key)?;
+    if is_outdated {
         tracing::info!("rebuilding the indexes, which have an older format or another key");
+        remove_table_tails(directory, &options)?;
         options.disk.remove_file(&directory.join(CHECKPOINT_FILE))?;
     }
     let segment_names = options.disk.list_files(&directory.join(SEGMENT_DIRECTORY))?;
     let has_segments = segment_names.iter().any(|name| name.ends_with(".segment"));
     let format_path =
-        layout::restore_format(directory, &committee, &options)?.filter(|_| !has_other_key);
+        layout::restore_format(directory, &committee, &options)?.filter(|_| !is_outdated);
     format_path.iter().filter(|_| has_segments).for_each(|it| options.damage_log.record_file(it));
     layout::remove_obsolete_files(&options.disk, directory)?;
     for name in [SEGMENT_DIRECTORY, INDEX_DIRECTORY] {
@@ -68,10 +69,12 @@ pub fn recover_ledger(
     let durable_bytes = durable_length.unwrap_or(0);
     // Without the record, any stored byte may have been synced.
     let mut synced_offset = durable_length.unwrap_or(u64::MAX);
+    let mut certified_offset = 0;
     let (mut height_limit, mut damaged_position, mut edit) = (Height(u64::MAX), None, None);
     loop {
         let last = find_last_head(directory, &recovery.committee, height_limit)?;
         let (loss, end_offset) = (last.explain_loss(durable_bytes), last.get_end_offset());
+        certified_offset = end_offset.max(certified_offset);
         let target = last.head;
         let (mut ledger, start) = recovery.open_at_checkpoint(target.as_ref())?;
         match target.clone().map_or(Ok(()), |target| replay_blocks(&mut ledger, start, target)) {
@@ -86,7 +89,12 @@ pub fn recover_ledger(
                 }
                 restored_paths.iter().for_each(|path| ledger.shared.record_restored_file(path));
                 ledger.is_new = format_path.is_some() && !has_segments;
-                return finish_recovery(ledger, target, synced_offset);
+                // Bytes that belong to no block would stay retained, and count as a loss at each start.
+                let max_retained_end = match durable_length {
+                    Some(_) => u64::MAX,
+                    None => ledger.shared.find_chain_end(target.as_ref())?.max(certified_offset),
+                };
+                return finish_recovery(ledger, target, synced_offset, max_retained_end);
             }
             Err(ScanError::Io(error)) => return Err(error),
             Err(ScanError::Corrupt(corruption)) => {
@@ -264,11 +272,12 @@ fn replay_blocks(
 }
 
 /// Makes the replayed blocks and `head` durable. It retains what follows them up to `synced_offset`
-/// of the stream, and drops the rest.
+/// of the stream, but no byte beyond `max_retained_end`, and drops the rest.
 fn finish_recovery(
     ledger: Ledger,
     head: Option<StoredHead>,
     synced_offset: u64,
+    max_retained_end: u64,
 ) -> io::Result<Ledger> {
     ledger.appender.wait_for_checkpoint();
     let shared = &ledger.shared;
@@ -277,7 +286,7 @@ fn finish_recovery(
     drop(state);
     shared.segment_writer.mark_unsynced(offsets.clone())?;
     shared.sync_head()?;
-    let stored_end = shared.segment_writer.find_stored_end()?;
+    let stored_end = shared.segment_writer.find_stored_end()?.min(max_retained_end);
     // Each checkpoint syncs, which bounds the effect of an outdated or edited `durable-length`.
     let max_unsynced_bytes = REPLAY_CHECKPOINT_INTERVALS * shared.options.checkpoint_interval_bytes;
     let synced_offset = synced_offset.max(offsets.end.saturating_sub(max_unsynced_bytes));

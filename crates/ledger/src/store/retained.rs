@@ -10,8 +10,9 @@ use std::path::Path;
 
 use itertools::Itertools;
 use kiravale_types::merkle::Frontier;
-use kiravale_types::{Committee, Header, Height};
+use kiravale_types::{Committee, Height};
 
+use super::block_codec::count_block_bytes;
 use super::certificates::{StoredHead, get_content_bytes};
 use super::layout::{CERTIFICATE_FILE, RETAINED_CERTIFICATE_FILE, ignore_damage};
 use super::record_file::RecordFile;
@@ -75,21 +76,37 @@ impl Shared {
         self.segment_writer.get_retained_end().saturating_sub(self.get_byte_count())
     }
 
+    /// Returns the offset after the stored blocks that continue the hash chain from `head`.
+    pub fn find_chain_end(&self, head: Option<&StoredHead>) -> io::Result<u64> {
+        let (start, stored_end) =
+            (self.load_scan_start(head)?, self.segment_writer.find_stored_end()?);
+        let (segments, mut end_offset) = (self.segments.with_read_ahead(), start.offset);
+        for block in
+            BlockScan::new(segments, &self.committee, start, stored_end, Workers::default())
+        {
+            match block {
+                Ok(block) => end_offset += count_block_bytes(&block),
+                Err(ScanError::Corrupt(_)) => break,
+                Err(ScanError::Io(error)) => return Err(error),
+            }
+        }
+        Ok(end_offset)
+    }
+
     /// Stops the ledger if reopening it would recover retained blocks.
     pub fn check_retained_blocks(&self) -> io::Result<()> {
         let Some(file) = open_retained_file(&self.directory, &self.committee)? else {
             return Ok(());
         };
-        let (parent, offset) = match &self.state.read().head {
-            Some(stored) => (stored.head.header, stored.end_offset),
-            None => (Header::new_genesis(&self.committee), 0),
+        let head = self.state.read().head.clone();
+        let Some(start) = ignore_damage(self.load_scan_start(head.as_ref()))? else {
+            return Ok(());
         };
         let mut records = iter_records(&file, 0)?.filter_map(|record| Some(record.ok()?.1));
         let next = records
-            .find(|it| it.head.header.height > parent.height && it.is_valid(&self.committee));
-        let frontier = Frontier::load(parent.entry_count, |it| self.get_subtree_hash(it));
-        let Some((next, frontier)) = next.zip(ignore_damage(frontier)?) else { return Ok(()) };
-        match self.verify_blocks(ScanStart { offset, parent, frontier }, next) {
+            .find(|it| it.head.header.height > start.parent.height && it.is_valid(&self.committee));
+        let Some(next) = next else { return Ok(()) };
+        match self.verify_blocks(start, next) {
             Ok(()) => self.request_reopening("the retained blocks after the head are intact"),
             Err(ScanError::Corrupt(_)) => Ok(()),
             Err(ScanError::Io(error)) => Err(error),
@@ -108,6 +125,13 @@ impl Shared {
         }
         self.sync_head()?;
         self.options.disk.remove_file(file.get_path())
+    }
+
+    fn load_scan_start(&self, head: Option<&StoredHead>) -> io::Result<ScanStart> {
+        let Some(stored) = head else { return Ok(ScanStart::new_genesis(&self.committee)) };
+        let parent = stored.head.header;
+        let frontier = Frontier::load(parent.entry_count, |it| self.get_subtree_hash(it))?;
+        Ok(ScanStart { offset: stored.end_offset, parent, frontier })
     }
 
     /// Syncs and stops the ledger, and fails with `reason`.

@@ -57,7 +57,7 @@ impl LedgerScanner {
         let segment_bytes = layout::read_segment_bytes(directory, &committee)?;
         let committee = super::set_history::load_complete_committee(directory, committee)?;
         let segment_bytes = segment_bytes.unwrap_or(LedgerOptions::default().segment_bytes);
-        let segments = Segments::new(directory, segment_bytes).with_read_ahead();
+        let segments = Segments::new(directory, segment_bytes).with_read_ahead().without_repair();
         let durable_length = layout::read_durable_length(directory)?;
         let last = find_last_head(directory, &committee, Height(u64::MAX))?;
         let end_offset = last.get_end_offset();
@@ -101,22 +101,16 @@ impl LedgerScanner {
         self.cursor.certified.offset
     }
 
-    /// Returns the next certificate with the blocks since the previous one. As in recovery, the ledger
-    /// ends early if a power loss or a snapshot of the device has lost blocks that were never synced.
-    pub(super) fn read_commit(&mut self) -> Result<Option<Commit>, ScanError> {
-        match self.read_certified_blocks() {
-            Err(ScanError::Corrupt(_)) if self.has_lost_unsynced_blocks()? => Ok(None),
-            result => result,
-        }
-    }
-
-    fn has_lost_unsynced_blocks(&self) -> io::Result<bool> {
+    /// Returns whether a power loss or a snapshot of the device explains the failure of the scan: it
+    /// has lost blocks that were never synced.
+    pub(super) fn has_lost_unsynced_blocks(&self) -> io::Result<bool> {
         let offsets = self.get_verified_bytes()..self.get_byte_count();
         Ok(self.durable_length.is_some_and(|length| length <= offsets.start)
             && self.segments.has_lost_writes(offsets)?)
     }
 
-    fn read_certified_blocks(&mut self) -> Result<Option<Commit>, ScanError> {
+    /// Returns the next certificate with the blocks since the previous one.
+    pub(super) fn read_commit(&mut self) -> Result<Option<Commit>, ScanError> {
         let mut blocks = Vec::new();
         while let Some(block) = self.next().transpose()? {
             let height = block.get_header().height;

@@ -24,6 +24,8 @@ pub struct Segments {
     discarded: DiscardedFiles,
     segment_bytes: u64,
     access: Access,
+    /// Whether a segment without read permission counts as missing, so that a repair replaces it.
+    is_repairable: bool,
     /// Held during a read that bypasses the page cache. The vote log's fsync then queues behind one
     /// read of a check, however many threads hash.
     device_lock: Arc<Mutex<()>>,
@@ -45,6 +47,7 @@ impl Segments {
             discarded,
             segment_bytes,
             access: Access::Random,
+            is_repairable: true,
             device_lock: Arc::default(),
         }
     }
@@ -58,6 +61,11 @@ impl Segments {
     /// Returns a reader for checks, which bypasses the page cache.
     pub fn without_cache(&self) -> Self {
         Self { access: Access::Device, ..self.clone() }
+    }
+
+    /// Returns a reader for tools, which fails on a segment without read permission.
+    pub fn without_repair(&self) -> Self {
+        Self { is_repairable: false, ..self.clone() }
     }
 
     pub fn get_segment_bytes(&self) -> u64 {
@@ -76,7 +84,9 @@ impl Segments {
             let length = (offsets.end - offsets.start).min(self.segment_bytes - start);
             let part = match self.read_part(index, start, length) {
                 // Another user's file has replaced the segment.
-                Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+                Err(error)
+                    if self.is_repairable && error.kind() == io::ErrorKind::PermissionDenied =>
+                {
                     self.get_path(index).symlink_metadata().map(|_| Bytes::new()).or(Err(error))?
                 }
                 part => part?,

@@ -110,3 +110,37 @@ fn vote_log_is_damaged_if_it_is_edited_but_not_if_it_is_absent_or_has_another_ke
     flip_byte(&directory.path().join("000000000001.log"), 1000);
     assert!(was_damaged(&key));
 }
+
+/// Version 0.2.0 opens the ledger first, and would take this version's vote log for damaged.
+#[test]
+fn ledger_has_a_format_version_that_earlier_releases_refuse() {
+    let (directory, _) = TestLedger::new(0).close_ledger();
+    let content = fs::read(directory.path().join("format")).unwrap();
+    assert!(content.strip_prefix(b"KVCHAIN").unwrap()[0] > 2);
+}
+
+#[test]
+fn certificates_that_are_truncated_before_a_rebuild_are_reported_and_fetched() {
+    let source = TestLedger::new(121);
+    for (record_count, key) in
+        itertools::iproduct!([0, 3], [build_options().key, StorageKey::PUBLIC])
+    {
+        let (directory, _) = TestLedger::new(120).close_ledger();
+        // Without a checkpoint, only `head` has the last certificate.
+        let options = LedgerOptions { checkpoint_interval_bytes: 1 << 20, ..build_options() };
+        commit_blocks(&mut open_ledger(directory.path(), options), 1);
+        let file = fs::File::options().write(true).open(directory.path().join("certificates"));
+        file.unwrap().set_len(record_count * CERTIFICATE_RECORD_BYTES as u64).unwrap();
+        fs::remove_dir_all(directory.path().join("index")).unwrap();
+        let options = LedgerOptions { key, ..build_options() };
+        drop(open_ledger(directory.path(), options.clone()));
+        let ledger = open_ledger(directory.path(), options.clone());
+        assert!(repair_ledger(&ledger, &source) > 0);
+        assert!(options.damage_log.take_record().unwrap().positions.is_some());
+        assert_contents(&ledger, &source.blocks);
+        for offset in (0..ledger.get_reader().get_byte_count()).step_by(1000) {
+            let range = ledger.get_reader().export_range(offset, 1).unwrap().unwrap();
+            assert!(range.get_header().byte_count < 4 * options.certificate_interval_bytes);
+        }
+    }
+}

@@ -71,38 +71,93 @@ fn directory_is_replaced() {
 }
 
 #[test]
-fn nothing_is_written_through_a_linked_index_or_discarded_directory() {
+fn foreign_files_in_a_linked_index_or_discarded_directory_are_unchanged() {
     let source = TestLedger::new(BLOCK_COUNT);
-    for name in ["index", "discarded"] {
+    for (name, target) in
+        itertools::iproduct!(["index", "discarded"], [".", "validator.key", "absent"])
+    {
         let (test, outside) = (TestLedger::new(BLOCK_COUNT).reopen_ledger(), create_directory());
+        let foreign_paths = ["validator.key", "bank.keys", "mail.filter", "000000000001.log"]
+            .map(|name| outside.path().join(name));
+        foreign_paths.iter().for_each(|path| fs::write(path, SECRET).unwrap());
         let path = test.directory.path().join(name);
         flip_stream_byte(test.directory.path(), 7);
-        _ = fs::remove_dir_all(&path);
-        symlink(outside.path(), path).unwrap();
+        _ = fs::rename(&path, path.with_extension("moved"));
+        symlink(outside.path().join(target), path).unwrap();
         _ = test.ledger.get_reader().create_checker(Peer::new(&source)).check_ledger(None);
         let (directory, _) = test.close_ledger();
         open_ledger(directory.path(), build_options());
-        assert!(list_files(outside.path()).is_empty(), "{name}");
+        for path in foreign_paths {
+            assert!(fs::read(&path).is_ok_and(|bytes| bytes == SECRET), "{name}: {path:?}");
+        }
+        assert!(!outside.path().join("absent").exists());
     }
 }
 
 #[test]
-fn segment_directory_may_be_a_link() {
-    let ((directory, blocks), volume) =
-        (TestLedger::new(BLOCK_COUNT).close_ledger(), create_directory());
-    let [link_path, target] = [&directory, &volume].map(|it| it.path().join("segments"));
-    fs::rename(&link_path, &target).and_then(|()| symlink(target, link_path)).unwrap();
-    assert_contents(&open_ledger(directory.path(), build_options()), &blocks);
+fn each_subdirectory_may_be_a_link() {
+    let source = TestLedger::new(BLOCK_COUNT);
+    for name in ["segments", "index", "discarded"] {
+        let (directory, blocks) = TestLedger::new(BLOCK_COUNT).reopen_ledger().close_ledger();
+        let (volume, options) = (create_directory(), build_options());
+        let [link_path, target] = [&directory, &volume].map(|it| it.path().join(name));
+        fs::create_dir_all(&link_path).unwrap();
+        fs::rename(&link_path, &target).and_then(|()| symlink(&target, &link_path)).unwrap();
+        let ledger = open_ledger(directory.path(), options.clone());
+        ledger.get_reader().check_ledger().unwrap();
+        assert_eq!(options.damage_log.take_record(), None, "{name}");
+        flip_stream_byte(directory.path(), 7);
+        repair_ledger(&ledger, &source);
+        assert_contents(&ledger, &blocks);
+        drop(ledger);
+        assert!(link_path.is_symlink() && !list_files(&target).is_empty(), "{name}");
+    }
+}
+
+/// Capabilities belong to a thread. Without them, permissions apply to root too.
+fn run_without_capabilities(function: impl FnOnce() + Send) {
+    let run_function = || {
+        let sets =
+            CapabilitySets { effective: CapabilitySet::empty(), ..capabilities(None).unwrap() };
+        set_capabilities(None, sets).unwrap();
+        function();
+    };
+    std::thread::scope(|scope| scope.spawn(run_function).join().unwrap());
+}
+
+#[test]
+fn copy_fails_without_read_permission_for_unsynced_blocks() {
+    let (source, mut copy) = (TestLedger::new(2), TestLedger::new(0));
+    let directory = source.directory.path();
+    fs::set_permissions(get_segment_path(directory, 0), Permissions::from_mode(0o000)).unwrap();
+    run_without_capabilities(|| {
+        let errors = [
+            copy.ledger.copy_blocks(directory, |_| {}).unwrap_err(),
+            copy.ledger.copy_snapshot_blocks(directory, |_| {}).unwrap_err(),
+        ];
+        for error in errors {
+            assert!(error.to_string().contains("Permission denied"), "{error}");
+        }
+    });
+}
+
+#[test]
+fn repaired_segment_stays_readable_for_the_backup_user() {
+    let (source, test) =
+        (TestLedger::new(BLOCK_COUNT), TestLedger::new(BLOCK_COUNT).reopen_ledger());
+    let path = get_segment_path(test.directory.path(), 0);
+    let get_read_bits = || path.metadata().unwrap().permissions().mode() & 0o444;
+    let expected = get_read_bits();
+    flip_byte(&path, 7);
+    fs::set_permissions(&path, Permissions::from_mode(expected)).unwrap();
+    run_without_capabilities(|| assert!(repair_ledger(&test.ledger, &source) > 0));
+    assert_eq!(get_read_bits(), expected);
 }
 
 #[test]
 fn segment_without_write_or_read_permission_is_repaired() {
     let source = TestLedger::new(BLOCK_COUNT);
-    // Capabilities belong to a thread. Without them, permissions apply to root too.
-    let repair_segments = || {
-        let sets =
-            CapabilitySets { effective: CapabilitySet::empty(), ..capabilities(None).unwrap() };
-        set_capabilities(None, sets).unwrap();
+    run_without_capabilities(|| {
         let last_index = source.ledger.get_reader().get_byte_count() / SEGMENT_BYTES;
         for (mode, index, is_closed) in
             itertools::iproduct!([0o444, 0], [0, last_index], [false, true])
@@ -119,6 +174,5 @@ fn segment_without_write_or_read_permission_is_repaired() {
             repair_ledger(&test.ledger, &source);
             assert!(read_stream(test.directory.path()) == read_stream(source.directory.path()));
         }
-    };
-    std::thread::scope(|scope| scope.spawn(repair_segments).join().unwrap());
+    });
 }

@@ -261,9 +261,12 @@ fn copy_ends_before_lost_blocks_only_if_they_were_never_synced() {
         let segment = fs::File::options().write(true).open(get_segment_path(snapshot.path(), 0));
         segment.unwrap().set_len(length).unwrap();
         let mut copy = TestLedger::with_options(0, options.clone());
-        let result = copy.ledger.copy_blocks(snapshot.path(), |_| {});
+        let result = copy.ledger.copy_snapshot_blocks(snapshot.path(), |_| {});
         assert_eq!(result.is_ok(), length >= synced_bytes, "{result:?}");
         assert_contents(&copy.ledger, &test.blocks[..if result.is_ok() { 5 } else { 0 }]);
+        let lost_count: usize = test.blocks[5..].iter().map(|block| block.entries.len()).sum();
+        assert!(result.ok().is_none_or(|omitted_count| omitted_count == lost_count as u64));
+        copy.ledger.copy_blocks(snapshot.path(), |_| {}).unwrap_err();
     }
 }
 
@@ -293,4 +296,40 @@ fn outage_of_the_certificates_during_a_key_rotation_loses_none() {
     drop(try_open(directory.path(), options.clone()));
     drop(fault);
     assert_contents(&open_ledger(directory.path(), options), &blocks);
+}
+
+#[test]
+fn foreign_bytes_are_removed_without_a_durable_length() {
+    let (original, blocks) = TestLedger::new(BLOCK_COUNT).reopen_ledger().close_ledger();
+    let stream = read_stream(original.path());
+    for index in [stream.len() as u64 / SEGMENT_BYTES, 999_999] {
+        let directory = copy_directory(original.path());
+        fs::remove_file(directory.path().join("durable-length")).unwrap();
+        let path = get_segment_path(directory.path(), index);
+        fs::write(&path, [fs::read(&path).unwrap_or_default(), vec![7; 9]].concat()).unwrap();
+        for _ in 0..2 {
+            let ledger = open_ledger(directory.path(), build_options());
+            assert_eq!(ledger.get_lost_positions(), None);
+            assert_contents(&ledger, &blocks);
+        }
+        scan_directory(directory.path()).unwrap();
+        assert!(read_stream(directory.path()) == stream);
+    }
+}
+
+#[test]
+fn blocks_are_retained_without_a_durable_length() {
+    for has_certificates in [false, true] {
+        let (directory, _) = TestLedger::new(BLOCK_COUNT).reopen_ledger().close_ledger();
+        let directory = directory.path();
+        fs::remove_file(directory.join("durable-length")).unwrap();
+        fs::remove_dir_all(directory.join("index")).unwrap();
+        match has_certificates {
+            true => flip_stream_byte(directory, SEGMENT_BYTES + 7),
+            false => fs::remove_file(directory.join("certificates")).unwrap(),
+        }
+        let stream = read_stream(directory);
+        drop(open_ledger(directory, build_options()));
+        assert!(read_stream(directory) == stream);
+    }
 }

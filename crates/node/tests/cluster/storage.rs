@@ -3,7 +3,9 @@
 use std::fs;
 use std::os::unix::fs::FileExt;
 
-use kiravale_node::{DataDirectory, Node, NodeConfig, init_data_directory};
+use kiravale_node::{
+    DataDirectory, Node, NodeConfig, create_backup, init_data_directory, restore_backup,
+};
 use kiravale_types::SecretKey;
 
 use crate::fixture::{AUDITOR_SEED, Cluster};
@@ -39,4 +41,29 @@ fn replica_stores_no_certificate_for_each_small_import() {
         cluster.wait_until(|| replica.get_status().is_some_and(|it| it.entry_count >= entry_count));
     }
     assert_eq!(directory.path().join("ledger/certificates").metadata().unwrap().len(), 0);
+}
+
+#[test]
+fn start_completes_an_interrupted_restore() {
+    let mut cluster = Cluster::start(NodeConfig::default());
+    cluster.submit_records(4, 512);
+    // A file interrupts the move of the vote log, and a directory the installation of the ledger.
+    for (index, name) in ["vote-log", "ledger/format"].into_iter().enumerate() {
+        cluster.stop_node(index);
+        let (path, backup) = (cluster.get_path(index), tempfile::tempdir().unwrap());
+        create_backup(&path, backup.path(), || |_| {}).unwrap();
+        let (blocked_path, moved_path) = (path.join(name), path.join("moved"));
+        fs::rename(&blocked_path, &moved_path).unwrap();
+        match name {
+            "vote-log" => fs::write(&blocked_path, "").unwrap(),
+            _ => fs::create_dir_all(blocked_path.join("lost+found")).unwrap(),
+        }
+        let error = restore_backup(backup.path(), &path, None, None, |_| {}).unwrap_err();
+        assert!(error.to_string().contains("the restore is incomplete"), "{error:#}");
+        fs::rename(&blocked_path, path.join("unused")).unwrap();
+
+        cluster.start_node(index);
+        assert!(!path.join("damage.json").exists(), "{name}");
+        assert!(!path.join("ledger/segments/restoring").exists(), "{name}");
+    }
 }
