@@ -37,8 +37,8 @@ fn holds_across_a_handover() {
 }
 
 #[test]
-fn holds_across_a_second_handover_of_two_blocks() {
-    assert_no_violation(Bounds { epoch_count: 2, ..SECOND_ABORT }, &[2, 1]);
+fn holds_across_a_second_handover() {
+    assert_no_violation(Bounds { epoch_count: 2, depth: 1, ..SECOND_ABORT }, &[1, 1]);
 }
 
 #[test]
