@@ -1,0 +1,18 @@
+# What the correctness fixes cost together
+
+Each `bug-*.md` file has the cost of its own fix. This compares bf8be8d with the fixes up to c0a649a, with
+`kiravale bench workloads/peak.toml --data-directory /dev/shm`. The runs alternated on one otherwise idle machine with 32
+AMD EPYC cores and no AVX-512 IFMA.
+
+| | bf8be8d | c0a649a |
+|---|---|---|
+| p99 at 10 tx/s, ms | 363, 351, 349 | 353, 349, 356 |
+| p99 of the burst, ms | 21,722, 1,328, 765 | 765, 981, 955 |
+| p50 at 40,000 tx/s, ms | 4,434, 527, 534 | 566, 499, 568 |
+| p99 at 40,000 tx/s, ms | 35,116, 777, 660 | 763, 657, 729 |
+| Validators' cores | 24.6, 26.2, 26.4 | 25.6, 26.4, 26.3 |
+| Largest RSS, MB | 454, 447, 428 | 469, 455, 474 |
+
+All six runs certified every request, with no switch and no violation. In the first run of bf8be8d the virtual processors
+waited 98 s for their host, against at most 10 s in the others. Latency and processor time differ by less than the runs do.
+The largest RSS is about 5% higher.
