@@ -159,7 +159,7 @@ paths:
         - $ref: "#/components/parameters/RecentHead"
       responses:
         "200":
-          description: One JSON value per line, without end. An error is the last line.
+          description: One JSON value per line, until the token expires or its key is revoked. An error is the last line.
           content:
             application/x-ndjson:
               schema:

@@ -3,7 +3,7 @@
 ## Problem
 
 Passing seeds do not show that the tests can fail. The simulator's author had planted 19 bugs by hand
-(`simulator.md`). This is a repeatable test, model-made by a tester who wrote neither the system nor its tests.
+(`simulator.md`). This is a repeatable test, model-made independently of the system and its tests.
 
 ## Options
 

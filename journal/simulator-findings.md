@@ -108,7 +108,7 @@ The first full campaign after these changes had five failures in 100,000 seeds:
 - A late finalization reset the memory that an open view had failed, so voters split twice in the same way.
 - Three runs signed a Match and learned of damage in the same poll. The Match is now signed after the poll's events.
 
-The next had none, and its slowest run took 4.52 s, against 5.16 s before this round. p99.9 did not move.
+The next had none, and its slowest run took 4.52 s, against 5.16 s before these fixes. p99.9 did not move.
 
 ## A halt after a set change
 

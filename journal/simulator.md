@@ -76,7 +76,7 @@ exact Byzantine message, so a new validity check needs a script, however many se
 
 ## Review of the changed checks
 
-Model-made, by a tester who wrote none of them, from every change to `crates/simulator` after `eeb3f8f`.
+An independent model-made review, of every change to `crates/simulator` after `eeb3f8f`.
 Four changes had lost strictness without a reason, and the list above names none of those losses.
 
 | Commit | Change | Verdict |

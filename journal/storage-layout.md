@@ -70,7 +70,7 @@ average above 120 from other work.
 
 ## Review of that test change
 
-Model-made, by a tester who did not write the change. The first version of the test was never committed, so
+Model-made, independently of the change. The first version of the test was never committed, so
 the review rests on the description above and on the code.
 
 The old expectation was wrong: opening would have to examine every segment, against D2. But the replacement

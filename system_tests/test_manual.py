@@ -1,8 +1,9 @@
-"""The manual's references: links between pages, commands, options and workload files."""
+"""The manual's references: links between pages, commands, options and the release's version."""
 
 import ast
 import re
 import subprocess
+import tomllib
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -76,3 +77,10 @@ def test_the_manual_lists_every_command_and_uses_only_existing_options() -> None
         text = page.read_text().replace("\\\n", "")
         for arguments in re.findall(r"(?<!-p )(?<!-u )\bkiravale ([a-z][^`|\n]*)", text):
             assert set(re.findall(r"--[\w-]+", arguments)) <= options, f"{page}: {arguments}"
+
+
+def test_the_binary_the_python_package_and_the_changelog_have_one_version() -> None:
+    binary_version = subprocess.check_output([EXECUTABLE, "--version"], text=True).split()[1]
+    package = tomllib.loads((REPOSITORY / "clients/python/pyproject.toml").read_text())
+    headings = re.findall(r"^## (.*)", (REPOSITORY / "CHANGELOG.md").read_text(), re.MULTILINE)
+    assert binary_version == package["project"]["version"] == headings[0]
