@@ -71,6 +71,11 @@ pub const UNMET_DEMAND_MEMORY: Duration = ms(10_000);
 pub const BURSTING_LANE_COUNT: u64 = 3;
 /// The duration of an fsync that is the disk's latency, and no backlog.
 pub const NORMAL_SYNC_DURATION: Duration = ms(150);
+/// B7: how long one slow sync or build is reported. The sync is then repeated.
+pub const SLOW_JOB_RETENTION: Duration = ms(1000);
+/// B7: a duration that two successive builds have reached is reported for this multiple of itself, which
+/// covers the wait for a slow leader's build after a failed view.
+pub const SLOW_BUILD_RETENTION_FACTOR: u32 = 4;
 /// The fsyncs that a commit waits for in series: of the proposal and of both votes.
 pub const SYNCS_PER_COMMIT: u32 = 3;
 /// The part of the uplink for batches. The remainder is for parity, headers, votes and replies.

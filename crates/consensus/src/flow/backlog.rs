@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use kiravale_types::BatchId;
 
-use crate::policy::{NORMAL_SYNC_DURATION, SYNCS_PER_COMMIT};
+use crate::policy::{
+    NORMAL_SYNC_DURATION, SLOW_BUILD_RETENTION_FACTOR, SLOW_JOB_RETENTION, SYNCS_PER_COMMIT,
+};
 use crate::{BuildId, SyncTicket};
 
 /// How long the oldest work has waited for each resource.
@@ -31,7 +33,12 @@ pub(crate) struct BacklogMeter {
     builds: JobQueue,
     syncs: JobQueue,
     last_sync_duration: Duration,
+    last_sync_ended_at: Duration,
     last_build_duration: Duration,
+    last_build_ended_at: Duration,
+    /// The duration that the last build and one which ended before its start have both reached. A single
+    /// stall delays only builds that overlap.
+    repeated_build_duration: Duration,
     /// The last [`crate::Event::Backlog`].
     pub reported: Backlogs,
     /// The sum of the samples, each weighted by its duration in seconds.
@@ -58,17 +65,34 @@ impl BacklogMeter {
 
     pub fn finish_sync(&mut self, ticket: SyncTicket, now: Duration) {
         self.last_sync_duration = self.syncs.get_age(now);
+        self.last_sync_ended_at = now;
         self.finish_job(Job::Sync(ticket));
     }
 
     pub fn finish_build(&mut self, id: BuildId, now: Duration) {
-        self.last_build_duration = self.builds.get_age(now);
+        let duration = self.builds.get_age(now);
+        if self.last_build_ended_at + duration <= now {
+            self.repeated_build_duration = self.last_build_duration;
+        }
+        self.repeated_build_duration = self.repeated_build_duration.min(duration);
+        (self.last_build_duration, self.last_build_ended_at) = (duration, now);
         self.finish_job(Job::Build(id));
     }
 
-    /// Like [`BacklogMeter::get_sync_duration`], for builds.
+    /// Like [`BacklogMeter::get_sync_duration`], for builds. An idle validator has no build to repeat,
+    /// so the last one expires.
     pub fn get_build_duration(&self, now: Duration) -> Duration {
-        self.last_build_duration.max(self.builds.get_age(now))
+        let retention =
+            SLOW_JOB_RETENTION + SLOW_BUILD_RETENTION_FACTOR * self.repeated_build_duration;
+        let is_current = now < self.last_build_ended_at + retention;
+        (self.last_build_duration * u32::from(is_current)).max(self.builds.get_age(now))
+    }
+
+    /// Returns whether only a new sync can show that the disk is still slow.
+    pub fn is_sync_duration_stale(&self, now: Duration) -> bool {
+        self.syncs.0.is_empty()
+            && self.last_sync_duration > NORMAL_SYNC_DURATION
+            && self.last_sync_ended_at + SLOW_JOB_RETENTION <= now
     }
 
     /// Returns the time from the request of the last sync to its end, or of the running one if longer.

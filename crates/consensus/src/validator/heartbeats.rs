@@ -11,7 +11,7 @@ use crate::lane::needs_statements;
 use crate::policy::{
     BUSY_BYTES_PER_S, PROCESSING_MARGIN, ROUND_TRIP_REPORT_INTERVAL, SUBSCRIBED_BLOCK_COUNT,
 };
-use crate::{FlowReport, Heartbeat, Message, Recipient};
+use crate::{FlowReport, Heartbeat, Message, Recipient, Record, StateRecord};
 
 #[derive(Default)]
 pub(super) struct HeartbeatTimers {
@@ -46,6 +46,12 @@ impl Validator {
         let is_busy = env.grants.get_total_rate() > BUSY_BYTES_PER_S;
         // A saturated disk slows the votes, and without their syncs its backlog would not be measured.
         if is_busy {
+            env.request_sync();
+        }
+        // B7. The empty record gives the sync something to write.
+        if env.backlog.is_sync_duration_stale(env.get_time()) {
+            let (votes, log_identities) = Default::default();
+            env.log(Record::State(StateRecord::Witnessed { votes, log_identities }));
             env.request_sync();
         }
         let interval = env.config.parameters.heartbeat_interval / if is_busy { 2 } else { 1 };

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use kiravale_consensus::Message;
 use kiravale_ledger::DiskFaults;
-use kiravale_simulator::NodeId;
+use kiravale_simulator::{NodeId, Packet};
 
-use crate::script::{Outcome, Script, run_optimistic, run_with_settings};
+use crate::script::{Outcome, Script, run_bft, run_optimistic, run_with_settings};
 
 fn set_fsync_delay(script: &mut Script, nodes: &[NodeId], fsync_delay: Duration) -> Outcome {
     let faults = DiskFaults { fsync_delay, ..DiskFaults::default() };
@@ -68,6 +69,72 @@ fn slow_disk_aborts_once_and_only_at_the_sequencer() {
             script.run_for(Duration::from_secs(15))?;
             assert_eq!(script.read_status(nodes[1]).epoch.0, expected_epoch);
             script.drain_clients()
+        });
+    }
+}
+
+/// The last sync of `a` is slow. The leader's disk then hangs, so the report of `a` is the q-th lowest.
+#[test]
+fn past_slow_sync_extends_no_timeout() {
+    let run_script = |script: &mut Script| {
+        let ([a, b, ..], delay) = (script.assign_roles(), Duration::from_secs(10));
+        set_fsync_delay(script, &[a], delay)?;
+        script.submit_new_request(b);
+        script.run_for(6 * delay)?;
+        set_fsync_delay(script, &[a], Duration::ZERO)?;
+        // The sync that is running keeps its delay.
+        script.run_for(delay + Duration::from_secs(2))?;
+        let [voters @ .., leader] = script.assign_roles();
+        assert_ne!(leader, a);
+        set_fsync_delay(script, &[leader], 100 * delay)?;
+        script.require_progress(&voters)
+    };
+    run_bft(run_script);
+    run_optimistic(run_script);
+}
+
+/// Returns the build duration in the next heartbeat of `node`.
+fn read_build_duration_ms(script: &mut Script, node: NodeId) -> u32 {
+    let get_duration_ms = move |packet: &Packet| match packet.get_message()? {
+        Message::Heartbeat(heartbeat) if packet.source == node => Some(heartbeat.build_duration_ms),
+        _ => None,
+    };
+    script.hold_packets(move |packet| get_duration_ms(packet).is_some());
+    script.wait_until("a heartbeat is sent", |it| !it.get_held_packets().is_empty()).unwrap();
+    let duration_ms = get_duration_ms(&script.get_held_packets()[0]).unwrap();
+    script.drop_packets(|_| false);
+    script.release_packets(|_| true);
+    duration_ms
+}
+
+#[test]
+fn slow_build_is_reported_for_longer_only_if_it_repeats() {
+    for (build_count, retention_ms) in [(1, 1000), (2, 41_000)] {
+        run_bft(|script| {
+            let [a, .., leader] = script.assign_roles();
+            script.set_build_delay(a, Duration::from_secs(10));
+            for _ in 0..build_count {
+                script.submit_new_request(leader);
+                script.run_for_ms(10_500)?;
+            }
+            script.run_for_ms(retention_ms - 1000)?;
+            assert!(read_build_duration_ms(script, a) >= 10_000);
+            script.run_for_ms(1000)?;
+            assert_eq!(read_build_duration_ms(script, a), 0);
+            Ok(())
+        });
+    }
+}
+
+/// A voter has no build of its own to measure while it waits for the leader's.
+#[test]
+fn validators_whose_builds_are_all_slow_commit_after_idle_periods() {
+    for delay in [1250, 4000, 20_000].map(Duration::from_millis) {
+        run_optimistic(|script| {
+            script.list_nodes().into_iter().for_each(|node| script.set_build_delay(node, delay));
+            commit_requests(script, 0, 20 * delay)?;
+            script.run_for(20 * delay)?;
+            commit_requests(script, 0, 20 * delay)
         });
     }
 }
