@@ -14,6 +14,10 @@ pub(super) const MAX_TIMEOUT: Duration = Duration::from_secs(256);
 /// The latency assumed for a source without a recent sample.
 const DEFAULT_LATENCY: Duration = Duration::from_millis(100);
 const SAMPLE_LIFETIME: Duration = Duration::from_secs(60);
+/// After a response, past latencies raise the hedge delay for this long.
+const RESPONSE_RETENTION: Duration = Duration::from_secs(4);
+/// A latency that two successive requests have reached adds this multiple of itself to that time.
+const RETENTION_FACTOR: u32 = 4;
 
 pub(super) struct SourceSelector {
     /// The sources that the current session no longer asks. It only grows, so a session ends.
@@ -21,6 +25,8 @@ pub(super) struct SourceSelector {
     sources: HashMap<ValidatorIndex, SourceState>,
     window: usize,
     weak_quorum: usize,
+    /// From this time on, only the requests in flight raise the hedge delay.
+    responses_expire_at: Instant,
 }
 
 #[derive(Default)]
@@ -41,6 +47,7 @@ impl SourceSelector {
             // The first requests reach f + 1 sources, so that each can be judged against the others.
             window: weak_quorum.max(MIN_WINDOW),
             weak_quorum,
+            responses_expire_at: Instant::now(),
         }
     }
 
@@ -74,7 +81,13 @@ impl SourceSelector {
     /// `sources`, or all of them, have reached. A slow local link raises it, and f sources cannot.
     pub fn get_hedge_delay(&self, sources: &[ValidatorIndex], factor: u32) -> Duration {
         let sources = sources.iter().filter(|&&source| !self.is_excluded(source));
-        let get_latency = |source| self.sources.get(source)?.get_observed_latency();
+        let are_responses_current = Instant::now() < self.responses_expire_at;
+        let get_latency = |source| {
+            let state = self.sources.get(source)?;
+            let latency = state.get_response_latency(Duration::ZERO);
+            let oldest_age = state.start_times.first().map(Instant::elapsed);
+            latency.filter(|_| are_responses_current).max(oldest_age)
+        };
         let mut latencies: Vec<_> = sources.map(get_latency).collect();
         latencies.sort_unstable();
         let latency = latencies.get(latencies.len().saturating_sub(self.weak_quorum));
@@ -112,7 +125,12 @@ impl SourceSelector {
         self.record_response(source, latency);
     }
 
+    /// An outage delays only requests that overlap, whereas a slow link also delays the next ones.
     pub fn record_response(&mut self, source: ValidatorIndex, latency: Duration) {
+        let earlier = self.sources.values().filter_map(|state| state.get_response_latency(latency));
+        let repeated_latency = earlier.max().unwrap_or_default().min(latency);
+        let expires_at = Instant::now() + RESPONSE_RETENTION + RETENTION_FACTOR * repeated_latency;
+        self.responses_expire_at = self.responses_expire_at.max(expires_at);
         self.sources.entry(source).or_default().last_response = Some((latency, Instant::now()));
     }
 
@@ -127,9 +145,10 @@ impl SourceSelector {
 }
 
 impl SourceState {
-    fn get_observed_latency(&self) -> Option<Duration> {
-        let response = self.last_response.filter(|(_, time)| time.elapsed() < SAMPLE_LIFETIME);
-        response.map(|(latency, _)| latency).max(self.start_times.first().map(Instant::elapsed))
+    /// Returns the latency of the last response, if that is at least `min_age` old.
+    fn get_response_latency(&self, min_age: Duration) -> Option<Duration> {
+        let (latency, time) = self.last_response?;
+        (min_age..SAMPLE_LIFETIME).contains(&time.elapsed()).then_some(latency)
     }
 
     fn get_latency(&self) -> Duration {
@@ -163,6 +182,23 @@ mod tests {
         selector.start_session();
         assert_eq!(selector.select_source([SOURCES[0]]), Some(SOURCES[0]));
         assert_eq!(selector.select_source(SOURCES), Some(SOURCES[1]));
+    }
+
+    fn advance_time(selector: &mut SourceSelector, duration: Duration) {
+        selector.responses_expire_at -= duration;
+        let responses = selector.sources.values_mut().flat_map(|state| &mut state.last_response);
+        responses.for_each(|(_, time)| *time -= duration);
+    }
+
+    #[test]
+    fn only_successive_slow_responses_keep_the_hedge_delay_raised() {
+        let (mut selector, latency) = (SourceSelector::new(2), Duration::from_secs(10));
+        for expected_delay in [MIN_TIMEOUT, 4 * latency] {
+            advance_time(&mut selector, latency);
+            SOURCES.into_iter().for_each(|source| selector.record_chunk(source, latency));
+            advance_time(&mut selector, RESPONSE_RETENTION);
+            assert_eq!(selector.get_hedge_delay(&SOURCES, 4), expected_delay);
+        }
     }
 
     #[test]
