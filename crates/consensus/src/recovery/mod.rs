@@ -170,8 +170,10 @@ impl Recovery {
     }
 
     /// A new log that lost its identity in a crash would take its own for that of another log.
+    /// Without a quorum it cannot pass D3, and its identity would only make a later log count as lost.
     fn can_send_queries(&self, env: &Environment) -> bool {
-        self.start_counter.is_some() || self.identity_ticket.is_none_or(|it| env.is_synced(it))
+        let is_identity_durable = self.identity_ticket.is_none_or(|it| env.is_synced(it));
+        self.start_counter.is_some() || (is_identity_durable && env.peers.has_quorum())
     }
 
     /// D4: an own vote above the marks is a state loss. The rejoin accounts for it, so `witness`

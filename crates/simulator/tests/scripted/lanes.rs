@@ -52,8 +52,12 @@ fn lane_sends_at_the_rate_of_its_uplink() {
             requests.iter().filter_map(|it| script.find_position(b, &it.get_key())).count()
         };
         script.run_for_ms(1000)?;
-        assert!(count_committed(script).abs_diff(expected_count) <= 2);
+        let first_count = count_committed(script);
+        assert!(first_count <= expected_count + 2);
         assert_eq!(script.read_status(a).free_window_bytes, 0);
+        // Unlike the first second, the next one does not depend on the commit latency.
+        script.run_for_ms(1000)?;
+        assert!((count_committed(script) - first_count).abs_diff(expected_count) <= 2);
         script.wait_until("all commit", |script| count_committed(script) == requests.len())?;
         script.run_for_ms(500)?;
         assert!(script.read_status(a).free_window_bytes > 0);

@@ -119,3 +119,26 @@ fn late_first_start_is_no_state_loss() {
         cluster.require_commit(&[0, 1, 2], COMMIT_RESUME_TIMEOUT).unwrap();
     }
 }
+
+/// Founders 1 and 2 each run beside founder 0 alone, and are then initialized again.
+#[test]
+fn second_initialization_before_the_first_quorum_is_no_state_loss() {
+    let mut cluster = Cluster::new(Settings::new(4, 0)).unwrap();
+    (1..4).for_each(|node| cluster.cut_power(node));
+    for node in [1, 2] {
+        // The second start restores the identity from the log.
+        for _ in 0..2 {
+            cluster.start_node(node).unwrap();
+            cluster.run_for(Duration::from_secs(2)).unwrap();
+            cluster.kill_node(node);
+        }
+        cluster.replace_disk(node, Disk::new_initialized());
+        cluster.run_for(Duration::from_secs(1)).unwrap();
+    }
+    for node in 1..4 {
+        cluster.start_node(node).unwrap();
+        cluster.run_for(Duration::from_secs(2)).unwrap();
+    }
+    cluster.require_commit(&[0, 1, 2, 3], COMMIT_RESUME_TIMEOUT).unwrap();
+    assert_eq!(cluster.get_branch_counts().get("state_loss_detected"), None);
+}
