@@ -13,7 +13,7 @@ use bytes::Bytes;
 use kiravale_ledger::LedgerReader;
 use kiravale_network::PROTOCOL_VERSION;
 use kiravale_types::encoding::{decode, encode};
-use kiravale_types::{DecodeError, Header, Position, PublicKey};
+use kiravale_types::{DecodeError, Header, Height, Position, PublicKey};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
@@ -26,12 +26,16 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 /// Half of the timeout of an outdated follower.
 const NEXT_BLOCK_TIMEOUT: Duration = Duration::from_secs(1);
 const HEAD_CHECK_INTERVAL: Duration = Duration::from_millis(10);
+/// Empty blocks within this time are taken for those that outdated followers' ranges have requested.
+const REQUESTED_BLOCKS_SPAN: Duration = Duration::from_secs(3);
 
 /// The state that [`Responder`] keeps for followers.
 pub(super) struct Followers {
     reader: LedgerReader,
     core: CoreHandle,
     locks: Mutex<HashMap<PublicKey, Arc<FollowerLock>>>,
+    /// The height of each auditor's last linearizable read. A replica serves only from that height.
+    read_heights: Mutex<HashMap<PublicKey, Height>>,
 }
 
 /// Serializes the requests of one follower, so that it gets the share of one peer. It holds the time
@@ -44,6 +48,11 @@ pub(super) fn encode_follower_request(request: Request) -> Bytes {
 }
 
 impl Responder {
+    /// Records that a linearizable read of the auditor with `key` has returned `height`.
+    pub fn record_head_read(&self, key: PublicKey, height: Height) {
+        self.followers.read_heights.lock().insert(key, height);
+    }
+
     /// Answers an encoded request that the follower with `key` sent through the API.
     pub async fn answer_follower(
         self: &Arc<Self>,
@@ -73,7 +82,7 @@ impl Responder {
                 );
             }
             if let Some((_, response)) = &answer
-                && self.followers.is_withheld(request.query, response).await
+                && self.followers.is_withheld(key, request.query, response).await
             {
                 answer = None;
             }
@@ -84,11 +93,16 @@ impl Responder {
 
 impl Followers {
     pub fn new(context: &CatchUpContext) -> Self {
-        Self { reader: context.reader.clone(), core: context.core.clone(), locks: Mutex::default() }
+        Self {
+            reader: context.reader.clone(),
+            core: context.core.clone(),
+            locks: Mutex::default(),
+            read_heights: Mutex::default(),
+        }
     }
 
     /// Returns whether an outdated follower must wait for a longer range than that of `response`.
-    async fn is_withheld(&self, query: Query, response: &Response) -> bool {
+    async fn is_withheld(&self, key: PublicKey, query: Query, response: &Response) -> bool {
         let (Query::Header { byte_count, .. }, Response::Header { header, head, .. }) =
             (query, response)
         else {
@@ -99,8 +113,13 @@ impl Followers {
         if header.byte_count >= byte_count || head.header.height.0 > last.height.0 + 1 {
             return false;
         }
-        // It is the empty block that was requested for the previous range.
-        if header.blocks.len() == 1 && last.entry_count == header.parent.entry_count {
+        // Serving the empty blocks that earlier ranges requested would request further ones forever.
+        let is_awaited = self.read_heights.lock().get(&key) > Some(&header.parent.height);
+        let span = last.timestamp.duration_since(header.blocks[0].header.timestamp);
+        if last.entry_count == header.parent.entry_count
+            && span < REQUESTED_BLOCKS_SPAN
+            && !is_awaited
+        {
             return true;
         }
         self.core.request_fresh_head();

@@ -13,7 +13,7 @@ use kiravale_types::governance::{GovernanceAction, GovernanceEntry};
 use kiravale_types::merkle::Frontier;
 use kiravale_types::{
     Batch, BatchHeader, Block, BlockDraft, BlockInputs, Digest, Entry, Epoch, Header, Incarnation,
-    Timestamp,
+    PublicKey, Timestamp,
 };
 use tokio::net::TcpListener;
 
@@ -291,27 +291,41 @@ pub(crate) fn certify_range(
     fixture: &TestConsortium,
     requests: &[kiravale_types::Request],
 ) -> VerifiedRange {
+    certify_blocks(fixture, &requests.iter().map(Some).collect::<Vec<_>>())
+}
+
+/// Like [`certify_range`], with an empty block for each `None` in `requests`.
+fn certify_blocks(
+    fixture: &TestConsortium,
+    requests: &[Option<&kiravale_types::Request>],
+) -> VerifiedRange {
     let (parent, inputs) = (Header::new_genesis(&fixture.committee), BlockInputs::default());
     let (mut header, mut frontier) = (parent, Frontier::default());
     let (mut blocks, mut byte_count) = (Vec::new(), 0);
     for request in requests {
         let height = header.height.next();
-        frontier.append_leaves(vec![Entry::hash_leaf(height, header.timestamp, request)]);
+        let leaf = request.map(|request| Entry::hash_leaf(height, header.timestamp, request));
+        frontier.append_leaves(Vec::from_iter(leaf));
         header = Header {
             height,
             parent: header.compute_hash(),
             inputs_digest: inputs.compute_digest(),
-            entry_count: height.0,
+            entry_count: header.entry_count + u64::from(request.is_some()),
             tree_root: frontier.compute_root(),
             ..header
         };
         let block = Block { header, inputs: inputs.clone() };
-        byte_count += (size_of::<u64>() + encode(&block).len() + request.as_bytes().len()) as u64;
+        let request_bytes = request.map_or(0, |request| request.as_bytes().len());
+        byte_count += (size_of::<u64>() + encode(&block).len() + request_bytes) as u64;
         blocks.push(block);
     }
     let (frontier_hashes, heads) = (Vec::new(), vec![Arc::new(fixture.certify_header(header))]);
     let range = RangeHeader { start_offset: 0, byte_count, parent, frontier_hashes, blocks, heads };
-    range.verify(&fixture.committee).unwrap().attach_entries(requests.iter().cloned()).unwrap()
+    range
+        .verify(&fixture.committee)
+        .unwrap()
+        .attach_entries(requests.iter().flatten().copied().cloned())
+        .unwrap()
 }
 
 #[tokio::test]
@@ -329,6 +343,46 @@ async fn a_range_for_an_outdated_follower_does_not_end_before_a_system_entry() {
     let requests = [record, fixture.sign_governance_entry(&fixture.governance_keys[0], 2, &entry)];
     ledger.import(certify_range(&fixture, &requests[..1])).unwrap();
     let core = CoreHandle::new(Default::default());
+    let responder = spawn_responder(&fixture, &ledger, &core);
+    let request = build_header_request(0);
+    let count_blocks = |frame| count_served_blocks(&responder, key.get_public_key(), frame);
+    // It runs in the same poll in which the server starts to wait for the next block.
+    let commit_revocation = std::future::poll_fn(|_| match core.inbox.get_length() {
+        0 => Poll::Pending,
+        _ => Poll::Ready(ledger.import(certify_range(&fixture, &requests)).unwrap()),
+    });
+    let first_answer = futures::future::join(count_blocks(encode(&request)), commit_revocation);
+    assert_eq!(tokio::time::timeout(TEST_TIMEOUT, first_answer).await.unwrap().0, Some(0));
+    assert_eq!(count_blocks(encode(&request)).await, Some(2));
+    assert_eq!(count_blocks(encode(&(PROTOCOL_VERSION, request))).await, Some(2));
+    assert_eq!(count_blocks(encode(&(PROTOCOL_VERSION + 1, request))).await, None);
+}
+
+#[tokio::test]
+async fn an_outdated_follower_gets_empty_blocks_only_up_to_its_linearizable_read() {
+    let (fixture, directory) = (TestConsortium::new(4, 1), tempfile::tempdir().unwrap());
+    let (committee, key) = (fixture.committee.clone(), fixture.client_keys[0].get_public_key());
+    let mut ledger = Ledger::open(directory.path(), committee, LedgerOptions::default()).unwrap();
+    ledger.import(certify_blocks(&fixture, &[None; 2])).unwrap();
+    let core = CoreHandle::new(Default::default());
+    let responder = spawn_responder(&fixture, &ledger, &core);
+    let count_blocks =
+        |offset| count_served_blocks(&responder, key, encode(&build_header_request(offset)));
+    assert_eq!((count_blocks(0).await, core.inbox.get_length()), (Some(0), 0));
+
+    let (end_offset, height) = ledger.get_reader().get_stream_end();
+    responder.record_head_read(key, height);
+    let commit_empty_block = std::future::poll_fn(|_| match core.inbox.get_length() {
+        0 => Poll::Pending,
+        _ => Poll::Ready(ledger.import(certify_blocks(&fixture, &[None; 3])).unwrap()),
+    });
+    let answer = futures::future::join(count_blocks(0), commit_empty_block);
+    assert_eq!(tokio::time::timeout(TEST_TIMEOUT, answer).await.unwrap().0, Some(2));
+    assert_eq!((count_blocks(end_offset).await, core.inbox.get_length()), (Some(0), 1));
+}
+
+fn spawn_responder(fixture: &TestConsortium, ledger: &Ledger, core: &CoreHandle) -> Arc<Responder> {
+    let (committee, key) = (fixture.committee.clone(), &fixture.validator_keys[0]);
     let context = CatchUpContext {
         transport: Transport::new(TransportConfig::from_committee(
             &committee,
@@ -345,22 +399,20 @@ async fn a_range_for_an_outdated_follower_does_not_end_before_a_system_entry() {
         #[cfg(feature = "fault-injection")]
         faults: watch::channel(FaultSettings::default()).1,
     };
-    let responder = Server::spawn(&context).responder;
-    let query = Query::Header { start_offset: 0, byte_count: RANGE_BYTES };
-    let request = Request { request_id: 7, timeout_ms: u32::MAX, recent_head: Digest::ZERO, query };
-    let count_blocks = async |frame: Vec<u8>| {
-        let answer = responder.answer_follower(key.get_public_key(), &frame).await.ok()?;
-        let Response::Header { header, .. } = decode(&answer).unwrap() else { return Some(0) };
-        Some(header.blocks.len())
-    };
-    // It runs in the same poll in which the server starts to wait for the next block.
-    let commit_revocation = std::future::poll_fn(|_| match core.inbox.get_length() {
-        0 => Poll::Pending,
-        _ => Poll::Ready(ledger.import(certify_range(&fixture, &requests)).unwrap()),
-    });
-    let first_answer = futures::future::join(count_blocks(encode(&request)), commit_revocation);
-    assert_eq!(tokio::time::timeout(TEST_TIMEOUT, first_answer).await.unwrap().0, Some(0));
-    assert_eq!(count_blocks(encode(&request)).await, Some(2));
-    assert_eq!(count_blocks(encode(&(PROTOCOL_VERSION, request))).await, Some(2));
-    assert_eq!(count_blocks(encode(&(PROTOCOL_VERSION + 1, request))).await, None);
+    Server::spawn(&context).responder
+}
+
+fn build_header_request(start_offset: u64) -> Request {
+    let query = Query::Header { start_offset, byte_count: RANGE_BYTES };
+    Request { request_id: 7, timeout_ms: u32::MAX, recent_head: Digest::ZERO, query }
+}
+
+async fn count_served_blocks(
+    responder: &Arc<Responder>,
+    key: PublicKey,
+    frame: Vec<u8>,
+) -> Option<usize> {
+    let answer = responder.answer_follower(key, &frame).await.ok()?;
+    let Response::Header { header, .. } = decode(&answer).unwrap() else { return Some(0) };
+    Some(header.blocks.len())
 }

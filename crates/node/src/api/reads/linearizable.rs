@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kiravale_consensus::Phase;
-use kiravale_types::{CertifiedHead, EntryKind, Header, Position, VoteKind};
+use kiravale_types::{CertifiedHead, EntryKind, Header, Position, Role, VoteKind};
 use tokio::time::{Instant, timeout};
 
 use super::budget::ReadClass;
@@ -32,6 +32,11 @@ impl Handlers {
             if status.read_barrier.is_covered_by(head.as_deref(), &genesis_hash) {
                 if let Some(head) = &head {
                     self.check_set_is_current(head).await?;
+                    if let (Role::Auditor, Some(server)) =
+                        (call.caller.role, self.catch_up_server.get())
+                    {
+                        server.record_head_read(call.caller.key, head.header.height);
+                    }
                 }
                 return self.sign_reading(call, Reading::from_head(head));
             }

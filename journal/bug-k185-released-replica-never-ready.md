@@ -1,0 +1,13 @@
+# K185: a released replica that restarted on an idle ledger never became ready
+
+**Found by** the model-made test of the fix for K55.
+
+**Cause.** A replica serves from the height of a linearizable read at its start. That was the empty block which validators
+withhold from an outdated follower.
+
+**Fix.** Validators keep the height of each auditor's last linearizable read, and withhold no empty block up to it. They also
+withhold several empty blocks that lie within 3 s. By reading, two outdated replicas could otherwise request blocks for each other without end.
+
+**Test.** `an_outdated_follower_gets_empty_blocks_only_up_to_its_linearizable_read` fails without the fix.
+
+**Cost.** One more empty block per start of an outdated replica. It still lags by the empty blocks at the ledger's end.
