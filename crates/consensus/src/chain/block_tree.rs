@@ -128,12 +128,8 @@ impl BlockTree {
     /// Iterates over the tips of the blocks that are in the vote log or are being built.
     pub fn iter_built_tips(&self) -> impl Iterator<Item = BatchId> {
         let is_built = |node: &&Node| node.is_logged || matches!(node.stage, Stage::Building);
-        let own_inputs = self.builds.values().filter_map(|target| match target {
-            BuildTarget::OwnProposal(inputs) => Some(inputs),
-            BuildTarget::ReceivedBlock { .. } => None,
-        });
         let inputs = self.nodes.values().filter(is_built).map(|node| &node.block.inputs);
-        inputs.chain(own_inputs).flat_map(|inputs| inputs.tips.iter().copied())
+        inputs.chain(self.iter_own_build_inputs()).flat_map(|inputs| inputs.tips.iter().copied())
     }
 
     /// Returns when the lowest uncommitted ancestor of the block `hash` arrived from a peer.
@@ -334,6 +330,8 @@ impl BlockTree {
             if node.used_until > slot
                 || node.block.header.epoch != slot.0
                 || matches!(node.stage, Stage::Building)
+                // That build may give this block again, and the builder would discard it afterwards.
+                || self.iter_own_build_inputs().any(|inputs| *inputs == node.block.inputs)
             {
                 self.iter_ancestors(hash).take_while(|it| retained.insert(it.0)).for_each(drop);
             }
@@ -354,6 +352,13 @@ impl BlockTree {
         let logged_nodes = self.nodes.values().filter(|node| node.is_logged);
         records
             .extend(logged_nodes.map(|node| Record::State(StateRecord::Block(node.block.clone()))));
+    }
+
+    fn iter_own_build_inputs(&self) -> impl Iterator<Item = &BlockInputs> {
+        self.builds.values().filter_map(|target| match target {
+            BuildTarget::OwnProposal(inputs) => Some(inputs),
+            BuildTarget::ReceivedBlock { .. } => None,
+        })
     }
 
     fn start_build(
@@ -402,5 +407,45 @@ impl Node {
             prefetch_at: Duration::ZERO,
             used_until,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kiravale_types::ValidatorIndex;
+    use kiravale_types::fixtures::TestConsortium;
+    use kiravale_types::limits::DEFAULT_LANE_QUOTA_BYTES;
+
+    use super::*;
+    use crate::{Config, Now};
+
+    #[test]
+    fn failed_block_that_the_own_build_repeats_stays_in_the_builder() {
+        let consortium = TestConsortium::new(4, 0);
+        let config = Config {
+            parameters: Parameters::default(),
+            start_nonce: [1; 16],
+            own_index: ValidatorIndex(0),
+            key: consortium.validator_keys[0].clone().into(),
+            committee: consortium.committee.clone(),
+            lane_quota_bytes: DEFAULT_LANE_QUOTA_BYTES as usize,
+        };
+        let root = Arc::new(ChainState::new_genesis(&consortium.committee));
+        let mut lanes = Lanes::new(&config, root.cut.clone());
+        let now = Now { monotonic: Duration::ZERO, wall: Timestamp(1) };
+        let (mut env, mut tree) = (Environment::new(config, now), BlockTree::new(root.clone()));
+        let header = Header { height: Height(1), parent: root.head, ..root.header };
+        let state = Arc::new(ChainState { header, head: header.compute_hash(), ..(*root).clone() });
+        let is_discarded = |tree: &mut BlockTree, env: &mut Environment| {
+            tree.discard_failed_blocks(env, (header.epoch, 1));
+            env.finish_poll().iter().any(|action| matches!(action, Action::DiscardBlocks(_)))
+        };
+        for _ in 0..2 {
+            let (time, inputs) = ((header.epoch, header.timestamp), BlockInputs::default());
+            let id = tree.start_own_build(&mut env, &mut lanes, &root, time, inputs).unwrap();
+            assert!(!is_discarded(&mut tree, &mut env));
+            tree.handle_built(&mut env, id, Some(state.clone()));
+        }
+        assert!(is_discarded(&mut tree, &mut env));
     }
 }
