@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use kiravale_consensus::{Message, Phase};
+use kiravale_consensus::{Message, Phase, TermLength};
 use kiravale_simulator::{Disk, Packet, Settings};
-use kiravale_types::{Digest, Epoch, Signed, ValidatorIndex, Vote, VoteKind};
+use kiravale_types::{Digest, Epoch, Signed, ValidatorIndex, View, Vote, VoteKind};
 
 use crate::script::{run_bft, run_with_settings};
 
@@ -87,7 +87,8 @@ fn forged_vote_in_an_answer_is_no_state_loss() {
     });
 }
 
-/// D4: the Rejoin raises the marks above the lost votes, which `d` shows only afterwards.
+/// D4: the Rejoin raises the marks above the lost votes, which `d` shows only afterwards. A vote that
+/// an earlier answer has shown never counts again, so `d` adds a pipelined one that no other peer holds.
 #[test]
 fn lost_vote_shown_after_the_rejoin_is_no_second_state_loss() {
     run_bft(|script| {
@@ -101,7 +102,13 @@ fn lost_vote_shown_after_the_rejoin_is_no_second_state_loss() {
         script.start_node(a)?;
         script.wait_until("d answers", |script| script.get_held_packets().iter().any(is_answer))?;
         script.wait_for_phase(a, Phase::Voting)?;
-        script.release_packets(is_answer);
+        let packet = script.get_held_packets().iter().find(|packet| is_answer(packet));
+        let mut answer = packet.and_then(Packet::get_message).unwrap().clone();
+        let Message::RecoveryAnswer { votes, .. } = &mut answer else { unreachable!() };
+        let View(round) = TermLength::DEFAULT.get_last_view(View(1));
+        let vote = Vote { kind: VoteKind::Notarize, epoch: Epoch(0), round, digest: Digest::ZERO };
+        votes.push(script.sign(a, vote));
+        script.inject_message(d, &[a], answer);
         script.run_for(Duration::from_secs(1))?;
         assert_eq!(script.count_branch("state_loss_detected"), 0);
         Ok(())
