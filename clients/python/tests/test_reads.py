@@ -17,6 +17,10 @@ import pytest
 from devnet import EXECUTABLE, TIMEOUT_S, Devnet, wait_until
 from gateway import Gateway
 from kiravale import AsyncClient, Client, ClientConfig, Consortium, EntryKind, Record
+from kiravale._bulk_lookup import find_recorded_ids
+from kiravale._validator import ValidatorClient
+from kiravale.errors import UnavailableError
+from kiravale.v1 import ledger_pb2
 
 DOCUMENT_BYTES, DOCUMENT_COUNT = 200_000, 10
 
@@ -185,6 +189,46 @@ def test_queued_reads_are_not_repeated_at_every_validator(ledger: Devnet, tmp_pa
     assert gateway.connection_count == 1
 
 
+def test_linearizable_reads_without_a_quorum_do_not_block_other_reads(
+    ledger: Devnet, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def wait_forever(_: ValidatorClient) -> None:
+        await asyncio.Event().wait()
+
+    async def read_entry() -> None:
+        client = AsyncClient(ledger.read_consortium(), ledger.read_signer())
+        async with client, asyncio.timeout(TIMEOUT_S), asyncio.TaskGroup() as group:
+            reads = [group.create_task(client.get_latest_head()) for _ in range(200)]
+            assert await group.create_task(client.get_entry(0))
+            for read in reads:
+                read.cancel()
+
+    monkeypatch.setattr(ValidatorClient, "get_latest_head", wait_forever)
+    asyncio.run(read_entry())
+
+
+def test_a_retried_lookup_counts_each_validator_once(
+    ledger: Devnet, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    denial_count = 0
+
+    async def find_requests(client: ValidatorClient, *_: object) -> ledger_pb2.FindRequestsResponse:
+        nonlocal denial_count
+        is_faulty = client.validator.member == "member-0"
+        denial_count += is_faulty
+        if not is_faulty and denial_count < 2:
+            raise UnavailableError("the validator is unreachable")
+        return ledger_pb2.FindRequestsResponse(expires_at_ms=[0 if is_faulty else 1])
+
+    async def look_up_id() -> list[bool]:
+        config = ClientConfig(home_member="member-0", read_retry_period_s=TIMEOUT_S)
+        async with AsyncClient(ledger.read_consortium(), ledger.read_signer(), config) as client:
+            monkeypatch.setattr(ValidatorClient, "call_method", find_requests)
+            return await find_recorded_ids(client._reader, [build_record().request_id], 1)
+
+    assert asyncio.run(look_up_id()) == [True]
+
+
 def wait_for_set(devnet: Devnet, set_number: int) -> None:
     """Also gives the history to the commands that use the devnet's own genesis file."""
     paths = [it / "ledger/validator-sets.json" for it in devnet.directory.glob("validator-?")]
@@ -228,6 +272,20 @@ def test_reads_learn_a_set_in_which_some_or_all_keys_are_new(tmp_path: Path) -> 
             with Client(consortium, devnet.read_signer()) as client:
                 assert client.get_latest_head(TIMEOUT_S)
             assert len(consortium.committees) == index + 2
+
+
+def test_submissions_learn_a_set_in_which_all_keys_are_new(tmp_path: Path) -> None:
+    with Devnet(tmp_path) as devnet:
+        consortium = devnet.read_consortium()
+        for index in range(4):
+            rotate_key(devnet, index)
+            wait_for_set(devnet, index + 1)
+        genesis_path = copy_genesis(devnet.genesis_path, tmp_path / "client")
+        options = ["--kind=payment_release", "--trade-id=LC-1", "--payload=paid", "--timeout-s=60"]
+        devnet.run_command("submit", *options, "--genesis", genesis_path)
+        assert genesis_path.with_name("validator-sets.json").exists()
+        with Client(consortium, devnet.read_signer()) as client:
+            assert client.submit(build_record(), TIMEOUT_S)
 
 
 def test_a_follower_learns_new_addresses_from_its_stream(

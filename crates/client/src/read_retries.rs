@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use kiravale_types::ValidatorIndex;
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::reads::Reader;
@@ -37,8 +38,17 @@ impl Reader {
         &self,
         read: impl Fn() -> F,
     ) -> Result<T, Error> {
+        self.retry_with_permits(&self.read_permits, read).await
+    }
+
+    /// Like [`Self::retry_read`], with a permit of `permits`.
+    pub async fn retry_with_permits<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        permits: &Semaphore,
+        read: impl Fn() -> F,
+    ) -> Result<T, Error> {
         let attempt = || async {
-            let _permit = self.read_permits.acquire().await;
+            let _permit = permits.acquire().await;
             read().await
         };
         self.retry_attempts(attempt).await
@@ -93,6 +103,13 @@ impl Reader {
         };
         let _ = timeout(DISCOVERY_TIMEOUT, discovery).await;
         *self.next_discovery_at.lock() = Instant::now() + DISCOVERY_INTERVAL;
+    }
+
+    /// Asks one address for set changes. Successive values of `attempt_index` cover all addresses.
+    pub async fn probe_validator_set(&self, attempt_index: usize) {
+        let validators = self.order_validators();
+        let client = self.pool.select_validator(validators[attempt_index % validators.len()]);
+        let _ = timeout(DISCOVERY_TIMEOUT, client.fetch_set_changes()).await;
     }
 
     /// Returns the error that stands for `errors`, which is not empty. It takes f + 1 validators to

@@ -20,8 +20,9 @@ use crate::{Client, EntryRange, Error, Replica, RequestOutcome, ValidatorClient}
 /// A validator that is below the last linearizable read is asked again after this delay.
 const LAG_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_LAG_RETRY_COUNT: usize = 40;
-/// A validator serves 128 streams per connection.
-const MAX_CONCURRENT_READ_COUNT: usize = 112;
+/// A validator serves 128 streams per connection, for these and the linearizable reads.
+const MAX_CONCURRENT_READ_COUNT: usize = 64;
+const MAX_LINEARIZABLE_READ_COUNT: usize = 48;
 
 pub(crate) struct Reader {
     pub pool: ConnectionPool,
@@ -41,6 +42,8 @@ pub(crate) struct Reader {
     /// No discovery of the validator set starts before this time.
     pub next_discovery_at: Mutex<Instant>,
     pub read_permits: Semaphore,
+    /// Without a quorum these are held until a timeout, while other reads still succeed.
+    linearizable_permits: Semaphore,
 }
 
 impl Client {
@@ -72,6 +75,7 @@ impl Reader {
             min_height: Mutex::default(),
             next_discovery_at: Instant::now().into(),
             read_permits: Semaphore::new(MAX_CONCURRENT_READ_COUNT),
+            linearizable_permits: Semaphore::new(MAX_LINEARIZABLE_READ_COUNT),
             pool,
         }
     }
@@ -157,7 +161,7 @@ impl Reader {
 
     /// Returns the highest head among the answers of q validators (T5).
     pub async fn get_latest_head(&self) -> Result<Option<Arc<CertifiedHead>>, Error> {
-        self.retry_read(|| self.query_latest_heads()).await
+        self.retry_with_permits(&self.linearizable_permits, || self.query_latest_heads()).await
     }
 
     async fn query_latest_heads(&self) -> Result<Option<Arc<CertifiedHead>>, Error> {

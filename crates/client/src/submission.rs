@@ -16,7 +16,7 @@ use kiravale_flow::{
 use kiravale_proto::v1;
 use kiravale_types::{CommitCertificate, Committee, Request, Timestamp, ValidatorIndex};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until, timeout};
 
 use crate::expiry::ExpiryResolver;
 use crate::ordering::EntryGuard;
@@ -27,6 +27,9 @@ use crate::status_reports::query_report;
 use crate::token_refusals::TokenRefusals;
 use crate::verifier::SubmitReply;
 use crate::{Error, RefusalReason, RejectionReason, ValidatorClient};
+
+/// After this long without an outcome, the cause may be a validator set with unknown keys.
+const SET_PROBE_INTERVAL: Duration = Duration::from_secs(3);
 
 /// One submission.
 pub(crate) struct Job {
@@ -59,6 +62,8 @@ pub(crate) struct SubmissionTask {
     rejection_resolver: Arc<RejectionResolver>,
     rejection_queries: Queries,
     status_queries: Queries,
+    /// The ticks of `SET_PROBE_INTERVAL` with pending requests since the last outcome.
+    stalled_tick_count: usize,
 }
 
 type Queries = FuturesUnordered<BoxFuture<'static, Event>>;
@@ -135,6 +140,7 @@ impl SubmissionTask {
             streams: BTreeMap::new(),
             expiry_queries: Queries::new(),
             status_queries: Queries::new(),
+            stalled_tick_count: 0,
         }
     }
 
@@ -142,10 +148,16 @@ impl SubmissionTask {
     pub async fn run(mut self, mut jobs: mpsc::UnboundedReceiver<Job>) {
         let mut timer = std::pin::pin!(sleep_until(Instant::now()));
         let (mut is_timer_set, mut is_client_alive) = (false, true);
+        let mut set_probes = FuturesUnordered::new();
+        let mut probe_timer = interval(SET_PROBE_INTERVAL);
+        probe_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
         while is_client_alive || self.submitter.iter_requests().any(Job::is_awaited) {
+            let has_requests = self.submitter.iter_requests().next().is_some();
             tokio::select! {
                 biased;
                 () = &mut timer, if is_timer_set => is_timer_set = false,
+                _ = probe_timer.tick(), if has_requests => set_probes.extend(self.build_set_probe()),
+                Some(()) = set_probes.next() => {}
                 event = poll_fn(|context| self.poll_event(context)) => self.handle_event(event),
                 job = jobs.recv(), if is_client_alive => match job {
                     Some(job) => self.push_job(job),
@@ -165,6 +177,14 @@ impl SubmissionTask {
                 is_timer_set = true;
             }
         }
+    }
+
+    /// Counts a tick, and returns a probe unless there was an outcome since the previous tick.
+    fn build_set_probe(&mut self) -> Option<BoxFuture<'static, ()>> {
+        self.stalled_tick_count += 1;
+        let (attempt_index, reader) =
+            (self.stalled_tick_count.checked_sub(2)?, self.reader.clone());
+        Some(async move { reader.probe_validator_set(attempt_index).await }.boxed())
     }
 
     fn push_job(&mut self, job: Job) {
@@ -312,6 +332,7 @@ impl SubmissionTask {
     }
 
     fn complete_job(&mut self, tag: u64, job: Job, outcome: Result<CommitCertificate, Error>) {
+        self.stalled_tick_count = 0;
         let may_fail_successors = matches!(job.recipient, Recipient::Chain(_))
             && !matches!(outcome, Ok(_) | Err(Error::Conflict(_)));
         job.send_outcome(outcome);

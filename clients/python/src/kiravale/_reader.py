@@ -35,6 +35,8 @@ class Reader:
         self._response_timeout_s = response_timeout_s
         self._retry_period_s, self._next_discovery_at = retry_period_s, time.monotonic()
         self._read_permits = asyncio.Semaphore(_MAX_CONCURRENT_READ_COUNT)
+        #: Without a quorum these are held until a timeout, while other reads still succeed.
+        self.linearizable_permits = asyncio.Semaphore(_MAX_CONCURRENT_READ_COUNT)
         self._preferred_member = home_member
         #: The order of the others is random but fixed, so that reads share connections.
         self._order_seed = random.randbytes(16)
@@ -94,6 +96,7 @@ class Reader:
         is_proven: Callable[[T], bool] | None = None,
         retries: bool = True,
         replica: Validator | None = None,
+        permits: asyncio.Semaphore | None = None,
     ) -> list[T]:
         """Starts again if it learns of a new validator set, because only that one counts.
 
@@ -101,10 +104,11 @@ class Reader:
         at a seal, and without a limit while the cause is the read budget.
         """
         committees = self.session.consortium.committees
+        permits = permits or self._read_permits
         deadline, delay_s = None, _MIN_RETRY_DELAY_S
         while True:
             try:
-                async with self._read_permits if retries else contextlib.nullcontext():
+                async with permits if retries else contextlib.nullcontext():
                     committee = committees[-1]
                     answer_count = get_answer_count(committee)
                     answers = await self._call_validators(read, answer_count, is_proven, replica)
@@ -145,6 +149,14 @@ class Reader:
         finally:
             await cancel_tasks(tasks)
         self._next_discovery_at = time.monotonic() + _DISCOVERY_INTERVAL_S
+
+    async def probe_validator_set(self, attempt_index: int) -> None:
+        """Asks one address for set changes. Successive values of `attempt_index` cover all."""
+        validators = self.order_validators()
+        client = self.session.select_validator(validators[attempt_index % len(validators)])
+        with contextlib.suppress(TimeoutError, UnavailableError, SignerError):
+            async with asyncio.timeout(_DISCOVERY_TIMEOUT_S):
+                await client.discover_set_changes()
 
     async def _call_validators(
         self,

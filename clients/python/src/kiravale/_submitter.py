@@ -61,6 +61,8 @@ _PAUSING_REFUSALS = (
     status_pb2.REFUSAL_REASON_PREDECESSOR_MISSING,
 )
 _EXPIRY_RETRY_DELAY_S = 1.0
+#: After this long without a certificate, the cause may be a validator set with unknown keys.
+_SET_PROBE_INTERVAL_S = 3.0
 
 logger = logging.getLogger("kiravale")
 
@@ -103,6 +105,7 @@ class Submitter:
         self._send_timer: asyncio.Handle | None = None
         self._tasks: set[asyncio.Task[None]] = set()
         self._is_watching = False
+        self._next_set_probe_at = math.inf
         self._expiry_task: asyncio.Task[None] | None = None
         #: The requests that one validator has rejected, each with that stream and its message.
         self._rejected: dict[int, tuple[Stream, str]] = {}
@@ -341,6 +344,7 @@ class Submitter:
 
     def _complete_request(self, sequence: int, certificate: CommitCertificate) -> None:
         self._key_refusers.clear()
+        self._postpone_set_probe()
         if job := self._jobs.pop(sequence, None):
             job.handle_outcome(certificate)
 
@@ -356,7 +360,12 @@ class Submitter:
 
     async def _watch_requests(self) -> None:
         """Looks for silence, late requests and expiry, only while requests are pending."""
+        self._postpone_set_probe()
+        probe_indexes = itertools.count()
         while self._jobs:
+            if time.monotonic() >= self._next_set_probe_at:
+                self._postpone_set_probe()
+                self.start_task(self._reader.probe_validator_set(next(probe_indexes)))
             await asyncio.sleep(_WATCH_INTERVAL_S)
             now = read_clock_ms()
             for job in self._jobs.values():
@@ -374,6 +383,9 @@ class Submitter:
             if home and is_away and (not self._home_check or self._home_check.done()):
                 self._home_check = self.start_task(self._check_home(home))
         self._is_watching = False
+
+    def _postpone_set_probe(self) -> None:
+        self._next_set_probe_at = time.monotonic() + _SET_PROBE_INTERVAL_S
 
     def _check_silence(self, stream: Stream, timeout_s: float) -> None:
         now = time.monotonic()

@@ -4,8 +4,8 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::TryStreamExt;
 use futures::future::{BoxFuture, try_join_all};
+use futures::{FutureExt, TryStreamExt};
 use kiravale_client::{Client, ClientConfig, Connector, ReadObserver, TcpConnector, Transport};
 use kiravale_types::ValidatorIndex;
 use kiravale_types::receipt::SignedReceipt;
@@ -91,6 +91,37 @@ async fn reads_replace_dead_connections_before_their_keepalive_timeout() {
         };
         assert!(!gateway.relays.lock()[..4].iter().any(JoinHandle::is_finished));
     }
+}
+
+/// Connections to validators 2 and 3 hang.
+struct PartitionedConnector;
+
+impl Connector for PartitionedConnector {
+    fn connect<'a>(
+        &'a self,
+        validator: ValidatorIndex,
+        address: &'a str,
+    ) -> BoxFuture<'a, io::Result<Box<dyn Transport>>> {
+        match validator.0 {
+            0 | 1 => TcpConnector.connect(validator, address),
+            _ => Box::pin(std::future::pending()),
+        }
+    }
+}
+
+#[tokio::test]
+async fn linearizable_reads_without_a_quorum_do_not_block_other_reads() {
+    let cluster = Cluster::start().await;
+    let config = ClientConfig { connector: Arc::new(PartitionedConnector), ..build_config() };
+    let client = cluster.create_configured_client(&cluster.fixture.client_keys[0], config);
+    let validators = [0, 1].map(|index| client.select_validator(ValidatorIndex(index)));
+    wait_for(try_join_all(validators.iter().map(|it| it.get_head()))).await.unwrap();
+    // They are polled only once, so none times out and returns its permit.
+    let mut reads = Vec::from_iter((0..200).map(|_| Box::pin(client.get_latest_head())));
+    for read in &mut reads {
+        assert!(tokio::task::unconstrained(read).now_or_never().is_none());
+    }
+    wait_for(client.get_head()).await.unwrap();
 }
 
 /// Makes 6,000 reads outlast a `response_timeout` of 10 s on any machine.
