@@ -26,3 +26,6 @@ are gone.
 **Rows in flight.** The first fix kept the released ids only for a tagged file. A CRLF file that was resumed at once after 9913da4
 was killed then had 360 rows twice. Any recorded row with a line end now selects its ids, and 12 such runs with both releases had no
 duplicate. If no such row is recorded yet, the ledger cannot show the earlier run: let that run's requests expire before resuming.
+
+**Revised.** `bug-k175-released-row-ids.md` restores the released ids, which closes the case of rows in flight for an unconverted
+file, except for a CSV cell with mixed line ends. It lists the cases that remain, and their tests.

@@ -6,9 +6,10 @@ import re
 import socket
 import subprocess
 import zipfile
+from base64 import b64encode
 from concurrent.futures import ThreadPoolExecutor
 from hashlib import sha256
-from uuid import uuid4
+from uuid import UUID, uuid4
 
 import pytest
 
@@ -29,6 +30,12 @@ class Trade:
         path = self.devnet.working_directory / f"{uuid4()}.csv"
         rows = "".join(f"payment_release,{self.id},{payload}\n" for payload in payloads)
         path.write_text(HEADER + rows, encoding, newline=newline)
+        return str(path)
+
+    def write_json_file(self, *rows: dict[str, str]) -> str:
+        path = self.devnet.working_directory / f"{uuid4()}.jsonl"
+        fields = {"kind": "payment_release", "trade_id": self.id}
+        path.write_text("\n".join(json.dumps(fields | row) for row in rows))
         return str(path)
 
     def submit_file(self, path: str, *options: str) -> tuple[int, int]:
@@ -152,6 +159,67 @@ def test_line_ends_in_payloads_do_not_change_a_file(trade: Trade, line_ends: lis
     extended_path = trade.write_file(*payloads, "e", newline=line_ends[1])
     assert trade.list_ambiguous_lines(extended_path) == [2, 4, 6, 8]
     assert trade.count_entries() == 4
+
+
+@pytest.mark.parametrize("line_end", ["\n", "\r\n", "\r"], ids=ascii)
+def test_a_file_with_mixed_line_ends_is_recognized_after_a_conversion(
+    trade: Trade, line_end: str
+) -> None:
+    trade.submit_file(trade.write_file('"a\r\nb\r\n"', "january"))
+    path = trade.write_file('"a\r\nb\r\n"', "c", '"a\rb\r"', '"a\r\nb\n"', "d")
+    assert trade.submit_file(path, "--matching-rows=new") == (5, 0)
+    assert trade.confirm_rerun(path) == (0, 5)
+    converted_path = trade.write_file(*['"a\nb\n"'] * 3, "c", "d", newline=line_end)
+    assert trade.confirm_rerun(converted_path) == (0, 5)
+
+
+@pytest.mark.parametrize("payload", ["a\r\nb", "a\rb", "a\r\nb\n"], ids=ascii)
+def test_a_row_has_the_id_that_earlier_releases_derive(trade: Trade, payload: str) -> None:
+    trade.submit_file(trade.write_json_file({"payload": payload}), "--results-output=" + trade.id)
+    result = json.loads((trade.devnet.working_directory / trade.id).read_text())
+    digest = sha256(UUID(result["request_id"]).bytes).digest()
+    assert int.from_bytes(digest[:16], "little") == trade.compute_file_id(payload)
+
+
+@pytest.mark.xfail(reason="the id depends on line ends that the converted payload no longer has")
+def test_a_json_payload_with_mixed_line_ends_is_recognized_after_a_conversion(trade: Trade) -> None:
+    trade.submit_file(trade.write_json_file({"payload": "a\r\nb\n"}))
+    path = trade.write_json_file({"payload": "a\nb\n"})
+    assert trade.submit_file(path, "--matching-rows=existing") == (0, 1)
+
+
+@pytest.mark.parametrize("prefix", [b"\x08", b" "], ids=ascii)
+def test_base64_payloads_are_compared_byte_for_byte(trade: Trade, prefix: bytes) -> None:
+    first, second = ({"payload_base64": b64encode(prefix + it).decode()} for it in [b"\n", b"\r"])
+    trade.submit_file(trade.write_json_file(first))
+    assert trade.submit_file(trade.write_json_file(second)) == (1, 0)
+    path = trade.write_json_file(second, second, first)
+    assert trade.list_ambiguous_lines(path) == [1, 3]
+
+
+def test_a_row_with_a_request_id_may_have_other_line_ends(trade: Trade) -> None:
+    row = {"request_id": str(uuid4())}
+    assert trade.submit_file(trade.write_json_file(row | {"payload": "a\nb"})) == (1, 0)
+    assert trade.submit_file(trade.write_json_file(row | {"payload": "a\r\nb"})) == (0, 1)
+    path = trade.write_json_file(row | {"payload_base64": b64encode(b"a\r\nb").decode()})
+    assert "other content" in trade.devnet.run_failing_command("submit", "--file", path)
+
+
+def test_a_conflict_is_reported_although_every_id_is_recorded(trade: Trade) -> None:
+    row = {"request_id": str(uuid4())}
+    paths = [trade.write_json_file({"payload": "a"}, row | {"payload": it}) for it in "bc"]
+    trade.submit_file(paths[0])
+    error = trade.devnet.run_failing_command("submit", "--file", paths[1], expected_code=1)
+    assert re.search("line 2: .* other content", error)
+    assert trade.confirm_rerun(paths[0]) == (0, 2)
+
+
+def test_rows_with_and_without_ids_keep_their_order(trade: Trade) -> None:
+    rows = [{"payload": "a", "request_id": str(uuid4()) * (index % 2)} for index in range(100)]
+    trade.submit_file(trade.write_json_file(*rows), "--results-output=" + trade.id)
+    results = map(json.loads, (trade.devnet.working_directory / trade.id).read_text().splitlines())
+    lines = [result["line"] for result in sorted(results, key=lambda it: it["position"])]
+    assert lines == list(range(1, 101))
 
 
 def test_a_run_does_not_claim_to_have_recorded_a_row(trade: Trade) -> None:

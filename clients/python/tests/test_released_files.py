@@ -77,3 +77,26 @@ def test_a_partly_recorded_file_resumes_with_any_line_ends(
     # With other ids, the rows that the first run left in flight would be recorded twice.
     expected_ids = [str(derive_released_id(trade_id, payloads, it)) for it in range(len(payloads))]
     assert [envelope["request_id"] for envelope in envelopes] == expected_ids
+
+
+INVISIBLE_RUN = pytest.mark.xfail(reason="no recorded row shows which ids the first run has used")
+
+
+@pytest.mark.parametrize(
+    ("first_payload", "payload"),
+    [
+        ("a\r\nb", "a\r\nb"),
+        pytest.param("a\r\nb", "a\nb", marks=INVISIBLE_RUN),
+        pytest.param("a\r\nb\n", "a\r\nb\n", marks=INVISIBLE_RUN),
+    ],
+    ids=ascii,
+)
+def test_a_row_that_commits_after_the_rerun_is_not_recorded_twice(
+    devnet: Devnet, tmp_path: Path, first_payload: str, payload: str
+) -> None:
+    trade_id, path = uuid4().hex, tmp_path / "rows.csv"
+    path.write_text(f'kind,trade_id,payload\npayment_release,{trade_id},"{payload}"\n')
+    devnet.run_command("submit", f"--file={path}", f"--timeout-s={TIMEOUT_S}")
+    asyncio.run(record_first_rows(devnet, trade_id, [first_payload], 1, True))
+    timeline = devnet.run_command("timeline", "--linearizable", "--json", trade_id)
+    assert len(timeline.splitlines()) == 1

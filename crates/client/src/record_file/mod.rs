@@ -23,8 +23,8 @@ use self::csv::{Header, has_open_quote, is_row_like};
 pub use self::file_id::FileId;
 use self::lines::LineReader;
 pub use self::own_rows::OwnRows;
-use self::row_ids::IdDeriver;
-pub use self::row_ids::{LEGACY_ID_COUNT, LegacyIds, normalize_line_ends};
+pub use self::row_ids::{FORM_COUNT, FormIds, LINE_ENDS, normalize_line_ends};
+use self::row_ids::{IdDeriver, PayloadEncoding};
 use crate::Record;
 
 /// The most rows of one file. The reader keeps about 50 bytes per row.
@@ -41,7 +41,7 @@ const SAVE_ADVICE: &str = "save the file as UTF-8 text (in a spreadsheet: Save A
 ///
 /// A row without a `request_id` gets one that depends only on its content and on the number of
 /// identical rows before it. Reading the file again, even with other rows corrected, added or
-/// reordered, or with other line ends, therefore yields the same ids.
+/// reordered, therefore yields the same ids.
 pub struct RecordReader<R> {
     lines: LineReader<R>,
     format: Format,
@@ -58,8 +58,10 @@ pub struct Row {
     pub record: Record,
     /// Whether the row has no `request_id`, so that an identical row of another file has the same id.
     pub has_derived_id: bool,
-    /// Present if the id is derived, and the payload is text with a line end.
-    pub legacy_ids: Option<LegacyIds>,
+    /// Present if the id is derived, and the payload is UTF-8 with a line end.
+    pub form_ids: Option<FormIds>,
+    /// Whether the file has the payload as text, so that a conversion may have changed its line ends.
+    pub is_text: bool,
 }
 
 /// What is known of a row's id when the row is submitted.
@@ -176,11 +178,17 @@ impl<R: BufRead> RecordReader<R> {
     fn build_row(&mut self, fields: Fields, line_number: u64) -> Result<Row, String> {
         let kind = parse_kind(&fields.kind)?;
         let trade_id = parse_trade_id(&fields.trade_id)?;
+        let is_text = fields.payload_base64.as_ref().is_none_or(String::is_empty);
+        let encoding = match self.format {
+            _ if !is_text => PayloadEncoding::Base64,
+            Format::Csv(_) => PayloadEncoding::Csv,
+            _ => PayloadEncoding::Json,
+        };
         let payload = decode_payload(fields.payload, fields.payload_base64)?;
         let id_text = fields.request_id.as_deref().map(str::trim).filter(|text| !text.is_empty());
         let is_used = |request_id: &RequestId| self.line_numbers.contains_key(request_id);
-        let (request_id, legacy_ids) = match id_text {
-            None => self.id_deriver.derive_ids(kind, &trade_id, &payload, is_used),
+        let (request_id, form_ids) = match id_text {
+            None => self.id_deriver.derive_ids(kind, &trade_id, &payload, encoding, is_used),
             Some(text) => {
                 (text.parse().map_err(|_| format!("request_id {text:?} is not a UUID"))?, None)
             }
@@ -189,7 +197,7 @@ impl<R: BufRead> RecordReader<R> {
             return Err(format!("request_id {request_id} is also that of line {earlier}"));
         }
         let record = Record { request_id, kind, trade_id, payload: payload.into() };
-        Ok(Row { line_number, record, has_derived_id: id_text.is_none(), legacy_ids })
+        Ok(Row { line_number, record, has_derived_id: id_text.is_none(), form_ids, is_text })
     }
 }
 

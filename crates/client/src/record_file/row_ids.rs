@@ -8,19 +8,34 @@ use sha2::{Digest, Sha256};
 
 use super::finish_request_id;
 
-/// The ids of a row with several lines in releases that hashed line ends: with its line ends as they
-/// are, as CRLF, and as CR.
-pub type LegacyIds = [RequestId; LEGACY_ID_COUNT];
+/// The ids that a row with a line end has in other forms of its file.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct FormIds {
+    /// With the line ends of all text payloads as LF, as CRLF, as CR, and unchanged.
+    pub request_ids: [RequestId; FORM_COUNT],
+    /// Equal for rows that differ only in line ends. It is `None` for `payload_base64`.
+    pub text_id: Option<RequestId>,
+}
 
-/// The length of [`LegacyIds`].
-pub const LEGACY_ID_COUNT: usize = 3;
+/// The line ends of the first forms in [`FormIds::request_ids`].
+pub const LINE_ENDS: [&str; 3] = ["\n", "\r\n", "\r"];
+/// The length of [`FormIds::request_ids`].
+pub const FORM_COUNT: usize = LINE_ENDS.len() + 1;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum PayloadEncoding {
+    Base64,
+    Csv,
+    Json,
+}
 
 #[derive(Default)]
 pub(super) struct IdDeriver {
-    /// For content that has repeated: its first id, and its number of repetitions.
+    /// For content without a line end that has repeated: its first id, and its number of repetitions.
     repetition_counts: HashMap<RequestId, u64>,
-    /// For content with several lines: its first id with unchanged line ends, and its number of rows.
-    exact_counts: HashMap<RequestId, u64>,
+    /// For content with a line end: its first id, and its number of rows in each form. The last
+    /// count is that of the default ids.
+    form_counts: HashMap<RequestId, [u32; FORM_COUNT + 1]>,
 }
 
 impl IdDeriver {
@@ -30,8 +45,9 @@ impl IdDeriver {
         kind: EntryKind,
         trade_id: &str,
         payload: &[u8],
+        encoding: PayloadEncoding,
         is_used: impl Fn(&RequestId) -> bool,
-    ) -> (RequestId, Option<LegacyIds>) {
+    ) -> (RequestId, Option<FormIds>) {
         let hash_content = |payload: &[u8]| {
             Sha256::new_with_prefix(b"kiravale/row-id/v1\0")
                 .chain_update([kind as u8, trade_id.len() as u8])
@@ -39,24 +55,37 @@ impl IdDeriver {
                 .chain_update(payload)
         };
         let normalized = normalize_line_ends(payload);
-        let content = hash_content(&normalized);
-        let (mut request_id, mut repetition_count) = (build_id(&content, 0), 0);
-        if is_used(&request_id) {
-            let count = self.repetition_counts.entry(request_id).or_default();
+        let Some(Ok(text)) = normalized.contains(&b'\n').then(|| str::from_utf8(&normalized))
+        else {
+            let content = hash_content(payload);
+            let mut request_id = build_id(&content, 0);
+            if is_used(&request_id) {
+                let count = self.repetition_counts.entry(request_id).or_default();
+                *count += 1;
+                request_id = build_id(&content, *count);
+            }
+            return (request_id, None);
+        };
+        let converted = LINE_ENDS.map(|line_end| text.replace('\n', line_end).into_bytes());
+        let is_text = encoding != PayloadEncoding::Base64;
+        let mut derive_id = |form_index: usize, payload: &[u8]| {
+            let content = hash_content(payload);
+            let count = &mut self.form_counts.entry(build_id(&content, 0)).or_default()[form_index];
             *count += 1;
-            (request_id, repetition_count) = (build_id(&content, *count), *count);
-        }
-        let text = normalized.contains(&b'\n').then(|| str::from_utf8(&normalized).ok()).flatten();
-        let legacy_ids = text.map(|text| {
-            let exact_content = hash_content(payload);
-            let exact_count = self.exact_counts.entry(build_id(&exact_content, 0)).or_default();
-            *exact_count += 1;
-            let [crlf_id, cr_id] = ["\r\n", "\r"].map(|line_end| {
-                build_id(&hash_content(text.replace('\n', line_end).as_bytes()), repetition_count)
-            });
-            [build_id(&exact_content, *exact_count - 1), crlf_id, cr_id]
+            build_id(&content, u64::from(*count - 1))
+        };
+        // Base64 is never converted, but a converted row may precede it with the same bytes.
+        let request_ids = std::array::from_fn(|index| {
+            derive_id(
+                index,
+                converted.get(index).filter(|_| is_text).map_or(payload, Vec::as_slice),
+            )
         });
-        (request_id, legacy_ids)
+        // A converted file could not derive the id of a cell with mixed line ends.
+        let is_mixed = encoding == PayloadEncoding::Csv && converted.iter().all(|it| it != payload);
+        let request_id = derive_id(FORM_COUNT, if is_mixed { &normalized } else { payload });
+        let text_id = is_text.then(|| build_id(&hash_content(&normalized), 0));
+        (request_id, Some(FormIds { request_ids, text_id }))
     }
 }
 

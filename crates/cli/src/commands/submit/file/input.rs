@@ -7,7 +7,7 @@ use std::os::fd::AsFd;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use kiravale_client::record_file::{LegacyIds, RecordReader, Row, RowError};
+use kiravale_client::record_file::{FileId, FormIds, RecordReader, Row, RowError};
 use kiravale_types::RequestId;
 
 const MAX_REPORTED_ERROR_COUNT: usize = 20;
@@ -31,7 +31,7 @@ pub struct CheckedFile {
     pub payload_bytes: u64,
     pub rows: Vec<RowId>,
     /// By the index of the row, for those that have them.
-    pub legacy_ids: BTreeMap<usize, LegacyIds>,
+    pub form_ids: BTreeMap<usize, FormIds>,
 }
 
 /// A [`Row`] without its content.
@@ -68,8 +68,8 @@ pub fn check_rows(file: &Input) -> Result<CheckedFile> {
     let (mut checked, mut errors) = (CheckedFile::default(), RowErrors::default());
     for row in read_rows(file)? {
         match row {
-            Ok(Row { line_number, record, has_derived_id, legacy_ids }) => {
-                checked.legacy_ids.extend(legacy_ids.map(|ids| (checked.rows.len(), ids)));
+            Ok(Row { line_number, record, has_derived_id, form_ids, .. }) => {
+                checked.form_ids.extend(form_ids.map(|ids| (checked.rows.len(), ids)));
                 checked.payload_bytes += record.payload.len() as u64;
                 checked.rows.push(RowId {
                     line_number,
@@ -86,10 +86,16 @@ pub fn check_rows(file: &Input) -> Result<CheckedFile> {
 }
 
 impl CheckedFile {
-    /// Returns the id of the row at `index`, or its legacy id at `legacy_index` if it has one.
-    pub fn get_row_id(&self, index: usize, legacy_index: Option<usize>) -> RequestId {
-        let legacy_id = legacy_index.and_then(|it| Some(self.legacy_ids.get(&index)?[it]));
-        legacy_id.unwrap_or(self.rows[index].request_id)
+    /// Returns the id of the row at `index` in the form at `form_index`, or else its default id.
+    pub fn get_row_id(&self, index: usize, form_index: Option<usize>) -> RequestId {
+        let form_id = form_index.and_then(|it| Some(self.form_ids.get(&index)?.request_ids[it]));
+        form_id.unwrap_or(self.rows[index].request_id)
+    }
+
+    pub fn compute_file_id(&self, form_index: Option<usize>) -> FileId {
+        let mut file_id = FileId::default();
+        (0..self.rows.len()).for_each(|it| file_id.add_row(self.get_row_id(it, form_index)));
+        file_id
     }
 }
 

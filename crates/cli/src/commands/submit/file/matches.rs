@@ -1,14 +1,15 @@
 //! Finds the rows that are identical to rows that another file has recorded (`docs/bulk.md`).
 
-use std::cmp::Reverse;
-use std::collections::{HashMap, HashSet};
+mod forms;
+
+use std::collections::HashMap;
 use std::fmt;
 use std::pin::pin;
 
 use anyhow::{Context, Result, anyhow};
 use futures::TryStreamExt;
 use kiravale_client::RequestOrigin;
-use kiravale_client::record_file::{FileId, LEGACY_ID_COUNT, OwnRows, RowError};
+use kiravale_client::record_file::{FileId, OwnRows, RowError};
 use kiravale_types::{Position, Request, RequestId};
 
 use super::input::{CheckedFile, RowErrors, RowId};
@@ -42,14 +43,18 @@ pub struct Matches<'a> {
     pub end: Position,
     pub file_id: FileId,
     file: &'a CheckedFile,
-    /// Which of their `LegacyIds` the rows have in place of their ids.
-    legacy_index: Option<usize>,
-    /// By the index of the row, the id of a match that has other line ends and a legacy id.
+    /// Which of their `FormIds` the rows have in place of their default ids.
+    form_index: Option<usize>,
+    /// By the index of the row, the id of a match in another form.
     matching_ids: HashMap<usize, RequestId>,
     meaning: Option<MatchMeaning>,
     own_rows: OwnRows,
     /// By the index of the row.
     states: Vec<RowState>,
+    /// By the index of the row, for those that have `FormIds` and this file's tag.
+    tagged_origins: HashMap<usize, RequestOrigin>,
+    /// Whether every id was recorded before the run, and the user has not confirmed a rerun.
+    is_unconfirmed_rerun: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -83,34 +88,53 @@ impl<'a> Matches<'a> {
         meaning: Option<MatchMeaning>,
     ) -> Result<Self> {
         let end = Lookup::new(connection).get_ledger_end().await?;
-        let mut matches = Self::new(file, None, meaning, end);
+        let mut matches = Self::new(file, None, file.compute_file_id(None), meaning, end);
         if !file.rows.iter().any(|row| row.has_derived_id) {
             return Ok(matches);
         }
-        matches.classify_rows(connection, &Vec::from_iter(0..file.rows.len())).await?;
-        if !file.legacy_ids.is_empty() {
-            matches = matches.find_legacy_rows(connection).await?;
+        if file.form_ids.is_empty() {
+            matches.classify_rows(connection, &Vec::from_iter(0..file.rows.len())).await?;
+        } else {
+            matches = Self::merge_candidates(matches.find_candidates(connection).await?);
         }
-        let result = matches.check_ambiguity();
-        if meaning != Some(MatchMeaning::Existing)
-            && (0..file.rows.len()).all(|index| matches.is_recorded(index))
-        {
-            return result.and(Err(anyhow!(RERUN_ADVICE))).context(AllRowsRecorded);
+        matches.is_unconfirmed_rerun = meaning != Some(MatchMeaning::Existing)
+            && (0..file.rows.len()).all(|index| matches.is_recorded(index));
+        if !matches.is_unconfirmed_rerun {
+            matches.check_ambiguity()?;
+        } else if file.rows.iter().all(|row| row.has_derived_id) {
+            // An explicit id may be recorded with other content, which only its certificate shows.
+            matches.check_rerun()?;
         }
-        result.map(|()| matches)
+        Ok(matches)
+    }
+
+    /// Fails with [`AllRowsRecorded`] if the file may be either a rerun or further events.
+    pub fn check_rerun(&self) -> Result<()> {
+        if !self.is_unconfirmed_rerun {
+            return Ok(());
+        }
+        self.check_ambiguity().and(Err(anyhow!(RERUN_ADVICE))).context(AllRowsRecorded)
     }
 
     fn new(
         file: &'a CheckedFile,
-        legacy_index: Option<usize>,
+        form_index: Option<usize>,
+        file_id: FileId,
         meaning: Option<MatchMeaning>,
         end: Position,
     ) -> Self {
-        let mut file_id = FileId::default();
-        (0..file.rows.len()).for_each(|it| file_id.add_row(file.get_row_id(it, legacy_index)));
-        let (own_rows, states) = (OwnRows::new(file_id), vec![RowState::Absent; file.rows.len()]);
-        let matching_ids = HashMap::new();
-        Self { end, file_id, file, legacy_index, matching_ids, meaning, own_rows, states }
+        Self {
+            end,
+            file_id,
+            file,
+            form_index,
+            matching_ids: HashMap::new(),
+            meaning,
+            own_rows: OwnRows::new(file_id),
+            states: vec![RowState::Absent; file.rows.len()],
+            tagged_origins: HashMap::new(),
+            is_unconfirmed_rerun: false,
+        }
     }
 
     /// Sets the states of the rows at `indexes`.
@@ -134,58 +158,9 @@ impl<'a> Matches<'a> {
         Ok(())
     }
 
-    /// Looks the rows up under their `LegacyIds` too. A file keeps the ids under which it was
-    /// begun, and rows under any others are another file's.
-    async fn find_legacy_rows(self, connection: &Connection) -> Result<Self> {
-        let Self { file, meaning, end, .. } = self;
-        // Any other row has one id, which is absent or is this file's.
-        let indexes = Vec::from_iter((0..file.rows.len()).filter(|index| {
-            file.legacy_ids.contains_key(index)
-                || !matches!(self.states[*index], RowState::Absent | RowState::Tagged)
-        }));
-        let mut candidates = vec![self];
-        for legacy_index in 0..LEGACY_ID_COUNT {
-            let mut candidate = Self::new(file, Some(legacy_index), meaning, end);
-            if candidates.iter().all(|other| other.file_id != candidate.file_id) {
-                candidate.classify_rows(connection, &indexes).await?;
-                candidates.push(candidate);
-            }
-        }
-        // The first release wrote no tag, and further rows of its run may still be in flight.
-        let rank_candidate = |&index: &usize| {
-            let candidate: &Self = &candidates[index];
-            let recorded_count =
-                file.legacy_ids.keys().filter(|&&it| candidate.is_recorded(it)).count();
-            (candidate.has_own_row(), recorded_count, Reverse(index))
-        };
-        let mut matches =
-            candidates.remove((0..candidates.len()).max_by_key(rank_candidate).unwrap_or(0));
-        if meaning == Some(MatchMeaning::New) {
-            return Ok(matches);
-        }
-        // No record matches two rows.
-        let mut used_ids: HashSet<_> =
-            file.legacy_ids.keys().map(|&index| matches.get_request_id(index)).collect();
-        for other in &candidates {
-            for &index in file.legacy_ids.keys().filter(|&&index| other.is_recorded(index)) {
-                let request_id = other.get_request_id(index);
-                if !matches.is_recorded(index) && used_ids.insert(request_id) {
-                    matches.states[index] = RowState::Foreign;
-                    matches.matching_ids.insert(index, request_id);
-                }
-            }
-        }
-        Ok(matches)
-    }
-
-    fn has_own_row(&self) -> bool {
-        let own_states = [RowState::Tagged, RowState::Scoped { is_recorded: true }];
-        self.states.iter().any(|state| own_states.contains(state))
-    }
-
     /// Returns the id under which the row at `index` is submitted.
     pub fn get_request_id(&self, index: usize) -> RequestId {
-        let request_id = self.file.get_row_id(index, self.legacy_index);
+        let request_id = self.file.get_row_id(index, self.form_index);
         match self.states[index] {
             RowState::Scoped { .. } => self.file_id.derive_scoped_id(request_id),
             _ => self.matching_ids.get(&index).copied().unwrap_or(request_id),
@@ -239,6 +214,9 @@ impl<'a> Matches<'a> {
 
     fn add_origin(&mut self, index: usize, origin: RequestOrigin) {
         let is_tagged = self.own_rows.add_row(self.get_request_id(index), origin);
+        if is_tagged && self.file.form_ids.contains_key(&index) {
+            self.tagged_origins.insert(index, origin);
+        }
         self.states[index] = match self.states[index] {
             RowState::Scoped { .. } => RowState::Scoped { is_recorded: true },
             _ if is_tagged => RowState::Tagged,

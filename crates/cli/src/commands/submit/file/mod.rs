@@ -4,6 +4,7 @@ mod input;
 mod lookup;
 mod matches;
 mod scheduler;
+mod signing_queue;
 
 use std::io::{self, BufWriter, Write};
 use std::path::Path;
@@ -21,6 +22,7 @@ use self::input::{CheckedFile, Input, RowErrors, check_rows, open_seekable_file,
 use self::matches::Matches;
 pub use self::matches::{AllRowsRecorded, MatchMeaning};
 use self::scheduler::{Assignment, Scheduler};
+use self::signing_queue::SigningQueue;
 use crate::commands::connection::Connection;
 use crate::output::{OutputFile, create_progress_bar, print_json, print_line};
 use crate::signals::StopSignals;
@@ -54,7 +56,7 @@ struct RowJob {
     index: usize,
     record: Record,
     id_kind: RowIdKind,
-    /// Whether a record with other line ends has the same id, and so is no conflict.
+    /// Whether a record with other line ends is the same row, and so no conflict.
     ignores_line_ends: bool,
     assignment: Assignment,
 }
@@ -92,10 +94,12 @@ pub async fn submit_file(
         }
         Ok(())
     });
-    let result = result.await;
+    let result = result.await.and_then(|()| errors.into_result());
+    if result.is_ok() {
+        matches.check_rerun().with_context(describe_refusal)?;
+    }
     // Another file, submitted at the same time, may have recorded a row since the look-up.
-    let result =
-        result.and_then(|()| errors.into_result()).and_then(|()| matches.check_ambiguity());
+    let result = result.and_then(|()| matches.check_ambiguity());
     result.with_context(|| {
         format!(
             "{certified_count} of {row_count} rows are certified; repeating the command records no \
@@ -142,7 +146,7 @@ async fn submit_rows(
         while scheduler.has_capacity()
             && let Some((index, row)) = rows.next()
         {
-            let Row { mut record, has_derived_id, legacy_ids, .. } =
+            let Row { mut record, has_derived_id, is_text, .. } =
                 row.context(FILE_CHANGE_MESSAGE)?;
             let checked_id = checked_rows.next().map(|row| row.request_id);
             ensure!(checked_id == Some(record.request_id), FILE_CHANGE_MESSAGE);
@@ -158,7 +162,7 @@ async fn submit_rows(
                     (_, true) => RowIdKind::Derived,
                     _ => RowIdKind::Explicit,
                 },
-                ignores_line_ends: legacy_ids.is_some(),
+                ignores_line_ends: is_text,
                 assignment,
             });
         }
@@ -214,11 +218,20 @@ async fn run_client(
     outcomes: mpsc::UnboundedSender<Outcome>,
 ) {
     let mut submissions = FuturesUnordered::new();
+    let mut queue = SigningQueue::default();
     loop {
+        let next_job = async {
+            loop {
+                match queue.pop_job() {
+                    None => queue.push_job(rows.recv().await?),
+                    job => return job,
+                }
+            }
+        };
         let outcome: Outcome = tokio::select! {
             biased;
             Some(outcome) = submissions.next() => outcome,
-            Some(RowJob { index, record, id_kind, ignores_line_ends, assignment }) = rows.recv() => {
+            Some(RowJob { index, record, id_kind, ignores_line_ends, assignment }) = next_job => {
                 let text_record = ignores_line_ends.then(|| record.clone());
                 match client.start_row_submission(record, file_id, id_kind).await {
                     Ok(submission) => {
@@ -231,6 +244,7 @@ async fn run_client(
             }
             else => return,
         };
+        queue.complete_row(&outcome.1.trade_id, outcome.0);
         let is_recorded = matches!(outcome.2, Ok(_) | Err(Error::Conflict(_)));
         if outcomes.send(outcome).is_err() || !is_recorded {
             return;

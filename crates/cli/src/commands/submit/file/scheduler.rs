@@ -21,7 +21,7 @@ pub struct Scheduler {
 /// A row in flight.
 pub struct Assignment {
     pub client_index: usize,
-    trade_id: String,
+    pub trade_id: String,
     byte_count: usize,
 }
 
