@@ -79,9 +79,11 @@ class Gateway:
                 responses, requests = await asyncio.open_connection(
                     host, port, limit=_SEGMENT_BYTES
                 )
-                upstream = requests.get_extra_info("socket")
-                upstream.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 64 << 10)
-                await asyncio.gather(copy_data(reader, requests), copy_data(responses, writer))
+                # A task that is cancelled before it starts does not close its sink.
+                with contextlib.closing(requests):
+                    upstream = requests.get_extra_info("socket")
+                    upstream.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 64 << 10)
+                    await asyncio.gather(copy_data(reader, requests), copy_data(responses, writer))
 
     async def _wait_for_downlink(self, index: int, byte_count: int) -> None:
         if rate_bytes_s := self.validator_rates_bytes_s.get(index):

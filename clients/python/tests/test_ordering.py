@@ -286,3 +286,14 @@ def test_a_backlog_keeps_its_order_if_another_client_records_one_of_its_ids(
 
     monkeypatch.setattr(Submitter, "queue_request", drop_first_record)
     assert not asyncio.run(is_third_record_certified())
+
+
+def test_no_record_passes_one_whose_payload_has_the_wrong_type(devnet: Devnet) -> None:
+    async def submit_records() -> list[type]:
+        invalid = Record(EntryKind.PAYMENT_RELEASE, "LC-1", "text")  # type: ignore[arg-type]
+        records = [invalid, Record(EntryKind.PAYMENT_RELEASE, "LC-1", b"paid")]
+        async with open_faulty_client(devnet, {}, ClientConfig(is_ordered=True)) as client:
+            outcomes = await asyncio.gather(*map(client.submit, records), return_exceptions=True)
+        return list(map(type, outcomes))
+
+    assert asyncio.run(submit_records()) == [TypeError, PredecessorFailedError]

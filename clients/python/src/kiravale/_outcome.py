@@ -1,6 +1,7 @@
 """The delivery of a submission's result to its caller."""
 
 import asyncio
+import contextlib
 import dataclasses
 from collections.abc import Callable, Generator
 from typing import Any
@@ -15,8 +16,11 @@ class Submission(asyncio.Future[CommitCertificate]):
 
     def __init__(self, record: Record) -> None:
         super().__init__()
-        # The caller may reuse a mutable buffer.
-        self.record = dataclasses.replace(record, payload=bytes(memoryview(record.payload)))
+        self.record = record
+        # The caller may reuse a mutable buffer. Any other type fails when the record is signed,
+        # which in ordered mode also fails the later records.
+        with contextlib.suppress(TypeError, ValueError):
+            self.record = dataclasses.replace(record, payload=bytes(memoryview(record.payload)))
         #: It is called when the caller reads the outcome.
         self.on_observed: Callable[[], None] = lambda: None
 

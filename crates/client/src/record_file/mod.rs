@@ -107,7 +107,8 @@ struct JsonRow<'a> {
     trade_id: String,
     #[serde(borrow, default, deserialize_with = "deserialize_present")]
     payload: Option<&'a RawValue>,
-    payload_base64: Option<String>,
+    #[serde(default, deserialize_with = "deserialize_present")]
+    payload_base64: Option<Option<String>>,
     request_id: Option<String>,
 }
 
@@ -251,9 +252,9 @@ fn build_format_error() -> RowError {
 }
 
 /// Keeps `null` as a value, which `Option` would read as a missing key.
-fn deserialize_present<'a, D: Deserializer<'a>>(
+fn deserialize_present<'a, T: Deserialize<'a>, D: Deserializer<'a>>(
     input: D,
-) -> Result<Option<&'a RawValue>, D::Error> {
+) -> Result<Option<T>, D::Error> {
     Deserialize::deserialize(input).map(Some)
 }
 
@@ -263,6 +264,7 @@ fn parse_json_row(line: &str) -> Result<Fields, String> {
     let JsonRow { kind, trade_id, payload, payload_base64, request_id } =
         serde_json::from_str(line.trim_end()).map_err(describe)?;
     let payload = payload.map(RawValue::get).filter(|&it| it != "null" || payload_base64.is_none());
+    let payload_base64 = payload_base64.flatten();
     let payload = payload.map(|json| {
         if json.starts_with('"') { serde_json::from_str(json) } else { Ok(json.to_owned()) }
     });

@@ -200,4 +200,8 @@ fn a_null_payload_is_recorded_as_written_unless_the_row_has_base64() {
     };
     assert_eq!(read_payload(r#""payload": null"#), "null");
     assert_eq!(read_payload(r#""payload": null, "payload_base64": "YQ==""#), "a");
+    let row =
+        r#"{"kind": "payment_release", "trade_id": "A", "payload": null, "payload_base64": null}"#;
+    let error = RecordReader::new(row.as_bytes()).next().unwrap().unwrap_err();
+    assert_eq!(error.message, "expected payload or payload_base64");
 }
