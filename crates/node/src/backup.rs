@@ -22,7 +22,7 @@ use crate::data_directory::{
     OwnKeys, check_layout_version, create_data_directory, write_layout_version,
 };
 use crate::directory_lock::is_directory_locked;
-use crate::state_replacement::replace_state;
+use crate::state_replacement::{is_replacement_incomplete, replace_state};
 use crate::volumes::{create_private_directory, deny_access_to_others, is_unused_directory};
 use crate::{DataDirectory, DirectoryLock, NodeConfig};
 
@@ -64,6 +64,10 @@ pub fn create_backup<Handler: FnMut(Range<u64>)>(
     create_progress_handler: impl Fn() -> Handler,
 ) -> Result<Header> {
     let genesis = read_genesis(data_path)?;
+    ensure!(
+        !is_replacement_incomplete(data_path)?,
+        "a restore of {data_path:?} is incomplete; start the validator to complete it"
+    );
     let version_path = backup_path.join(VERSION_FILE);
     // A full volume or a crash during the first run leaves the file empty.
     if version_path.metadata().is_ok_and(|metadata| metadata.len() == 0) {

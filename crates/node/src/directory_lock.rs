@@ -55,11 +55,10 @@ impl DirectoryLock {
         let lock = Self { path: path.to_owned(), locked_files: Mutex::default() };
         lock.lock_file(path, File::open(path))?;
         let lock_path = path.join(LOCK_FILE);
-        if lock_path.exists() && !is_irregular_file(&lock_path) {
-            lock.lock_file(
-                &lock_path,
-                open_regular_file(&lock_path, File::options().append(true)),
-            )?;
+        // Version 0.1.0 locks the target of a link. That file is not opened for writing.
+        if lock_path.is_file() {
+            let file = File::options().read(true).append(!lock_path.is_symlink()).open(&lock_path);
+            lock.lock_file(&lock_path, file)?;
         }
         lock.lock_subdirectories()?;
         Ok(lock)

@@ -122,3 +122,9 @@ fn move_state_aside(data_path: &Path, aside_name: &str) -> Result<Vec<PathBuf>> 
     aside_paths.retain(|path| path.exists());
     Ok(aside_paths)
 }
+
+/// Returns whether a restore has begun to move the files of `data_path`, and has not finished.
+pub(crate) fn is_replacement_incomplete(data_path: &Path) -> std::io::Result<bool> {
+    Ok(data_path.join(MOVE_MARKER_FILE).try_exists()?
+        || data_path.join(INSTALL_MARKER_FILE).try_exists()?)
+}

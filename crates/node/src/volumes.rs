@@ -6,7 +6,7 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
-use kiravale_ledger::SEGMENT_DIRECTORY;
+use kiravale_ledger::{DISCARDED_DIRECTORY, INDEX_DIRECTORY, SEGMENT_DIRECTORY};
 
 use crate::DataDirectory;
 
@@ -40,6 +40,7 @@ pub(crate) fn list_state_directories(data_path: &Path) -> Vec<PathBuf> {
         data_path.join(DataDirectory::TRADE_INDEX_DIRECTORY),
         ledger_path.clone(),
         ledger_path.join(SEGMENT_DIRECTORY),
+        ledger_path.join(INDEX_DIRECTORY),
     ];
     paths.retain(|path| path.is_dir());
     paths
@@ -96,7 +97,7 @@ pub(crate) fn deny_access_to_others(path: &Path) -> io::Result<()> {
 }
 
 /// Durably moves the files below `source` to `destination`. Mount points stay in place, as do
-/// the links of `source` and of the segments. Other links are moved, and not followed.
+/// the links of `source` and of a ledger's directories. Other links are moved, and not followed.
 /// Files on another volume go to the subdirectory `aside_name` of their own directory instead, which
 /// is added to `other_destinations`.
 pub(crate) fn move_files(
@@ -110,9 +111,12 @@ pub(crate) fn move_files(
         let name = path.file_name().expect("a directory entry has a name");
         if name.as_encoded_bytes().starts_with(REPLACED_PREFIX.as_bytes())
             || name == STAGING_DIRECTORY
+            || (name == DISCARDED_DIRECTORY && path.is_symlink())
         {
             continue;
-        } else if path.is_dir() && (!path.is_symlink() || name == SEGMENT_DIRECTORY) {
+        } else if path.is_dir()
+            && (!path.is_symlink() || name == SEGMENT_DIRECTORY || name == INDEX_DIRECTORY)
+        {
             move_files(&path, &destination.join(name), aside_name, other_destinations)?;
             continue;
         }

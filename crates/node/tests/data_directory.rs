@@ -102,3 +102,11 @@ fn lock_file_that_is_a_link_or_a_directory_is_replaced() {
         assert_open_fails(directory.path(), "locked by another process");
     }
 }
+
+#[test]
+fn a_process_that_locks_the_target_of_a_linked_lock_file_excludes_others() {
+    let ((directory, _), target) = (create_directory(), tempfile::NamedTempFile::new().unwrap());
+    std::os::unix::fs::symlink(target.path(), directory.path().join("lock")).unwrap();
+    target.as_file().lock().unwrap();
+    assert_open_fails(directory.path(), "locked by another process");
+}

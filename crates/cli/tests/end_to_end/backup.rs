@@ -162,3 +162,20 @@ fn backup_resumes_after_its_first_write_failed() -> Result<()> {
     assert_eq!(parse_entry_count(&workspace.run_command(&format!("{VERIFY} partial"))), count);
     Ok(())
 }
+
+#[test]
+fn restore_keeps_the_linked_directories_of_the_ledger() -> Result<()> {
+    let workspace = create_stopped_cluster();
+    let paths = ["index", "discarded"].map(|name| {
+        (workspace.get_path("cluster/validator-3/ledger").join(name), workspace.get_path(name))
+    });
+    for (path, target) in &paths {
+        fs::create_dir_all(path)?;
+        fs::rename(path, target)?;
+        std::os::unix::fs::symlink(target, path)?;
+    }
+    workspace.run_command(RESTORE);
+    assert!(paths.iter().all(|(path, _)| path.is_symlink()));
+    workspace.run_command(&format!("{VERIFY} cluster/validator-3"));
+    Ok(())
+}

@@ -16,7 +16,9 @@ use crate::{Disk, FileSystem, LedgerOptions, MAC_BYTES, StorageKey};
 
 /// The subdirectory of a ledger that holds its blocks.
 pub const SEGMENT_DIRECTORY: &str = "segments";
+/// The subdirectory of a ledger that holds its derived files.
 pub const INDEX_DIRECTORY: &str = "index";
+/// The subdirectory of a ledger that holds replaced bytes.
 pub const DISCARDED_DIRECTORY: &str = "discarded";
 pub const CERTIFICATE_FILE: &str = "certificates";
 pub const HEAD_FILE: &str = "head";

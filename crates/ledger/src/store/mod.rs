@@ -42,7 +42,7 @@ pub use check::{CheckHandler, CheckReport, Damage, LedgerChecker};
 #[cfg(feature = "fault-injection")]
 pub use editor::{EditKind, HistoryEdit, edit_history};
 pub(crate) use layout::is_damage;
-pub use layout::{SEGMENT_DIRECTORY, has_first_format};
+pub use layout::{DISCARDED_DIRECTORY, INDEX_DIRECTORY, SEGMENT_DIRECTORY, has_first_format};
 pub use ledger::{Ledger, LedgerSyncer};
 pub use reader::{EntryRange, LedgerReader};
 pub use scan::ScanError;

@@ -250,7 +250,7 @@ impl Session {
         };
         let outcome = match decision {
             Decision::RecordedUnverified { submitted, source, position, head } => {
-                let certificate = self.read_certificate(byte_count, position, head).await;
+                let certificate = self.read_certificate(Some(byte_count), position, head).await;
                 let Some(certificate) = certificate.filter(|it| it.entry.request == submitted)
                 else {
                     let ticket = self.create_ticket(tag, byte_count);
@@ -266,7 +266,8 @@ impl Session {
                 Outcome::Recorded { submitted, certificate }
             }
             Decision::Recorded { submitted, position, head } => {
-                let read = self.read_certificate(byte_count, position, head);
+                // The lane has limited it, or it was charged as `RecordedUnverified`.
+                let read = self.read_certificate(None, position, head);
                 // Only the index vouches for `position`.
                 let has_key = |it: &CommitCertificate| {
                     let registry = &self.handlers.context.ledger.get_chain_state().registry;
@@ -278,7 +279,7 @@ impl Session {
                 }
             }
             Decision::Found { signature, position, head } => {
-                let certificate = self.read_certificate(byte_count, position, head).await;
+                let certificate = self.read_certificate(Some(byte_count), position, head).await;
                 match certificate.filter(|it| it.entry.request.get_signature() == signature) {
                     Some(certificate) => Outcome::Recorded {
                         submitted: certificate.entry.request.clone(),
@@ -312,19 +313,23 @@ impl Session {
         }
     }
 
+    /// With `uploaded_bytes`, what the entry has beyond them is charged to the read budget.
     async fn read_certificate(
         &self,
-        uploaded_bytes: usize,
+        uploaded_bytes: Option<usize>,
         position: Position,
         head: Arc<CertifiedHead>,
     ) -> Option<CommitCertificate> {
         let entry_count = self.handlers.context.core.get_status().entry_count;
         let newer_count = entry_count.max(head.header.entry_count).saturating_sub(position.0);
         let is_cached = newer_count <= CACHED_ENTRY_COUNT;
-        self.handlers
-            .read_reply((self.caller, uploaded_bytes), position, head, is_cached)
-            .await
-            .ok()?
+        let result = match uploaded_bytes {
+            Some(count) => {
+                self.handlers.read_reply((self.caller, count), position, head, is_cached).await
+            }
+            None => self.handlers.read_certificate(position, head, is_cached).await,
+        };
+        result.ok()?
     }
 
     fn build_refusal(&self, cause: RefusalCause) -> Outcome {

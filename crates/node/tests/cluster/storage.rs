@@ -61,6 +61,8 @@ fn start_completes_an_interrupted_restore() {
         let error = restore_backup(backup.path(), &path, None, None, |_| {}).unwrap_err();
         assert!(error.to_string().contains("the restore is incomplete"), "{error:#}");
         fs::rename(&blocked_path, path.join("unused")).unwrap();
+        let error = create_backup(&path, &backup.path().join("new"), || |_| {}).unwrap_err();
+        assert!(error.to_string().contains("is incomplete"), "{error:#}");
 
         cluster.start_node(index);
         assert!(!path.join("damage.json").exists(), "{name}");

@@ -105,11 +105,7 @@ async fn only_a_subscriber_with_earlier_rules_is_refused_after_an_entry_that_it_
     let mut ranges = stub.follow(build_follow_call(Some(Bytes::new()))).await.unwrap().into_inner();
     wait_for(ranges.message()).await.unwrap().unwrap();
 
-    let key = ProvenKey::prove_governance_possession(&SecretKey::generate(), ledger_id, "member-1");
-    let action = GovernanceAction::ReplaceGovernanceKey { member: "member-1".into(), key };
-    let signer =
-        cluster.create_configured_client(&cluster.fixture.governance_keys[1], build_config());
-    wait_for(signer.submit_governance(&GovernanceEntry::Propose(action))).await.unwrap();
+    replace_key_with_governance_proof(&cluster).await;
     let status = wait_for(ranges.try_collect::<Vec<_>>()).await.unwrap_err();
     assert_eq!(status.code(), tonic::Code::Unauthenticated);
 
@@ -121,4 +117,29 @@ async fn only_a_subscriber_with_earlier_rules_is_refused_after_an_entry_that_it_
     let filter = SubscriptionFilter { members: vec!["member-1".into()], kinds: Vec::new() };
     let client = cluster.create_client(0);
     wait_for(client.subscribe(Position(0), filter).try_next()).await.unwrap().unwrap();
+}
+
+async fn replace_key_with_governance_proof(cluster: &Cluster) {
+    let ledger_id = cluster.consortium.get_ledger_id();
+    let key = ProvenKey::prove_governance_possession(&SecretKey::generate(), ledger_id, "member-1");
+    let action = GovernanceAction::ReplaceGovernanceKey { member: "member-1".into(), key };
+    let signer =
+        cluster.create_configured_client(&cluster.fixture.governance_keys[1], build_config());
+    wait_for(signer.submit_governance(&GovernanceEntry::Propose(action))).await.unwrap();
+}
+
+#[tokio::test]
+#[should_panic(expected = "this subscriber cannot apply a governance entry")]
+async fn released_subscribers_by_member_are_served_after_a_key_recovery() {
+    let cluster = Cluster::start().await;
+    replace_key_with_governance_proof(&cluster).await;
+    let (key, ledger_id) = (&cluster.fixture.client_keys[0], cluster.consortium.get_ledger_id());
+    let filter = Some(v1::PayloadFilter { clients: Some(Bytes::new()), ..Default::default() });
+    let request = v1::FollowRequest { start_position: Some(0), filter, ..Default::default() };
+    let call = build_call(request, &sign_token(build_claims(&cluster), key, ledger_id));
+    let mut ranges = open_stub(&cluster).await.follow(call).await.unwrap().into_inner();
+    cluster.submit_records(&cluster.create_client(0), 1).await;
+    for _ in 0..2 {
+        wait_for(ranges.message()).await.unwrap();
+    }
 }

@@ -324,3 +324,19 @@ async fn outcome_reads_of_one_member_count_against_the_total() {
         "{mbit_s} Mbit/s"
     );
 }
+
+#[tokio::test]
+async fn certificate_of_a_new_record_does_not_wait_for_the_debt_of_its_member() {
+    let cluster = Cluster::start().await;
+    let document = cluster.sign_request(0, &[1; MAX_PAYLOAD_BYTES]);
+    let [mut session, mut debtor] = [(); 2].map(|()| open_session(&cluster));
+    session.submit_request(0, document.as_bytes().clone());
+    let notice = wait_for(session.receive_notice()).await;
+    tokio::time::pause();
+    let look_up_document = |session: &mut Session| {
+        session.look_up_request(0, &document.get_key(), document.get_signature());
+        tokio::task::unconstrained(session.receive_outcome()).now_or_never()
+    };
+    assert!((0..1000).any(|_| look_up_document(&mut debtor).is_none()));
+    assert!(session.build_outcome(notice).now_or_never().is_some());
+}
