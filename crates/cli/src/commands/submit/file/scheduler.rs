@@ -82,6 +82,23 @@ mod tests {
         scheduler.assign_row(&Record::new(EntryKind::PaymentRelease, trade_id, ""))
     }
 
+    /// Concurrent uploads share the link, so none completes long before all do.
+    #[test]
+    #[should_panic(expected = "the uploads outlast the default timeout")]
+    fn the_first_documents_of_a_file_pass_an_uplink_of_2_mbit_s_within_30_s() {
+        let window_bytes = 2 * kiravale_types::limits::DEFAULT_LANE_QUOTA_BYTES as usize;
+        let (mut scheduler, mut byte_count) = (Scheduler::new(32, window_bytes), 0);
+        while scheduler.has_capacity() {
+            let record = Record::new(
+                EntryKind::PaymentRelease,
+                format!("LC-{byte_count}"),
+                vec![0; 200_000],
+            );
+            byte_count += scheduler.assign_row(&record).byte_count;
+        }
+        assert!(byte_count <= 30 * 250_000, "the uploads outlast the default timeout");
+    }
+
     #[test]
     fn a_trade_changes_its_client_only_when_it_has_no_row_in_flight() {
         let mut scheduler = Scheduler::new(2, 4 * REQUEST_OVERHEAD_BYTES);
