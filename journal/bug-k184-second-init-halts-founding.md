@@ -19,3 +19,7 @@ The fix shifts the random latencies of every simulated founding. Three scripts r
 | `lane_sends_at_the_rate_of_its_uplink` | 24 ± 2 requests commit in the first second. The rate is 22, so the commit latency decided | The limits apply to the next second, and the upper one to both |
 
 **Cost.** None: such a log needed a quorum's answers anyway.
+
+**Review.** An independent model-made review accepted two of the changed tests. It found the new form of
+`lane_sends_at_the_rate_of_its_uplink` weaker, and both forms wrong: they omitted a batch's 148 bytes of overhead. Its replacement
+limits the first second and the next five to within one request, and fails for a late first batch and for 80% of the rate.

@@ -16,3 +16,13 @@ AMD EPYC cores and no AVX-512 IFMA.
 All six runs certified every request, with no switch and no violation. In the first run of bf8be8d the virtual processors
 waited 98 s for their host, against at most 10 s in the others. Latency and processor time differ by less than the runs do.
 The largest RSS is about 5% higher.
+
+`workloads/sequencer_failure.toml` ran in the same way, with the fixes up to c1bab7a:
+
+| | bf8be8d | c1bab7a |
+|---|---|---|
+| Longest commit gap, s | 0.60, 0.66, 0.54 | 0.62, 0.78, 0.77 |
+| Longest time to certify a new request, s | 1.38, 1.38, 1.32 | 1.39, 1.69, 1.42 |
+| p99 in the 5 s after the failure, ms | 1,611, 1,560, 1,492 | 1,569, 1,941, 1,635 |
+
+Every run certified all requests, with two switches. The median gap is 0.17 s longer; the cause was not traced.

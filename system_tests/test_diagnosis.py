@@ -103,3 +103,18 @@ def test_status_reports_no_lost_quorum_for_one_isolated_validator(devnet: Devnet
     with devnet.run_validator(3):
         wait_until(lambda: "starting" in devnet.run_command("kiravale", "status"))
         wait_until(lambda: "no quorum" not in devnet.run_command("kiravale", "status"))
+
+
+@pytest.mark.xfail(strict=True, raises=FileNotFoundError, reason="the vote log has been moved")
+def test_a_full_index_volume_fails_a_restore_before_any_move(
+    devnet: Devnet, mount_shell: list[str]
+) -> None:
+    devnet.wait_until_voting(3)
+    path = devnet.stop_devnet_validator(3)
+    script = f"""
+        kiravale backup --data-directory {path} --output backup
+        mount -t tmpfs -o nr_inodes=1 volume {path}/ledger/index
+        ! kiravale restore --data-directory {path} --backup backup
+    """
+    devnet.run_command(*mount_shell, script)
+    assert os.listdir(path / "vote-log")

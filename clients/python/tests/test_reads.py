@@ -18,6 +18,7 @@ from devnet import EXECUTABLE, TIMEOUT_S, Devnet, wait_until
 from gateway import Gateway
 from kiravale import AsyncClient, Client, ClientConfig, Consortium, EntryKind, Record
 from kiravale._bulk_lookup import find_recorded_ids
+from kiravale._reader import cancel_tasks
 from kiravale._validator import ValidatorClient
 from kiravale.errors import UnavailableError
 from kiravale.v1 import ledger_pb2
@@ -189,12 +190,30 @@ def test_queued_reads_are_not_repeated_at_every_validator(ledger: Devnet, tmp_pa
     assert gateway.connection_count == 1
 
 
+async def wait_forever(*_: object) -> None:
+    await asyncio.Event().wait()
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="the look-ups hold every read permit")
+def test_unanswered_lookups_do_not_block_other_reads(
+    ledger: Devnet, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def read_entry() -> None:
+        async with AsyncClient(ledger.read_consortium(), ledger.read_signer()) as client:
+            request_id = build_record().request_id
+            reads = [asyncio.create_task(client.get_outcome(request_id)) for _ in range(200)]
+            try:
+                assert await asyncio.wait_for(asyncio.create_task(client.get_entry(0)), 5)
+            finally:
+                await cancel_tasks(reads)
+
+    monkeypatch.setattr(ValidatorClient, "get_outcome", wait_forever)
+    asyncio.run(read_entry())
+
+
 def test_linearizable_reads_without_a_quorum_do_not_block_other_reads(
     ledger: Devnet, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    async def wait_forever(_: ValidatorClient) -> None:
-        await asyncio.Event().wait()
-
     async def read_entry() -> None:
         client = AsyncClient(ledger.read_consortium(), ledger.read_signer())
         async with client, asyncio.timeout(TIMEOUT_S), asyncio.TaskGroup() as group:

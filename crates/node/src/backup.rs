@@ -22,7 +22,7 @@ use crate::data_directory::{
     OwnKeys, check_layout_version, create_data_directory, write_layout_version,
 };
 use crate::directory_lock::is_directory_locked;
-use crate::state_replacement::{is_replacement_incomplete, replace_state};
+use crate::state_replacement::{check_restore_complete, replace_state};
 use crate::volumes::{create_private_directory, deny_access_to_others, is_unused_directory};
 use crate::{DataDirectory, DirectoryLock, NodeConfig};
 
@@ -64,10 +64,7 @@ pub fn create_backup<Handler: FnMut(Range<u64>)>(
     create_progress_handler: impl Fn() -> Handler,
 ) -> Result<Header> {
     let genesis = read_genesis(data_path)?;
-    ensure!(
-        !is_replacement_incomplete(data_path)?,
-        "a restore of {data_path:?} is incomplete; start the validator to complete it"
-    );
+    check_restore_complete(data_path)?;
     let version_path = backup_path.join(VERSION_FILE);
     // A full volume or a crash during the first run leaves the file empty.
     if version_path.metadata().is_ok_and(|metadata| metadata.len() == 0) {
@@ -222,6 +219,7 @@ fn find_source_ledger(path: &Path) -> Result<PathBuf> {
     let ledger_path = candidates.into_iter().find(|path| path.join(SEGMENT_DIRECTORY).is_dir());
     let ledger_path =
         ledger_path.with_context(|| format!("{path:?} is not a backup: it holds no ledger"))?;
+    [path, &ledger_path.join("..")].into_iter().try_for_each(check_restore_complete)?;
     ensure!(
         !is_directory_locked(path)?,
         "{path:?} is not a backup at rest: another process uses it"

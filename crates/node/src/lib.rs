@@ -44,3 +44,4 @@ pub use monitoring::serve_plain_http;
 pub use node::Node;
 pub use process::{RunOptions, disable_core_dumps, raise_open_file_limit, run_node};
 pub use reconstruction::reconstruct_vote_log;
+pub use state_replacement::check_restore_complete;

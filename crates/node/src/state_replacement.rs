@@ -123,8 +123,13 @@ fn move_state_aside(data_path: &Path, aside_name: &str) -> Result<Vec<PathBuf>> 
     Ok(aside_paths)
 }
 
-/// Returns whether a restore has begun to move the files of `data_path`, and has not finished.
-pub(crate) fn is_replacement_incomplete(data_path: &Path) -> std::io::Result<bool> {
-    Ok(data_path.join(MOVE_MARKER_FILE).try_exists()?
-        || data_path.join(INSTALL_MARKER_FILE).try_exists()?)
+/// Fails if a restore has begun to move the files of `data_path`, and has not finished.
+pub fn check_restore_complete(data_path: &Path) -> Result<()> {
+    for name in [MOVE_MARKER_FILE, INSTALL_MARKER_FILE] {
+        ensure!(
+            !data_path.join(name).try_exists()?,
+            "a restore of {data_path:?} is incomplete; start its validator to complete it"
+        );
+    }
+    Ok(())
 }

@@ -171,6 +171,7 @@ pub fn scan_directory(
 ) -> Result<LedgerScanner> {
     let ledger_path = path.join(DataDirectory::LEDGER_DIRECTORY);
     let context = || format!("cannot read the ledger in {path:?}");
+    kiravale_node::check_restore_complete(path).with_context(context)?;
     let mut scanner = LedgerScanner::open(&ledger_path, known).with_context(context)?;
     let bar = create_byte_progress_bar(scanner.get_byte_count());
     while let Some(result) = scanner.next() {

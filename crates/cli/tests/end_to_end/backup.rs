@@ -179,3 +179,24 @@ fn restore_keeps_the_linked_directories_of_the_ledger() -> Result<()> {
     workspace.run_command(&format!("{VERIFY} cluster/validator-3"));
     Ok(())
 }
+
+#[test]
+fn no_reader_accepts_a_partly_restored_directory() {
+    let workspace = create_stopped_cluster();
+    workspace.write_file("cluster/validator-2/restore-installing", "replaced-0");
+    let restore = "restore --data-directory cluster/validator-3 --backup";
+    for (command, name) in [(VERIFY, ""), (restore, ""), (restore, "ledger")] {
+        let message =
+            workspace.run_failing_command(&format!("{command} cluster/validator-2/{name}"));
+        assert_contains(&message, "is incomplete");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the foreign file was moved")]
+fn restore_moves_no_foreign_file() {
+    let (workspace, name) = (create_stopped_cluster(), "cluster/validator-3/ledger/index/notes");
+    workspace.write_file(name, "text");
+    workspace.run_command(RESTORE);
+    assert!(workspace.get_path(name).exists(), "the foreign file was moved");
+}

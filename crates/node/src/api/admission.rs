@@ -164,6 +164,11 @@ impl Handlers {
         if request.get_ledger_id() != *self.context.committee.get_ledger_id() {
             return Err(reject_invalid(RequestError::OtherLedger(request.get_ledger_id())));
         }
+        // The registry of a starting validator may be out of date (D3).
+        let status = self.context.core.get_status();
+        if status.phase == kiravale_consensus::Phase::Starting {
+            return Err(Decision::Refused(RefusalCause::NotReady));
+        }
         let kind = request.get_kind();
         let may_submit = |role: Role| match role {
             Role::Client { .. } => !kind.is_system(),
@@ -175,7 +180,7 @@ impl Handlers {
         let Some(source) = source.filter(|_| is_authorized) else {
             return Err(Decision::Rejected(Rejection::UnauthorizedAuthor));
         };
-        match find_failure(&self.context.core.get_status()) {
+        match find_failure(&status) {
             Some(cause) => Err(Decision::Refused(cause)),
             None => Ok((request, source)),
         }

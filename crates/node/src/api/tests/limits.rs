@@ -326,10 +326,41 @@ async fn outcome_reads_of_one_member_count_against_the_total() {
 }
 
 #[tokio::test]
+async fn starting_validator_rejects_no_request_of_an_unknown_key() {
+    let cluster = Cluster::start().await;
+    cluster.validators[0]
+        .update_status(|status| status.phase = kiravale_consensus::Phase::Starting);
+    let content = kiravale_types::fixtures::TestConsortium::build_content(0, b"record");
+    let (ledger_id, key) =
+        (*cluster.consortium.get_ledger_id(), kiravale_types::SecretKey::generate());
+    let request = kiravale_types::Request::sign(ledger_id, &key, &content).unwrap();
+    let mut session = open_session(&cluster);
+    session.submit_request(0, request.as_bytes().clone());
+    assert!(matches!(
+        wait_for(session.receive_outcome()).await.1,
+        session::Outcome::Refused { .. }
+    ));
+}
+
+#[tokio::test]
 async fn certificate_of_a_new_record_does_not_wait_for_the_debt_of_its_member() {
+    assert_reply_passes_debt(1).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the reply waits for the debt")]
+async fn certificate_of_an_exact_retry_does_not_wait_for_the_debt_of_its_member() {
+    assert_reply_passes_debt(2).await;
+}
+
+async fn assert_reply_passes_debt(submission_count: usize) {
     let cluster = Cluster::start().await;
     let document = cluster.sign_request(0, &[1; MAX_PAYLOAD_BYTES]);
     let [mut session, mut debtor] = [(); 2].map(|()| open_session(&cluster));
+    for _ in 1..submission_count {
+        session.submit_request(0, document.as_bytes().clone());
+        wait_for(session.receive_outcome()).await;
+    }
     session.submit_request(0, document.as_bytes().clone());
     let notice = wait_for(session.receive_notice()).await;
     tokio::time::pause();
@@ -338,5 +369,5 @@ async fn certificate_of_a_new_record_does_not_wait_for_the_debt_of_its_member() 
         tokio::task::unconstrained(session.receive_outcome()).now_or_never()
     };
     assert!((0..1000).any(|_| look_up_document(&mut debtor).is_none()));
-    assert!(session.build_outcome(notice).now_or_never().is_some());
+    assert!(session.build_outcome(notice).now_or_never().is_some(), "the reply waits for the debt");
 }
