@@ -24,3 +24,5 @@ times.
 `test_a_json_payload_with_mixed_line_ends_is_recognized_after_a_conversion`, and two cases of
 `test_a_row_that_commits_after_the_rerun_is_not_recorded_twice` in `clients/python/tests/test_released_files.py`.
 The first fix of K36 passed the first of these tests, at the price of this bug.
+
+**Revised.** `bug-k203-released-file-id.md` restores the released file id of a file whose payloads differ in line ends.

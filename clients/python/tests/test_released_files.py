@@ -3,6 +3,7 @@
 import asyncio
 import json
 import subprocess
+from base64 import b64encode
 from hashlib import sha256
 from pathlib import Path
 from uuid import UUID, uuid4
@@ -50,7 +51,7 @@ async def record_first_rows(
 
 
 @pytest.mark.parametrize(("row_count", "is_tagged"), [(1, True), (2, True), (3, False)])
-@pytest.mark.parametrize("first_line_end", ["\n", "\r\n", "\r"], ids=ascii)
+@pytest.mark.parametrize("first_line_end", ["\n", "\r\n", "\r", "\r\r\n"], ids=ascii)
 @pytest.mark.parametrize("line_end", ["\n", "\r\n"], ids=ascii)
 def test_a_partly_recorded_file_resumes_with_any_line_ends(
     devnet: Devnet,
@@ -79,13 +80,18 @@ def test_a_partly_recorded_file_resumes_with_any_line_ends(
     assert [envelope["request_id"] for envelope in envelopes] == expected_ids
 
 
-INVISIBLE_RUN = pytest.mark.xfail(reason="no recorded row shows which ids the first run has used")
+INVISIBLE_RUN = pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="no recorded row shows which ids the first run has used",
+)
 
 
 @pytest.mark.parametrize(
     ("first_payload", "payload"),
     [
         ("a\r\nb", "a\r\nb"),
+        ("a\r\r\nb", "a\r\r\nb"),
         pytest.param("a\r\nb", "a\nb", marks=INVISIBLE_RUN),
         pytest.param("a\r\nb\n", "a\r\nb\n", marks=INVISIBLE_RUN),
     ],
@@ -100,3 +106,73 @@ def test_a_row_that_commits_after_the_rerun_is_not_recorded_twice(
     asyncio.run(record_first_rows(devnet, trade_id, [first_payload], 1, True))
     timeline = devnet.run_command("timeline", "--linearizable", "--json", trade_id)
     assert len(timeline.splitlines()) == 1
+
+
+def write_json_rows(
+    path: Path, trade_id: str, payloads: list[str], field_name: str = "payload"
+) -> None:
+    rows = [{"kind": "payment_release", "trade_id": trade_id, field_name: it} for it in payloads]
+    path.write_text("\n".join(map(json.dumps, rows)))
+
+
+def test_a_file_whose_payloads_differ_in_line_ends_has_the_released_file_id(
+    devnet: Devnet, tmp_path: Path
+) -> None:
+    trade_id, path, payloads = uuid4().hex, tmp_path / "rows.jsonl", ["a\r\nb", "c\nd", "e"]
+    write_json_rows(path, trade_id, payloads)
+    command = ["submit", f"--file={path}", "--matching-rows=new", f"--timeout-s={TIMEOUT_S}"]
+    devnet.run_command(*command)
+    timeline_command = ["timeline", "--linearizable", "--json", trade_id]
+    first_entry = json.loads(devnet.run_command(*timeline_command).splitlines()[0])["entry"]
+    request_ids = [derive_released_id(trade_id, payloads, it) for it in range(len(payloads))]
+    file_id = sum(int.from_bytes(sha256(it.bytes).digest()[:16], "little") for it in request_ids)
+    assert (first_entry["request"]["envelope"]["expires_at"] - file_id) % 2**20 == 0
+
+    encoded_payloads = [b64encode(it.encode()).decode() for it in payloads]
+    write_json_rows(path, trade_id, encoded_payloads, "payload_base64")
+    with pytest.raises(subprocess.CalledProcessError, match="exit status 4"):
+        devnet.run_command(*command)
+    assert len(devnet.run_command(*timeline_command).splitlines()) == len(payloads)
+
+
+@pytest.mark.parametrize("last_payload", ["a\n", "a\r\n"], ids=ascii)
+@pytest.mark.parametrize("is_tagged", [True, False])
+def test_equal_rows_keep_their_order_when_resumed_with_other_line_ends(
+    devnet: Devnet, tmp_path: Path, last_payload: str, is_tagged: bool
+) -> None:
+    trade_id, path, results_path = uuid4().hex, tmp_path / "rows.jsonl", tmp_path / "results.jsonl"
+    asyncio.run(record_first_rows(devnet, trade_id, ["a\n", "handoff", last_payload], 1, is_tagged))
+    write_json_rows(path, trade_id, ["a\r\n", "handoff", "a\n"])
+    command = ["submit", f"--file={path}", "--matching-rows=existing", f"--timeout-s={TIMEOUT_S}"]
+    devnet.run_command(*command, f"--results-output={results_path}")
+    results = sorted(
+        map(json.loads, results_path.read_text().splitlines()), key=lambda it: it["position"]
+    )
+    assert [(it["line"], it["is_existing"]) for it in results] == [
+        (1, True),
+        (2, False),
+        (3, False),
+    ]
+    assert json.loads(devnet.run_command(*command, "--json"))["existing_count"] == 3
+
+
+UNKNOWN_FILE_ID = pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="the file id depends on line ends that the converted file no longer has",
+)
+
+
+@pytest.mark.parametrize("meaning", ["existing", pytest.param("new", marks=UNKNOWN_FILE_ID)])
+def test_a_file_whose_payloads_differ_in_line_ends_resumes_after_a_conversion(
+    devnet: Devnet, tmp_path: Path, meaning: str
+) -> None:
+    trade_id, path = uuid4().hex, tmp_path / "rows.jsonl"
+    asyncio.run(record_first_rows(devnet, trade_id, ["a\r\nb", "c\nd", "e"], 2, True))
+    write_json_rows(path, trade_id, ["a\nb", "c\nd", "e"])
+    command = ["submit", f"--file={path}", f"--timeout-s={TIMEOUT_S}"]
+    with pytest.raises(subprocess.CalledProcessError):
+        devnet.run_command(*command)
+    devnet.run_command(*command, f"--matching-rows={meaning}")
+    timeline = devnet.run_command("timeline", "--linearizable", "--json", trade_id)
+    assert len(timeline.splitlines()) == 3

@@ -11,14 +11,14 @@ use super::finish_request_id;
 /// The ids that a row with a line end has in other forms of its file.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct FormIds {
-    /// With the line ends of all text payloads as LF, as CRLF, as CR, and unchanged.
+    /// With the line ends of all text payloads as LF, as CRLF, as CR, as CR CR LF, and unchanged.
     pub request_ids: [RequestId; FORM_COUNT],
     /// Equal for rows that differ only in line ends. It is `None` for `payload_base64`.
     pub text_id: Option<RequestId>,
 }
 
 /// The line ends of the first forms in [`FormIds::request_ids`].
-pub const LINE_ENDS: [&str; 3] = ["\n", "\r\n", "\r"];
+pub const LINE_ENDS: [&str; 4] = ["\n", "\r\n", "\r", "\r\r\n"];
 /// The length of [`FormIds::request_ids`].
 pub const FORM_COUNT: usize = LINE_ENDS.len() + 1;
 

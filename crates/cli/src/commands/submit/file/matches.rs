@@ -45,7 +45,7 @@ pub struct Matches<'a> {
     file: &'a CheckedFile,
     /// Which of their `FormIds` the rows have in place of their default ids.
     form_index: Option<usize>,
-    /// By the index of the row, the id of a match in another form.
+    /// By the index of the row, the id of a match in another form, or of a row of the same text.
     matching_ids: HashMap<usize, RequestId>,
     meaning: Option<MatchMeaning>,
     own_rows: OwnRows,
@@ -55,6 +55,9 @@ pub struct Matches<'a> {
     tagged_origins: HashMap<usize, RequestOrigin>,
     /// Whether every id was recorded before the run, and the user has not confirmed a rerun.
     is_unconfirmed_rerun: bool,
+    /// Whether this may be a converted copy of a wholly recorded file whose payloads differ in line
+    /// ends. The copy cannot derive the id of that file.
+    may_be_converted_copy: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -97,6 +100,9 @@ impl<'a> Matches<'a> {
         } else {
             matches = Self::merge_candidates(matches.find_candidates(connection).await?);
         }
+        if matches.may_be_converted_copy && meaning != Some(MatchMeaning::Existing) {
+            return Err(anyhow!(RERUN_ADVICE).context(AllRowsRecorded));
+        }
         matches.is_unconfirmed_rerun = meaning != Some(MatchMeaning::Existing)
             && (0..file.rows.len()).all(|index| matches.is_recorded(index));
         if !matches.is_unconfirmed_rerun {
@@ -134,6 +140,7 @@ impl<'a> Matches<'a> {
             states: vec![RowState::Absent; file.rows.len()],
             tagged_origins: HashMap::new(),
             is_unconfirmed_rerun: false,
+            may_be_converted_copy: false,
         }
     }
 
@@ -161,9 +168,10 @@ impl<'a> Matches<'a> {
     /// Returns the id under which the row at `index` is submitted.
     pub fn get_request_id(&self, index: usize) -> RequestId {
         let request_id = self.file.get_row_id(index, self.form_index);
-        match self.states[index] {
-            RowState::Scoped { .. } => self.file_id.derive_scoped_id(request_id),
-            _ => self.matching_ids.get(&index).copied().unwrap_or(request_id),
+        match (self.matching_ids.get(&index), self.states[index]) {
+            (Some(&matching_id), _) => matching_id,
+            (None, RowState::Scoped { .. }) => self.file_id.derive_scoped_id(request_id),
+            (None, _) => request_id,
         }
     }
 

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{HashMap, HashSet, VecDeque};
 
 use anyhow::Result;
-use kiravale_client::record_file::{FORM_COUNT, LINE_ENDS};
+use kiravale_client::record_file::FORM_COUNT;
 
 use super::{MatchMeaning, Matches, RowState};
 use crate::commands::connection::Connection;
@@ -15,10 +15,10 @@ impl Matches<'_> {
     pub(super) async fn find_candidates(self, connection: &Connection) -> Result<Vec<Self>> {
         let Self { file, file_id: default_id, meaning, end, .. } = self;
         let file_ids: [_; FORM_COUNT] = std::array::from_fn(|it| file.compute_file_id(Some(it)));
-        // A converted file could not derive the id of a file with mixed line ends.
-        let is_mixed = !file_ids[..LINE_ENDS.len()].contains(&default_id);
-        let lf_id = file_ids[0];
-        let first_id = if is_mixed { lf_id } else { default_id };
+        let [lf_id, .., released_id] = file_ids;
+        // Only a CSV cell with mixed line ends makes `default_id` differ from `released_id`. Neither
+        // an earlier release nor a converted file could derive that `default_id`.
+        let first_id = if default_id == released_id { released_id } else { lf_id };
         let mut candidates = vec![Self::new(file, None, first_id, meaning, end)];
         candidates[0].classify_rows(connection, &Vec::from_iter(0..file.rows.len())).await?;
 
@@ -59,12 +59,60 @@ impl Matches<'_> {
         };
         let mut matches =
             candidates.remove((0..candidates.len()).max_by_key(rank_candidate).unwrap_or(0));
+        matches.may_be_converted_copy = matches.is_recorded_across_forms(&candidates);
         let file_id = matches.file_id;
         matches.assign_records(candidates.iter().filter(|it| it.file_id == file_id), Self::is_own);
         if matches.meaning != Some(MatchMeaning::New) {
             matches.assign_records(candidates.iter(), Self::is_recorded);
         }
+        matches.move_records_to_earliest_rows();
         matches
+    }
+
+    /// Returns whether other files have recorded every row, some of them only in the forms of `others`.
+    fn is_recorded_across_forms(&self, others: &[Self]) -> bool {
+        let mut indexes = 0..self.states.len();
+        if !self.states.contains(&RowState::Absent) || indexes.clone().any(|it| self.is_own(it)) {
+            return false;
+        }
+        let get_text_id = |index| self.file.form_ids.get(&index)?.text_id;
+        let mut rows_by_text = HashMap::<_, (usize, HashSet<_>)>::new();
+        for (&index, ids) in &self.file.form_ids {
+            let Some(text_id) = ids.text_id else { continue };
+            let (row_count, recorded_ids) = rows_by_text.entry(text_id).or_default();
+            *row_count += 1;
+            let candidates =
+                others.iter().chain([self]).filter(|it| it.states[index] != RowState::Absent);
+            recorded_ids.extend(candidates.map(|it| self.file.get_row_id(index, it.form_index)));
+        }
+        indexes.all(|it| get_text_id(it).is_some() || self.states[it] != RowState::Absent)
+            && rows_by_text
+                .values()
+                .all(|(row_count, recorded_ids)| recorded_ids.len() >= *row_count)
+    }
+
+    /// Permutes the ids among rows of the same text, so that the recorded ids come first. Rows are
+    /// recorded in file order, but a row's id in one form may be that of a later row in another.
+    fn move_records_to_earliest_rows(&mut self) {
+        let mut indexes_by_text = HashMap::<_, Vec<_>>::new();
+        for (&index, ids) in &self.file.form_ids {
+            if let Some(text_id) = ids.text_id {
+                indexes_by_text.entry(text_id).or_default().push(index);
+            }
+        }
+        for indexes in indexes_by_text.into_values() {
+            let mut source_indexes = indexes.clone();
+            source_indexes.sort_by_key(|&it| !self.is_recorded(it));
+            if source_indexes == indexes {
+                continue;
+            }
+            let get_source = |index| (self.get_request_id(index), self.states[index]);
+            let sources = Vec::from_iter(source_indexes.into_iter().map(get_source));
+            for (index, (request_id, state)) in indexes.into_iter().zip(sources) {
+                self.matching_ids.insert(index, request_id);
+                self.states[index] = state;
+            }
+        }
     }
 
     /// Gives the rows without `has_record` the records of the same text that `candidates` have.
