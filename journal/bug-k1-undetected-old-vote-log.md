@@ -22,3 +22,6 @@ within about 200 ms of their own crash. That is the case of `vote-log-rollback.m
 
 **Cost.** Two new vote-log records, and new fields in the start-up query and answer. The log grows by 115 bytes per received
 vote at most: by calculation 7 KB per block with 31 validators. A start's fsync now follows its query, and the first start in a set waits for two more.
+
+**Changed test.** `test_the_package_installs_runs_and_restores_a_validator` required that both recoveries of the runbook leave no vote
+log. A second `init` now keeps its new log, so that holds only for `restore`. Both must also record a Rejoin entry.

@@ -104,6 +104,8 @@ def test_the_package_installs_runs_and_restores_a_validator(
     for example in read_examples("runbooks.md", "A lost disk"):
         example = fill_placeholders(example, {"BACKUP": "backup", "KEY": "validator.key"})
         host.run_script(f"find /var/lib/kiravale -mindepth 1 -delete\n{example}{copy_config}")
+        if "kiravale restore" in example:
+            assert host.run_script("find /var/lib/kiravale -path '*/vote-log/*.log'") == ""
         rejoin_count = count_rejoin_entries()
         with host.run_service("kiravale"):
             new_devnet.wait_until_voting(3)
