@@ -7,17 +7,11 @@ the command, and every row was recorded twice.
 
 **Cause.** The fix of K175 gave such a file the `file_id` of its LF form, so bf8be8d took its rows for another file's.
 
-**Fix.** A file whose rows have their released ids has its released `file_id`. Only a file with a CSV cell that mixes line ends
-keeps that of its LF form. A converted copy cannot derive the released `file_id`, which alone made
-`test_line_ends_in_payloads_do_not_change_a_file` fail. So a file whose rows are all recorded, but in no single form, is refused
-as a possible rerun, with exit status 4.
+**Fix.** Every file has its released `file_id`, and so its released tag and scoped ids. Only its label is that of the LF form, by which a converted
+copy finds its records (K36, whose journal file has the open cases). An earlier attempt without that label let `--matching-rows new` record the rows
+of an interrupted, converted file again.
 
-**Test.** `test_a_file_whose_payloads_differ_in_line_ends_has_the_released_file_id` in
-`clients/python/tests/test_released_files.py`.
+**Test.** `test_a_file_whose_payloads_differ_in_line_ends_has_the_released_file_id` and
+`test_a_file_whose_payloads_differ_in_line_ends_resumes_after_a_conversion` in `clients/python/tests/test_released_files.py`.
 
-**Cost.** Further events that only repeat rows of several forms need a `request_id`.
-
-**Still open.** As with bf8be8d, a converted copy of such a file counts as another file if the first run was interrupted. It is
-refused without an option, and `--matching-rows new` records its recorded rows again. The fix of K175 had closed that case, but
-no `file_id` agrees with both the earlier release and the copy, and an unchanged file is the more common case. The expected
-failure is the `new` case of `test_a_file_whose_payloads_differ_in_line_ends_resumes_after_a_conversion` in the same file.
+**Cost.** bf8be8d cannot prove such rows its own. It refuses the rerun and records nothing, until it gets `--matching-rows existing`.

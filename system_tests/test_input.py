@@ -181,11 +181,6 @@ def test_a_row_has_the_id_that_earlier_releases_derive(trade: Trade, payload: st
     assert int.from_bytes(digest[:16], "little") == trade.compute_file_id(payload)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="the id depends on line ends that the converted payload no longer has",
-)
 def test_a_json_payload_with_mixed_line_ends_is_recognized_after_a_conversion(trade: Trade) -> None:
     trade.submit_file(trade.write_json_file({"payload": "a\r\nb\n"}))
     path = trade.write_json_file({"payload": "a\nb\n"})

@@ -2,15 +2,17 @@
 
 import asyncio
 import json
+import re
 import subprocess
 from base64 import b64encode
 from hashlib import sha256
 from pathlib import Path
+from random import Random
 from uuid import UUID, uuid4
 
 import pytest
 
-from devnet import TIMEOUT_S, Devnet
+from devnet import EXECUTABLE, TIMEOUT_S, Devnet
 from kiravale import AsyncClient, CommitCertificate, EntryKind
 from kiravale.request import Envelope, Request, read_clock_ms
 
@@ -25,16 +27,26 @@ def derive_released_id(trade_id: str, payloads: list[str], index: int) -> UUID:
     return UUID(bytes=bytes(data))
 
 
+def compute_file_id(trade_id: str, payloads: list[str]) -> int:
+    request_ids = [derive_released_id(trade_id, payloads, it) for it in range(len(payloads))]
+    digests = [int.from_bytes(sha256(it.bytes).digest()[:16], "little") for it in request_ids]
+    return sum(digests) % (1 << 128)
+
+
 async def record_first_rows(
-    devnet: Devnet, trade_id: str, payloads: list[str], row_count: int, is_tagged: bool
+    devnet: Devnet,
+    trade_id: str,
+    payloads: list[str],
+    row_count: int,
+    is_tagged: bool,
+    labeled_payloads: list[str] | None = None,
 ) -> None:
     """Signs the requests of an interrupted run. The first release wrote no tag or label."""
     request_ids = [derive_released_id(trade_id, payloads, it) for it in range(len(payloads))]
-    digests = [int.from_bytes(sha256(it.bytes).digest()[:16], "little") for it in request_ids]
-    file_id = (sum(digests) % 2**128).to_bytes(16, "little")
+    label = compute_file_id(trade_id, labeled_payloads or payloads).to_bytes(16, "little")
     expires_at = read_clock_ms() + 300_000
-    expires_at += (sum(digests) - expires_at) % 2**20 + (not is_tagged)
-    after = UUID(bytes=file_id[12:] + b"labl\xff" + file_id[5:12]) if is_tagged else None
+    expires_at += (compute_file_id(trade_id, payloads) - expires_at) % 2**20 + (not is_tagged)
+    after = UUID(bytes=label[12:] + b"labl\xff" + label[5:12]) if is_tagged else None
     consortium, signer = devnet.read_consortium(), devnet.read_signer()
     async with AsyncClient(consortium, signer) as client, asyncio.timeout(TIMEOUT_S):
         for request_id, text in zip(request_ids[:row_count], payloads, strict=False):
@@ -93,7 +105,7 @@ INVISIBLE_RUN = pytest.mark.xfail(
         ("a\r\nb", "a\r\nb"),
         ("a\r\r\nb", "a\r\r\nb"),
         pytest.param("a\r\nb", "a\nb", marks=INVISIBLE_RUN),
-        pytest.param("a\r\nb\n", "a\r\nb\n", marks=INVISIBLE_RUN),
+        ("a\r\nb\n", "a\r\nb\n"),
     ],
     ids=ascii,
 )
@@ -156,23 +168,83 @@ def test_equal_rows_keep_their_order_when_resumed_with_other_line_ends(
     assert json.loads(devnet.run_command(*command, "--json"))["existing_count"] == 3
 
 
+def submit_file(devnet: Devnet, path: Path, *options: str) -> subprocess.CompletedProcess[str]:
+    command = [str(EXECUTABLE), "submit", f"--file={path}", f"--timeout-s={TIMEOUT_S}", *options]
+    return subprocess.run(command, env=devnet.build_environment(), capture_output=True, text=True)
+
+
+def read_texts(devnet: Devnet, trade_id: str) -> list[str]:
+    """Returns the payloads of the trade, with LF line ends."""
+    with devnet.open_client() as client:
+        client.get_latest_head()
+        entries = client.get_timeline(trade_id).entries
+    return [re.sub("\r*\n|\r", "\n", it.entry.request.payload.decode()) for it in entries]
+
+
 UNKNOWN_FILE_ID = pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
-    reason="the file id depends on line ends that the converted file no longer has",
+    reason="the recorded row is also that of a different file with one kind of line end",
 )
 
 
-@pytest.mark.parametrize("meaning", ["existing", pytest.param("new", marks=UNKNOWN_FILE_ID)])
+@pytest.mark.parametrize("row_count", [pytest.param(1, marks=UNKNOWN_FILE_ID), 2, 3])
 def test_a_file_whose_payloads_differ_in_line_ends_resumes_after_a_conversion(
-    devnet: Devnet, tmp_path: Path, meaning: str
+    devnet: Devnet, tmp_path: Path, row_count: int
 ) -> None:
-    trade_id, path = uuid4().hex, tmp_path / "rows.jsonl"
-    asyncio.run(record_first_rows(devnet, trade_id, ["a\r\nb", "c\nd", "e"], 2, True))
-    write_json_rows(path, trade_id, ["a\nb", "c\nd", "e"])
-    command = ["submit", f"--file={path}", f"--timeout-s={TIMEOUT_S}"]
-    with pytest.raises(subprocess.CalledProcessError):
-        devnet.run_command(*command)
-    devnet.run_command(*command, f"--matching-rows={meaning}")
-    timeline = devnet.run_command("timeline", "--linearizable", "--json", trade_id)
-    assert len(timeline.splitlines()) == 3
+    trade_id, path, texts = uuid4().hex, tmp_path / "rows.jsonl", ["a\nb", "c\nd", "e"]
+    asyncio.run(record_first_rows(devnet, trade_id, ["a\r\nb", "c\nd", "e"], row_count, True))
+    write_json_rows(path, trade_id, texts)
+    for options in [[], ["--matching-rows=new"]]:
+        assert "`--matching-rows existing`" in submit_file(devnet, path, *options).stderr
+        assert read_texts(devnet, trade_id) == texts[:row_count]
+    submit_file(devnet, path, "--matching-rows=existing").check_returncode()
+    assert read_texts(devnet, trade_id) == texts
+
+
+def choose_line_ends(random: Random, texts: list[str]) -> list[str]:
+    """Gives `texts` one kind of line end, or one per payload, or one per line."""
+    line_ends = random.sample(["\n", "\r\n", "\r", "\r\r\n"], random.choice([1, 4, 4]))
+
+    def convert_text(text: str, choices: list[str]) -> str:
+        return re.sub("\n", lambda _: random.choice(choices), text)
+
+    choice_count = random.choice([1, len(line_ends)])
+    return [convert_text(text, random.sample(line_ends, choice_count)) for text in texts]
+
+
+def write_any_format(random: Random, path: Path, trade_id: str, payloads: list[str]) -> None:
+    if random.random() < 0.5:
+        write_json_rows(path, trade_id, payloads)
+    else:
+        rows = "".join(f'payment_release,{trade_id},"{it}"\n' for it in payloads)
+        path.write_text("kind,trade_id,payload\n" + rows)
+
+
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0"])
+@pytest.mark.parametrize("seed", range(25))
+def test_any_conversion_of_an_interrupted_file_records_each_row_once_and_in_order(
+    devnet: Devnet, tmp_path: Path, release: str, seed: int
+) -> None:
+    random, trade_id, path = Random(seed), uuid4().hex, tmp_path / "rows"
+    texts = random.choices(["a\nb\nc", "a\nb\nc\n", "a\nb", "single"], k=random.randint(1, 8))
+    payloads, row_count = choose_line_ends(random, texts), random.randint(1, len(texts))
+    if release == "0.3.0" and row_count == len(texts):
+        write_any_format(random, path, trade_id, payloads)
+        submit_file(devnet, path).check_returncode()
+    else:
+        is_mixed = len(set(re.findall("\r*\n|\r", " ".join(payloads)))) > 1
+        labeled_payloads = texts if release == "0.3.0" and is_mixed else payloads
+        options = row_count, release != "0.1.0", labeled_payloads
+        asyncio.run(record_first_rows(devnet, trade_id, payloads, *options))
+
+    write_any_format(random, path, trade_id, choose_line_ends(random, texts))
+    result = submit_file(devnet, path, *["--matching-rows=new"] * (release == "0.3.0"))
+    if release == "0.3.0":
+        assert result.returncode == (4 if row_count == len(texts) else 0), result.stderr
+    assert read_texts(devnet, trade_id) == (texts[:row_count] if result.returncode else texts)
+
+    for extended_texts in [texts, [*texts, texts[0]]]:
+        write_any_format(random, path, trade_id, choose_line_ends(random, extended_texts))
+        submit_file(devnet, path, "--matching-rows=existing").check_returncode()
+        assert read_texts(devnet, trade_id) == extended_texts

@@ -29,6 +29,7 @@ mod position_range;
 mod read_barrier;
 pub mod receipt;
 mod request;
+pub mod row_content;
 mod signature_batch;
 mod signed;
 pub mod status;

@@ -4,7 +4,6 @@ mod csv;
 mod file_id;
 mod lines;
 mod own_rows;
-mod row_ids;
 #[cfg(test)]
 mod tests;
 
@@ -14,17 +13,15 @@ use std::io::BufRead;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use kiravale_types::limits::MAX_PAYLOAD_BYTES;
+use kiravale_types::row_content::RowContent;
 use kiravale_types::{EntryKind, RequestId, check_trade_id};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
-use sha2::{Digest, Sha256};
 
 use self::csv::{Header, has_open_quote, is_row_like};
-pub use self::file_id::FileId;
+pub use self::file_id::{FileId, get_tag};
 use self::lines::LineReader;
 pub use self::own_rows::OwnRows;
-pub use self::row_ids::{FORM_COUNT, FormIds, LINE_ENDS, normalize_line_ends};
-use self::row_ids::{IdDeriver, PayloadEncoding};
 use crate::Record;
 
 /// The most rows of one file. The reader keeps about 50 bytes per row.
@@ -47,7 +44,8 @@ pub struct RecordReader<R> {
     format: Format,
     /// The line of each request id so far.
     line_numbers: HashMap<RequestId, u64>,
-    id_deriver: IdDeriver,
+    /// For content that has repeated: its first id, and its number of repetitions.
+    repetition_counts: HashMap<RequestId, u64>,
 }
 
 /// A record and the line on which it starts, from 1.
@@ -58,8 +56,6 @@ pub struct Row {
     pub record: Record,
     /// Whether the row has no `request_id`, so that an identical row of another file has the same id.
     pub has_derived_id: bool,
-    /// Present if the id is derived, and the payload is UTF-8 with a line end.
-    pub form_ids: Option<FormIds>,
     /// Whether the file has the payload as text, so that a conversion may have changed its line ends.
     pub is_text: bool,
 }
@@ -119,7 +115,7 @@ impl<R: BufRead> RecordReader<R> {
             lines: LineReader::new(input),
             format: Format::Unknown,
             line_numbers: HashMap::new(),
-            id_deriver: IdDeriver::default(),
+            repetition_counts: HashMap::new(),
         }
     }
 
@@ -180,25 +176,27 @@ impl<R: BufRead> RecordReader<R> {
         let kind = parse_kind(&fields.kind)?;
         let trade_id = parse_trade_id(&fields.trade_id)?;
         let is_text = fields.payload_base64.as_ref().is_none_or(String::is_empty);
-        let encoding = match self.format {
-            _ if !is_text => PayloadEncoding::Base64,
-            Format::Csv(_) => PayloadEncoding::Csv,
-            _ => PayloadEncoding::Json,
-        };
         let payload = decode_payload(fields.payload, fields.payload_base64)?;
         let id_text = fields.request_id.as_deref().map(str::trim).filter(|text| !text.is_empty());
-        let is_used = |request_id: &RequestId| self.line_numbers.contains_key(request_id);
-        let (request_id, form_ids) = match id_text {
-            None => self.id_deriver.derive_ids(kind, &trade_id, &payload, encoding, is_used),
-            Some(text) => {
-                (text.parse().map_err(|_| format!("request_id {text:?} is not a UUID"))?, None)
-            }
+        let request_id = match id_text {
+            None => self.derive_request_id(&RowContent::new(kind, &trade_id, &payload)),
+            Some(text) => text.parse().map_err(|_| format!("request_id {text:?} is not a UUID"))?,
         };
         if let Some(earlier) = self.line_numbers.insert(request_id, line_number) {
             return Err(format!("request_id {request_id} is also that of line {earlier}"));
         }
         let record = Record { request_id, kind, trade_id, payload: payload.into() };
-        Ok(Row { line_number, record, has_derived_id: id_text.is_none(), form_ids, is_text })
+        Ok(Row { line_number, record, has_derived_id: id_text.is_none(), is_text })
+    }
+
+    fn derive_request_id(&mut self, content: &RowContent) -> RequestId {
+        let first_id = content.derive_id(0);
+        if !self.line_numbers.contains_key(&first_id) {
+            return first_id;
+        }
+        let repetition_count = self.repetition_counts.entry(first_id).or_default();
+        *repetition_count += 1;
+        content.derive_id(*repetition_count)
     }
 }
 
@@ -231,12 +229,6 @@ pub fn parse_kind(name: &str) -> Result<EntryKind, String> {
 /// Returns `text` unchanged, if it passes [`check_trade_id`].
 pub fn parse_trade_id(text: &str) -> Result<String, String> {
     check_trade_id(text).map(|()| text.to_owned()).map_err(|error| error.to_string())
-}
-
-/// Returns the first bytes of the digest, marked as a version 8 UUID.
-fn finish_request_id(hasher: Sha256) -> RequestId {
-    let bytes = hasher.finalize()[..16].try_into().expect("a digest has 32 bytes");
-    uuid::Builder::from_custom_bytes(bytes).into_uuid().into()
 }
 
 fn normalize_name(name: &str) -> String {

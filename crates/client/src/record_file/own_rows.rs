@@ -5,15 +5,15 @@
 
 use std::collections::{HashMap, HashSet};
 
-use kiravale_types::RequestId;
+use kiravale_types::{RequestId, Timestamp};
 
-use super::FileId;
+use super::{FileId, get_tag};
 use crate::RequestOrigin;
 
 /// The recorded rows that have one file's tag. They may be added in any order.
 pub struct OwnRows {
-    file_id: FileId,
-    /// The label, and the rows that lead to it.
+    tags: HashSet<u64>,
+    /// The labels, and the rows that lead to them.
     proven_ids: HashSet<RequestId>,
     /// The other rows, by their `after`.
     successors: HashMap<Option<RequestId>, Vec<RequestId>>,
@@ -22,12 +22,30 @@ pub struct OwnRows {
 impl OwnRows {
     /// Returns the state before any row of `file_id` is known.
     pub fn new(file_id: FileId) -> Self {
-        Self { file_id, proven_ids: [file_id.get_label()].into(), successors: HashMap::new() }
+        Self::from_forms(&[file_id], [].iter())
+    }
+
+    /// Like [`OwnRows::new`], for a file that has one of `file_ids` depending on its line ends. The
+    /// `origins` with the label of one show the tags of further copies.
+    pub fn from_forms<'a>(
+        file_ids: &[FileId],
+        origins: impl Iterator<Item = &'a RequestOrigin>,
+    ) -> Self {
+        let labels: HashSet<_> = file_ids.iter().map(|it| it.get_label()).collect();
+        let labeled = origins.filter(|it| it.after.is_some_and(|after| labels.contains(&after)));
+        let tags = labeled.map(|it| get_tag(it.expires_at));
+        let tags = tags.chain(file_ids.iter().map(|it| it.get_tag())).collect();
+        Self { tags, proven_ids: labels, successors: HashMap::new() }
+    }
+
+    /// Returns whether `expires_at` has a tag of this file.
+    pub fn has_tagged(&self, expires_at: Timestamp) -> bool {
+        self.tags.contains(&get_tag(expires_at))
     }
 
     /// Adds a recorded row. It returns `false` if the row's tag proves that it is another file's.
     pub fn add_row(&mut self, request_id: RequestId, origin: RequestOrigin) -> bool {
-        if !self.file_id.has_tagged(origin.expires_at) {
+        if !self.has_tagged(origin.expires_at) {
             return false;
         }
         if origin.after.is_some_and(|after| self.is_proven(after)) {

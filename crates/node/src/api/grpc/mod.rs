@@ -95,6 +95,14 @@ impl Ledger for GrpcService {
         Ok(Response::new(v1::FindRequestsResponse { expires_at_ms, after }))
     }
 
+    async fn find_rows(
+        &self,
+        call: Request<v1::FindRowsRequest>,
+    ) -> Result<Response<v1::FindRowsResponse>> {
+        let read = decode_read_call(&call, &[])?;
+        Ok(Response::new(self.0.find_rows(read, call.into_inner()).await?))
+    }
+
     async fn get_entry(
         &self,
         call: Request<v1::GetEntryRequest>,

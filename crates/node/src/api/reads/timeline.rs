@@ -40,7 +40,7 @@ pub(in crate::api) struct TimelineQuery {
 }
 
 pub(super) struct Timelines {
-    index: Arc<TradeIndex>,
+    pub index: Arc<TradeIndex>,
     /// Signals each change of the index.
     changes: watch::Sender<()>,
     demand: Notify,
@@ -141,7 +141,7 @@ impl Handlers {
     }
 
     /// Waits until both the ledger and the index hold `entry_count` entries.
-    async fn wait_for_index(&self, entry_count: u64) -> Result<(), ReadError> {
+    pub(super) async fn wait_for_index(&self, entry_count: u64) -> Result<(), ReadError> {
         let timelines = &self.reads.timelines;
         *timelines.queried_at.lock() = Some(Instant::now());
         let (mut index_changes, mut head_changes) =
@@ -214,7 +214,7 @@ fn read_page(
 }
 
 /// Returns the next candidates in `unsearched`, and moves its start past them.
-fn find_candidates(
+pub(super) fn find_candidates(
     ledger: &LedgerReader,
     index: &TradeIndex,
     query: &SearchQuery,

@@ -1,13 +1,12 @@
 //! Opens and checks the input file.
 
-use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, BufReader, Seek, SeekFrom};
 use std::os::fd::AsFd;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use kiravale_client::record_file::{FileId, FormIds, RecordReader, Row, RowError};
+use kiravale_client::record_file::{FileId, RecordReader, Row, RowError};
 use kiravale_types::RequestId;
 
 const MAX_REPORTED_ERROR_COUNT: usize = 20;
@@ -30,8 +29,9 @@ pub struct Input {
 pub struct CheckedFile {
     pub payload_bytes: u64,
     pub rows: Vec<RowId>,
-    /// By the index of the row, for those that have them.
-    pub form_ids: BTreeMap<usize, FormIds>,
+    pub file_id: FileId,
+    /// Whether a conversion of line ends would change the id of a row.
+    pub has_convertible_id: bool,
 }
 
 /// A [`Row`] without its content.
@@ -68,8 +68,11 @@ pub fn check_rows(file: &Input) -> Result<CheckedFile> {
     let (mut checked, mut errors) = (CheckedFile::default(), RowErrors::default());
     for row in read_rows(file)? {
         match row {
-            Ok(Row { line_number, record, has_derived_id, form_ids, .. }) => {
-                checked.form_ids.extend(form_ids.map(|ids| (checked.rows.len(), ids)));
+            Ok(Row { line_number, record, has_derived_id, is_text, .. }) => {
+                checked.file_id.add_row(record.request_id);
+                checked.has_convertible_id |= has_derived_id
+                    && is_text
+                    && b"\r\n".iter().any(|byte| record.payload.contains(byte));
                 checked.payload_bytes += record.payload.len() as u64;
                 checked.rows.push(RowId {
                     line_number,
@@ -83,20 +86,6 @@ pub fn check_rows(file: &Input) -> Result<CheckedFile> {
     errors.into_result()?;
     ensure!(!checked.rows.is_empty(), "the file has no rows");
     Ok(checked)
-}
-
-impl CheckedFile {
-    /// Returns the id of the row at `index` in the form at `form_index`, or else its default id.
-    pub fn get_row_id(&self, index: usize, form_index: Option<usize>) -> RequestId {
-        let form_id = form_index.and_then(|it| Some(self.form_ids.get(&index)?.request_ids[it]));
-        form_id.unwrap_or(self.rows[index].request_id)
-    }
-
-    pub fn compute_file_id(&self, form_index: Option<usize>) -> FileId {
-        let mut file_id = FileId::default();
-        (0..self.rows.len()).for_each(|it| file_id.add_row(self.get_row_id(it, form_index)));
-        file_id
-    }
 }
 
 impl RowErrors {

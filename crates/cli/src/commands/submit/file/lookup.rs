@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use futures::{Stream, StreamExt, stream};
-use kiravale_client::{Error, RequestOrigin};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use kiravale_client::{Error, RecordedRow, RequestOrigin};
 use kiravale_proto::MAX_LOOKUP_ID_COUNT;
+use kiravale_types::row_content::RowContent;
 use kiravale_types::{Position, RequestId};
 use tokio::sync::Notify;
 
@@ -13,6 +14,8 @@ use crate::commands::connection::Connection;
 
 /// At a round trip of 300 ms, this many calls look up 100,000 rows per second.
 const CONCURRENT_LOOKUP_COUNT: usize = 8;
+/// With the longest trade ids, a call is as large as one with the most request ids.
+const TRADES_PER_LOOKUP: usize = 512;
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// A key that was just registered is refused until the validators have committed its entry.
 const MAX_KEY_REFUSAL_COUNT: u32 = 8;
@@ -36,7 +39,12 @@ impl<'a> Lookup<'a> {
         Ok(Position(head.map_or(0, |head| head.header.entry_count)))
     }
 
-    /// Yields the origins of `request_ids` before `end`, in order.
+    /// Returns the origins of `request_ids` before `end`, in order.
+    pub async fn find_origins(&self, request_ids: &[RequestId], end: Position) -> Result<Origins> {
+        self.find_requests(request_ids, end).try_concat().await
+    }
+
+    /// Yields the result of [`Self::find_origins`] in pages.
     pub fn find_requests(
         &self,
         request_ids: &[RequestId],
@@ -45,6 +53,43 @@ impl<'a> Lookup<'a> {
         stream::iter(request_ids.chunks(MAX_LOOKUP_ID_COUNT))
             .map(move |request_ids| self.find_chunk(request_ids, end))
             .buffered(CONCURRENT_LOOKUP_COUNT)
+    }
+
+    /// Returns the rows of `trade_ids` before `end` for which `is_selected` holds.
+    pub async fn find_recorded_rows(
+        &self,
+        trade_ids: &[String],
+        end: Position,
+        is_selected: impl Fn(&RecordedRow) -> bool,
+    ) -> Result<Vec<RecordedRow>> {
+        let find_chunk = async |mut trade_ids: &[String]| {
+            let (mut rows, mut start) = (Vec::new(), Position(0));
+            while !trade_ids.is_empty() {
+                let read = || self.connection.client.find_rows(trade_ids, start, end);
+                let page = self.retry_read(read).await?;
+                rows.extend(page.rows.into_iter().filter(&is_selected));
+                trade_ids = trade_ids.get(page.trade_count..).unwrap_or_default();
+                start = page.next_start;
+            }
+            Ok(rows)
+        };
+        let chunks = stream::iter(trade_ids.chunks(TRADES_PER_LOOKUP)).map(find_chunk);
+        chunks.buffered(CONCURRENT_LOOKUP_COUNT).try_concat().await
+    }
+
+    /// Returns the content of the entry at each of `positions`.
+    pub async fn read_contents(&self, positions: &[Position]) -> Result<Vec<RowContent>> {
+        let read_content = async |&position: &Position| {
+            let certificate =
+                self.retry_read(|| self.connection.client.get_entry(position)).await?;
+            let request = certificate
+                .with_context(|| format!("found no entry at position {position}"))?
+                .entry
+                .request;
+            Ok(RowContent::new(request.get_kind(), request.get_trade_id(), request.get_payload()))
+        };
+        let contents = stream::iter(positions).map(read_content);
+        contents.buffered(CONCURRENT_LOOKUP_COUNT).try_collect().await
     }
 
     async fn find_chunk(&self, request_ids: &[RequestId], end: Position) -> Result<Origins> {

@@ -1,8 +1,8 @@
 //! Finds the rows that are identical to rows that another file has recorded (`docs/bulk.md`).
 
+mod by_text;
 mod forms;
 
-use std::collections::HashMap;
 use std::fmt;
 use std::pin::pin;
 
@@ -12,7 +12,7 @@ use kiravale_client::RequestOrigin;
 use kiravale_client::record_file::{FileId, OwnRows, RowError};
 use kiravale_types::{Position, Request, RequestId};
 
-use super::input::{CheckedFile, RowErrors, RowId};
+use super::input::{CheckedFile, Input, RowErrors, RowId};
 use super::lookup::Lookup;
 use crate::commands::connection::Connection;
 
@@ -43,21 +43,14 @@ pub struct Matches<'a> {
     pub end: Position,
     pub file_id: FileId,
     file: &'a CheckedFile,
-    /// Which of their `FormIds` the rows have in place of their default ids.
-    form_index: Option<usize>,
-    /// By the index of the row, the id of a match in another form, or of a row of the same text.
-    matching_ids: HashMap<usize, RequestId>,
+    /// By the index of the row, the id under which it is submitted.
+    request_ids: Vec<RequestId>,
     meaning: Option<MatchMeaning>,
     own_rows: OwnRows,
     /// By the index of the row.
     states: Vec<RowState>,
-    /// By the index of the row, for those that have `FormIds` and this file's tag.
-    tagged_origins: HashMap<usize, RequestOrigin>,
     /// Whether every id was recorded before the run, and the user has not confirmed a rerun.
     is_unconfirmed_rerun: bool,
-    /// Whether this may be a converted copy of a wholly recorded file whose payloads differ in line
-    /// ends. The copy cannot derive the id of that file.
-    may_be_converted_copy: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -87,21 +80,28 @@ impl<'a> Matches<'a> {
     /// Looks the rows up, and fails if one is ambiguous.
     pub async fn find_rows(
         connection: &Connection,
+        input: &Input,
         file: &'a CheckedFile,
         meaning: Option<MatchMeaning>,
     ) -> Result<Self> {
-        let end = Lookup::new(connection).get_ledger_end().await?;
-        let mut matches = Self::new(file, None, file.compute_file_id(None), meaning, end);
+        let lookup = Lookup::new(connection);
+        let mut matches = Self {
+            end: lookup.get_ledger_end().await?,
+            file_id: file.file_id,
+            file,
+            request_ids: file.rows.iter().map(|row| row.request_id).collect(),
+            meaning,
+            own_rows: OwnRows::new(file.file_id),
+            states: vec![RowState::Absent; file.rows.len()],
+            is_unconfirmed_rerun: false,
+        };
         if !file.rows.iter().any(|row| row.has_derived_id) {
             return Ok(matches);
         }
-        if file.form_ids.is_empty() {
-            matches.classify_rows(connection, &Vec::from_iter(0..file.rows.len())).await?;
+        if file.has_convertible_id {
+            matches.match_rows_by_text(&lookup, input).await?;
         } else {
-            matches = Self::merge_candidates(matches.find_candidates(connection).await?);
-        }
-        if matches.may_be_converted_copy && meaning != Some(MatchMeaning::Existing) {
-            return Err(anyhow!(RERUN_ADVICE).context(AllRowsRecorded));
+            matches.match_rows_by_id(&lookup).await?;
         }
         matches.is_unconfirmed_rerun = meaning != Some(MatchMeaning::Existing)
             && (0..file.rows.len()).all(|index| matches.is_recorded(index));
@@ -122,44 +122,24 @@ impl<'a> Matches<'a> {
         self.check_ambiguity().and(Err(anyhow!(RERUN_ADVICE))).context(AllRowsRecorded)
     }
 
-    fn new(
-        file: &'a CheckedFile,
-        form_index: Option<usize>,
-        file_id: FileId,
-        meaning: Option<MatchMeaning>,
-        end: Position,
-    ) -> Self {
-        Self {
-            end,
-            file_id,
-            file,
-            form_index,
-            matching_ids: HashMap::new(),
-            meaning,
-            own_rows: OwnRows::new(file_id),
-            states: vec![RowState::Absent; file.rows.len()],
-            tagged_origins: HashMap::new(),
-            is_unconfirmed_rerun: false,
-            may_be_converted_copy: false,
-        }
-    }
+    /// Sets the id and the state of every row.
+    async fn match_rows_by_id(&mut self, lookup: &Lookup<'_>) -> Result<()> {
+        let mut indexes = Vec::from_iter(0..self.file.rows.len());
+        self.look_up_rows(lookup, &indexes).await?;
 
-    /// Sets the states of the rows at `indexes`.
-    async fn classify_rows(&mut self, connection: &Connection, indexes: &[usize]) -> Result<()> {
-        self.look_up_rows(connection, indexes).await?;
-
-        // An earlier run may have recorded them under their scoped ids.
-        let is_foreign = |&index: &usize| {
-            self.file.rows[index].has_derived_id && self.states[index] == RowState::Foreign
-        };
-        let foreign_indexes = Vec::from_iter(indexes.iter().copied().filter(is_foreign));
-        for &index in &foreign_indexes {
+        // An earlier run may have recorded the foreign rows under their scoped ids.
+        indexes.retain(|&it| {
+            self.file.rows[it].has_derived_id && self.states[it] == RowState::Foreign
+        });
+        for &index in &indexes {
             self.states[index] = RowState::Scoped { is_recorded: false };
+            self.request_ids[index] = self.file_id.derive_scoped_id(self.request_ids[index]);
         }
-        self.look_up_rows(connection, &foreign_indexes).await?;
-        for index in foreign_indexes {
+        self.look_up_rows(lookup, &indexes).await?;
+        for index in indexes {
             if !self.is_recorded(index) && self.meaning != Some(MatchMeaning::New) {
                 self.states[index] = RowState::Foreign;
+                self.request_ids[index] = self.file.rows[index].request_id;
             }
         }
         Ok(())
@@ -167,12 +147,7 @@ impl<'a> Matches<'a> {
 
     /// Returns the id under which the row at `index` is submitted.
     pub fn get_request_id(&self, index: usize) -> RequestId {
-        let request_id = self.file.get_row_id(index, self.form_index);
-        match (self.matching_ids.get(&index), self.states[index]) {
-            (Some(&matching_id), _) => matching_id,
-            (None, RowState::Scoped { .. }) => self.file_id.derive_scoped_id(request_id),
-            (None, _) => request_id,
-        }
+        self.request_ids[index]
     }
 
     pub fn is_recorded(&self, index: usize) -> bool {
@@ -207,24 +182,25 @@ impl<'a> Matches<'a> {
         errors.into_result().map_err(|error| anyhow!("{error}\n{advice}"))
     }
 
-    async fn look_up_rows(&mut self, connection: &Connection, indexes: &[usize]) -> Result<()> {
+    async fn look_up_rows(&mut self, lookup: &Lookup<'_>, indexes: &[usize]) -> Result<()> {
         let request_ids = Vec::from_iter(indexes.iter().map(|&index| self.get_request_id(index)));
-        let lookup = Lookup::new(connection);
         let mut pages = pin!(lookup.find_requests(&request_ids, self.end));
-        let mut indexes = indexes.iter();
+        let mut offset = 0;
         while let Some(page) = pages.try_next().await? {
-            for (origin, &index) in page.into_iter().zip(&mut indexes) {
-                origin.inspect(|&origin| self.add_origin(index, origin));
-            }
+            self.add_origins(&indexes[offset..], &page);
+            offset += page.len();
         }
         Ok(())
     }
 
+    fn add_origins(&mut self, indexes: &[usize], origins: &[Option<RequestOrigin>]) {
+        for (&index, origin) in indexes.iter().zip(origins) {
+            origin.inspect(|&origin| self.add_origin(index, origin));
+        }
+    }
+
     fn add_origin(&mut self, index: usize, origin: RequestOrigin) {
         let is_tagged = self.own_rows.add_row(self.get_request_id(index), origin);
-        if is_tagged && self.file.form_ids.contains_key(&index) {
-            self.tagged_origins.insert(index, origin);
-        }
         self.states[index] = match self.states[index] {
             RowState::Scoped { .. } => RowState::Scoped { is_recorded: true },
             _ if is_tagged => RowState::Tagged,

@@ -12,8 +12,9 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use kiravale_client::record_file::{FileId, Row, RowError, RowIdKind, normalize_line_ends};
+use kiravale_client::record_file::{FileId, Row, RowError, RowIdKind};
 use kiravale_client::{Client, Error, Record};
+use kiravale_types::row_content::normalize_line_ends;
 use kiravale_types::{CommitCertificate, Position, Request, RequestId, ValidatorIndex};
 use serde::Serialize;
 use tokio::sync::mpsc;
@@ -75,8 +76,9 @@ pub async fn submit_file(
     let file = open_seekable_file(path).with_context(|| format!("cannot read {path:?}"))?;
     let describe_refusal = || format!("{path:?} was not submitted");
     let checked = check_rows(&file).with_context(describe_refusal)?;
-    let mut matches =
-        Matches::find_rows(connection, &checked, meaning).await.with_context(describe_refusal)?;
+    let mut matches = Matches::find_rows(connection, &file, &checked, meaning)
+        .await
+        .with_context(describe_refusal)?;
     let row_count = checked.rows.len() as u64;
     let mut summary = Summary { row_count, ..Summary::default() };
     let (mut errors, mut certified_count) = (RowErrors::default(), 0u64);

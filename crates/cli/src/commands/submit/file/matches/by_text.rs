@@ -1,0 +1,204 @@
+//! Matches rows to records by their text, for a file with a line end in a text payload. The ids of
+//! such a file depend on line ends that a conversion may have replaced (`docs/bulk.md`).
+
+use std::collections::{HashMap, HashSet, VecDeque};
+
+use anyhow::{Result, anyhow};
+use kiravale_client::RecordedRow;
+use kiravale_client::record_file::{FileId, OwnRows, RowError, get_tag};
+use kiravale_types::RequestId;
+
+use super::super::input::{Input, RowErrors};
+use super::super::lookup::Lookup;
+use super::forms::{DerivedRow, FORM_COUNT, FileForms, UNCHANGED_FORM};
+use super::{MatchMeaning, Matches, RowState, UNKNOWN_FILE_ADVICE};
+
+/// The rows, in file order, and the records, in ledger order, that differ only in line ends.
+#[derive(Default)]
+struct TextGroup<'a> {
+    rows: Vec<&'a DerivedRow>,
+    records: Vec<RecordedRow>,
+}
+
+impl Matches<'_> {
+    /// Sets the id and the state of every row.
+    pub(super) async fn match_rows_by_text(
+        &mut self,
+        lookup: &Lookup<'_>,
+        input: &Input,
+    ) -> Result<()> {
+        let mut forms = FileForms::read_file(input, self.file)?;
+        let trade_ids = Vec::from_iter(std::mem::take(&mut forms.trade_ids));
+        let mut groups = HashMap::<_, TextGroup>::new();
+        for row in &forms.derived_rows {
+            groups.entry(row.content.text_id).or_default().rows.push(row);
+        }
+        let has_row = |record: &RecordedRow| groups.contains_key(&record.content.text_id);
+        let mut origins = HashMap::new();
+        let explicit_rows = self.file.rows.iter().enumerate().filter(|it| !it.1.has_derived_id);
+        let (indexes, ids): (Vec<_>, Vec<_>) =
+            explicit_rows.map(|(index, row)| (index, row.request_id)).unzip();
+        let explicit_origins = lookup.find_origins(&ids, self.end).await?;
+        origins.extend(ids.iter().zip(&explicit_origins).filter_map(|(&id, &it)| Some((id, it?))));
+        for record in lookup.find_recorded_rows(&trade_ids, self.end, has_row).await? {
+            if origins.insert(record.request_id, record.origin).is_none() {
+                groups.entry(record.content.text_id).and_modify(|it| it.records.push(record));
+            }
+        }
+
+        // The file keeps the ids under which it was begun, because further rows may be in flight.
+        // Release 0.1.0 wrote no tag, so only the recorded ids show its form.
+        let rank_form = |&form: &usize| {
+            let tagged =
+                origins.values().filter(|it| forms.file_ids[form].has_tagged(it.expires_at));
+            let rows = forms.derived_rows.iter().filter(|_| !self.records_foreign_rows());
+            (tagged.count(), rows.filter(|it| origins.contains_key(&it.request_ids[form])).count())
+        };
+        let form = (0..FORM_COUNT).max_by_key(rank_form).unwrap_or(UNCHANGED_FORM);
+        self.file_id = forms.get_submission_id(form);
+        self.own_rows = OwnRows::from_forms(&forms.file_ids, origins.values());
+        origins.iter().for_each(|(&id, &origin)| _ = self.own_rows.add_row(id, origin));
+        self.add_origins(&indexes, &explicit_origins);
+
+        let mut groups = Vec::from_iter(groups.into_values());
+        groups.sort_unstable_by_key(|group| group.rows[0].index);
+        let mut foreign_ids = HashSet::new();
+        if self.records_foreign_rows() {
+            self.check_converted_copies(&groups)?;
+        } else {
+            foreign_ids = self.find_foreign_ids(lookup, &groups).await?;
+        }
+        groups.iter().for_each(|group| self.assign_records(group, form, &foreign_ids));
+        Ok(())
+    }
+
+    fn records_foreign_rows(&self) -> bool {
+        self.meaning == Some(MatchMeaning::New)
+    }
+
+    fn is_foreign(&self, record: &RecordedRow) -> bool {
+        !self.own_rows.has_tagged(record.origin.expires_at)
+    }
+
+    /// Returns the ids of other files' records that follow from their content. As in any other file,
+    /// a record with a scoped or an explicit id matches no row.
+    async fn find_foreign_ids(
+        &self,
+        lookup: &Lookup<'_>,
+        groups: &[TextGroup<'_>],
+    ) -> Result<HashSet<RequestId>> {
+        let (mut foreign_ids, mut unknown_contents) = (HashSet::new(), HashMap::new());
+        for group in groups.iter().filter(|it| it.records.iter().any(|it| self.is_foreign(it))) {
+            let known_ids: HashSet<_> = group.rows.iter().flat_map(|it| it.request_ids).collect();
+            for record in group.records.iter().filter(|it| self.is_foreign(it)) {
+                let RecordedRow { position, request_id, content, .. } = *record;
+                if known_ids.contains(&request_id) {
+                    foreign_ids.insert(request_id);
+                } else if group.find_uniform_forms(record) == 0 {
+                    unknown_contents.insert(content.exact_id, (position, group.rows.len() as u64));
+                }
+            }
+        }
+        let (positions, row_counts): (Vec<_>, Vec<_>) = unknown_contents.into_values().unzip();
+        for (content, row_count) in lookup.read_contents(&positions).await?.iter().zip(row_counts) {
+            foreign_ids.extend((0..row_count).map(|count| content.derive_id(count)));
+        }
+        Ok(foreign_ids)
+    }
+
+    /// Fails if records of another file mix line ends, and this file has other line ends than those.
+    /// Release 0.2.0 gave such a file a label that its converted copy cannot derive.
+    fn check_converted_copies(&self, groups: &[TextGroup]) -> Result<()> {
+        let (mut forms_by_tag, mut converted_rows) = (HashMap::new(), Vec::new());
+        for group in groups {
+            let Some(row) = group.rows.iter().find(|it| it.is_text) else { continue };
+            let exact_ids: HashSet<_> = group.rows.iter().map(|it| it.content.exact_id).collect();
+            for record in group.records.iter().filter(|it| self.is_foreign(it)) {
+                let tag = get_tag(record.origin.expires_at);
+                *forms_by_tag.entry(tag).or_insert(u8::MAX) &= group.find_uniform_forms(record);
+                if !exact_ids.contains(&record.content.exact_id) {
+                    converted_rows.push((self.file.rows[row.index].line_number, tag));
+                }
+            }
+        }
+        converted_rows.retain(|(_, tag)| forms_by_tag[tag] == 0);
+        converted_rows.dedup_by_key(|&mut (line_number, _)| line_number);
+        let mut errors = RowErrors::default();
+        for (line_number, _) in converted_rows {
+            let message = "the row is already recorded with other line ends, from a file that \
+                           mixes line ends and cannot be identified";
+            errors.push_error(&RowError { line_number, message: message.into() });
+        }
+        errors.into_result().map_err(|error| anyhow!("{error}\n{UNKNOWN_FILE_ADVICE}"))
+    }
+
+    /// Gives the records of `group` to its earliest rows, and each other row an id that no record
+    /// has. It is the row's id in `form` if possible.
+    fn assign_records(&mut self, group: &TextGroup, form: usize, foreign_ids: &HashSet<RequestId>) {
+        let records: HashMap<_, _> = group.records.iter().map(|it| (it.request_id, it)).collect();
+        let is_match =
+            |it: &&RecordedRow| !self.is_foreign(it) || foreign_ids.contains(&it.request_id);
+        let mut matches = Vec::from_iter(group.records.iter().filter(is_match));
+        matches.sort_by_key(|it| self.is_foreign(it));
+        let match_count = matches.len().min(group.rows.len());
+        matches[..match_count].sort_by_key(|it| it.position);
+
+        // The bytes of a Base64 row never change, so a text row must not take its record.
+        let mut reserved = HashMap::new();
+        for row in group.rows.iter().filter(|it| !it.is_text) {
+            let record = records.get(&row.request_ids[form]).copied().filter(is_match);
+            let record = record.filter(|it| it.content == row.content);
+            reserved.extend(record.map(|it| (row.index, it)));
+        }
+        let mut used_ids: HashSet<_> = reserved.values().map(|it| it.request_id).collect();
+        matches.retain(|it| !used_ids.contains(&it.request_id));
+        let (mut matches, mut absent_rows) = (VecDeque::from(matches), Vec::new());
+        for &row in &group.rows {
+            let record = reserved.remove(&row.index).or_else(|| {
+                let index = matches.iter().position(|it| row.is_text || it.content == row.content);
+                matches.remove(index?)
+            });
+            let Some(record) = record else {
+                absent_rows.push(row);
+                continue;
+            };
+            if record.request_id == self.file_id.derive_scoped_id(row.request_ids[form]) {
+                self.states[row.index] = RowState::Scoped { is_recorded: true };
+            }
+            self.request_ids[row.index] = record.request_id;
+            self.add_origin(row.index, record.origin);
+        }
+
+        let mut try_assign_id = |row: &DerivedRow, mut request_id| {
+            let mut state = RowState::Absent;
+            if self.records_foreign_rows()
+                && records.get(&request_id).is_some_and(|it| self.is_foreign(it))
+            {
+                request_id = self.file_id.derive_scoped_id(request_id);
+                state = RowState::Scoped { is_recorded: false };
+            }
+            (self.request_ids[row.index], self.states[row.index]) = (request_id, state);
+            !records.contains_key(&request_id) && used_ids.insert(request_id)
+        };
+        absent_rows.retain(|row| !try_assign_id(row, row.request_ids[form]));
+        // An earlier row has taken the record with the id of each remaining row.
+        let mut spare_ids = (0..FORM_COUNT)
+            .flat_map(|form| group.rows.iter().map(move |row| row.request_ids[form]))
+            .chain(std::iter::successors(Some(group.rows[0].content.text_id), |&id| {
+                Some(FileId::default().derive_scoped_id(id))
+            }));
+        for row in absent_rows {
+            spare_ids.find(|&request_id| try_assign_id(row, request_id));
+        }
+    }
+}
+
+impl TextGroup<'_> {
+    /// Returns a bit for each form before [`UNCHANGED_FORM`] in which the text has the bytes of
+    /// `record`.
+    fn find_uniform_forms(&self, record: &RecordedRow) -> u8 {
+        // No row of this text precedes the first, so its ids are the `exact_id` of each form.
+        let is_equal = |&form: &usize| self.rows[0].request_ids[form] == record.content.exact_id;
+        (0..UNCHANGED_FORM).filter(is_equal).map(|form| 1 << form).sum()
+    }
+}
