@@ -13,6 +13,7 @@ use tokio::time::{sleep, timeout};
 
 use super::Handlers;
 use super::authentication::Caller;
+use super::governance::KeyRefusal;
 use super::session::{Decision, RefusalCause, Rejection, Ticket};
 use crate::monitoring::{AdmissionOutcome, Stage};
 
@@ -176,7 +177,12 @@ impl Handlers {
         };
         // A governance key may be offline, so a client relays its entries.
         let is_authorized = (may_submit(caller) || kind == EntryKind::Governance)
-            && self.authority.get_role(&request.get_client()).is_some_and(may_submit);
+            && match self.decide_role(&request.get_client()) {
+                Err(KeyRefusal::Undecided) => {
+                    return Err(Decision::Refused(RefusalCause::NotReady));
+                }
+                role => role.is_ok_and(may_submit),
+            };
         let Some(source) = source.filter(|_| is_authorized) else {
             return Err(Decision::Rejected(Rejection::UnauthorizedAuthor));
         };

@@ -10,6 +10,7 @@ use kiravale_proto::{AccessClaims, TokenError};
 use kiravale_types::{PublicKey, Role};
 
 use super::Handlers;
+use super::governance::KeyRefusal;
 use super::limits::{Connection, LimitError};
 use crate::clock::ClockReading;
 
@@ -40,6 +41,8 @@ pub(super) enum AuthenticationError {
     Token(#[from] TokenError),
     #[error(transparent)]
     Limit(#[from] LimitError),
+    #[error("token key {0} has no access in this server's ledger, which may be out of date")]
+    UndecidedKey(PublicKey),
 }
 
 impl Authenticator {
@@ -57,7 +60,7 @@ impl Authenticator {
         if let Some((verified, claims)) = &self.last_token
             && verified == header
         {
-            return Ok(self.check_claims(claims, now)?);
+            return self.check_claims(claims, now);
         }
         let (claims, caller) = self.verify_token(header, now)?;
         if self.last_token.is_none() {
@@ -73,9 +76,16 @@ impl Authenticator {
         self.callers.values().copied().collect()
     }
 
-    fn check_claims(&self, claims: &AccessClaims, now: ClockReading) -> Result<Caller, TokenError> {
+    fn check_claims(
+        &self,
+        claims: &AccessClaims,
+        now: ClockReading,
+    ) -> Result<Caller, AuthenticationError> {
         let key = claims.caller;
-        let role = self.handlers.authority.get_role(&key).ok_or(TokenError::UnknownKey(key))?;
+        let role = self.handlers.decide_role(&key).map_err(|refusal| match refusal {
+            KeyRefusal::Unregistered => TokenError::UnknownKey(key).into(),
+            KeyRefusal::Undecided => AuthenticationError::UndecidedKey(key),
+        })?;
         // While a step is held back either clock may be the right one, so a token may follow either.
         let check_expiry =
             |now| claims.check_expiry(now).map(|()| claims.expires_at.duration_since(now));
@@ -87,13 +97,13 @@ impl Authenticator {
         &mut self,
         header: &HeaderValue,
         now: ClockReading,
-    ) -> Result<(AccessClaims, Caller), TokenError> {
+    ) -> Result<(AccessClaims, Caller), AuthenticationError> {
         let context = &self.handlers.context;
         let own_key = context.key.get_public_key();
         let (claims, signature) = AccessClaims::decode_header(header.as_bytes(), own_key)?;
         let caller = self.check_claims(&claims, now)?;
         if self.failure_count >= MAX_FAILURE_COUNT {
-            return Err(TokenError::Signature);
+            return Err(TokenError::Signature.into());
         }
         let verification = claims.verify_signature(context.committee.get_ledger_id(), &signature);
         verification.inspect_err(|_| self.failure_count += 1)?;

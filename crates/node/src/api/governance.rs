@@ -3,9 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use kiravale_consensus::Phase;
+use kiravale_flow::find_failure;
 use kiravale_ledger::LedgerReader;
 use kiravale_types::governance::RegistryView;
-use kiravale_types::{ChainState, CommitCertificate, Committee, PublicKey, Role};
+use kiravale_types::{ChainState, CommitCertificate, Committee, Height, PublicKey, Role};
 use tokio::sync::watch;
 
 use super::Handlers;
@@ -30,6 +32,15 @@ pub(super) struct Authority {
     state: watch::Sender<Arc<ChainState>>,
     /// It is newer than the committee of the context from the seal that retires that one.
     newest_set: watch::Sender<Arc<Committee>>,
+}
+
+/// Why a key has no role.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum KeyRefusal {
+    /// It is revoked, or a current ledger has not registered it or has suspended it.
+    Unregistered,
+    /// Blocks that this server lacks may have registered or reinstated it.
+    Undecided,
 }
 
 impl Authority {
@@ -82,17 +93,41 @@ impl Authority {
 }
 
 impl Handlers {
+    /// Returns the role of `key` at the ledger's head.
+    pub(super) fn decide_role(&self, key: &PublicKey) -> Result<Role, KeyRefusal> {
+        let state = self.context.ledger.get_chain_state();
+        state.get_role(key).ok_or_else(|| {
+            match state.registry.is_revoked(key) || self.is_current_height(state.header.height) {
+                true => KeyRefusal::Unregistered,
+                false => KeyRefusal::Undecided,
+            }
+        })
+    }
+
+    /// Returns whether this server has started and hears a quorum, of which at most f report a
+    /// height above `height`.
+    fn is_current_height(&self, height: Height) -> bool {
+        let (core, committee) = (&self.context.core, &self.context.committee);
+        let status = core.get_status();
+        let peer_heights = match status.phase {
+            Phase::Replica => core.get_polled_heights(),
+            _ if find_failure(&status).is_some() => return false,
+            _ => status.peers.iter().filter(|it| it.is_alive).map(|it| it.height).collect(),
+        };
+        let higher_count = peer_heights.iter().filter(|&&it| it > height).count();
+        peer_heights.len() >= committee.get_quorum() && higher_count <= committee.get_fault_limit()
+    }
+
     pub(super) async fn get_registry(
         &self,
         caller: Caller,
         clients_of: Option<&str>,
     ) -> Result<RegistryView, ReadError> {
         self.charge_call(caller, REGISTRY_COST_BYTES).await?;
-        Ok(RegistryView::new(
-            &self.authority.get_state(),
-            self.context.clock.read_block_time(),
-            clients_of,
-        ))
+        self.check_started()?;
+        let state = self.context.ledger.get_chain_state();
+        self.authority.check_access(caller)?;
+        Ok(RegistryView::new(&state, self.context.clock.read_block_time(), clients_of))
     }
 
     /// Returns the certificates that prove the member of `key` (G6).
@@ -101,6 +136,7 @@ impl Handlers {
         caller: Caller,
         key: PublicKey,
     ) -> Result<Vec<CommitCertificate>, ReadError> {
+        self.check_started()?;
         let ledger = &self.context.ledger;
         let positions = ledger.get_chain_state().registry.list_proof_positions(&key);
         let Some(head) = ledger.get_head() else { return Ok(Vec::new()) };

@@ -175,6 +175,7 @@ impl From<AuthenticationError> for Status {
     fn from(error: AuthenticationError) -> Self {
         match error {
             AuthenticationError::Token(_) => Self::unauthenticated(error.to_string()),
+            AuthenticationError::UndecidedKey(_) => build_retry_status(Code::Unavailable, error),
             AuthenticationError::Limit(error) => error.into(),
         }
     }

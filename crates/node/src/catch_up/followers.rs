@@ -53,6 +53,13 @@ impl Responder {
         self.followers.read_heights.lock().insert(key, height);
     }
 
+    /// At the first request of the auditor with `key`, assumes a linearizable read of the current
+    /// height, because the reads before this instance's start are not stored.
+    pub fn assume_head_read(&self, key: PublicKey) {
+        let Followers { read_heights, reader, .. } = &self.followers;
+        read_heights.lock().entry(key).or_insert_with(|| reader.get_stream_end().1);
+    }
+
     /// Answers an encoded request that the follower with `key` sent through the API.
     pub async fn answer_follower(
         self: &Arc<Self>,

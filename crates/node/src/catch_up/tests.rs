@@ -360,6 +360,15 @@ async fn a_range_for_an_outdated_follower_does_not_end_before_a_system_entry() {
 
 #[tokio::test]
 async fn an_outdated_follower_gets_empty_blocks_only_up_to_its_linearizable_read() {
+    assert_empty_blocks_are_served_after(Responder::record_head_read).await;
+}
+
+#[tokio::test]
+async fn an_outdated_replica_gets_the_empty_blocks_of_a_read_before_a_restart() {
+    assert_empty_blocks_are_served_after(|responder, key, _| responder.assume_head_read(key)).await;
+}
+
+async fn assert_empty_blocks_are_served_after(record_read: fn(&Responder, PublicKey, Height)) {
     let (fixture, directory) = (TestConsortium::new(4, 1), tempfile::tempdir().unwrap());
     let (committee, key) = (fixture.committee.clone(), fixture.client_keys[0].get_public_key());
     let mut ledger = Ledger::open(directory.path(), committee, LedgerOptions::default()).unwrap();
@@ -371,13 +380,14 @@ async fn an_outdated_follower_gets_empty_blocks_only_up_to_its_linearizable_read
     assert_eq!((count_blocks(0).await, core.inbox.get_length()), (Some(0), 0));
 
     let (end_offset, height) = ledger.get_reader().get_stream_end();
-    responder.record_head_read(key, height);
+    record_read(&responder, key, height);
     let commit_empty_block = std::future::poll_fn(|_| match core.inbox.get_length() {
         0 => Poll::Pending,
         _ => Poll::Ready(ledger.import(certify_blocks(&fixture, &[None; 3])).unwrap()),
     });
     let answer = futures::future::join(count_blocks(0), commit_empty_block);
     assert_eq!(tokio::time::timeout(TEST_TIMEOUT, answer).await.unwrap().0, Some(2));
+    responder.assume_head_read(key);
     assert_eq!((count_blocks(end_offset).await, core.inbox.get_length()), (Some(0), 1));
 }
 

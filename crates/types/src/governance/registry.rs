@@ -194,6 +194,11 @@ impl Registry {
         self.resolve_role(key, *self.keys.get(key)?)
     }
 
+    /// Returns whether `key` is revoked, which is permanent.
+    pub fn is_revoked(&self, key: &PublicKey) -> bool {
+        matches!(self.keys.get(key), Some(KeyRecord::Revoked { .. }))
+    }
+
     /// Returns the member of `key` if that is or was a client key. It never changes.
     pub fn find_client_member(&self, key: &PublicKey) -> Option<MemberId> {
         let number = self.keys.get(key).filter(|record| record.is_client())?.get_member()?;

@@ -32,7 +32,7 @@ impl Governance for GovernanceService {
     ) -> Result<Response<v1::RegistryResponse>> {
         let view =
             self.0.get_registry(get_caller(&call)?, call.get_ref().clients_of.as_deref()).await?;
-        let registry = &self.0.authority.get_state().registry;
+        let registry = &self.0.context.ledger.get_chain_state().registry;
         let clients =
             call.get_ref().clients_of.iter().flat_map(|name| registry.iter_member_clients(name));
         let all_clients = clients.flat_map(|key| key.0).collect();
@@ -63,7 +63,11 @@ impl Governance for GovernanceService {
         let answer = server.answer_follower(caller.key, &call.get_ref().frame);
         let answer = answer.map_err(|error| Status::invalid_argument(error.to_string()));
         let frame = match caller.role {
-            Role::Auditor => self.0.serve_replica(caller, answer).await?,
+            Role::Auditor => {
+                self.0.check_started()?;
+                server.assume_head_read(caller.key);
+                self.0.serve_replica(caller, answer).await?
+            }
             _ => answer.await?,
         };
         self.0.authority.check_access(caller)?;

@@ -398,11 +398,15 @@ impl Handlers {
     }
 
     /// A starting validator may hold an old backup, so it serves nothing (D3).
-    fn get_served_head(&self) -> Result<Option<Arc<CertifiedHead>>, ReadError> {
+    pub(super) fn check_started(&self) -> Result<(), ReadError> {
         match self.context.core.get_status().phase {
             Phase::Starting => Err(ReadError::Starting),
-            Phase::Rejoining | Phase::Voting | Phase::Replica => Ok(self.context.ledger.get_head()),
+            Phase::Rejoining | Phase::Voting | Phase::Replica => Ok(()),
         }
+    }
+
+    fn get_served_head(&self) -> Result<Option<Arc<CertifiedHead>>, ReadError> {
+        self.check_started().map(|()| self.context.ledger.get_head())
     }
 }
 
