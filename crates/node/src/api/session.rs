@@ -7,6 +7,7 @@ use bytes::Bytes;
 pub(super) use kiravale_flow::RefusalCause;
 use kiravale_flow::{Credit, Demand, MAX_STREAM_REQUEST_COUNT, Source, choose_alternatives};
 use kiravale_types::governance::GovernanceError;
+use kiravale_types::limits::MAX_REQUEST_BYTES;
 use kiravale_types::{
     CertifiedHead, CommitCertificate, Position, Request, RequestError, RequestKey, Role, Signature,
     ValidatorIndex,
@@ -17,6 +18,7 @@ use super::Handlers;
 use super::authentication::Caller;
 use super::grpc::encode_refusal;
 use super::limits::{Connection, RetainedBytes};
+use super::reads::{ReplyCharge, ReplyKind, ReplyQueue};
 use crate::monitoring::{AdmissionOutcome, Stage};
 
 /// The most request bytes of one session without an outcome.
@@ -37,6 +39,8 @@ pub(super) struct Session {
     /// It holds at most `open_count` decisions, and a credit before each.
     sender: NoticeSender,
     receiver: mpsc::UnboundedReceiver<Notice>,
+    /// Its decisions count as open.
+    reply_queue: ReplyQueue<Decided>,
     order_token: Arc<()>,
     open_count: usize,
     open_bytes: usize,
@@ -71,6 +75,8 @@ pub(super) struct Decided {
     decided_at: Option<Instant>,
     byte_count: usize,
     decision: Decision,
+    /// Present if what the entry has beyond `byte_count` counts as a read.
+    reply_charge: Option<ReplyCharge>,
     _charge: Option<RetainedBytes>,
 }
 
@@ -151,6 +157,7 @@ impl Session {
         let (sender, receiver) = mpsc::unbounded_channel();
         let source = handlers.find_submitting_member(caller.role).map(Source::Uncredited);
         Self {
+            reply_queue: ReplyQueue::new(handlers.clone(), caller),
             handlers,
             caller,
             source,
@@ -225,12 +232,36 @@ impl Session {
 
     /// Waits for the next notice. It is cancel safe.
     pub async fn receive_notice(&mut self) -> Notice {
-        let notice = self.receiver.recv().await.expect("the session holds a sender");
+        let notice = self.receive_charged_notice().await;
         if let Notice::Decided(decided) = &notice {
             self.open_count -= 1;
             self.open_bytes -= decided.byte_count;
         }
         notice
+    }
+
+    /// Waits for a notice that needs no read budget, or has been charged to it.
+    async fn receive_charged_notice(&mut self) -> Notice {
+        let (decided, charge) = loop {
+            let notice = tokio::select! {
+                biased;
+                Some(charged) = self.reply_queue.receive_reply() => break charged,
+                notice = self.receiver.recv() => notice.expect("the session holds a sender"),
+            };
+            let Notice::Decided(decided) = notice else { return notice };
+            let kind = match decided.decision {
+                Decision::RecordedUnverified { .. } => ReplyKind::Resubmission,
+                Decision::Found { .. } => ReplyKind::StreamLookup,
+                // The lane has limited a `Recorded` one, or it was charged as `RecordedUnverified`.
+                _ => return Notice::Decided(decided),
+            };
+            let max_bytes = MAX_REQUEST_BYTES.saturating_sub(decided.byte_count);
+            if let Some(charged) = self.reply_queue.charge_or_queue_reply(decided, kind, max_bytes)
+            {
+                break charged;
+            }
+        };
+        Notice::Decided(Decided { reply_charge: Some(charge), ..decided })
     }
 
     /// Waits for the next outcome of a session without credit, and returns it with its tag.
@@ -245,12 +276,16 @@ impl Session {
 
     /// Returns the tag and the outcome that `notice` leads to, if any.
     pub async fn build_outcome(&mut self, notice: Notice) -> Option<(u64, Outcome)> {
-        let Notice::Decided(Decided { tag, byte_count, decided_at, decision, .. }) = notice else {
+        let Notice::Decided(Decided {
+            tag, byte_count, decided_at, decision, reply_charge, ..
+        }) = notice
+        else {
             return None;
         };
+        let charge = reply_charge.map(|charge| (charge, byte_count));
         let outcome = match decision {
             Decision::RecordedUnverified { submitted, source, position, head } => {
-                let certificate = self.read_certificate(Some(byte_count), position, head).await;
+                let certificate = self.read_certificate(charge, position, head).await;
                 let Some(certificate) = certificate.filter(|it| it.entry.request == submitted)
                 else {
                     let ticket = self.create_ticket(tag, byte_count);
@@ -266,7 +301,6 @@ impl Session {
                 Outcome::Recorded { submitted, certificate }
             }
             Decision::Recorded { submitted, position, head } => {
-                // The lane has limited it, or it was charged as `RecordedUnverified`.
                 let read = self.read_certificate(None, position, head);
                 // Only the index vouches for `position`.
                 let has_key = |it: &CommitCertificate| {
@@ -279,7 +313,7 @@ impl Session {
                 }
             }
             Decision::Found { signature, position, head } => {
-                let certificate = self.read_certificate(Some(byte_count), position, head).await;
+                let certificate = self.read_certificate(charge, position, head).await;
                 match certificate.filter(|it| it.entry.request.get_signature() == signature) {
                     Some(certificate) => Outcome::Recorded {
                         submitted: certificate.entry.request.clone(),
@@ -313,23 +347,23 @@ impl Session {
         }
     }
 
-    /// With `uploaded_bytes`, what the entry has beyond them is charged to the read budget.
+    /// Settles `charge` with what the entry has beyond the uploaded bytes, which accompany it.
     async fn read_certificate(
         &self,
-        uploaded_bytes: Option<usize>,
+        charge: Option<(ReplyCharge, usize)>,
         position: Position,
         head: Arc<CertifiedHead>,
     ) -> Option<CommitCertificate> {
         let entry_count = self.handlers.context.core.get_status().entry_count;
         let newer_count = entry_count.max(head.header.entry_count).saturating_sub(position.0);
         let is_cached = newer_count <= CACHED_ENTRY_COUNT;
-        let result = match uploaded_bytes {
-            Some(count) => {
-                self.handlers.read_reply((self.caller, count), position, head, is_cached).await
-            }
-            None => self.handlers.read_certificate(position, head, is_cached).await,
-        };
-        result.ok()?
+        let certificate = self.handlers.read_certificate(position, head, is_cached).await.ok()?;
+        if let Some((charge, uploaded_bytes)) = charge {
+            let entry_bytes =
+                certificate.as_ref().map_or(0, |it| it.entry.request.as_bytes().len());
+            charge.settle_cost(entry_bytes.saturating_sub(uploaded_bytes));
+        }
+        certificate
     }
 
     fn build_refusal(&self, cause: RefusalCause) -> Outcome {
@@ -367,6 +401,7 @@ impl Ticket {
                 decided_at: self.is_traced.then(Instant::now),
                 byte_count: self.byte_count,
                 decision,
+                reply_charge: None,
             }));
         }
     }

@@ -37,6 +37,7 @@ pub(super) struct ReadBudget {
     /// Only registered keys reach this table.
     keys: Mutex<HashMap<PublicKey, Arc<KeyBudget>>>,
     groups: Mutex<HashMap<GroupId, Arc<GroupBudget>>>,
+    reply_debts: Mutex<HashMap<(GroupId, ReplyKind), Arc<ReplyDebt>>>,
 }
 
 /// Whose budgets a read uses.
@@ -48,17 +49,32 @@ pub(super) struct Reader {
 
 /// Bytes that a reply may hold beyond its request. Dropping it refunds nothing.
 pub(in crate::api) struct ReplyCharge {
-    group: Arc<GroupBudget>,
+    debt: Arc<ReplyDebt>,
     byte_count: usize,
+}
+
+/// What a reply answers. A member has one debt for each kind, so that no kind waits for another.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub(in crate::api) enum ReplyKind {
+    /// A request whose id is recorded. Only a conflict can leave a debt.
+    Resubmission,
+    /// A `RequestLookup` on a stream.
+    StreamLookup,
+    /// A call of `GetOutcome`.
+    OutcomeQuery,
 }
 
 #[derive(Default)]
 struct GroupBudget {
     /// Held while a bulk read waits for the total.
     bulk_queue: tokio::sync::Mutex<()>,
-    /// Held while `reply_debt_bytes` is paid.
-    reply_queue: tokio::sync::Mutex<()>,
-    reply_debt_bytes: AtomicI64,
+}
+
+#[derive(Default)]
+struct ReplyDebt {
+    /// Held while `byte_count` is paid.
+    queue: tokio::sync::Mutex<()>,
+    byte_count: AtomicI64,
 }
 
 /// Whether a read also counts against the total.
@@ -97,6 +113,7 @@ impl ReadBudget {
             total: Arc::new(FairShare::new(RateLimiter::new(limits.total_mbit_s))),
             keys: Mutex::default(),
             groups: Mutex::default(),
+            reply_debts: Mutex::default(),
         }
     }
 
@@ -139,10 +156,15 @@ impl ReadBudget {
     }
 
     /// Adds `byte_count` to the debt of the reader's member, which first pays a large debt as a bulk read.
-    pub async fn charge_reply(&self, reader: Reader, byte_count: usize) -> ReplyCharge {
-        let group = self.get_group_budget(reader.group);
-        let queue = group.reply_queue.lock().await;
-        let debt_bytes = group.reply_debt_bytes.load(Relaxed);
+    pub async fn charge_reply(
+        &self,
+        reader: Reader,
+        kind: ReplyKind,
+        byte_count: usize,
+    ) -> ReplyCharge {
+        let debt = self.get_reply_debt(reader.group, kind);
+        let _queue = debt.queue.lock().await;
+        let debt_bytes = debt.byte_count.load(Relaxed);
         if debt_bytes > MAX_REPLY_DEBT_BYTES {
             // It joins neither bulk queue, which may hold a read of each key of the member.
             let pending = PendingReservation::reserve_bytes(
@@ -152,11 +174,26 @@ impl ReadBudget {
             .await;
             self.total.reserve_bytes(reader.group, debt_bytes as u64).await;
             pending.confirm_reservation(None);
-            group.reply_debt_bytes.fetch_sub(debt_bytes, Relaxed);
+            debt.byte_count.fetch_sub(debt_bytes, Relaxed);
         }
-        group.reply_debt_bytes.fetch_add(byte_count as i64, Relaxed);
-        drop(queue);
-        ReplyCharge { group, byte_count }
+        ReplyCharge::new(debt.clone(), byte_count)
+    }
+
+    /// Like [`Self::charge_reply`], but fails instead of waiting.
+    pub fn try_charge_reply(
+        &self,
+        reader: Reader,
+        kind: ReplyKind,
+        byte_count: usize,
+    ) -> Option<ReplyCharge> {
+        let debt = self.get_reply_debt(reader.group, kind);
+        let _queue = debt.queue.try_lock().ok()?;
+        let is_small = debt.byte_count.load(Relaxed) <= MAX_REPLY_DEBT_BYTES;
+        is_small.then(|| ReplyCharge::new(debt.clone(), byte_count))
+    }
+
+    fn get_reply_debt(&self, group: GroupId, kind: ReplyKind) -> Arc<ReplyDebt> {
+        self.reply_debts.lock().entry((group, kind)).or_default().clone()
     }
 
     fn get_group_budget(&self, group: GroupId) -> Arc<GroupBudget> {
@@ -180,9 +217,14 @@ impl From<Caller> for Reader {
 }
 
 impl ReplyCharge {
+    fn new(debt: Arc<ReplyDebt>, byte_count: usize) -> Self {
+        debt.byte_count.fetch_add(byte_count as i64, Relaxed);
+        Self { debt, byte_count }
+    }
+
     /// Replaces the charged bytes with the actual cost.
     pub fn settle_cost(self, used_bytes: usize) {
-        self.group.reply_debt_bytes.fetch_add(used_bytes as i64 - self.byte_count as i64, Relaxed);
+        self.debt.byte_count.fetch_add(used_bytes as i64 - self.byte_count as i64, Relaxed);
     }
 }
 
@@ -355,7 +397,13 @@ mod tests {
             |number| read_megabytes(&budget, build_member_reader(number), ReadClass::Bulk, 1);
         let send_replies = async {
             for _ in 0..2 {
-                budget.charge_reply(build_member_reader(0), 2 * MEGABYTE as usize).await;
+                budget
+                    .charge_reply(
+                        build_member_reader(0),
+                        ReplyKind::StreamLookup,
+                        2 * MEGABYTE as usize,
+                    )
+                    .await;
             }
             start.elapsed()
         };

@@ -9,6 +9,7 @@ mod fair_share;
 #[cfg(any(test, feature = "fault-injection"))]
 pub(crate) mod false_history;
 mod linearizable;
+mod reply_queue;
 mod threads;
 mod timeline;
 
@@ -33,7 +34,9 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 pub use self::budget::ReadLimits;
 use self::budget::{ReadBudget, ReadClass, Reservation};
+pub(super) use self::budget::{ReplyCharge, ReplyKind};
 pub(super) use self::evidence::EvidenceRefusal;
+pub(super) use self::reply_queue::ReplyQueue;
 use self::threads::ReadThreads;
 pub(super) use self::timeline::TimelineQuery;
 use self::timeline::Timelines;
@@ -162,7 +165,11 @@ impl Handlers {
         let passed_expiry = expires_at.filter(|&time| time < self.context.clock.read_block_time());
         let mut head_changes = self.head_changes.subscribe();
         loop {
-            let charge = self.reads.budget.charge_reply(call.caller.into(), 0).await;
+            let charge = self
+                .reads
+                .budget
+                .charge_reply(call.caller.into(), ReplyKind::OutcomeQuery, 0)
+                .await;
             let reading = self.find_request(key, class).await?;
             if class == ReadClass::Essential {
                 charge.settle_cost((reading.count_cost_bytes() - RESPONSE_COST_BYTES) as usize);
@@ -251,23 +258,6 @@ impl Handlers {
         let response = serve.await?;
         reservation.settle_cost(RESPONSE_COST_BYTES + response.len() as u64);
         Ok(response)
-    }
-
-    /// Reads the reply to a submission or a look-up of `uploaded_bytes`. What the entry has beyond
-    /// those counts as a read of `caller`.
-    pub(super) async fn read_reply(
-        &self,
-        (caller, uploaded_bytes): (Caller, usize),
-        position: Position,
-        head: Arc<CertifiedHead>,
-        is_cached: bool,
-    ) -> Result<Option<CommitCertificate>, ReadError> {
-        let max_bytes = MAX_REQUEST_BYTES.saturating_sub(uploaded_bytes);
-        let charge = self.reads.budget.charge_reply(caller.into(), max_bytes).await;
-        let certificate = self.read_certificate(position, head, is_cached).await?;
-        let entry_bytes = certificate.as_ref().map_or(0, |it| it.entry.request.as_bytes().len());
-        charge.settle_cost(entry_bytes.saturating_sub(uploaded_bytes));
-        Ok(certificate)
     }
 
     /// With `is_cached`, the read needs no disk and runs on the calling thread.

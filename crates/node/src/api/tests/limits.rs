@@ -254,7 +254,7 @@ async fn lookups_and_conflicts_of_a_document_are_paced_by_the_read_budget() {
     for _ in 0..REPLY_COUNT {
         let mut session = open_session(&cluster);
         session.submit_request(0, conflict.as_bytes().clone());
-        let notice = session.receive_notice().now_or_never().unwrap();
+        let notice = session.receive_notice().await;
         session.build_outcome(notice).await;
         tokio::task::yield_now().await;
     }
@@ -348,7 +348,6 @@ async fn certificate_of_a_new_record_does_not_wait_for_the_debt_of_its_member() 
 }
 
 #[tokio::test]
-#[should_panic(expected = "the reply waits for the debt")]
 async fn certificate_of_an_exact_retry_does_not_wait_for_the_debt_of_its_member() {
     assert_reply_passes_debt(2).await;
 }
@@ -370,4 +369,27 @@ async fn assert_reply_passes_debt(submission_count: usize) {
     };
     assert!((0..1000).any(|_| look_up_document(&mut debtor).is_none()));
     assert!(session.build_outcome(notice).now_or_never().is_some(), "the reply waits for the debt");
+}
+
+#[tokio::test]
+async fn a_retry_passes_the_waiting_lookups_of_its_stream() {
+    const RETRY_TAG: u64 = 1;
+    let cluster = Cluster::start().await;
+    let document = cluster.sign_request(0, &[1; MAX_PAYLOAD_BYTES]);
+    let mut session = open_session(&cluster);
+    session.submit_request(0, document.as_bytes().clone());
+    wait_for(session.receive_outcome()).await;
+    tokio::time::pause();
+    let poll_tag = |session: &mut Session| {
+        Some(tokio::task::unconstrained(session.receive_outcome()).now_or_never()?.0)
+    };
+    assert!((0..1000).any(|_| {
+        session.look_up_request(0, &document.get_key(), document.get_signature());
+        poll_tag(&mut session).is_none()
+    }));
+    session.submit_request(RETRY_TAG, document.as_bytes().clone());
+    assert_eq!(poll_tag(&mut session), Some(RETRY_TAG));
+    tokio::time::resume();
+    let outcome = wait_for(session.receive_outcome()).await;
+    assert!(matches!(outcome, (0, session::Outcome::Recorded { .. })) && session.is_idle());
 }
