@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
+from typing import Any
 
 import pytest
 
@@ -117,7 +118,6 @@ def test_concurrent_large_reads_share_a_slow_link(ledger: Devnet, tmp_path: Path
     check_concurrent_large_reads(ledger, tmp_path, TIMEOUT_S)
 
 
-@pytest.mark.xfail(reason="a call times out while it is queued behind the client's other responses")
 def test_concurrent_large_reads_may_together_outlast_the_call_timeout(
     ledger: Devnet, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -194,7 +194,6 @@ async def wait_forever(*_: object) -> None:
     await asyncio.Event().wait()
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="the look-ups hold every read permit")
 def test_unanswered_lookups_do_not_block_other_reads(
     ledger: Devnet, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -209,6 +208,55 @@ def test_unanswered_lookups_do_not_block_other_reads(
 
     monkeypatch.setattr(ValidatorClient, "get_outcome", wait_forever)
     asyncio.run(read_entry())
+
+
+def test_unconfirmed_absences_do_not_block_reads_that_one_validator_proves(
+    ledger: Devnet, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    call_method = ValidatorClient.call_method
+
+    async def call_home_only(client: ValidatorClient, *arguments: Any) -> object:
+        if client.validator.member != "member-0":
+            await wait_forever()
+        return await call_method(client, *arguments)
+
+    async def read_entry() -> None:
+        client = AsyncClient(ledger.read_consortium(), ledger.read_signer())
+        async with client, asyncio.timeout(TIMEOUT_S), asyncio.TaskGroup() as group:
+            entry = (await client.get_timeline("LC-1")).entries[0].entry
+            monkeypatch.setattr(ValidatorClient, "call_method", call_home_only)
+            absent_id = build_record().request_id
+            reads = [group.create_task(client.get_outcome(absent_id)) for _ in range(200)]
+            reads += [group.create_task(client.get_entry(1 << 40)) for _ in range(200)]
+            assert await group.create_task(client.get_entry(entry.position))
+            assert await group.create_task(client.get_outcome(entry.request.envelope.request_id))
+            for read in reads:
+                read.cancel()
+
+    monkeypatch.setattr("kiravale._validator.CALL_TIMEOUT_S", 2 * TIMEOUT_S)
+    asyncio.run(read_entry())
+
+
+def test_one_probe_for_a_later_set_passes_failed_and_silent_addresses(
+    ledger: Devnet, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    members: list[str] = []
+
+    async def discover_set_changes(client: ValidatorClient) -> None:
+        members.append(client.validator.member)
+        if len(members) == 1:
+            raise UnavailableError("the connection is refused")
+        if len(members) == 2:
+            await wait_forever()
+
+    async def run_probes() -> None:
+        async with AsyncClient(ledger.read_consortium(), ledger.read_signer()) as client:
+            for attempt_index in range(2):
+                await client._reader.probe_validator_set(attempt_index)
+                assert len(members) == len(set(members)) == 3 + attempt_index
+
+    monkeypatch.setattr(ValidatorClient, "discover_set_changes", discover_set_changes)
+    asyncio.run(run_probes())
 
 
 def test_linearizable_reads_without_a_quorum_do_not_block_other_reads(

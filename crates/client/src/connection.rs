@@ -4,6 +4,7 @@ use std::io;
 use std::ops::Range;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -52,6 +53,8 @@ pub(crate) struct Identity {
 pub(crate) struct Connection {
     pub identity: Arc<Identity>,
     pub validator: ValidatorIndex,
+    /// The response bytes of its unary calls.
+    pub unary_bytes: AtomicU64,
     channel: Mutex<Option<Channel>>,
     /// When a channel was last retired for its silence.
     retired_at: parking_lot::Mutex<Option<Instant>>,
@@ -89,6 +92,7 @@ impl Connection {
         Self {
             identity,
             validator,
+            unary_bytes: AtomicU64::default(),
             channel: Mutex::new(None),
             retired_at: None.into(),
             hedged_at: None.into(),

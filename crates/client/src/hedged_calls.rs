@@ -6,6 +6,7 @@ use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::task::Poll;
+use std::time::Duration;
 
 use kiravale_types::ValidatorIndex;
 use tokio::time::{Instant, timeout};
@@ -25,6 +26,8 @@ pub(crate) struct HedgedCalls<'a, R, F> {
     queue: VecDeque<ValidatorIndex>,
     calls: Vec<Call<F>>,
     started_at: Instant,
+    /// The time after which silent calls are hedged. The default is `response_timeout`.
+    pub interval: Duration,
     interval_count: u32,
     /// The `interval_count` from which a transfer is hedged.
     next_hedge_interval: u32,
@@ -47,6 +50,7 @@ impl<'a, R: Fn(ValidatorClient) -> F, F: Future> HedgedCalls<'a, R, F> {
             queue,
             calls: Vec::new(),
             started_at,
+            interval: pool.identity.config.response_timeout,
             interval_count: 0,
             next_hedge_interval: TRANSFER_HEDGE_INTERVAL_COUNT / 2,
         }
@@ -72,7 +76,7 @@ impl<'a, R: Fn(ValidatorClient) -> F, F: Future> HedgedCalls<'a, R, F> {
                 }
                 Poll::Pending
             });
-            match timeout(self.pool.identity.config.response_timeout, next_result).await {
+            match timeout(self.interval, next_result).await {
                 Ok(result) => return Some(result),
                 Err(_) => self.hedge_calls(needed_count),
             }
@@ -92,12 +96,17 @@ impl<'a, R: Fn(ValidatorClient) -> F, F: Future> HedgedCalls<'a, R, F> {
         }
     }
 
+    /// Cancels the running calls. Their validators are called again after the others.
+    pub fn requeue_calls(&mut self) {
+        self.queue.extend(self.calls.drain(..).map(|call| call.client.get_validator()));
+    }
+
     fn hedge_calls(&mut self, needed_count: usize) {
         self.interval_count += 1;
         self.calls.iter_mut().for_each(|call| call.progress.end_interval());
         self.cancel_redundant_calls(needed_count);
         // A call that shares its connection with large responses may be queued behind them.
-        let interval = self.pool.identity.config.response_timeout;
+        let interval = self.interval;
         let is_busy = |call: &&Call<F>| {
             call.progress.is_transferring() || call.client.0.has_transferred_within(interval)
         };

@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::future::poll_fn;
 use std::pin::pin;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use tokio::time::error::Elapsed;
@@ -18,6 +19,8 @@ const MAX_TRANSFER_BYTES: u64 = 4 << 20;
 const MIN_RATE_BYTES_S: f64 = 4096.0;
 /// Bytes beyond this count do not extend a timeout.
 const MAX_EXTENSION_BYTES: u64 = 16 << 20;
+/// The same for the bytes of concurrent calls, of which a connection has at most 128.
+const MAX_SHARED_EXTENSION_BYTES: u64 = 128 * MAX_TRANSFER_BYTES;
 
 thread_local! {
     /// A body is polled by the future that awaits it, so the increase during one poll is that future's.
@@ -40,14 +43,32 @@ pub(crate) fn record_received_bytes(byte_count: usize) {
 /// Like [`tokio::time::timeout`], but repeats `period` while the calls that `read` polls receive at
 /// least 4 KiB/s, up to 16 MiB.
 pub async fn limit_stall<T>(period: Duration, read: impl Future<Output = T>) -> Result<T, Elapsed> {
+    limit_shared_stall(period, &AtomicU64::default(), read).await
+}
+
+/// Like [`limit_stall`], but the rate is that of all reads that add to `shared_bytes`, whose responses
+/// queue behind each other.
+pub(crate) async fn limit_shared_stall<T>(
+    period: Duration,
+    shared_bytes: &AtomicU64,
+    read: impl Future<Output = T>,
+) -> Result<T, Elapsed> {
     let (mut read, mut progress) = (pin!(read), Progress::default());
+    let max_bytes = shared_bytes.load(Relaxed) + MAX_SHARED_EXTENSION_BYTES;
     loop {
-        let start_bytes = progress.total_bytes;
-        let measured = poll_fn(|context| progress.measure_poll(|| read.as_mut().poll(context)));
+        let start_bytes = shared_bytes.load(Relaxed);
+        let measured = poll_fn(|context| {
+            let previous_bytes = progress.total_bytes;
+            let result = progress.measure_poll(|| read.as_mut().poll(context));
+            shared_bytes.fetch_add(progress.total_bytes - previous_bytes, Relaxed);
+            result
+        });
         let result = timeout(period, measured).await;
+        let end_bytes = shared_bytes.load(Relaxed);
         let is_stalled =
-            (progress.total_bytes - start_bytes) as f64 <= MIN_RATE_BYTES_S * period.as_secs_f64();
-        if result.is_ok() || is_stalled || progress.total_bytes > MAX_EXTENSION_BYTES {
+            (end_bytes - start_bytes) as f64 <= MIN_RATE_BYTES_S * period.as_secs_f64();
+        let is_over_limit = progress.total_bytes > MAX_EXTENSION_BYTES || end_bytes > max_bytes;
+        if result.is_ok() || is_stalled || is_over_limit {
             return result;
         }
     }

@@ -9,6 +9,7 @@ use kiravale_types::ValidatorIndex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::hedged_calls::HedgedCalls;
 use crate::reads::Reader;
 use crate::{Client, Error, ValidatorClient};
 
@@ -16,6 +17,10 @@ const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// It allows for two handshakes and two calls over a long round trip.
 const DISCOVERY_TIMEOUT: Duration = Duration::from_secs(4);
+/// A probe doubles its silent calls after each such interval.
+const PROBE_HEDGE_INTERVAL: Duration = Duration::from_secs(1);
+/// It covers the hedges to 256 addresses, and then [`DISCOVERY_TIMEOUT`].
+const PROBE_TIMEOUT: Duration = Duration::from_secs(12);
 /// The least time between two discoveries of one client.
 const DISCOVERY_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -32,13 +37,14 @@ impl Client {
 }
 
 impl Reader {
-    /// Like [`Self::retry_attempts`]. Each attempt first waits for a permit, so that the client's own
-    /// queue does not count as a validator's delay. `read` must not call this function.
+    /// Like [`Self::retry_attempts`], for a read that needs several validators. Each attempt first waits
+    /// for a permit, so that the client's own queue does not count as a validator's delay. `read` must
+    /// not wait for another permit.
     pub async fn retry_read<T, F: Future<Output = Result<T, Error>>>(
         &self,
         read: impl Fn() -> F,
     ) -> Result<T, Error> {
-        self.retry_with_permits(&self.read_permits, read).await
+        self.retry_with_permits(&self.agreement_permits, read).await
     }
 
     /// Like [`Self::retry_read`], with a permit of `permits`.
@@ -56,7 +62,7 @@ impl Reader {
 
     /// Repeats `read` for `read_retry_period` while it fails with [`Error::Unavailable`], and without
     /// a limit while the cause is the read budget.
-    async fn retry_attempts<T, F: Future<Output = Result<T, Error>>>(
+    pub async fn retry_attempts<T, F: Future<Output = Result<T, Error>>>(
         &self,
         read: impl Fn() -> F,
     ) -> Result<T, Error> {
@@ -105,11 +111,25 @@ impl Reader {
         *self.next_discovery_at.lock() = Instant::now() + DISCOVERY_INTERVAL;
     }
 
-    /// Asks one address for set changes. Successive values of `attempt_index` cover all addresses.
+    /// Asks addresses for set changes until one answers, unless a probe is running. With a positive
+    /// `attempt_index`, it starts after the address that answered last.
     pub async fn probe_validator_set(&self, attempt_index: usize) {
+        let Ok(mut next_index) = self.next_probe_index.try_lock() else { return };
         let validators = self.order_validators();
-        let client = self.pool.select_validator(validators[attempt_index % validators.len()]);
-        let _ = timeout(DISCOVERY_TIMEOUT, client.fetch_set_changes()).await;
+        let mut order = validators.clone();
+        order.rotate_left(if attempt_index == 0 { 0 } else { *next_index % validators.len() });
+        let fetch = |client: ValidatorClient| async move { client.fetch_set_changes().await };
+        let mut calls = HedgedCalls::new(&self.pool, order, fetch);
+        calls.interval = PROBE_HEDGE_INTERVAL;
+        let probe = async {
+            while let Some((result, client)) = calls.receive_result(1).await {
+                if result.is_ok() {
+                    let index = validators.iter().position(|&it| it == client.get_validator());
+                    return *next_index = index.map_or(0, |index| index + 1);
+                }
+            }
+        };
+        let _ = timeout(PROBE_TIMEOUT, probe).await;
     }
 
     /// Returns the error that stands for `errors`, which is not empty. It takes f + 1 validators to

@@ -9,7 +9,7 @@ use kiravale_types::{
     CertifiedHead, CommitCertificate, Height, Position, RequestKey, Timestamp, ValidatorIndex,
 };
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::false_reads::report_omission;
@@ -20,7 +20,7 @@ use crate::{Client, EntryRange, Error, Replica, RequestOutcome, ValidatorClient}
 /// A validator that is below the last linearizable read is asked again after this delay.
 const LAG_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_LAG_RETRY_COUNT: usize = 40;
-/// A validator serves 128 streams per connection, for these and the linearizable reads.
+/// A validator serves 128 streams per connection, so no kind of read occupies all.
 const MAX_CONCURRENT_READ_COUNT: usize = 64;
 const MAX_LINEARIZABLE_READ_COUNT: usize = 48;
 
@@ -41,7 +41,14 @@ pub(crate) struct Reader {
     min_height: Mutex<Height>,
     /// No discovery of the validator set starts before this time.
     pub next_discovery_at: Mutex<Instant>,
-    pub read_permits: Semaphore,
+    /// The index in `order_validators` after the one that answered the last probe. A probe locks it.
+    pub next_probe_index: tokio::sync::Mutex<usize>,
+    /// Held until a read has one validator's answer.
+    read_permits: Semaphore,
+    /// The same for look-ups by request id, which validators pace separately.
+    lookup_permits: Semaphore,
+    /// Held while a read needs several validators, which may be unreachable.
+    pub agreement_permits: Semaphore,
     /// Without a quorum these are held until a timeout, while other reads still succeed.
     linearizable_permits: Semaphore,
 }
@@ -75,6 +82,9 @@ impl Reader {
             min_height: Mutex::default(),
             next_discovery_at: Instant::now().into(),
             read_permits: Semaphore::new(MAX_CONCURRENT_READ_COUNT),
+            next_probe_index: Default::default(),
+            lookup_permits: Semaphore::new(MAX_CONCURRENT_READ_COUNT),
+            agreement_permits: Semaphore::new(MAX_CONCURRENT_READ_COUNT),
             linearizable_permits: Semaphore::new(MAX_LINEARIZABLE_READ_COUNT),
             pool,
         }
@@ -99,7 +109,21 @@ impl Reader {
         read: impl Fn(ValidatorClient) -> F,
         is_proven: impl Fn(&T) -> bool,
     ) -> Result<T, Error> {
-        self.retry_read(|| self.read_until_proven_once(None, &read, &is_proven)).await
+        self.retry_until_proven(&self.read_permits, None, read, is_proven).await
+    }
+
+    async fn retry_until_proven<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        permits: &Semaphore,
+        first: Option<ValidatorIndex>,
+        read: impl Fn(ValidatorClient) -> F,
+        is_proven: impl Fn(&T) -> bool,
+    ) -> Result<T, Error> {
+        let attempt = || async {
+            let permit = permits.acquire().await.ok();
+            self.read_until_proven_once(permit, first, &read, &is_proven).await
+        };
+        self.retry_attempts(attempt).await
     }
 
     /// Like [`Self::read_until_proven`], but fails once every validator has been called.
@@ -108,7 +132,8 @@ impl Reader {
         call: impl Fn(ValidatorClient) -> F,
         is_proven: impl Fn(&T) -> bool,
     ) -> Result<T, Error> {
-        self.read_within_one_set(|| self.read_until_proven_once(None, &call, &is_proven)).await
+        self.read_within_one_set(|| self.read_until_proven_once(None, None, &call, &is_proven))
+            .await
     }
 
     /// Repeats `read` until no validator-set change is learned during it, because its answers count
@@ -124,8 +149,10 @@ impl Reader {
         }
     }
 
-    async fn read_until_proven_once<T, F: Future<Output = Result<T, Error>>>(
-        &self,
+    /// After the first validator's answer, `permit` is exchanged for one of `agreement_permits`.
+    async fn read_until_proven_once<'a, T, F: Future<Output = Result<T, Error>>>(
+        &'a self,
+        mut permit: Option<SemaphorePermit<'a>>,
         first: Option<ValidatorIndex>,
         read: impl Fn(ValidatorClient) -> F,
         is_proven: impl Fn(&T) -> bool,
@@ -145,12 +172,22 @@ impl Reader {
                     }
                     return Ok(answer);
                 }
+                Ok(_) if validator.is_none() => {}
                 Ok(answer) => {
                     reporters.extend(validator);
                     needed_count = weak_quorum - reporters.len();
                     if needed_count == 0 {
                         self.prefer_validators(reporters);
                         return Ok(answer);
+                    }
+                    if reporters.len() == 1 && permit.take().is_some() {
+                        *self.preferred.lock() = reporters[0].clone();
+                        permit = self.agreement_permits.try_acquire().ok();
+                        if permit.is_none() {
+                            // A call that is not polled could keep its connection locked.
+                            calls.requeue_calls();
+                            permit = self.agreement_permits.acquire().await.ok();
+                        }
                     }
                 }
                 Err(error) => errors.extend(validator.map(|_| error)),
@@ -238,7 +275,7 @@ impl Reader {
         };
         let read = |client| self.read_at_min_height(client, query, |it| get_height(&it.0.head));
         let is_proven = |it: &(EntryRange, _)| max_count == 0 || !it.0.entries.is_empty();
-        self.retry_read(|| self.read_until_proven_once(first, read, is_proven)).await
+        self.retry_until_proven(&self.read_permits, first, read, is_proven).await
     }
 
     /// Looks up `key`. With `expires_at`, only absence at a later head counts (R3). A certificate
@@ -266,7 +303,7 @@ impl Reader {
         let outcome = match expires_at {
             // The callers schedule the retries, because no head may be late enough for a long time.
             Some(_) => self.call_until_proven(read, is_committed).await?,
-            None => self.read_until_proven(read, is_committed).await?,
+            None => self.retry_until_proven(&self.lookup_permits, None, read, is_committed).await?,
         };
         if let RequestOutcome::Committed(certificate) = &outcome {
             let claims = std::mem::take(&mut *claims.lock());

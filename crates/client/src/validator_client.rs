@@ -22,7 +22,7 @@ use tonic::metadata::MetadataValue;
 
 use crate::connection::{Channel, Connection, Identity, get_origin};
 use crate::governance::build_stub;
-use crate::progress::limit_stall;
+use crate::progress::limit_shared_stall;
 use crate::read_verifier::{DatedReceipt, LookupKey, ReadVerifier};
 use crate::timeline::{PageAnswer, PageQuery};
 use crate::verifier::{ResponseVerifier, SubmitReply};
@@ -324,7 +324,7 @@ impl ValidatorClient {
         call: impl Future<Output = tonic::Result<T>>,
     ) -> Result<T, Error> {
         let validator = self.get_validator();
-        let result = limit_stall(call_timeout, call).await;
+        let result = limit_shared_stall(call_timeout, &self.0.unary_bytes, call).await;
         let result = result.map_err(|_| Error::new_unavailable(validator, "call timed out"))?;
         result.map_err(|status| Error::from_status(validator, &status))
     }

@@ -58,6 +58,11 @@ class HedgedCalls(Generic[T]):
             self._hedge_calls(needed_count)
         return None
 
+    def requeue_calls(self) -> None:
+        """Cancels the running calls. Their validators are called again after the others."""
+        for call in list(self._calls):
+            self._requeue_call(call)
+
     async def close(self) -> None:
         for call in self._calls:
             call.cancel()

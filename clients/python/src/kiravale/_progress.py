@@ -14,6 +14,8 @@ MIN_TRANSFER_BYTES = 8 << 10
 _MAX_IDLE_INTERVAL_COUNT = 3
 #: The limit of a message. A stream that sends more without a result makes no progress.
 _MAX_TRANSFER_BYTES = 4 << 20
+#: Bytes of other calls beyond this count do not extend a timeout.
+_MAX_SHARED_BYTES = 64 * _MAX_TRANSFER_BYTES
 #: A response that arrives more slowly does not extend a timeout.
 _MIN_RATE_BYTES_S = 4096
 
@@ -25,28 +27,43 @@ def record_received_bytes(byte_count: int) -> None:
         observer(byte_count)
 
 
+class ByteCounter:
+    """The bytes that one or more tasks have received."""
+
+    def __init__(self) -> None:
+        self.byte_count = 0
+
+    def add_bytes(self, byte_count: int) -> None:
+        self.byte_count += byte_count
+
+
 @contextlib.asynccontextmanager
-async def limit_stall(period_s: float) -> AsyncIterator[None]:
-    """Like `asyncio.timeout`, but repeats `period_s` while at least 4 KiB/s arrive, up to 4 MiB."""
-    total_bytes = start_bytes = 0
-    is_active = True
+async def limit_stall(period_s: float, shared: ByteCounter | None = None) -> AsyncIterator[None]:
+    """Like `asyncio.timeout`, but repeats `period_s` while at least 4 KiB/s arrive, up to 4 MiB.
 
-    def extend_timeout(byte_count: int) -> None:
-        nonlocal total_bytes, start_bytes
-        total_bytes += byte_count
+    The rate is that of all blocks with one `shared`, whose responses queue behind each other.
+    """
+    own, loop = ByteCounter(), asyncio.get_running_loop()
+    counter = shared or own
+    max_bytes = counter.byte_count + _MAX_SHARED_BYTES
+
+    def check_progress(start_bytes: int) -> None:
+        nonlocal timer
         min_bytes = start_bytes + _MIN_RATE_BYTES_S * period_s
-        # A background task that the block has started inherits this observer.
-        if is_active and min_bytes <= total_bytes <= _MAX_TRANSFER_BYTES and not timeout.expired():
-            start_bytes = total_bytes
-            timeout.reschedule(asyncio.get_running_loop().time() + period_s)
+        if min_bytes <= counter.byte_count <= max_bytes and own.byte_count <= _MAX_TRANSFER_BYTES:
+            timer = loop.call_later(period_s, check_progress, counter.byte_count)
+        else:
+            timeout.reschedule(loop.time())
 
-    async with asyncio.timeout(period_s) as timeout:
+    async with asyncio.timeout(None) as timeout:
+        timer = loop.call_later(period_s, check_progress, counter.byte_count)
         outer_observers = _observers.get(())
-        _observers.set((*outer_observers, extend_timeout))
+        # An enclosing block may already count for `shared`.
+        _observers.set(tuple({*outer_observers, own.add_bytes, counter.add_bytes}))
         try:
             yield
         finally:
-            is_active = False
+            timer.cancel()
             _observers.set(outer_observers)
 
 

@@ -23,6 +23,8 @@ _MAX_CONCURRENT_READ_COUNT = 48
 _MIN_RETRY_DELAY_S, _MAX_RETRY_DELAY_S = 0.1, 1.0
 #: It allows for two handshakes and two calls over a long round trip.
 _DISCOVERY_TIMEOUT_S = 4
+#: A probe doubles its silent calls after each interval. Its timeout covers 256 addresses.
+_PROBE_HEDGE_INTERVAL_S, _PROBE_TIMEOUT_S = 1, 12
 #: The least time between two discoveries of one client.
 _DISCOVERY_INTERVAL_S = 1
 
@@ -34,9 +36,17 @@ class Reader:
         self.session = session
         self._response_timeout_s = response_timeout_s
         self._retry_period_s, self._next_discovery_at = retry_period_s, time.monotonic()
+        #: Held until a read has one validator's answer.
         self._read_permits = asyncio.Semaphore(_MAX_CONCURRENT_READ_COUNT)
+        #: The same for look-ups by request id, which validators pace separately.
+        self._lookup_permits = asyncio.Semaphore(_MAX_CONCURRENT_READ_COUNT)
+        #: Held while a read needs several validators, which may be unreachable.
+        self._agreement_permits = asyncio.Semaphore(_MAX_CONCURRENT_READ_COUNT)
         #: Without a quorum these are held until a timeout, while other reads still succeed.
         self.linearizable_permits = asyncio.Semaphore(_MAX_CONCURRENT_READ_COUNT)
+        self._probe_lock = asyncio.Lock()
+        #: The index in `order_validators` after the one that answered the last probe.
+        self._next_probe_index = 0
         self._preferred_member = home_member
         #: The order of the others is random but fixed, so that reads share connections.
         self._order_seed = random.randbytes(16)
@@ -56,7 +66,10 @@ class Reader:
         verifiers: list[ResponseVerifier] = []
         # With `expires_at` the caller retries, because no head may be late enough for a long time.
         certificate = await self.read_until_proven(
-            lambda it: it.get_outcome(query, expires_at, verifiers), bool, retries=not expires_at
+            lambda it: it.get_outcome(query, expires_at, verifiers),
+            bool,
+            retries=not expires_at,
+            permits=self._lookup_permits,
         )
         if certificate:
             await self._report_absences(query, certificate, verifiers)
@@ -81,11 +94,20 @@ class Reader:
             verifier.report_omission(omitted)
 
     async def read_until_proven(
-        self, read: Read[T], is_proven: Callable[[T], bool], retries: bool = True
+        self,
+        read: Read[T],
+        is_proven: Callable[[T], bool],
+        retries: bool = True,
+        permits: asyncio.Semaphore | None = None,
     ) -> T:
         """Returns the first answer that `is_proven`, or else the last of f + 1 validators'."""
         answers = await self.collect_answers(
-            read, lambda it: it.weak_quorum, is_proven, retries, self.session.replica
+            read,
+            lambda it: it.weak_quorum,
+            is_proven,
+            retries,
+            self.session.replica,
+            first_answer_permits=permits or self._read_permits,
         )
         return answers[-1]
 
@@ -97,21 +119,28 @@ class Reader:
         retries: bool = True,
         replica: Validator | None = None,
         permits: asyncio.Semaphore | None = None,
+        first_answer_permits: asyncio.Semaphore | None = None,
     ) -> list[T]:
         """Starts again if it learns of a new validator set, because only that one counts.
 
         With `retries` it repeats a failed read for the retry period, because all validators restart
-        at a seal, and without a limit while the cause is the read budget.
+        at a seal, and without a limit while the cause is the read budget. Each attempt then holds
+        one of `permits`, or until its first answer one of `first_answer_permits`.
         """
         committees = self.session.consortium.committees
-        permits = permits or self._read_permits
+        permits = permits or self._agreement_permits
         deadline, delay_s = None, _MIN_RETRY_DELAY_S
         while True:
             try:
-                async with permits if retries else contextlib.nullcontext():
+                async with contextlib.AsyncExitStack() as held_permit:
+                    if retries:
+                        await held_permit.enter_async_context(first_answer_permits or permits)
+                    later_permits = permits if retries and first_answer_permits else None
                     committee = committees[-1]
                     answer_count = get_answer_count(committee)
-                    answers = await self._call_validators(read, answer_count, is_proven, replica)
+                    answers = await self._call_validators(
+                        read, answer_count, is_proven, replica, held_permit, later_permits
+                    )
             except UnavailableError as error:
                 if committee is not committees[-1]:
                     continue
@@ -151,12 +180,28 @@ class Reader:
         self._next_discovery_at = time.monotonic() + _DISCOVERY_INTERVAL_S
 
     async def probe_validator_set(self, attempt_index: int) -> None:
-        """Asks one address for set changes. Successive values of `attempt_index` cover all."""
-        validators = self.order_validators()
-        client = self.session.select_validator(validators[attempt_index % len(validators)])
-        with contextlib.suppress(TimeoutError, UnavailableError, SignerError):
-            async with asyncio.timeout(_DISCOVERY_TIMEOUT_S):
-                await client.discover_set_changes()
+        """Asks addresses for set changes until one answers, unless a probe is running.
+
+        With a positive `attempt_index`, it starts after the address that answered last.
+        """
+        if self._probe_lock.locked():
+            return
+        clients = [self.session.select_validator(it) for it in self.order_validators()]
+        start = self._next_probe_index if attempt_index else 0
+        calls = HedgedCalls(
+            clients[start:] + clients[:start],
+            lambda it: it.discover_set_changes(),
+            _PROBE_HEDGE_INTERVAL_S,
+        )
+        try:
+            with contextlib.suppress(TimeoutError):
+                async with self._probe_lock, asyncio.timeout(_PROBE_TIMEOUT_S):
+                    while call := await calls.receive_result(1):
+                        if not call.task.exception():
+                            self._next_probe_index = clients.index(call.client) + 1
+                            return
+        finally:
+            await calls.close()
 
     async def _call_validators(
         self,
@@ -164,10 +209,13 @@ class Reader:
         answer_count: int,
         is_proven: Callable[[T], bool] | None,
         replica: Validator | None,
+        held_permit: contextlib.AsyncExitStack,
+        later_permits: asyncio.Semaphore | None,
     ) -> list[T]:
         """Returns `answer_count` validators' answers, or fewer if the last one `is_proven`.
 
-        `replica` is asked first, but only a proven answer of it counts.
+        `replica` is asked first, but only a proven answer of it counts. After the first
+        validator's answer, `held_permit` is exchanged for one of `later_permits`.
         """
         servers = ([replica] if replica else []) + self.order_validators()
         clients = [self.session.select_validator(it) for it in servers]
@@ -194,6 +242,11 @@ class Reader:
                 needed_count = answer_count - len(answers)
                 if is_final or not needed_count:
                     return answers
+                if later_permits and len(answers) == 1:
+                    if later_permits.locked():
+                        calls.requeue_calls()
+                    await held_permit.aclose()
+                    await held_permit.enter_async_context(later_permits)
             raise self._choose_error(errors)
         finally:
             await calls.close()

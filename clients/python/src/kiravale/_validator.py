@@ -12,7 +12,7 @@ from typing import TypeVar
 from google.protobuf.message import DecodeError, Message
 
 from kiravale._grpc import Call, Connection
-from kiravale._progress import limit_stall
+from kiravale._progress import ByteCounter, limit_stall
 from kiravale._responses import (
     EntryRange,
     FalseReadReport,
@@ -120,6 +120,7 @@ class ValidatorClient:
         #: Each is closed after its last call.
         self._retired_connections: list[Connection] = []
         self._unary_slots = asyncio.Semaphore(_MAX_UNARY_CALL_COUNT)
+        self._unary_bytes = ByteCounter()
         #: When the connections were last retired for their silence.
         self._retired_at = -math.inf
         #: When one of its transfers was last hedged.
@@ -232,7 +233,7 @@ class ValidatorClient:
         """Repeats a read while the validator's head is below the session's minimum height."""
         minimum_height = self.session.minimum_height
         with self.report_failures():
-            async with limit_stall(CALL_TIMEOUT_S):
+            async with limit_stall(CALL_TIMEOUT_S, self._unary_bytes):
                 while True:
                     result = await read_once(verifier := ResponseVerifier(self, read_once))
                     if get_height(verifier.head) >= minimum_height:
@@ -274,7 +275,7 @@ class ValidatorClient:
     async def call_method(self, method: str, message: Message, response_type: type[M]) -> M:
         """Also learns the validator's newer sets, even from a failed call."""
         async with (
-            limit_stall(CALL_TIMEOUT_S),
+            limit_stall(CALL_TIMEOUT_S, self._unary_bytes),
             self._unary_slots,
             self.open_call(method, message) as call,
         ):
@@ -310,7 +311,7 @@ class ValidatorClient:
                 known_number=len(consortium.committees) - 1
             )
             async with (
-                limit_stall(CALL_TIMEOUT_S),
+                limit_stall(CALL_TIMEOUT_S, self._unary_bytes),
                 self.open_call("Governance/GetSetChanges", message) as call,
             ):
                 response = governance_pb2.SetChanges.FromString(await call.receive_message())

@@ -2,19 +2,20 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::future::{BoxFuture, try_join_all};
 use futures::{FutureExt, TryStreamExt};
 use kiravale_client::{Client, ClientConfig, Connector, ReadObserver, TcpConnector, Transport};
-use kiravale_types::ValidatorIndex;
 use kiravale_types::receipt::SignedReceipt;
+use kiravale_types::{Position, ValidatorIndex};
 use parking_lot::Mutex;
-use tokio::io::{copy, copy_bidirectional, duplex, sink};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, copy, copy_bidirectional, duplex, sink, split};
 use tokio::sync::Notify;
 use tokio::task::JoinHandle;
 
-use super::cluster::{Cluster, build_config, wait_for};
+use super::cluster::{Cluster, build_config, wait_for, wait_until};
 
 /// Relays each connection in a task that ends when the client closes it.
 #[derive(Default)]
@@ -93,8 +94,8 @@ async fn reads_replace_dead_connections_before_their_keepalive_timeout() {
     }
 }
 
-/// Connections to validators 2 and 3 hang.
-struct PartitionedConnector;
+/// Connections to the validators from this index on hang.
+struct PartitionedConnector(u16);
 
 impl Connector for PartitionedConnector {
     fn connect<'a>(
@@ -102,9 +103,9 @@ impl Connector for PartitionedConnector {
         validator: ValidatorIndex,
         address: &'a str,
     ) -> BoxFuture<'a, io::Result<Box<dyn Transport>>> {
-        match validator.0 {
-            0 | 1 => TcpConnector.connect(validator, address),
-            _ => Box::pin(std::future::pending()),
+        match validator.0 < self.0 {
+            true => TcpConnector.connect(validator, address),
+            false => Box::pin(std::future::pending()),
         }
     }
 }
@@ -112,7 +113,7 @@ impl Connector for PartitionedConnector {
 #[tokio::test]
 async fn linearizable_reads_without_a_quorum_do_not_block_other_reads() {
     let cluster = Cluster::start().await;
-    let config = ClientConfig { connector: Arc::new(PartitionedConnector), ..build_config() };
+    let config = ClientConfig { connector: Arc::new(PartitionedConnector(2)), ..build_config() };
     let client = cluster.create_configured_client(&cluster.fixture.client_keys[0], config);
     let validators = [0, 1].map(|index| client.select_validator(ValidatorIndex(index)));
     wait_for(try_join_all(validators.iter().map(|it| it.get_head()))).await.unwrap();
@@ -144,4 +145,86 @@ async fn queued_reads_are_not_repeated_at_every_validator() {
     let (client, gateway) = create_client(&cluster, config);
     try_join_all((0..6000).map(|_| client.get_head())).await.unwrap();
     assert_eq!(gateway.relays.lock().len(), 1);
+}
+
+#[derive(Default)]
+struct ReceiptCounter(AtomicUsize);
+
+impl ReadObserver for ReceiptCounter {
+    fn observe_receipt(&self, _receipt: &SignedReceipt) {
+        self.0.fetch_add(1, Ordering::Relaxed);
+    }
+}
+
+#[tokio::test]
+async fn unconfirmed_absences_do_not_block_reads_that_one_validator_proves() {
+    let (cluster, counter) = (Cluster::start().await, Arc::<ReceiptCounter>::default());
+    let entry = cluster.submit_records(&cluster.create_client(0), 1).await.remove(0).entry;
+    let config = ClientConfig {
+        connector: Arc::new(PartitionedConnector(1)),
+        read_observer: Some(counter.clone()),
+        read_retry_period: Duration::MAX,
+        ..build_config()
+    };
+    let client = cluster.create_configured_client(&cluster.fixture.client_keys[0], config);
+    let absent_key = cluster.sign_request(1, b"absent").get_key();
+    let reads = async {
+        wait_until(|| counter.0.load(Ordering::Relaxed) >= 400).await;
+        assert!(client.get_entry(entry.position).await.unwrap().is_some());
+        assert!(
+            client.get_outcome(entry.request.get_key()).await.unwrap().into_certificate().is_some()
+        );
+    };
+    tokio::select! {
+        result = try_join_all((0..200).map(|_| client.get_outcome(absent_key))) => panic!("{result:?}"),
+        result = try_join_all((0..200).map(|_| client.get_entry(Position(9)))) => panic!("{result:?}"),
+        () = wait_for(reads) => {}
+    }
+}
+
+/// Delivers at most 64 KiB/s to the client.
+struct SlowConnector;
+
+impl Connector for SlowConnector {
+    fn connect<'a>(
+        &'a self,
+        validator: ValidatorIndex,
+        address: &'a str,
+    ) -> BoxFuture<'a, io::Result<Box<dyn Transport>>> {
+        Box::pin(async move {
+            let (mut responses, mut server) =
+                split(TcpConnector.connect(validator, address).await?);
+            let (transport, client_side) = duplex(1 << 16);
+            let (mut requests, mut client) = split(client_side);
+            tokio::spawn(async move { copy(&mut requests, &mut server).await });
+            tokio::spawn(async move {
+                while let Ok(byte_count @ 1..) = forward_segment(&mut responses, &mut client).await
+                {
+                    tokio::time::sleep(Duration::from_secs(byte_count as u64) / (64 << 10)).await;
+                }
+            });
+            Ok(Box::new(transport) as Box<dyn Transport>)
+        })
+    }
+}
+
+async fn forward_segment(
+    source: &mut (impl AsyncReadExt + Unpin),
+    destination: &mut (impl AsyncWriteExt + Unpin),
+) -> io::Result<usize> {
+    let mut segment = [0; 4096];
+    let byte_count = source.read(&mut segment).await?;
+    destination.write_all(&segment[..byte_count]).await.map(|()| byte_count)
+}
+
+/// The responses take 24 s together, and the call timeout is 20 s.
+#[tokio::test]
+async fn concurrent_reads_may_together_outlast_the_call_timeout() {
+    let cluster = Cluster::start().await;
+    let document = cluster.sign_request(0, &[1; 48 << 10]);
+    wait_for(cluster.create_client(0).submit_signed(document)).await.unwrap();
+    let config = ClientConfig { connector: Arc::new(SlowConnector), ..build_config() };
+    let client = cluster.create_configured_client(&cluster.fixture.client_keys[0], config);
+    let validator = client.select_validator(ValidatorIndex(0));
+    try_join_all((0..32).map(|_| validator.get_entry(Position(0)))).await.unwrap();
 }
