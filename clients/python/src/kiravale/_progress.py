@@ -46,6 +46,7 @@ async def limit_stall(period_s: float, shared: ByteCounter | None = None) -> Asy
     own, loop = ByteCounter(), asyncio.get_running_loop()
     counter = shared or own
     max_bytes = counter.byte_count + _MAX_SHARED_BYTES
+    timer: asyncio.TimerHandle
 
     def check_progress(start_bytes: int) -> None:
         nonlocal timer
