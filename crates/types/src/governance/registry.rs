@@ -10,7 +10,9 @@ use serde::Serialize;
 use super::member_proof::ProofIndex;
 use super::{DamageSummary, Proposal, SetMember, ValidatorKeys};
 use crate::limits::{MAX_VALIDATOR_COUNT, MIN_VALIDATOR_CAPACITY};
-use crate::{Genesis, Height, PublicKey, RequestKey, Timestamp, ValidatorIndex, ValidatorSet};
+use crate::{
+    Genesis, Height, Position, PublicKey, RequestKey, Timestamp, ValidatorIndex, ValidatorSet,
+};
 
 /// The state of governance. It is a pure function of the genesis file and the ledger.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -26,7 +28,8 @@ pub struct Registry {
     pub(super) proof_index: ProofIndex,
     /// By member name.
     pub(super) damage_summaries: BTreeMap<String, DamageSummary>,
-    pub(super) requires_current_rules: bool,
+    /// The first entry that executed an action which the earlier rules refuse.
+    pub(super) current_rules_position: Option<Position>,
 }
 
 /// A member's permanent number: the first index of its name in [`Registry::get_members`]. A member
@@ -164,7 +167,7 @@ impl Registry {
             proposals: Vec::new(),
             proof_index: ProofIndex::default(),
             damage_summaries: BTreeMap::new(),
-            requires_current_rules: false,
+            current_rules_position: None,
         }
     }
 

@@ -3,7 +3,7 @@
 
 use super::rules::is_own_action;
 use super::{EntryLocation, GovernanceAction, GovernanceEntry, GovernanceError, Registry};
-use crate::Request;
+use crate::{PublicKey, Request};
 
 /// The rules by which a block's entries are chosen.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -61,7 +61,16 @@ impl Registry {
     /// Returns whether an action was executed that the earlier rules refuse. A reader that replays
     /// the ledger by those rules skips it, and so lacks keys.
     pub fn requires_current_rules(&self) -> bool {
-        self.requires_current_rules
+        self.current_rules_position.is_some()
+    }
+
+    /// Returns whether such a reader is certain to know the client key `key`: it was registered before
+    /// the first skipped action, or by one entry of a governance key in the genesis file.
+    pub fn is_known_by_earlier_rules(&self, key: &PublicKey) -> bool {
+        self.current_rules_position.is_none_or(|first_skipped| {
+            let positions = self.list_proof_positions(key);
+            positions.len() <= 1 || positions.last() < Some(&first_skipped)
+        })
     }
 
     /// Refuses an `action` that only [`RuleVersion::Current`] proposes or executes.

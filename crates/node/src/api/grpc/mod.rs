@@ -9,8 +9,8 @@ mod submit_stream;
 
 use std::sync::Arc;
 
-use futures::StreamExt;
 use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt};
 use kiravale_proto::FLOW_CONTROL_HEADER;
 use kiravale_proto::v1::get_timeline_request::Query;
 use kiravale_proto::v1::{self, ledger_server::Ledger};
@@ -161,16 +161,13 @@ impl Ledger for GrpcService {
         if let Some(filter) = &call.get_ref().filter {
             encoder.filter = filter.try_into().map_err(build_argument_status)?;
         }
-        let is_outdated = outdated_subscribers::is_outdated_subscription(&call);
-        let ledger = self.0.context.ledger.clone();
-        let responses = ranges.map(move |range| {
-            // The state is read after `range`, so it reflects all of its entries.
-            if is_outdated {
-                outdated_subscribers::check_replayable(&ledger.get_chain_state().registry)?;
-            }
-            Ok(encoder.encode_range(&range?))
-        });
-        Ok(Response::new(responses.boxed()))
+        let mut ranges = ranges.err_into().boxed();
+        if outdated_subscribers::is_outdated_subscription(&call) {
+            let (handlers, filter) = (self.0.clone(), Arc::new(encoder.filter.clone()));
+            ranges = outdated_subscribers::end_before_missed_record(handlers, read, filter, ranges)
+                .boxed();
+        }
+        Ok(Response::new(ranges.map_ok(move |range| encoder.encode_range(&range)).boxed()))
     }
 
     async fn submit_evidence(

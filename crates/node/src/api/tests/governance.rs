@@ -89,57 +89,90 @@ async fn open_session_of_a_revoked_key_gets_no_certificate_of_another_key() {
     assert_outcomes(false).await;
 }
 
+/// Returns a call from position 0 without the headers of a current SDK.
+fn build_follow_call(
+    cluster: &Cluster,
+    keys: Option<&[&SecretKey]>,
+) -> tonic::Request<v1::FollowRequest> {
+    let ledger_id = cluster.consortium.get_ledger_id();
+    let token = sign_token(build_claims(cluster), &cluster.fixture.client_keys[0], ledger_id);
+    let clients =
+        keys.map(|keys| Bytes::from_iter(keys.iter().flat_map(|it| it.get_public_key().0)));
+    let filter = Some(v1::PayloadFilter { clients, ..Default::default() });
+    build_call(v1::FollowRequest { start_position: Some(0), filter, ..Default::default() }, &token)
+}
+
+/// Receives the whole ledger, or fails with the count of received entries and the status code.
+async fn receive_ledger(
+    cluster: &Cluster,
+    mut ranges: tonic::Response<tonic::Streaming<v1::EntryRange>>,
+) -> Result<(), (u64, tonic::Code)> {
+    let mut entry_count = 0;
+    while entry_count < cluster.get_entry_count() {
+        let range = wait_for(ranges.get_mut().message()).await;
+        entry_count += range.map_err(|it| (entry_count, it.code()))?.unwrap().entries.len() as u64;
+    }
+    Ok(())
+}
+
+/// Replaces the governance key of member 1 with a governance proof, registers a client key with the
+/// new one, and records with that client key, which it returns. Those are three entries.
+async fn record_after_key_replacement(cluster: &Cluster) -> SecretKey {
+    let ledger_id = cluster.consortium.get_ledger_id();
+    let [governance_key, client_key] = [(); 2].map(|()| SecretKey::generate());
+    let propose_action = async |signer, action| {
+        let client = cluster.create_configured_client(signer, build_config());
+        wait_for(client.submit_governance(&GovernanceEntry::Propose(action))).await.unwrap();
+    };
+    let key = ProvenKey::prove_governance_possession(&governance_key, ledger_id, "member-1");
+    let action = GovernanceAction::ReplaceGovernanceKey { member: "member-1".into(), key };
+    propose_action(&cluster.fixture.governance_keys[1], action).await;
+    let key = ProvenKey::prove_possession(&client_key, ledger_id, "member-1");
+    let action = GovernanceAction::RegisterClient { member: "member-1".into(), key };
+    propose_action(&governance_key, action).await;
+    cluster.submit_records(&cluster.create_configured_client(&client_key, build_config()), 1).await;
+    client_key
+}
+
 #[tokio::test]
 async fn only_a_subscriber_with_earlier_rules_is_refused_after_an_entry_that_it_skips() {
     let cluster = Cluster::start().await;
-    let ledger_id = cluster.consortium.get_ledger_id();
-    let token = sign_token(build_claims(&cluster), &cluster.fixture.client_keys[0], ledger_id);
-    let build_follow_call = |clients| {
-        let filter = Some(v1::PayloadFilter { clients, ..Default::default() });
-        build_call(
-            v1::FollowRequest { start_position: Some(0), filter, ..Default::default() },
-            &token,
-        )
-    };
-    let mut stub = open_stub(&cluster).await;
-    let mut ranges = stub.follow(build_follow_call(Some(Bytes::new()))).await.unwrap().into_inner();
-    wait_for(ranges.message()).await.unwrap().unwrap();
+    let (mut stub, keys) = (open_stub(&cluster).await, [&cluster.fixture.client_keys[1]]);
+    let open_ranges = stub.follow(build_follow_call(&cluster, Some(&keys))).await.unwrap();
+    record_after_key_replacement(&cluster).await;
+    let new_ranges = stub.follow(build_follow_call(&cluster, Some(&keys))).await.unwrap();
+    for ranges in [open_ranges, new_ranges] {
+        assert_eq!(receive_ledger(&cluster, ranges).await, Err((2, tonic::Code::Unauthenticated)));
+    }
 
-    replace_key_with_governance_proof(&cluster).await;
-    let status = wait_for(ranges.try_collect::<Vec<_>>()).await.unwrap_err();
-    assert_eq!(status.code(), tonic::Code::Unauthenticated);
-
-    let mut python_call = build_follow_call(Some(Bytes::new()));
+    let mut python_call = build_follow_call(&cluster, Some(&keys));
     python_call.metadata_mut().insert(FLOW_CONTROL_HEADER, 1.into());
-    for call in [python_call, build_follow_call(None)] {
-        wait_for(stub.follow(call).await.unwrap().into_inner().message()).await.unwrap().unwrap();
+    for call in [python_call, build_follow_call(&cluster, None)] {
+        receive_ledger(&cluster, stub.follow(call).await.unwrap()).await.unwrap();
     }
     let filter = SubscriptionFilter { members: vec!["member-1".into()], kinds: Vec::new() };
     let client = cluster.create_client(0);
     wait_for(client.subscribe(Position(0), filter).try_next()).await.unwrap().unwrap();
 }
 
-async fn replace_key_with_governance_proof(cluster: &Cluster) {
-    let ledger_id = cluster.consortium.get_ledger_id();
-    let key = ProvenKey::prove_governance_possession(&SecretKey::generate(), ledger_id, "member-1");
-    let action = GovernanceAction::ReplaceGovernanceKey { member: "member-1".into(), key };
-    let signer =
-        cluster.create_configured_client(&cluster.fixture.governance_keys[1], build_config());
-    wait_for(signer.submit_governance(&GovernanceEntry::Propose(action))).await.unwrap();
+#[tokio::test]
+async fn a_released_subscriber_that_knows_no_key_of_the_member_is_refused() {
+    let cluster = Cluster::start_sized(4, 1).await;
+    record_after_key_replacement(&cluster).await;
+    let call = build_follow_call(&cluster, Some(&[&cluster.fixture.client_keys[0]]));
+    let ranges = open_stub(&cluster).await.follow(call).await.unwrap();
+    assert_eq!(receive_ledger(&cluster, ranges).await, Err((2, tonic::Code::Unauthenticated)));
 }
 
+/// They select no member, another member, or like Python 0.1.0 every key of the recovered one.
 #[tokio::test]
-#[should_panic(expected = "this subscriber cannot apply a governance entry")]
 async fn released_subscribers_by_member_are_served_after_a_key_recovery() {
     let cluster = Cluster::start().await;
-    replace_key_with_governance_proof(&cluster).await;
-    let (key, ledger_id) = (&cluster.fixture.client_keys[0], cluster.consortium.get_ledger_id());
-    let filter = Some(v1::PayloadFilter { clients: Some(Bytes::new()), ..Default::default() });
-    let request = v1::FollowRequest { start_position: Some(0), filter, ..Default::default() };
-    let call = build_call(request, &sign_token(build_claims(&cluster), key, ledger_id));
-    let mut ranges = open_stub(&cluster).await.follow(call).await.unwrap().into_inner();
-    cluster.submit_records(&cluster.create_client(0), 1).await;
-    for _ in 0..2 {
-        wait_for(ranges.message()).await.unwrap();
+    let (new_key, keys) =
+        (record_after_key_replacement(&cluster).await, &cluster.fixture.client_keys);
+    for filter_keys in [&[][..], &[&keys[0]], &[&keys[1], &new_key]] {
+        let call = build_follow_call(&cluster, Some(filter_keys));
+        let ranges = open_stub(&cluster).await.follow(call).await.unwrap();
+        receive_ledger(&cluster, ranges).await.unwrap();
     }
 }
