@@ -4,6 +4,7 @@ import json
 import re
 import shutil
 import socket
+import struct
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -125,6 +126,19 @@ def test_verify_names_the_position_of_an_edited_field_in_an_archive(devnet: Devn
     path = devnet.working_directory / "edited.archive"
     path.write_bytes(path.read_bytes().replace(b"LC-71", b"LC-99"))
     assert f"position {positions[1]}: " in devnet.run_failing_command("audit", "verify", str(path))
+
+
+def test_verify_names_the_position_of_an_edited_height_or_timestamp(devnet: Devnet) -> None:
+    entries = [devnet.submit_record("LC-8", "x")["entry"] for _ in range(3)]
+    devnet.run_command("kiravale", "export", "--output=times.archive")
+    path, position = devnet.working_directory / "times.archive", entries[1]["position"]
+    content, height = path.read_bytes(), entries[1]["height"]
+    timestamp = entries[1]["timestamp"]
+    offset = content.rindex(struct.pack("<QQ", height, timestamp))
+    for fields, expected in [((0, timestamp), position - 1), ((height, 2 * timestamp), position)]:
+        path.write_bytes(content[:offset] + struct.pack("<QQ", *fields) + content[offset + 16 :])
+        error = devnet.run_failing_command("audit", "verify", str(path))
+        assert f"position {expected} or {expected + 1}: " in error
 
 
 def test_a_partial_archive_does_not_deny_a_record_of_an_unknown_member(devnet: Devnet) -> None:

@@ -37,7 +37,7 @@ pub struct VerifiedArchive {
 }
 
 /// The entries of an archive do not hash to the certified root. An archive has no hash for a part
-/// of these positions, so only [`ArchiveReader::verify_signatures`] can locate an edit.
+/// of these positions, so only [`ArchiveReader::locate_edit`] can narrow them.
 #[derive(Debug, thiserror::Error)]
 #[error("the entries are not those of the certified ledger; the edit is within positions {} to {}", .0.start, .0.end - 1)]
 pub struct RootMismatch(Range<u64>);
@@ -111,12 +111,28 @@ impl<Input: Read> ArchiveReader<Input> {
         Ok(VerifiedArchive { positions, checkpoint })
     }
 
-    /// Fails at the first entry whose client signature is invalid. Success certifies nothing.
-    pub fn verify_signatures(mut self) -> io::Result<()> {
-        for position in self.header.first.entry.position.0..=self.header.last.entry.position.0 {
+    /// Fails at the first entry that contradicts its client signature, a certificate of the header, or
+    /// the height and timestamp of its predecessor. Success certifies nothing.
+    pub fn locate_edit(mut self) -> io::Result<()> {
+        let (first, last) = (&self.header.first.entry, &self.header.last.entry);
+        let mut previous = (first.height, first.timestamp);
+        for position in first.position.0..=last.position.0 {
             let entry = read_entry(&mut self.input, Position(position))?;
             let result = entry.request.verify(self.committee.get_ledger_id());
             result.map_err(|error| build_error(format!("position {position}: {error}")))?;
+            if [first, last].iter().any(|it| it.position == entry.position && **it != entry) {
+                return Err(build_error(format!(
+                    "position {position}: the entry differs from its certificate"
+                )));
+            }
+            let current = (entry.height, entry.timestamp);
+            if current != previous && (current.0 <= previous.0 || current.1 < previous.1) {
+                return Err(build_error(format!(
+                    "position {} or {position}: their heights and timestamps contradict each other",
+                    position - 1
+                )));
+            }
+            previous = current;
         }
         Ok(())
     }

@@ -158,7 +158,7 @@ pub fn scan_archive(
     let mut result = archive.verify_entries(visit);
     if result.as_ref().is_err_and(|error| error.get_ref().is_some_and(|it| it.is::<RootMismatch>()))
     {
-        result = open_archive(path, &committee)?.verify_signatures().and(result);
+        result = open_archive(path, &committee)?.locate_edit().and(result);
     }
     result.with_context(|| format!("archive {path:?} is not valid"))
 }
