@@ -14,3 +14,6 @@ its trade are certified.
 fails without the fix.
 
 **Cost.** One commit wherever a trade changes from a row with an id to one without.
+
+**Later change.** The links of [K150](bug-k150-concurrent-row-order.md) ended the wait: a row commits only behind this file's copy of its
+predecessor. The test now requires that link.

@@ -27,6 +27,4 @@ with the clients of bf8be8d.
 **Cost.** A pipelined record waits for up to eight commits, or for a look-up of two round trips, which connects to every
 validator. This was not measured. A retry of a pending id expires with the first attempt.
 
-**Remaining limit.** With a backlog of 16 or more, a second submitter that records a pending id after the look-up, and in
-another order, satisfies the next record's `after` early. One `after` cannot exclude that while more than two records are in
-flight.
+**Later change.** The links of [K150](bug-k150-concurrent-row-order.md) replaced the wait and the look-up, and ended that cost.

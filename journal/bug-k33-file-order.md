@@ -16,3 +16,6 @@ same order. All streams share one connection pool for look-ups, because a key ha
 is in a later block. All 12 failed with bf8be8d.
 
 **Cost.** A trade with 3 to 17 rows in flight takes one commit per two rows. This was not measured.
+
+**Later change.** The links of [K150](bug-k150-concurrent-row-order.md) ended the wait: a row commits only behind this file's copy of its
+predecessor. The test now requires that link.

@@ -1,13 +1,12 @@
 """Ordered mode: one seeded set of call sequences, for both SDKs and `submit --file`."""
 
 import asyncio
-import contextlib
 import dataclasses
-import itertools
 import json
 import random
 import subprocess
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 from uuid import UUID, uuid4
@@ -27,10 +26,12 @@ from kiravale import (
     SignerError,
 )
 from kiravale._submitter import OutcomeHandler, Submitter
-from kiravale.request import Request
+from kiravale.request import Entry, Request, compute_link
 
 RUST_DRIVER = REPOSITORY / "target/debug/examples/ordered_calls"
 FAULTS = ["invalid_signature", "signer_error", "expiry"]
+#: It distinguishes the competing submitter's copy of a record from that of the client under test.
+COMPETITOR_LIFETIME_S = 7200
 
 
 @dataclass
@@ -46,6 +47,8 @@ class Scenario:
     is_concurrent: bool
     max_pending_requests: int
     request_lifetime_s: int
+    #: Another client submits these new ids during the calls, in this order.
+    competing_ids: list[str]
 
 
 def build_scenario(seed: int) -> Scenario:
@@ -67,6 +70,7 @@ def build_scenario(seed: int) -> Scenario:
         is_concurrent=seed % 2 == 0,
         max_pending_requests=3 if seed // 6 % 2 else 4096,
         request_lifetime_s=3 if fault == "expiry" else 300,
+        competing_ids=generator.sample(new_ids, len(new_ids) // 3) if seed >= 12 else [],
     )
 
 
@@ -151,25 +155,53 @@ def run_file_command(devnet: Devnet, scenario: Scenario) -> None:
     assert not conflict_count or f"bad rows: {conflict_count}\n" in result.stderr
 
 
-@pytest.mark.parametrize("seed", range(12))
+def assert_enforced_order(entries: list[Entry], competing_ids: list[str]) -> None:
+    """Checks that no validator could have changed the order of `entries`, which is that of calls.
+
+    Each earlier entry is in an earlier block, or the chain of `after` fields requires it.
+    """
+    envelopes = [entry.request.envelope for entry in entries]
+    linked_envelopes = {compute_link(it.request_id, it.after): it for it in envelopes}
+    for index, (entry, envelope) in enumerate(zip(entries, envelopes, strict=True)):
+        if envelope.expires_at - entry.timestamp > 1000 * COMPETITOR_LIFETIME_S // 2:
+            assert str(envelope.request_id) in competing_ids
+            continue
+        required_ids, after = set(), envelope.after
+        while after in linked_envelopes:
+            required_ids.add(linked_envelopes[after].request_id)
+            after = linked_envelopes[after].after
+        for earlier in entries[:index]:
+            is_required = earlier.request.envelope.request_id in {after, *required_ids}
+            assert earlier.position < entry.position
+            assert is_required or earlier.height < entry.height
+
+
+@pytest.mark.parametrize("seed", range(24))
 @pytest.mark.parametrize("run_scenario", [run_python_sdk, run_rust_sdk, run_file_command])
 def test_new_records_are_recorded_in_the_order_of_their_first_calls(
     devnet: Devnet, run_scenario: Callable[[Devnet, Scenario], None], seed: int
 ) -> None:
     scenario = build_scenario(seed)
-    with devnet.open_client() as client:
+    config = ClientConfig(is_ordered=seed % 4 < 2, request_lifetime_s=COMPETITOR_LIFETIME_S)
+
+    def submit_competing_records() -> None:
+        with devnet.open_client(config=config) as competitor:
+            for request_id in scenario.competing_ids:
+                competitor.submit(build_record(scenario.trade_id, request_id), TIMEOUT_S)
+
+    with devnet.open_client() as client, ThreadPoolExecutor() as executor:
         records = [build_record(scenario.trade_id, it) for it in scenario.recorded_ids]
         client.submit_many(records, TIMEOUT_S)
+        competition = executor.submit(submit_competing_records)
         run_scenario(devnet, scenario)
+        competition.result()
         client.get_latest_head(TIMEOUT_S)
         timeline = client.get_timeline(scenario.trade_id, timeout_s=TIMEOUT_S)
     entries = [it.entry for it in timeline.entries[len(records) :]]
+    entries_by_id = {str(it.request.envelope.request_id): it for it in entries}
     expected_ids = dict.fromkeys(it for it, _ in scenario.calls if it not in scenario.recorded_ids)
-    assert [str(it.request.envelope.request_id) for it in entries] == list(expected_ids)
-    # A record that does not name its predecessor is sent only after that one's certificate.
-    for first, second in itertools.pairwise(entries):
-        is_linked = second.request.envelope.after == first.request.envelope.request_id
-        assert is_linked or first.height < second.height
+    assert len(entries) == len(expected_ids)
+    assert_enforced_order([entries_by_id[it] for it in expected_ids], scenario.competing_ids)
 
 
 def test_submit_many_records_nothing_after_its_first_failure(devnet: Devnet) -> None:
@@ -252,40 +284,110 @@ def test_a_row_never_depends_on_an_id_of_another_trade_or_submitter(
         timeline = client.get_timeline(trade_id, timeout_s=TIMEOUT_S)
     first, second, third = (certificate.entry for certificate in timeline.entries)
     assert [it.request.payload for it in [first, second, third]] == [b"a", b"c", b"d"]
-    label = first.request.envelope.after
-    assert second.request.envelope.after == label and first.height < second.height
+    envelope = first.request.envelope
+    assert second.request.envelope.after == compute_link(explicit_id, envelope.after)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="`after` holds only one id")
+@pytest.mark.parametrize("is_other_ordered", [False, True])
 def test_a_backlog_keeps_its_order_if_another_client_records_one_of_its_ids(
-    devnet: Devnet, monkeypatch: pytest.MonkeyPatch
+    devnet: Devnet, monkeypatch: pytest.MonkeyPatch, is_other_ordered: bool
 ) -> None:
     records = [build_record("LC-1", str(uuid4())) for _ in range(40)]
-    queue_request, is_queued = Submitter.queue_request, asyncio.Event()
+    queue_request, is_queued_again = Submitter.queue_request, asyncio.Event()
+    withheld_calls: list[tuple[Submitter, Request, OutcomeHandler]] = []
 
-    def drop_first_record(submitter: Submitter, request: Request, handler: OutcomeHandler) -> int:
-        """As a faulty validator can. It returns the sequence number of no request."""
-        if request.envelope.request_id == records[0].request_id:
+    def withhold_request(submitter: Submitter, request: Request, handler: OutcomeHandler) -> int:
+        """As a faulty validator can. It then returns the sequence number of no request."""
+        if len(withheld_calls) < len(records):
+            withheld_calls.append((submitter, request, handler))
             return 0
-        if request.envelope.request_id == records[2].request_id:
-            is_queued.set()
+        if request.envelope.request_id == records[-1].request_id:
+            is_queued_again.set()
         return queue_request(submitter, request, handler)
 
-    async def is_third_record_certified() -> bool:
+    async def submit_records() -> list[int]:
         client = open_faulty_client(devnet, {}, ClientConfig(is_ordered=True))
-        async with client, open_faulty_client(devnet, {}, ClientConfig()) as other:
+        other = open_faulty_client(devnet, {}, ClientConfig(is_ordered=is_other_ordered))
+        async with client, other, asyncio.timeout(TIMEOUT_S):
             futures = [await client.start_submission(record) for record in records]
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(TIMEOUT_S):
-                    await is_queued.wait()
-                    await other.submit(records[1])
-                    await futures[2]
-            for future in futures:
-                future.cancel()
-            return not futures[2].cancelled()
+            await other.submit_many(records[1:3])
+            # All but the first record reach the ledger, and those with recorded ids are answered.
+            sequences = [queue_request(*call) for call in withheld_calls[1:]]
+            await is_queued_again.wait()
+            for sequence in sequences[2:]:
+                withheld_calls[0][0].withdraw_request(sequence)
+            await other.submit(build_record("LC-1", str(uuid4())))
+            queue_request(*withheld_calls[0])
+            return [(await future).entry.position for future in futures]
 
-    monkeypatch.setattr(Submitter, "queue_request", drop_first_record)
-    assert not asyncio.run(is_third_record_certified())
+    monkeypatch.setattr(Submitter, "queue_request", withhold_request)
+    positions = asyncio.run(submit_records())
+    del positions[1:3]
+    assert positions == sorted(positions)
+
+
+def test_recorded_ids_in_a_backlog_cost_few_further_signatures(devnet: Devnet) -> None:
+    records = [build_record("LC-1", str(uuid4())) for _ in range(400)]
+    signer, messages = devnet.read_signer(), []
+
+    async def sign_message(message: bytes) -> bytes:
+        messages.append(message)
+        return await signer.sign_message(message)
+
+    async def submit_records() -> list[int]:
+        arguments = devnet.read_consortium(), Signer(signer.public_key, sign_message)
+        client = AsyncClient(*arguments, ClientConfig(is_ordered=True))
+        async with client, asyncio.timeout(TIMEOUT_S):
+            return [it.entry.position for it in await client.submit_many(records)]
+
+    with devnet.open_client() as other:
+        other.submit_many(records[1::2], TIMEOUT_S)
+    positions = asyncio.run(submit_records())[::2]
+    assert positions == sorted(positions) and len(messages) < 3 * len(records)
+
+
+def test_a_signer_error_for_a_new_link_fails_only_that_record_and_later_ones(
+    devnet: Devnet,
+) -> None:
+    records = [build_record("LC-1", str(uuid4())) for _ in range(4)]
+    signer, messages = devnet.read_signer(), []
+
+    async def sign_message(message: bytes) -> bytes:
+        if signer.public_key + records[2].request_id.bytes in message:
+            messages.append(message)
+            if len(messages) == 2:
+                raise OSError("injected")
+        return await signer.sign_message(message)
+
+    async def submit_records() -> None:
+        arguments = devnet.read_consortium(), Signer(signer.public_key, sign_message)
+        client = AsyncClient(*arguments, ClientConfig(is_ordered=True))
+        async with client, asyncio.timeout(TIMEOUT_S):
+            with devnet.pause_validators(0, 1, 2, 3):
+                futures = [await client.start_submission(record) for record in records]
+            outcomes = await asyncio.gather(*futures, return_exceptions=True)
+            expected_types = [CommitCertificate] * 2 + [SignerError, PredecessorFailedError]
+            assert list(map(type, outcomes)) == expected_types
+            third, fourth = await client.submit_many(records[2:])
+            assert third.entry.position < fourth.entry.position
+
+    with devnet.open_client() as other:
+        other.submit(records[1], TIMEOUT_S)
+    asyncio.run(submit_records())
+
+
+def test_a_repeated_id_does_not_end_a_failure_that_the_caller_has_not_received(
+    devnet: Devnet,
+) -> None:
+    first, second, third = (build_record("LC-1", str(uuid4())) for _ in range(3))
+
+    async def submit_records() -> list[type]:
+        faults = {str(first.request_id): "signer_error"}
+        async with open_faulty_client(devnet, faults, ClientConfig(is_ordered=True)) as client:
+            calls = map(client.submit, [first, second, first, third])
+            return list(map(type, await asyncio.gather(*calls, return_exceptions=True)))
+
+    assert asyncio.run(submit_records()) == [SignerError] + [PredecessorFailedError] * 3
 
 
 def test_no_record_passes_one_whose_payload_has_the_wrong_type(devnet: Devnet) -> None:

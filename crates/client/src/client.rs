@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::{MaybeDone, maybe_done};
+use futures::future::{MaybeDone, maybe_done, pending};
 use futures::stream::BoxStream;
 use kiravale_types::evidence::{Evidence, Standing};
 use kiravale_types::{
@@ -19,7 +19,7 @@ use tokio::task::{unconstrained, yield_now};
 
 use crate::connection::Identity;
 use crate::evidence::submit_evidence;
-use crate::ordering::{ChainKey, Chains};
+use crate::ordering::{ChainKey, Chains, Dependency};
 use crate::outcome::Outcome;
 use crate::reads::Reader;
 use crate::record_file::{FileId, RowIdKind};
@@ -146,14 +146,14 @@ impl Client {
             return self.queue_unordered_record(record, Some(file_id)).await;
         }
         let key = Some(record.trade_id.as_str().into());
-        let result = self.queue_ordered_record(&key, record, Some(file_id), id_kind).await;
+        let result = self.queue_ordered_record(&key, record, Some(file_id)).await;
         result.or_else(|outcome| self.return_outcome(&key, outcome))
     }
 
     /// The error is the outcome of a record that was not queued.
     async fn queue_record(&self, record: Record) -> Result<Submission, Outcome> {
         if self.get_identity().config.is_ordered {
-            self.queue_ordered_record(&None, record, None, RowIdKind::Explicit).await
+            self.queue_ordered_record(&None, record, None).await
         } else {
             self.queue_unordered_record(record, None).await.map_err(|error| Err(error).into())
         }
@@ -173,7 +173,6 @@ impl Client {
         key: &ChainKey,
         record: Record,
         file_id: Option<FileId>,
-        id_kind: RowIdKind,
     ) -> Result<Submission, Outcome> {
         let Shared { jobs, capacity, chains, call_order, .. } = &*self.0;
         let (caller, submission) = Submission::open_channel();
@@ -183,9 +182,9 @@ impl Client {
             let _guard = call_order.lock();
             // The first poll enters the semaphore's queue.
             permit.as_mut().now_or_never();
-            chains.add_call(key, record.request_id, id_kind == RowIdKind::Derived, caller)
+            chains.add_call(key, record.request_id, file_id.map(FileId::get_label), caller)
         };
-        let Some((entry, after)) = entry else {
+        let Some(entry) = entry else {
             permit.set(MaybeDone::Gone);
             return match submission.outcome.try_recv() {
                 Ok(outcome) if outcome.is_observed.is_some() => {
@@ -201,7 +200,9 @@ impl Client {
             permit.as_mut().await;
             let permit = permit.as_mut().take_output().and_then(Result::ok).ok_or(Error::Closed)?;
             consume_budget().await;
-            Ok((self.sign_record(record, after, file_id).await?, permit))
+            // The entry has failed, so `submission` has its outcome.
+            let Some(dependency) = entry.get_dependency() else { return pending().await };
+            Ok((self.sign_record(record, Some(dependency), file_id).await?, permit))
         };
         let result = tokio::select! {
             biased;
@@ -310,27 +311,28 @@ impl Client {
     pub(crate) async fn sign_record(
         &self,
         record: Record,
-        after: Option<RequestId>,
+        dependency: Option<Dependency>,
         file_id: Option<FileId>,
     ) -> Result<Request, Error> {
         let Identity { consortium, signer, config, .. } = self.get_identity();
         let Record { request_id, kind, trade_id, payload } = record;
         let min_expiry = Timestamp::read_system_clock().saturating_add(config.request_lifetime);
         let expires_at = file_id.map_or(min_expiry, |id| id.tag_expiry(min_expiry));
-        let after = after.or(file_id.map(FileId::get_label));
+        let dependency =
+            dependency.unwrap_or(Dependency { after: file_id.map(FileId::get_label), hint: None });
+        let after = dependency.after;
         let content = RequestContent { request_id, expires_at, after, kind, trade_id, payload };
         let ledger_id = *consortium.get_ledger_id();
         consortium.check_author(signer.get_public_key(), kind)?;
         kind.check_trade_id(&content.trade_id)?;
         let envelope = Envelope::new(ledger_id, signer.get_public_key(), &content)?;
-        let signature = signer.sign_message(&envelope.get_signing_message()).await?;
-        Ok(Request::assemble(&envelope, &signature, &content.payload)?)
+        dependency.sign_request(&**signer, envelope, &content.payload).await
     }
 
     fn queue_job(&self, request: Request, permit: OwnedSemaphorePermit) -> Submission {
         let (caller, submission) = Submission::open_channel();
         // If the submitter is gone, dropping the job resolves the submission to `Error::Closed`.
-        let _ = self.0.jobs.send(Job::new(request, Recipient::Caller(caller), permit));
+        let _ = self.0.jobs.send(Job::new(request, Recipient::Caller(caller, permit)));
         submission
     }
 }

@@ -35,12 +35,12 @@ const SET_PROBE_INTERVAL: Duration = Duration::from_secs(3);
 pub(crate) struct Job {
     request: Request,
     recipient: Recipient,
-    permit: OwnedSemaphorePermit,
 }
 
 /// Where the outcome of a [`Job`] goes.
 pub(crate) enum Recipient {
-    Caller(oneshot::Sender<Outcome>),
+    Caller(oneshot::Sender<Outcome>, OwnedSemaphorePermit),
+    /// The chain holds the permit.
     Chain(EntryGuard),
 }
 
@@ -82,24 +82,27 @@ enum Event {
 }
 
 impl Job {
-    pub fn new(request: Request, recipient: Recipient, permit: OwnedSemaphorePermit) -> Self {
-        Self { request, recipient, permit }
+    pub fn new(request: Request, recipient: Recipient) -> Self {
+        Self { request, recipient }
     }
 
-    fn has_failed_predecessor(&self) -> bool {
-        matches!(&self.recipient, Recipient::Chain(entry) if !entry.is_pending())
+    /// Returns whether an earlier record of its chain has failed, or a new request replaces it.
+    fn is_withdrawn(&self) -> bool {
+        matches!(&self.recipient, Recipient::Chain(entry) if entry.get_dependency().is_none())
     }
 
     /// The callers of a chain hold the queue of jobs open instead.
     fn is_awaited(&self) -> bool {
-        matches!(&self.recipient, Recipient::Caller(caller) if !caller.is_closed())
+        matches!(&self.recipient, Recipient::Caller(caller, _) if !caller.is_closed())
     }
 
     fn send_outcome(self, result: Result<CommitCertificate, Error>) {
-        drop(self.permit);
         match self.recipient {
-            // The caller may have dropped its submission.
-            Recipient::Caller(caller) => drop(caller.send(result.into())),
+            Recipient::Caller(caller, permit) => {
+                drop(permit);
+                // The caller may have dropped its submission.
+                let _ = caller.send(result.into());
+            }
             Recipient::Chain(entry) => entry.complete_entry(result),
         }
     }
@@ -188,7 +191,7 @@ impl SubmissionTask {
     }
 
     fn push_job(&mut self, job: Job) {
-        if !job.has_failed_predecessor() {
+        if !job.is_withdrawn() {
             self.submitter.push_request(job);
         }
     }
@@ -250,6 +253,9 @@ impl SubmissionTask {
             }
         }
         let tag = reply.tag;
+        if self.submitter.get_request(tag).is_some_and(Job::is_withdrawn) {
+            self.submitter.remove_requests(0, Job::is_withdrawn);
+        }
         let Some(Job { request, .. }) = self.submitter.get_request(tag) else {
             self.submitter.handle_reply(validator, tag, Reply::Recorded, now);
             return;
@@ -337,7 +343,7 @@ impl SubmissionTask {
             && !matches!(outcome, Ok(_) | Err(Error::Conflict(_)));
         job.send_outcome(outcome);
         if may_fail_successors {
-            self.submitter.remove_requests(tag, Job::has_failed_predecessor);
+            self.submitter.remove_requests(tag, Job::is_withdrawn);
         }
     }
 

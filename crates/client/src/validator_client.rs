@@ -67,7 +67,7 @@ impl ValidatorClient {
 
     /// Submits an encoded request, well formed or not, and waits for this validator's answer.
     pub async fn submit_bytes(&self, request: Bytes) -> Result<CommitCertificate, Error> {
-        let submitted = Request::parse(request.clone()).ok();
+        let submitted = Request::parse_submission(request.clone()).ok();
         let message = v1::SubmitRequest { request, ..Default::default() };
         let response = self.call(|mut stub| async move { stub.submit(message).await }).await?;
         self.build_verifier().verify_submit_head(response).await?.verify_outcome(submitted.as_ref())

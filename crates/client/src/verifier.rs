@@ -193,7 +193,7 @@ fn verify_certificate(
     head: Option<Arc<CertifiedHead>>,
 ) -> Result<CommitCertificate, Cause> {
     let bytes = match submitted {
-        Some(request) if message.request.is_empty() => request.as_bytes().clone(),
+        Some(request) if message.request.is_empty() => request.strip_hint().as_bytes().clone(),
         _ => message.request,
     };
     let entry = decode_entry(message.position, message.height, message.timestamp_ms, bytes)?;

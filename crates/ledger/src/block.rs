@@ -37,7 +37,7 @@ pub enum SkipReason {
     Unauthorized,
     /// Its `expires_at` is before the block's timestamp.
     Expired,
-    /// Its `after` is not yet in the ledger.
+    /// No entry satisfies its `after`.
     AfterMissing,
     /// It is a governance entry that is not valid at this position.
     Governance(GovernanceError),

@@ -188,7 +188,7 @@ impl Batch {
         let mut input = bytes.slice_ref(remainder);
         let mut requests = Vec::new();
         while input.has_remaining() {
-            let request = Request::parse_prefix(&mut input);
+            let request = Request::parse_submission_prefix(&mut input);
             requests.push(request.map_err(|error| DecodeError(error.to_string()))?);
         }
         let summary = get_summary(header, &requests, remainder);

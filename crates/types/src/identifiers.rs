@@ -110,6 +110,8 @@ impl Timestamp {
 impl RequestId {
     /// Bytes 4 to 8 of a label. The last one is a reserved UUID variant.
     const LABEL_MARKER: [u8; 5] = *b"labl\xff";
+    /// Bytes 9 to 11 of a link.
+    const LINK_MARKER: [u8; 3] = *b"lnk";
 
     /// Returns a label with 88 bits of `bytes`. As an `after`, a label names no request (R1).
     pub fn new_label(mut bytes: [u8; 16]) -> Self {
@@ -120,6 +122,20 @@ impl RequestId {
     /// Returns whether this is a result of [`RequestId::new_label`].
     pub fn is_label(&self) -> bool {
         *self == Self::new_label(self.0)
+    }
+
+    /// Returns the *link* to the request with `request_id` and `after`: a label with 64 bits of their
+    /// hash. As an `after`, it requires an entry with both values (R1).
+    pub fn new_link(request_id: Self, after: Option<Self>) -> Self {
+        let digest = crate::Digest::hash_value("kiravale/link/v1", &(request_id, after));
+        let mut link = Self::new_label(Self::from_digest(&digest).0);
+        link.0[9..12].copy_from_slice(&Self::LINK_MARKER);
+        link
+    }
+
+    /// Returns whether this has the form of a result of [`RequestId::new_link`].
+    pub fn is_link(&self) -> bool {
+        self.is_label() && self.0[9..12] == Self::LINK_MARKER
     }
 
     /// Generates a UUIDv7. The ids that one process generates increase (R2).

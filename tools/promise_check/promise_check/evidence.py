@@ -64,14 +64,19 @@ def _are_batches_conflicting(first: Json, second: Json) -> bool:
     return first != second and all(first["header"][it] == second["header"][it] for it in names)
 
 
+def _parse_submission(data: bytes) -> formats.Request:
+    """In a batch, a hint of 17 bytes may precede a request."""
+    return formats.parse_request(data[17:] if data.startswith(b"\x02") else data)
+
+
 def _is_request_invalid(genesis: Genesis, offense: Json) -> bool:
     run, runs = bytes.fromhex(offense["run"]), offense["batch"]["body"]["runs"]
     digests = runs[offense["run_index"]] if offense["run_index"] < len(runs) else None
     if digests is None or digests["requests"] != sha256(run).hexdigest():
         return False
-    request = formats.parse_request(run)
+    request = _parse_submission(run)
     for _ in range(offense["request_index"]):
-        request = formats.parse_request(request.payload[request.payload_length :])
+        request = _parse_submission(request.payload[request.payload_length :])
     payload = request.payload[: request.payload_length]
     is_detached = len(payload) < request.payload_length
     payload_digest = digests["detached_payload"] if is_detached else sha256(payload).hexdigest()

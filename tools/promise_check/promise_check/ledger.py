@@ -16,6 +16,7 @@ from .history import Chunk, History, HistoryError
 from .validator_sets import SetHistory
 
 SYSTEM_KINDS = range(formats.HANDOVER, formats.SET_CHANGE + 1)
+LINK_MARKER = b"labl\xfflnk"
 
 
 class Entry(NamedTuple):
@@ -211,8 +212,27 @@ def _find_request_defect(set_history: SetHistory, request: Request, header: Head
     return None
 
 
+def _has_link(entry: Entry) -> bool:
+    return entry.after is not None and entry.after[4:12] == LINK_MARKER
+
+
+def _compute_link(entry: Entry) -> bytes:
+    after = b"\0" if entry.after is None else b"\1" + entry.after
+    digest = sha256(b"kiravale/link/v1\0" + entry.key[32:] + after).digest()
+    return digest[:4] + LINK_MARKER + digest[12:16]
+
+
 def _check_after_fields(ledger: Ledger, findings: Findings) -> None:
+    links: set[bytes] = set()
+    has_links = any(map(_has_link, ledger.entries))
     for position, entry in enumerate(ledger.entries):
+        if entry.after and _has_link(entry):
+            findings.statistics["entries with a link"] += 1
+            if ledger.normalize_key(entry.key[:32] + entry.after) not in links:
+                description = f"the link of position {position} matches no earlier entry"
+                findings.add_violation(Promise.DEPENDENCY_ORDER, description)
+        if has_links:
+            links.add(ledger.normalize_key(entry.key[:32] + _compute_link(entry)))
         if entry.after is None or entry.after[4:9] == b"labl\xff":  # A label names no request.
             continue
         findings.statistics["entries with `after`"] += 1

@@ -150,6 +150,15 @@ def test_entry_must_follow_its_after_field(
     assert find_violations() == (set() if after == 4 else {Promise.DEPENDENCY_ORDER})
 
 
+@pytest.mark.parametrize("is_match", [False, True])
+def test_link_must_match_an_earlier_entry(
+    recording: Recording, find_violations: FindViolations, is_match: bool
+) -> None:
+    link_to_request_4 = 0xBE0972CE6C61626CFF6C6E6BF7928DBD
+    recording.commit_request(sign_request(5, after=link_to_request_4 ^ (not is_match)), 3)
+    assert find_violations() == (set() if is_match else {Promise.DEPENDENCY_ORDER})
+
+
 def test_auditor_range_with_other_bytes_is_found(
     recording: Recording, find_violations: FindViolations
 ) -> None:

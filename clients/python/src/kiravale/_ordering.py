@@ -1,15 +1,17 @@
 """Ordered mode, which docs/api.md specifies.
 
-A record joins the chain when its call begins, and goes to the submitter once it cannot commit
+A record joins the chain when its call begins, and its `after` keeps it from committing
 before an earlier record.
 """
 
 import asyncio
+import contextlib
+import dataclasses
 import functools
 import itertools
 from collections import OrderedDict, deque
 from collections.abc import Awaitable, Callable, Iterable
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from uuid import UUID
 
 from kiravale._bulk_lookup import find_recorded_ids, get_latest_head
@@ -23,24 +25,25 @@ from kiravale.errors import (
     PredecessorFailedError,
     UnauthorizedError,
 )
-from kiravale.request import Record, Request
-
-#: A look-up calls a quorum, so fewer unsent records than this wait for certificates instead.
-_MIN_LOOKUP_BACKLOG = 16
-_LOOKUP_RETRY_DELAY_S = 1.0
+from kiravale.request import HintedRequest, Record, Request, compute_link, is_label
 
 
-@dataclass(slots=True)
+@dataclass(slots=True, eq=False)
 class _Entry:
     number: int
     request_id: UUID
-    after: UUID | None
-    #: The number of the entry that `after` names, or 0 if that one was not pending.
-    predecessor_number: int
     #: Those of the first call and of its retries.
-    submissions: list[Submission] = field(default_factory=list)
-    #: The result of a look-up that began after the call.
-    is_recorded: bool | None = None
+    submissions: list[Submission]
+    #: Once the ledger satisfies it, all earlier entries are recorded.
+    after: UUID | None = None
+    #: The predecessor's id, if `after` is a link.
+    hint: UUID | None = None
+    #: The id of the last entry that was linked to this one.
+    successor_id: UUID | None = None
+    #: Whether its link can never match, as when another copy of its predecessor is recorded.
+    is_broken: bool = False
+    #: Whether a look-up has found its id. No later entry then depends on it.
+    is_recorded: bool = False
     #: Once it is present, the entry holds one unit of the client's capacity.
     request: Request | None = None
     #: Its sequence number in the submitter, or 0 while it is unsent.
@@ -54,8 +57,11 @@ class Failure:
     #: The first record that failed, or `None` before that happens.
     request_id: UUID | None = None
     is_observed: bool = False
+    #: Whether the caller had cancelled every submission that has failed.
+    is_abandoned: bool = True
 
     def fail_submission(self, submission: Submission, error: Exception) -> None:
+        self.is_abandoned &= submission.cancelled()
         submission.on_observed = functools.partial(setattr, self, "is_observed", True)
         submission.set_outcome(error)
 
@@ -77,12 +83,13 @@ class Chain:
         self._capacity, self._sign_record = capacity, sign_record
         #: The pending entries, in the order of their calls.
         self._entries: OrderedDict[UUID, _Entry] = OrderedDict()
-        #: The last of them, which have not gone to the submitter.
+        #: Those that have not gone to the submitter.
         self._unsent: deque[_Entry] = deque()
         self._numbers = itertools.count(1)
         self._last_recorded_id: UUID | None = None
         self._signing_lock = asyncio.Lock()
-        self._is_looking_up = False
+        self._has_broken_link = False
+        self._is_repairing = False
         self._last_failure = Failure(is_observed=True)
         self._next_failure = Failure()
 
@@ -99,7 +106,7 @@ class Chain:
         if entry := self._entries.get(request_id):
             entry.submissions = [it for it in entry.submissions if not it.done()] + [submission]
             return
-        failure.is_observed |= failure.request_id == request_id
+        failure.is_observed |= failure.is_abandoned and failure.request_id == request_id
         if not failure.is_observed:
             # A caller that retries at once must not starve the task that observes the failure.
             await asyncio.sleep(0)
@@ -121,13 +128,32 @@ class Chain:
 
     def _push_entry(self, submission: Submission) -> _Entry:
         request_id = submission.record.request_id
-        after = None if self._last_recorded_id == request_id else self._last_recorded_id
-        entry = _Entry(next(self._numbers), request_id, after, 0, [submission])
-        if last := next(reversed(self._entries.values()), None):
-            entry.after, entry.predecessor_number = last.request_id, last.number
+        entry = _Entry(next(self._numbers), request_id, [submission])
+        earlier = (it for it in reversed(self._entries.values()) if not it.is_recorded)
+        self._attach_entry(entry, next(earlier, None))
         self._entries[request_id] = entry
         self._unsent.append(entry)
         return entry
+
+    def _attach_entry(self, entry: _Entry, predecessor: _Entry | None) -> None:
+        """Any copy of `predecessor` satisfies its plain id, which suffices only for the first."""
+        entry.after = entry.hint = None
+        if not predecessor:
+            recorded_id = self._last_recorded_id
+            if recorded_id and recorded_id != entry.request_id and not is_label(recorded_id):
+                entry.after = recorded_id
+            return
+        request_id = predecessor.request_id
+        if request_id == next(iter(self._entries)) and not is_label(request_id):
+            entry.after = request_id
+        else:
+            entry.after, entry.hint = compute_link(request_id, predecessor.after), request_id
+            predecessor.successor_id = entry.request_id
+
+    def _find_successor(self, entry: _Entry) -> _Entry | None:
+        """Returns the pending entry that is linked to `entry`."""
+        successor = self._entries.get(entry.successor_id) if entry.successor_id else None
+        return successor if successor and successor.hint == entry.request_id else None
 
     def _is_pending(self, entry: _Entry) -> bool:
         return self._entries.get(entry.request_id) is entry
@@ -139,36 +165,26 @@ class Chain:
                 return
             await self._capacity.acquire()
             try:
-                if self._is_pending(entry):
+                while self._is_pending(entry) and not entry.request:
                     request = await self._sign_record(record, entry.after)
-                    entry.request = request if self._is_pending(entry) else None
+                    if self._is_pending(entry) and request.envelope.after == entry.after:
+                        entry.request = request
             finally:
                 if not entry.request:
                     self._capacity.release()
         self._send_requests()
 
-    def _is_sendable(self, entry: _Entry) -> bool:
-        """Returns `False` if `entry` could commit before an earlier one.
-
-        Its `after` is satisfied at once if the predecessor's id is already in the ledger. So it
-        orders the request behind the entries before the predecessor only if that id is absent.
-        """
-        first = next(iter(self._entries.values()))
-        if entry.is_recorded or first.number >= entry.predecessor_number:
-            return True
-        predecessor = self._entries.get(entry.after) if entry.after else None
-        return predecessor is not None and predecessor.is_recorded is False
-
     def _send_requests(self) -> None:
         while self._unsent and (request := self._unsent[0].request):
-            if not self._is_sendable(self._unsent[0]):
+            if request.envelope.after != self._unsent[0].after:
                 break
             entry = self._unsent.popleft()
+            if entry.hint:
+                request = HintedRequest(
+                    request.envelope, request.signature, request.payload, entry.hint
+                )
             handle_outcome = functools.partial(self._complete_entry, entry)
             entry.sequence = self._submitter.queue_request(request, handle_outcome)
-        if not self._is_looking_up and self._needs_lookup():
-            self._is_looking_up = True
-            self._submitter.start_task(self._run_lookups())
 
     def _complete_entry(self, entry: _Entry, outcome: CommitCertificate | Exception) -> None:
         if not self._is_pending(entry):
@@ -176,7 +192,7 @@ class Chain:
         if isinstance(outcome, Exception):
             self._fail_entries(entry, outcome)
         else:
-            # After a conflict the id is in the ledger too, which is all that `after` requires.
+            self._check_link(entry, outcome.entry.request.envelope.after)
             self._last_recorded_id = self._entries.pop(entry.request_id).request_id
             self._capacity.release()
             for submission in entry.submissions:
@@ -201,21 +217,65 @@ class Chain:
                 else:
                     failure.refuse_submission(submission)
 
-    def _needs_lookup(self) -> bool:
-        return len(self._unsent) >= _MIN_LOOKUP_BACKLOG and self._unsent[-1].is_recorded is None
+    def _check_link(self, entry: _Entry, recorded_after: UUID | None) -> None:
+        """Starts a repair if the link to `entry` does not match its recorded copy."""
+        successor = self._find_successor(entry)
+        if successor and not successor.is_recorded and recorded_after != entry.after:
+            successor.is_broken = self._has_broken_link = True
+            if not self._is_repairing:
+                self._is_repairing = True
+                self._submitter.start_task(self._repair_links())
 
-    async def _run_lookups(self) -> None:
-        while self._needs_lookup():
-            entries = [entry for entry in self._entries.values() if entry.is_recorded is None]
+    async def _repair_links(self) -> None:
+        while self._has_broken_link:
+            # The look-up only saves signatures, so its failure is no error.
+            with contextlib.suppress(KiravaleError):
+                await self._mark_recorded_entries()
+            self._replace_broken_links()
+            for entry in list(self._unsent):
+                await self._sign_again(entry)
+        self._is_repairing = False
+
+    async def _mark_recorded_entries(self) -> None:
+        """Otherwise each recorded id would break the new links again."""
+        entries = [entry for entry in self._entries.values() if not entry.is_recorded]
+        if entries and (head := await get_latest_head(self._reader)):
             request_ids = [entry.request_id for entry in entries]
-            try:
-                head = await get_latest_head(self._reader)
-                end = head.header.entry_count if head else 0
-                results = await find_recorded_ids(self._reader, request_ids, end)
-            except KiravaleError:
-                await asyncio.sleep(_LOOKUP_RETRY_DELAY_S)
-                continue
+            results = await find_recorded_ids(self._reader, request_ids, head.header.entry_count)
             for entry, is_recorded in zip(entries, results, strict=True):
                 entry.is_recorded = is_recorded
+
+    def _replace_broken_links(self) -> None:
+        """Gives a new `after` to each entry at or behind a broken link.
+
+        Its request can never commit, and is withdrawn. That of a recorded id gets its certificate.
+        """
+        self._has_broken_link, predecessor = False, None
+        for entry in self._entries.values():
+            if entry.is_broken and (successor := self._find_successor(entry)):
+                successor.is_broken = True
+            if entry.is_broken and not entry.is_recorded:
+                self._attach_entry(entry, predecessor)
+                self._submitter.withdraw_request(entry.sequence)
+                entry.sequence = 0
+            entry.is_broken = False
+            predecessor = predecessor if entry.is_recorded else entry
+        self._unsent = deque(entry for entry in self._entries.values() if not entry.sequence)
+
+    async def _sign_again(self, entry: _Entry) -> None:
+        """Replaces an outdated `after` in the request of `entry`, and keeps its `expires_at`."""
+        outdated, session = entry.request, self._reader.session
+        if not outdated or outdated.envelope.after == entry.after or not self._is_pending(entry):
+            return
+        envelope = dataclasses.replace(outdated.envelope, after=entry.after)
+        try:
+            await asyncio.sleep(0)
+            signature = await session.signer.sign_message(envelope.get_signing_message())
+        except asyncio.CancelledError:
+            self._complete_entry(entry, ClosedError("the client was closed"))
+            raise
+        except Exception as error:
+            self._complete_entry(entry, error)
+        else:
+            entry.request = Request(envelope, signature, outdated.payload)
             self._send_requests()
-        self._is_looking_up = False

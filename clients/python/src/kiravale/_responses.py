@@ -100,7 +100,7 @@ class ResponseVerifier:
         self, message: ledger_pb2.Certificate, submitted: Request
     ) -> CommitCertificate:
         await self.update_head(message.head)
-        request = submitted
+        request = submitted.strip_hint()
         if message.request:
             request = Request.decode_bytes(message.request)
             request.verify_payload()
@@ -109,7 +109,7 @@ class ResponseVerifier:
         entry = Entry(message.position, message.height, message.timestamp_ms, request)
         certificate = CommitCertificate(1, entry, split_digests(message.merkle_path), self.head)
         certificate.verify_inclusion()
-        if request is not submitted:
+        if message.request:
             envelope = submitted.envelope
             query = RequestQuery(envelope.client, envelope.request_id)
             await self.client.verify_same_request(query, request.envelope)

@@ -23,7 +23,7 @@ from kiravale.encoding import (
 )
 from kiravale.errors import FormatError, UnknownValidatorSetError, VerificationError
 from kiravale.receipt import FalseRead
-from kiravale.request import MAX_PAYLOAD_BYTES, Envelope
+from kiravale.request import MAX_PAYLOAD_BYTES, read_submitted_envelope
 
 BATCH_TAG = "kiravale/batch/v1"
 #: A longer payload is detached from its run.
@@ -111,8 +111,8 @@ class InvalidBatch:
         reader = ByteReader(self.run)
         try:
             for _ in range(self.request_index):
-                reader.read_bytes(64 + Envelope.read_binary(reader).payload_length)
-            envelope, signature = Envelope.read_binary(reader), reader.read_bytes(64)
+                reader.read_bytes(64 + read_submitted_envelope(reader).payload_length)
+            envelope, signature = read_submitted_envelope(reader), reader.read_bytes(64)
             payload_digest = runs[self.run_index].detached_payload
             if not (payload_digest and reader.is_at_end() and envelope.payload_length > _RUN_BYTES):
                 payload_digest = sha256(reader.read_bytes(envelope.payload_length)).digest()

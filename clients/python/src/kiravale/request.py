@@ -1,6 +1,7 @@
 """Records, signed requests and ledger entries."""
 
 import base64
+import copy
 import enum
 import re
 import secrets
@@ -34,6 +35,7 @@ from kiravale.errors import FormatError, VerificationError
 MAX_PAYLOAD_BYTES = 256 << 10
 MAX_TRADE_ID_BYTES = 128
 _ENVELOPE_VERSION = 1
+_HINT_TAG = b"\x02"
 #: The fields from `version` to `payload_digest`.
 _FIXED_FIELDS = struct.Struct("<B32s32s16sQBI32s")
 _FORBIDDEN_TRADE_ID_CHARACTER = re.compile(
@@ -131,7 +133,7 @@ class Envelope:
             self.payload_length,
             self.payload_digest,
         )
-        encoding += b"\0" if self.after is None else b"\1" + self.after.bytes
+        encoding += _encode_after(self.after)
         object.__setattr__(self, "encoding", encoding + bytes([len(trade_id)]) + trade_id)
 
     @classmethod
@@ -175,6 +177,10 @@ class Request:
     def encode_bytes(self) -> bytes:
         return self.envelope.encoding + self.signature + self.payload
 
+    def strip_hint(self) -> "Request":
+        """Returns the request as an entry holds it."""
+        return Request(self.envelope, self.signature, self.payload)
+
     def verify_payload(self) -> None:
         actual = (len(self.payload), sha256(self.payload).digest())
         if actual != (self.envelope.payload_length, self.envelope.payload_digest):
@@ -187,6 +193,39 @@ class Request:
         self.verify_payload()
         if not is_valid_signature(envelope.client, envelope.get_signing_message(), self.signature):
             raise VerificationError("the client's signature is invalid")
+
+
+@dataclass(frozen=True, slots=True)
+class HintedRequest(Request):
+    """The form in which a request is submitted if its `after` is a link."""
+
+    #: The id of the request that the link hashes. It is not signed, and no entry has one.
+    hint: UUID
+
+    def encode_bytes(self) -> bytes:
+        return _HINT_TAG + self.hint.bytes + Request.encode_bytes(self)
+
+
+def read_submitted_envelope(reader: ByteReader) -> Envelope:
+    """Reads an envelope of a batch, where a hint may precede it."""
+    if copy.copy(reader).read_bytes(1) == _HINT_TAG:
+        reader.read_bytes(17)
+    return Envelope.read_binary(reader)
+
+
+def is_label(value: UUID) -> bool:
+    """As an `after`, a label names no request."""
+    return value.bytes[4:9] == b"labl\xff"
+
+
+def compute_link(request_id: UUID, after: UUID | None) -> UUID:
+    """Returns the `after` that requires an entry with both `request_id` and `after`."""
+    digest = sha256(b"kiravale/link/v1\0" + request_id.bytes + _encode_after(after)).digest()
+    return UUID(bytes=digest[:4] + b"labl\xfflnk" + digest[12:16])
+
+
+def _encode_after(after: UUID | None) -> bytes:
+    return b"\0" if after is None else b"\1" + after.bytes
 
 
 class _Base64Codec(ByteListCodec):

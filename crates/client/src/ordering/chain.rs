@@ -1,6 +1,6 @@
-//! The pending records of one order, and the rule that decides which of them may be sent.
+//! The pending records of one order, and the `after` of each.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -11,9 +11,6 @@ use crate::Error;
 use crate::outcome::Outcome;
 use crate::submission::Job;
 
-/// A look-up calls every validator, so fewer unsent records than this wait for certificates instead.
-const MIN_LOOKUP_BACKLOG: usize = 16;
-
 #[derive(Default)]
 pub(super) struct Chain {
     /// By call number.
@@ -21,26 +18,43 @@ pub(super) struct Chain {
     numbers: HashMap<RequestId, u64>,
     /// Every entry below this number has gone to its submitter.
     sent_end: u64,
-    pub last_recorded_id: Option<RequestId>,
+    last_recorded_id: Option<RequestId>,
+    /// The entries whose link can never match: another copy of their predecessor is recorded.
+    broken_numbers: BTreeSet<u64>,
+    /// The requests that must be signed again, each with the number of its entry.
+    pub outdated_requests: Vec<(u64, SignedRequest)>,
     failure: Option<Failure>,
 }
 
 struct Entry {
     request_id: RequestId,
-    has_derived_id: bool,
-    /// The number of the entry that its `after` names, if it names a pending one.
-    predecessor: Option<u64>,
-    /// The result of a look-up that began after the call.
-    is_recorded: Option<bool>,
-    /// Present from its signature until it is sent.
-    unsent: Option<UnsentRequest>,
+    /// That of its file.
+    label: Option<RequestId>,
+    dependency: Dependency,
+    /// Counts the changes of `dependency`.
+    revision: u64,
+    /// The number of the last entry that was linked to this one.
+    successor: Option<u64>,
+    /// Whether a look-up has found its id. No later entry then depends on it.
+    is_recorded: bool,
+    /// If present, it has the current `dependency`.
+    signed: Option<SignedRequest>,
+    is_sent: bool,
     /// Those of the first call and of its retries.
     callers: Vec<oneshot::Sender<Outcome>>,
 }
 
-pub(super) struct UnsentRequest {
+/// What the ledger must hold before a request. It implies that all earlier entries are recorded.
+#[derive(Default, Clone, Copy)]
+pub(crate) struct Dependency {
+    pub after: Option<RequestId>,
+    /// The predecessor's id, if `after` is a link.
+    pub hint: Option<RequestId>,
+}
+
+pub(super) struct SignedRequest {
     pub request: Request,
-    pub permit: OwnedSemaphorePermit,
+    pub _permit: OwnedSemaphorePermit,
     pub jobs: mpsc::WeakUnboundedSender<Job>,
 }
 
@@ -58,16 +72,21 @@ impl Chain {
         self.entries.is_empty() && self.failure.is_none()
     }
 
-    pub fn has_entry(&self, number: u64) -> bool {
-        self.entries.contains_key(&number)
+    pub fn get_revision(&self, number: u64) -> Option<u64> {
+        Some(self.entries.get(&number)?.revision)
     }
 
-    /// Ends the failure if the caller knows of it or retries its record, and returns whether it lasts.
+    pub fn get_dependency(&self, number: u64) -> Option<Dependency> {
+        Some(self.entries.get(&number)?.dependency)
+    }
+
+    /// Ends the failure if the caller knows of it, or has abandoned the failed submissions and
+    /// retries the first. Returns whether it lasts.
     pub fn check_failure(&mut self, request_id: RequestId) -> bool {
         self.failure.take_if(|failure| {
-            failure.request_id == request_id
-                || failure.is_observed.load(Ordering::Relaxed)
-                || (failure.is_returned && Arc::strong_count(&failure.is_observed) == 1)
+            let is_abandoned = Arc::strong_count(&failure.is_observed) == 1;
+            failure.is_observed.load(Ordering::Relaxed)
+                || (is_abandoned && (failure.is_returned || failure.request_id == request_id))
         });
         self.failure.is_some()
     }
@@ -93,64 +112,86 @@ impl Chain {
         Some(callers)
     }
 
-    /// Appends an entry, and returns the id of the pending one that its `after` names.
-    ///
-    /// A derived id names no explicit one. If another submitter recorded that first, no later row of
-    /// the trade would lead to its file's label.
     pub fn push_entry(
         &mut self,
         number: u64,
         request_id: RequestId,
-        has_derived_id: bool,
+        label: Option<RequestId>,
         caller: oneshot::Sender<Outcome>,
-    ) -> Option<RequestId> {
-        let last =
-            self.entries.last_key_value().filter(|(_, it)| it.has_derived_id || !has_derived_id);
-        let (predecessor, after) = last.map(|(&number, it)| (number, it.request_id)).unzip();
-        let callers = vec![caller];
+    ) {
         let entry = Entry {
             request_id,
-            has_derived_id,
-            predecessor,
-            is_recorded: None,
-            unsent: None,
-            callers,
+            label,
+            dependency: self.attach_entry(number, request_id, label),
+            revision: 0,
+            successor: None,
+            is_recorded: false,
+            signed: None,
+            is_sent: false,
+            callers: vec![caller],
         };
         self.entries.insert(number, entry);
         self.numbers.insert(request_id, number);
-        after
     }
 
-    pub fn set_request(&mut self, number: u64, request: UnsentRequest) {
-        self.entries.entry(number).and_modify(|entry| entry.unsent = Some(request));
-    }
-
-    /// Returns the first unsent request, unless it could commit before an earlier one.
+    /// Makes entry `number` the successor of the last earlier one that is not known to be recorded.
     ///
-    /// Its `after` is satisfied at once if the predecessor's id is already in the ledger. So it
-    /// orders the request behind the entries before the predecessor only if that id is absent.
-    pub fn take_sendable_request(&mut self) -> Option<(u64, UnsentRequest)> {
-        let (&number, entry) = self.entries.range(self.sent_end..).next()?;
-        let predecessor = entry.predecessor.and_then(|it| self.entries.get(&it));
-        let is_sendable = entry.is_recorded == Some(true)
-            || self.entries.range(..entry.predecessor.unwrap_or(number)).next().is_none()
-            || predecessor.is_some_and(|it| it.is_recorded == Some(false));
-        let request = self.entries.get_mut(&number)?.unsent.take_if(|_| is_sendable)?;
-        self.sent_end = number + 1;
-        Some((number, request))
+    /// Any copy of that predecessor satisfies its plain id. That suffices only if nothing precedes
+    /// it, and never for a row, whose `after` must lead to its own file's label.
+    fn attach_entry(
+        &mut self,
+        number: u64,
+        request_id: RequestId,
+        label: Option<RequestId>,
+    ) -> Dependency {
+        let mut earlier = self.entries.range_mut(..number).rev().map(|(_, entry)| entry);
+        let Some(predecessor) = earlier.find(|entry| !entry.is_recorded) else {
+            let recorded_id =
+                self.last_recorded_id.filter(|&id| id != request_id && !id.is_label());
+            return Dependency { after: label.or(recorded_id), hint: None };
+        };
+        let id = predecessor.request_id;
+        if label.is_none() && earlier.next().is_none() && !id.is_label() {
+            return Dependency { after: Some(id), hint: None };
+        }
+        predecessor.successor = Some(number);
+        let link = RequestId::new_link(id, predecessor.dependency.after);
+        Dependency { after: Some(link), hint: Some(id) }
+    }
+
+    pub fn set_request(&mut self, number: u64, signed: SignedRequest) {
+        let Some(entry) = self.entries.get_mut(&number) else { return };
+        if signed.request.get_after() == entry.dependency.after {
+            entry.signed = Some(signed);
+        } else {
+            self.outdated_requests.push((number, signed));
+        }
+    }
+
+    /// Marks the first unsent entry as sent if it is signed, and returns its number and revision.
+    pub fn take_sendable_request(&mut self) -> Option<(u64, u64, &SignedRequest)> {
+        for (&number, entry) in self.entries.range_mut(self.sent_end..) {
+            let signed = entry.signed.as_ref()?;
+            self.sent_end = number + 1;
+            if !std::mem::replace(&mut entry.is_sent, true) {
+                return Some((number, entry.revision, signed));
+            }
+        }
+        None
     }
 
     /// Removes an entry and, unless its id is recorded, all later ones.
     pub fn complete_entry(&mut self, number: u64, result: Result<CommitCertificate, Error>) {
         let Some(entry) = self.entries.remove(&number) else { return };
         let request_id = entry.request_id;
-        let error = match result {
-            // After a conflict the id is in the ledger, which is all that `after` requires.
-            Ok(_) | Err(Error::Conflict(_)) => {
-                self.last_recorded_id = Some(request_id);
-                return self.send_outcome(entry, result.into());
+        let error = match &result {
+            Ok(certificate) => {
+                return self.finish_entry(entry, certificate.entry.request.compute_link(), result);
             }
-            Err(error) => error,
+            Err(Error::Conflict(certificate)) => {
+                return self.finish_entry(entry, certificate.entry.request.compute_link(), result);
+            }
+            Err(error) => error.clone(),
         };
         self.last_recorded_id = None;
         self.failure =
@@ -165,23 +206,67 @@ impl Chain {
         }
     }
 
-    pub fn needs_lookup(&self) -> bool {
-        self.iter_unchecked_ids().next().is_some()
-            && self.entries.range(self.sent_end..).nth(MIN_LOOKUP_BACKLOG - 1).is_some()
+    /// Completes an entry whose id is recorded. `link` is that to the recorded copy.
+    fn finish_entry(
+        &mut self,
+        entry: Entry,
+        link: RequestId,
+        result: Result<CommitCertificate, Error>,
+    ) {
+        self.last_recorded_id = Some(entry.request_id);
+        let is_broken = |number: &u64| {
+            let successor = &self.entries[number];
+            !successor.is_recorded && successor.dependency.after != Some(link)
+        };
+        self.broken_numbers.extend(self.find_successor(&entry).filter(is_broken));
+        self.send_outcome(entry, result.into());
     }
 
-    /// Iterates over the entries that are newer than the last look-up.
-    pub fn iter_unchecked_ids(&self) -> impl Iterator<Item = (u64, RequestId)> {
-        let entries = self.entries.iter().rev().take_while(|(_, it)| it.is_recorded.is_none());
-        entries.map(|(&number, entry)| (number, entry.request_id))
+    /// Returns the number of the pending entry that is linked to `entry`.
+    fn find_successor(&self, entry: &Entry) -> Option<u64> {
+        let dependency = self.get_dependency(entry.successor?)?;
+        entry.successor.filter(|_| dependency.hint == Some(entry.request_id))
     }
 
-    pub fn set_lookup_result(&mut self, number: u64, is_recorded: bool) {
-        self.entries.entry(number).and_modify(|entry| entry.is_recorded = Some(is_recorded));
+    pub fn has_broken_link(&self) -> bool {
+        !self.broken_numbers.is_empty()
+    }
+
+    /// Returns the ids to look up before [`Chain::replace_broken_links`]. Otherwise each recorded
+    /// one would break the new links again.
+    pub fn list_unchecked_ids(&self) -> Vec<RequestId> {
+        let entries = self.entries.range(self.broken_numbers.first().unwrap_or(&u64::MAX)..);
+        let entries = entries.filter(|(_, it)| !it.is_recorded);
+        entries.map(|(_, entry)| entry.request_id).collect()
+    }
+
+    pub fn mark_recorded(&mut self, request_id: &RequestId) {
+        if let Some(&number) = self.numbers.get(request_id) {
+            self.entries.entry(number).and_modify(|entry| entry.is_recorded = true);
+        }
+    }
+
+    /// Gives a new `after` to each entry at or behind a broken link, and withdraws its request,
+    /// which can never commit. The request of a recorded id still gets its certificate.
+    pub fn replace_broken_links(&mut self) {
+        while let Some(number) = self.broken_numbers.pop_first() {
+            let Some(entry) = self.entries.get(&number) else { continue };
+            self.broken_numbers.extend(self.find_successor(entry));
+            if entry.is_recorded {
+                continue;
+            }
+            let dependency = self.attach_entry(number, entry.request_id, entry.label);
+            let entry = self.entries.get_mut(&number).expect("it was found above");
+            (entry.dependency, entry.is_sent) = (dependency, false);
+            entry.revision += 1;
+            self.sent_end = self.sent_end.min(number);
+            self.outdated_requests.extend(entry.signed.take().map(|signed| (number, signed)));
+        }
     }
 
     fn send_outcome(&mut self, entry: Entry, outcome: Outcome) {
         self.numbers.remove(&entry.request_id);
+        drop(entry.signed);
         let outcomes = std::iter::repeat_n(outcome, entry.callers.len());
         for (caller, outcome) in entry.callers.into_iter().zip(outcomes) {
             // The caller may have dropped its submission.

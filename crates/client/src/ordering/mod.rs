@@ -1,5 +1,5 @@
 //! Ordered mode, which `docs/api.md` specifies. A record joins a chain when its call begins, and
-//! goes to a submitter once it cannot commit before an earlier record of that chain.
+//! its `after` keeps it from committing before an earlier record of that chain.
 
 mod chain;
 
@@ -7,30 +7,33 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use kiravale_types::{CommitCertificate, Position, Request, RequestId};
+use kiravale_types::{CommitCertificate, Envelope, Position, Request, RequestId};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
-use tokio::time::{sleep, timeout};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::time::timeout;
 
-use self::chain::{Chain, UnsentRequest};
-use crate::Error;
+pub(crate) use self::chain::Dependency;
+use self::chain::{Chain, SignedRequest};
 use crate::outcome::Outcome;
 use crate::reads::Reader;
 use crate::submission::{Job, Recipient};
+use crate::{Error, Signer};
 
-const HEAD_TIMEOUT: Duration = Duration::from_secs(20);
-const LOOKUP_RETRY_DELAY: Duration = Duration::from_secs(1);
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(20);
+/// The most concurrent signatures of requests with a new `after`.
+const MAX_SIGNING_COUNT: usize = 16;
 
 /// The trade id of a file's rows, or `None` for the records of an ordered client.
 pub(crate) type ChainKey = Option<Arc<str>>;
 
-/// For each chain, the numbers and ids of the entries to look up.
-type LookupBatch = Vec<(ChainKey, Vec<(u64, RequestId)>)>;
+/// For each chain, the ids to look up.
+type LookupBatch = Vec<(ChainKey, Vec<RequestId>)>;
 
 pub(crate) struct Chains {
     reader: Arc<Reader>,
     runtime: Handle,
+    signing_permits: Semaphore,
     state: Mutex<State>,
 }
 
@@ -48,24 +51,32 @@ pub(crate) struct EntryGuard {
     chains: Arc<Chains>,
     key: ChainKey,
     number: u64,
+    /// The guard of a sent request owns only this revision of the entry.
+    revision: Option<u64>,
     /// `None` once the entry is complete, or its chain holds its request.
     error_on_drop: Option<Error>,
 }
 
 impl Chains {
     pub fn new(reader: Arc<Reader>) -> Arc<Self> {
-        Arc::new(Self { reader, runtime: Handle::current(), state: Mutex::default() })
+        let signing_permits = Semaphore::new(MAX_SIGNING_COUNT);
+        Arc::new(Self {
+            reader,
+            runtime: Handle::current(),
+            signing_permits,
+            state: Mutex::default(),
+        })
     }
 
-    /// Registers a call, whose outcome goes to `caller`. It returns a new entry and its `after`, or
+    /// Registers a call, whose outcome goes to `caller`. It returns a new entry, or
     /// `None` if the call needs no request: the id is pending, or the chain has failed.
     pub fn add_call(
         self: &Arc<Self>,
         key: &ChainKey,
         request_id: RequestId,
-        has_derived_id: bool,
+        label: Option<RequestId>,
         caller: oneshot::Sender<Outcome>,
-    ) -> Option<(EntryGuard, Option<RequestId>)> {
+    ) -> Option<EntryGuard> {
         let state = &mut *self.state.lock();
         let chain = state.chains.entry(key.clone()).or_default();
         if let Some(callers) = chain.find_callers(request_id) {
@@ -78,10 +89,8 @@ impl Chains {
         }
         state.last_number += 1;
         let number = state.last_number;
-        // A row without a pending predecessor names its file's label.
-        let recorded_id = chain.last_recorded_id.filter(|&id| id != request_id && key.is_none());
-        let after = chain.push_entry(number, request_id, has_derived_id, caller).or(recorded_id);
-        Some((self.build_guard(key, number, Error::PredecessorFailed), after))
+        chain.push_entry(number, request_id, label, caller);
+        Some(self.build_guard(key, number, Error::PredecessorFailed))
     }
 
     /// Notes that a call returns the error of `outcome` itself.
@@ -92,49 +101,59 @@ impl Chains {
     }
 
     fn build_guard(self: &Arc<Self>, key: &ChainKey, number: u64, error: Error) -> EntryGuard {
-        EntryGuard { chains: self.clone(), key: key.clone(), number, error_on_drop: Some(error) }
+        EntryGuard {
+            chains: self.clone(),
+            key: key.clone(),
+            number,
+            revision: None,
+            error_on_drop: Some(error),
+        }
     }
 
-    /// Applies `update`, and then sends the requests and starts the look-up that are due.
+    /// Applies `update`, and then sends the requests and starts the signatures and the look-up that are due.
     fn update_chain(self: &Arc<Self>, key: &ChainKey, update: impl FnOnce(&mut Chain)) {
         // Dropping a job takes the lock, so this outlives `state`.
         let mut undelivered_jobs = Vec::new();
         let mut state = self.state.lock();
         let Some(chain) = state.chains.get_mut(key) else { return };
         update(chain);
-        while let Some((number, unsent)) = chain.take_sendable_request() {
-            let recipient = Recipient::Chain(self.build_guard(key, number, Error::Closed));
-            let job = Job::new(unsent.request, recipient, unsent.permit);
-            undelivered_jobs.extend(match unsent.jobs.upgrade() {
+        while let Some((number, revision, signed)) = chain.take_sendable_request() {
+            let mut guard = self.build_guard(key, number, Error::Closed);
+            guard.revision = Some(revision);
+            let job = Job::new(signed.request.clone(), Recipient::Chain(guard));
+            undelivered_jobs.extend(match signed.jobs.upgrade() {
                 Some(jobs) => jobs.send(job).err().map(|error| error.0),
                 None => Some(job),
             });
         }
+        let outdated_requests = std::mem::take(&mut chain.outdated_requests);
         if chain.is_idle() && key.is_some() {
             state.chains.remove(key);
-        } else if chain.needs_lookup() && undelivered_jobs.is_empty() {
+        } else if chain.has_broken_link() && undelivered_jobs.is_empty() {
             state.lookup_keys.insert(key.clone());
             if !std::mem::replace(&mut state.is_looking_up, true) {
                 self.runtime.spawn(self.clone().run_lookups());
             }
         }
+        drop(state);
+        for (number, signed) in outdated_requests {
+            self.runtime.spawn(self.build_guard(key, number, Error::Closed).sign_again(signed));
+        }
     }
 
-    /// Runs until no chain needs a look-up.
+    /// Runs until no chain has a broken link.
     async fn run_lookups(self: Arc<Self>) {
         while let Some(batch) = self.take_lookup_batch() {
-            let entries = batch.iter().flat_map(|(_, entries)| entries);
-            let request_ids = Vec::from_iter(entries.map(|&(_, request_id)| request_id));
-            let results = self.find_recorded_ids(&request_ids).await;
-            if results.is_none() {
-                sleep(LOOKUP_RETRY_DELAY).await;
-            }
-            let mut results = results.into_iter().flatten();
-            for (key, entries) in batch {
+            let request_ids = Vec::from_iter(batch.iter().flat_map(|(_, ids)| ids).copied());
+            // The look-up only saves signatures, so its failure is no error.
+            let result = timeout(LOOKUP_TIMEOUT, self.find_recorded_ids(&request_ids)).await;
+            let recorded_ids = result.ok().flatten().unwrap_or_default();
+            for (key, request_ids) in batch {
                 self.update_chain(&key, |chain| {
-                    for ((number, _), is_recorded) in entries.into_iter().zip(&mut results) {
-                        chain.set_lookup_result(number, is_recorded);
+                    for request_id in request_ids.iter().filter(|id| recorded_ids.contains(id)) {
+                        chain.mark_recorded(request_id);
                     }
+                    chain.replace_broken_links();
                 });
             }
         }
@@ -143,51 +162,95 @@ impl Chains {
     fn take_lookup_batch(&self) -> Option<LookupBatch> {
         let state = &mut *self.state.lock();
         let batch = Vec::from_iter(state.lookup_keys.drain().filter_map(|key| {
-            let chain = state.chains.get(&key).filter(|chain| chain.needs_lookup())?;
-            Some((key, chain.iter_unchecked_ids().collect()))
+            let chain = state.chains.get(&key).filter(|chain| chain.has_broken_link())?;
+            Some((key, chain.list_unchecked_ids()))
         }));
         state.is_looking_up = !batch.is_empty();
         state.is_looking_up.then_some(batch)
     }
 
-    /// Returns for each id whether it was recorded at a linearizable head, or `None` after an error.
-    async fn find_recorded_ids(&self, request_ids: &[RequestId]) -> Option<Vec<bool>> {
-        let head = timeout(HEAD_TIMEOUT, self.reader.get_latest_head()).await.ok()?.ok()?;
-        let end = Position(head.map_or(0, |head| head.header.entry_count));
+    /// Returns those of `request_ids` that are recorded, or `None` after an error.
+    async fn find_recorded_ids(&self, request_ids: &[RequestId]) -> Option<HashSet<RequestId>> {
+        let head = self.reader.get_latest_head().await.ok()??;
+        let end = Position(head.header.entry_count);
         let origins = self.reader.find_requests(request_ids, end).await.ok()?;
-        Some(origins.iter().map(Option::is_some).collect())
+        Some(request_ids.iter().zip(origins).filter_map(|(&id, it)| it.map(|_| id)).collect())
+    }
+}
+
+impl Dependency {
+    /// Signs `envelope` with this `after`, and adds the hint.
+    pub async fn sign_request(
+        self,
+        signer: &dyn Signer,
+        envelope: Envelope,
+        payload: &[u8],
+    ) -> Result<Request, Error> {
+        let envelope = Envelope { after: self.after, ..envelope };
+        let signature = signer.sign_message(&envelope.get_signing_message()).await?;
+        let request = Request::assemble(&envelope, &signature, payload)?;
+        Ok(self.hint.map(|hint| request.add_hint(hint)).unwrap_or(request))
     }
 }
 
 impl EntryGuard {
-    /// Returns `false` once the failure of an earlier entry has removed this one.
-    pub fn is_pending(&self) -> bool {
+    /// Returns `None` once the failure of an earlier entry has removed this one, or this guard's
+    /// request is withdrawn.
+    pub fn get_dependency(&self) -> Option<Dependency> {
         let state = self.chains.state.lock();
-        state.chains.get(&self.key).is_some_and(|chain| chain.has_entry(self.number))
+        state.chains.get(&self.key).filter(|it| self.is_owner(it))?.get_dependency(self.number)
     }
 
-    /// Passes the entry's signed request to its chain, which sends it to `jobs` when that is safe.
+    /// Passes the entry's signed request to its chain, which sends it to `jobs` after earlier ones.
     pub fn set_request(
-        mut self,
+        self,
         request: Request,
         permit: OwnedSemaphorePermit,
         jobs: &mpsc::UnboundedSender<Job>,
     ) {
-        self.error_on_drop = None;
-        let request = UnsentRequest { request, permit, jobs: jobs.downgrade() };
-        self.chains.update_chain(&self.key, |chain| chain.set_request(self.number, request));
+        self.store_request(SignedRequest { request, _permit: permit, jobs: jobs.downgrade() });
     }
 
     pub fn complete_entry(mut self, result: Result<CommitCertificate, Error>) {
         self.error_on_drop = None;
-        self.chains.update_chain(&self.key, |chain| chain.complete_entry(self.number, result));
+        self.report_result(result);
+    }
+
+    fn store_request(mut self, signed: SignedRequest) {
+        self.error_on_drop = None;
+        self.chains.update_chain(&self.key, |chain| chain.set_request(self.number, signed));
+    }
+
+    /// Replaces the `after` of `signed`, and keeps its `expires_at`.
+    async fn sign_again(self, signed: SignedRequest) {
+        let chains = self.chains.clone();
+        let _permit = chains.signing_permits.acquire().await;
+        let Some(dependency) = self.get_dependency() else { return };
+        let (signer, outdated) = (&*chains.reader.pool.identity.signer, &signed.request);
+        match dependency.sign_request(signer, outdated.to_envelope(), outdated.get_payload()).await
+        {
+            Ok(request) => self.store_request(SignedRequest { request, ..signed }),
+            Err(error) => self.complete_entry(Err(error)),
+        }
+    }
+
+    fn is_owner(&self, chain: &Chain) -> bool {
+        self.revision.is_none() || self.revision == chain.get_revision(self.number)
+    }
+
+    fn report_result(&self, result: Result<CommitCertificate, Error>) {
+        self.chains.update_chain(&self.key, |chain| {
+            if self.is_owner(chain) {
+                chain.complete_entry(self.number, result);
+            }
+        });
     }
 }
 
 impl Drop for EntryGuard {
     fn drop(&mut self) {
         if let Some(error) = self.error_on_drop.take() {
-            self.chains.update_chain(&self.key, |it| it.complete_entry(self.number, Err(error)));
+            self.report_result(Err(error));
         }
     }
 }

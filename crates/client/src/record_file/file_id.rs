@@ -28,7 +28,10 @@ impl FileId {
     /// Returns the `after` of this file's rows that have no predecessor.
     pub fn get_label(self) -> RequestId {
         // The label's marker replaces the bytes that hold the tag.
-        self.label.unwrap_or(RequestId::new_label(self.sum.rotate_left(32).to_le_bytes()))
+        let mut label = RequestId::new_label(self.sum.rotate_left(32).to_le_bytes());
+        // A link would require a predecessor.
+        label.0[9] ^= u8::from(label.is_link());
+        self.label.unwrap_or(label)
     }
 
     /// Replaces the label, and keeps the tag and the scoped ids.

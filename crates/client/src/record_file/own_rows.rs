@@ -13,7 +13,7 @@ use crate::RequestOrigin;
 /// The recorded rows that have one file's tag. They may be added in any order.
 pub struct OwnRows {
     tags: HashSet<u64>,
-    /// The labels, and the rows that lead to them.
+    /// The labels, and the id and the link of each row that leads to one.
     proven_ids: HashSet<RequestId>,
     /// The other rows, by their `after`.
     successors: HashMap<Option<RequestId>, Vec<RequestId>>,
@@ -49,10 +49,12 @@ impl OwnRows {
             return false;
         }
         if origin.after.is_some_and(|after| self.is_proven(after)) {
-            let mut request_ids = vec![request_id];
-            while let Some(request_id) = request_ids.pop() {
-                self.proven_ids.insert(request_id);
-                request_ids.extend(self.successors.remove(&Some(request_id)).unwrap_or_default());
+            let mut values = vec![request_id, RequestId::new_link(request_id, origin.after)];
+            while let Some(after) = values.pop() {
+                self.proven_ids.insert(after);
+                for request_id in self.successors.remove(&Some(after)).unwrap_or_default() {
+                    values.extend([request_id, RequestId::new_link(request_id, Some(after))]);
+                }
             }
         } else {
             self.successors.entry(origin.after).or_default().push(request_id);

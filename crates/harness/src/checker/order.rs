@@ -1,8 +1,8 @@
 //! Checks the ledger's order against real time and against declared dependencies.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
-use kiravale_types::{Digest, RequestKey};
+use kiravale_types::{Digest, RequestId, RequestKey};
 
 use super::reference::{IndexedEntry, ReferenceLedger};
 use super::verdict::{ViolationLog, report_violation};
@@ -78,9 +78,29 @@ pub fn check_order(
                  was first sent"
             );
         }
-        if let Some(request_id) = entry.after {
+        if let Some(request_id) = entry.after.filter(|after| !after.is_label()) {
             check_prerequisite(entry, &RequestKey { request_id, ..*key }, reference, log);
         }
+    }
+    check_links(reference, log);
+}
+
+/// Checks that each link hashes an earlier entry of the same member.
+fn check_links(reference: &ReferenceLedger, log: &mut ViolationLog) {
+    let entries = reference.get_entries();
+    let get_link = |entry: &IndexedEntry| entry.after.filter(RequestId::is_link);
+    let Some(last_index) = entries.iter().rposition(|it| get_link(it).is_some()) else { return };
+    let mut links = HashSet::new();
+    for entry @ IndexedEntry { key, position, .. } in &entries[..=last_index] {
+        let member_key = reference.normalize_key(key).client;
+        if get_link(entry).is_some_and(|link| !links.contains(&(member_key, link))) {
+            report_violation!(
+                log,
+                DependencyOrder,
+                "{key:?} is at position {position}, and its link matches no earlier entry"
+            );
+        }
+        links.insert((member_key, RequestId::new_link(key.request_id, entry.after)));
     }
 }
 

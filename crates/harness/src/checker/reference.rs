@@ -181,7 +181,7 @@ impl IndexedEntry {
             key,
             content_digest,
             leaf_hash: entry.compute_leaf_hash(),
-            after: entry.request.get_predecessor(),
+            after: entry.request.get_after(),
             is_system: entry.request.get_kind().is_system(),
             is_preloaded,
         }

@@ -211,6 +211,23 @@ fn reports_an_entry_before_its_prerequisite() {
 }
 
 #[test]
+fn reports_a_link_to_a_copy_that_is_not_recorded() {
+    for is_recorded_copy in [true, false] {
+        let mut run = TestRun::new();
+        let id = run.get_entry(0).request.get_key().request_id;
+        let after =
+            Some(kiravale_types::RequestId::new_link(id, (!is_recorded_copy).then_some(id)));
+        let content = RequestContent { after, ..TestConsortium::build_content(3, b"record") };
+        run.commit_request(
+            &run.consortium.sign_request(0, &content),
+            Purpose::Original,
+            (3.0, 4.0),
+        );
+        run.assert_violations(if is_recorded_copy { &[] } else { &[DependencyOrder] });
+    }
+}
+
+#[test]
 fn reports_a_retry_that_is_recorded_again() {
     let mut run = TestRun::new();
     run.commit_request(&run.get_entry(0).request, Purpose::Duplicate, (3.0, 4.0));

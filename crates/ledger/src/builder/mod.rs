@@ -15,7 +15,9 @@ use evidence::EvidenceFilter;
 use governance::{GovernanceFilter, RoleCache};
 use kiravale_types::governance::{EntryLocation, RuleVersion};
 use kiravale_types::merkle::Frontier;
-use kiravale_types::{Block, BlockDraft, ChainState, Committee, Digest, Header, Height, Position};
+use kiravale_types::{
+    Block, BlockDraft, ChainState, Committee, Digest, Header, Height, Position, Request,
+};
 use pending::PendingIndex;
 pub use request_index::{IdEntries, IdQuery, MemoryIndex, RequestIndex};
 use selection::Selection;
@@ -134,13 +136,14 @@ impl BlockBuilder {
             first_position,
             entries: Vec::new(),
             skipped: Vec::new(),
+            mismatch_counts: AHashMap::new(),
         };
         if !selection.select_entries(draft)? {
             return Ok(None);
         }
 
         let Selection { entries, skipped, .. } = selection;
-        let entries: Vec<_> = entries.into_iter().cloned().collect();
+        let entries: Vec<_> = entries.into_iter().map(Request::strip_hint).collect();
         let tree = TreeExtension::compute(frontier, height, draft.timestamp, &entries);
         let header = Header {
             height,

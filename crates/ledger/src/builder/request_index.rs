@@ -1,5 +1,6 @@
 //! The look-up of request ids among the committed entries (R2).
 
+use std::collections::BTreeMap;
 use std::io;
 
 use ahash::AHashMap;
@@ -13,6 +14,9 @@ pub trait RequestIndex {
     /// Returns, for each of `queries`, the entries with its request id. If a query names a member,
     /// those of other members may be missing. A failed look-up is an error, never an empty list.
     fn find_entries(&self, queries: &[IdQuery]) -> io::Result<Vec<IdEntries>>;
+
+    /// Returns the [link](RequestId::new_link) to the entry at `position`, a result of a look-up.
+    fn read_link(&self, position: Position) -> io::Result<RequestId>;
 
     /// Returns the result of [`IdQuery::choose_position`] for one query.
     fn find_position(&self, query: IdQuery, registry: &Registry) -> io::Result<Option<Position>> {
@@ -34,7 +38,11 @@ pub struct IdQuery {
 
 /// A [`RequestIndex`] in memory.
 #[derive(Debug, Default, Clone)]
-pub struct MemoryIndex(AHashMap<RequestId, IdEntries>);
+pub struct MemoryIndex {
+    entries: AHashMap<RequestId, IdEntries>,
+    /// The id and the `after` of the entries of each block, by its first position.
+    link_inputs: BTreeMap<Position, Vec<(RequestId, Option<RequestId>)>>,
+}
 
 impl IdQuery {
     /// Returns the query that R2 defines for `key`.
@@ -61,15 +69,24 @@ impl MemoryIndex {
     pub fn insert_block(&mut self, block: &LedgerBlock) {
         for entry in block.iter_entries() {
             let RequestKey { client, request_id } = entry.request.get_key();
-            let entries = self.0.entry(request_id).or_insert_with(|| Vec::with_capacity(1));
+            let entries = self.entries.entry(request_id).or_insert_with(|| Vec::with_capacity(1));
             entries.push((client, entry.position));
         }
+        let inputs = block.entries.iter().map(|it| (it.get_key().request_id, it.get_after()));
+        self.link_inputs.insert(block.get_first_position(), inputs.collect());
     }
 }
 
 impl RequestIndex for MemoryIndex {
     fn find_entries(&self, queries: &[IdQuery]) -> io::Result<Vec<IdEntries>> {
-        let entries = queries.iter().map(|query| self.0.get(&query.key.request_id));
+        let entries = queries.iter().map(|query| self.entries.get(&query.key.request_id));
         Ok(entries.map(|entries| entries.cloned().unwrap_or_default()).collect())
+    }
+
+    fn read_link(&self, position: Position) -> io::Result<RequestId> {
+        let block = self.link_inputs.range(..=position).next_back();
+        let (start, inputs) = block.expect("a look-up returned `position`");
+        let (request_id, after) = inputs[(position.0 - start.0) as usize];
+        Ok(RequestId::new_link(request_id, after))
     }
 }

@@ -95,7 +95,7 @@ impl Ledger {
     pub fn build(&mut self, draft: &BlockDraft) -> io::Result<Option<Arc<ChainState>>> {
         self.shared.check_usable()?;
         self.release_appended();
-        self.builder.build(draft, &*self.shared)
+        self.builder.build(draft, &self.get_reader())
     }
 
     /// Discards uncommitted blocks; see [`BlockBuilder::discard_blocks`].

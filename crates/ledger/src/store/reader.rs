@@ -7,13 +7,13 @@ use std::sync::Arc;
 use kiravale_types::receipt::hash_served_entries;
 use kiravale_types::{
     CertifiedHead, ChainState, CommitCertificate, Digest, Entry, Header, Position, Request,
-    RequestKey, merkle,
+    RequestId, RequestKey, merkle,
 };
 
 use super::index::EntryLocation;
 use super::layout::new_damage_error;
 use super::shared::Shared;
-use crate::{IdQuery, RequestIndex};
+use crate::{IdEntries, IdQuery, RequestIndex};
 
 /// The size of a request with no `after`, `trade_id` or payload.
 pub const MIN_ENTRY_BYTES: u64 = 192;
@@ -125,7 +125,7 @@ impl LedgerReader {
     pub fn find_request(&self, key: &RequestKey, head: &Header) -> io::Result<Option<Position>> {
         self.check_reached(head)?;
         let registry = &self.get_chain_state().registry;
-        let position = self.0.find_position(IdQuery::new(*key, registry), registry)?;
+        let position = self.find_position(IdQuery::new(*key, registry), registry)?;
         Ok(position.filter(|position| position.0 < head.entry_count))
     }
 
@@ -247,6 +247,25 @@ impl LedgerReader {
             Ok(Entry { position: Position(position), height, timestamp, request })
         };
         positions.zip(&locations[..count]).map(parse_entry).collect()
+    }
+}
+
+impl RequestIndex for LedgerReader {
+    fn find_entries(&self, queries: &[IdQuery]) -> io::Result<Vec<IdEntries>> {
+        self.0.find_entries(queries)
+    }
+
+    fn read_link(&self, position: Position) -> io::Result<RequestId> {
+        if let Some(entries) = self.read_cached_entries(&(position.0..position.0 + 1), 0)
+            && let [entry] = &entries[..]
+        {
+            return Ok(entry.request.compute_link());
+        }
+        let certificate = self.get_head().map(|head| self.read_certificate(position, &head));
+        match certificate.transpose()?.flatten() {
+            Some(certificate) => Ok(certificate.entry.request.compute_link()),
+            None => self.0.check_derived(Err(report_damage(position.0, "the head is below it"))),
+        }
     }
 }
 

@@ -23,7 +23,7 @@ use super::record_file::RecordFile;
 use super::scan::ScanStart;
 use super::segment_writer::SegmentWriter;
 use super::segments::Segments;
-use crate::{IdEntries, IdQuery, LedgerBlock, LedgerOptions, RequestIndex};
+use crate::{IdEntries, IdQuery, LedgerBlock, LedgerOptions};
 
 #[derive(Debug)]
 pub struct Shared {
@@ -234,10 +234,9 @@ impl Shared {
             self.state.read().search_memtables(|table| table.records.get_block_offset(height));
         offset.map_or_else(|| self.tables.read_block_offset(height), Ok)
     }
-}
 
-impl RequestIndex for Shared {
-    fn find_entries(&self, queries: &[IdQuery]) -> io::Result<Vec<IdEntries>> {
+    /// See [`crate::RequestIndex::find_entries`].
+    pub fn find_entries(&self, queries: &[IdQuery]) -> io::Result<Vec<IdEntries>> {
         let ids: Vec<_> = queries.iter().map(|query| query.key.request_id).collect();
         let state = self.state.read();
         let mut records = state.active.find_records(&ids);

@@ -265,6 +265,10 @@ fn index_error_is_not_absence() {
         fn find_entries(&self, _: &[IdQuery]) -> io::Result<Vec<IdEntries>> {
             Err(io::Error::other("unreadable"))
         }
+
+        fn read_link(&self, _: Position) -> io::Result<RequestId> {
+            Err(io::Error::other("unreadable"))
+        }
     }
     let mut chain = Chain::new();
     let draft = build_draft(&chain.get_head(), &[sign_record(0, 1)]);

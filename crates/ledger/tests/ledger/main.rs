@@ -7,6 +7,7 @@ mod edited_files;
 mod file_editor;
 mod file_faults;
 mod file_types;
+mod links;
 mod member_ids;
 mod recovery;
 mod repair;

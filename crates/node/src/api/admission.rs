@@ -59,7 +59,7 @@ impl Handlers {
             ticket.send_decision(Decision::Refused(RefusalCause::NotReady));
         } else if let Ok(Some((position, head))) = recorded {
             ticket.send_decision(Decision::RecordedUnverified {
-                submitted: request,
+                submitted: request.strip_hint(),
                 source,
                 position,
                 head,
@@ -161,7 +161,7 @@ impl Handlers {
         if caller == Role::Auditor {
             return Err(Decision::Rejected(Rejection::UnauthorizedCaller));
         }
-        let request = Request::parse(bytes).map_err(reject_invalid)?;
+        let request = Request::parse_submission(bytes).map_err(reject_invalid)?;
         if request.get_ledger_id() != *self.context.committee.get_ledger_id() {
             return Err(reject_invalid(RequestError::OtherLedger(request.get_ledger_id())));
         }

@@ -129,8 +129,8 @@ impl PendingTable {
 }
 
 fn send_recorded(waiters: Vec<Waiter>, position: Position, head: &Arc<CertifiedHead>) {
-    for Waiter { request: submitted, ticket, .. } in waiters {
-        let head = head.clone();
+    for Waiter { request, ticket, .. } in waiters {
+        let (submitted, head) = (request.strip_hint(), head.clone());
         ticket.send_decision(Decision::Recorded { submitted, position, head });
     }
 }

@@ -69,7 +69,7 @@ impl InvalidBatch {
         let mut padded = self.run.clone();
         padded.resize(self.run.len() + MAX_PAYLOAD_BYTES, 0);
         let mut input = Bytes::from(padded);
-        let mut requests = std::iter::from_fn(|| Request::parse_prefix(&mut input).ok());
+        let mut requests = std::iter::from_fn(|| Request::parse_submission_prefix(&mut input).ok());
         let request = requests.nth(self.request_index as usize)?;
         Some((request, input.len() < MAX_PAYLOAD_BYTES))
     }

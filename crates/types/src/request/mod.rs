@@ -16,6 +16,9 @@
 //! | | 1 + length | `trade_id` |
 //! | | 64 | signature |
 //! | | payload length | payload |
+//!
+//! In a submission or a batch, a *hint* may precede it: the byte 2, and the id of the request that
+//! the [link](RequestId::new_link) in `after` hashes. It is not signed, and no entry has one.
 
 mod envelope;
 mod json;
@@ -34,6 +37,8 @@ use crate::limits::{MAX_PAYLOAD_BYTES, MAX_TRADE_ID_BYTES};
 use crate::{Digest, PublicKey, RequestId, SecretKey, Signature, SignatureBatch, Timestamp};
 
 const VERSION: u8 = 1;
+const HINT_TAG: u8 = 2;
+const HINT_BYTES: usize = 17;
 const DOMAIN: &str = "kiravale/request/v1";
 const LEDGER_ID_OFFSET: usize = 1;
 const CLIENT_OFFSET: usize = 33;
@@ -51,6 +56,7 @@ const SIGNATURE_BYTES: usize = 64;
 #[serde(into = "RequestJson", try_from = "RequestJson")]
 pub struct Request {
     bytes: Bytes,
+    hint_length: u8,
     envelope_length: u16,
     kind: EntryKind,
 }
@@ -171,7 +177,34 @@ impl Request {
     /// Parses `bytes`, which must hold exactly one request.
     pub fn parse(mut bytes: Bytes) -> Result<Self, RequestError> {
         let request = Self::parse_prefix(&mut bytes)?;
-        if bytes.is_empty() { Ok(request) } else { Err(RequestError::TrailingBytes(bytes.len())) }
+        check_end(&bytes).map(|()| request)
+    }
+
+    /// Like [`Request::parse`], but accepts a hint.
+    pub fn parse_submission(mut bytes: Bytes) -> Result<Self, RequestError> {
+        let request = Self::parse_submission_prefix(&mut bytes)?;
+        check_end(&bytes).map(|()| request)
+    }
+
+    /// Like [`Request::parse_prefix`], but accepts a hint.
+    pub fn parse_submission_prefix(input: &mut Bytes) -> Result<Self, RequestError> {
+        if input.first() != Some(&HINT_TAG) || input.get(HINT_BYTES) != Some(&VERSION) {
+            return Self::parse_prefix(input);
+        }
+        let request = Self::parse_prefix(&mut input.slice(HINT_BYTES..))?;
+        let bytes = input.split_to(HINT_BYTES + request.bytes.len());
+        Ok(Self { bytes, hint_length: HINT_BYTES as u8, ..request })
+    }
+
+    /// Returns this request with `predecessor_id` as its hint.
+    pub fn add_hint(&self, predecessor_id: RequestId) -> Self {
+        let bytes = [&[HINT_TAG], &predecessor_id.0[..], self.get_entry_bytes()].concat().into();
+        Self { bytes, hint_length: HINT_BYTES as u8, ..*self }
+    }
+
+    /// Returns this request as an entry holds it.
+    pub fn strip_hint(&self) -> Self {
+        Self { bytes: self.bytes.slice(usize::from(self.hint_length)..), hint_length: 0, ..*self }
     }
 
     /// Parses one request from the start of `input` without a copy, and advances `input`.
@@ -198,7 +231,8 @@ impl Request {
         if str::from_utf8(&input[trade_id_offset..envelope_length]).is_err() {
             return Err(RequestError::Field("trade_id"));
         }
-        Ok(Self { bytes: input.split_to(length), envelope_length: envelope_length as u16, kind })
+        let bytes = input.split_to(length);
+        Ok(Self { bytes, hint_length: 0, envelope_length: envelope_length as u16, kind })
     }
 
     /// Verifies the ledger id, the payload digest and the signature.
@@ -249,51 +283,64 @@ impl Request {
             && self.get_payload_digest() == other.get_payload_digest()
     }
 
-    /// Returns the whole encoding.
+    /// Returns the whole encoding, with the hint.
     pub fn as_bytes(&self) -> &Bytes {
         &self.bytes
     }
 
+    fn get_entry_bytes(&self) -> &[u8] {
+        &self.bytes[self.hint_length.into()..]
+    }
+
     /// Returns the encoded envelope and the signature: the part that a leaf covers.
     pub fn get_signed_envelope(&self) -> &[u8] {
-        &self.bytes[..usize::from(self.envelope_length) + SIGNATURE_BYTES]
+        &self.get_entry_bytes()[..usize::from(self.envelope_length) + SIGNATURE_BYTES]
     }
 
     /// Returns the payload.
     pub fn get_payload(&self) -> &[u8] {
-        &self.bytes[usize::from(self.envelope_length) + SIGNATURE_BYTES..]
+        &self.get_entry_bytes()[usize::from(self.envelope_length) + SIGNATURE_BYTES..]
     }
 
     /// Returns the deduplication key.
     pub fn get_key(&self) -> RequestKey {
-        let request_id = RequestId(read_array(&self.bytes, REQUEST_ID_OFFSET));
+        let request_id = RequestId(read_array(self.get_entry_bytes(), REQUEST_ID_OFFSET));
         RequestKey { client: self.get_client(), request_id }
     }
 
     /// Returns [`Envelope::ledger_id`].
     pub fn get_ledger_id(&self) -> Digest {
-        Digest(read_array(&self.bytes, LEDGER_ID_OFFSET))
+        Digest(read_array(self.get_entry_bytes(), LEDGER_ID_OFFSET))
     }
 
     /// Returns [`Envelope::client`].
     pub fn get_client(&self) -> PublicKey {
-        PublicKey(read_array(&self.bytes, CLIENT_OFFSET))
+        PublicKey(read_array(self.get_entry_bytes(), CLIENT_OFFSET))
     }
 
     /// Returns [`Envelope::expires_at`].
     pub fn get_expires_at(&self) -> Timestamp {
-        Timestamp(u64::from_le_bytes(read_array(&self.bytes, EXPIRES_AT_OFFSET)))
+        Timestamp(u64::from_le_bytes(read_array(self.get_entry_bytes(), EXPIRES_AT_OFFSET)))
     }
 
     /// Returns [`Envelope::after`].
     pub fn get_after(&self) -> Option<RequestId> {
-        (self.bytes[AFTER_OFFSET] == 1)
-            .then(|| RequestId(read_array(&self.bytes, AFTER_OFFSET + 1)))
+        (self.get_entry_bytes()[AFTER_OFFSET] == 1)
+            .then(|| RequestId(read_array(self.get_entry_bytes(), AFTER_OFFSET + 1)))
     }
 
-    /// Returns the request that must precede this one in the ledger (R1).
+    /// Returns the request that must precede this one in the ledger (R1). For a link, that is the hint.
     pub fn get_predecessor(&self) -> Option<RequestId> {
-        self.get_after().filter(|after| !after.is_label())
+        let after = self.get_after()?;
+        if after.is_link() && self.hint_length > 0 {
+            return Some(RequestId(read_array(&self.bytes, 1)));
+        }
+        (!after.is_label()).then_some(after)
+    }
+
+    /// Returns the [link](RequestId::new_link) to this request.
+    pub fn compute_link(&self) -> RequestId {
+        RequestId::new_link(self.get_key().request_id, self.get_after())
     }
 
     /// Returns [`Envelope::kind`].
@@ -303,19 +350,19 @@ impl Request {
 
     /// Returns [`Envelope::trade_id`].
     pub fn get_trade_id(&self) -> &str {
-        let offset = AFTER_OFFSET + 2 + 16 * usize::from(self.bytes[AFTER_OFFSET]);
-        str::from_utf8(&self.bytes[offset..self.envelope_length.into()])
+        let offset = AFTER_OFFSET + 2 + 16 * usize::from(self.get_entry_bytes()[AFTER_OFFSET]);
+        str::from_utf8(&self.get_entry_bytes()[offset..self.envelope_length.into()])
             .expect("checked by parsing")
     }
 
     /// Returns [`Envelope::payload_digest`].
     pub fn get_payload_digest(&self) -> Digest {
-        Digest(read_array(&self.bytes, PAYLOAD_DIGEST_OFFSET))
+        Digest(read_array(self.get_entry_bytes(), PAYLOAD_DIGEST_OFFSET))
     }
 
     /// Returns the signature.
     pub fn get_signature(&self) -> Signature {
-        Signature(read_array(&self.bytes, self.envelope_length.into()))
+        Signature(read_array(self.get_entry_bytes(), self.envelope_length.into()))
     }
 
     /// Decodes the envelope.
@@ -342,7 +389,7 @@ impl std::fmt::Debug for Request {
 
 impl BorshSerialize for Request {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        BorshSerialize::serialize(&self.bytes[..], writer)
+        BorshSerialize::serialize(self.get_entry_bytes(), writer)
     }
 }
 
@@ -350,6 +397,10 @@ impl BorshDeserialize for Request {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         Self::parse(Vec::<u8>::deserialize_reader(reader)?.into()).map_err(io::Error::other)
     }
+}
+
+fn check_end(remainder: &[u8]) -> Result<(), RequestError> {
+    if remainder.is_empty() { Ok(()) } else { Err(RequestError::TrailingBytes(remainder.len())) }
 }
 
 fn check_lengths(trade_id_length: usize, payload_length: usize) -> Result<(), RequestError> {

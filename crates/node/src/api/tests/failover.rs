@@ -61,9 +61,11 @@ async fn ordered_records_keep_their_order_through_dropping_and_refusing_validato
     let client = cluster.create_configured_client(&cluster.fixture.client_keys[0], config);
     let certificates = cluster.submit_records(&client, 100).await;
     for (position, pair) in (1..).zip(certificates.windows(2)) {
-        let previous_id = pair[0].entry.request.get_key().request_id;
+        let previous = &pair[0].entry.request;
+        let after =
+            if position == 1 { previous.get_key().request_id } else { previous.compute_link() };
         assert_eq!(pair[1].entry.position.0, position);
-        assert_eq!(pair[1].entry.request.get_after(), Some(previous_id));
+        assert_eq!(pair[1].entry.request.get_after(), Some(after));
     }
 }
 

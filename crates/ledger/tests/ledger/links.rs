@@ -1,0 +1,126 @@
+//! R1 for an `after` that is a link.
+
+use kiravale_types::fixtures::TestConsortium;
+use kiravale_types::merkle::Frontier;
+use kiravale_types::{
+    Batch, BatchHeader, BlockDraft, Entry, Header, Request, RequestContent, RequestId,
+    ValidatorIndex,
+};
+
+use crate::support::{
+    CONSORTIUM, TestLedger, assert_contents, build_draft, certify_state, flip_stream_byte,
+    read_stream, sign_record,
+};
+
+fn sign_successor(client_index: usize, number: u128, predecessor: &Request) -> Request {
+    let after = Some(predecessor.compute_link());
+    let content = RequestContent { after, ..TestConsortium::build_content(number, b"") };
+    CONSORTIUM.sign_request(client_index, &content).add_hint(predecessor.get_key().request_id)
+}
+
+fn sign_chain<const LENGTH: usize>() -> [Request; LENGTH] {
+    let mut next = sign_record(0, 1);
+    std::array::from_fn(|index| {
+        let successor = sign_successor(0, index as u128 + 2, &next);
+        std::mem::replace(&mut next, successor)
+    })
+}
+
+/// Returns the id of each new entry.
+fn commit_draft(test: &mut TestLedger, draft: &BlockDraft) -> Vec<u128> {
+    let state = test.ledger.build(draft).unwrap().unwrap();
+    test.blocks.extend(test.ledger.commit(&certify_state(&state)).unwrap());
+    let entries = &test.blocks.last().unwrap().entries;
+    entries.iter().map(|it| u128::from_be_bytes(it.get_key().request_id.0)).collect()
+}
+
+fn commit_requests(test: &mut TestLedger, requests: &[Request]) -> Vec<u128> {
+    commit_draft(test, &build_draft(&test.ledger.get_chain_state(), requests))
+}
+
+#[test]
+fn a_link_requires_the_copy_that_it_hashes() {
+    let [first, second, third, fourth] = sign_chain();
+    for other_copy in [sign_record(0, 2), sign_successor(0, 2, &sign_record(0, 9))] {
+        let mut test = TestLedger::new(0);
+        let requests =
+            [sign_record(0, 9), other_copy, second.clone(), third.clone(), fourth.clone()];
+        assert_eq!(commit_requests(&mut test, &requests), [9, 2]);
+        assert!(commit_requests(&mut test, &requests).is_empty());
+        assert_eq!(
+            commit_requests(&mut test, &[first.clone(), sign_successor(0, 3, &first)]),
+            [1, 3]
+        );
+    }
+}
+
+#[test]
+fn a_link_is_skipped_without_its_hint_and_for_another_member() {
+    let [first, second] = sign_chain();
+    let mut test = TestLedger::new(0);
+    let wrong_hint = second.add_hint(RequestId(9u128.to_be_bytes()));
+    let other_member = sign_successor(1, 3, &first);
+    let requests = [first, sign_record(0, 9), second.strip_hint(), wrong_hint, other_member];
+    assert_eq!(commit_requests(&mut test, &requests), [1, 9]);
+    assert!(Request::parse(second.as_bytes().clone()).is_err(), "an entry has no hint");
+    assert_eq!(commit_requests(&mut test, &[second]), [2]);
+}
+
+#[test]
+fn a_link_finds_its_predecessor_in_the_block_in_an_ancestor_and_on_disk() {
+    let requests: [_; 5] = sign_chain();
+    let mut test = TestLedger::new(0);
+    let draft = build_draft(&test.ledger.get_chain_state(), &requests[..2]);
+    let parent = test.ledger.build(&draft).unwrap().unwrap();
+    assert_eq!(commit_draft(&mut test, &build_draft(&parent, &requests[2..3])), [3]);
+    assert_eq!(commit_requests(&mut test, &requests[..4]), [4]);
+    test.commit_blocks(100);
+    let mut test = test.reopen_ledger();
+    assert_eq!(commit_requests(&mut test, &requests), [5]);
+    assert_contents(&test.ledger, &test.blocks);
+}
+
+#[test]
+fn an_edited_predecessor_fails_the_build() {
+    let requests: [_; 3] = sign_chain();
+    let mut test = TestLedger::new(0);
+    commit_requests(&mut test, &requests[..2]);
+    test.commit_blocks(100);
+    let mut test = test.reopen_ledger();
+    let after = requests[0].compute_link().0;
+    let offset = read_stream(test.directory.path()).windows(16).position(|it| it == after);
+    flip_stream_byte(test.directory.path(), offset.unwrap() as u64);
+    let draft = build_draft(&test.ledger.get_chain_state(), &requests[2..]);
+    assert!(test.ledger.build(&draft).is_err());
+}
+
+#[test]
+fn wrong_hints_delay_only_their_own_member_and_lane() {
+    let [first, second] = sign_chain();
+    let mut test = TestLedger::new(0);
+    commit_requests(&mut test, &[first.clone(), sign_record(0, 9), sign_record(1, 1)]);
+    let parent = test.ledger.get_chain_state();
+    let mut requests = vec![second.add_hint(RequestId(9u128.to_be_bytes())); 8];
+    requests.extend([second, sign_successor(1, 3, &sign_record(1, 1))]);
+    let mut draft = build_draft(&parent, &requests);
+    let header =
+        BatchHeader { owner: ValidatorIndex(1), ..draft.batches[0].to_statement().body.header };
+    let (ledger_id, key) = (CONSORTIUM.committee.get_ledger_id(), &CONSORTIUM.validator_keys[1]);
+    draft.batches.push(Batch::sign(header, &[sign_successor(0, 4, &first)], ledger_id, key));
+    draft.inputs.tips.push(*draft.batches[1].get_id());
+    assert_eq!(commit_draft(&mut test, &draft), [3, 4]);
+}
+
+#[test]
+fn a_voted_block_of_protocol_2_takes_a_link_for_a_label() {
+    let entries = [sign_successor(0, 2, &sign_record(0, 1)).strip_hint()];
+    let mut test = TestLedger::new(0);
+    let draft = build_draft(&test.ledger.get_chain_state(), &entries);
+    let current = test.ledger.build(&draft).unwrap().unwrap().header;
+    assert_eq!(current.entry_count, 0);
+    let mut tree = Frontier::default();
+    tree.append_leaves(Entry::hash_leaves(current.height, current.timestamp, &entries));
+    let voted = Header { entry_count: 1, tree_root: tree.compute_root(), ..current };
+    let draft = BlockDraft { voted_hash: Some(voted.compute_hash()), ..draft };
+    assert_eq!(test.ledger.build(&draft).unwrap().unwrap().header, voted);
+}
