@@ -125,6 +125,25 @@ def test_concurrent_large_reads_may_together_outlast_the_call_timeout(
     check_concurrent_large_reads(ledger, tmp_path, 25)
 
 
+def test_compare_downloads_an_entry_once_from_each_validator(
+    ledger: Devnet, tmp_path: Path
+) -> None:
+    with ledger.open_client() as client:
+        position = client.get_timeline("LC-1", 0, TIMEOUT_S).entries[0].entry.position
+    with Gateway(ledger, tmp_path) as gateway:
+        options = ["--start-position", position, "--end-position", position + 1]
+        ledger.run_command("audit", "compare", "--genesis", gateway.genesis_path, *options)
+    assert gateway.downloaded_bytes < 1.5 * 4 * DOCUMENT_BYTES
+
+
+def test_compare_completes_on_a_link_with_less_than_4_kib_s_per_validator(tmp_path: Path) -> None:
+    with Devnet(tmp_path, 7) as devnet, Gateway(devnet, tmp_path) as gateway:
+        with devnet.open_client() as client:
+            client.submit(build_record(bytes(80_000)), TIMEOUT_S)
+        gateway.rate_bytes_s = 7 * 3300
+        devnet.run_command("audit", "compare", "--genesis", gateway.genesis_path)
+
+
 def test_a_validator_that_sends_slowly_is_left(ledger: Devnet, tmp_path: Path) -> None:
     def check_read(read: ReadDocuments, directory: Path) -> None:
         with Gateway(ledger, directory) as gateway:

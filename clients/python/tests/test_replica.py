@@ -1,16 +1,19 @@
 """Reads through a read replica that works, lags or is down."""
 
+import asyncio
 import contextlib
 import itertools
+import re
 import signal
 import socket
 import subprocess
 from collections.abc import Iterator
+from pathlib import Path
 
 import pytest
 
 from devnet import EXECUTABLE, TIMEOUT_S, Devnet, wait_until
-from kiravale import ClientConfig, EntryKind, FormatError, Record, Replica
+from kiravale import AsyncClient, ClientConfig, EntryKind, FormatError, Record, Replica, Signer
 from kiravale.v1.status_pb2 import PHASE_REPLICA
 
 
@@ -57,6 +60,27 @@ def test_reads_use_the_replica_and_fail_over_to_validators(devnet: Devnet) -> No
             assert [it.entry for it in client.get_timeline("LC-replica").entries] == expected
         records = (it for it in entries if it.request.envelope.trade_id == "LC-replica")
         assert list(itertools.islice(records, 2)) == expected[1:]
+
+
+def test_only_a_server_that_hears_a_quorum_refuses_an_unknown_key_finally(tmp_path: Path) -> None:
+    with Devnet(tmp_path) as devnet, run_replica(devnet) as (replica, _):
+        devnet.run_command("keygen", key_path := tmp_path / "unknown.key")
+        consortium, signer = devnet.read_consortium(), Signer.read_key_file(key_path)
+
+        async def read_status_codes() -> set[str]:
+            async with AsyncClient(consortium, signer, ClientConfig(replica=replica)) as client:
+                session = client._reader.session
+                assert session.replica
+                servers = [consortium.validators[0], session.replica]
+                calls = [session.select_validator(it).get_status() for it in servers]
+                errors = await asyncio.gather(*calls, return_exceptions=True)
+            return {"".join(re.findall(r"gRPC status '(\d+)'", str(it))) for it in errors}
+
+        unauthenticated, unavailable = {"16"}, {"14"}
+        wait_until(lambda: asyncio.run(read_status_codes()) == unauthenticated)
+        with devnet.pause_validators(1, 2, 3):
+            wait_until(lambda: asyncio.run(read_status_codes()) == unavailable)
+        wait_until(lambda: asyncio.run(read_status_codes()) == unauthenticated)
 
 
 def test_a_replica_key_in_hexadecimal_is_refused() -> None:

@@ -145,3 +145,45 @@ impl Reader {
         ranked.next().expect("errors is not empty").clone()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+    use std::io;
+    use std::sync::Arc;
+
+    use futures::future::BoxFuture;
+    use kiravale_types::fixtures::TestConsortium;
+    use parking_lot::Mutex;
+
+    use super::*;
+    use crate::{ClientConfig, Connector, Consortium, Transport};
+
+    /// Lists the called validators. Connections to validator 0 hang, and the others are refused.
+    #[derive(Default)]
+    struct FailingConnector(Mutex<HashSet<ValidatorIndex>>);
+
+    impl Connector for FailingConnector {
+        fn connect<'a>(
+            &'a self,
+            validator: ValidatorIndex,
+            _address: &'a str,
+        ) -> BoxFuture<'a, io::Result<Box<dyn Transport>>> {
+            self.0.lock().insert(validator);
+            match validator.0 {
+                0 => Box::pin(std::future::pending()),
+                _ => Box::pin(async { Err(io::ErrorKind::ConnectionRefused.into()) }),
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn one_probe_for_a_later_set_passes_failed_and_silent_addresses() {
+        let (fixture, connector) = (TestConsortium::new(31, 1), Arc::<FailingConnector>::default());
+        let config = ClientConfig { connector: connector.clone(), ..Default::default() };
+        let key = Arc::new(fixture.client_keys[0].clone());
+        let client = Client::new(Consortium::new(fixture.genesis), key, config).unwrap();
+        client.get_reader().probe_validator_set(0).await;
+        assert_eq!(connector.0.lock().len(), 31);
+    }
+}

@@ -3,6 +3,7 @@
 use std::fmt;
 use std::ops::Range;
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail, ensure};
@@ -10,6 +11,7 @@ use futures::future::{join_all, try_join_all};
 use indicatif::ProgressBar;
 use kiravale_client::{Client, EntryRange, Error, ValidatorClient};
 use kiravale_types::{Digest, Position, ValidatorIndex};
+use tokio::sync::Semaphore;
 
 use super::evidence_files::EvidenceArguments;
 use crate::commands::connection::{Connection, ConnectionArguments};
@@ -20,6 +22,9 @@ use crate::signals::StopSignals;
 /// A validator that refuses a range gets this many attempts, because it may be repairing it.
 const MAX_ATTEMPT_COUNT: u32 = 3;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// Concurrent reads from validators that have failed. On a slow link, reads from all of them at once
+/// can each fall below the rate that extends a timeout.
+const MAX_LIMITED_READ_COUNT: usize = 4;
 /// More entries than one response holds.
 const MAX_RANGE_ENTRY_COUNT: u32 = 8192;
 
@@ -45,12 +50,17 @@ struct MemberReader<'a> {
     validator: ValidatorIndex,
     /// Keeps the connection open between reads.
     connection: Mutex<Option<ValidatorClient>>,
+    /// Once set, each read holds one of `limited_read_permits`.
+    has_failed: AtomicBool,
+    limited_read_permits: &'a Semaphore,
 }
 
 /// How far one validator serves certified history, and why not further.
 struct Scan {
     validator: ValidatorIndex,
     end: u64,
+    /// The root of the tree that ends with its last verified range.
+    root: Option<Digest>,
     finding: Finding,
 }
 
@@ -87,10 +97,12 @@ async fn compare_histories(
     }
     let validators = committee.iter_validators();
     let validators = validators.filter(|&it| connection.validator.is_none_or(|only| only == it));
+    let limited_read_permits = &Semaphore::new(MAX_LIMITED_READ_COUNT);
     let validators: Vec<_> = validators
         .map(|validator| {
             let member = &committee.get_validators()[validator.as_usize()].name;
-            MemberReader { client, member, validator, connection: Mutex::default() }
+            let (connection, has_failed) = Default::default();
+            MemberReader { client, member, validator, connection, has_failed, limited_read_permits }
         })
         .collect();
     let mut signals = StopSignals::install()?;
@@ -134,8 +146,9 @@ async fn scan_all(
     progress.finish_and_clear();
     // Each range is certified, so the scans can differ only if more than f validators are faulty.
     let longest = validators.iter().zip(&scans).rev().max_by_key(|(_, scan)| scan.end);
-    if let Some((longest, _)) = longest {
-        let pairs = validators.iter().zip(&mut scans).filter(|(_, scan)| scan.end > start);
+    if let Some((longest, &Scan { root, .. })) = longest {
+        let pairs = validators.iter().zip(&mut scans);
+        let pairs = pairs.filter(|(_, scan)| scan.end > start && scan.root != root);
         try_join_all(pairs.map(|(validator, scan)| find_fork(validator, longest, scan))).await?;
     }
     Ok(scans)
@@ -148,7 +161,7 @@ async fn scan_validator(
     progress: &ProgressBar,
 ) -> Scan {
     let (mut position, mut max_count) = (positions.start, u32::MAX);
-    let mut false_response = None;
+    let (mut false_response, mut root) = (None, None);
     let finding = loop {
         let count = max_count.min((positions.end - position).try_into().unwrap_or(u32::MAX));
         match client.read_range(position, count).await {
@@ -160,12 +173,14 @@ async fn scan_validator(
             Ok(range) => {
                 position += range.entries.len() as u64;
                 progress.inc(range.entries.len() as u64);
+                root = range.proof.map(|proof| proof.compute_prefix_roots()[1]);
             }
             Err(error @ (Error::FalseResponse { .. } | Error::InvalidResponse { .. })) => {
                 if count <= 1 {
                     return Scan {
                         validator: client.validator,
                         end: position,
+                        root,
                         finding: Finding::Different(error),
                     };
                 }
@@ -178,7 +193,7 @@ async fn scan_validator(
     // A false response that does not recur is still a difference.
     let (end, finding) = false_response
         .map_or((position, finding), |(start, error)| (start, Finding::Different(error)));
-    Scan { validator: client.validator, end, finding }
+    Scan { validator: client.validator, end, root, finding }
 }
 
 /// Bisects for the first position after which the trees of the two validators differ.
@@ -222,6 +237,9 @@ impl MemberReader<'_> {
             {
                 return result;
             }
+            self.has_failed.store(true, Ordering::Relaxed);
+            // Closing the socket discards the rest of a response that has timed out.
+            *self.connection.lock().expect("no holder panics") = None;
             tokio::time::sleep(RETRY_DELAY).await;
             // Any other validator reveals a set in which this one has another key or address.
             let _ = self.client.get_head().await;
@@ -232,6 +250,10 @@ impl MemberReader<'_> {
     /// Repeats a read during which the member's index changes, because another validator may have
     /// answered it.
     async fn read_range_once(&self, position: u64, max_count: u32) -> Result<EntryRange, Error> {
+        let _permit = match self.has_failed.load(Ordering::Relaxed) {
+            true => self.limited_read_permits.acquire().await.ok(),
+            false => None,
+        };
         loop {
             let index = self.find_index()?;
             let client = self.client.select_validator(index);
@@ -255,7 +277,7 @@ impl MemberReader<'_> {
 
 impl fmt::Display for Scan {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { validator, end, finding } = self;
+        let Self { validator, end, finding, .. } = self;
         let describe = |error: &Error| escape_text(&error.to_string());
         write!(formatter, "validator {validator}: ")?;
         match finding {
