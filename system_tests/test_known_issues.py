@@ -1,13 +1,8 @@
 """Open bugs. Only `pytest.fail` counts as the expected failure, so a failed step fails the test."""
 
-import contextlib
-import ssl
-
 import pytest
 
 from system_tests.support import Devnet, wait_until
-
-HANDSHAKE_COUNT = 1000
 
 
 @pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="reads need no quorum")
@@ -33,14 +28,3 @@ def test_a_partitioned_validator_refuses_a_revoked_key(new_devnet: Devnet) -> No
     wait_until(lambda: read_status_code(0) == "401")
     if read_status_code(3) == "200":
         pytest.fail("the partitioned validator serves entry 0 to the revoked key")
-
-
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="there is no rate limit")
-def test_the_handshakes_of_a_caller_without_a_key_are_limited(new_devnet: Devnet) -> None:
-    context = ssl.create_default_context()
-    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
-    context.wrap_socket(new_devnet.connect_to_api(0)).close()
-    with contextlib.suppress(OSError):
-        for _ in range(HANDSHAKE_COUNT):
-            context.wrap_socket(new_devnet.connect_to_api(0)).close()
-        pytest.fail(f"all {HANDSHAKE_COUNT} consecutive handshakes without a token were served")

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{self, BoxFuture};
+use kiravale_network::socket::{DialTimeouts, connect_stream_within};
 use kiravale_types::evidence::Evidence;
 use kiravale_types::receipt::SignedReceipt;
 use kiravale_types::{PublicKey, SecretKey, Signature, ValidatorIndex};
@@ -89,6 +90,17 @@ pub trait Connector: Send + Sync {
         validator: ValidatorIndex,
         address: &'a str,
     ) -> BoxFuture<'a, io::Result<Box<dyn Transport>>>;
+
+    /// Like [`Connector::connect`]. The client calls this, and raises `connect_timeout`, the limit of
+    /// TCP's handshake, after a timeout. By default that limit is ignored.
+    fn connect_within<'a>(
+        &'a self,
+        validator: ValidatorIndex,
+        address: &'a str,
+        _connect_timeout: Duration,
+    ) -> BoxFuture<'a, io::Result<Box<dyn Transport>>> {
+        self.connect(validator, address)
+    }
 }
 
 /// A reliable byte stream.
@@ -137,11 +149,20 @@ impl Connector for TcpConnector {
 
     fn connect<'a>(
         &'a self,
-        _validator: ValidatorIndex,
+        validator: ValidatorIndex,
         address: &'a str,
     ) -> BoxFuture<'a, io::Result<Box<dyn Transport>>> {
+        self.connect_within(validator, address, DialTimeouts::SHORT.connect)
+    }
+
+    fn connect_within<'a>(
+        &'a self,
+        _validator: ValidatorIndex,
+        address: &'a str,
+        connect_timeout: Duration,
+    ) -> BoxFuture<'a, io::Result<Box<dyn Transport>>> {
         Box::pin(async move {
-            let stream = kiravale_network::socket::connect_stream(address).await?;
+            let stream = connect_stream_within(address, connect_timeout).await?;
             Ok(Box::new(stream) as Box<dyn Transport>)
         })
     }

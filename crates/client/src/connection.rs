@@ -16,7 +16,8 @@ use hyper::client::conn::http2::{Builder, SendRequest};
 use hyper::header::HeaderValue;
 use hyper::{Request, Response, Uri};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
-use kiravale_network::socket::try_addresses;
+use kiravale_network::dialer::Dialer;
+use kiravale_network::socket::{DialTimeouts, try_addresses};
 use kiravale_network::tls;
 use kiravale_proto::{AUTHORIZATION_HEADER, AccessClaims, STREAM_WINDOW_BYTES};
 use kiravale_types::{Committee, PublicKey, Signable, Timestamp, ValidatorIndex};
@@ -24,11 +25,12 @@ use tokio::io::BufReader;
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
 use tonic::body::Body;
 
 use crate::false_reads::SubmissionLog;
 use crate::progress::{MIN_TRANSFER_BYTES, record_received_bytes};
-use crate::{ClientConfig, Consortium, Error, Replica, Signer};
+use crate::{ClientConfig, Connector, Consortium, Error, Replica, Signer, Transport};
 
 /// Without a buffer, rustls reads 4 KiB per system call.
 const READ_BUFFER_BYTES: usize = 32 << 10;
@@ -40,6 +42,9 @@ const CONNECTION_WINDOW_BYTES: u32 = 16 * STREAM_WINDOW_BYTES;
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(10);
 /// A token is renewed at half of its lifetime, which tolerates 15 minutes of clock error.
 const TOKEN_LIFETIME: Duration = Duration::from_secs(1800);
+
+/// A stream, and the key that signed its handshake.
+type ServerStream = (PublicKey, TlsStream<BufReader<Box<dyn Transport>>>);
 
 /// Who calls which ledger, and how.
 pub(crate) struct Identity {
@@ -56,6 +61,9 @@ pub(crate) struct Connection {
     /// The response bytes of its unary calls.
     pub unary_bytes: AtomicU64,
     channel: Mutex<Option<Channel>>,
+    /// With the number of the set whose key and address its attempts use.
+    pinned_dialer: Mutex<(u64, Dialer<ServerStream>)>,
+    unpinned_dialer: Mutex<Dialer<ServerStream>>,
     /// When a channel was last retired for its silence.
     retired_at: parking_lot::Mutex<Option<Instant>>,
     /// When one of its transfers was last hedged.
@@ -94,6 +102,8 @@ impl Connection {
             validator,
             unary_bytes: AtomicU64::default(),
             channel: Mutex::new(None),
+            pinned_dialer: Mutex::default(),
+            unpinned_dialer: Mutex::default(),
             retired_at: None.into(),
             hedged_at: None.into(),
         }
@@ -157,7 +167,11 @@ impl Connection {
             Some(sender) => sender,
             None => {
                 let connector = tls::build_api_client_config(server_key).into();
-                self.open_connection(address, &connector).await?.0
+                let (set_number, dialer) = &mut *self.pinned_dialer.lock().await;
+                if *set_number != committee.get_number() {
+                    (*set_number, *dialer) = (committee.get_number(), Dialer::default());
+                }
+                self.open_connection(dialer, address, &connector).await?.0
             }
         };
         Ok(slot.insert(self.build_channel(sender, server_key, &committee, now).await?).clone())
@@ -169,7 +183,8 @@ impl Connection {
         let committee = self.identity.consortium.get_committee();
         let (address, _) = self.get_server(&committee)?;
         let connector = tls::build_unpinned_client_config().into();
-        let (sender, server_key) = self.open_connection(address, &connector).await?;
+        let dialer = &mut *self.unpinned_dialer.lock().await;
+        let (sender, server_key) = self.open_connection(dialer, address, &connector).await?;
         self.build_channel(sender, server_key, &committee, Timestamp::read_system_clock()).await
     }
 
@@ -181,19 +196,14 @@ impl Connection {
     /// Returns the connection, and the key that signed its handshake.
     async fn open_connection(
         &self,
+        dialer: &mut Dialer<ServerStream>,
         address: &str,
         tls_connector: &TlsConnector,
     ) -> Result<(SendRequest<Body>, PublicKey), Error> {
-        let connector = &self.identity.config.connector;
-        let authenticate = |address: String| async move {
-            let stream = connector.connect(self.validator, &address).await?;
-            let stream = BufReader::with_capacity(READ_BUFFER_BYTES, stream);
-            let stream = tls_connector.connect(tls::get_server_name(), stream).await?;
-            let chain = stream.get_ref().1.peer_certificates().expect("a server is authenticated");
-            Ok((tls::parse_certificate_key(&chain[0]).map_err(io::Error::other)?, stream))
-        };
-        let handshake =
-            async { try_addresses(connector.resolve_address(address).await?, authenticate).await };
+        let handshake = dialer.dial_peer(|timeouts| {
+            let (connector, address) = (self.identity.config.connector.clone(), address.to_owned());
+            connect_server(connector, tls_connector.clone(), self.validator, address, timeouts)
+        });
         let (server_key, stream) = handshake.await.map_err(|error| {
             self.build_error(format!("connection to {address} failed: {error}"))
         })?;
@@ -249,6 +259,24 @@ impl Connection {
     fn build_error(&self, cause: impl std::fmt::Display) -> Error {
         Error::new_unavailable(self.validator, cause)
     }
+}
+
+async fn connect_server(
+    connector: Arc<dyn Connector>,
+    tls_connector: TlsConnector,
+    validator: ValidatorIndex,
+    address: String,
+    timeouts: DialTimeouts,
+) -> io::Result<ServerStream> {
+    let (connector, tls_connector) = (&connector, &tls_connector);
+    let authenticate = |address: String| async move {
+        let stream = connector.connect_within(validator, &address, timeouts.connect).await?;
+        let stream = BufReader::with_capacity(READ_BUFFER_BYTES, stream);
+        let stream = tls_connector.connect(tls::get_server_name(), stream).await?;
+        let chain = stream.get_ref().1.peer_certificates().expect("a server is authenticated");
+        Ok((tls::parse_certificate_key(&chain[0]).map_err(io::Error::other)?, stream))
+    };
+    try_addresses(connector.resolve_address(&address).await?, timeouts.attempt, authenticate).await
 }
 
 /// Returns the URI of every call. The connection decides its destination.

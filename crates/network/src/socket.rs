@@ -27,12 +27,35 @@ pub const UDP_BUFFER_BYTES: usize = 4 << 20;
 const LISTEN_BACKLOG: u32 = 4096;
 const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(10);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
-/// Time allowed for TCP's handshake. It covers one retransmission of the SYN.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
-/// Time allowed for all handshakes with one address of a host.
-const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(5);
+/// TCP's keepalive closes an idle connection with a longer round trip.
+pub const MAX_ROUND_TRIP: Duration = Duration::from_secs(28);
 /// The Connection Attempt Delay of RFC 8305.
 const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
+
+/// The timeouts of one attempt to connect.
+#[derive(Debug, Clone, Copy)]
+pub struct DialTimeouts {
+    /// For TCP's handshake.
+    pub connect: Duration,
+    /// For all handshakes with one address of a host.
+    pub attempt: Duration,
+}
+
+impl DialTimeouts {
+    /// They cover one retransmission of the SYN.
+    pub const SHORT: Self =
+        Self { connect: Duration::from_secs(2), attempt: Duration::from_secs(5) };
+    /// They cover [`MAX_ROUND_TRIP`].
+    pub const LONG: Self =
+        Self { connect: MAX_ROUND_TRIP, attempt: MAX_ROUND_TRIP.saturating_mul(2) };
+}
+
+/// Returns the timeout for an answer, or for any input, on a connection whose handshake has measured
+/// `round_trip`. It covers one retransmission.
+#[cfg(feature = "validator")]
+pub(crate) fn scale_timeout(min_timeout: Duration, round_trip: Duration) -> Duration {
+    min_timeout.max(3 * round_trip.min(MAX_ROUND_TRIP))
+}
 
 /// Listens on the first IP address of `address` (`host:port`) that can be bound. A restarted process
 /// can bind the same port at once. Call [`configure_stream`] on each accepted connection.
@@ -42,25 +65,35 @@ pub async fn bind_listener(address: &str) -> io::Result<TcpListener> {
         socket.bind(address)?;
         socket.listen(LISTEN_BACKLOG)
     };
-    try_addresses(resolve_address(address).await?, bind).await
+    try_addresses(resolve_address(address).await?, Duration::MAX, bind).await
 }
 
 /// Connects to the first IP address of `address` (`host:port`) that accepts. A caller with a
 /// handshake of its own passes that to [`try_addresses`] instead.
 pub async fn connect_stream(address: &str) -> io::Result<TcpStream> {
-    try_addresses(resolve_address(address).await?, connect_socket).await
+    connect_stream_within(address, DialTimeouts::SHORT.connect).await
+}
+
+/// Like [`connect_stream`], with `connect_timeout` for each IP address.
+pub async fn connect_stream_within(
+    address: &str,
+    connect_timeout: Duration,
+) -> io::Result<TcpStream> {
+    let connect = |address| connect_socket(address, connect_timeout);
+    try_addresses(resolve_address(address).await?, connect_timeout, connect).await
 }
 
 /// Returns the first successful result of `attempt`. The next address is tried as soon as an attempt
 /// fails, or beside the earlier ones after 250 ms.
 pub async fn try_addresses<A, T, F: Future<Output = io::Result<T>>>(
     addresses: Vec<A>,
+    attempt_timeout: Duration,
     attempt: impl Fn(A) -> F,
 ) -> io::Result<T> {
     let mut error = io::Error::new(io::ErrorKind::NotFound, "the host has no address");
     let (mut addresses, mut attempts) = (addresses.into_iter(), FuturesUnordered::new());
     loop {
-        attempts.extend(addresses.next().map(|it| timeout(ATTEMPT_TIMEOUT, attempt(it))));
+        attempts.extend(addresses.next().map(|it| timeout(attempt_timeout, attempt(it))));
         let result = tokio::select! {
             result = attempts.next() => result,
             () = sleep(ATTEMPT_DELAY), if addresses.len() > 0 => continue,
@@ -76,8 +109,11 @@ pub async fn try_addresses<A, T, F: Future<Output = io::Result<T>>>(
 }
 
 /// Connects to `address` and applies [`configure_stream`].
-pub(crate) async fn connect_socket(address: SocketAddr) -> io::Result<TcpStream> {
-    let stream = timeout(CONNECT_TIMEOUT, create_socket(address.is_ipv4())?.connect(address));
+pub(crate) async fn connect_socket(
+    address: SocketAddr,
+    connect_timeout: Duration,
+) -> io::Result<TcpStream> {
+    let stream = timeout(connect_timeout, create_socket(address.is_ipv4())?.connect(address));
     let stream = stream.await??;
     configure_stream(&stream).map(|()| stream)
 }

@@ -370,17 +370,22 @@ async fn blockage_of_control_datagrams_moves_the_idle_lane_to_tcp_too() {
     assert!(second.connections.try_recv().is_err());
 }
 
-/// Expected to fail: the timeouts of connection set-up are fixed.
 #[cfg(feature = "fault-injection")]
 #[tokio::test]
-#[should_panic(expected = "no result within 30 s")]
 async fn links_connect_at_a_round_trip_of_six_seconds() {
     let cluster = Cluster::new(2);
-    let [mut first, second] = [FIRST, SECOND].map(|index| cluster.start_node(index));
+    let [mut first, mut second] = [FIRST, SECOND].map(|index| cluster.start_node(index));
     for (node, peer) in [(&first, SECOND), (&second, FIRST)] {
         let links = [(peer, LinkConditions { delay_ms: 3000.0, ..Default::default() })].into();
         let conditions = NetworkConditions { links, bandwidth_mbit_s: None };
         node.transport.get_emulator().set_conditions(&conditions);
     }
     first.wait_for_connections(Channel::ALL.len()).await;
+    // The acceptor has received nothing for a round trip, and must have kept the connections.
+    for channel in Channel::ALL {
+        first.transport.send(SECOND, channel, "frame".into());
+    }
+    for _ in Channel::ALL {
+        assert_eq!(second.receive_read(FIRST).await.1, ["frame"]);
+    }
 }

@@ -36,6 +36,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kiravale_types::encoding::decode;
 
+use crate::socket::scale_timeout;
 pub use counters::{LinkCounters, LinkEvent};
 pub use loss::LossReport;
 pub use receiver::ReceivedChunk;
@@ -50,9 +51,9 @@ pub use wire::{
 pub const TICK_INTERVAL: Duration = Duration::from_millis(50);
 /// A session that has sent nothing for this long sends a status record.
 const KEEPALIVE_TICK_COUNT: u32 = 20;
-/// A session fails after this long with no record and no chunk. Counting ticks, and not elapsed
-/// time, keeps a pause of this process from counting in full.
-const MAX_SILENT_TICK_COUNT: u32 = 68;
+/// The shortest time with no record and no chunk after which a session fails. Counting ticks, and
+/// not elapsed time, keeps a pause of this process from counting in full.
+const MIN_SILENCE_TIMEOUT: Duration = Duration::from_millis(3400);
 /// Counted for each chunk in addition to its length, which bounds the number of chunks in a window.
 const CHUNK_OVERHEAD_BYTES: usize = 256;
 pub(crate) const ETHERNET_MTU: usize = 1500;
@@ -78,6 +79,7 @@ pub struct Session {
     counters: LinkCounters,
     ticks_since_output: u32,
     ticks_since_input: u32,
+    silence_timeout: Duration,
 }
 
 impl SessionOptions {
@@ -101,7 +103,13 @@ impl Session {
             counters,
             ticks_since_output: 0,
             ticks_since_input: 0,
+            silence_timeout: MIN_SILENCE_TIMEOUT,
         }
+    }
+
+    /// Returns the session with a silence timeout that suits `round_trip`.
+    pub fn with_round_trip(self, round_trip: Duration) -> Self {
+        Self { silence_timeout: scale_timeout(MIN_SILENCE_TIMEOUT, round_trip), ..self }
     }
 
     /// Returns the length of the largest chunk that the path carries as datagrams.
@@ -246,7 +254,7 @@ impl Session {
         self.receiver.handle_tick();
         self.ticks_since_output += 1;
         self.ticks_since_input += 1;
-        if self.ticks_since_input >= MAX_SILENT_TICK_COUNT {
+        if self.ticks_since_input * TICK_INTERVAL >= self.silence_timeout {
             return Err(io::Error::new(io::ErrorKind::TimedOut, "no keepalive"));
         }
         Ok(())

@@ -18,10 +18,12 @@ use tokio_rustls::TlsConnector;
 use super::framing::{
     FrameReader, KEEPALIVE_LENGTH, READ_BUDGET_BYTES, WRITE_BUFFER_BYTES, create_writer,
 };
-use super::handshake::{PeerStream, dial_peer};
+use super::handshake::{PeerConnection, PeerStream, dial_peer};
 use super::send_queue::{OpenQueue, WriterStep};
 use super::session_link::SessionSetup;
 use super::{Channel, FrameHandler, Transport};
+use crate::dialer::Dialer;
+use crate::socket::scale_timeout;
 use crate::tls::Identity;
 use crate::uplink::{PacedStream, TrafficClass};
 
@@ -31,9 +33,9 @@ const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(200);
 const MIN_ACCEPT_INTERVAL: Duration = Duration::from_millis(100);
 /// A healthy connection is silent for at most two of these.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
-/// A connection fails after this many consecutive keepalive intervals with no input. Counting
-/// timer expirations, and not elapsed time, keeps a pause of this process from counting in full.
-const MAX_SILENT_INTERVAL_COUNT: u32 = 4;
+/// The shortest time with no input after which a connection fails. Counting timer expirations, and
+/// not elapsed time, keeps a pause of this process from counting in full.
+const MIN_SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// One channel to one peer.
 pub(super) struct Link<H> {
@@ -67,10 +69,12 @@ impl<H: FrameHandler> Link<H> {
         let connector = TlsConnector::from(identity.build_peer_client_config(peer_key));
         let mut delay = MIN_RECONNECT_DELAY;
         let mut has_logged_refusal = false;
+        let mut dialer = Dialer::default();
         loop {
             let start_time = Instant::now();
             let address = addresses.borrow_and_update().clone();
-            match dial_peer(&self.transport, &connector, &address, peer, channel).await {
+            match dial_peer(&self.transport, &mut dialer, &connector, &address, peer, channel).await
+            {
                 Ok(stream) => {
                     has_logged_refusal = false;
                     tokio::select! {
@@ -93,7 +97,7 @@ impl<H: FrameHandler> Link<H> {
         }
     }
 
-    pub(super) async fn run_acceptor(self, mut streams: mpsc::Receiver<PeerStream>) {
+    pub(super) async fn run_acceptor(self, mut streams: mpsc::Receiver<PeerConnection>) {
         let mut next_stream = streams.recv().await;
         while let Some(stream) = next_stream {
             let next_accept_time = Instant::now() + MIN_ACCEPT_INTERVAL;
@@ -110,9 +114,11 @@ impl<H: FrameHandler> Link<H> {
         }
     }
 
-    async fn serve_connection(&self, stream: PeerStream) {
+    async fn serve_connection(&self, connection: PeerConnection) {
+        let PeerConnection { stream, round_trip } = connection;
         let Self { peer, channel, .. } = *self;
-        let session_setup = (channel != Channel::Bulk).then(|| SessionSetup::new(&stream));
+        let session_setup =
+            (channel != Channel::Bulk).then(|| SessionSetup::new(&stream, round_trip));
         // `reader` outlives `queue`, so the link counts as disconnected before the socket closes.
         let (mut reader, writer) = tokio::io::split(stream);
         let queue = self.transport.get_queue(peer, channel).open();
@@ -125,7 +131,7 @@ impl<H: FrameHandler> Link<H> {
             None => tokio::select! {
                 biased;
                 result = self.write_frames(writer, &queue) => result,
-                result = self.read_frames(&mut reader) => result,
+                result = self.read_frames(&mut reader, round_trip) => result,
             },
         };
         self.handler.handle_disconnected(peer, channel);
@@ -159,11 +165,16 @@ impl<H: FrameHandler> Link<H> {
         }
     }
 
-    async fn read_frames(&self, stream: &mut ReadHalf<PeerStream>) -> io::Result<Infallible> {
+    async fn read_frames(
+        &self,
+        stream: &mut ReadHalf<PeerStream>,
+        round_trip: Duration,
+    ) -> io::Result<Infallible> {
         let mut reader = FrameReader::new(stream, self.channel.get_max_frame_bytes());
         // The timer is periodic, because resetting it on every read would take the runtime's lock.
         let mut timer = pin!(sleep(KEEPALIVE_INTERVAL));
         let mut silent_interval_count = 0;
+        let silence_timeout = scale_timeout(MIN_SILENCE_TIMEOUT, round_trip);
         loop {
             let mut frames = Vec::new();
             tokio::select! {
@@ -179,7 +190,7 @@ impl<H: FrameHandler> Link<H> {
                 }
                 () = &mut timer => {
                     silent_interval_count += 1;
-                    if silent_interval_count >= MAX_SILENT_INTERVAL_COUNT {
+                    if silent_interval_count * KEEPALIVE_INTERVAL >= silence_timeout {
                         return Err(io::Error::new(io::ErrorKind::TimedOut, "no keepalive"));
                     }
                     timer.as_mut().reset(Instant::now() + KEEPALIVE_INTERVAL);

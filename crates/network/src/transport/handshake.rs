@@ -7,18 +7,23 @@ use std::time::Duration;
 
 use kiravale_types::{Digest, ValidatorIndex};
 use rustls::ServerConfig;
-use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout, timeout_at};
 use tokio_rustls::{LazyConfigAcceptor, TlsConnector, TlsStream};
 
 use super::{Channel, Transport, TransportConfig};
+use crate::dialer::Dialer;
+use crate::handshake_limiter::HandshakeLimiter;
 use crate::resolver::resolve_address;
+use crate::socket::{DialTimeouts, scale_timeout};
 use crate::{socket, tls};
 
 /// The version of the protocol between validators: of the links, and of the frames that they carry.
 pub const PROTOCOL_VERSION: u16 = 3;
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The dialer's first byte follows TCP's handshake at once, whatever the round trip.
+const FIRST_BYTE_TIMEOUT: Duration = Duration::from_secs(5);
+const MIN_HELLO_TIMEOUT: Duration = Duration::from_secs(5);
 /// rustls reads 4 KiB at a time; this buffer turns that into one system call per burst.
 const SOCKET_BUFFER_BYTES: usize = 64 << 10;
 
@@ -30,12 +35,20 @@ type Socket = crate::emulation::EmulatedStream<TcpStream>;
 /// An authenticated connection.
 pub(super) type PeerStream = TlsStream<BufReader<Socket>>;
 
-/// The TLS configurations of the peer port, of which ALPN selects one.
-#[derive(Clone)]
+/// A connection, and the shortest round trip that its handshakes have measured.
+pub(super) struct PeerConnection {
+    pub stream: PeerStream,
+    pub round_trip: Duration,
+}
+
+/// The services of the peer port, of which ALPN selects one.
 pub(super) struct PeerServices {
     /// `None` in a validator that does not vote.
-    pub links: Option<Arc<ServerConfig>>,
-    pub set_exchange: Arc<ServerConfig>,
+    links: Option<Arc<ServerConfig>>,
+    set_exchange: Arc<ServerConfig>,
+    link_limiter: HandshakeLimiter,
+    /// It is separate, because a peer in another set keeps failing the handshakes of its links.
+    exchange_limiter: HandshakeLimiter,
 }
 
 /// On the wire: lowest and highest version (`u16`, little-endian), ledger id, channel (`u8`),
@@ -47,34 +60,58 @@ struct Hello {
     set_number: u64,
 }
 
+impl PeerServices {
+    pub fn new(links: Option<Arc<ServerConfig>>, set_exchange: Arc<ServerConfig>) -> Self {
+        let (link_limiter, exchange_limiter) = Default::default();
+        Self { links, set_exchange, link_limiter, exchange_limiter }
+    }
+}
+
 /// Opens `channel` to `peer`.
 pub(super) async fn dial_peer(
     transport: &Transport,
+    dialer: &mut Dialer<PeerConnection>,
     connector: &TlsConnector,
     address: &str,
-    #[cfg_attr(not(feature = "fault-injection"), expect(unused_variables))] peer: ValidatorIndex,
+    peer: ValidatorIndex,
     channel: Channel,
-) -> io::Result<PeerStream> {
-    let config = &transport.0.config;
+) -> io::Result<PeerConnection> {
+    let start_attempt = |timeouts| {
+        connect_peer(transport.clone(), connector.clone(), address.to_owned(), peer, timeouts)
+    };
+    // Only one attempt sends a hello, because each hello replaces the peer's previous connection.
+    let PeerConnection { mut stream, round_trip } = dialer.dial_peer(start_attempt).await?;
+    let handshake = async {
+        let (own_hello, sent_at) = (Hello::new(&transport.0.config, channel), Instant::now());
+        own_hello.write_to(&mut stream).await?;
+        own_hello.check_compatibility(&Hello::read_from(&mut stream).await?)?;
+        Ok(PeerConnection { stream, round_trip: round_trip.min(sent_at.elapsed()) })
+    };
+    timeout(scale_timeout(MIN_HELLO_TIMEOUT, round_trip), handshake).await?
+}
+
+/// Runs the handshakes of TCP and TLS.
+#[cfg_attr(not(feature = "fault-injection"), expect(unused_variables))]
+async fn connect_peer(
+    transport: Transport,
+    connector: TlsConnector,
+    address: String,
+    peer: ValidatorIndex,
+    timeouts: DialTimeouts,
+) -> io::Result<PeerConnection> {
+    let (transport, connector) = (&transport, &connector);
     let authenticate = |socket_address| async move {
-        let socket = socket::connect_socket(socket_address).await?;
+        let socket = socket::connect_socket(socket_address, timeouts.connect).await?;
         #[cfg(feature = "fault-injection")]
         let socket = transport.get_emulator().wrap_stream(socket);
         #[cfg(feature = "fault-injection")]
         transport.get_emulator().assign_peer(&socket, peer);
         let socket = BufReader::with_capacity(SOCKET_BUFFER_BYTES, socket);
-        connector.connect(tls::get_server_name(), socket).await
+        let started_at = Instant::now();
+        let stream = connector.connect(tls::get_server_name(), socket).await?.into();
+        Ok(PeerConnection { stream, round_trip: started_at.elapsed() })
     };
-    // Only one attempt sends a hello, because each hello replaces the peer's previous connection.
-    let mut stream =
-        socket::try_addresses(resolve_address(address).await?, authenticate).await?.into();
-    let handshake = async {
-        let own_hello = Hello::new(config, channel);
-        own_hello.write_to(&mut stream).await?;
-        own_hello.check_compatibility(&Hello::read_from(&mut stream).await?)?;
-        Ok(stream)
-    };
-    timeout(HANDSHAKE_TIMEOUT, handshake).await?
+    socket::try_addresses(resolve_address(&address).await?, timeouts.attempt, authenticate).await
 }
 
 /// Authenticates an incoming link. It returns `None` for a connection that it has served itself.
@@ -82,34 +119,46 @@ pub(super) async fn accept_peer(
     transport: &Transport,
     services: &PeerServices,
     socket: TcpStream,
-) -> io::Result<Option<(ValidatorIndex, Channel, PeerStream)>> {
-    let deadline = Instant::now() + HANDSHAKE_TIMEOUT;
+) -> io::Result<Option<(ValidatorIndex, Channel, PeerConnection)>> {
     socket::configure_stream(&socket)?;
+    let address = socket.peer_addr()?.ip();
     #[cfg(feature = "fault-injection")]
     let socket = transport.get_emulator().wrap_stream(socket);
-    let socket = BufReader::with_capacity(SOCKET_BUFFER_BYTES, socket);
-    let start = timeout_at(deadline, LazyConfigAcceptor::new(Default::default(), socket)).await??;
+    let mut socket = BufReader::with_capacity(SOCKET_BUFFER_BYTES, socket);
+    timeout(FIRST_BYTE_TIMEOUT, socket.fill_buf()).await??;
+    // The listener's eviction, and not this deadline, limits what unauthenticated callers hold.
+    let deadline = Instant::now() + DialTimeouts::LONG.attempt;
+    let mut start =
+        timeout_at(deadline, LazyConfigAcceptor::new(Default::default(), socket)).await??;
     let protocol = start.client_hello().alpn().and_then(|mut protocols| protocols.next());
-    if protocol == Some(tls::SET_EXCHANGE_PROTOCOL) {
-        let Some(exchange) = transport.0.set_exchange.get() else { return Ok(None) };
-        let stream =
-            timeout_at(deadline, start.into_stream(services.set_exchange.clone())).await??;
-        return exchange.run_exchange(stream.into()).await.map(|()| None);
+    let is_exchange = protocol == Some(tls::SET_EXCHANGE_PROTOCOL);
+    let exchange = transport.0.set_exchange.get().filter(|_| is_exchange);
+    let (config, limiter) = match (exchange, &services.links) {
+        (Some(_), _) => (&services.set_exchange, &services.exchange_limiter),
+        (None, Some(config)) if !is_exchange => (config, &services.link_limiter),
+        (None, _) => return Ok(None),
+    };
+    let permit = limiter.acquire_permit(address, &mut start.io).await?;
+    let started_at = Instant::now();
+    let mut stream: PeerStream =
+        timeout_at(deadline, start.into_stream(config.clone())).await??.into();
+    let round_trip = started_at.elapsed();
+    if let Some(exchange) = exchange {
+        return exchange.run_exchange(stream, round_trip).await.map(|()| None);
     }
-    let Some(link_config) = services.links.clone() else { return Ok(None) };
+    let peer = identify_peer(transport, &stream)
+        .ok_or_else(|| build_error("the certificate names no validator".to_owned()))?;
+    permit.refund_address();
+    #[cfg(feature = "fault-injection")]
+    transport.get_emulator().assign_peer(stream.get_ref().0.get_ref(), peer);
     let handshake = async {
-        let mut stream: PeerStream = start.into_stream(link_config).await?.into();
-        let peer = identify_peer(transport, &stream)
-            .ok_or_else(|| build_error("the certificate names no validator".to_owned()))?;
-        #[cfg(feature = "fault-injection")]
-        transport.get_emulator().assign_peer(stream.get_ref().0.get_ref(), peer);
         let peer_hello = Hello::read_from(&mut stream).await?;
         let channel = peer_hello.channel;
         let own_hello = Hello::new(&transport.0.config, channel);
         // The reply precedes the check, so that the dialer can log the cause of a refusal.
         own_hello.write_to(&mut stream).await?;
         own_hello.check_compatibility(&peer_hello)?;
-        Ok(Some((peer, channel, stream)))
+        Ok(Some((peer, channel, PeerConnection { stream, round_trip })))
     };
     timeout_at(deadline, handshake).await?
 }

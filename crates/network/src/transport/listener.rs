@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
 use std::time::Duration;
 
 use kiravale_types::ValidatorIndex;
@@ -12,7 +13,7 @@ use tokio::sync::mpsc;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep};
 
-use super::handshake::{PeerServices, PeerStream, accept_peer};
+use super::handshake::{PeerConnection, PeerServices, accept_peer};
 use super::{Channel, Transport};
 use crate::tls::Identity;
 
@@ -24,7 +25,7 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 /// The input of each link on which the peer dials.
-pub(super) type Routes = HashMap<(ValidatorIndex, Channel), mpsc::Sender<PeerStream>>;
+pub(super) type Routes = HashMap<(ValidatorIndex, Channel), mpsc::Sender<PeerConnection>>;
 
 /// Without `routes`, it accepts only exchanges of validator-set changes.
 pub(super) async fn accept_peers(
@@ -37,10 +38,10 @@ pub(super) async fn accept_peers(
     let config = &transport.0.config;
     let dialers = config.validators.iter().take(config.own_index.as_usize());
     let dialer_keys = dialers.map(|(key, _)| *key).collect();
-    let services = PeerServices {
-        links: routes.is_some().then(|| identity.build_peer_server_config(dialer_keys)),
-        set_exchange: identity.build_set_exchange_server_config(),
-    };
+    let services = Arc::new(PeerServices::new(
+        routes.is_some().then(|| identity.build_peer_server_config(dialer_keys)),
+        identity.build_set_exchange_server_config(),
+    ));
     let routes = routes.unwrap_or_default();
     let mut tasks = JoinSet::new();
     // Oldest first.

@@ -7,7 +7,7 @@
 //! | Event | Reaction |
 //! |---|---|
 //! | A connection completes its handshake | It replaces any older one; `handle_connected` |
-//! | A connection fails, or is silent for 3 to 4 s | Its queue is discarded; `handle_disconnected`; the dialer reconnects |
+//! | A connection fails, or is silent for 3 to 4 s and for three round trips | Its queue is discarded; `handle_disconnected`; the dialer reconnects |
 //! | A frame is sent with no connection | The frame is dropped |
 //! | A send queue is full | Frames are dropped until the queue is empty; then `handle_connected` |
 //!

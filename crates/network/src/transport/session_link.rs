@@ -6,6 +6,7 @@ use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::task::{Poll, Waker};
+use std::time::Duration;
 
 use bytes::Bytes;
 use kiravale_types::ValidatorIndex;
@@ -58,15 +59,16 @@ pub(super) struct SessionSetup {
     peer_address: SocketAddr,
     is_dialer: bool,
     mtu: usize,
+    round_trip: Duration,
 }
 
 impl SessionSetup {
-    pub fn new(stream: &PeerStream) -> io::Result<Self> {
+    pub fn new(stream: &PeerStream, round_trip: Duration) -> io::Result<Self> {
         let (sealer, opener) = export_keys(stream)?;
         let is_dialer = matches!(stream, TlsStream::Client(_));
         let peer_address = inspect_socket(stream, TcpStream::peer_addr)?;
         let mtu = inspect_socket(stream, read_path_mtu).unwrap_or(ETHERNET_MTU);
-        Ok(Self { sealer, opener, peer_address, is_dialer, mtu })
+        Ok(Self { sealer, opener, peer_address, is_dialer, mtu, round_trip })
     }
 }
 
@@ -79,7 +81,7 @@ impl<H: FrameHandler> Link<H> {
         queue: &OpenQueue<'_>,
     ) -> io::Result<Infallible> {
         let Self { peer, channel, .. } = *self;
-        let SessionSetup { sealer, opener, peer_address, is_dialer, mtu } = setup;
+        let SessionSetup { sealer, opener, peer_address, is_dialer, mtu, round_trip } = setup;
         let (id, peer_ip) = (opener.get_id(), peer_address.ip().to_canonical());
         let options = SessionOptions {
             window_bytes: channel.get_window_bytes(),
@@ -88,7 +90,8 @@ impl<H: FrameHandler> Link<H> {
             header_bytes: UDP_HEADER_BYTES + if peer_ip.is_ipv6() { IPV6_EXTRA_BYTES } else { 0 },
         };
         let state = State {
-            session: Session::new(options, self.transport.get_counters(channel).clone()),
+            session: Session::new(options, self.transport.get_counters(channel).clone())
+                .with_round_trip(round_trip),
             sealer,
             opener,
             destination: is_dialer.then_some(peer_address),

@@ -3,6 +3,7 @@
 //! Each may have a key and addresses that the other does not know, so TLS pins no key here. The
 //! changes prove themselves, and are sent only to the holder of a key of the newest set.
 
+use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,15 +13,18 @@ use kiravale_types::encoding::{decode, encode};
 use kiravale_types::{Committee, Digest, PublicKey, SecretKey, Signable, Signature};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tokio_rustls::{TlsConnector, TlsStream};
 
+use crate::dialer::Dialer;
 use crate::resolver::resolve_address;
+use crate::socket::{DialTimeouts, scale_timeout};
 use crate::{socket, tls};
 
 /// The changes that have arrived by then are kept, and the next exchange continues after them.
-const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(5);
+const MIN_EXCHANGE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_GREETING_BYTES: u32 = 1 << 10;
 /// A change of 256 validators has 200 KB.
 const MAX_CHANGE_BYTES: u32 = 512 << 10;
@@ -32,7 +36,12 @@ pub struct SetExchange {
     key: Arc<SecretKey>,
     next_key: Arc<Mutex<Option<SecretKey>>>,
     newest_set: watch::Sender<Arc<Committee>>,
+    /// By peer address.
+    dialers: Arc<Mutex<HashMap<String, Dialer<DialedConnection>>>>,
 }
+
+/// A connection and its round trip.
+type DialedConnection = (TlsStream<TcpStream>, Duration);
 
 /// The first frame in each direction, the dialer's first.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -61,6 +70,7 @@ impl SetExchange {
             key: key.into(),
             next_key: Arc::default(),
             newest_set: watch::Sender::new(committee),
+            dialers: Arc::default(),
         }
     }
 
@@ -81,21 +91,21 @@ impl SetExchange {
 
     /// Performs one exchange with the validator at `peer_address`.
     pub async fn dial_peer(&self, peer_address: &str) -> io::Result<()> {
-        let connector = &TlsConnector::from(tls::build_set_exchange_client_config());
-        let connect = |address| async move {
-            connector.connect(tls::get_server_name(), socket::connect_socket(address).await?).await
-        };
-        let stream = socket::try_addresses(resolve_address(peer_address).await?, connect).await?;
-        self.run_exchange(stream.into()).await
+        let mut dialer = self.dialers.lock().remove(peer_address).unwrap_or_default();
+        let result = dialer.dial_peer(|it| connect_peer(peer_address.to_owned(), it)).await;
+        self.dialers.lock().insert(peer_address.to_owned(), dialer);
+        let (stream, round_trip) = result?;
+        self.run_exchange(stream, round_trip).await
     }
 
     pub(super) async fn run_exchange<S: AsyncRead + AsyncWrite + Unpin>(
         &self,
         mut stream: TlsStream<S>,
+        round_trip: Duration,
     ) -> io::Result<()> {
         let mut committee = self.get_committee();
         let transfer = self.transfer_changes(&mut stream, &mut committee);
-        let result = timeout(EXCHANGE_TIMEOUT, transfer).await;
+        let result = timeout(scale_timeout(MIN_EXCHANGE_TIMEOUT, round_trip), transfer).await;
         self.newest_set.send_if_modified(|newest| {
             let is_later = committee.get_number() > newest.get_number();
             if is_later {
@@ -166,6 +176,20 @@ impl ChannelBinding {
     }
 }
 
+async fn connect_peer(
+    peer_address: String,
+    timeouts: DialTimeouts,
+) -> io::Result<DialedConnection> {
+    let connector = &TlsConnector::from(tls::build_set_exchange_client_config());
+    let connect = |address| async move {
+        let socket = socket::connect_socket(address, timeouts.connect).await?;
+        let started_at = Instant::now();
+        let stream = connector.connect(tls::get_server_name(), socket).await?;
+        Ok((stream.into(), started_at.elapsed()))
+    };
+    socket::try_addresses(resolve_address(&peer_address).await?, timeouts.attempt, connect).await
+}
+
 async fn write_value(
     stream: &mut (impl AsyncWrite + Unpin),
     value: &impl BorshSerialize,
@@ -203,7 +227,7 @@ mod tests {
     async fn connect_pair(dialer: &SetExchange, acceptor: &SetExchange) {
         let (committee, key) = (acceptor.get_committee(), SecretKey::clone(&acceptor.key));
         let set_exchange = tls::Identity::new(&key).build_set_exchange_server_config();
-        let services = PeerServices { links: None, set_exchange };
+        let services = PeerServices::new(None, set_exchange);
         let transport =
             Transport::new(TransportConfig::from_committee(&committee, ValidatorIndex(0), key));
         transport.attach_set_exchange(acceptor.clone());

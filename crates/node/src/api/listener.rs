@@ -1,5 +1,7 @@
 //! Accepts connections, and runs TLS and HTTP/2 or HTTP/1.1 on each within fixed limits.
 
+use std::io;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,18 +12,20 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use kiravale_flow::INITIAL_CREDIT_BYTES;
+use kiravale_network::handshake_limiter::{HandshakeLimiter, HandshakePermit};
 use kiravale_network::uplink::{PacedStream, TrafficClass};
 use kiravale_network::{socket, tls};
 use kiravale_proto::STREAM_WINDOW_BYTES;
 use kiravale_proto::v1::ledger_server::Ledger;
 use kiravale_types::Role;
 use parking_lot::Mutex;
-use tokio::io::{AsyncRead, AsyncWrite, BufReader};
+use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
-use tokio_rustls::TlsAcceptor;
+use tokio_rustls::LazyConfigAcceptor;
+use tokio_rustls::rustls::ServerConfig;
 use tokio_rustls::server::TlsStream;
 use tokio_util::io::InspectReader;
 use tonic::body::Body;
@@ -55,7 +59,7 @@ pub(super) async fn accept_connections<S: AsyncRead + AsyncWrite + Send + Unpin 
     let super::ApiContext { committee, key, .. } = &handlers.context;
     let address = find_own_descriptor(committee, key).map(|it| it.api_address.as_str());
     let config = tls::Identity::new(key).build_api_server_config(address);
-    let acceptor = TlsAcceptor::from(config);
+    let limiter = Arc::new(HandshakeLimiter::default());
     let services = Arc::new(Services::new(handlers, service));
     let (table, mut tasks) = (Arc::<ConnectionTable>::default(), JoinSet::new());
     let timed_table = table.clone();
@@ -68,8 +72,8 @@ pub(super) async fn accept_connections<S: AsyncRead + AsyncWrite + Send + Unpin 
             continue;
         };
         let registration = table.add_connection(address.ip());
-        let handshake =
-            acceptor.accept(BufReader::with_capacity(READ_BUFFER_BYTES, wrap_stream(stream)));
+        let stream = BufReader::with_capacity(READ_BUFFER_BYTES, wrap_stream(stream));
+        let (config, limiter) = (config.clone(), limiter.clone());
         let (services, handlers) = (services.clone(), handlers.clone());
         tasks.spawn(async move {
             let connection = &registration.0;
@@ -77,9 +81,17 @@ pub(super) async fn accept_connections<S: AsyncRead + AsyncWrite + Send + Unpin 
                 Mutex::new(Authenticator::new(handlers.clone(), connection.clone()));
             let list_callers = || authenticator.lock().list_callers();
             let serve = async {
-                if let Ok(stream) = handshake.await {
-                    serve_connection(stream, connection, &handlers, &services, &authenticator)
-                        .await;
+                let handshake = accept_tls(stream, address.ip(), config, &limiter, connection);
+                if let Ok((stream, permit)) = handshake.await {
+                    serve_connection(
+                        stream,
+                        permit,
+                        connection,
+                        &handlers,
+                        &services,
+                        &authenticator,
+                    )
+                    .await;
                 }
             };
             // Closing the connection ends its open streams.
@@ -104,18 +116,39 @@ pub(crate) async fn accept_stream(listener: &TcpListener) -> TcpStream {
     }
 }
 
+async fn accept_tls<S: AsyncRead + AsyncWrite + Unpin>(
+    mut stream: BufReader<S>,
+    address: IpAddr,
+    config: Arc<ServerConfig>,
+    limiter: &HandshakeLimiter,
+    connection: &Connection,
+) -> io::Result<(TlsStream<BufReader<S>>, HandshakePermit)> {
+    stream.fill_buf().await?;
+    connection.set_in_handshake(true);
+    let mut start = LazyConfigAcceptor::new(Default::default(), stream).await?;
+    let permit = limiter.acquire_permit(address, &mut start.io).await?;
+    let stream = start.into_stream(config).await?;
+    connection.set_in_handshake(false);
+    Ok((stream, permit))
+}
+
 async fn serve_connection(
     stream: TlsStream<impl AsyncRead + AsyncWrite + Send + Unpin + 'static>,
+    permit: HandshakePermit,
     connection: &Arc<Connection>,
     handlers: &Handlers,
     services: &Services<impl Ledger>,
     authenticator: &Mutex<Authenticator>,
 ) {
     let (exemption, is_exempt) = watch::channel(false);
+    let permit = Mutex::new(Some(permit));
     let start_call = |request: Request<Body>| {
         let has_credit = negotiates_credit(request.headers());
         let call = Call::open(connection.clone());
         let response = services.route_call(&mut authenticator.lock(), call.clone(), request);
+        if let Some(permit) = permit.lock().take_if(|_| connection.get_role().is_some()) {
+            permit.refund_address();
+        }
         if connection.get_role().is_some_and(|it| has_credit || matches!(it, Role::Validator(_))) {
             exemption.send_if_modified(|it| !std::mem::replace(it, true));
         }

@@ -25,6 +25,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use kiravale_network::socket::MAX_ROUND_TRIP;
 use kiravale_proto::CONNECTION_WINDOW_BYTES;
 use kiravale_types::{PublicKey, Role, ValidatorIndex};
 use parking_lot::Mutex;
@@ -46,7 +47,7 @@ pub(super) const MAX_KEY_BYTES: usize = 64 << 20;
 /// Without a token there are only health checks and the OpenAPI document.
 const MAX_ADDRESS_BYTES: usize = 4 << 20;
 const MAX_TOTAL_BYTES: usize = 384 << 20;
-/// The time for the TLS handshake and the first valid token.
+/// The time for the first byte, and from the TLS handshake to the first valid token.
 const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(5);
 /// The time for one message of a request, and for any progress of a response.
 pub(super) const STALL_TIMEOUT: Duration = Duration::from_secs(60);
@@ -135,8 +136,9 @@ struct ConnectionState {
     /// The role of its first caller.
     role: Option<Role>,
     calls: Slab<CallState>,
-    /// The start of the connection, or with a token the end of its last call.
+    /// The start of its current step of set-up, or with a token the end of its last call.
     active_at: Instant,
+    is_in_handshake: bool,
     /// The bytes of all calls, without `unsent_bytes`.
     request_bytes: usize,
     unsent_bytes: usize,
@@ -169,6 +171,7 @@ impl ConnectionTable {
             role: None,
             calls: Slab::new(),
             active_at: Instant::now(),
+            is_in_handshake: false,
             request_bytes: 0,
             unsent_bytes: 0,
             unread_bytes: 0,
@@ -300,6 +303,12 @@ impl Connection {
         self.state.lock().role
     }
 
+    /// Records the start or the end of the TLS handshake, which may take [`MAX_ROUND_TRIP`].
+    pub fn set_in_handshake(&self, is_in_handshake: bool) {
+        let mut state = self.state.lock();
+        (state.is_in_handshake, state.active_at) = (is_in_handshake, Instant::now());
+    }
+
     /// Makes the key of `caller` the owner.
     pub fn assign_caller(self: &Arc<Self>, caller: Caller) -> Result<(), LimitError> {
         let (mut table, id) = (self.table.state.lock(), OwnerId::Key(caller.key));
@@ -384,7 +393,9 @@ impl ConnectionState {
 
     fn find_expired_timeout(&self, now: Instant) -> Option<&'static str> {
         let is_stalled = |since: Option<Instant>| since.is_some_and(|it| now >= it + STALL_TIMEOUT);
-        if self.role.is_none() && now >= self.active_at + AUTHENTICATION_TIMEOUT {
+        let step_timeout =
+            if self.is_in_handshake { MAX_ROUND_TRIP } else { AUTHENTICATION_TIMEOUT };
+        if self.role.is_none() && now >= self.active_at + step_timeout {
             Some("it has shown no valid token")
         } else if self.calls.is_empty() && now >= self.active_at + IDLE_TIMEOUT {
             Some("it is idle")

@@ -112,6 +112,17 @@ fn member_that_fills_the_slots_with_one_connection_per_key_loses_its_own() {
 }
 
 #[test]
+fn only_the_tls_handshake_may_outlast_the_authentication_timeout() {
+    let registration = Arc::<ConnectionTable>::default().add_connection([127, 0, 0, 1].into());
+    let is_expired_after =
+        |delay| registration.0.state.lock().find_expired_timeout(Instant::now() + delay).is_some();
+    registration.0.set_in_handshake(true);
+    assert!(!is_expired_after(AUTHENTICATION_TIMEOUT) && is_expired_after(MAX_ROUND_TRIP));
+    registration.0.set_in_handshake(false);
+    assert!(is_expired_after(AUTHENTICATION_TIMEOUT));
+}
+
+#[test]
 fn key_at_its_limit_replaces_its_longest_idle_connection() {
     let table = Arc::default();
     let open_next = |_| open_connection(&table, 0, Role::Auditor);

@@ -46,6 +46,29 @@ impl Connector for Gateway {
     }
 }
 
+/// Takes longer for each connection than the timeout of a first attempt.
+struct DistantConnector;
+
+impl Connector for DistantConnector {
+    fn connect<'a>(
+        &'a self,
+        validator: ValidatorIndex,
+        address: &'a str,
+    ) -> BoxFuture<'a, io::Result<Box<dyn Transport>>> {
+        let delay = tokio::time::sleep(Duration::from_millis(5500));
+        Box::pin(delay.then(move |()| TcpConnector.connect(validator, address)))
+    }
+}
+
+#[tokio::test]
+async fn repeated_calls_connect_although_each_attempt_outlasts_a_call() {
+    let cluster = Cluster::start().await;
+    let config = ClientConfig { connector: Arc::new(DistantConnector), ..build_config() };
+    let client = cluster.create_configured_client(&cluster.fixture.client_keys[0], config);
+    let validator = client.select_validator(ValidatorIndex(0));
+    wait_for(async { while validator.get_head().await.is_err() {} }).await;
+}
+
 fn create_client(cluster: &Cluster, config: ClientConfig) -> (Client, Arc<Gateway>) {
     let gateway = Arc::new(Gateway::default());
     let config = ClientConfig { connector: gateway.clone(), ..config };
