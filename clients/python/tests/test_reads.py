@@ -125,6 +125,20 @@ def test_concurrent_large_reads_may_together_outlast_the_call_timeout(
     check_concurrent_large_reads(ledger, tmp_path, 25)
 
 
+def test_calls_on_a_retired_connection_still_count_as_transfers(ledger: Devnet) -> None:
+    async def retire_connection(consortium: Consortium) -> None:
+        async with AsyncClient(consortium, ledger.read_signer()) as client:
+            server = client._reader.session.select_validator(consortium.validators[0])
+            message = ledger_pb2.FollowRequest(start_position=0)
+            async with server.open_call("Ledger/Follow", message) as call:
+                while not server.has_transferred_within(TIMEOUT_S):
+                    await call.receive_message()
+                server.retire_connections()
+                assert server.has_transferred_within(TIMEOUT_S)
+
+    asyncio.run(asyncio.wait_for(retire_connection(ledger.read_consortium()), TIMEOUT_S))
+
+
 def test_compare_downloads_an_entry_once_from_each_validator(
     ledger: Devnet, tmp_path: Path
 ) -> None:

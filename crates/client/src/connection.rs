@@ -66,6 +66,8 @@ pub(crate) struct Connection {
     unpinned_dialer: Mutex<Dialer<ServerStream>>,
     /// When a channel was last retired for its silence.
     retired_at: parking_lot::Mutex<Option<Instant>>,
+    /// It covers retired channels, whose remaining calls still queue behind each other.
+    transferred_at: TransferTime,
     /// When one of its transfers was last hedged.
     hedged_at: parking_lot::Mutex<Option<Instant>>,
 }
@@ -85,9 +87,11 @@ pub(crate) struct Channel {
 struct Activity {
     /// The time of the handshake, or of the last response data.
     active_at: Instant,
-    /// The time of the last frame of a large response.
-    transferred_at: Option<Instant>,
+    transferred_at: TransferTime,
 }
+
+/// The time of the last frame of a large response, on any channel of a connection.
+type TransferTime = Arc<parking_lot::Mutex<Option<Instant>>>;
 
 /// Records the arrival of its data.
 pub(crate) struct ResponseBody {
@@ -105,15 +109,14 @@ impl Connection {
             pinned_dialer: Mutex::default(),
             unpinned_dialer: Mutex::default(),
             retired_at: None.into(),
+            transferred_at: Arc::default(),
             hedged_at: None.into(),
         }
     }
 
     /// Returns whether any call has received a part of a large response within `period`.
     pub fn has_transferred_within(&self, period: Duration) -> bool {
-        let slot = self.channel.try_lock().ok();
-        let time = slot.and_then(|slot| slot.as_ref()?.activity.lock().transferred_at);
-        time.is_some_and(|time| time.elapsed() < period)
+        self.transferred_at.lock().is_some_and(|time| time.elapsed() < period)
     }
 
     /// Succeeds once per `period`, so that the hedges of concurrent transfers do not saturate the link.
@@ -242,7 +245,10 @@ impl Connection {
             set_number: committee.get_number(),
             token,
             token_period: now..now.saturating_add(TOKEN_LIFETIME / 2),
-            activity: Arc::new(Activity { active_at: Instant::now(), transferred_at: None }.into()),
+            activity: Arc::new(
+                Activity { active_at: Instant::now(), transferred_at: self.transferred_at.clone() }
+                    .into(),
+            ),
         })
     }
 
@@ -316,7 +322,7 @@ impl hyper::body::Body for ResponseBody {
             let mut activity = self.activity.lock();
             activity.active_at = Instant::now();
             if byte_count as u64 >= MIN_TRANSFER_BYTES {
-                activity.transferred_at = Some(activity.active_at);
+                *activity.transferred_at.lock() = Some(activity.active_at);
             }
         }
         Poll::Ready(frame)

@@ -338,7 +338,8 @@ class ValidatorClient:
 
     def has_transferred_within(self, period_s: float) -> bool:
         """Returns whether any call has received a part of a large response within `period_s`."""
-        return any(time.monotonic() < it.transferred_at + period_s for it in self._connections)
+        connections = self._connections + self._retired_connections
+        return any(time.monotonic() < it.transferred_at + period_s for it in connections)
 
     def try_start_hedge(self, period_s: float) -> bool:
         """Succeeds once per `period_s`, so that concurrent transfers are not all hedged at once."""
