@@ -12,4 +12,4 @@ file.
 
 **Test.** `segment_without_write_or_read_permission_is_repaired`, which failed with the fix taken out.
 
-**Cost.** A copy of the file. Other ledger files without read permission still refuse the start.
+**Cost.** A copy of the file. The format and certificate files without read permission still refuse the start.

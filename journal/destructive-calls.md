@@ -51,7 +51,8 @@ replacement is durable. This is a model-made list of the calls, without fault in
 | `store_filter` | Replaces the clock file | Atomic, and from memory |
 | `DirectoryLock::acquire` | Frees the name `lock` | Only if it is no regular file, and with the directory locked |
 | `create_backup` | Deletes an empty `backup-version`; replaces the backup's genesis, configuration and owner files | The output is empty or a backup of the same ledger, and locked |
-| `replace_state`, `run_remaining_steps` | Deletes `segments/restoring/` and the markers | It is a copy of the backup, and no swap needs it any more. Links in it are not followed |
+| `replace_state`, `run_remaining_steps` | Deletes the `restoring*` directories and the markers | It is a copy of the backup, and no swap needs it any more. Links in it are not followed |
+| `remove_trailing_hole`, `rename_denied_files` | Cuts `certificates` at a long hole; renames unreadable metadata | No certificate follows the hole, and the renamed files are kept |
 | `move_files` | Moves the ledger and the vote log; deletes empty directories | They are kept, and their verified replacement is durable |
 | `install_files` | Renames or copies to the ledger's names | The earlier files have moved, so it overwrites only its own partial copy |
 

@@ -84,6 +84,9 @@ def test_restore_refuses_the_directory_of_another_user(devnet: Devnet) -> None:
     message = devnet.run_failing_command("restore", f"--data-directory={path}", "--backup=backup")
     assert f"sudo -u '#{NOBODY_USER_ID}'" in message
     assert devnet.run_script(f"find {path} -user root") == ""
+    devnet.run_script(f"mkdir empty; chown {NOBODY_USER_ID} empty")
+    options = ["--data-directory=empty", "--backup=backup", f"--key={path}/validator.key"]
+    assert f"sudo -u '#{NOBODY_USER_ID}'" in devnet.run_failing_command("restore", *options)
 
 
 def test_a_follower_has_no_metrics_about_peers(devnet: Devnet) -> None:
@@ -105,7 +108,6 @@ def test_status_reports_no_lost_quorum_for_one_isolated_validator(devnet: Devnet
         wait_until(lambda: "no quorum" not in devnet.run_command("kiravale", "status"))
 
 
-@pytest.mark.xfail(strict=True, raises=FileNotFoundError, reason="the vote log has been moved")
 def test_a_full_index_volume_fails_a_restore_before_any_move(
     devnet: Devnet, mount_shell: list[str]
 ) -> None:

@@ -39,4 +39,7 @@ def test_a_key_that_is_a_read_only_mount_can_be_rotated(new_devnet: Devnet) -> N
     with devnet.run_validator(3, prefix):
         devnet.wait_until_voting(3)
         assert "holds a retired key" in run_doctor(devnet, 3)["configuration"]["message"]
+    devnet.run_script(f"rm -r {path.parent}/ledger")
+    with devnet.run_validator(3, prefix):
+        devnet.wait_until_voting(3)
     assert "Rejoining" not in (devnet.working_directory / "validator.log").read_text()

@@ -19,7 +19,7 @@ use kiravale_types::text_file::parse_text_file;
 use kiravale_types::{Committee, Genesis, Header, PublicKey, SecretKey};
 
 use crate::data_directory::{
-    OwnKeys, check_layout_version, create_data_directory, write_layout_version,
+    OwnKeys, check_layout_version, check_owner, create_data_directory, write_layout_version,
 };
 use crate::directory_lock::is_directory_locked;
 use crate::state_replacement::{check_restore_complete, replace_state};
@@ -102,6 +102,8 @@ pub fn create_backup<Handler: FnMut(Range<u64>)>(
         copy_ledger(&source_ledger, backup_path, &genesis, StorageKey::PUBLIC, |ledger| {
             ledger.copy_blocks(&source_ledger, handle_progress)
         })?;
+    // A restore that began meanwhile may have moved the blocks before they were listed.
+    check_restore_complete(data_path)?;
     verify_ledger(backup_path, &genesis, &header, create_progress_handler()).with_context(
         || format!("{backup_path:?} does not verify; make a new backup in an empty directory"),
     )?;
@@ -164,6 +166,10 @@ pub fn restore_backup(
         (false, None) => bail!("{data_path:?} is not a data directory, so --key is required"),
         (false, Some(key)) => {
             let (config, source) = select_config(backup_path, &committee, key.get_public_key())?;
+            // Any other user can write only where the owner has allowed it.
+            if rustix::process::geteuid().is_root() {
+                check_owner(data_path, data_path)?;
+            }
             create_data_directory(data_path, &genesis, key, &config, false)?;
             Some(source)
         }

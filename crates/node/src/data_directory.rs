@@ -152,13 +152,7 @@ impl DataDirectory {
 
     /// Like [`Self::open`], for a tool that creates files which the validator must be able to write.
     pub(crate) fn open_as_owner(path: &Path) -> Result<Self> {
-        if let Ok(metadata) = path.join(Self::VERSION_FILE).metadata() {
-            let owner_id = metadata.uid();
-            ensure!(
-                owner_id == rustix::process::geteuid().as_raw(),
-                "{path:?} belongs to user {owner_id}; run this command with `sudo -u '#{owner_id}'`"
-            );
-        }
+        check_owner(path, &path.join(Self::VERSION_FILE))?;
         Self::open(path)
     }
 
@@ -225,7 +219,8 @@ impl DataDirectory {
         Ok(StorageKey::new(&key, committee.get_ledger_id()))
     }
 
-    /// Returns the next key if `committee` has it instead of `key`.
+    /// Returns the next key if the newest set with either key has it instead of `key`. The vote log
+    /// knows later sets than `committee` if the ledger is lost or old.
     pub(crate) fn find_rotated_key(
         &self,
         committee: &Committee,
@@ -236,9 +231,27 @@ impl DataDirectory {
             None
         })?;
         let public_key = next_key.get_public_key();
-        (public_key != key.get_public_key() && committee.find_validator(&public_key).is_some())
-            .then_some(next_key)
+        let first_set = Arc::new(Committee::new(&self.genesis));
+        let log_set = load_committee(&self.path.join(Self::VOTE_LOG_DIRECTORY), first_set);
+        let newest_set = std::cmp::max_by_key(committee, &log_set, |set| set.get_number());
+        let current_key = newest_set.iter_sets().find_map(|set| {
+            [key.get_public_key(), public_key]
+                .into_iter()
+                .find(|it| set.find_validator(it).is_some())
+        })?;
+        (current_key != key.get_public_key()).then_some(next_key)
     }
+}
+
+/// Fails if `owned_path`, which shows the owner of the data directory `path`, is another user's.
+pub(crate) fn check_owner(path: &Path, owned_path: &Path) -> Result<()> {
+    if let Ok(owner_id) = owned_path.metadata().map(|metadata| metadata.uid()) {
+        ensure!(
+            owner_id == rustix::process::geteuid().as_raw(),
+            "{path:?} belongs to user {owner_id}; run this command with `sudo -u '#{owner_id}'`"
+        );
+    }
+    Ok(())
 }
 
 pub(crate) fn write_layout_version(path: &Path) -> io::Result<()> {

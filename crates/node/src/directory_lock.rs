@@ -110,5 +110,5 @@ pub(crate) fn is_directory_locked(path: &Path) -> io::Result<bool> {
         Ok(Err(TryLockError::Error(error))) | Err(error) => Err(error),
     };
     let lock_path = path.join(LOCK_FILE);
-    Ok(is_locked(path)? || !is_irregular_file(&lock_path) && is_locked(&lock_path)?)
+    Ok(is_locked(path)? || lock_path.is_file() && is_locked(&lock_path)?)
 }

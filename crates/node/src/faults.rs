@@ -28,6 +28,9 @@ pub struct FaultSettings {
     pub peer_addresses: BTreeMap<ValidatorIndex, String>,
     /// The faults of the vote log's and the ledger's disk.
     pub disk: DiskFaults,
+    /// Replaces the ledger's default from the next opening, so that few records cause merges.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub checkpoint_interval_bytes: Option<u64>,
     /// Added to the system clock.
     pub clock_offset_ms: i64,
     /// Its deviation from the consensus protocol.

@@ -7,12 +7,14 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use kiravale_ledger::{Disk, FileSystem, SEGMENT_DIRECTORY, read_from_device};
+use kiravale_ledger::{
+    DirectoryKind, Disk, FileSystem, INDEX_DIRECTORY, SEGMENT_DIRECTORY, read_from_device,
+};
 use kiravale_types::Timestamp;
 
 use crate::DataDirectory;
 use crate::volumes::{
-    REPLACED_PREFIX, STAGING_DIRECTORY, create_private_directory, install_files, list_entries,
+    REPLACED_PREFIX, create_private_directory, install_files, list_entries, list_state_directories,
     move_files,
 };
 
@@ -21,6 +23,18 @@ const MOVE_MARKER_FILE: &str = "restore-moving";
 /// The name of that file while the staged ledger is installed.
 const INSTALL_MARKER_FILE: &str = "restore-installing";
 const MAX_MARKER_BYTES: u64 = 255;
+/// The subdirectory of the segments in which a restore builds its ledger.
+const STAGING_DIRECTORY: &str = "restoring";
+/// Each directory of a ledger, and its subdirectory that holds the new files until they are
+/// installed. The names differ, because several of these may be links to one directory.
+const STAGED_PARTS: [(&str, &str); 3] = [
+    (SEGMENT_DIRECTORY, "restoring-segments"),
+    (INDEX_DIRECTORY, "restoring-index"),
+    ("", "restoring-ledger"),
+];
+/// Proves that its volume has room for the directories of the move.
+const RESERVE_FILE: &str = "restoring-reserve";
+const RESERVE_BYTES: usize = 32 << 10;
 
 /// Replaces the state in the locked `data_path` by the ledger that `build_ledger` creates below its
 /// argument. It returns that function's output, and the directories that hold the earlier state.
@@ -29,19 +43,18 @@ pub(crate) fn replace_state<Output>(
     build_ledger: impl FnOnce(&Path) -> Result<Output>,
 ) -> Result<(Output, Vec<PathBuf>)> {
     let staging_path = get_staging_path(data_path);
-    if staging_path.try_exists()? {
-        fs::remove_dir_all(&staging_path)?;
-    }
+    remove_staged_files(data_path)?;
     create_private_directory(&staging_path)?;
     let (disk, marker_path) = (Disk::default(), data_path.join(MOVE_MARKER_FILE));
     let result = build_ledger(&staging_path).and_then(|output| {
+        distribute_staged_files(data_path)?;
         let aside_name = format!("{REPLACED_PREFIX}{}", Timestamp::read_system_clock());
         disk.replace_file(&marker_path, aside_name.as_bytes())?;
         Ok(output)
     });
     if result.is_err() && remove_marker(data_path, MOVE_MARKER_FILE).is_ok() {
         // The next restore removes what remains.
-        let _ = fs::remove_dir_all(&staging_path);
+        let _ = remove_staged_files(data_path);
     }
     let output = result.with_context(|| format!("nothing in {data_path:?} was replaced"))?;
     Ok((output, complete_replacement(data_path)?))
@@ -60,12 +73,12 @@ pub(crate) fn complete_replacement(data_path: &Path) -> Result<Vec<PathBuf>> {
 }
 
 fn run_remaining_steps(data_path: &Path) -> Result<Vec<PathBuf>> {
-    let (disk, staging_path) = (Disk::default(), get_staging_path(data_path));
-    let staged_ledger = staging_path.join(DataDirectory::LEDGER_DIRECTORY);
+    let (disk, parts) = (Disk::default(), list_staged_parts(data_path));
     let marker_names = [MOVE_MARKER_FILE, INSTALL_MARKER_FILE];
     for name in marker_names {
-        if data_path.join(name).try_exists()? && !staged_ledger.try_exists()? {
-            tracing::error!(?staged_ledger, "the ledger of an interrupted restore is missing");
+        let (_, staged_segments) = &parts[0];
+        if data_path.join(name).try_exists()? && !staged_segments.try_exists()? {
+            tracing::error!(?staged_segments, "the ledger of an interrupted restore is missing");
             remove_marker(data_path, name)?;
         }
     }
@@ -83,11 +96,15 @@ fn run_remaining_steps(data_path: &Path) -> Result<Vec<PathBuf>> {
         disk.sync_directory(data_path)?;
     }
     if install_marker.try_exists()? {
-        // A link would let an editor of the data directory move any file of this user into it.
-        ensure!(!contains_link(&staging_path)?, "{staging_path:?} contains a symbolic link");
-        install_files(&staged_ledger, &data_path.join(DataDirectory::LEDGER_DIRECTORY))?;
+        for (directory, staged_path) in &parts {
+            if staged_path.try_exists()? {
+                // A link would let an editor of the data directory move any file of this user into it.
+                ensure!(!contains_link(staged_path)?, "{staged_path:?} contains a symbolic link");
+                install_files(staged_path, directory)?;
+            }
+        }
         remove_marker(data_path, INSTALL_MARKER_FILE)?;
-        let _ = fs::remove_dir_all(&staging_path);
+        let _ = remove_staged_files(data_path);
     }
     Ok(aside_paths)
 }
@@ -95,6 +112,47 @@ fn run_remaining_steps(data_path: &Path) -> Result<Vec<PathBuf>> {
 /// The segments are nearly all of a ledger, so it is built on their volume.
 fn get_staging_path(data_path: &Path) -> PathBuf {
     data_path.join(DataDirectory::LEDGER_DIRECTORY).join(SEGMENT_DIRECTORY).join(STAGING_DIRECTORY)
+}
+
+/// Returns the paths of [`STAGED_PARTS`].
+fn list_staged_parts(data_path: &Path) -> [(PathBuf, PathBuf); 3] {
+    let ledger_path = data_path.join(DataDirectory::LEDGER_DIRECTORY);
+    STAGED_PARTS.map(|(name, staged)| (ledger_path.join(name), ledger_path.join(name).join(staged)))
+}
+
+/// Brings each file of the built ledger to its final volume, so that no later step needs space.
+fn distribute_staged_files(data_path: &Path) -> Result<()> {
+    let staging_path = get_staging_path(data_path);
+    ensure!(!contains_link(&staging_path)?, "{staging_path:?} contains a symbolic link");
+    let index_path = data_path.join(DataDirectory::LEDGER_DIRECTORY).join(INDEX_DIRECTORY);
+    if !index_path.is_dir() {
+        Disk::default().remove_file(&index_path)?;
+    }
+    let built_path = staging_path.join(DataDirectory::LEDGER_DIRECTORY);
+    for ((name, _), (_, path)) in STAGED_PARTS.into_iter().zip(list_staged_parts(data_path)) {
+        (create_private_directory(&path)
+            .and_then(|()| install_files(&built_path.join(name), &path)))
+        .with_context(|| format!("cannot write {path:?}"))?;
+    }
+    let disk = Disk::default();
+    for directory in list_state_directories(data_path) {
+        if !directory.ends_with(DataDirectory::TRADE_INDEX_DIRECTORY) {
+            let path = directory.join(RESERVE_FILE);
+            (disk.replace_file(&path, &[1; RESERVE_BYTES]).and_then(|()| disk.remove_file(&path)))
+                .with_context(|| format!("cannot write in {directory:?}"))?;
+        }
+    }
+    Ok(())
+}
+
+fn remove_staged_files(data_path: &Path) -> std::io::Result<()> {
+    let paths = list_staged_parts(data_path).map(|(_, path)| path);
+    for path in paths.into_iter().chain([get_staging_path(data_path)]) {
+        if path.is_dir() {
+            fs::remove_dir_all(path)?;
+        }
+    }
+    Ok(())
 }
 
 fn contains_link(path: &Path) -> std::io::Result<bool> {
@@ -113,10 +171,13 @@ fn remove_marker(data_path: &Path, name: &str) -> std::io::Result<()> {
 /// The vote log goes first, so no crash leaves it beside an older ledger.
 fn move_state_aside(data_path: &Path, aside_name: &str) -> Result<Vec<PathBuf>> {
     let mut aside_paths = vec![data_path.join(aside_name)];
-    for name in [DataDirectory::VOTE_LOG_DIRECTORY, DataDirectory::LEDGER_DIRECTORY] {
+    for (name, kind) in [
+        (DataDirectory::VOTE_LOG_DIRECTORY, DirectoryKind::VoteLog),
+        (DataDirectory::LEDGER_DIRECTORY, DirectoryKind::Ledger),
+    ] {
         if data_path.join(name).try_exists()? {
             let destination = aside_paths[0].join(name);
-            move_files(&data_path.join(name), &destination, aside_name, &mut aside_paths)?;
+            move_files(&data_path.join(name), kind, &destination, aside_name, &mut aside_paths)?;
         }
     }
     aside_paths.retain(|path| path.exists());

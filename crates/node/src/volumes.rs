@@ -6,14 +6,12 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
-use kiravale_ledger::{DISCARDED_DIRECTORY, INDEX_DIRECTORY, SEGMENT_DIRECTORY};
+use kiravale_ledger::{DISCARDED_DIRECTORY, DirectoryKind, INDEX_DIRECTORY, SEGMENT_DIRECTORY};
 
 use crate::DataDirectory;
 
 /// The prefix of the directories that hold state which a restore has replaced.
 pub(crate) const REPLACED_PREFIX: &str = "replaced-";
-/// The directory in which a restore builds its ledger.
-pub(crate) const STAGING_DIRECTORY: &str = "restoring";
 /// Directories of ext4, NFS servers, Snapper and ZFS. Often only root can open them.
 const FILE_SYSTEM_ENTRIES: [&str; 4] = ["lost+found", ".snapshot", ".snapshots", ".zfs"];
 
@@ -96,12 +94,13 @@ pub(crate) fn deny_access_to_others(path: &Path) -> io::Result<()> {
     }
 }
 
-/// Durably moves the files below `source` to `destination`. Mount points stay in place, as do
+/// Durably moves the product's files below `source` to `destination`. Mount points stay in place, as do
 /// the links of `source` and of a ledger's directories. Other links are moved, and not followed.
 /// Files on another volume go to the subdirectory `aside_name` of their own directory instead, which
 /// is added to `other_destinations`.
 pub(crate) fn move_files(
     source: &Path,
+    kind: DirectoryKind,
     destination: &Path,
     aside_name: &str,
     other_destinations: &mut Vec<PathBuf>,
@@ -109,15 +108,19 @@ pub(crate) fn move_files(
     let mut destination = destination.to_owned();
     for path in list_entries(source)? {
         let name = path.file_name().expect("a directory entry has a name");
-        if name.as_encoded_bytes().starts_with(REPLACED_PREFIX.as_bytes())
-            || name == STAGING_DIRECTORY
-            || (name == DISCARDED_DIRECTORY && path.is_symlink())
+        let child_kind = match name.to_str().filter(|_| kind == DirectoryKind::Ledger) {
+            Some(SEGMENT_DIRECTORY) => Some(DirectoryKind::Segments),
+            Some(INDEX_DIRECTORY) => Some(DirectoryKind::Index),
+            Some(DISCARDED_DIRECTORY) if !path.is_symlink() => Some(DirectoryKind::Discarded),
+            _ if name.to_str().is_some_and(|name| kind.has_file_name(name)) => None,
+            _ => continue,
+        };
+        // An empty directory with the name of a file may be a mount point.
+        if path.is_dir()
+            && (child_kind.is_some() || !path.is_symlink() && list_entries(&path)?.is_empty())
         {
-            continue;
-        } else if path.is_dir()
-            && (!path.is_symlink() || name == SEGMENT_DIRECTORY || name == INDEX_DIRECTORY)
-        {
-            move_files(&path, &destination.join(name), aside_name, other_destinations)?;
+            let child_kind = child_kind.unwrap_or(kind);
+            move_files(&path, child_kind, &destination.join(name), aside_name, other_destinations)?;
             continue;
         }
         let move_file = |directory: &Path| {
@@ -140,16 +143,12 @@ pub(crate) fn move_files(
     Ok(())
 }
 
-/// Durably moves the files below `source` to the same names below `destination`, and copies those
-/// whose directory there is on another volume.
+/// Durably moves the files of `source`, without its subdirectories, to `destination`. It copies them
+/// if that is on another volume.
 pub(crate) fn install_files(source: &Path, destination: &Path) -> io::Result<()> {
     fs::create_dir_all(destination)?;
-    for path in list_entries(source)? {
+    for path in list_entries(source)?.into_iter().filter(|path| !path.is_dir()) {
         let target = destination.join(path.file_name().expect("a directory entry has a name"));
-        if path.is_dir() {
-            install_files(&path, &target)?;
-            continue;
-        }
         match fs::rename(&path, &target) {
             Err(error) if error.kind() == ErrorKind::CrossesDevices => {
                 fs::copy(&path, &target)?;

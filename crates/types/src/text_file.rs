@@ -21,8 +21,17 @@ pub fn parse_text_file<T, E: Into<Box<dyn Error + Send + Sync>>>(
     path: &Path,
     parse: impl FnOnce(&str) -> Result<T, E>,
 ) -> Result<T, FileError> {
+    parse_large_text_file(path, MAX_TEXT_FILE_BYTES, parse)
+}
+
+/// Like [`parse_text_file`], for a file of at most `max_bytes`.
+pub(crate) fn parse_large_text_file<T, E: Into<Box<dyn Error + Send + Sync>>>(
+    path: &Path,
+    max_bytes: usize,
+    parse: impl FnOnce(&str) -> Result<T, E>,
+) -> Result<T, FileError> {
     let read_and_parse = || {
-        let bytes = read_to_limit(File::open(path)?, MAX_TEXT_FILE_BYTES)?;
+        let bytes = read_to_limit(File::open(path)?, max_bytes)?;
         parse(str::from_utf8(&bytes)?).map_err(Into::into)
     };
     read_and_parse().map_err(|source| FileError { path: path.to_owned(), source })

@@ -16,6 +16,9 @@ from kiravale.errors import FormatError, UnknownValidatorSetError, VerificationE
 from kiravale.genesis import MEMBER_COUNT_RANGE, Genesis
 from kiravale.request import EntryKind
 
+#: The history file grows with every change of the validator set.
+_MAX_HISTORY_BYTES = 2 << 30
+
 
 @dataclass(frozen=True)
 class Addresses:
@@ -80,7 +83,9 @@ class Consortium:
         default_path = Path(genesis_path).with_name("validator-sets.json")
         history_path = history_path or (default_path if default_path.exists() else None)
         genesis = read_json_file(Genesis, genesis_path)
-        history = read_json_file(ValidatorSetHistory, history_path) if history_path else None
+        history = None
+        if history_path:
+            history = read_json_file(ValidatorSetHistory, history_path, _MAX_HISTORY_BYTES)
         return cls(genesis, history)
 
     @property

@@ -435,20 +435,25 @@ def parse_json(value_type: type[T], text: str) -> T:
 
 def read_text_file(path: FilePath, max_bytes: int = MAX_FILE_BYTES) -> str:
     with open(path, "rb") as file:
-        data = file.read(max_bytes + 1)
+        # One read would allocate `max_bytes` at once.
+        data = bytearray()
+        while len(data) <= max_bytes and (chunk := file.read(1 << 20)):
+            data += chunk
     if len(data) > max_bytes:
         raise FormatError(f"the file exceeds {max_bytes} bytes")
-    return decode_utf8(data).removeprefix("\ufeff")
+    return decode_utf8(bytes(data)).removeprefix("\ufeff")
 
 
-def read_json_file(value_type: type[T], path: FilePath) -> T:
+def read_json_file(value_type: type[T], path: FilePath, max_bytes: int = MAX_FILE_BYTES) -> T:
     """Parses the file at `path` like `parse_json`."""
-    return parse_text_file(path, lambda text: parse_json(value_type, text))
+    return parse_text_file(path, lambda text: parse_json(value_type, text), max_bytes)
 
 
-def parse_text_file(path: FilePath, parse_text: Callable[[str], T]) -> T:
+def parse_text_file(
+    path: FilePath, parse_text: Callable[[str], T], max_bytes: int = MAX_FILE_BYTES
+) -> T:
     try:
-        return parse_text(read_text_file(path))
+        return parse_text(read_text_file(path, max_bytes))
     except FormatError as error:
         raise FormatError(f'cannot parse "{path}": {error}') from None
 

@@ -193,10 +193,12 @@ fn no_reader_accepts_a_partly_restored_directory() {
 }
 
 #[test]
-#[should_panic(expected = "the foreign file was moved")]
 fn restore_moves_no_foreign_file() {
     let (workspace, name) = (create_stopped_cluster(), "cluster/validator-3/ledger/index/notes");
     workspace.write_file(name, "text");
+    let directory = workspace.get_path("cluster/validator-3/ledger/index/other-log");
+    std::fs::create_dir(&directory).unwrap();
     workspace.run_command(RESTORE);
     assert!(workspace.get_path(name).exists(), "the foreign file was moved");
+    assert!(directory.exists(), "the foreign directory was removed");
 }

@@ -16,7 +16,7 @@ use super::device::{
 use super::faults::{DiskFaults, SyncMarker};
 use super::open::{open_regular_file, remove_irregular_file};
 use super::timing::OperationTimer;
-use super::{AppendFile, FileOperation, FileSystem, WRITE_BACK_BYTES, begin_operation};
+use super::{AppendFile, FileOperation, FileSystem, WRITE_BACK_BYTES, begin_operation, holes};
 
 /// How long [`FileSystem::read_file`] retries an unreadable sector. No peer has a copy of the vote log.
 const UNREADABLE_SECTOR_TIMEOUT: Duration = Duration::from_secs(10);
@@ -130,15 +130,17 @@ impl Disk {
         check_file_readable(path)?;
         let metadata = path.symlink_metadata()?;
         let length = metadata.len().min(max_length);
+        let ranges = self.open_read_only(path)?.list_data_ranges(0..length);
         self.create_file(path, 0o600 | (metadata.mode() & 0o044), |copy| {
-            let mut offset = 0;
-            while offset < length {
-                let bytes = read_from_device(path, offset..length.min(offset + WRITE_BACK_BYTES))?;
-                // A sparse file stays sparse.
-                if bytes.iter().any(|&byte| byte != 0) {
-                    copy.write_at(&bytes, offset)?;
+            for Range { start: mut offset, end } in ranges {
+                while offset < end {
+                    let bytes = read_from_device(path, offset..end.min(offset + WRITE_BACK_BYTES))?;
+                    // A sparse file stays sparse.
+                    if bytes.iter().any(|&byte| byte != 0) {
+                        copy.write_at(&bytes, offset)?;
+                    }
+                    offset += bytes.len().max(BLOCK_BYTES) as u64;
                 }
-                offset += bytes.len().max(BLOCK_BYTES) as u64;
             }
             copy.set_length(length)
         })
@@ -199,8 +201,7 @@ impl FileSystem for Disk {
 
     /// It reads the device, because the page cache may hold bytes whose write has failed.
     fn read_file(&self, path: &Path) -> io::Result<Bytes> {
-        let metadata = path.symlink_metadata()?;
-        let length = if metadata.is_file() { metadata.len() } else { 0 };
+        let length = holes::measure_content_length(path)?;
         let deadline = Instant::now() + UNREADABLE_SECTOR_TIMEOUT;
         loop {
             let bytes = read_from_device(path, 0..length)?;
@@ -259,6 +260,16 @@ impl DiskFile {
 
     pub(crate) fn get_length(&self) -> io::Result<u64> {
         Ok(self.file.metadata()?.len())
+    }
+
+    /// See [`holes::list_data_ranges`]. It must not be used between appends.
+    pub(crate) fn list_data_ranges(&self, offsets: Range<u64>) -> Vec<Range<u64>> {
+        holes::list_data_ranges(&self.file, offsets)
+    }
+
+    /// See [`holes::find_long_hole`]. It must not be used between appends.
+    pub(crate) fn find_long_hole(&self, offset: u64) -> io::Result<Option<u64>> {
+        Ok(holes::find_long_hole(&self.file, offset..self.get_length()?))
     }
 
     pub(crate) fn get_metadata(&self) -> io::Result<fs::Metadata> {

@@ -23,7 +23,7 @@ const MARKER_EXTENSION: &str = "synced";
 static UNREADABLE_BLOCKS: RwLock<BTreeMap<[u64; 3], File>> = RwLock::new(BTreeMap::new());
 
 /// Each injected fault, with the number of calls that have matched it.
-static FILE_FAULTS: RwLock<Vec<Arc<(FileFault, AtomicU64)>>> = RwLock::new(Vec::new());
+static FILE_FAULTS: RwLock<Vec<Arc<ActiveFault>>> = RwLock::new(Vec::new());
 
 /// Calls that fail with EIO in this process, and change no stored byte.
 #[derive(Debug, Clone)]
@@ -36,9 +36,12 @@ pub struct FileFault {
     pub call_indexes: Range<u64>,
 }
 
+/// A fault, the names of the threads that it is limited to, if any, and its number of matching calls.
+type ActiveFault = (FileFault, &'static [&'static str], AtomicU64);
+
 /// Dropping it ends a [`FileFault`].
 #[must_use]
-pub struct FileFaultGuard(Arc<(FileFault, AtomicU64)>);
+pub struct FileFaultGuard(Arc<ActiveFault>);
 
 /// The faults of a disk. The default has none.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -85,7 +88,12 @@ pub fn emulate_unreadable_block(path: &Path, offset: u64) -> io::Result<()> {
 impl FileFault {
     /// Starts the fault.
     pub fn inject_fault(self) -> FileFaultGuard {
-        let fault = Arc::new((self, AtomicU64::new(0)));
+        self.inject_in_threads(&[])
+    }
+
+    /// Starts the fault for the threads with one of `thread_names`, or for all if that is empty.
+    pub fn inject_in_threads(self, thread_names: &'static [&'static str]) -> FileFaultGuard {
+        let fault = Arc::new((self, thread_names, AtomicU64::new(0)));
         FILE_FAULTS.write().push(fault.clone());
         FileFaultGuard(fault)
     }
@@ -94,7 +102,7 @@ impl FileFault {
 impl FileFaultGuard {
     /// Returns whether a call has failed.
     pub fn has_failed_call(&self) -> bool {
-        let (fault, call_count) = &*self.0;
+        let (fault, _, call_count) = &*self.0;
         call_count.load(Ordering::Relaxed) > fault.call_indexes.start
     }
 }
@@ -106,11 +114,14 @@ impl Drop for FileFaultGuard {
 }
 
 pub(super) fn check_operation(operation: FileOperation, path: &Path) -> io::Result<()> {
-    let is_failing = FILE_FAULTS.read().iter().map(Arc::as_ref).any(|(fault, call_count)| {
-        fault.operation == operation
-            && path.starts_with(&fault.path)
-            && fault.call_indexes.contains(&call_count.fetch_add(1, Ordering::Relaxed))
-    });
+    let is_failing =
+        FILE_FAULTS.read().iter().map(Arc::as_ref).any(|(fault, names, call_count)| {
+            fault.operation == operation
+                && (names.is_empty()
+                    || names.contains(&std::thread::current().name().unwrap_or("")))
+                && path.starts_with(&fault.path)
+                && fault.call_indexes.contains(&call_count.fetch_add(1, Ordering::Relaxed))
+        });
     if is_failing { Err(Errno::IO.into()) } else { Ok(()) }
 }
 

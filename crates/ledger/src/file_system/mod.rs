@@ -4,6 +4,7 @@ mod device;
 mod disk;
 #[cfg(feature = "fault-injection")]
 mod faults;
+mod holes;
 #[cfg(feature = "fault-injection")]
 mod memory;
 mod open;
@@ -21,6 +22,7 @@ pub(crate) use disk::{disable_read_ahead, ignore_not_found};
 pub use faults::{
     DiskFaults, FileFault, FileFaultGuard, emulate_power_loss, emulate_unreadable_block,
 };
+pub(crate) use holes::measure_content_length;
 #[cfg(feature = "fault-injection")]
 pub use memory::{MemoryFile, MemoryFileSystem};
 pub use open::{is_irregular_file, open_regular_file};

@@ -24,7 +24,7 @@ use super::segments::Segments;
 use super::workers::Workers;
 use crate::{Corruption, LedgerBlock, LedgerReader, UnknownBlock};
 
-/// A range ends at the first certificate after its blocks, without entries, total this much.
+/// A range ends at the first certificate after its certificates and blocks, without entries, total this much.
 const TARGET_HEADER_BYTES: u64 = 2 << 20;
 /// Bounds a range header when stored certificates are missing.
 const MAX_HEADER_BYTES: u64 = 12 << 20;
@@ -249,6 +249,7 @@ impl LedgerReader {
                     return Err(io::Error::other("no stored certificate is near the range"));
                 }
             }
+            header_bytes += borsh::object_length(&stored.head)? as u64;
             heads.push(stored.head);
             if reader.offset >= offsets.end || header_bytes >= TARGET_HEADER_BYTES {
                 break;

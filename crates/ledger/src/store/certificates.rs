@@ -82,7 +82,7 @@ pub fn find_last_head(
     for name in [CERTIFICATE_FILE, HEAD_FILE] {
         let file = RecordFile::open_read_only(&directory.join(name), get_content_bytes(committee));
         let Some(file) = ignore_damage(file)? else { continue };
-        for index in (0..file.count_records()?).rev() {
+        for index in file.skip_holes(0..file.count_records()?).rev() {
             let stored = ignore_damage(file.read_value::<StoredHead>(index))?;
             let Some(stored) = stored.filter(|it| it.head.header.height < height_limit) else {
                 continue;
@@ -155,7 +155,9 @@ pub fn read_newest_heads(
     for name in [CERTIFICATE_FILE, HEAD_FILE] {
         let file = RecordFile::open_read_only(&directory.join(name), get_content_bytes(committee));
         let Some(file) = ignore_damage(file)? else { continue };
-        for index in (0..file.count_records()?).rev().take(HEAD_RECORD_COUNT as usize) {
+        for index in
+            file.skip_holes(0..file.count_records()?).rev().take(HEAD_RECORD_COUNT as usize)
+        {
             heads.extend(
                 ignore_damage(file.read_value::<StoredHead>(index))?.map(|stored| stored.head),
             );
@@ -495,7 +497,7 @@ impl SparseFile {
         indexes: Range<u64>,
     ) -> impl DoubleEndedIterator<Item = io::Result<(u64, StoredHead)>> + use<> {
         let file = self.0.clone();
-        indexes.filter_map(move |index| file.read_intact_value(index))
+        self.0.skip_holes(indexes).filter_map(move |index| file.read_intact_value(index))
     }
 }
 

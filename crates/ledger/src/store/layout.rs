@@ -5,14 +5,14 @@ use std::path::{Path, PathBuf};
 
 use borsh::BorshDeserialize;
 use kiravale_types::encoding::{decode, encode};
-use kiravale_types::{Committee, Digest};
+use kiravale_types::{Committee, Digest, ValidatorSetHistory};
 use rustix::io::Errno;
 
 use super::certificates::read_newest_heads;
 use super::record_file::RecordFile;
 use crate::checksum::{append_checksum, verify_checksum};
 use crate::file_system::{has_content, read_from_device};
-use crate::{Disk, FileSystem, LedgerOptions, MAC_BYTES, StorageKey};
+use crate::{DirectoryKind, Disk, FileSystem, LedgerOptions, MAC_BYTES, StorageKey};
 
 /// The subdirectory of a ledger that holds its blocks.
 pub const SEGMENT_DIRECTORY: &str = "segments";
@@ -29,6 +29,18 @@ pub const TAIL_COPY_FILE: &str = "tail-copy";
 const OBSOLETE_FILES: [&str; 2] = ["index/fingerprints", "unverified"];
 const DURABLE_LENGTH_FILE: &str = "durable-length";
 const FORMAT_FILE: &str = "format";
+/// The fixed names of all versions.
+pub const ROOT_FILES: [&str; 8] = [
+    CERTIFICATE_FILE,
+    DURABLE_LENGTH_FILE,
+    FORMAT_FILE,
+    HEAD_FILE,
+    RETAINED_CERTIFICATE_FILE,
+    TAIL_COPY_FILE,
+    ValidatorSetHistory::FILE_NAME,
+    "unverified",
+];
+pub const INDEX_FILES: [&str; 4] = ["blocks", "checkpoint", "entries", "fingerprints"];
 const MAX_CHECKED_FILE_BYTES: u64 = 4096;
 const MAGIC: [u8; 7] = *b"KVCHAIN";
 /// The version of every file in the directory. Versions 1 and 2 differ only in the checkpoint and
@@ -108,6 +120,34 @@ pub fn remove_invalid_link(path: &Path) -> io::Result<()> {
         }
         result => Ok(result.map(drop)?),
     }
+}
+
+/// Renames the files that this process may not read and that recovery can do without. It first fails
+/// for those whose content is irreplaceable.
+pub fn rename_denied_files(
+    directory: &Path,
+    LedgerOptions { disk, damage_log, .. }: &LedgerOptions,
+) -> io::Result<()> {
+    let find_denial = |path: &Path| {
+        disk.open_read_only(path).err().filter(|it| it.kind() == io::ErrorKind::PermissionDenied)
+    };
+    for name in [FORMAT_FILE, CERTIFICATE_FILE, RETAINED_CERTIFICATE_FILE] {
+        find_denial(&directory.join(name)).map_or(Ok(()), Err)?;
+    }
+    let index_directory = directory.join(INDEX_DIRECTORY);
+    // Recovery replaces an invalid link there, and reports any other error.
+    let mut index_names = disk.list_files(&index_directory).unwrap_or_default();
+    index_names
+        .retain(|name| DirectoryKind::Index.has_file_name(name) && !name.ends_with(".damaged"));
+    let paths = [HEAD_FILE, DURABLE_LENGTH_FILE, TAIL_COPY_FILE].map(|name| directory.join(name));
+    for path in index_names.iter().map(|name| index_directory.join(name)).chain(paths) {
+        if let Some(error) = find_denial(&path) {
+            tracing::error!(%error, "replacing a file without read permission");
+            damage_log.record_file(&path);
+            disk.rename_file(&path, &path.with_added_extension("damaged"))?;
+        }
+    }
+    Ok(())
 }
 
 pub fn remove_obsolete_files(disk: &Disk, directory: &Path) -> io::Result<()> {

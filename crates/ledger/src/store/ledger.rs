@@ -11,6 +11,7 @@ use kiravale_types::{
 
 use super::appender::{Appender, PendingCommit};
 use super::catch_up::Commit;
+use super::layout::rename_denied_files;
 use super::reader::LedgerReader;
 use super::recovery::recover_ledger;
 use super::set_history::{MissingSetChange, load_complete_committee, read_history};
@@ -40,6 +41,7 @@ impl Ledger {
         committee: Arc<Committee>,
         options: LedgerOptions,
     ) -> io::Result<Self> {
+        rename_denied_files(directory, &options)?;
         let record_damage =
             || options.damage_log.record_file(ValidatorSetHistory::FILE_NAME.as_ref());
         if read_history(directory, committee.clone())?.is_err() {

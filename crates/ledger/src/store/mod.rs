@@ -41,8 +41,8 @@ pub use catch_up::{ImportError, RangeHeader, VerifiedHeader, VerifiedRange};
 pub use check::{CheckHandler, CheckReport, Damage, LedgerChecker};
 #[cfg(feature = "fault-injection")]
 pub use editor::{EditKind, HistoryEdit, edit_history};
-pub(crate) use layout::is_damage;
 pub use layout::{DISCARDED_DIRECTORY, INDEX_DIRECTORY, SEGMENT_DIRECTORY, has_first_format};
+pub(crate) use layout::{INDEX_FILES, ROOT_FILES, ignore_damage, is_damage};
 pub use ledger::{Ledger, LedgerSyncer};
 pub use reader::{EntryRange, LedgerReader};
 pub use scan::ScanError;

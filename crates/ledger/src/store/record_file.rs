@@ -190,7 +190,24 @@ impl RecordFile {
         &self,
         indexes: Range<u64>,
     ) -> impl DoubleEndedIterator<Item = io::Result<(u64, T)>> {
-        indexes.filter_map(|index| self.read_intact_value(index))
+        self.skip_holes(indexes).filter_map(|index| self.read_intact_value(index))
+    }
+
+    /// Iterates over `indexes`, without the records that lie wholly in a hole.
+    pub fn skip_holes(&self, indexes: Range<u64>) -> impl DoubleEndedIterator<Item = u64> + use<> {
+        let (record_bytes, mut next_index) = (self.get_record_bytes() as u64, indexes.start);
+        let mut ranges = self.file.read().list_data_ranges(self.get_offsets(&indexes));
+        for range in &mut ranges {
+            *range = next_index.max(range.start / record_bytes)..range.end.div_ceil(record_bytes);
+            next_index = range.end;
+        }
+        ranges.into_iter().flatten()
+    }
+
+    /// Returns the index of the first record in a hole, from `first_index`, that no valid file has.
+    pub fn find_long_hole(&self, first_index: u64) -> io::Result<Option<u64>> {
+        let offset = self.file.read().find_long_hole(self.get_offset(first_index))?;
+        Ok(offset.map(|offset| offset / self.get_record_bytes() as u64))
     }
 
     /// Returns `index` with its record, or `None` if that is damaged.

@@ -17,7 +17,7 @@ use super::index::{ClientTable, MemberBounds, Memtable, RunDirectory, Tables};
 use super::layout::{
     self, CHECKPOINT_FILE, INDEX_DIRECTORY, SEGMENT_DIRECTORY, is_damage, new_damage_error,
 };
-use super::retained::restore_certificates;
+use super::retained::{remove_trailing_hole, restore_certificates};
 use super::scan::{BlockScan, HeadCursor, ScanStart};
 use super::segment_writer::SegmentWriter;
 use super::segments::Segments;
@@ -63,6 +63,7 @@ pub fn recover_ledger(
     let restored_paths = restore_tails(directory, &options)?;
     // After a key rotation no tail is read back, so this is the only sign of an outage of that file.
     layout::ignore_damage(check_file_readable(&directory.join(layout::CERTIFICATE_FILE)))?;
+    remove_trailing_hole(directory, &committee, &options)?;
     restore_certificates(directory, &committee, &options.disk)?;
     let recovery = Recovery { directory, committee, options };
     let durable_length = layout::read_durable_length(directory)?;

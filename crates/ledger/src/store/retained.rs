@@ -20,7 +20,29 @@ use super::scan::{BlockScan, HeadCursor, ScanStart};
 use super::shared::Shared;
 use super::workers::Workers;
 use crate::file_system::check_file_readable;
-use crate::{Disk, FileSystem, ScanError};
+use crate::{Disk, FileSystem, LedgerOptions, ScanError};
+
+/// Cuts the certificate file at a long hole that no certificate follows. Recovery would otherwise
+/// take the hole for missing records, and write each of them.
+pub fn remove_trailing_hole(
+    directory: &Path,
+    committee: &Committee,
+    options: &LedgerOptions,
+) -> io::Result<()> {
+    let (path, content_bytes) = (directory.join(CERTIFICATE_FILE), get_content_bytes(committee));
+    let Some(file) = ignore_damage(RecordFile::open_read_only(&path, content_bytes))? else {
+        return Ok(());
+    };
+    if file.find_long_hole(0)?.is_none() {
+        return Ok(());
+    }
+    let last = find_last_record(&file, Height(u64::MAX), committee)?;
+    if let Some(index) = file.find_long_hole(last.map_or(0, |(index, _)| index + 1))? {
+        options.damage_log.record_file(&path);
+        RecordFile::open(&options.disk, &path, content_bytes)?.truncate_records(index)?;
+    }
+    Ok(())
+}
 
 /// Durably appends to the certificate file the retained certificates that are above all of its own.
 pub fn restore_certificates(

@@ -22,9 +22,6 @@ use super::shared::Shared;
 use crate::file_system::read_from_device;
 use crate::{Disk, FileSystem, Ledger, LedgerOptions};
 
-/// Bounds the memory that an edited file takes.
-const MAX_FILE_BYTES: u64 = 2 << 30;
-
 /// A ledger has blocks of a validator set that its history file lacks, so they cannot be verified.
 #[derive(Debug, thiserror::Error)]
 #[error(
@@ -59,7 +56,7 @@ pub(super) fn read_history(
     if layout::ignore_damage(path.symlink_metadata())?.is_none() {
         return Ok(Ok(known));
     }
-    let bytes = match read_from_device(&path, 0..MAX_FILE_BYTES) {
+    let bytes = match read_from_device(&path, 0..ValidatorSetHistory::MAX_FILE_BYTES as u64) {
         Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
             return Ok(Err(error.into()));
         }

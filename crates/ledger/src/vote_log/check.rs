@@ -7,6 +7,8 @@ use bytes::Bytes;
 
 use super::authentication::Tag;
 use super::{LogDirectory, VoteLog};
+use crate::file_system::measure_content_length;
+use crate::store::ignore_damage;
 use crate::{Disk, StorageKey, read_from_device};
 
 /// The kernel holds up appends to a file during each direct read of it.
@@ -68,7 +70,11 @@ impl LogChecker {
 
     fn read_file(&self, path: &Path) -> io::Result<Bytes> {
         let is_open = path == self.directory.get_path(self.sequence);
-        let (mut bytes, end) = (Vec::new(), if is_open { self.length } else { u64::MAX });
+        let end = match is_open {
+            true => self.length,
+            false => ignore_damage(measure_content_length(path))?.unwrap_or(0),
+        };
+        let mut bytes = Vec::new();
         loop {
             let start = bytes.len() as u64;
             match read_from_device(path, start..end.min(start + READ_BYTES))? {

@@ -22,7 +22,7 @@ use crate::{AppendFile, Disk, FileSystem, StorageKey};
 
 /// Holds the [`SyncMark`] of the last sync, the only evidence that the last group was not torn. It
 /// is never synced itself: an older or invalid mark only makes recovery detect less.
-const SYNC_MARK_FILE: &str = "sync-mark";
+pub(crate) const SYNC_MARK_FILE: &str = "sync-mark";
 /// The last pruned file, until a rotation reuses it.
 const SPARE_FILE: &str = "spare.tmp";
 /// Recovery reads the unused part of a reused file too.

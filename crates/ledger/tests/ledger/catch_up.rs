@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kiravale_ledger::{ImportError, RangeHeader};
+use kiravale_ledger::{ImportError, LedgerOptions, RangeHeader};
 use kiravale_types::encoding::{decode, encode};
 use kiravale_types::{CertifiedHead, Digest, Header, Request};
 
@@ -115,4 +115,17 @@ fn export_ends_at_the_head_for_any_arguments() {
         assert!(reader.export_range(offset, u64::MAX).unwrap().is_none());
     }
     assert_eq!(download_range(&source, 1, u64::MAX).unwrap().0.byte_count, byte_count);
+}
+
+#[test]
+fn certificates_count_toward_the_size_of_a_range_header() {
+    let options = LedgerOptions { certificate_interval_bytes: 1, ..LedgerOptions::default() };
+    let mut source = TestLedger::with_options(0, options);
+    for _ in 0..4000 {
+        let state = source.ledger.build(&build_draft(&source.ledger.get_chain_state(), &[]));
+        source.ledger.commit(&certify_state(&state.unwrap().unwrap())).unwrap();
+    }
+    let header = source.ledger.get_reader().export_range(0, u64::MAX).unwrap().unwrap();
+    let byte_count = encode(&header.into_header()).len();
+    assert!(byte_count.abs_diff(2 << 20) < 64 << 10, "{byte_count}");
 }

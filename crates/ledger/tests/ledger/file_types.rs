@@ -4,7 +4,7 @@ use std::fs::{self, Permissions};
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::Path;
 
-use kiravale_ledger::{Ledger, LedgerOptions};
+use kiravale_ledger::{DirectoryKind, Disk, Ledger, LedgerOptions, LogCheck, Recovery, VoteLog};
 use rustix::fs::{CWD, Mode, mkfifoat};
 use rustix::thread::{CapabilitySet, CapabilitySets, capabilities, set_capabilities};
 
@@ -175,4 +175,86 @@ fn segment_without_write_or_read_permission_is_repaired() {
             assert!(read_stream(test.directory.path()) == read_stream(source.directory.path()));
         }
     });
+}
+
+#[test]
+fn replaceable_file_without_read_permission_is_replaced() {
+    let source = TestLedger::new(BLOCK_COUNT);
+    run_without_capabilities(|| {
+        for name in [
+            "head",
+            "durable-length",
+            "tail-copy",
+            "index/checkpoint",
+            "index/blocks",
+            "certificates",
+        ] {
+            let (directory, blocks) = TestLedger::new(BLOCK_COUNT).reopen_ledger().close_ledger();
+            let (path, options) = (directory.path().join(name), build_options());
+            fs::set_permissions(&path, Permissions::from_mode(0o000)).unwrap();
+            let result =
+                Ledger::open(directory.path(), CONSORTIUM.committee.clone(), options.clone());
+            if name == "certificates" {
+                assert!(result.unwrap_err().to_string().contains(name) && path.exists());
+                continue;
+            }
+            let ledger = result.unwrap();
+            assert_contents(&ledger, &blocks);
+            repair_ledger(&ledger, &source);
+            assert!(options.damage_log.take_record().is_some(), "{name}");
+        }
+    });
+}
+
+/// Extends `path` to 1 TiB, with or without a last byte that is no hole.
+fn extend_sparsely(path: &Path, has_last_byte: bool) {
+    let file = fs::File::options().create(true).append(true).open(path).unwrap();
+    file.set_len(1 << 40).unwrap();
+    std::io::Write::write_all(&mut &file, &[7][..has_last_byte.into()]).unwrap();
+}
+
+#[test]
+fn holes_in_certificate_files_are_not_read() {
+    let (source, names) =
+        (TestLedger::new(BLOCK_COUNT), ["head", "certificates", "retained-certificates"]);
+    for (name, has_last_byte) in itertools::iproduct!(names, [false, true]) {
+        let (directory, blocks) = TestLedger::new(BLOCK_COUNT).close_ledger();
+        let path = directory.path().join(name);
+        extend_sparsely(&path, has_last_byte);
+        crate::repair::scan_directory(directory.path()).unwrap();
+        let ledger = open_ledger(directory.path(), build_options());
+        assert_contents(&ledger, &blocks);
+        repair_ledger(&ledger, &source);
+        assert!(path.metadata().map_or(0, |it| it.len()) < 1 << 20, "{name}");
+    }
+}
+
+#[test]
+fn holes_in_the_vote_log_are_not_read() {
+    let names = ["sync-mark", "000000000001.log", "000000000002.log"];
+    for (name, has_last_byte) in itertools::iproduct!(names, [false, true]) {
+        let (directory, key) = (create_directory(), build_options().key);
+        let mut log = VoteLog::create(Disk::default(), directory.path(), &key).unwrap();
+        log.rotate([["vote".into()]]).unwrap();
+        drop(log);
+        extend_sparsely(&directory.path().join(name), has_last_byte);
+        let (mut log, recovery) = VoteLog::open(Disk::default(), directory.path(), &key).unwrap();
+        assert_eq!(recovery, Recovery::Records(vec!["vote".into()]), "{name}");
+        assert_eq!(log.create_checker().unwrap().check_files().unwrap(), LogCheck::Intact);
+    }
+}
+
+#[test]
+fn every_stored_file_has_a_known_name() {
+    let (directory, _) = TestLedger::new(BLOCK_COUNT).reopen_ledger().close_ledger();
+    for path in list_files(directory.path()) {
+        let kind = match path.parent().and_then(Path::to_str).unwrap() {
+            "segments" => DirectoryKind::Segments,
+            "index" => DirectoryKind::Index,
+            _ => DirectoryKind::Ledger,
+        };
+        let name = path.file_name().unwrap().to_str().unwrap();
+        assert!(kind.has_file_name(name), "{path:?}");
+        assert!(!kind.has_file_name(&format!("{name}.bak")), "{path:?}");
+    }
 }

@@ -29,9 +29,10 @@ const DISCOVERY_TIMEOUT: Duration = Duration::from_secs(5);
 /// Opens the ledger, and returns it with the validator's keys in its newest validator set. If its
 /// validator-set history is damaged, the peers supply the changes.
 pub(super) fn open_ledger(
-    Environment { directory, disk, monitor, .. }: &Environment,
+    environment: &Environment,
     runtime: &Runtime,
 ) -> Result<(Ledger, OwnKeys)> {
+    let Environment { directory, disk, monitor, .. } = environment;
     let path = directory.path.join(DataDirectory::LEDGER_DIRECTORY);
     reset_upgrade_after_rollback(disk, &directory.path)?;
     let mut committee = try_load_committee(&path, Arc::new(Committee::new(&directory.genesis)))
@@ -43,6 +44,13 @@ pub(super) fn open_ledger(
             disk: disk.clone(),
             damage_log: monitor.damage_reporter.log.clone(),
             ..LedgerOptions::default()
+        };
+        #[cfg(feature = "fault-injection")]
+        let options = match environment.faults.borrow().checkpoint_interval_bytes {
+            Some(checkpoint_interval_bytes) => {
+                LedgerOptions { checkpoint_interval_bytes, ..options }
+            }
+            None => options,
         };
         let ledger = Ledger::open(&path, committee, options)?;
         committee = ledger.get_committee().clone();

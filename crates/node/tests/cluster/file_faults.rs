@@ -1,14 +1,14 @@
 //! Each kind of file operation fails, once and for seconds, on one validator and on all, during
-//! commits, start-up and repair. The ledger's tests cover the merges.
+//! start-up, commits, merges and repair.
 //!
 //! `KIRAVALE_FAULT_SEED` selects other validators and calls.
 
 use std::os::unix::fs::FileExt;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use kiravale_ledger::{FileFault, FileOperation};
-use kiravale_node::NodeConfig;
+use kiravale_node::{FaultSettings, NodeConfig};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
@@ -16,6 +16,10 @@ use crate::fixture::{Cluster, VALIDATOR_COUNT};
 
 /// It spans two attempts at recovery.
 const OUTAGE_DURATION: Duration = Duration::from_millis(2500);
+const FAULT_TIMEOUT: Duration = Duration::from_secs(90);
+const COMMIT_THREADS: &[&str] = &["vote-log", "ledger", "ledger-append", "ledger-flush"];
+const MERGE_THREADS: &[&str] = &["ledger-merge"];
+const REPAIR_THREADS: &[&str] = &["ledger-check", "ledger-scrub"];
 
 #[test]
 fn failing_opens_lose_no_record() {
@@ -83,7 +87,59 @@ fn run_faults(operation: FileOperation) {
         cluster.wait_until(|| read_byte() == Some(original_byte));
         cluster.assert_ledgers_match_certificates();
     }
+    run_faults_in_each_phase(&mut cluster, operation, &mut rng);
     cluster.assert_ids_are_found();
     cluster.wait_for_optimistic_mode();
     cluster.wait_for_status(|status| status.convictions.is_empty());
+}
+
+/// The faults above mostly hit a start. These are limited to the threads of one later phase.
+fn run_faults_in_each_phase(cluster: &mut Cluster, operation: FileOperation, rng: &mut SmallRng) {
+    for index in 0..VALIDATOR_COUNT {
+        let path = cluster.get_path(index).join(FaultSettings::FILE_NAME);
+        fs::write(path, r#"{"checkpoint_interval_bytes": 4096}"#).unwrap();
+        cluster.stop_node(index);
+        cluster.start_node(index);
+    }
+    let cases = [1, VALIDATOR_COUNT].into_iter().flat_map(|it| [(it, false), (it, true)]);
+    for thread_names in [COMMIT_THREADS, MERGE_THREADS, REPAIR_THREADS] {
+        for (faulty_count, is_outage) in cases.clone() {
+            let first = rng.random_range(0..VALIDATOR_COUNT);
+            // A repair renames one file.
+            let start = rng.random_range(0..if thread_names == REPAIR_THREADS { 1 } else { 3 });
+            let call_indexes = start..if is_outage { u64::MAX } else { start + 1 };
+            println!("{call_indexes:?} of {thread_names:?} fail on {faulty_count} from {first}");
+            let faults = Vec::from_iter((first..first + faulty_count).map(|index| {
+                let (path, call_indexes) =
+                    (cluster.get_path(index % VALIDATOR_COUNT), call_indexes.clone());
+                FileFault { path, operation, call_indexes }.inject_in_threads(thread_names)
+            }));
+            let segment_path = cluster.get_path(first).join("ledger/segments/00000000.segment");
+            let offset = rng.random_range(0..4096);
+            let read_byte = || fs::read(&segment_path).ok()?.get(offset).copied();
+            let original_byte = read_byte().unwrap();
+            if thread_names == REPAIR_THREADS {
+                let segment = fs::File::options().write(true).open(&segment_path).unwrap();
+                segment.write_all_at(&[!original_byte], offset as u64).unwrap();
+            }
+            let fault_thread = thread::spawn(move || {
+                let deadline = Instant::now() + FAULT_TIMEOUT;
+                while !faults.iter().any(|fault| fault.has_failed_call()) {
+                    assert!(Instant::now() < deadline, "no call has failed");
+                    thread::sleep(Duration::from_millis(20));
+                }
+                if is_outage {
+                    thread::sleep(OUTAGE_DURATION);
+                }
+            });
+            while !fault_thread.is_finished() {
+                cluster.submit_records(1, 4096);
+                thread::sleep(Duration::from_millis(50));
+            }
+            fault_thread.join().unwrap();
+            cluster.submit_records(4, 512);
+            cluster.wait_until(|| read_byte() == Some(original_byte));
+            cluster.assert_ledgers_match_certificates();
+        }
+    }
 }

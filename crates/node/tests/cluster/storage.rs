@@ -69,3 +69,27 @@ fn start_completes_an_interrupted_restore() {
         assert!(!path.join("ledger/segments/restoring").exists(), "{name}");
     }
 }
+
+#[test]
+fn backup_fails_if_a_restore_begins_during_its_copy() {
+    let mut cluster = Cluster::start(NodeConfig::default());
+    cluster.submit_records(4, 512);
+    let (path, backup) = (cluster.get_path(0), tempfile::tempdir().unwrap());
+    let result = create_backup(&path, backup.path(), || {
+        fs::write(path.join("restore-moving"), "replaced-1").unwrap();
+        |_| {}
+    });
+    assert!(result.unwrap_err().to_string().contains("is incomplete"));
+}
+
+#[test]
+fn restore_refuses_a_source_whose_linked_lock_is_held() {
+    let mut cluster = Cluster::start(NodeConfig::default());
+    (0..2).for_each(|index| cluster.stop_node(index));
+    let (source, lock) = (cluster.get_path(0), tempfile::NamedTempFile::new().unwrap());
+    fs::remove_file(source.join("lock")).unwrap();
+    std::os::unix::fs::symlink(lock.path(), source.join("lock")).unwrap();
+    lock.as_file().lock().unwrap();
+    let error = restore_backup(&source, &cluster.get_path(1), None, None, |_| {}).unwrap_err();
+    assert!(error.to_string().contains("another process uses it"), "{error:#}");
+}

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::{Addresses, ValidatorKeys};
 use crate::encoding::{decode, parse_strict_json};
 use crate::limits::{MAX_VALIDATOR_COUNT, MIN_VALIDATOR_COUNT};
-use crate::text_file::{FileError, parse_text_file};
+use crate::text_file::{FileError, parse_large_text_file};
 use crate::{CertificateError, CommitCertificate, Committee, EntryKind, Genesis, VrfProof};
 
 /// The payload of an entry of kind [`EntryKind::SetChange`]: the only entry of the last block that
@@ -90,6 +90,8 @@ impl ValidatorSetHistory {
     pub const VERSION: u8 = 1;
     /// The conventional name of the file.
     pub const FILE_NAME: &str = "validator-sets.json";
+    /// The file grows with every change. This only bounds the memory that an edited one takes.
+    pub const MAX_FILE_BYTES: usize = 2 << 30;
 
     /// Returns the changes that led to `committee`.
     pub fn from_committee(committee: &Committee) -> Self {
@@ -106,9 +108,13 @@ impl ValidatorSetHistory {
         if path.try_exists().is_ok_and(|exists| !exists) {
             return Ok(known);
         }
-        parse_text_file(path, |text| -> Result<_, Box<dyn Error + Send + Sync>> {
-            Ok(parse_strict_json::<Self>(text)?.extend_committee(known)?)
-        })
+        parse_large_text_file(
+            path,
+            Self::MAX_FILE_BYTES,
+            |text| -> Result<_, Box<dyn Error + Send + Sync>> {
+                Ok(parse_strict_json::<Self>(text)?.extend_committee(known)?)
+            },
+        )
     }
 
     /// Verifies the changes after `known`, and returns the newest set.

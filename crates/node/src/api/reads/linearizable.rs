@@ -1,9 +1,7 @@
 //! One validator's answer to a linearizable head query (T5).
 
-use std::sync::Arc;
-
 use kiravale_consensus::Phase;
-use kiravale_types::{CertifiedHead, EntryKind, Header, Position, Role, VoteKind};
+use kiravale_types::{Header, Role};
 use tokio::time::{Instant, timeout};
 
 use super::budget::ReadClass;
@@ -31,7 +29,7 @@ impl Handlers {
             let head = self.context.ledger.get_head();
             if status.read_barrier.is_covered_by(head.as_deref(), &genesis_hash) {
                 if let Some(head) = &head {
-                    self.check_set_is_current(head).await?;
+                    self.check_set_is_current()?;
                     if let (Role::Auditor, Some(server)) =
                         (call.caller.role, self.catch_up_server.get())
                     {
@@ -50,19 +48,12 @@ impl Handlers {
         }
     }
 
-    /// Fails if `head` is the seal that retires this validator's set: the next set may have committed
+    /// Fails if the ledger ends at the seal that retires this validator's set: the next set may have committed
     /// beyond it (B8).
-    async fn check_set_is_current(&self, head: &Arc<CertifiedHead>) -> Result<(), ReadError> {
-        let Header { height, entry_count, .. } = head.header;
-        let may_retire_set = head.votes.body.kind == VoteKind::Finalize
-            && height >= self.context.committee.get_first_height();
-        let Some(position) = entry_count.checked_sub(1).filter(|_| may_retire_set) else {
-            return Ok(());
-        };
-        let last = self.read_certificate(Position(position), head.clone(), true).await?;
-        let is_seal = last.is_none_or(|last| {
-            last.entry.height == height && last.entry.request.get_kind() == EntryKind::SetChange
-        });
-        if is_seal { Err(ReadError::NotLinearizable) } else { Ok(()) }
+    fn check_set_is_current(&self) -> Result<(), ReadError> {
+        let state = self.context.ledger.get_chain_state();
+        let is_retired = state.is_set_retired
+            && state.header.height >= self.context.committee.get_first_height();
+        if is_retired { Err(ReadError::NotLinearizable) } else { Ok(()) }
     }
 }

@@ -1,0 +1,15 @@
+# K208: a sparse file blocked the start
+
+**Found by.** The model-made operations test.
+
+**Symptom.** After `truncate -s 8T` of a certificate file, the start read for hours. A file of the vote log was read whole
+into memory.
+
+**Cause.** Scans trusted a file's length.
+
+**Fix.** Scans of records skip holes. Recovery cuts `certificates` at a hole of over 32 MiB that no certificate follows, and
+a vote log file is read only up to such a hole.
+
+**Test.** `holes_in_certificate_files_are_not_read` and `holes_in_the_vote_log_are_not_read`.
+
+**Cost.** Two system calls per scan. An extended checkpoint or `validator-sets.json` still takes up to 2 GiB at a start.
