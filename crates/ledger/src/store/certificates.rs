@@ -253,6 +253,15 @@ impl Certificates {
         Ok(())
     }
 
+    /// Durably stores `head` after a missing record for each interval since the last sparse one. The
+    /// checks report and fetch those.
+    pub fn store_head_after_gap(&self, head: &StoredHead) -> io::Result<()> {
+        let mut writer = self.writer.lock();
+        let writer = writer.as_mut().expect("recovery precedes every commit");
+        writer.sparse_count += (head.end_offset - writer.sparse_end_offset) / self.interval_bytes;
+        self.append_sparse(writer, head).and_then(|()| self.sync_data())
+    }
+
     /// Copies the head to the sparse file, where later commits do not overwrite it, and returns its
     /// `end_offset` and the number of sparse records. It returns `None` during recovery.
     pub fn pin_head(&self) -> io::Result<Option<(u64, u64)>> {

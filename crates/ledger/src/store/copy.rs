@@ -5,8 +5,14 @@ use std::path::Path;
 
 use kiravale_types::merkle::Frontier;
 
+use super::block_codec::{count_block_bytes, encode_block};
+use super::certificates::StoredHead;
 use super::scan::ScanStart;
-use crate::{ImportError, Ledger, LedgerScanner, ScanError};
+use crate::{ImportError, Ledger, LedgerBlock, LedgerScanner, ScanError};
+
+/// No commit spans this many of the points at which a certificate is due, so the source has lost some.
+const MAX_SKIPPED_CERTIFICATE_COUNT: u32 = 64;
+const WRITE_BYTES: usize = 16 << 20;
 
 impl Ledger {
     /// Durably appends the blocks that the ledger in `source` has beyond this one, up to its head
@@ -49,11 +55,25 @@ impl Ledger {
         mut handle_progress: impl FnMut(Range<u64>),
     ) -> Result<(), ScanError> {
         let mut copy_commits = || {
-            while let Some(commit) = scanner.read_commit()? {
-                self.import_commits(vec![commit]).map_err(|error| match error {
-                    ImportError::Io(error) => error,
-                    error => std::io::Error::other(error),
-                })?;
+            let (mut blocks, mut byte_count, mut skipped_count) = (Vec::new(), 0, 0);
+            while let Some(block) = scanner.next().transpose()? {
+                let head = scanner.take_certificate(&block);
+                byte_count += count_block_bytes(&block);
+                blocks.push(block);
+                if byte_count >= self.shared.options.certificate_interval_bytes {
+                    (byte_count, skipped_count) = (0, skipped_count + 1);
+                }
+                if let Some(head) = head {
+                    self.import_commits(vec![(blocks, head)]).map_err(|error| match error {
+                        ImportError::Io(error) => error,
+                        error => std::io::Error::other(error),
+                    })?;
+                } else if skipped_count >= MAX_SKIPPED_CERTIFICATE_COUNT {
+                    self.copy_long_commit(blocks, scanner)?;
+                } else {
+                    continue;
+                }
+                (blocks, byte_count, skipped_count) = (Vec::new(), 0, 0);
                 handle_progress(scanner.get_verified_bytes()..scanner.get_byte_count());
             }
             Ok(())
@@ -61,5 +81,55 @@ impl Ledger {
         let result = copy_commits();
         self.shared.sync_head()?;
         result
+    }
+
+    /// Appends `blocks` and the further ones up to the next certificate, which may not fit in memory.
+    /// It only writes them, and recovery then verifies and indexes them as a stream.
+    fn copy_long_commit(
+        &mut self,
+        blocks: Vec<LedgerBlock>,
+        scanner: &mut LedgerScanner,
+    ) -> Result<(), ScanError> {
+        let height = self.get_chain_state().header.height;
+        tracing::warn!(%height, "the source has lost the certificates after this block");
+        self.appender.wait_for_checkpoint();
+        let shared = self.shared.clone();
+        shared.sync_head()?;
+        shared.close_files();
+        let result = self.write_long_commit(blocks, scanner);
+        *self = Self::open(&shared.directory, shared.committee.clone(), shared.options.clone())?;
+        if result? != self.shared.get_byte_count() {
+            return Err(std::io::Error::other(format!(
+                "the copied blocks after height {height} are unreadable"
+            ))
+            .into());
+        }
+        Ok(())
+    }
+
+    /// Returns the new length of the block stream.
+    fn write_long_commit(
+        &self,
+        blocks: Vec<LedgerBlock>,
+        scanner: &mut LedgerScanner,
+    ) -> Result<u64, ScanError> {
+        let (shared, mut bytes, mut blocks) = (&self.shared, Vec::new(), blocks.into_iter());
+        let mut end_offset = shared.get_byte_count();
+        loop {
+            let block = blocks.next().map(Ok).or_else(|| scanner.next());
+            let block = block.expect("a scan ends at a certificate or with an error")?;
+            let head = scanner.take_certificate(&block);
+            encode_block(&block, &mut bytes);
+            if head.is_some() || bytes.len() >= WRITE_BYTES {
+                shared.segments.overwrite_bytes(&shared.options.disk, end_offset, &bytes, false)?;
+                end_offset += bytes.len() as u64;
+                bytes.clear();
+            }
+            if let Some(head) = head {
+                shared.certificates.store_head_after_gap(&StoredHead { end_offset, head })?;
+                shared.durable_length.write_values(0, &[end_offset])?;
+                return Ok(end_offset);
+            }
+        }
     }
 }

@@ -6,7 +6,6 @@ use std::sync::Arc;
 
 use kiravale_types::{CertifiedHead, Committee, Height};
 
-use super::catch_up::Commit;
 use super::certificates::{SparseFile, StoredHead, find_last_head};
 use super::layout::{self, SEGMENT_DIRECTORY};
 use super::scan::{BlockScan, HeadCursor, ScanStart};
@@ -109,17 +108,9 @@ impl LedgerScanner {
             && self.segments.has_lost_writes(offsets)?)
     }
 
-    /// Returns the next certificate with the blocks since the previous one.
-    pub(super) fn read_commit(&mut self) -> Result<Option<Commit>, ScanError> {
-        let mut blocks = Vec::new();
-        while let Some(block) = self.next().transpose()? {
-            let height = block.get_header().height;
-            blocks.push(block);
-            if let Some(head) = self.cursor.head.take_if(|head| head.header.height == height) {
-                return Ok(Some((blocks, head)));
-            }
-        }
-        Ok(None)
+    /// Returns the certificate of `block`, the last one returned, if one is stored.
+    pub(super) fn take_certificate(&mut self, block: &LedgerBlock) -> Option<Arc<CertifiedHead>> {
+        self.cursor.head.take_if(|head| head.header.height == block.get_header().height)
     }
 
     /// Returns the blocks up to the next certificate, or none at the end.

@@ -129,3 +129,27 @@ fn certificates_count_toward_the_size_of_a_range_header() {
     let byte_count = encode(&header.into_header()).len();
     assert!(byte_count.abs_diff(2 << 20) < 64 << 10, "{byte_count}");
 }
+
+#[test]
+fn certificates_that_the_source_of_a_copy_has_lost_are_fetched() {
+    let (peer, mut copy) = (TestLedger::new(400).reopen_ledger(), TestLedger::new(3));
+    let source = copy_directory(peer.directory.path());
+    let path = source.path().join("certificates");
+    let mut bytes = std::fs::read(&path).unwrap();
+    let length = bytes.len();
+    bytes[length / 20..length - length / 20].fill(0);
+    std::fs::write(path, bytes).unwrap();
+
+    let edited_offset = peer.ledger.get_reader().get_byte_count() / 10 * 9;
+    flip_stream_byte(source.path(), edited_offset);
+    assert!(copy.ledger.copy_blocks(source.path(), |_| {}).is_err());
+    copy.ledger.get_reader().check_ledger().unwrap();
+    flip_stream_byte(source.path(), edited_offset);
+    copy.ledger.copy_blocks(source.path(), |_| {}).unwrap();
+
+    let copy = copy.reopen_ledger();
+    assert_contents(&copy.ledger, &peer.blocks);
+    crate::repair::repair_ledger(&copy.ledger, &peer);
+    let (header, _) = download_range(&copy, edited_offset / 2, 1).unwrap();
+    assert!(header.byte_count < 10_000, "{}", header.byte_count);
+}
