@@ -10,7 +10,7 @@ chose that proof for a member's own key whenever the genesis file did not name t
 
 **Fix.** An offline file holds the entry with each proof, and `submit`, which can prove the signer's member, uses the client proof
 wherever it is valid. Released readers follow that. For the other cases the registry records that it has executed an action which
-the earlier rules refuse, and validators and replicas then refuse such an SDK's subscriptions by member, open ones included.
+the earlier rules refuse, and validators and replicas then refuse such an SDK's subscriptions by member, open ones included, where they could miss a record (K194).
 The status is `UNAUTHENTICATED`, because the released follower retries every other one silently. It is recognized by the absence of
 `user-agent`, which gRPC libraries and the Rust SDK now send, and of the header that the Python SDK sends with every call.
 
@@ -20,5 +20,5 @@ first of which only disables the thief. Neither would cover the registration lim
 **Tests.** `test_an_offline_replacement_has_a_governance_proof_only_as_a_proposal` and
 `only_a_subscriber_with_earlier_rules_is_refused_after_an_entry_that_it_skips`.
 
-**Cost.** One such action, which a member can also execute alone, ends all released Rust subscriptions by member. A faulty validator
+**Cost.** One such action, which a member can also execute alone, ends the released Rust subscriptions to that member. A faulty validator
 can omit the refusal, and a released command that reads an archive gets none. A signed `replace-key` file is now a JSON array.

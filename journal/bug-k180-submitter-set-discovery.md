@@ -11,7 +11,10 @@ read was made.
 silent validators and expired requests, which produce no stream failure. Asking all addresses at once was rejected,
 because every client would do so in every outage.
 
+A dead address cost a whole turn, so up to 90 s passed with 31 validators. A probe now continues until one address answers: at once after a
+failure, and with twice the calls after each second of silence (`one_probe_for_a_later_set_passes_failed_and_silent_addresses`, in both SDKs).
+
 **Test.** `test_submissions_learn_a_set_in_which_all_keys_are_new` in `clients/python/tests/test_reads.py`.
 
-**Cost.** A stalled client opens up to two connections every 3 s. The first submission with such stale files takes over
+**Cost.** A stalled client opens up to two connections every 3 s to an address that answers, and to each dead one before it. The first submission with such stale files takes over
 3 s.

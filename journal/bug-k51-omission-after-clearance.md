@@ -22,5 +22,9 @@ evidence, which are closed too but have no test:
 
 **Limit.** A validator that lies only to reads that are dated before its clearance answers the repetition truthfully, and is not
 flagged. Its receipt cannot be told from one that it signed before the clearance. The reader still gets the right answer.
-`test_a_lie_only_to_reads_that_are_dated_before_a_clearance_is_flagged` shows it, and is expected to fail. A client could first read a head from
-other validators, at the cost of a round trip. That is not built.
+`test_a_lie_only_to_reads_that_are_dated_before_a_clearance_is_flagged` shows it, and is expected to fail. Two changes were considered, and not built:
+
+- Dating evidence by the receipt's own head changes a block rule and every verifier. The liar then serves a head from before its clearance,
+  and that receipt has the same bytes as one that it could have signed before. Convicting on it would let anyone replay old evidence.
+- A new client could first read heads from f + 1 validators, since f may collude. That adds 11 handshakes to every command, and a
+  timeout to every read that reaches only one validator.

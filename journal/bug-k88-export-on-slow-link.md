@@ -22,6 +22,10 @@ read for 4.8 s instead of 1.2 s.
 reads of 200 KB at 2 Mbit/s downloaded 9.1 MB. In both SDKs such a call now counts as a transfer, and one transfer per
 connection is hedged at a time. They download 3.7 MB (`test_concurrent_large_reads_share_a_slow_link`).
 
-**Open.** Of two runs with 30 such reads and 31 validators, one had not ended after 65 s. The responses together take
-longer than the call timeout of 20 s, which probably ends the queued calls.
-`test_concurrent_large_reads_may_together_outlast_the_call_timeout` is expected to fail.
+**Longer queues.** 30 such reads take longer than the call timeout of 20 s, which ended the queued calls. In both SDKs the
+responses to all unary calls to one validator now extend each one's timeout (`test_concurrent_large_reads_may_together_outlast_the_call_timeout`,
+and `concurrent_reads_may_together_outlast_the_call_timeout` for Rust). A validator can so hold one call while it answers others, until a hedge replaces it.
+
+With 31 validators they then completed, but took 71 s and 17 MB. Cancelling one transfer retired its connection, whose other calls then
+looked silent, and were repeated at every validator. Retired connections now count (`test_calls_on_a_retired_connection_still_count_as_transfers`;
+the same change in Rust has no test). Two runs, of 30 and 29 reads, took 33 s and 7.9 MB, and 51 s and 12.4 MB, for 6 MB of entries.
