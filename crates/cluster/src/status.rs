@@ -57,9 +57,19 @@ impl LocalCluster {
         Ok(response.with_context(|| format!("validator {validator} sent no status"))??)
     }
 
-    /// Asks all validators that are neither stopped nor paused for their status, concurrently.
+    /// Returns the index, in the newest known set, of the validator at `genesis_index` of the
+    /// genesis, or `None` if its member was removed.
+    pub fn find_current_index(&self, genesis_index: ValidatorIndex) -> Option<ValidatorIndex> {
+        let name = &self.directory.get_genesis().members[genesis_index.as_usize()].name;
+        let committee = self.consortium.get_committee();
+        let members = committee.get_validators();
+        committee.iter_validators().find(|index| members[index.as_usize()].name == *name)
+    }
+
+    /// Asks all validators that are not stopped, paused or removed for their status, concurrently.
     pub async fn get_statuses(&self) -> Vec<Result<ValidatorStatus>> {
         let validators = self.iter_validators_in(ProcessState::Running);
+        let validators = validators.filter_map(|validator| self.find_current_index(validator));
         join_all(validators.map(|validator| self.get_status(validator))).await
     }
 

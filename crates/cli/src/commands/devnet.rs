@@ -64,6 +64,9 @@ async fn supervise_cluster(cluster: &LocalCluster) -> Result<Infallible> {
     print_line(format_args!("Starting {} validators", directory.get_genesis().members.len()))?;
     cluster.start_all()?;
     let status = cluster.wait_for_all_voting(START_TIMEOUT, |_, _| true).await?;
+    // The keys of a removed member are revoked.
+    let member_index =
+        directory.iter_validators().position(|it| cluster.find_current_index(it).is_some());
     let executable = quote_path(&find_executable()?);
     print_line(format_args!(
         "Ready, with {} entries in the ledger. In another terminal:
@@ -77,7 +80,7 @@ async fn supervise_cluster(cluster: &LocalCluster) -> Result<Infallible> {
 Press Ctrl-C to stop.",
         status.entry_count,
         quote_path(&directory.get_genesis_path()),
-        quote_path(&directory.get_client_key_path(0)),
+        quote_path(&directory.get_client_key_path(member_index.unwrap_or_default())),
     ))?;
     loop {
         let exit = cluster.wait_for_unexpected_exit().await;

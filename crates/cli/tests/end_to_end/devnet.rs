@@ -25,18 +25,50 @@ fn interrupt_devnet(workspace: &Workspace, mut devnet: BackgroundCommand) {
     assert_eq!(workspace.find_processes(), []);
 }
 
-#[test]
-fn devnet_keeps_its_data_across_restarts_and_leaves_no_process() {
-    let _lock = lock_cluster_tests();
-    let workspace = Workspace::new();
-    let devnet = start_devnet(&workspace, "--validators 4");
-    assert_contains(&workspace.run_failing_command("devnet"), "another process uses the cluster");
+fn run_printed_commands(workspace: &Workspace, devnet: &BackgroundCommand) {
     let output = devnet.read_output();
     let printed_commands: Vec<_> = output.lines().filter(|line| line.starts_with("  ")).collect();
     let mut shell = std::process::Command::new("/bin/sh");
     shell.args(["-ec", &printed_commands.join("\n")]).current_dir(workspace.get_path(""));
     let shell_output = shell.output().unwrap();
     assert!(shell_output.status.success(), "{shell_output:?}");
+}
+
+#[test]
+fn devnet_restarts_after_its_first_member_was_removed() {
+    let _lock = lock_cluster_tests();
+    let workspace = Workspace::new();
+    let mut devnet = workspace.start_command("devnet --validators 5");
+    devnet.wait_for_output("Press Ctrl-C");
+    let run_governance = |member: usize, arguments: &str| {
+        workspace.run_json_command(&format!(
+            "governance --genesis kiravale-devnet/genesis.json \
+             --key kiravale-devnet/keys/governance-{member}.key {arguments}"
+        ))
+    };
+    let proposal = run_governance(1, "propose remove-validator member-0")["proposal"].take();
+    for member in 2..5 {
+        run_governance(member, &format!("approve {}", proposal.to_string().trim_matches('"')));
+    }
+    wait_until("the removal", || {
+        let log = workspace.read_file("kiravale-devnet/logs/validator-0.log");
+        log.contains("following the ledger without a vote")
+    });
+    interrupt_devnet(&workspace, devnet);
+
+    let mut devnet = workspace.start_command("devnet");
+    devnet.wait_for_output("Press Ctrl-C");
+    run_printed_commands(&workspace, &devnet);
+    interrupt_devnet(&workspace, devnet);
+}
+
+#[test]
+fn devnet_keeps_its_data_across_restarts_and_leaves_no_process() {
+    let _lock = lock_cluster_tests();
+    let workspace = Workspace::new();
+    let devnet = start_devnet(&workspace, "--validators 4");
+    assert_contains(&workspace.run_failing_command("devnet"), "another process uses the cluster");
+    run_printed_commands(&workspace, &devnet);
     let verify = "verify certificate.json --genesis kiravale-devnet/genesis.json";
     let entry = workspace.run_json_command(verify)["entry"].take();
     let genesis = Genesis::from_json(&workspace.read_file("kiravale-devnet/genesis.json")).unwrap();

@@ -15,6 +15,7 @@ const WAKEUP_INTERVAL: Duration = Duration::from_micros(500);
 /// The wake-ups that may follow one another sooner. A single request and its reply stay below it,
 /// so a lightly loaded validator gets no added latency.
 const WAKEUP_BURST_COUNT: u32 = 8;
+const START_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Dropping it cancels its tasks and ends the thread.
 pub(super) struct IoThread(Option<Runtime>);
@@ -26,17 +27,27 @@ struct WakeupLimit {
 }
 
 impl IoThread {
-    pub(super) fn start() -> Self {
+    /// Waits while the operating system refuses the file descriptors of the thread.
+    pub(super) async fn start() -> Self {
+        loop {
+            match Self::build_runtime() {
+                Ok(runtime) => return Self(Some(runtime)),
+                Err(error) => tracing::warn!(%error, "cannot start the transport thread; retrying"),
+            }
+            tokio::time::sleep(START_RETRY_INTERVAL).await;
+        }
+    }
+
+    fn build_runtime() -> std::io::Result<Runtime> {
         let limit = Mutex::new(WakeupLimit { refilled_at: Instant::now() });
         // The current-thread scheduler would make one system call per task that another thread
         // wakes. This one makes a call only when its worker is parked.
-        let runtime = Builder::new_multi_thread()
+        Builder::new_multi_thread()
             .worker_threads(1)
             .thread_name("transport")
             .on_thread_park(move || std::thread::sleep(limit.lock().handle_park(Instant::now())))
             .enable_all()
-            .build();
-        Self(Some(runtime.expect("cannot start the transport thread")))
+            .build()
     }
 
     pub(super) fn get_handle(&self) -> &Handle {

@@ -218,9 +218,9 @@ impl Transport {
     ///
     /// # Panics
     ///
-    /// If `handler` panics, or the operating system refuses the thread or its file descriptors.
+    /// If `handler` panics, or the operating system refuses the thread.
     pub async fn run<H: FrameHandler>(self, listener: TcpListener, handler: H) {
-        let io_thread = IoThread::start();
+        let io_thread = IoThread::start().await;
         let (io_runtime, caller_runtime) = (io_thread.get_handle(), &Handle::current());
         let handler = Arc::new(handler);
         let identity = Identity::new(&self.0.config.key);
