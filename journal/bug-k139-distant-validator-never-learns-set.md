@@ -10,4 +10,10 @@
 **Test.** The original case passes: commits resume after 8.0 s at 450 ms, and after 4.8 s at 250 ms. CI covers the
 mechanisms by the tests of K63 and K67, and the timeout by `test_a_poll_outlasts_a_slow_answer`, which fails on bf8be8d.
 
-**Cost.** None. At 450 ms the handshakes of the poll, the follower and the links still total more than 5 s.
+**Cost.** None.
+
+**Open.** At 450 ms it votes 5.5 s after its start. That is 11 sequential round trips: three for the exchange, four for the follower's download, three for the
+links and one for the start-up query. We tried an exchange without the initial 500 ms, and a download without the first height poll. It then voted after
+5.3, 5.4 and 5.6 s, against 5.5 and 5.6, so we removed both. We assume that peers' own polls had covered the first, and that TCP's slow start took back the
+second. Fewer round trips need one connection that survives both replacements of the instance.
+`test_commits_resume_within_5_s_of_the_start_of_a_distant_validator` is expected to fail.

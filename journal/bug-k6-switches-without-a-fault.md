@@ -11,8 +11,17 @@ validator's own slow work were removed, because a faulty sequencer can cause tha
 | A load step on links with a third of the configured speed | One switch | `load_step_on_links_with_a_third_of_the_configured_speed_causes_no_switch`, expected to fail |
 | Builds of 700 ms on all validators, as on overloaded processors | One switch in 18 s | `slow_builds_on_all_validators_cause_no_abort`, expected to fail. `requests_commit_although_all_validators_build_too_slowly_for_the_deadline` now permits only that one |
 | One build of 1,500 ms | One switch | `one_build_of_1500_ms_causes_no_abort`, expected to fail |
-| Blocked UDP at peak load | Not run again | None: it needs the slow start of real TCP, which neither simulator has |
+| Blocked UDP under load | One switch at the first blockage, and none at five later ones | None: it needs the slow start of real TCP, which neither simulator has |
 
 After UDP is blocked, control messages also wait for a round trip, where they once took 150 ms.
 `control_chunks_pass_a_blockage_within_150_ms_and_before_any_feedback` restores that assertion, and is expected to fail. Only sending every
-chunk twice meets it. That [doubled the control bytes](circuit-breaker.md#the-copies-are-gone), and would not end the slow start of the lanes, so we left it out.
+chunk twice meets it. That [doubled the control bytes](circuit-breaker.md#the-copies-are-gone), and does not prevent the switch. We restored the copies, and blocked UDP six times between four validators, with real TCP at 300 ms:
+
+| Load | Switches without and with copies | Longest commit |
+|---|---|---|
+| 0.2 Mbit/s | 0, 0 | 1.17 s, 1.40 s |
+| 20 Mbit/s | 1, 1 | 3.01 s, 3.08 s |
+| 80 Mbit/s | 1, 1 | 3.83 s, 3.81 s |
+
+So we removed them again. Only the first blockage switches, which fits the slow start of the lanes' unused TCP connections. To warm those, a lane would have to
+send twice whenever its rate rises, which worsens the load step above; we did not build that.

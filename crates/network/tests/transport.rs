@@ -211,6 +211,24 @@ async fn silent_peer_is_disconnected_and_idle_peer_is_not() {
 }
 
 #[tokio::test]
+async fn stalled_bulk_connection_stays_open_while_the_control_connection_works() {
+    let cluster = Cluster::new(2);
+    let mut second = cluster.start_node(SECOND);
+    let mut control = cluster.open_control_channel().await;
+    second.wait_for_connections(1).await;
+    let hello = encode_hello([3, 3], cluster.build_config(FIRST).ledger_id, Channel::Bulk as u8);
+    let mut bulk = cluster.dial_second(cluster.get_key(FIRST), &hello).await.unwrap();
+    for _ in 0..30 {
+        control.write_all(&encode_keepalive()).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+    bulk.write_all(&encode_frame(b"late")).await.unwrap();
+    assert_eq!(second.receive_frames(FIRST, Channel::Bulk).await, ["late"]);
+    drop(control);
+    read_until_closed(bulk).await;
+}
+
+#[tokio::test]
 async fn overflow_is_reported_when_sending_works_again() {
     let [mut first, mut second, mut third] = Cluster::new(3).start_nodes().await;
     let (frame, frame_count) = (build_frame(0, 512 << 10), 1000);

@@ -23,7 +23,7 @@ use super::send_queue::{OpenQueue, WriterStep};
 use super::session_link::SessionSetup;
 use super::{Channel, FrameHandler, Transport};
 use crate::dialer::Dialer;
-use crate::socket::scale_timeout;
+use crate::socket::{MAX_ROUND_TRIP, scale_timeout};
 use crate::tls::Identity;
 use crate::uplink::{PacedStream, TrafficClass};
 
@@ -190,7 +190,11 @@ impl<H: FrameHandler> Link<H> {
                 }
                 () = &mut timer => {
                     silent_interval_count += 1;
-                    if silent_interval_count * KEEPALIVE_INTERVAL >= silence_timeout {
+                    let silence = silent_interval_count * KEEPALIVE_INTERVAL;
+                    // Loss can stall TCP for seconds, and a failure discards the responses in flight.
+                    let control = self.transport.get_queue(self.peer, Channel::Control);
+                    let has_path_worked = control.get_connection_age() >= Some(silence);
+                    if silence >= silence_timeout && (!has_path_worked || silence >= MAX_ROUND_TRIP) {
                         return Err(io::Error::new(io::ErrorKind::TimedOut, "no keepalive"));
                     }
                     timer.as_mut().reset(Instant::now() + KEEPALIVE_INTERVAL);

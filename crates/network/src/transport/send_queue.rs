@@ -64,6 +64,7 @@ struct State {
     /// The bytes that have accumulated while the peer's window was full, or `usize::MAX` meanwhile.
     window_blocked_bytes: usize,
     is_connected: bool,
+    opened_at: Option<Instant>,
     /// Set from the first dropped frame until the queue is empty: one overload is one gap.
     is_overflowed: bool,
     has_written_since_tick: bool,
@@ -103,12 +104,19 @@ impl SendQueue {
     }
 
     pub(super) fn open(&self) -> OpenQueue<'_> {
-        self.state.lock().is_connected = true;
+        let mut state = self.state.lock();
+        (state.is_connected, state.opened_at) = (true, Some(Instant::now()));
         OpenQueue(self)
     }
 
     pub(super) fn is_connected(&self) -> bool {
         self.state.lock().is_connected
+    }
+
+    /// Returns for how long the current connection has been open.
+    pub(super) fn get_connection_age(&self) -> Option<Duration> {
+        let state = self.state.lock();
+        state.opened_at.filter(|_| state.is_connected).map(|time| time.elapsed())
     }
 
     /// Returns the bytes that wait for the uplink. Those that the peer has held back do not count,

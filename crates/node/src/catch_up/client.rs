@@ -16,8 +16,8 @@ use super::chunk::RecentHead;
 use super::download::{DownloadError, download_range};
 use super::hedging::{HEADER_HEDGE_FACTOR, HedgePolicy, fetch_hedged, wait_until_overdue};
 use super::progress::{ProgressMeter, Sample};
-use super::requests::{RangeOffer, Requester};
-use super::{CatchUpContext, RANGE_BYTES};
+use super::requests::{PendingRequest, RangeOffer, Requester};
+use super::{CHUNK_BYTES, CatchUpContext, RANGE_BYTES};
 use crate::driver::ledger_thread::LedgerCommand;
 
 /// The most ranges behind the one that is imported next. The three cover the chunks in flight, and
@@ -100,17 +100,25 @@ impl Client {
         let buffer = Arc::new(Semaphore::new(MAX_BUFFERED_BYTES as usize));
         let mut exhausted = ValidatorSet::default();
         let mut start = self.get_ledger_end();
+        let mut round_start = start;
         // After a full range the sources have more, even if the target is out of date.
         let mut is_full_range = false;
         while is_full_range || start.height < self.context.goal.borrow().target_height {
             let Ok(slot) = downloads.reserve().await else { return };
             start = start.max(self.get_ledger_end());
-            let Some(offer) = self.fetch_first_offer(start, &mut exhausted).await else { return };
+            let Some(offer) = self.fetch_first_offer(start, &mut exhausted).await else {
+                // The ledger grows meanwhile. A new session would let the link drain first.
+                if std::mem::replace(&mut round_start, start) == start {
+                    return;
+                }
+                exhausted = ValidatorSet::default();
+                continue;
+            };
             let mut sources = self.get_sources();
             sources.retain(|&source| !exhausted.contains(source));
             let offer = self.confirm_offer(offer, &sources).await;
             let (source, header) = (offer.source, offer.header.get_header());
-            is_full_range = offer.header.is_full(RANGE_BYTES);
+            is_full_range = offer.is_full();
             if !is_full_range {
                 exhausted.insert(source);
             }
@@ -129,8 +137,8 @@ impl Client {
     }
 
     /// Returns the first offer of the range at `start`, and adds the sources that fail to `exhausted`.
-    async fn fetch_first_offer(
-        &self,
+    async fn fetch_first_offer<'a>(
+        &'a self,
         start: Boundary,
         exhausted: &mut ValidatorSet,
     ) -> Option<RangeOffer> {
@@ -151,15 +159,31 @@ impl Client {
             }
             HedgePolicy { sources, delay, fan_out: 1 }
         };
-        let fetch = |request| {
-            let offer = self.requester.request_offer(request, start.offset, RANGE_BYTES);
+        let range_bytes = self.requester.lock_selector().get_range_bytes();
+        let mut first_source = None;
+        let fetch = |request: PendingRequest<'a>| {
+            // A repetition shares the link with the overdue response, so its range is short.
+            let is_first = *first_source.get_or_insert(request.source) == request.source;
+            let byte_count = if is_first { range_bytes } else { CHUNK_BYTES };
+            let offer = self.requester.request_offer(request, start.offset, byte_count);
             offer.map(move |it| it.filter(|it| it.header.get_header().start_offset == start.offset))
         };
-        fetch_hedged(&self.requester, exhausted, get_policy, fetch).await
+        let offer = fetch_hedged(&self.requester, exhausted, get_policy, fetch).await?;
+        if offer.is_full() {
+            self.requester.lock_selector().record_range(first_source == Some(offer.source));
+        }
+        Some(offer)
     }
 
-    async fn fetch_offer(&self, source: ValidatorIndex, start_offset: u64) -> Option<RangeOffer> {
-        let offer = self.requester.fetch_offer(source, start_offset, RANGE_BYTES).await;
+    /// Asks `source` for the range of `original`.
+    async fn fetch_offer(
+        &self,
+        source: ValidatorIndex,
+        original: &RangeOffer,
+    ) -> Option<RangeOffer> {
+        let start_offset = original.header.get_header().start_offset;
+        let offer =
+            self.requester.fetch_offer(source, start_offset, original.requested_bytes).await;
         offer.filter(|offer| offer.header.get_header().start_offset == start_offset)
     }
 
@@ -173,14 +197,12 @@ impl Client {
         let requests: FuturesUnordered<_> = sources
             .iter()
             .filter(|&&source| source != offer.source)
-            .map(|&source| self.fetch_offer(source, offer.header.get_header().start_offset))
+            .map(|&source| self.fetch_offer(source, &offer))
             .collect();
         let others = requests.filter_map(ready).take(self.context.committee.get_weak_quorum() - 1);
         let others = others.take_until(wait_until_overdue(&self.requester, sources));
-        let select_shorter = |best: RangeOffer, other: RangeOffer| {
-            ready(if count_bytes(&other) < count_bytes(&best) { other } else { best })
-        };
-        others.fold(offer, select_shorter).await
+        let others: Vec<_> = others.collect().await;
+        others.into_iter().fold(offer, |best, other| std::cmp::min_by_key(best, other, count_bytes))
     }
 
     async fn import_downloads(

@@ -43,7 +43,7 @@ use crate::driver::ledger_thread::LedgerQueue;
 #[cfg(feature = "fault-injection")]
 use crate::faults::FaultSettings;
 
-/// The nominal length of a range. A server extends it to block and certificate boundaries. Headers
+/// The largest nominal length of a range. A server extends it to block and certificate boundaries. Headers
 /// are fetched in sequence, so a range must take longer than a round trip on a saturated link.
 const RANGE_BYTES: u64 = 32 << 20;
 /// The nominal length of a chunk: the unit of transfer and of retries.

@@ -47,12 +47,13 @@ pub(super) struct RangeOffer {
     pub header: Arc<VerifiedHeader>,
     /// The entries of a short range.
     pub chunk: Option<Chunk>,
+    pub requested_bytes: u64,
 }
 
 /// A request in flight. Dropping it frees its slot in the window.
 pub(super) struct PendingRequest<'a> {
     requester: &'a Requester,
-    source: ValidatorIndex,
+    pub source: ValidatorIndex,
     request_id: u64,
     started_at: Instant,
     recent_head: RecentHead,
@@ -116,7 +117,8 @@ impl Requester {
         let (source, recent_head) = (request.source, request.recent_head.clone());
         let (latency, requester) = (request.started_at.elapsed(), self.clone());
         drop(request);
-        let verify = move || requester.verify_offer(source, start_offset, recent_head, response);
+        let verify =
+            move || requester.verify_offer(source, start_offset, byte_count, recent_head, response);
         let offer = run_blocking(verify).await.ok()??;
         self.lock_selector().record_response(source, latency);
         Some(offer)
@@ -182,6 +184,7 @@ impl Requester {
         &self,
         source: ValidatorIndex,
         offset: u64,
+        requested_bytes: u64,
         recent_head: RecentHead,
         response: Response,
     ) -> Option<RangeOffer> {
@@ -202,7 +205,7 @@ impl Requester {
         }
         let Range { start, end } = header.get_positions();
         let chunk = chunk.and_then(|chunk| chunk.decode(source, start..end, recent_head));
-        Some(RangeOffer { source, header, chunk })
+        Some(RangeOffer { source, header, chunk, requested_bytes })
     }
 
     pub fn start_request(&self, source: ValidatorIndex) -> PendingRequest<'_> {
@@ -228,6 +231,13 @@ impl Requester {
             return std::future::pending().await;
         }
         decode(&answer.ok()?.ok()?).ok()
+    }
+}
+
+impl RangeOffer {
+    /// Returns whether the source may have further blocks.
+    pub fn is_full(&self) -> bool {
+        self.header.is_full(self.requested_bytes)
     }
 }
 

@@ -5,6 +5,8 @@ use std::time::{Duration, Instant};
 
 use kiravale_types::{ValidatorIndex, ValidatorSet};
 
+use super::{CHUNK_BYTES, RANGE_BYTES};
+
 /// The most chunk requests in flight, over all sources: half a second at 1 Gbit/s.
 pub(super) const MAX_WINDOW: usize = 128;
 const MIN_WINDOW: usize = 4;
@@ -18,12 +20,20 @@ const SAMPLE_LIFETIME: Duration = Duration::from_secs(60);
 const RESPONSE_RETENTION: Duration = Duration::from_secs(4);
 /// A latency that two successive requests have reached adds this multiple of itself to that time.
 const RETENTION_FACTOR: u32 = 4;
+/// The window grows while a chunk takes less than this multiple of its source's lowest latency. Each
+/// lost packet adds round trips, and a smaller window would not shorten those.
+const TARGET_LATENCY_FACTOR: u32 = 8;
+const MIN_TARGET_LATENCY: Duration = Duration::from_secs(1);
+const MAX_TARGET_LATENCY: Duration = Duration::from_secs(4);
+/// The factor by which the length of a range grows or shrinks.
+const RANGE_FACTOR: u64 = 4;
 
 pub(super) struct SourceSelector {
     /// The sources that the current session no longer asks. It only grows, so a session ends.
     excluded: ValidatorSet,
     sources: HashMap<ValidatorIndex, SourceState>,
     window: usize,
+    range_bytes: u64,
     weak_quorum: usize,
     /// From this time on, only the requests in flight raise the hedge delay.
     responses_expire_at: Instant,
@@ -37,6 +47,8 @@ struct SourceState {
     last_response: Option<(Duration, Instant)>,
     /// The latency of the last chunk, or the penalty of the last failure, and its time.
     sample: Option<(Duration, Instant)>,
+    /// The lowest latency of a recent response, and its time.
+    fastest_response: Option<(Duration, Instant)>,
 }
 
 impl SourceSelector {
@@ -46,6 +58,7 @@ impl SourceSelector {
             sources: HashMap::new(),
             // The first requests reach f + 1 sources, so that each can be judged against the others.
             window: weak_quorum.max(MIN_WINDOW),
+            range_bytes: CHUNK_BYTES,
             weak_quorum,
             responses_expire_at: Instant::now(),
         }
@@ -55,7 +68,8 @@ impl SourceSelector {
         self.excluded = ValidatorSet::default();
     }
 
-    /// Returns the candidate that should answer first. Ties go to the earlier candidate.
+    /// Returns the candidate that should answer first. Ties go to the earlier candidate. A source with
+    /// a backlog comes last, because every later range would wait for its chunks.
     pub fn select_source(
         &self,
         candidates: impl IntoIterator<Item = ValidatorIndex>,
@@ -63,8 +77,8 @@ impl SourceSelector {
         let candidates = candidates.into_iter().filter(|&source| !self.is_excluded(source));
         candidates.min_by_key(|source| {
             let state = self.sources.get(source);
-            state.map_or(DEFAULT_LATENCY, |state| {
-                state.get_latency() * (state.start_times.len() as u32 + 1)
+            state.map_or((None, DEFAULT_LATENCY), |state| {
+                (state.get_backlog(), state.get_latency() * (state.start_times.len() as u32 + 1))
             })
         })
     }
@@ -75,6 +89,20 @@ impl SourceSelector {
 
     pub fn is_window_full(&self) -> bool {
         self.sources.values().map(|state| state.start_times.len()).sum::<usize>() >= self.window
+    }
+
+    /// Returns the nominal length of the next range. The first is short, because its header is repeated
+    /// until the latencies of f + 1 sources are known. On a slow link all are, so that imports are frequent.
+    pub fn get_range_bytes(&self) -> u64 {
+        self.range_bytes.min(2 * self.window as u64 * CHUNK_BYTES)
+    }
+
+    /// Records a full range. `is_header_timely` says that the first request for its header has won.
+    pub fn record_range(&mut self, is_header_timely: bool) {
+        let byte_count = self.get_range_bytes();
+        let byte_count =
+            if is_header_timely { byte_count * RANGE_FACTOR } else { byte_count / RANGE_FACTOR };
+        self.range_bytes = byte_count.clamp(CHUNK_BYTES, RANGE_BYTES);
     }
 
     /// Returns the age at which a request is overdue: `factor` times a latency that f + 1 of
@@ -120,9 +148,10 @@ impl SourceSelector {
         if !self.is_excluded(source) {
             self.set_latency(source, latency);
         }
-        let window = if latency < MIN_TIMEOUT / 2 { self.window + 1 } else { self.window - 1 };
-        self.window = window.clamp(MIN_WINDOW, MAX_WINDOW);
         self.record_response(source, latency);
+        let target_latency = self.sources[&source].get_target_latency();
+        let window = if latency < target_latency { self.window + 1 } else { self.window - 1 };
+        self.window = window.clamp(MIN_WINDOW, MAX_WINDOW);
     }
 
     /// An outage delays only requests that overlap, whereas a slow link also delays the next ones.
@@ -131,7 +160,10 @@ impl SourceSelector {
         let repeated_latency = earlier.max().unwrap_or_default().min(latency);
         let expires_at = Instant::now() + RESPONSE_RETENTION + RETENTION_FACTOR * repeated_latency;
         self.responses_expire_at = self.responses_expire_at.max(expires_at);
-        self.sources.entry(source).or_default().last_response = Some((latency, Instant::now()));
+        let state = self.sources.entry(source).or_default();
+        state.last_response = Some((latency, Instant::now()));
+        state.fastest_response.take_if(|it| latency <= it.0 || it.1.elapsed() >= SAMPLE_LIFETIME);
+        state.fastest_response = state.fastest_response.or(state.last_response);
     }
 
     pub fn record_failure(&mut self, source: ValidatorIndex) {
@@ -149,6 +181,17 @@ impl SourceState {
     fn get_response_latency(&self, min_age: Duration) -> Option<Duration> {
         let (latency, time) = self.last_response?;
         (min_age..SAMPLE_LIFETIME).contains(&time.elapsed()).then_some(latency)
+    }
+
+    fn get_target_latency(&self) -> Duration {
+        let latency = self.fastest_response.map_or(Duration::ZERO, |(latency, _)| latency);
+        (TARGET_LATENCY_FACTOR * latency).clamp(MIN_TARGET_LATENCY, MAX_TARGET_LATENCY)
+    }
+
+    /// Returns how long the requests in flight take, if that exceeds the target.
+    fn get_backlog(&self) -> Option<Duration> {
+        let latency = self.start_times.first()?.elapsed().max(self.get_latency());
+        (latency > self.get_target_latency()).then_some(latency)
     }
 
     fn get_latency(&self) -> Duration {
@@ -182,6 +225,42 @@ mod tests {
         selector.start_session();
         assert_eq!(selector.select_source([SOURCES[0]]), Some(SOURCES[0]));
         assert_eq!(selector.select_source(SOURCES), Some(SOURCES[1]));
+    }
+
+    #[test]
+    fn retransmissions_on_a_distant_link_do_not_shrink_the_window() {
+        for (lowest_ms, usual_ms, expected_window) in
+            [(400, 1600, MAX_WINDOW), (10, 1600, MIN_WINDOW), (2000, 8000, MIN_WINDOW)]
+        {
+            let mut selector = SourceSelector::new(2);
+            for latency_ms in [lowest_ms].into_iter().chain([usual_ms; MAX_WINDOW]) {
+                selector.record_chunk(SOURCES[0], Duration::from_millis(latency_ms));
+            }
+            assert_eq!(selector.window, expected_window, "lowest_ms = {lowest_ms}");
+        }
+    }
+
+    #[test]
+    fn ranges_are_short_at_first_on_a_slow_link_and_after_an_overdue_header() {
+        let mut selector = SourceSelector::new(2);
+        assert_eq!(selector.get_range_bytes(), CHUNK_BYTES);
+        (0..10).for_each(|_| selector.record_range(true));
+        assert_eq!(selector.get_range_bytes(), 4 << 20);
+        (0..MAX_WINDOW).for_each(|_| selector.record_chunk(SOURCES[0], DEFAULT_LATENCY));
+        (0..2).for_each(|_| selector.record_range(true));
+        assert_eq!(selector.get_range_bytes(), RANGE_BYTES);
+        selector.record_range(false);
+        assert_eq!(selector.get_range_bytes(), 8 << 20);
+    }
+
+    #[test]
+    fn a_source_with_a_backlog_gets_no_request_while_a_busier_one_keeps_up() {
+        let mut selector = SourceSelector::new(2);
+        for (source, latency_s, request_count) in [(SOURCES[0], 10, 5), (SOURCES[1], 3, 30)] {
+            selector.record_chunk(source, Duration::from_secs(latency_s));
+            (0..request_count).for_each(|_| selector.start_request(source, Instant::now()));
+        }
+        assert_eq!(selector.select_source([SOURCES[0], SOURCES[1]]), Some(SOURCES[1]));
     }
 
     fn advance_time(selector: &mut SourceSelector, duration: Duration) {

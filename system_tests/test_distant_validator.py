@@ -1,0 +1,85 @@
+"""An open bug. Only `pytest.fail` counts as the expected failure."""
+
+import json
+import socket
+import threading
+import time
+from contextlib import ExitStack, suppress
+from pathlib import Path
+from queue import SimpleQueue
+
+import pytest
+
+from system_tests.support import Devnet, wait_until
+
+ROUND_TRIP_S = 0.6
+RECOVERY_LIMIT_S = 5
+
+
+def forward_with_delay(source: socket.socket, destination: socket.socket) -> None:
+    segments: SimpleQueue[tuple[float, bytes]] = SimpleQueue()
+
+    def receive_segments() -> None:
+        with suppress(OSError):
+            while data := source.recv(1 << 16):
+                segments.put((time.monotonic(), data))
+        segments.put((0, b""))
+
+    threading.Thread(target=receive_segments, daemon=True).start()
+    with suppress(OSError):
+        destination.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        while (segment := segments.get())[1]:
+            time.sleep(max(segment[0] + ROUND_TRIP_S / 2 - time.monotonic(), 0))
+            destination.sendall(segment[1])
+        destination.shutdown(socket.SHUT_RDWR)
+
+
+def relay_connection(downstream: socket.socket, target: tuple[str, int]) -> None:
+    time.sleep(ROUND_TRIP_S)  # TCP's handshake.
+    with suppress(OSError), downstream, socket.create_connection(target) as upstream:
+        arguments = (upstream, downstream)
+        threading.Thread(target=forward_with_delay, args=arguments, daemon=True).start()
+        forward_with_delay(downstream, upstream)
+
+
+def run_proxy(listener: socket.socket) -> None:
+    target = ("127.0.0.2", listener.getsockname()[1])
+    with suppress(OSError):
+        while True:
+            arguments = (listener.accept()[0], target)
+            threading.Thread(target=relay_connection, args=arguments, daemon=True).start()
+
+
+def move_behind_proxies(devnet: Devnet, stack: ExitStack, validator: int) -> None:
+    genesis = json.loads((devnet.path / "genesis.json").read_text())
+    for service in ["peer", "api"]:
+        host, port = genesis["members"][validator]["validator"][f"{service}_address"].split(":")
+        with (devnet.get_data_directory(validator) / "config.toml").open("a") as config:
+            config.write(f'\n{service}_listen_address = "127.0.0.2:{port}"\n')
+        listener = stack.enter_context(socket.create_server((host, int(port))))
+        stack.callback(listener.shutdown, socket.SHUT_RDWR)
+        threading.Thread(target=run_proxy, args=(listener,), daemon=True).start()
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="it needs 11 round trips")
+def test_commits_resume_within_5_s_of_the_start_of_a_distant_validator(tmp_path: Path) -> None:
+    devnet = Devnet(tmp_path)
+    with devnet.start_command("Press Ctrl-C", "devnet", "--validators=4"):
+        devnet.stop_devnet_validator(3)
+        key_path = devnet.get_data_directory(0) / "next-validator.key"
+        keys = devnet.run_json_command("keygen", str(key_path))
+        name = json.loads((devnet.path / "genesis.json").read_text())["members"][0]["name"]
+        options = f"--public-key {keys['public_key']} --vrf-key {keys['vrf_key']}"
+        devnet.pass_proposal(f"propose rotate-validator-key '{name}' {options}", [0, 1, 2])
+        wait_until(lambda: devnet.run_json_command("governance", "list")["set_number"])
+        devnet.submit_record("LC-1", "x")
+    with ExitStack() as stack:
+        for validator in range(4):
+            move_behind_proxies(devnet, stack, validator)
+        for validator in range(2):
+            stack.enter_context(devnet.run_validator(validator))
+        stack.enter_context(devnet.run_validator(3))
+        start = time.monotonic()
+        devnet.submit_record("LC-1", "x")
+        if (duration_s := time.monotonic() - start) > RECOVERY_LIMIT_S:
+            pytest.fail(f"the first commit follows the start by {duration_s:.1f} s")
