@@ -109,6 +109,45 @@ paths:
                     items: { oneOf: [{ $ref: "#/components/schemas/U64" }, { type: "null" }] }
                   after: { type: array, items: { type: [string, "null"], format: uuid } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/row-lookups:
+    post:
+      operationId: FindRows
+      summary: List the member's records with version 8 ids in some trades. The responses of f + 1 validators must be equal
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [trade_ids, end_position]
+              properties:
+                trade_ids: { type: array, maxItems: 4096, items: { type: string } }
+                start_position: { $ref: "#/components/schemas/U64", description: It applies only to the first trade }
+                end_position: { $ref: "#/components/schemas/U64", description: Only earlier positions count }
+      responses:
+        "200":
+          description: The first `trade_count` trades are complete, and the next one continues at `next_position`.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [rows, trade_count, next_position]
+                properties:
+                  trade_count: { type: integer }
+                  next_position: { $ref: "#/components/schemas/U64" }
+                  rows:
+                    type: array
+                    items:
+                      type: object
+                      required: [position, request_id, expires_at, after, exact_id, text_id]
+                      properties:
+                        position: { $ref: "#/components/schemas/U64" }
+                        request_id: { type: string, format: uuid }
+                        expires_at: { $ref: "#/components/schemas/U64" }
+                        after: { type: [string, "null"], format: uuid }
+                        exact_id: { type: string, format: uuid, description: The id that a file derives from this content }
+                        text_id: { type: string, format: uuid, description: The same with LF line ends }
+        default: { $ref: "#/components/responses/Error" }
   /v1/entries/{position}:
     get:
       operationId: GetEntry

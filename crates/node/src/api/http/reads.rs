@@ -15,7 +15,7 @@ use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, TryStreamExt, stream};
 use kiravale_client::ValidatorStatus;
-use kiravale_proto::PayloadFilter;
+use kiravale_proto::{PayloadFilter, v1};
 use kiravale_types::receipt::SearchQuery;
 use kiravale_types::{
     CertifiedHead, Digest, Entry, EntryKind, Envelope, Height, Position, PublicKey, RequestId,
@@ -75,6 +75,15 @@ pub(super) struct TimelineParameters {
 #[serde(deny_unknown_fields)]
 pub(super) struct LookupBody {
     request_ids: Vec<RequestId>,
+    end_position: Position,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct RowLookupBody {
+    trade_ids: Vec<String>,
+    #[serde(default)]
+    start_position: Position,
     end_position: Position,
 }
 
@@ -140,6 +149,31 @@ pub(super) async fn find_requests(
     let fields = handlers.find_requests(call, request_ids, end_position).await?;
     let (expires_at, after): (Vec<_>, Vec<_>) = fields.into_iter().unzip();
     Ok(Json(json!({ "expires_at": expires_at, "after": after })))
+}
+
+pub(super) async fn find_rows(
+    State(handlers): HandlersState,
+    call: ReadCall,
+    JsonBody(body): JsonBody<RowLookupBody>,
+) -> Result<Json<Value>, HttpError> {
+    let (start_position, end_position) = (body.start_position.0, body.end_position.0);
+    let query = v1::FindRowsRequest { trade_ids: body.trade_ids, start_position, end_position };
+    let page = handlers.find_rows(call, query).await?;
+    let decode_id = |bytes: &[u8]| bytes.try_into().ok().map(RequestId);
+    let rows = Vec::from_iter(page.rows.iter().map(|row| {
+        json!({
+            "position": Position(row.position),
+            "request_id": decode_id(&row.request_id),
+            "expires_at": Timestamp(row.expires_at_ms),
+            "after": decode_id(&row.after),
+            "exact_id": decode_id(&row.exact_id),
+            "text_id": decode_id(&row.text_id),
+        })
+    }));
+    let next_position = Position(page.next_position);
+    Ok(Json(
+        json!({ "rows": rows, "trade_count": page.trade_count, "next_position": next_position }),
+    ))
 }
 
 pub(super) async fn get_entry(
