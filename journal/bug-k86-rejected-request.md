@@ -13,8 +13,10 @@ to others. A malformed or oversized request is final after f + 1 rejections. For
 up at a linearizable head and returns its certificate, or the rejection once a quorum has repeated it 2 s apart. If others do
 not repeat a rejection, the client leaves the validator and resends all rejected requests.
 
-**Test.** `relayed_requests_of_a_revoked_key_end_and_block_no_other` in `crates/cli/tests/end_to_end/submission_outcomes.rs`,
+For callers without an SDK, a validator answers a revoked key's request with its certificate if it is exactly the recorded one.
+
+**Test.** `test_a_relayed_request_of_a_revoked_key_keeps_its_certificate` in `system_tests/test_http.py`, and
+`relayed_requests_of_a_revoked_key_end_and_block_no_other` in `crates/cli/tests/end_to_end/submission_outcomes.rs`,
 which times out without the fix.
 
-**Cost.** A validator that rejects falsely is left one commit later. A caller without an SDK still gets `UNAUTHORIZED` for a
-revoked key's recorded request, and must call `GetOutcome`.
+**Cost.** A validator that rejects falsely is left one commit later. A validator looks up each request of an unauthorized author.

@@ -85,8 +85,25 @@ def test_every_path_refuses_a_revoked_key(devnet: Devnet) -> None:
     assert {get_status_code(path) for path in OPENAPI["paths"]} == {"401"}
 
 
+def test_a_relayed_request_of_a_revoked_key_keeps_its_certificate(new_devnet: Devnet) -> None:
+    def submit_request(request: Any) -> Any:
+        return call_operation(new_devnet, "Submit", "/v1/requests", request)
+
+    write_curl_config(new_devnet)
+    with new_devnet.register_temporary_client() as key_path:
+        options = [f"--key={key_path}", f"--request-id={uuid4()}"]
+        recorded, other = (sign_request(new_devnet, *options, f"--payload={it}") for it in "ab")
+        entry = wait_until(lambda: submit_request(recorded).get("entry"))
+    assert "unauthorized" in str(wait_until(lambda: submit_request(other).get("rejected")))
+    assert submit_request(recorded).get("entry") == entry
+    assert "rejected" in submit_request(other | {"signature": recorded["signature"]})
+
+
 def test_responses_match_the_openapi_document(devnet: Devnet) -> None:
     write_curl_config(devnet)
+    devnet.run_script(
+        "kiravale submit --file - <<< $'kind,trade_id,payload\\npayment_release,LC-9,x'"
+    )
     request = sign_request(devnet, "--payload=paid")
     client, request_id = request["envelope"]["client"], request["envelope"]["request_id"]
     conflicting = sign_request(devnet, "--payload=other", f"--request-id={request_id}")
@@ -100,6 +117,7 @@ def test_responses_match_the_openapi_document(devnet: Devnet) -> None:
         ("Submit", "/v1/requests", {}, "error"),
         ("GetOutcome", f"/v1/requests/{client}/{request_id}", None, "entry"),
         ("FindRequests", "/v1/lookups", lookup, "expires_at"),
+        ("FindRows", "/v1/row-lookups", {"trade_ids": ["LC-9"], "end_position": position}, "rows"),
         ("GetEntry", f"/v1/entries/{position}", None, "entry"),
         ("GetEntry", f"/v1/entries/{position}?version=2", None, "member"),
         ("GetMemberProof", f"/v1/member-proofs/{client}", None, "member"),

@@ -43,7 +43,7 @@ impl Handlers {
             metrics.count_outcome(AdmissionOutcome::OverCredit);
             return ticket.send_decision(Decision::Refused(RefusalCause::Overloaded));
         }
-        let (request, source) = match self.screen_request(caller.role, source, bytes) {
+        let (request, source) = match self.screen_request(caller, source, bytes) {
             Ok(screened) => screened,
             Err(decision) => return ticket.send_decision(decision),
         };
@@ -153,12 +153,12 @@ impl Handlers {
 
     fn screen_request(
         &self,
-        caller: Role,
+        caller: Caller,
         source: Option<Source>,
         bytes: Bytes,
     ) -> Result<(Request, Source), Decision> {
         let reject_invalid = |error| Decision::Rejected(Rejection::Invalid(error));
-        if caller == Role::Auditor {
+        if caller.role == Role::Auditor {
             return Err(Decision::Rejected(Rejection::UnauthorizedCaller));
         }
         let request = Request::parse_submission(bytes).map_err(reject_invalid)?;
@@ -176,7 +176,8 @@ impl Handlers {
             _ => kind == EntryKind::Governance && role.may_sign_governance(),
         };
         // A governance key may be offline, so a client relays its entries.
-        let is_authorized = (may_submit(caller) || kind == EntryKind::Governance)
+        let may_relay = may_submit(caller.role) || kind == EntryKind::Governance;
+        let is_authorized = may_relay
             && match self.decide_role(&request.get_client()) {
                 Err(KeyRefusal::Undecided) => {
                     return Err(Decision::Refused(RefusalCause::NotReady));
@@ -184,7 +185,15 @@ impl Handlers {
                 role => role.is_ok_and(may_submit),
             };
         let Some(source) = source.filter(|_| is_authorized) else {
-            return Err(Decision::Rejected(Rejection::UnauthorizedAuthor));
+            // A recorded request stays so after its author is revoked (R2).
+            let may_read = may_relay && self.authority.check_access(caller).is_ok();
+            return Err(match may_read.then(|| self.find_recorded(&request.get_key())) {
+                Some(Ok(Some((position, head)))) => {
+                    Decision::RecordedUnauthorized { submitted: request, position, head }
+                }
+                Some(Err(_)) => Decision::Refused(RefusalCause::NotReady),
+                _ => Decision::Rejected(Rejection::UnauthorizedAuthor),
+            });
         };
         match find_failure(&status) {
             Some(cause) => Err(Decision::Refused(cause)),

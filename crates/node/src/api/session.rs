@@ -95,6 +95,12 @@ pub(super) enum Decision {
         position: Position,
         head: Arc<CertifiedHead>,
     },
+    /// The same for an author that is not authorized now. It is rejected unless it is the recorded one.
+    RecordedUnauthorized {
+        submitted: Request,
+        position: Position,
+        head: Arc<CertifiedHead>,
+    },
     /// The ledger holds the key of a lookup.
     Found {
         signature: Signature,
@@ -250,7 +256,9 @@ impl Session {
             };
             let Notice::Decided(decided) = notice else { return notice };
             let kind = match decided.decision {
-                Decision::RecordedUnverified { .. } => ReplyKind::Resubmission,
+                Decision::RecordedUnverified { .. } | Decision::RecordedUnauthorized { .. } => {
+                    ReplyKind::Resubmission
+                }
                 Decision::Found { .. } => ReplyKind::StreamLookup,
                 // The lane has limited a `Recorded` one, or it was charged as `RecordedUnverified`.
                 _ => return Notice::Decided(decided),
@@ -309,6 +317,19 @@ impl Session {
                 };
                 match read.await.filter(has_key) {
                     Some(certificate) => Outcome::Recorded { submitted, certificate },
+                    None => self.build_refusal(RefusalCause::NotReady),
+                }
+            }
+            Decision::RecordedUnauthorized { submitted, position, head } => {
+                let is_submitted = |recorded: &Request| {
+                    recorded.get_signed_envelope() == submitted.get_signed_envelope()
+                        && recorded.get_payload() == submitted.get_payload()
+                };
+                match self.read_certificate(charge, position, head).await {
+                    Some(certificate) if is_submitted(&certificate.entry.request) => {
+                        Outcome::Recorded { submitted, certificate }
+                    }
+                    Some(_) => Outcome::Rejected(Rejection::UnauthorizedAuthor),
                     None => self.build_refusal(RefusalCause::NotReady),
                 }
             }

@@ -11,9 +11,9 @@ use std::sync::Arc;
 
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
-use kiravale_proto::FLOW_CONTROL_HEADER;
 use kiravale_proto::v1::get_timeline_request::Query;
 use kiravale_proto::v1::{self, ledger_server::Ledger};
+use kiravale_proto::{FLOW_CONTROL_HEADER, USER_AGENT_HEADER};
 use kiravale_types::receipt::SearchQuery;
 use kiravale_types::{Digest, Position, PublicKey, RequestId, RequestKey, Timestamp};
 use tonic::{Code, Request, Response, Result, Status, Streaming};
@@ -65,7 +65,9 @@ impl Ledger for GrpcService {
             session.enable_credit();
             encoder.enable_path_sharing();
         }
-        Ok(Response::new(serve_submit_stream(session, encoder, call.into_inner())))
+        let is_first_sdk = !negotiates_credit(call.metadata().as_ref())
+            && !call.metadata().contains_key(USER_AGENT_HEADER);
+        Ok(Response::new(serve_submit_stream(session, encoder, call.into_inner(), is_first_sdk)))
     }
 
     async fn get_outcome(
