@@ -7,10 +7,9 @@
 **Cause.** Since K151 a row without an id that follows one with an id waits for a commit. The whole window was signed at
 once, so the lifetime of its later rows passed in the client.
 
-**Fix.** `SigningQueue` lets at most 16 such rows of a trade be signed and incomplete. Other trades pass them.
+**Fix.** With the links of K150 no row waits for a commit. They replace the first fix, a queue that delayed signatures, with which such a
+file took 468 s against 2 s with bf8be8d. The window of K189 limits how long a signed row waits.
 
-**Test.** `rows_behind_many_barriers_are_signed_later_and_delay_no_other_trade` in `signing_queue.rs`, and
-`test_rows_with_and_without_ids_keep_their_order` in `system_tests/test_input.py`.
+**Test.** `test_rows_with_and_without_ids_keep_their_order` and `test_rows_with_and_without_ids_share_blocks` in `system_tests/test_input.py`.
 
-**Cost.** None beyond that of K151, which remains: such a trade takes one commit per change, minutes where bf8be8d took
-seconds.
+**Cost.** That of K150.

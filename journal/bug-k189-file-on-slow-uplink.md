@@ -1,19 +1,27 @@
-# K189: `submit --file` times out behind a slow uplink (open)
+# K189: `submit --file` times out behind a slow uplink
 
 **Found by.** The model-made test of the client fixes.
 
 **Symptom.** With ten validators and 2 Mbit/s, a file of 80 documents of 200 kB ended with "timeout after 30s" after 7
 to 9 rows, as with bf8be8d. The link needs 64 s.
 
-**Cause.** By the code, each of up to 32 clients has its own upload window, and allows its own ping 2 Mbit/s, although
-all share one link. Each takes its validator for late or silent, and uploads again. A single stream also collapses at 2
-Mbit/s, which was not traced.
+**Cause.** The command handed two lane quotas to up to 32 clients at once, although all share one link. Each took its validator for late
+or silent, and uploaded again.
 
-**Fix.** None. Two attempts failed, and were dropped. A window for the whole file that starts at one document and grows
-with timely certificates reached 25 rows, and timed out after 230 s and 57 MB. One that also shrinks with late
-certificates had 29 rows after 320 s and 80 MB. So a window alone does not suffice: the timeouts probably must follow
-the bytes that the sockets have delivered.
+**Fix.** One window for the file starts at 64 KiB, and follows the rate at which certificates arrive with 0.5 s of queueing. Below 1 MiB,
+documents go to one client in sequence, so that each certificate shows progress. The clients' timeouts allow for the documents of that
+window. The look-ups before the submission have such a window too.
 
-**Test.** `the_first_documents_of_a_file_pass_an_uplink_of_2_mbit_s_within_30_s` in
-`crates/cli/src/commands/submit/file/scheduler.rs` is expected to fail. It shows the excess in flight, not the repeated
-uploads.
+The file now takes 68 s and 17 MB, in 80 trades or in one. Half of it takes 68 s at 1 Mbit/s. These single runs limit only the command's packets.
+The finder's script also limits the validators' calls to each other, which send 130 kB/s on average, and more as the ledger grows. It passes at
+4 Mbit/s in 51 s. At 2 Mbit/s the command no longer times out, but the script ends it after 320 s with 50 rows.
+
+Three attempts with only a window failed, the last with 48 rows after 320 s: a trace of the sockets showed two or three concurrent
+uploads, of which none completed before its timeout. Not counting a look-up's answer as timely made `backlog_behind_a_slow_uplink_drains`
+fail, and was dropped.
+
+**Test.** `test_a_file_of_documents_is_not_uploaded_repeatedly` in `clients/python/tests/test_slow_uplink.py`, and
+`the_first_documents_of_a_file_pass_an_uplink_of_2_mbit_s_within_30_s` in `scheduler.rs`, which was an expected failure.
+
+**Cost.** A file needs several commits to reach its full rate. With documents of 200 kB the response timeout is 4.4 s instead of 1.2 s, so
+the command leaves a failed validator later. Progress is measured in whole rows, so far below 1 Mbit/s a document can still be uploaded twice.

@@ -221,6 +221,15 @@ def test_rows_with_and_without_ids_keep_their_order(trade: Trade) -> None:
     assert lines == list(range(1, 101))
 
 
+def test_rows_with_and_without_ids_share_blocks(trade: Trade) -> None:
+    rows = [{"payload": "a", "request_id": str(uuid4()) * (index % 2)} for index in range(3000)]
+    trade.submit_file(trade.write_json_file(*rows))
+    output = trade.devnet.run_command("kiravale", "timeline", "--linearizable", "--json", trade.id)
+    heights = [json.loads(line)["entry"]["height"] for line in output.splitlines()]
+    assert len(heights) == len(rows)
+    assert len(set(heights)) < len(rows) / 2, "each row without an id has waited for a commit"
+
+
 def test_a_run_does_not_claim_to_have_recorded_a_row(trade: Trade) -> None:
     """A concurrent run of the file signs the same requests, and gets the same certificates."""
     options = ["--file", trade.write_file("a"), "--results-output=claims.jsonl"]

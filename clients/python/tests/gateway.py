@@ -23,6 +23,7 @@ class Gateway:
         self._genesis = json.loads(devnet.genesis_path.read_text())
         #: The downlink, which all connections share.
         self.rate_bytes_s, self.round_trip_s = float("inf"), 0.0
+        self.uplink_bytes_s, self.uploaded_bytes = float("inf"), 0
         #: A further limit for each connection of a validator.
         self.validator_rates_bytes_s: dict[int, float] = {}
         self.downloaded_bytes = self.connection_count = 0
@@ -30,7 +31,7 @@ class Gateway:
         self.dead_connection_count = 0
         #: A connection is closed at once while `connection_count` is at most this.
         self.refused_connection_count = 0
-        self._available_at = 0.0
+        self._available_at = self._uplink_available_at = 0.0
         self._is_ready, self._is_stopped = threading.Event(), threading.Event()
         self._thread = threading.Thread(target=lambda: asyncio.run(self._serve_clients()))
 
@@ -70,6 +71,8 @@ class Gateway:
                 while not sink.is_closing() and (data := await source.read(_SEGMENT_BYTES)):
                     if sink is writer:
                         await self._wait_for_downlink(index, len(data))
+                    else:
+                        await self._wait_for_uplink(len(data))
                     loop = asyncio.get_running_loop()
                     loop.call_later(self.round_trip_s / 2, deliver_data, sink, data)
 
@@ -92,3 +95,9 @@ class Gateway:
         self._available_at = max(self._available_at, now) + byte_count / self.rate_bytes_s
         self.downloaded_bytes += byte_count
         await asyncio.sleep(self._available_at - now)
+
+    async def _wait_for_uplink(self, byte_count: int) -> None:
+        now, duration_s = time.monotonic(), byte_count / self.uplink_bytes_s
+        self._uplink_available_at = max(self._uplink_available_at, now) + duration_s
+        self.uploaded_bytes += byte_count
+        await asyncio.sleep(self._uplink_available_at - now)

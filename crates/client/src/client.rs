@@ -22,7 +22,7 @@ use crate::evidence::submit_evidence;
 use crate::ordering::{ChainKey, Chains, Dependency};
 use crate::outcome::Outcome;
 use crate::reads::Reader;
-use crate::record_file::{FileId, RowIdKind};
+use crate::record_file::FileId;
 use crate::submission::{Job, Recipient, SubmissionTask};
 use crate::validator_client::ConnectionPool;
 use crate::{
@@ -135,14 +135,14 @@ impl Client {
     }
 
     /// Like [`Client::start_submission`], for a row of the file `file_id`. The rows of each trade
-    /// are ordered, except recorded ones.
+    /// are ordered, except those with `is_recorded`, whose ids are in the ledger.
     pub async fn start_row_submission(
         &self,
         record: Record,
         file_id: FileId,
-        id_kind: RowIdKind,
+        is_recorded: bool,
     ) -> Result<Submission, Error> {
-        if id_kind == RowIdKind::Recorded {
+        if is_recorded {
             return self.queue_unordered_record(record, Some(file_id)).await;
         }
         let key = Some(record.trade_id.as_str().into());

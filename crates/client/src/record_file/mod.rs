@@ -60,17 +60,6 @@ pub struct Row {
     pub is_text: bool,
 }
 
-/// What is known of a row's id when the row is submitted.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum RowIdKind {
-    /// It is in the ledger, so the row needs no order.
-    Recorded,
-    /// The file states it, so another submitter may record it at any time.
-    Explicit,
-    /// It follows from the row's content. The row's `after` must lead to its file's label.
-    Derived,
-}
-
 /// Why a row is not a record.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[error("line {line_number}: {message}")]

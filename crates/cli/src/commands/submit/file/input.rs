@@ -1,6 +1,7 @@
 //! Opens and checks the input file.
 
 use std::fs::File;
+use std::hash::{BuildHasher, RandomState};
 use std::io::{self, BufReader, Seek, SeekFrom};
 use std::os::fd::AsFd;
 use std::path::Path;
@@ -28,10 +29,12 @@ pub struct Input {
 #[derive(Default)]
 pub struct CheckedFile {
     pub payload_bytes: u64,
+    pub max_payload_bytes: usize,
     pub rows: Vec<RowId>,
     pub file_id: FileId,
     /// Whether a conversion of line ends would change the id of a row.
     pub has_convertible_id: bool,
+    hasher: RandomState,
 }
 
 /// A [`Row`] without its content.
@@ -40,6 +43,8 @@ pub struct RowId {
     pub line_number: u64,
     pub request_id: RequestId,
     pub has_derived_id: bool,
+    /// The result of [`CheckedFile::hash_row`].
+    pub row_hash: u64,
 }
 
 /// Copies a pipe to a temporary file, because the rows are read twice.
@@ -68,16 +73,20 @@ pub fn check_rows(file: &Input) -> Result<CheckedFile> {
     let (mut checked, mut errors) = (CheckedFile::default(), RowErrors::default());
     for row in read_rows(file)? {
         match row {
-            Ok(Row { line_number, record, has_derived_id, is_text, .. }) => {
+            Ok(row) => {
+                let row_hash = checked.hash_row(&row);
+                let Row { line_number, record, has_derived_id, is_text } = row;
                 checked.file_id.add_row(record.request_id);
                 checked.has_convertible_id |= has_derived_id
                     && is_text
                     && b"\r\n".iter().any(|byte| record.payload.contains(byte));
+                checked.max_payload_bytes = checked.max_payload_bytes.max(record.payload.len());
                 checked.payload_bytes += record.payload.len() as u64;
                 checked.rows.push(RowId {
                     line_number,
                     request_id: record.request_id,
                     has_derived_id,
+                    row_hash,
                 });
             }
             Err(error) => errors.push_error(&error),
@@ -86,6 +95,18 @@ pub fn check_rows(file: &Input) -> Result<CheckedFile> {
     errors.into_result()?;
     ensure!(!checked.rows.is_empty(), "the file has no rows");
     Ok(checked)
+}
+
+impl CheckedFile {
+    /// Returns a hash of all that is submitted for `row`, by which a later pass detects a change.
+    pub fn hash_row(&self, Row { record, .. }: &Row) -> u64 {
+        self.hasher.hash_one((
+            record.request_id,
+            record.kind as u8,
+            &record.trade_id,
+            &record.payload,
+        ))
+    }
 }
 
 impl RowErrors {

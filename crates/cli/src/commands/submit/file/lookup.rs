@@ -1,21 +1,25 @@
 //! The reads that precede the submission of a file. They are retried while any makes progress.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use futures::future::try_join_all;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use kiravale_client::{Error, RecordedRow, RequestOrigin};
 use kiravale_proto::MAX_LOOKUP_ID_COUNT;
+use kiravale_types::limits::MAX_TRADE_ID_BYTES;
 use kiravale_types::row_content::RowContent;
 use kiravale_types::{Position, RequestId};
 use tokio::sync::Notify;
 
+use super::window::Window;
 use crate::commands::connection::Connection;
 
 /// At a round trip of 300 ms, this many calls look up 100,000 rows per second.
 const CONCURRENT_LOOKUP_COUNT: usize = 8;
-/// With the longest trade ids, a call is as large as one with the most request ids.
-const TRADES_PER_LOOKUP: usize = 512;
+const MAX_LOOKUP_BYTES: usize = MAX_LOOKUP_ID_COUNT * size_of::<RequestId>();
+/// Sending it to 11 validators takes 0.2 s at 2 Mbit/s.
+const MIN_WINDOW_BYTES: usize = 4 << 10;
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// A key that was just registered is refused until the validators have committed its entry.
 const MAX_KEY_REFUSAL_COUNT: u32 = 8;
@@ -50,9 +54,7 @@ impl<'a> Lookup<'a> {
         request_ids: &[RequestId],
         end: Position,
     ) -> impl Stream<Item = Result<Origins>> {
-        stream::iter(request_ids.chunks(MAX_LOOKUP_ID_COUNT))
-            .map(move |request_ids| self.find_chunk(request_ids, end))
-            .buffered(CONCURRENT_LOOKUP_COUNT)
+        read_in_rounds(request_ids, size_of::<RequestId>(), move |it| self.find_chunk(it, end))
     }
 
     /// Returns the rows of `trade_ids` before `end` for which `is_selected` holds.
@@ -73,8 +75,7 @@ impl<'a> Lookup<'a> {
             }
             Ok(rows)
         };
-        let chunks = stream::iter(trade_ids.chunks(TRADES_PER_LOOKUP)).map(find_chunk);
-        chunks.buffered(CONCURRENT_LOOKUP_COUNT).try_concat().await
+        read_in_rounds(trade_ids, MAX_TRADE_ID_BYTES, &find_chunk).try_concat().await
     }
 
     /// Returns the content of the entry at each of `positions`.
@@ -136,4 +137,25 @@ impl<'a> Lookup<'a> {
         let cause = last_error.map_or_else(String::new, |error| format!(" ({error})"));
         Ok(result.with_context(|| format!("cannot look up the rows{cause}"))??)
     }
+}
+
+/// Yields the results of `read_chunk` for all `items`, in order. Each round of concurrent calls is as
+/// large as the durations of the earlier ones allow.
+fn read_in_rounds<'a, Item, Output, Read: Future<Output = Result<Vec<Output>>>>(
+    items: &'a [Item],
+    item_bytes: usize,
+    read_chunk: impl Fn(&'a [Item]) -> Read + Copy,
+) -> impl Stream<Item = Result<Vec<Output>>> {
+    let window = Window::new(MIN_WINDOW_BYTES, CONCURRENT_LOOKUP_COUNT * MAX_LOOKUP_BYTES);
+    stream::try_unfold((items, window), move |(items, mut window)| async move {
+        if items.is_empty() {
+            return Ok(None);
+        }
+        let (round, items) = items.split_at(items.len().min(window.get_limit_bytes() / item_bytes));
+        let started_at = Instant::now();
+        let pages =
+            try_join_all(round.chunks(MAX_LOOKUP_BYTES / item_bytes).map(read_chunk)).await?;
+        window.record_response(0, round.len() * item_bytes, started_at.elapsed());
+        Ok(Some((pages.into_iter().flatten().collect(), (items, window))))
+    })
 }

@@ -4,15 +4,16 @@ mod input;
 mod lookup;
 mod matches;
 mod scheduler;
-mod signing_queue;
+mod window;
 
 use std::io::{self, BufWriter, Write};
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use kiravale_client::record_file::{FileId, Row, RowError, RowIdKind};
+use kiravale_client::record_file::{FileId, Row, RowError};
 use kiravale_client::{Client, Error, Record};
 use kiravale_types::row_content::normalize_line_ends;
 use kiravale_types::{CommitCertificate, Position, Request, RequestId, ValidatorIndex};
@@ -23,7 +24,6 @@ use self::input::{CheckedFile, Input, RowErrors, check_rows, open_seekable_file,
 use self::matches::Matches;
 pub use self::matches::{AllRowsRecorded, MatchMeaning};
 use self::scheduler::{Assignment, Scheduler};
-use self::signing_queue::SigningQueue;
 use crate::commands::connection::Connection;
 use crate::output::{OutputFile, create_progress_bar, print_json, print_line};
 use crate::signals::StopSignals;
@@ -34,6 +34,9 @@ const MAX_CLIENT_COUNT: usize = 32;
 const MAX_CLIENTS_PER_VALIDATOR: usize = 4;
 const MIN_ROWS_PER_CLIENT: u64 = 500;
 const MIN_PAYLOAD_BYTES_PER_CLIENT: u64 = 512 << 10;
+/// The window admits about three documents to a slow link, and a client's timeouts allow only for
+/// one. They get this much more for each byte of the largest row: four such rows at 2 Mbit/s.
+const SHARED_LINK_DURATION_PER_BYTE: Duration = Duration::from_micros(16);
 const FILE_CHANGE_MESSAGE: &str = "the file changed while it was submitted";
 
 #[derive(Default, Serialize)]
@@ -56,7 +59,7 @@ struct RowResult {
 struct RowJob {
     index: usize,
     record: Record,
-    id_kind: RowIdKind,
+    is_recorded: bool,
     /// Whether a record with other line ends is the same row, and so no conflict.
     ignores_line_ends: bool,
     assignment: Assignment,
@@ -130,9 +133,12 @@ async fn submit_rows(
 ) -> Result<()> {
     let (outcome_sender, mut outcomes) = mpsc::unbounded_channel();
     let mut row_senders = Vec::new();
+    let mut config = connection.config.clone();
+    config.response_timeout += SHARED_LINK_DURATION_PER_BYTE * checked.max_payload_bytes as u32;
+    let client = connection.create_client(config)?;
     for home in choose_homes(connection, checked) {
         let (row_sender, rows) = mpsc::unbounded_channel();
-        let client = connection.client.clone_with_home(home)?;
+        let client = client.clone_with_home(home)?;
         tokio::spawn(run_client(client, matches.file_id, rows, outcome_sender.clone()));
         row_senders.push(row_sender);
     }
@@ -148,10 +154,10 @@ async fn submit_rows(
         while scheduler.has_capacity()
             && let Some((index, row)) = rows.next()
         {
-            let Row { mut record, has_derived_id, is_text, .. } =
-                row.context(FILE_CHANGE_MESSAGE)?;
-            let checked_id = checked_rows.next().map(|row| row.request_id);
-            ensure!(checked_id == Some(record.request_id), FILE_CHANGE_MESSAGE);
+            let row = row.context(FILE_CHANGE_MESSAGE)?;
+            let checked_hash = checked_rows.next().map(|row| row.row_hash);
+            ensure!(checked_hash == Some(checked.hash_row(&row)), FILE_CHANGE_MESSAGE);
+            let Row { mut record, is_text, .. } = row;
             record.request_id = matches.get_request_id(index);
             let assignment = scheduler.assign_row(&record);
             let sender = &row_senders[assignment.client_index];
@@ -159,11 +165,7 @@ async fn submit_rows(
             let _ = sender.send(RowJob {
                 index,
                 record,
-                id_kind: match (matches.is_recorded(index), has_derived_id) {
-                    (true, _) => RowIdKind::Recorded,
-                    (_, true) => RowIdKind::Derived,
-                    _ => RowIdKind::Explicit,
-                },
+                is_recorded: matches.is_recorded(index),
                 ignores_line_ends: is_text,
                 assignment,
             });
@@ -220,22 +222,13 @@ async fn run_client(
     outcomes: mpsc::UnboundedSender<Outcome>,
 ) {
     let mut submissions = FuturesUnordered::new();
-    let mut queue = SigningQueue::default();
     loop {
-        let next_job = async {
-            loop {
-                match queue.pop_job() {
-                    None => queue.push_job(rows.recv().await?),
-                    job => return job,
-                }
-            }
-        };
         let outcome: Outcome = tokio::select! {
             biased;
             Some(outcome) = submissions.next() => outcome,
-            Some(RowJob { index, record, id_kind, ignores_line_ends, assignment }) = next_job => {
+            Some(RowJob { index, record, is_recorded, ignores_line_ends, assignment }) = rows.recv() => {
                 let text_record = ignores_line_ends.then(|| record.clone());
-                match client.start_row_submission(record, file_id, id_kind).await {
+                match client.start_row_submission(record, file_id, is_recorded).await {
                     Ok(submission) => {
                         let submission = submission.map(|it| ignore_line_ends(it, text_record));
                         submissions.push(submission.map(move |it| (index, assignment, it)));
@@ -246,7 +239,6 @@ async fn run_client(
             }
             else => return,
         };
-        queue.complete_row(&outcome.1.trade_id, outcome.0);
         let is_recorded = matches!(outcome.2, Ok(_) | Err(Error::Conflict(_)));
         if outcomes.send(outcome).is_err() || !is_recorded {
             return;

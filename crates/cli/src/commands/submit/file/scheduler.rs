@@ -2,16 +2,25 @@
 
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
+use std::time::Instant;
 
 use kiravale_client::Record;
 
+use super::window::Window;
+
 /// An upper bound of a request's size without its payload.
 const REQUEST_OVERHEAD_BYTES: usize = 340;
+/// It takes 0.5 s at 1 Mbit/s.
+const MIN_WINDOW_BYTES: usize = 64 << 10;
+/// Concurrent uploads share a slow link, so that all are late, while consecutive ones each show
+/// progress. So below this window, a client gets documents until it has half as many bytes.
+const SLOW_LINK_WINDOW_BYTES: usize = 1 << 20;
+const MIN_DOCUMENT_BYTES: usize = 16 << 10;
 
 /// A trade stays with one client while it has a row in flight. Once all of its rows are recorded,
 /// the next one follows them through any client, and goes to that with the fewest bytes in flight.
 pub struct Scheduler {
-    window_bytes: usize,
+    window: Window,
     /// The bytes in flight, by client index.
     client_bytes: Vec<usize>,
     /// Only those with a row in flight.
@@ -21,8 +30,11 @@ pub struct Scheduler {
 /// A row in flight.
 pub struct Assignment {
     pub client_index: usize,
-    pub trade_id: String,
+    trade_id: String,
     byte_count: usize,
+    /// The bytes that were in flight at `assigned_at`.
+    earlier_bytes: usize,
+    assigned_at: Instant,
 }
 
 struct TradeState {
@@ -31,13 +43,14 @@ struct TradeState {
 }
 
 impl Scheduler {
-    pub fn new(client_count: usize, window_bytes: usize) -> Self {
-        Self { window_bytes, client_bytes: vec![0; client_count], trades: HashMap::new() }
+    pub fn new(client_count: usize, max_window_bytes: usize) -> Self {
+        let window = Window::new(MIN_WINDOW_BYTES, max_window_bytes);
+        Self { window, client_bytes: vec![0; client_count], trades: HashMap::new() }
     }
 
-    /// Returns whether less than `window_bytes` are in flight.
+    /// Returns whether the bytes in flight are below the limit.
     pub fn has_capacity(&self) -> bool {
-        self.client_bytes.iter().sum::<usize>() < self.window_bytes
+        self.client_bytes.iter().sum::<usize>() < self.window.get_limit_bytes()
     }
 
     pub fn is_idle(&self) -> bool {
@@ -47,22 +60,30 @@ impl Scheduler {
     pub fn assign_row(&mut self, record: &Record) -> Assignment {
         let trade = self.trades.entry(record.trade_id.clone()).or_insert_with(|| {
             let indexes = 0..self.client_bytes.len();
-            let client_index = indexes.min_by_key(|&index| self.client_bytes[index]);
+            let is_consecutive = record.payload.len() >= MIN_DOCUMENT_BYTES
+                && self.window.get_limit_bytes() < SLOW_LINK_WINDOW_BYTES;
+            let unit_bytes = if is_consecutive { SLOW_LINK_WINDOW_BYTES / 2 } else { 1 };
+            let client_index = indexes.min_by_key(|&index| self.client_bytes[index] / unit_bytes);
             TradeState { client_index: client_index.expect("there is a client"), row_count: 0 }
         });
         trade.row_count += 1;
         let byte_count = record.payload.len() + REQUEST_OVERHEAD_BYTES;
+        let earlier_bytes = self.client_bytes.iter().sum();
         self.client_bytes[trade.client_index] += byte_count;
         Assignment {
             client_index: trade.client_index,
             trade_id: record.trade_id.clone(),
             byte_count,
+            earlier_bytes,
+            assigned_at: Instant::now(),
         }
     }
 
     /// Call it only once the row's request id is in the ledger.
     pub fn complete_row(&mut self, assignment: Assignment) {
-        self.client_bytes[assignment.client_index] -= assignment.byte_count;
+        let Assignment { byte_count, earlier_bytes, assigned_at, .. } = assignment;
+        self.window.record_response(earlier_bytes, byte_count, assigned_at.elapsed());
+        self.client_bytes[assignment.client_index] -= byte_count;
         if let Entry::Occupied(mut trade) = self.trades.entry(assignment.trade_id) {
             trade.get_mut().row_count -= 1;
             if trade.get().row_count == 0 {
@@ -84,7 +105,6 @@ mod tests {
 
     /// Concurrent uploads share the link, so none completes long before all do.
     #[test]
-    #[should_panic(expected = "the uploads outlast the default timeout")]
     fn the_first_documents_of_a_file_pass_an_uplink_of_2_mbit_s_within_30_s() {
         let window_bytes = 2 * kiravale_types::limits::DEFAULT_LANE_QUOTA_BYTES as usize;
         let (mut scheduler, mut byte_count) = (Scheduler::new(32, window_bytes), 0);
