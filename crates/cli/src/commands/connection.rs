@@ -134,18 +134,15 @@ impl Connection {
         Ok(Client::new(self.consortium.clone(), self.key.clone(), config)?)
     }
 
-    /// Waits for `response` until the timeout.
+    /// Waits for `response` until the timeout, which is extended while a large response is arriving.
     pub async fn limit_wait<T>(&self, response: impl Future<Output = T>) -> Result<T> {
-        tokio::time::timeout(self.timeout, response).await.map_err(|_| self.build_timeout_error())
-    }
-
-    /// Like [`Self::limit_wait`], but extends the timeout while a large response is arriving.
-    pub async fn limit_download<T>(&self, response: impl Future<Output = T>) -> Result<T> {
         limit_stall(self.timeout, response).await.map_err(|_| self.build_timeout_error())
     }
 
     pub fn build_timeout_error(&self) -> anyhow::Error {
-        anyhow!("timeout after {:?}; `kiravale status` shows the validators", self.timeout)
+        let target = self.validator.map(|it| format!(", with validator {it} as the first to call"));
+        let target = target.unwrap_or_default();
+        anyhow!("timeout after {:?}{target}; `kiravale status` shows the validators", self.timeout)
     }
 
     /// Waits for `response` until the timeout or a stop signal.

@@ -63,12 +63,12 @@ pub async fn print_timeline(arguments: &Arguments) -> Result<()> {
             connection.limit_wait(connection.client.get_latest_head()).await??;
         }
         let mut pages = connection.client.read_timeline(&arguments.trade_id, start);
-        while let Some(page) = connection.limit_download(pages.try_next()).await?? {
+        while let Some(page) = connection.limit_wait(pages.try_next()).await?? {
             // The empty page of a `start` beyond the ledger ends at `start`.
             let head = connection.get_consortium().get_newest_head();
             end = page.end.min(Position(head.map_or(0, |head| head.header.entry_count)));
             let entries = page.entries.iter().map(|it| &it.entry);
-            connection.limit_download(connection.client.fetch_members(entries)).await??;
+            connection.limit_wait(connection.client.fetch_members(entries)).await??;
             for certificate in page.entries {
                 if !print_entry(connection.get_consortium().attribute_certificate(certificate))? {
                     return Ok(());
