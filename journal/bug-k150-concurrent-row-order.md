@@ -30,3 +30,6 @@ a stricter one: every earlier record is in an earlier block, or required by the 
 A recorded id in a backlog costs a look-up and further signatures. Validators before 0.3.0 reject a hint as malformed. The hash has
 64 bits, because 24 of a label's 88 mark the link. So one in 2^24 files of the 0.2.0 command has a label that is taken for a link, and
 its rows expire. That command cannot tell that linked rows are its file's own, and refuses to resume without `--matching-rows existing`.
+
+50,000 rows of one trade took 3.2 s on four validators, 4.8 s while the 0.2.0 command recorded every seventh id in reverse, and 10 s as
+three concurrent runs. These are single runs of a test build on a busy machine. The 0.2.0 `verify` accepted a certificate with a link.

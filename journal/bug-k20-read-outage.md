@@ -24,3 +24,6 @@ long.
 **Cost.** Each ledger sync also syncs `durable-length`. A bad sector in the vote log delays the start by 10 s. A vote
 log file that is wholly unreadable for good needs an operator, as does a bad sector on a full disk. One sector of the
 vote log that is unreadable for over 10 s still counts as lost, but its files are kept.
+
+The node's `file_faults.rs` also limits each fault to the threads of commits, of merges and of repair, and fails unless a call there has
+failed. Its first faults mostly hit a start, and no merge ran.
