@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import json
 import re
 import signal
 import socket
@@ -14,7 +15,7 @@ import pytest
 
 from devnet import EXECUTABLE, TIMEOUT_S, Devnet, wait_until
 from kiravale import AsyncClient, ClientConfig, EntryKind, FormatError, Record, Replica, Signer
-from kiravale.v1.status_pb2 import PHASE_REPLICA
+from kiravale.v1.status_pb2 import PHASE_REPLICA, PHASE_STARTING
 
 
 @contextlib.contextmanager
@@ -81,6 +82,20 @@ def test_only_a_server_that_hears_a_quorum_refuses_an_unknown_key_finally(tmp_pa
         with devnet.pause_validators(1, 2, 3):
             wait_until(lambda: asyncio.run(read_status_codes()) == unavailable)
         wait_until(lambda: asyncio.run(read_status_codes()) == unauthenticated)
+
+
+def test_a_replica_serves_nothing_while_its_auditor_is_suspended(tmp_path: Path) -> None:
+    with (
+        Devnet(tmp_path, 5) as devnet,
+        run_replica(devnet) as (replica, _),
+        devnet.open_client(config=ClientConfig(replica=replica)) as client,
+    ):
+        name = json.loads(devnet.genesis_path.read_text())["auditors"][0]["name"]
+        wait_until(lambda: client.get_status().phase == PHASE_REPLICA)
+        devnet.pass_proposal("propose", "suspend-auditor", name)
+        wait_until(lambda: client.get_status().phase == PHASE_STARTING)
+        devnet.pass_proposal("propose", "reinstate-auditor", name)
+        wait_until(lambda: client.get_status().phase == PHASE_REPLICA)
 
 
 def test_a_replica_key_in_hexadecimal_is_refused() -> None:

@@ -10,7 +10,7 @@ use kiravale_types::evidence::Evidence;
 use kiravale_types::status::{BlockerReason, CatchUpProgress};
 use kiravale_types::{Height, Request, ValidatorIndex, ValidatorSet};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, OwnedSemaphorePermit};
+use tokio::sync::{Notify, OwnedSemaphorePermit, watch};
 
 use crate::driver::peer_input::InputPermit;
 use crate::monitoring::EventMetrics;
@@ -28,6 +28,8 @@ pub struct CoreHandle {
     is_stopping: Arc<AtomicBool>,
     has_inapplicable_block: Arc<AtomicBool>,
     is_version_refused: Arc<AtomicBool>,
+    /// Whether f + 1 validators refuse the access token of this follower.
+    pub(crate) is_key_refused: watch::Sender<bool>,
     polled_heights: Arc<Mutex<Option<PolledHeights>>>,
     /// The peers whose API did not answer the last attempt of a challenge.
     unreachable_peers: Arc<Mutex<ValidatorSet>>,
@@ -66,6 +68,7 @@ impl CoreHandle {
             is_stopping: Arc::default(),
             has_inapplicable_block: Arc::default(),
             is_version_refused: Arc::default(),
+            is_key_refused: watch::Sender::default(),
             polled_heights: Arc::default(),
             unreachable_peers: Arc::default(),
             durably_accused: Arc::default(),

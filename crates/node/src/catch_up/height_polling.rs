@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use kiravale_client::{Client, ValidatorClient};
+use kiravale_client::{Client, Error, ValidatorClient};
 use kiravale_network::PROTOCOL_VERSION;
 use kiravale_types::encoding::decode;
 use kiravale_types::{Committee, Digest, Height, PublicKey, ValidatorIndex, ValidatorSet};
@@ -29,6 +29,12 @@ struct HeightReport {
     received_at: Instant,
 }
 
+/// What a validator refuses of a poll.
+enum Refusal {
+    Version,
+    Key,
+}
+
 /// Polls every other validator independently, so that those that hang delay nothing. It never returns.
 pub async fn poll_heights(
     goal: watch::Sender<CatchUpGoal>,
@@ -42,6 +48,7 @@ pub async fn poll_heights(
     let mut polls: FuturesUnordered<_> =
         peers.map(|peer| poll_height(client.select_validator(peer), Duration::ZERO)).collect();
     let (mut reports, mut refusing_peers) = (HashMap::new(), ValidatorSet::default());
+    let mut key_refusers = ValidatorSet::default();
     while let Some((client, result)) = polls.next().await {
         let peer = client.get_validator();
         polls.push(poll_height(client, POLL_INTERVAL));
@@ -49,14 +56,17 @@ pub async fn poll_heights(
         match result {
             Ok(Some(report)) => {
                 refusing_peers.remove(peer);
+                key_refusers.remove(peer);
                 reports.insert(peer, report);
                 reports.retain(|_, it| it.received_at.elapsed() < MAX_REPORT_AGE);
                 core.set_polled_heights(reports.values().map(|it| it.height).collect());
                 goal.send_replace(build_goal(&reports, core.get_status().height, &committee));
             }
             Ok(None) => {}
-            Err(_) => _ = refusing_peers.insert(peer),
+            Err(Refusal::Version) => _ = refusing_peers.insert(peer),
+            Err(Refusal::Key) => _ = key_refusers.insert(peer),
         }
+        core.is_key_refused.send_replace(key_refusers.len() >= committee.get_weak_quorum());
         let is_refused = refusing_peers.iter().count() >= committee.get_weak_quorum();
         if core.set_version_refused(is_refused) && is_refused {
             tracing::error!(
@@ -66,16 +76,18 @@ pub async fn poll_heights(
     }
 }
 
-/// The error is the validator's refusal of the request's version.
 async fn poll_height(
     client: ValidatorClient,
     delay: Duration,
-) -> (ValidatorClient, Result<Option<HeightReport>, String>) {
+) -> (ValidatorClient, Result<Option<HeightReport>, Refusal>) {
     sleep(delay).await;
     let (started_at, query) = (Instant::now(), Query::Height);
     let request = Request { request_id: 0, timeout_ms: u32::MAX, recent_head: Digest::ZERO, query };
     let answer = client.send_catch_up_request(encode_follower_request(request)).await;
-    let result = answer.ok().transpose().map(|frame| {
+    if let Err(Error::Unauthenticated { .. }) = answer {
+        return (client, Err(Refusal::Key));
+    }
+    let result = answer.ok().transpose().or(Err(Refusal::Version)).map(|frame| {
         let Response::Height(height) = decode(&frame?).ok()? else { return None };
         Some(HeightReport { height, round_trip: started_at.elapsed(), received_at: Instant::now() })
     });

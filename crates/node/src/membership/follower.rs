@@ -1,11 +1,12 @@
 //! What replaces the consensus core in an instance that does not vote.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use kiravale_client::Client;
 use kiravale_consensus::{Event, PeerStatus, Phase, RefusalReason, Status};
 use kiravale_types::{ChainState, Committee, Height};
+use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::time::sleep;
 
@@ -18,7 +19,7 @@ pub(crate) struct Follower {
     client: Client,
     runtime: Handle,
     /// Set only in a replica.
-    serving_height: Arc<OnceLock<Height>>,
+    serving_height: Arc<Mutex<Option<Height>>>,
 }
 
 /// Returns the status of a follower whose ledger ends at `state`. Its phase is `Starting`, so the
@@ -42,14 +43,13 @@ fn describe_ledger(state: &ChainState, peers: Vec<PeerStatus>) -> Status {
 impl Follower {
     /// Call it inside the runtime. A replica also learns the height from which it serves reads.
     pub fn start(client: Client, core: &CoreHandle, is_replica: bool) -> Self {
-        let serving_height = Arc::new(OnceLock::new());
+        let serving_height = Arc::new(Mutex::new(None));
         if is_replica {
-            let (client, core, height) = (client.clone(), core.clone(), serving_height.clone());
-            tokio::spawn(async move {
-                let _ = height.set(read_latest_height(&client).await);
-                // Any event makes the thread publish its status.
-                core.request_fresh_head();
-            });
+            tokio::spawn(update_serving_height(
+                client.clone(),
+                core.clone(),
+                serving_height.clone(),
+            ));
         }
         Self { client, runtime: Handle::current(), serving_height }
     }
@@ -67,10 +67,34 @@ impl Follower {
                 _ => {}
             }
             let is_serving = !core.is_release_incompatible()
-                && self.serving_height.get().is_some_and(|&height| status.height >= height);
+                && self.serving_height.lock().is_some_and(|height| status.height >= height);
             status.phase = if is_serving { Phase::Replica } else { Phase::Starting };
             core.publish_status(Arc::new(status));
         }
+    }
+}
+
+/// A replica whose key is refused receives no revocation, so it serves nothing until it has caught up again.
+async fn update_serving_height(
+    client: Client,
+    core: CoreHandle,
+    serving_height: Arc<Mutex<Option<Height>>>,
+) {
+    let set_height = |height| {
+        *serving_height.lock() = height;
+        // Any event makes the thread publish its status.
+        core.request_fresh_head();
+    };
+    let mut refusals = core.is_key_refused.subscribe();
+    loop {
+        set_height(Some(read_latest_height(&client).await));
+        let _ = refusals.wait_for(|&is_refused| is_refused).await;
+        set_height(None);
+        tracing::error!(
+            "the validators refuse this replica's access token, so it serves no reads: its auditor \
+             is suspended or removed, or its clock is wrong"
+        );
+        let _ = refusals.wait_for(|&is_refused| !is_refused).await;
     }
 }
 
@@ -143,7 +167,7 @@ mod tests {
         };
         let (queue, jobs) = (Arc::new(LedgerQueue::default()), ledger_thread.append_jobs.clone());
         let client = create_client(Consortium::new(fixture.genesis.clone()), key, &config).unwrap();
-        let serving_height = Arc::new(Height(1).into());
+        let serving_height = Arc::new(Some(Height(1)).into());
         let follower = Follower { client, runtime: Handle::current(), serving_height };
         let (thread_queue, thread_jobs) = (queue.clone(), jobs.clone());
         let (thread_api, thread_core) = (api.clone(), core.clone());
