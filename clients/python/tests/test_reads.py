@@ -206,6 +206,7 @@ def test_the_read_budget_slows_concurrent_reads_down(tmp_path: Path) -> None:
 
     with Devnet(tmp_path) as devnet, ThreadPoolExecutor(48) as pool, devnet.open_client() as client:
         assert set(pool.map(export_documents, range(24))) == {DOCUMENT_COUNT}
+        assert all(pool.map(lambda _: devnet.run_command("audit", "compare"), range(24)))
         assert all(pool.map(lambda _: client.read_range(0, 100, TIMEOUT_S).entries, range(48)))
 
 

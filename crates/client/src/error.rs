@@ -97,9 +97,9 @@ impl Error {
         Self::InvalidResponse { validator, message: cause.to_string() }
     }
 
-    /// Returns whether [`Self::from_status`] built this error from a refusal by the read budget.
+    /// Returns whether this is a refusal by the read budget.
     /// Other limits have the same code, but waiting need not end them.
-    pub(crate) fn is_over_budget(&self) -> bool {
+    pub fn is_over_budget(&self) -> bool {
         let prefix = format!("{:?}:", tonic::Code::ResourceExhausted);
         matches!(self, Self::Unavailable { message, .. }
             if message.starts_with(&prefix) && message.contains("read budget"))

@@ -34,7 +34,21 @@ pub(crate) async fn submit_and_observe(
     evidence: &Evidence,
     observe_standing: impl Fn(ValidatorClient, Standing),
 ) -> Result<Standing, Error> {
-    let observe_standing = &observe_standing;
+    loop {
+        let set_number = identity.consortium.get_set_number();
+        let result = submit_within_set(identity, evidence, &observe_standing).await;
+        if identity.consortium.get_set_number() == set_number {
+            return result;
+        }
+    }
+}
+
+/// It returns early once a later validator set is known. A validator that fails is asked for one.
+async fn submit_within_set(
+    identity: &Arc<Identity>,
+    evidence: &Evidence,
+    observe_standing: &impl Fn(ValidatorClient, Standing),
+) -> Result<Standing, Error> {
     let committee = identity.consortium.get_committee();
     let accused = committee.find_validator(&evidence.accused);
     let mut validators: Vec<_> =
@@ -47,8 +61,12 @@ pub(crate) async fn submit_and_observe(
         }
         let client = ValidatorClient::new(Connection::new(identity.clone(), validator));
         let result = timeout(ATTEMPT_TIMEOUT, client.submit_evidence(evidence)).await;
-        if let Ok(Ok(standing)) = result {
-            observe_standing(client, standing);
+        match result {
+            Ok(Ok(standing)) => observe_standing(client, standing),
+            Ok(Err(Error::Unavailable { .. })) => {
+                _ = timeout(ATTEMPT_TIMEOUT, client.fetch_set_changes()).await
+            }
+            _ => {}
         }
         (validator, round, result.unwrap_or(Err(Error::new_unavailable(validator, "timeout"))))
     };
@@ -58,6 +76,7 @@ pub(crate) async fn submit_and_observe(
     loop {
         let (validator, round, result) = attempts.next().await.expect("an attempt is running");
         match result {
+            _ if identity.consortium.get_set_number() != committee.get_number() => return result,
             Ok(standing) => standings.push(standing),
             Err(error) => {
                 let is_rejection = matches!(error, Error::EvidenceRejected { .. });

@@ -8,10 +8,11 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use kiravale_proto::v1;
 use kiravale_types::encoding::decode;
 use kiravale_types::{
-    CommitCertificate, Entry, EntryKind, PublicKey, Request, RequestId, RequestKey,
+    CommitCertificate, Entry, EntryKind, Height, PublicKey, Request, RequestId, RequestKey,
 };
 
 use crate::governance::{build_stub, merge_lists};
+use crate::reads::get_height;
 use crate::{Client, Error, RequestOutcome, ValidatorClient};
 
 /// Below a validator's limit of calls per connection.
@@ -23,8 +24,18 @@ impl Client {
         if let Some(member) = self.get_consortium().find_member(&key) {
             return Ok(Some(member));
         }
-        let read = |client: ValidatorClient| async move { client.find_member(key).await };
-        self.get_reader().read_until_proven(read, Option::is_some).await
+        let reader = self.get_reader();
+        let read = |client: ValidatorClient| async move {
+            let member = client.find_member(key).await?;
+            if member.is_some() || reader.get_min_height() == Height(0) {
+                return Ok(member);
+            }
+            // The response has no head, so a denial counts only after one that is recent enough.
+            let read_head = |client: ValidatorClient| async move { client.get_head().await };
+            reader.read_at_min_height(client.clone(), read_head, get_height).await?;
+            client.find_member(key).await
+        };
+        reader.read_until_proven(read, Option::is_some).await
     }
 
     /// Fetches the proofs that [`crate::Consortium::find_member`] needs for the signers of `entries`.

@@ -237,7 +237,7 @@ impl Reader {
 
     /// Repeats `read` at one validator until `get_head_height` of its result is at least that of
     /// the last linearizable read.
-    async fn read_at_min_height<T, F: Future<Output = Result<T, Error>>>(
+    pub async fn read_at_min_height<T, F: Future<Output = Result<T, Error>>>(
         &self,
         client: ValidatorClient,
         read: impl Fn(ValidatorClient) -> F,

@@ -45,9 +45,17 @@ class EvidenceReporter:
                 await validator.read_range(0, 0)
             return standing
 
-        return await self._reader.collect_answers(
-            submit_to_validator, lambda it: it.weak_quorum, retries=False
-        )
+        committees = self._reader.session.consortium.committees
+        while True:
+            try:
+                return await self._reader.collect_answers(
+                    submit_to_validator, lambda it: it.weak_quorum, retries=False
+                )
+            except UnavailableError:
+                set_count = len(committees)
+                await self._reader.discover_validator_set()
+                if len(committees) == set_count:
+                    raise
 
     async def close(self) -> None:
         if self._tasks:

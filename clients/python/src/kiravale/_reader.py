@@ -10,7 +10,7 @@ from typing import Any, TypeVar
 from kiravale._grpc import OverBudgetError
 from kiravale._hedged_calls import HedgedCalls, Read
 from kiravale._responses import ResponseVerifier
-from kiravale._validator import Session
+from kiravale._validator import Session, ValidatorClient
 from kiravale.certificate import CommitCertificate
 from kiravale.committee import Committee, Validator
 from kiravale.errors import SignerError, UnauthorizedError, UnavailableError
@@ -55,9 +55,21 @@ class Reader:
         """Returns the first verified answer."""
         return await self.read_until_proven(read, lambda _: True)
 
-    async def find_member(self, key: bytes) -> str | None:
+    async def find_member(self, key: bytes, is_registered: bool = False) -> str | None:
+        """With `is_registered`, a validator that knows no member is behind or faulty."""
+
+        async def query_member(client: ValidatorClient) -> str | None:
+            member = await client.find_member(key)
+            if not member and is_registered:
+                raise UnavailableError(f"a validator knows no member of key {key.hex()}")
+            if member or not self.session.minimum_height:
+                return member
+            # The response has no head, so a denial counts only after one that is recent enough.
+            await client.read_range(0, 0)
+            return await client.find_member(key)
+
         member = self.session.consortium.find_member(key)
-        return member or await self.read_until_proven(lambda it: it.find_member(key), bool)
+        return member or await self.read_until_proven(query_member, bool)
 
     async def get_outcome(
         self, query: RequestQuery, expires_at: int | None = None

@@ -24,7 +24,7 @@ from kiravale.certificate import CommitCertificate
 from kiravale.committee import CertifiedHead, Validator, ValidatorKeys
 from kiravale.consortium import Consortium
 from kiravale.encoding import decode_enum, encode_utf8
-from kiravale.errors import FormatError, KiravaleError
+from kiravale.errors import FormatError, KiravaleError, UnknownValidatorSetError
 from kiravale.evidence import Evidence
 from kiravale.receipt import RequestQuery
 from kiravale.request import (
@@ -188,7 +188,8 @@ class AsyncClient:
 
     async def attribute_certificate(self, certificate: CommitCertificate) -> CommitCertificate:
         """Returns version 2, which also proves `member` and needs only the genesis file."""
-        await self.find_member(certificate.entry.request.envelope.client)
+        envelope = certificate.entry.request.envelope
+        await self._reader.find_member(envelope.client, envelope.kind < EntryKind.HANDOVER)
         return self._session.consortium.attribute_certificate(certificate)
 
     async def get_entry(self, position: int) -> CommitCertificate | None:
@@ -243,7 +244,11 @@ class AsyncClient:
 
     async def submit_evidence(self, evidence: Evidence) -> bool:
         """Submits to f + 1 validators other than the accused. Returns whether any finds it new."""
-        evidence.verify(self._session.consortium)
+        try:
+            evidence.verify(self._session.consortium)
+        except UnknownValidatorSetError:
+            await self._reader.discover_validator_set()
+            evidence.verify(self._session.consortium)
         return STANDING_NEW in await self._evidence_reporter.submit_evidence(evidence)
 
     async def _sign_record(self, record: Record, after: UUID | None) -> Request:

@@ -1,11 +1,13 @@
 //! `kiravale evidence`.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
+use kiravale_client::ValidatorClient;
 use kiravale_types::encoding::{decode, format_json, parse_json};
 use kiravale_types::evidence::{Evidence, Standing};
+use kiravale_types::status::{Phase, Status};
 use kiravale_types::text_file::parse_text_file;
 use kiravale_types::{Conviction, Entry, EntryKind, Position};
 
@@ -65,24 +67,12 @@ pub async fn run_evidence_command(arguments: &Arguments) -> Result<()> {
     }
 }
 
-/// A status has no proof, so a conviction is listed only if f + 1 validators report it.
 async fn list_evidence(connection: &Connection, is_json: bool) -> Result<()> {
     let reports = query_validators(connection).await;
-    let statuses: Vec<_> = reports.iter().filter_map(|report| report.get_status()).collect();
+    let statuses: Vec<_> = reports.iter().filter_map(|it| Some(&**it.get_status()?)).collect();
     let committee = connection.get_consortium().get_committee();
     let required_count = connection.validator.map_or(committee.get_weak_quorum(), |_| 1);
-    let count = statuses.len();
-    ensure!(count >= required_count, "{count} validators answered, expected {required_count}");
-    let mut reporters = BTreeMap::<Conviction, Vec<_>>::new();
-    for status in statuses {
-        for &conviction in status.convictions.iter() {
-            let validators = reporters.entry(conviction).or_default();
-            validators.extend(Some(status.validator).filter(|it| validators.last() != Some(it)));
-        }
-    }
-    reporters.retain(|_, validators| validators.len() >= required_count);
-    let mut convictions: Vec<_> = reporters.into_keys().collect();
-    convictions.sort_by_key(|conviction| conviction.position);
+    let convictions = confirm_convictions(&statuses, required_count)?;
     if is_json {
         return print_json(&convictions);
     }
@@ -96,6 +86,36 @@ async fn list_evidence(connection: &Connection, is_json: bool) -> Result<()> {
             print_line(format!("position {position}, {time}: the validator of {name} {offense}"))
         },
     )
+}
+
+/// A status has no proof, so `required_count` validators must report a conviction, and as many must
+/// lack one that is omitted. A starting validator may have an old ledger, so it lacks none.
+fn confirm_convictions(statuses: &[&Status], required_count: usize) -> Result<Vec<Conviction>> {
+    let collect_report = |status: &&Status| {
+        (status.phase != Phase::Starting, BTreeSet::from_iter(status.convictions.iter().copied()))
+    };
+    let reports: Vec<_> = statuses.iter().map(collect_report).collect();
+    let started = reports.iter().filter(|(is_started, _)| *is_started);
+    let count = started.clone().count();
+    ensure!(
+        count >= required_count,
+        "{count} validators answered and are not starting, expected {required_count}"
+    );
+    let mut confirmed = Vec::new();
+    for conviction in BTreeSet::from_iter(reports.iter().flat_map(|(_, it)| it)) {
+        if reports.iter().filter(|(_, it)| it.contains(conviction)).count() >= required_count {
+            confirmed.push(*conviction);
+        } else {
+            ensure!(
+                started.clone().filter(|(_, it)| !it.contains(conviction)).count()
+                    >= required_count,
+                "fewer than {required_count} validators agree on whether position {} holds evidence",
+                conviction.position
+            );
+        }
+    }
+    confirmed.sort_by_key(|conviction| conviction.position);
+    Ok(confirmed)
 }
 
 async fn get_evidence(connection: &Connection, position: Position) -> Result<Evidence> {
@@ -115,8 +135,11 @@ pub(super) fn extract_evidence(Entry { position, request, .. }: &Entry) -> Resul
 async fn submit_evidence(connection: &Connection, evidence: &Evidence) -> Result<()> {
     let standing = match connection.validator {
         Some(validator) => {
-            let client = connection.client.select_validator(validator);
-            connection.wait_for_response(client.submit_evidence(evidence)).await
+            let submit =
+                |client: ValidatorClient| async move { client.submit_evidence(evidence).await };
+            connection
+                .wait_for_response(connection.client.read_from_validator(validator, submit))
+                .await
         }
         None => connection.wait_for_response(connection.client.submit_evidence(evidence)).await,
     };
@@ -128,4 +151,34 @@ async fn submit_evidence(connection: &Connection, evidence: &Evidence) -> Result
              flag or after the current epoch"
         }
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use kiravale_types::evidence::OffenseKind;
+    use kiravale_types::{Height, PublicKey, Timestamp, ValidatorIndex};
+
+    use super::*;
+
+    #[test]
+    fn a_conviction_is_omitted_only_if_f_plus_one_started_validators_lack_it() {
+        let conviction = Conviction {
+            position: Position(1),
+            timestamp: Timestamp(1),
+            accused: PublicKey([0; 32]),
+            offense: OffenseKind::FalseResponse,
+            validator: ValidatorIndex(0),
+            height: Height(1),
+            disputed: Default::default(),
+        };
+        let starting = Status::default();
+        let lacking = Status { phase: Phase::Voting, ..Status::default() };
+        let reporting = Status { convictions: vec![conviction; 2].into(), ..lacking.clone() };
+        let count_confirmed =
+            |statuses: &[&Status]| Some(confirm_convictions(statuses, 2).ok()?.len());
+        assert_eq!(count_confirmed(&[&starting, &lacking]), None);
+        assert_eq!(count_confirmed(&[&starting, &lacking, &reporting]), None);
+        assert_eq!(count_confirmed(&[&lacking, &lacking, &reporting]), Some(0));
+        assert_eq!(count_confirmed(&[&lacking, &reporting, &reporting]), Some(1));
+    }
 }

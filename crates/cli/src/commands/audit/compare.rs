@@ -4,7 +4,7 @@ use std::fmt;
 use std::ops::Range;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail, ensure};
 use futures::future::{join_all, try_join_all};
@@ -22,6 +22,9 @@ use crate::signals::StopSignals;
 /// A validator that refuses a range gets this many attempts, because it may be repairing it.
 const MAX_ATTEMPT_COUNT: u32 = 3;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// A refusal by the read budget is no failure until it has lasted this long, as a faulty validator's may.
+const BUDGET_TIMEOUT: Duration = Duration::from_secs(300);
+const BUDGET_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Concurrent reads from validators that have failed. On a slow link, reads from all of them at once
 /// can each fall below the rate that extends a timeout.
 const MAX_LIMITED_READ_COUNT: usize = 4;
@@ -248,18 +251,22 @@ impl MemberReader<'_> {
     }
 
     /// Repeats a read during which the member's index changes, because another validator may have
-    /// answered it.
+    /// answered it, and one that the read budget refuses.
     async fn read_range_once(&self, position: u64, max_count: u32) -> Result<EntryRange, Error> {
         let _permit = match self.has_failed.load(Ordering::Relaxed) {
             true => self.limited_read_permits.acquire().await.ok(),
             false => None,
         };
+        let budget_deadline = Instant::now() + BUDGET_TIMEOUT;
         loop {
             let index = self.find_index()?;
             let client = self.client.select_validator(index);
             *self.connection.lock().expect("no holder panics") = Some(client.clone());
             let result = client.read_range(Position(position), max_count).await;
-            if self.find_index()? == index {
+            if result.as_ref().is_err_and(Error::is_over_budget) && Instant::now() < budget_deadline
+            {
+                tokio::time::sleep(BUDGET_RETRY_DELAY).await;
+            } else if self.find_index()? == index {
                 return result;
             }
         }

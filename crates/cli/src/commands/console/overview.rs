@@ -129,8 +129,15 @@ async fn refresh_status(console: Arc<Console>, validator: ValidatorIndex) {
     let queried_at = Instant::now();
     let result = connection.query_status(validator).await;
     let time = if result.is_ok() { queried_at } else { Instant::now() };
-    let slot = CacheSlot { is_querying: false, last_result: Some((time, result)) };
+    let has_failed = result.is_err();
+    let slot = CacheSlot { is_querying: has_failed, last_result: Some((time, result)) };
     statuses.0.lock().insert(validator, slot);
+    if has_failed {
+        // It may have another key in a later validator set.
+        let client = connection.client.select_validator(validator);
+        let _ = connection.limit_wait(client.fetch_set_changes()).await;
+        statuses.0.lock().entry(validator).or_default().is_querying = false;
+    }
 }
 
 impl StatusCache {
