@@ -12,7 +12,8 @@ or silent, and uploaded again.
 documents go to one client in sequence, so that each certificate shows progress. The clients' timeouts allow for the documents of that
 window. The look-ups before the submission have such a window too.
 
-The file now takes 68 s and 17 MB, in 80 trades or in one. Half of it takes 68 s at 1 Mbit/s. These single runs limit only the command's packets.
+The file now takes 68 s and 17 MB, in 80 trades or in one, where bf8be8d took 178 s and 45 MB.
+Half of it takes 68 s at 1 Mbit/s. These single runs limit only the command's packets.
 The finder's script also limits the validators' calls to each other, which send 130 kB/s on average, and more as the ledger grows. It passes at
 4 Mbit/s in 51 s. At 2 Mbit/s the command no longer times out, but the script ends it after 320 s with 50 rows.
 

@@ -15,7 +15,9 @@ use crate::api::Handlers;
 
 /// What one look-up in the request index costs of the read budget.
 const ID_COST_BYTES: u64 = 128;
-/// What one trade, or one entry besides its request, costs of the read budget. It is part of the API.
+/// What one look-up in the trade index costs of the read budget.
+const TRADE_COST_BYTES: u64 = 4 << 10;
+/// What one entry of a trade costs besides its request. It is part of the API.
 const ROW_COST_BYTES: u64 = 1 << 10;
 /// A response ends with the id at which the requests read reach this size. Callers compare the
 /// responses of several validators, so it is part of the API.
@@ -80,7 +82,7 @@ impl Handlers {
         let Some(head) = self.wait_for_head(Position(end_position)).await? else {
             return Ok(v1::FindRowsResponse { trade_count: trade_ids.len() as u32, ..response });
         };
-        let index_cost_bytes = ROW_COST_BYTES * trade_ids.len() as u64;
+        let index_cost_bytes = TRADE_COST_BYTES * trade_ids.len() as u64;
         let mut reservation = self.reserve_call(call, ReadClass::Bulk, index_cost_bytes).await?;
         self.wait_for_index(end_position).await?;
         let (ledger, client) = (self.context.ledger.clone(), call.caller.key);
