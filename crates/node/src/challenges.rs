@@ -131,8 +131,26 @@ fn is_challengeable(status: &Status, peer: ValidatorIndex) -> bool {
     status.phase != Phase::Starting && status.peers[peer.as_usize()].is_alive
 }
 
+/// Returns `None` while this validator is behind, because the responses could fill a slow link.
 fn draw_range(status: &Status) -> Option<Range<u64>> {
+    if status.missing_height.is_some() {
+        return None;
+    }
     let start = (status.entry_count > 0).then(|| rand::random_range(0..status.entry_count))?;
     let end = start + rand::random_range(1..=MAX_RANDOM_ENTRY_COUNT);
     Some(start..end.min(status.entry_count))
+}
+
+#[cfg(test)]
+mod tests {
+    use kiravale_types::Height;
+
+    use super::*;
+
+    #[test]
+    fn a_validator_that_is_behind_draws_no_range() {
+        let status = Status { entry_count: 10, ..Status::default() };
+        assert!(draw_range(&status).is_some());
+        assert!(draw_range(&Status { missing_height: Some(Height(9)), ..status }).is_none());
+    }
 }
