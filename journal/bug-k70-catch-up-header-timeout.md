@@ -13,5 +13,5 @@ sources cannot raise the delay. Repair uses the same rule. The unit test of the 
 **Test.** `test_a_validator_catches_up_although_each_range_header_is_overdue` in `system_tests/test_slow_catch_up.py`
 fails on bf8be8d. The original case now takes 13 s and 12.1 MB.
 
-**Cost.** By reading, up to f + 1 copies of the first header cross a very slow link, which can exceed twice a small gap
-with 31 validators.
+**Cost.** Up to f + 1 copies of the first header cross a very slow link, which can exceed twice a small gap
+with 31 validators ([measurements](bug-k9-catch-up-under-load.md#measurements)).
