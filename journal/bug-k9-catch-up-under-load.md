@@ -34,6 +34,7 @@ divided by the gap, and the time from its start. The last column adds a build wh
 | 31 | Large | 2 | 9 | **No import in 96 s** | | **No import in 33 s** |
 | 31 | Small | 50 | 4 | | | 1.78, 7 s |
 | 31 | Small | 8 | 1.8 | | | **4.76**, 10 s |
+| 31 | Small | 2 | 4 | | | **Not complete in 100 s** |
 
 With large blocks on 50 Mbit/s, the first import follows the start by 4 s instead of 13 to 21. With small ones it takes 5 s, for the handshakes and TCP's slow start.
 
@@ -48,5 +49,5 @@ With large blocks on 50 Mbit/s, the first import follows the start by 4 s instea
 
 - **A link with little spare capacity.** For its last 128 blocks a validator also receives the live batches. The congestion moves its lanes to TCP, where
   they stayed behind. We wrote a test on an emulated link, but it also stayed in BFT mode without the restart, so we dropped it. The late return after a plain restart did not reproduce.
-- **31 validators on 2 Mbit/s,** where connections keep failing under the loss, and **small gaps on 8 Mbit/s.** 90 handshakes, control traffic and up to f + 1 copies of
+- **31 validators on 2 Mbit/s,** where control traffic and loss leave little of the link, and **small gaps on 8 Mbit/s.** 90 handshakes, control traffic and up to f + 1 copies of
   the first header add 3 to 7 MB, and fetches of large batches up to 5 more.
