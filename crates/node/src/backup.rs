@@ -5,6 +5,7 @@
 //! restore takes only its certified blocks, so its indexes need no secret key.
 
 use std::fs;
+use std::net::Ipv4Addr;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -16,7 +17,7 @@ use kiravale_ledger::{
 };
 use kiravale_types::key_file::read_key_file;
 use kiravale_types::text_file::parse_text_file;
-use kiravale_types::{Committee, Genesis, Header, PublicKey, SecretKey};
+use kiravale_types::{Committee, Genesis, Header, PublicKey, Role, SecretKey};
 
 use crate::data_directory::{
     OwnKeys, check_layout_version, check_owner, create_data_directory, write_layout_version,
@@ -30,6 +31,7 @@ use crate::{DataDirectory, DirectoryLock, NodeConfig};
 const VERSION_FILE: &str = "backup-version";
 /// Holds the public key of the validator whose configuration the backup has.
 const OWNER_FILE: &str = "owner-public-key";
+const REPLICA_PORT: u16 = 7200;
 
 /// The result of a restore.
 #[derive(Debug)]
@@ -53,6 +55,8 @@ pub enum ConfigSource {
     UnknownBackup,
     /// The defaults, because the backup has no configuration or that of another validator.
     Defaults,
+    /// As [`Self::Defaults`], for an auditor's key: a replica that listens on loopback.
+    ReplicaDefaults,
 }
 
 /// Creates or extends the backup at `backup_path`, verifies all of it, and returns its last header.
@@ -162,7 +166,7 @@ pub fn restore_backup(
         own_ledger.ok() != Some(source_ledger.canonicalize()?),
         "{backup_path:?} is the ledger to replace"
     );
-    let config_source = match (data_path.join(DataDirectory::VERSION_FILE).try_exists()?, key) {
+    let mut config_source = match (data_path.join(DataDirectory::VERSION_FILE).try_exists()?, key) {
         (false, None) => bail!("{data_path:?} is not a data directory, so --key is required"),
         (false, Some(key)) => {
             let (config, source) = select_config(backup_path, &committee, key.get_public_key())?;
@@ -184,12 +188,22 @@ pub fn restore_backup(
         key.is_none_or(|key| key.get_public_key() == own_key.get_public_key()),
         "{data_path:?} has another key than --key"
     );
-    let ((header, omitted_entry_count), replaced_paths) =
+    let ((header, (omitted_entry_count, is_auditor)), replaced_paths) =
         replace_state(data_path, |staging_path| {
             copy_ledger(&source_ledger, staging_path, &genesis, storage_key, |ledger| {
-                ledger.copy_snapshot_blocks(&source_ledger, handle_progress)
+                let omitted_count = ledger.copy_snapshot_blocks(&source_ledger, handle_progress)?;
+                let registry = &ledger.get_chain_state().registry;
+                let role = registry.get_role(&own_key.get_public_key());
+                Ok((omitted_count, matches!(role, Some(Role::Auditor))))
             })
         })?;
+    // Only the restored blocks show the role of an auditor that governance has added.
+    if is_auditor && config_source.is_some() && !directory.config.is_replica {
+        let config_path = data_path.join(DataDirectory::CONFIG_FILE);
+        (Disk::default().replace_file(&config_path, build_replica_config().to_toml().as_bytes()))
+            .with_context(|| format!("cannot write {config_path:?}"))?;
+        config_source = Some(ConfigSource::ReplicaDefaults);
+    }
     Ok(RestoreReport { header, omitted_entry_count, replaced_paths, config_source })
 }
 
@@ -212,12 +226,25 @@ fn select_config(
     let is_own =
         |owner| owner == key || find_member(owner).is_some_and(|it| find_member(key) == Some(it));
     let config_path = backup_path.join(DataDirectory::CONFIG_FILE);
+    let is_auditor = matches!(committee.get_genesis_registry().get_role(&key), Some(Role::Auditor));
+    let defaults = match is_auditor {
+        true => (build_replica_config(), ConfigSource::ReplicaDefaults),
+        false => (NodeConfig::default(), ConfigSource::Defaults),
+    };
     let source = match (config_path.try_exists()?, find_owner(backup_path).map(is_own)) {
         (true, Some(true)) => ConfigSource::OwnBackup,
         (true, None) => ConfigSource::UnknownBackup,
-        _ => return Ok((NodeConfig::default(), ConfigSource::Defaults)),
+        _ => return Ok(defaults),
     };
-    Ok((parse_text_file(&config_path, NodeConfig::from_toml)?, source))
+    let config = parse_text_file(&config_path, NodeConfig::from_toml)?;
+    let has_other_role = if config.is_replica { find_member(key).is_some() } else { is_auditor };
+    Ok(if has_other_role { defaults } else { (config, source) })
+}
+
+/// A replica has no registered address, so only its operator can expose it.
+fn build_replica_config() -> NodeConfig {
+    let api_listen_address = Some((Ipv4Addr::LOCALHOST, REPLICA_PORT).into());
+    NodeConfig { is_replica: true, api_listen_address, ..NodeConfig::default() }
 }
 
 fn find_source_ledger(path: &Path) -> Result<PathBuf> {

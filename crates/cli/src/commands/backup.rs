@@ -81,6 +81,9 @@ pub fn restore_ledger(arguments: &RestoreArguments) -> Result<()> {
         Some(ConfigSource::Defaults) => print_line(format_args!(
             "The backup has no configuration for this key, so {config_path} has the default settings."
         ))?,
+        Some(ConfigSource::ReplicaDefaults) => print_line(format_args!(
+            "The key is an auditor's, so this is a replica. It listens on loopback until you set api_listen_address in {config_path}."
+        ))?,
     }
     print_line(format_args!(
         "Restored {} verified entries. The validator catches up and rejoins before it votes.\n\

@@ -154,6 +154,23 @@ fn restore_takes_only_the_configuration_of_its_own_member() {
 }
 
 #[test]
+fn restore_with_an_auditors_key_creates_a_replica() {
+    let workspace = create_stopped_cluster();
+    for source in ["backup", "anonymous"] {
+        workspace.run_command(&format!("{BACKUP} {source}"));
+    }
+    fs::remove_file(workspace.get_path("anonymous/owner-public-key")).unwrap();
+    for source in ["backup", "anonymous"] {
+        let output = workspace.run_command(&format!(
+            "restore --backup {source} --data-directory from-{source} --key cluster/keys/monitor.key"
+        ));
+        assert_contains(&output, "api_listen_address");
+        let config = workspace.read_file(&format!("from-{source}/config.toml"));
+        assert_contains(&config, "is_replica = true");
+    }
+}
+
+#[test]
 fn backup_resumes_after_its_first_write_failed() -> Result<()> {
     let workspace = create_stopped_cluster();
     fs::create_dir(workspace.get_path("partial"))?;
