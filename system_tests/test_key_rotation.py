@@ -1,6 +1,9 @@
 """Rotations that a validator misses, or whose key file it cannot replace."""
 
+import shutil
 import subprocess
+from contextlib import ExitStack
+from pathlib import Path
 
 import pytest
 
@@ -8,10 +11,12 @@ from system_tests.support import Devnet, wait_until
 from system_tests.test_monitoring import run_doctor
 
 
-def rotate_key(devnet: Devnet, validator: int) -> None:
+def rotate_key(devnet: Devnet, validator: int, link_target: Path | None = None) -> None:
     path = devnet.get_data_directory(validator) / "next-validator.key"
     old_anchor = devnet.run_command("kiravale", "trust-anchor", f"--validator={validator}")
-    keys = devnet.run_json_command("keygen", str(path))
+    keys = devnet.run_json_command("keygen", str(link_target or path))
+    if link_target:
+        path.symlink_to(link_target)
     options = f"--public-key {keys['public_key']} --vrf-key {keys['vrf_key']}"
     devnet.pass_proposal(f"propose rotate-validator-key member-{validator} {options}", [0, 1, 2])
     script = f"kiravale status >&2 || true; kiravale trust-anchor --validator {validator}"
@@ -43,3 +48,33 @@ def test_a_key_that_is_a_read_only_mount_can_be_rotated(new_devnet: Devnet) -> N
     with devnet.run_validator(3, prefix):
         devnet.wait_until_voting(3)
     assert "Rejoining" not in (devnet.working_directory / "validator.log").read_text()
+
+
+@pytest.mark.parametrize("is_next_key_linked", [False, True])
+def test_a_linked_key_stays_off_the_data_volume(
+    new_devnet: Devnet, is_next_key_linked: bool
+) -> None:
+    key_path = new_devnet.stop_devnet_validator(3) / "validator.key"
+    key_directory = new_devnet.working_directory / "secrets"
+    key_directory.mkdir()
+    old_key = key_path.read_text()
+    key_path.symlink_to(key_path.rename(key_directory / "first.key"))
+    with new_devnet.run_validator(3):
+        rotate_key(new_devnet, 3, key_directory / "second.key" if is_next_key_linked else None)
+    assert list(key_directory.iterdir()) == [key_path.resolve()]
+    assert key_path.read_text() != old_key
+    assert not key_path.with_name("next-validator.key").exists()
+
+
+def test_a_rotated_validator_without_a_ledger_listens_before_it_reaches_a_peer(
+    new_devnet: Devnet,
+) -> None:
+    devnet = new_devnet
+    rotate_key(devnet, 3)
+    shutil.rmtree(devnet.stop_devnet_validator(3) / "ledger")
+    option = f"--data-directory={devnet.get_data_directory(3)}"
+    with ExitStack() as stack:
+        with devnet.pause_validators(0, 1, 2):
+            stack.enter_context(devnet.start_command("following the ledger", "run", option))
+            devnet.connect_to_api(3).close()
+        devnet.wait_until_voting(3)

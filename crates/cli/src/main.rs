@@ -104,6 +104,7 @@ enum Command {
 fn main() -> ExitCode {
     match execute_command(Command::parse()) {
         Ok(()) => ExitCode::SUCCESS,
+        Err(error) if error.is::<kiravale_node::LoggedFailure>() => ExitCode::FAILURE,
         Err(error) => {
             output::print_error(&error);
             if error.is::<verify::Undecided>() {

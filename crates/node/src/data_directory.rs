@@ -14,6 +14,7 @@ use kiravale_types::{Committee, Genesis, Role, SecretKey, ValidatorDescriptor, V
 
 use crate::NodeConfig;
 use crate::directory_lock::{DirectoryLock, is_directory_locked};
+use crate::key_replacement::replace_key_file;
 use crate::log_recovery::{UPGRADE_FILE, create_log, replace_log_key};
 use crate::state_replacement::complete_replacement;
 use crate::volumes::{create_private_directory, deny_access_to_others, is_unused_directory};
@@ -189,8 +190,13 @@ impl DataDirectory {
 
     /// Returns the newest validator set that the directory records.
     pub fn load_committee(&self) -> Arc<Committee> {
+        load_committee(&self.path.join(Self::LEDGER_DIRECTORY), self.load_log_committee())
+    }
+
+    /// Returns the set in which the vote log was last opened. It survives the loss of the ledger.
+    pub(crate) fn load_log_committee(&self) -> Arc<Committee> {
         let first_set = Arc::new(Committee::new(&self.genesis));
-        load_committee(&self.path.join(Self::LEDGER_DIRECTORY), first_set)
+        load_committee(&self.path.join(Self::VOTE_LOG_DIRECTORY), first_set)
     }
 
     /// Reads the validator's key. If `committee` has its next key, that first replaces it.
@@ -203,7 +209,7 @@ impl DataDirectory {
         let next_keys = OwnKeys::new(next_key, committee);
         replace_log_key(&self.path, &keys.storage, &next_keys.storage)?;
         // A mount point cannot be renamed or replaced. Each start then finds the next key again.
-        match fs::rename(self.path.join(Self::NEXT_KEY_FILE), &key_path) {
+        match replace_key_file(&key_path, &self.path.join(Self::NEXT_KEY_FILE)) {
             Ok(()) => tracing::info!("rotated the validator key"),
             Err(error) => tracing::warn!(%error, "{UNMOVED_KEY_ADVICE}"),
         }
@@ -231,8 +237,7 @@ impl DataDirectory {
             None
         })?;
         let public_key = next_key.get_public_key();
-        let first_set = Arc::new(Committee::new(&self.genesis));
-        let log_set = load_committee(&self.path.join(Self::VOTE_LOG_DIRECTORY), first_set);
+        let log_set = self.load_log_committee();
         let newest_set = std::cmp::max_by_key(committee, &log_set, |set| set.get_number());
         let current_key = newest_set.iter_sets().find_map(|set| {
             [key.get_public_key(), public_key]

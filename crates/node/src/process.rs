@@ -1,5 +1,6 @@
 //! Runs a validator as the whole process: signals, limits, standard input and panics.
 
+use std::backtrace::Backtrace;
 use std::path::Path;
 use std::sync::mpsc;
 use std::time::Duration;
@@ -9,6 +10,7 @@ use anyhow::{Context, Result};
 use rustix::process::{DumpableBehavior, Resource, Rlimit};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGUSR1};
 use signal_hook::iterator::Signals;
+use tracing::Level;
 
 use crate::Node;
 use crate::logging::{close_log, start_log};
@@ -28,12 +30,17 @@ pub struct RunOptions {
     pub logs_json: bool,
 }
 
+/// The error of [`run_node`] if the JSON log holds the cause. Printing it would add a line of text.
+#[derive(Debug, thiserror::Error)]
+#[error("the validator failed; its log has the cause")]
+pub struct LoggedFailure;
+
 /// Runs the validator of `data_directory` until SIGTERM or SIGINT. It creates its own threads and
 /// tokio runtime, logs to standard error, and makes a panic in any thread end the process. The
 /// process ends at most 2 s after this function returns, even if the caller blocks on its output.
 pub fn run_node(data_directory: &Path, options: RunOptions) -> Result<()> {
     let signals = Signals::new([SIGTERM, SIGINT, SIGHUP, SIGUSR1])?;
-    abort_on_panic();
+    abort_on_panic(options.logs_json);
     raise_open_file_limit();
     start_log(options.logs_json);
     if options.exit_on_stdin_close {
@@ -43,7 +50,13 @@ pub fn run_node(data_directory: &Path, options: RunOptions) -> Result<()> {
             signals.close();
         })?;
     }
-    let result = run_until_stop_signal(data_directory, signals);
+    let result = run_until_stop_signal(data_directory, signals).map_err(|error| {
+        if options.logs_json && tracing::event_enabled!(Level::ERROR) {
+            tracing::error!(error = format!("{error:#}"), "validator failed");
+            return LoggedFailure.into();
+        }
+        error
+    });
     let exit_code = result.is_err().into();
     schedule_exit(move || process::exit(exit_code));
     close_log();
@@ -105,11 +118,16 @@ pub fn disable_core_dumps() -> io::Result<()> {
 }
 
 /// A validator that has lost one thread would look alive without doing its work.
-fn abort_on_panic() {
+fn abort_on_panic(logs_json: bool) {
     let print_panic = panic::take_hook();
     panic::set_hook(Box::new(move |info| {
         schedule_exit(|| process::abort());
-        print_panic(info);
+        if logs_json && tracing::event_enabled!(Level::ERROR) {
+            let (thread, backtrace) = (thread::current(), Backtrace::capture());
+            tracing::error!(error = %info, thread = thread.name(), %backtrace, "a thread panicked");
+        } else {
+            print_panic(info);
+        }
         close_log();
         process::abort();
     }));

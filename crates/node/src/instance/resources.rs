@@ -35,7 +35,7 @@ pub(super) fn open_ledger(
     let Environment { directory, disk, monitor, .. } = environment;
     let path = directory.path.join(DataDirectory::LEDGER_DIRECTORY);
     reset_upgrade_after_rollback(disk, &directory.path)?;
-    let mut committee = try_load_committee(&path, Arc::new(Committee::new(&directory.genesis)))
+    let mut committee = try_load_committee(&path, directory.load_log_committee())
         .with_context(|| format!("cannot read the validator-set changes in {}", path.display()))?;
     let open = |mut committee: Arc<Committee>| loop {
         let keys = directory.load_keys(&committee).map_err(io::Error::other)?;
