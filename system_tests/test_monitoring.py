@@ -105,3 +105,19 @@ def test_validator_logs_json_lines(devnet: Devnet) -> None:
     with devnet.start_command(r'(?s)^.*"phase":"Voting".*?\n', *arguments) as log:
         messages = [json.loads(line)["message"] for line in log.group().splitlines()]
         assert "validator started" in messages
+
+
+def test_start_error_is_a_json_line(devnet: Devnet) -> None:
+    log = devnet.run_failing_command("run", "--data-directory=absent", "--log-format=json")
+    events = [json.loads(line) for line in log.splitlines()]
+    assert events[-1]["level"] == "ERROR"
+    assert "absent is not a data directory" in events[-1]["error"]
+
+
+def test_failed_recoveries_are_counted_until_one_succeeds(new_devnet: Devnet) -> None:
+    assert read_metrics(new_devnet)["kiravale_failed_recoveries"] == 0
+    new_devnet.inject_faults(0, disk={"is_full": True})
+    new_devnet.submit_record("LC-1", "issued")
+    wait_until(lambda: read_metrics(new_devnet)["kiravale_failed_recoveries"] > 0)
+    new_devnet.inject_faults(0)
+    wait_until(lambda: read_metrics(new_devnet)["kiravale_failed_recoveries"] == 0)

@@ -1,5 +1,6 @@
 # Alerting rules for validators that Prometheus scrapes under the job name `kiravale`.
 # The runbook annotations are relative to the documentation directory.
+# A starting validator may replay the whole ledger, so each delta() omits the samples of that phase.
 groups:
   - name: kiravale
     rules:
@@ -25,13 +26,18 @@ groups:
           runbook: runbooks.md#a-flagged-validator
       # A flag can be cleared between two scrapes.
       - alert: KiravaleEvidenceCommitted
-        expr: delta(kiravale_convictions[1h]) > 0
+        expr: >-
+          delta((kiravale_convictions
+          unless ignoring (phase) kiravale_phase{phase="starting"} == 1)[1h:15s]) > 0
         labels: { severity: warning }
         annotations:
           summary: Evidence against a validator was committed in the last hour.
           runbook: runbooks.md#a-flagged-validator
+      # An index rebuild uses processor time and has not failed. A hung recovery uses none.
       - alert: KiravaleRecovering
-        expr: kiravale_recovering == 1
+        expr: >-
+          kiravale_recovering == 1
+          unless (kiravale_failed_recoveries == 0 and rate(process_cpu_seconds_total[2m]) > 0.01)
         for: 2m
         labels: { severity: critical }
         annotations:
@@ -77,7 +83,9 @@ groups:
           summary: The ledger stays in BFT mode. `kiravale status` says what blocks the return.
           runbook: cli.md#status
       - alert: KiravaleModeFlapping
-        expr: delta(kiravale_epoch[30m]) > 8
+        expr: >-
+          delta((kiravale_epoch
+          unless ignoring (phase) kiravale_phase{phase="starting"} == 1)[30m:15s]) > 8
         labels: { severity: warning }
         annotations:
           summary: The mode changed more than 8 times in 30 minutes.
@@ -89,7 +97,9 @@ groups:
           summary: The validator found damage or an edit in its files within the last day.
           runbook: runbooks.md#damaged-or-edited-files
       - alert: KiravaleDamageRecorded
-        expr: delta(kiravale_damage_records[1d]) > 0
+        expr: >-
+          delta((kiravale_damage_records
+          unless ignoring (member, phase) kiravale_phase{phase="starting"} == 1)[1d:15s]) > 0
         labels: { severity: warning }
         annotations:
           summary: The validator of {{ $labels.member }} recorded damage or an edit in its files.

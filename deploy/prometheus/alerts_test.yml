@@ -77,3 +77,44 @@ tests:
             exp_annotations:
               summary: Ledger time is 3600 s ahead of the clock, so requests expire early.
               runbook: runbooks.md#a-wrong-clock
+  - name: the history that a restored validator replays raises no alert, and new evidence does
+    interval: 1m
+    input_series:
+      - { series: 'kiravale_phase{instance="a", phase="starting"}', values: "1x9 0x20" }
+      - { series: 'kiravale_epoch{instance="a"}', values: "0+5x9 50x20" }
+      - { series: 'kiravale_convictions{instance="a"}', values: "0x4 1x14 2x10" }
+      - { series: 'kiravale_damage_records{instance="a", member="B"}', values: "0x4 1x25" }
+    alert_rule_test:
+      - { eval_time: 8m, alertname: KiravaleModeFlapping, exp_alerts: [] }
+      - { eval_time: 15m, alertname: KiravaleModeFlapping, exp_alerts: [] }
+      - { eval_time: 15m, alertname: KiravaleEvidenceCommitted, exp_alerts: [] }
+      - { eval_time: 15m, alertname: KiravaleDamageRecorded, exp_alerts: [] }
+      - eval_time: 21m
+        alertname: KiravaleEvidenceCommitted
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: a }
+            exp_annotations:
+              summary: Evidence against a validator was committed in the last hour.
+              runbook: runbooks.md#a-flagged-validator
+  - name: a recovery raises an alert if it fails or hangs, and not while it rebuilds the indexes
+    interval: 1m
+    input_series:
+      - { series: 'kiravale_recovering{instance="rebuilding"}', values: "1x10" }
+      - { series: 'kiravale_failed_recoveries{instance="rebuilding"}', values: "0x10" }
+      - { series: 'process_cpu_seconds_total{instance="rebuilding"}', values: "0+30x10" }
+      - { series: 'kiravale_recovering{instance="failing"}', values: "1x10" }
+      - { series: 'kiravale_failed_recoveries{instance="failing"}', values: "0+20x10" }
+      - { series: 'process_cpu_seconds_total{instance="failing"}', values: "0+30x10" }
+      - { series: 'kiravale_recovering{instance="hung"}', values: "1x10" }
+      - { series: 'kiravale_failed_recoveries{instance="hung"}', values: "0x10" }
+      - { series: 'process_cpu_seconds_total{instance="hung"}', values: "5+0.01x10" }
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: KiravaleRecovering
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: failing }
+            exp_annotations: &recovering
+              summary: The validator cannot recover from its files. Its disk may be full or failing.
+              runbook: runbooks.md#a-lost-disk
+          - exp_labels: { severity: critical, instance: hung }
+            exp_annotations: *recovering

@@ -3,6 +3,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
@@ -179,7 +180,9 @@ fn supervise_instances(
                 Ok(instance) => break instance,
                 Err(error) => tracing::error!(error = format!("{error:#}"), "recovery failed"),
             }
+            environment.monitor.failed_recovery_count.fetch_add(1, Ordering::Relaxed);
         };
+        environment.monitor.failed_recovery_count.store(0, Ordering::Relaxed);
     }
 }
 

@@ -13,6 +13,7 @@ mod stages;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
 use std::time::Duration;
 use std::{io, thread};
 
@@ -48,6 +49,8 @@ pub(crate) struct Monitor {
     api: Arc<Mutex<Option<Api>>>,
     /// The threads of that instance.
     pub probes: Arc<ProgressProbes>,
+    /// The attempts to start an instance that have failed since one last started.
+    pub failed_recovery_count: Arc<AtomicU32>,
 }
 
 /// Keeps an instance visible to the monitor.
@@ -84,6 +87,7 @@ impl Monitor {
             damage_reporter: Arc::new(damage_reporter),
             api: Arc::default(),
             probes: Arc::default(),
+            failed_recovery_count: Arc::default(),
         }
     }
 

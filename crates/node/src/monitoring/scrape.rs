@@ -1,5 +1,7 @@
 //! The text of `/metrics`. `docs/monitoring.md` lists the metrics.
 
+use std::sync::atomic::Ordering;
+
 use kiravale_consensus::{PeerStatus, Phase};
 use kiravale_network::Channel;
 use kiravale_network::session::LinkEvent;
@@ -33,6 +35,9 @@ pub(super) fn encode_metrics(monitor: &Monitor) -> Result<String> {
     scrape.0.register(Box::new(dropped_line_count))?;
     let help = "1 while it recovers from its files, at a start or after a disk failure.";
     scrape.add_gauge("recovering", help, api.is_none())?;
+    let help = "The attempts to recover from its files that have failed in a row.";
+    let failure_count = monitor.failed_recovery_count.load(Ordering::Relaxed);
+    scrape.add_gauge("failed_recoveries", help, failure_count)?;
     let spaces = measure_disk_spaces(&monitor.data_directory).unwrap_or_default();
     if let Some(space) = spaces.into_iter().min_by_key(DiskSpace::get_available_percent) {
         let help = "The free space of the data directory's fullest file system.";
