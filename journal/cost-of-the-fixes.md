@@ -26,3 +26,16 @@ The largest RSS is about 5% higher.
 | p99 in the 5 s after the failure, ms | 1,611, 1,560, 1,492 | 1,569, 1,941, 1,635 |
 
 Every run certified all requests, with two switches. The median gap is 0.17 s longer; the cause was not traced.
+
+Five fault workloads at peak load ran in the same way, with the fixes up to f616e94. They saturate that machine, so the p99 of
+one commit varies by a factor of up to five.
+
+| Workload | Longest commit gap, s: bf8be8d | f616e94 | RSS in the last phase, MB: bf8be8d | f616e94 |
+|---|---|---|---|---|
+| `ten_crashes` | **6.03**, 0.66, 0.68 | 0.66, 0.80, 0.90 | not kept, 636, 639 | 641, 637, 699 |
+| `ten_byzantine` | 0.68, 1.04, 0.74 | 0.69, 0.68, 0.89 | 668, 834, 721 | 651, 687, 728 |
+| `slow_validator` | 0.58, 0.54, 0.51 | 1.70, 0.46, 0.44 | 1,461, 1,337, 1,252 | 2,173, 1,772, 1,146 |
+| `flapping_peak` | 0.66, 0.46, 0.51 | 0.61, 0.54, 0.44 | 937, 827, 903 | 1,343, 843, 1,059 |
+| `key_rotation` | 1.04, 1.17, 1.05 | 1.08, 1.36, 2.01 | 724, 617, 767 | 789, 771, 809 |
+
+The first run of bf8be8d failed for its gap. The other 29 certified every request, with no violation.
