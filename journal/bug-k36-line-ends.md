@@ -23,8 +23,8 @@ draws the line ends of each line, the format, the conversions and the interrupti
 **Cost.** Such a file needs the trade index of f + 1 validators, which then keep it current for 24 hours. After a long peak the command
 can time out, with the index's progress, until that has caught up. Validators read every entry of the file's trades, and the command reads the
 file a third time. bf8be8d refuses to resume a file with mixed line ends that this release began, unless it gets `--matching-rows existing`.
-60,000 two-line rows in as many trades took 17, 22 and 88 s, against 3.6 to 5.1 s before: alternated runs against four test-build validators with
-about a million entries, on a busy machine.
+60,000 two-line rows in as many trades take 7 to 13 s, against 3 to 10 s before: six alternated runs against four test-build validators on a busy
+machine. They took 17 to 88 s until the trade index kept its recent entries sorted and searched its runs by interpolation.
 
 **Still open.** Two cases, which `docs/bulk.md` names:
 

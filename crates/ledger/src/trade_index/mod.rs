@@ -7,6 +7,7 @@
 mod run;
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -41,15 +42,15 @@ pub struct TradeIndex {
 struct State {
     /// They cover consecutive positions from 0.
     runs: Vec<Arc<Run>>,
-    /// The hash of each entry after the runs.
-    recent_hashes: Vec<u64>,
+    /// One for each entry after the runs.
+    recent_records: BTreeSet<Record>,
     recent_bytes: u64,
 }
 
 impl TradeIndex {
     /// The key of the entries that change the registry. It is not UTF-8, so it is no trade id.
     pub const GOVERNANCE_KEY: &[u8] = b"\xffgovernance";
-    /// A suitable `max_recent_count`: 1 MiB of memory.
+    /// A suitable `max_recent_count`: about 4 MiB of memory.
     pub const DEFAULT_RECENT_COUNT: usize = 1 << 17;
 
     /// Opens or creates the index, and deletes its own obsolete files, but no others. It writes a
@@ -103,22 +104,20 @@ impl TradeIndex {
         let hashes = hash_keys(entries.iter().map(|entry| get_key(&entry.request)));
         let byte_count: usize = entries.iter().map(|entry| entry.request.as_bytes().len()).sum();
         let mut state = self.state.write();
-        state.recent_hashes.extend(hashes);
+        state.recent_records.extend(hashes.into_iter().zip(entries[0].position.0..));
         state.recent_bytes += byte_count as u64;
-        if state.recent_hashes.len() < self.max_recent_count
+        if state.recent_records.len() < self.max_recent_count
             && state.recent_bytes < MAX_RECENT_BYTES
         {
             return Ok(());
         }
         let positions = state.get_recent_start()..state.get_entry_count();
-        let mut records: Vec<Record> =
-            state.recent_hashes.iter().copied().zip(positions.clone()).collect();
+        let records = Vec::from_iter(state.recent_records.iter().copied());
         drop(state);
-        records.sort_unstable();
         let run = Run::create(&self.directory, positions, &self.key, records.into_iter().map(Ok))?;
         let mut state = self.state.write();
         state.runs.push(Arc::new(run));
-        (state.recent_hashes, state.recent_bytes) = (Vec::new(), 0);
+        (state.recent_records, state.recent_bytes) = (BTreeSet::new(), 0);
         drop(state);
         while self.merge_last_runs()? {}
         Ok(())
@@ -137,11 +136,10 @@ impl TradeIndex {
         if positions.end > state.get_entry_count() {
             return Ok(None);
         }
-        let recent = state.recent_hashes.iter().zip(state.get_recent_start()..);
-        let recent =
-            recent.filter(|&(&other, position)| other == hash && positions.contains(&position));
+        let recent = state.recent_records.range((hash, positions.start)..);
+        let recent = recent.take_while(|&&record| record < (hash, positions.end));
         let recent: Vec<_> =
-            recent.map(|(_, position)| Position(position)).take(max_count).collect();
+            recent.map(|&(_, position)| Position(position)).take(max_count).collect();
         let runs = state.runs.clone();
         drop(state);
         let mut found = Vec::new();
@@ -219,7 +217,7 @@ impl State {
     }
 
     fn get_entry_count(&self) -> u64 {
-        self.get_recent_start().saturating_add(self.recent_hashes.len() as u64)
+        self.get_recent_start().saturating_add(self.recent_records.len() as u64)
     }
 }
 

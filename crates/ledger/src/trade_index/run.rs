@@ -106,11 +106,18 @@ impl Run {
     pub fn iter_from(&self, first: Record) -> io::Result<impl Iterator<Item = io::Result<Record>>> {
         let page_count = (self.positions.end - self.positions.start).div_ceil(PAGE_RECORD_COUNT);
         let (mut low, mut high) = (0, page_count - 1);
+        let (mut low_hash, mut high_hash, mut step_count) = (0, u64::MAX, 0);
         while low < high {
-            let middle = low.midpoint(high);
-            match self.read_page(middle)?.last() {
-                Some(last) if *last < first => low = middle + 1,
-                _ => high = middle,
+            // Hashes are uniform, except in a long trade, for which every third step bisects.
+            step_count += 1;
+            let fraction = (first.0 - low_hash) as f64 / (high_hash - low_hash) as f64;
+            let estimate = low + (fraction * (high - low + 1) as f64) as u64;
+            let index =
+                if step_count % 3 == 0 { low.midpoint(high) } else { estimate.min(high - 1) };
+            match self.read_page(index)?[..] {
+                [.., last] if last < first => (low, low_hash) = (index + 1, last.0),
+                [start, ..] if start > first => (high, high_hash) = (index, start.0),
+                _ => (low, high) = (index, index),
             }
         }
         let records = (low..page_count).flat_map(|index| {
