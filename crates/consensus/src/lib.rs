@@ -48,6 +48,8 @@ pub use kiravale_kernel::{
 pub use kiravale_types::status::{PeerStatus, Phase, RefusalReason, Status};
 pub use message::{Announcement, DamageReport, FetchItem, FlowReport, Heartbeat, Message};
 pub use record::{LogError, Record, StateRecord, decode_log};
-pub use recovery::{ReconstructionError, is_state_lost, reconstruct_log, verify_logged_message};
+pub use recovery::{
+    ReconstructionError, has_completed_start, is_state_lost, reconstruct_log, verify_logged_message,
+};
 pub use route::{RelayHeader, Route, decode_lane_frame};
 pub use validator::{CoreMetrics, Validator};

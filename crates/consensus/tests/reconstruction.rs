@@ -1,8 +1,10 @@
 //! D6: the donor logs that a reconstruction refuses. The simulator tests the logs that it yields.
 
-use kiravale_consensus::{Message, ReconstructionError, Record, StateRecord, reconstruct_log};
+use kiravale_consensus::{
+    LogIdentity, Message, ReconstructionError, Record, StateRecord, reconstruct_log,
+};
 use kiravale_types::fixtures::TestConsortium;
-use kiravale_types::{Digest, Epoch, ValidatorIndex, Vote, VoteKind};
+use kiravale_types::{Digest, Epoch, ValidatorIndex, View, Vote, VoteKind};
 
 #[test]
 fn log_needs_f_plus_one_distinct_intact_donors() {
@@ -24,4 +26,45 @@ fn log_needs_f_plus_one_distinct_intact_donors() {
     assert_eq!(reconstruct(build_log(sign(0))), Some(ReconstructionError::OwnLog(1)));
     assert_eq!(reconstruct(build_log(forged_vote)), Some(ReconstructionError::InvalidSignature(1)));
     assert_eq!(reconstruct(lost_log), Some(ReconstructionError::DonorLostState(1)));
+}
+
+#[test]
+fn donor_must_have_started_and_must_hold_its_witnessed_votes() {
+    let consortium = TestConsortium::new(4, 0);
+    let sign_vote = |signer, round| {
+        let vote = Vote { kind: VoteKind::Nullify, epoch: Epoch(3), round, digest: Digest::ZERO };
+        consortium.sign(vote, ValidatorIndex(signer))
+    };
+    let build_log = |signer, records: Vec<StateRecord>| {
+        let identity = LogIdentity { set_number: 0, nonce: [1; 16] };
+        let identity = StateRecord::LogIdentity(consortium.sign(identity, ValidatorIndex(signer)));
+        Vec::from_iter([identity].into_iter().chain(records).map(Record::State))
+    };
+    let find_error = |votes, second_log| {
+        let witnessed = StateRecord::Witnessed { votes, log_identities: Vec::new() };
+        let logs =
+            [build_log(1, vec![StateRecord::Started(1), witnessed]), build_log(2, second_log)];
+        let own = (ValidatorIndex(0), &consortium.validator_keys[0]);
+        reconstruct_log(&consortium.committee, own, &logs).err()
+    };
+    assert_eq!(find_error(vec![], vec![]), Some(ReconstructionError::DonorNeverStarted(1)));
+    let mut forged_vote = sign_vote(3, 5);
+    forged_vote.signer = ValidatorIndex(2);
+    assert_eq!(find_error(vec![forged_vote], vec![StateRecord::Started(1)]), None);
+    for (record, is_outdated) in [
+        (StateRecord::Started(2), true),
+        (StateRecord::Message(Message::Vote(sign_vote(2, 4))), true),
+        (StateRecord::Message(Message::Vote(sign_vote(2, 5))), false),
+        (StateRecord::Rejoined(Epoch(1), View(9)), true),
+        (StateRecord::Rejoined(Epoch(3), View(4)), false),
+        (StateRecord::Reconstructed { slot: (Epoch(2), 9), accepted: None }, false),
+    ] {
+        let error =
+            find_error(vec![sign_vote(2, 5)], vec![StateRecord::Started(1), record.clone()]);
+        assert_eq!(
+            error,
+            is_outdated.then_some(ReconstructionError::OutdatedDonor(1)),
+            "{record:?}"
+        );
+    }
 }

@@ -3,7 +3,9 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Error, Result, anyhow, ensure};
-use kiravale_consensus::{LogError, Record, decode_log, is_state_lost, reconstruct_log};
+use kiravale_consensus::{
+    LogError, Record, decode_log, has_completed_start, is_state_lost, reconstruct_log,
+};
 use kiravale_ledger::{Disk, UnauthenticatedLog, load_committee, store_committee};
 use kiravale_types::ValidatorSetHistory;
 
@@ -28,7 +30,7 @@ pub fn reconstruct_vote_log(data_directory: &Path, donor_paths: &[PathBuf]) -> R
         recover_log(&Disk::default(), data_directory, &committee, &keys)
             .with_context(|| format!("cannot open the vote log in {}", log_path.display()))?;
     ensure!(
-        own_records.is_none_or(|records| is_state_lost(&records)),
+        own_records.is_none_or(|records| is_state_lost(&records) || !has_completed_start(&records)),
         "{} records no state loss; if it is from a backup, move it away first",
         log_path.display()
     );

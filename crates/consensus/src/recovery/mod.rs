@@ -18,7 +18,7 @@ use kiravale_types::{
 };
 
 pub use self::reconstruction::{
-    ReconstructionError, is_state_lost, reconstruct_log, verify_logged_message,
+    ReconstructionError, has_completed_start, is_state_lost, reconstruct_log, verify_logged_message,
 };
 pub(crate) use self::replay::ReplayProgress;
 pub(crate) use self::witness::Witness;

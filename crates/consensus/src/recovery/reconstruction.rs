@@ -22,6 +22,10 @@ use crate::{LogIdentity, Message, Record, StateRecord};
 pub enum ReconstructionError {
     #[error("donor log {0} records a state loss of its own")]
     DonorLostState(usize),
+    #[error("donor log {0} has completed no start since `init`, so it may replace a lost log")]
+    DonorNeverStarted(usize),
+    #[error("donor log {0} is out of date: another donor log holds a later vote of its validator")]
+    OutdatedDonor(usize),
     #[error("donor log {0} has a vote or certificate that does not verify on this ledger")]
     InvalidSignature(usize),
     #[error("donor log {0} is this validator's own, and may be out of date")]
@@ -42,6 +46,15 @@ pub fn is_state_lost(records: &[Record]) -> bool {
     last_change.unwrap_or(false)
 }
 
+/// Returns whether `records` show that their validator has passed D3, and so checked for a state loss.
+pub fn has_completed_start(records: &[Record]) -> bool {
+    records.iter().any(|record| match record {
+        Record::State(StateRecord::Started(_)) => true,
+        Record::State(StateRecord::Message(message)) => message.get_vote().is_some(),
+        _ => false,
+    })
+}
+
 /// Returns the records of a new log for `own_index`, from the logs of all validators that kept
 /// theirs. It is safe only under the assumptions of D6.
 pub fn reconstruct_log(
@@ -60,6 +73,12 @@ pub fn reconstruct_log(
         if merged.donors.contains(own_index) {
             return Err(ReconstructionError::OwnLog(log_index));
         }
+        if !has_completed_start(records) {
+            return Err(ReconstructionError::DonorNeverStarted(log_index));
+        }
+    }
+    if let Some(log_index) = find_outdated_log(committee, own_index, donor_logs) {
+        return Err(ReconstructionError::OutdatedDonor(log_index));
     }
     let (found, expected) = (merged.donors.len(), committee.get_weak_quorum());
     if found < expected {
@@ -100,6 +119,51 @@ pub fn verify_logged_message(message: &Message, committee: &Committee) -> bool {
     }
 }
 
+/// D3, offline: returns the index of a log that ends before a vote of its validator in another log.
+fn find_outdated_log(
+    committee: &Committee,
+    own_index: ValidatorIndex,
+    donor_logs: &[Vec<Record>],
+) -> Option<usize> {
+    let witnesses = Vec::from_iter(donor_logs.iter().map(|records| {
+        let mut witness = Witness::new(committee, own_index);
+        records.iter().for_each(|record| witness.restore_record(record));
+        witness
+    }));
+    donor_logs.iter().zip(&witnesses).position(|(records, donor_witness)| {
+        let Some(donor) = records.iter().find_map(|record| find_donor(committee, record)) else {
+            return false;
+        };
+        let last_slot =
+            donor_witness.get_last_votes(donor).iter().map(|it| it.body.get_slot()).max();
+        // An earlier Rejoin or reconstruction accounts for lost votes of its epoch and the next.
+        let loss_epochs = records.iter().filter_map(|record| match record {
+            Record::State(
+                StateRecord::Rejoined(epoch, _)
+                | StateRecord::RejoinedAtBlock(epoch, _)
+                | StateRecord::Reconstructed { slot: (epoch, _), .. },
+            ) => Some(epoch.0.saturating_add(1)),
+            _ => None,
+        });
+        let last_lost_epoch = loss_epochs.max();
+        witnesses.iter().flat_map(|witness| witness.get_last_votes(donor)).any(|vote| {
+            vote.body.epoch >= committee.get_first_epoch()
+                && Some(vote.body.epoch.0) > last_lost_epoch
+                && Some(vote.body.get_slot()) > last_slot
+                && committee.verify(&vote)
+        })
+    })
+}
+
+/// Returns the validator whose log holds `record`, if `record` shows it.
+fn find_donor(committee: &Committee, record: &Record) -> Option<ValidatorIndex> {
+    match record {
+        Record::State(StateRecord::LogIdentity(identity)) => find_owner(committee, identity),
+        Record::State(StateRecord::Message(message)) => Some(message.get_vote()?.signer),
+        _ => None,
+    }
+}
+
 /// Returns the validator of `committee` whose member signed `identity`, in this set or an earlier one.
 fn find_owner(committee: &Committee, identity: &Signed<LogIdentity>) -> Option<ValidatorIndex> {
     let mut sets = committee.iter_sets();
@@ -127,6 +191,7 @@ struct MergedLog {
 impl MergedLog {
     /// Returns whether the signatures in `record` are valid. The core verifies batches itself.
     fn insert_record(&mut self, committee: &Committee, record: &Record) -> bool {
+        self.donors = self.donors.union(find_donor(committee, record).into_iter().collect());
         let digest = match record {
             Record::Batch(batch) => batch.get_id().digest,
             Record::State(StateRecord::Block(block)) => block.header.compute_hash(),
@@ -136,11 +201,6 @@ impl MergedLog {
             }
             Record::State(StateRecord::Reconstructed { accepted, .. }) => {
                 self.accepted = self.accepted.max(*accepted);
-                return true;
-            }
-            Record::State(StateRecord::LogIdentity(identity)) => {
-                self.donors =
-                    self.donors.union(find_owner(committee, identity).into_iter().collect());
                 return true;
             }
             Record::State(StateRecord::Evidence(_)) => {
@@ -162,7 +222,6 @@ impl MergedLog {
             }
             (Message::SkipCertificate(_), _) => self.skip_certificates.push(message.clone().into()),
             (_, Some(vote)) => {
-                self.donors.insert(vote.signer);
                 if vote.body.kind == VoteKind::Accept {
                     self.accepted = self.accepted.max(Some(vote.body));
                 }
