@@ -13,9 +13,9 @@ use kiravale_types::evidence::{Evidence, Standing};
 use kiravale_types::receipt::{FalseRead, SearchQuery, ServedContent, ServedSearch, Verdict};
 use kiravale_types::{CertifiedHead, CommitCertificate, Epoch, Height, PublicKey, RequestKey};
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::connection::Connection;
+use crate::connection::{Connection, Identity};
 use crate::evidence::submit_and_observe;
 use crate::read_verifier::DatedReceipt;
 use crate::reads::get_height;
@@ -27,6 +27,8 @@ use crate::{Error, ValidatorClient};
 const SUBMISSION_WAIT: Duration = Duration::from_secs(2);
 /// Each submission opens f + 1 connections, so a validator that keeps lying causes one per interval.
 const SUBMISSION_INTERVAL: Duration = Duration::from_secs(10);
+const SUBMISSION_RETRY_PERIOD: Duration = Duration::from_secs(600);
+const SUBMISSION_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// Limits a head query, a look-up, and the wait for the first range of a stream.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -122,6 +124,29 @@ pub(crate) async fn report_omission(
     report_false_read(connection, read, dated.recent_head, None).await
 }
 
+/// Outlasts an outage of the validators, unless later evidence against the same key is being submitted.
+async fn submit_with_retries(
+    identity: &Arc<Identity>,
+    evidence: &Evidence,
+    observe_standing: impl Fn(ValidatorClient, Standing),
+) -> Result<Standing, Error> {
+    let started_at = Instant::now();
+    let is_replaced = || {
+        let submissions = identity.submission_log.0.lock();
+        submissions.get(&evidence.accused).is_some_and(|last| last.started_at > started_at)
+    };
+    loop {
+        match submit_and_observe(identity, evidence, &observe_standing).await {
+            Err(Error::Unavailable { .. })
+                if started_at.elapsed() < SUBMISSION_RETRY_PERIOD && !is_replaced() =>
+            {
+                sleep(SUBMISSION_RETRY_DELAY).await
+            }
+            result => return result,
+        }
+    }
+}
+
 impl AccusedRead {
     /// Evidence that is dated before the last clearance of the accused does nothing. A validator
     /// that says so has a later head, with which the read is repeated and reported in turn. One
@@ -135,12 +160,13 @@ impl AccusedRead {
         let task = async move {
             let identity = &self.accused.0.identity;
             let (sender, reporters) = mpsc::unbounded();
-            let submission = submit_and_observe(identity, &evidence, move |client, standing| {
+            let observe_standing = move |client, standing| {
                 if (standing, kind) == (Standing::NotCurrent, SubmissionKind::Original) {
                     is_repeating.store(true, Ordering::Relaxed);
                     let _ = sender.unbounded_send(client);
                 }
-            });
+            };
+            let submission = submit_with_retries(identity, &evidence, observe_standing);
             if let (Err(error), ()) =
                 tokio::join!(submission, self.repeat_at_later_heads(reporters))
             {

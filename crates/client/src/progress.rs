@@ -25,6 +25,8 @@ const MAX_SHARED_EXTENSION_BYTES: u64 = 128 * MAX_TRANSFER_BYTES;
 thread_local! {
     /// A body is polled by the future that awaits it, so the increase during one poll is that future's.
     static RECEIVED_BYTES: Cell<u64> = const { Cell::new(0) };
+    /// Counts like `RECEIVED_BYTES`.
+    static BUDGET_WAIT_COUNT: Cell<u64> = const { Cell::new(0) };
 }
 
 /// The bytes that one call has received, in total and in its last complete interval.
@@ -40,8 +42,13 @@ pub(crate) fn record_received_bytes(byte_count: usize) {
     RECEIVED_BYTES.set(RECEIVED_BYTES.get() + byte_count as u64);
 }
 
+/// Records that f + 1 validators, and so an honest one, make a read wait for the read budget.
+pub(crate) fn record_budget_wait() {
+    BUDGET_WAIT_COUNT.set(BUDGET_WAIT_COUNT.get() + 1);
+}
+
 /// Like [`tokio::time::timeout`], but repeats `period` while the calls that `read` polls receive at
-/// least 4 KiB/s, up to 16 MiB.
+/// least 4 KiB/s, up to 16 MiB, or while f + 1 validators refuse them for the read budget.
 pub async fn limit_stall<T>(period: Duration, read: impl Future<Output = T>) -> Result<T, Elapsed> {
     limit_shared_stall(period, &AtomicU64::default(), read).await
 }
@@ -57,10 +64,12 @@ pub(crate) async fn limit_shared_stall<T>(
     let max_bytes = shared_bytes.load(Relaxed) + MAX_SHARED_EXTENSION_BYTES;
     loop {
         let start_bytes = shared_bytes.load(Relaxed);
+        let mut is_over_budget = false;
         let measured = poll_fn(|context| {
-            let previous_bytes = progress.total_bytes;
+            let (previous_bytes, wait_count) = (progress.total_bytes, BUDGET_WAIT_COUNT.get());
             let result = progress.measure_poll(|| read.as_mut().poll(context));
             shared_bytes.fetch_add(progress.total_bytes - previous_bytes, Relaxed);
+            is_over_budget |= BUDGET_WAIT_COUNT.get() != wait_count;
             result
         });
         let result = timeout(period, measured).await;
@@ -68,7 +77,7 @@ pub(crate) async fn limit_shared_stall<T>(
         let is_stalled =
             (end_bytes - start_bytes) as f64 <= MIN_RATE_BYTES_S * period.as_secs_f64();
         let is_over_limit = progress.total_bytes > MAX_EXTENSION_BYTES || end_bytes > max_bytes;
-        if result.is_ok() || is_stalled || is_over_limit {
+        if result.is_ok() || (is_stalled && !is_over_budget) || is_over_limit {
             return result;
         }
     }
@@ -111,5 +120,20 @@ impl Progress {
             && leader.is_transferring()
             && (self.last_interval_bytes + 1..=leader.total_bytes).contains(&self.total_bytes)
             && self.last_interval_bytes <= 2 * leader.last_interval_bytes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_wait_for_the_read_budget_extends_a_timeout() {
+        let mut delay = pin!(tokio::time::sleep(Duration::from_millis(200)));
+        let read = poll_fn(|context| {
+            record_budget_wait();
+            delay.as_mut().poll(context)
+        });
+        limit_stall(Duration::from_millis(10), read).await.unwrap();
     }
 }

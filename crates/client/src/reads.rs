@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::false_reads::report_omission;
 use crate::hedged_calls::HedgedCalls;
+use crate::progress::record_budget_wait;
 use crate::validator_client::ConnectionPool;
 use crate::{Client, EntryRange, Error, Replica, RequestOutcome, ValidatorClient};
 
@@ -162,7 +163,7 @@ impl Reader {
         let mut validators = Vec::from_iter(replica.into_iter().chain(self.order_validators()));
         validators.sort_by_key(|&validator| Some(validator) != first);
         let mut calls = HedgedCalls::new(&self.pool, validators, read);
-        let (mut reporters, mut errors, mut needed_count) = (Vec::new(), Vec::new(), 1);
+        let (mut reporters, mut errors, mut needed_count) = (Vec::new(), Vec::<Error>::new(), 1);
         while let Some((result, client)) = calls.receive_result(needed_count).await {
             let validator = (Some(client.get_validator()) != replica).then_some(client);
             match result {
@@ -190,7 +191,12 @@ impl Reader {
                         }
                     }
                 }
-                Err(error) => errors.extend(validator.map(|_| error)),
+                Err(error) => {
+                    errors.extend(validator.map(|_| error));
+                    if errors.iter().filter(|it| it.is_over_budget()).count() >= weak_quorum {
+                        record_budget_wait();
+                    }
+                }
             }
         }
         Err(self.choose_error(errors))

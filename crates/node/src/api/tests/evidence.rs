@@ -77,3 +77,23 @@ async fn evidence_is_accepted_only_once_it_is_durable() {
     cluster.validators[1].sync_evidence();
     assert_eq!(submission.await.unwrap().unwrap(), Standing::New);
 }
+
+#[tokio::test]
+async fn false_response_is_submitted_after_an_outage_of_the_other_validators() {
+    let cluster = Cluster::start().await;
+    let client = cluster.create_client(1);
+    cluster.submit_records(&client, 1).await;
+    let settings = FalseHistorySettings { start: Position(0), readers: None, log_path: None };
+    cluster.validators[0].api.set_false_history(Some(settings));
+    let set_phases = |phase| {
+        cluster.validators[1..]
+            .iter()
+            .for_each(|it| it.update_status(|status| status.phase = phase))
+    };
+    set_phases(Phase::Starting);
+    client.select_validator(ACCUSED).get_entry(Position(0)).await.unwrap_err();
+    // One submission tries each validator for 6 to 12 s.
+    tokio::time::sleep(Duration::from_secs(15)).await;
+    set_phases(Phase::Voting);
+    wait_until(|| count_evidence(&cluster).iter().sum::<usize>() >= 2).await;
+}
