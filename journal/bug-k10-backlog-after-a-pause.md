@@ -1,12 +1,22 @@
-# K10: at peak load, requests wait over 5 s after a pause of commits (open)
+# K10: at peak load, requests wait over 5 s after a pause of commits (reduced, open)
 
-**Found by** model-made runs of `key_rotation.toml`, and of an outage on [real machines](thousand-machines.md).
+**Found by** model-made runs of `key_rotation.toml`, and of an outage on [real machines](thousand-machines.md). All times here are simulated,
+at 40,000 tx/s on links of 1 Gbit/s, in single runs.
 
-**Symptom,** simulated with all 31 validators down for 6 s at 40,000 tx/s. Commits resume 0.8 s after the restart, and reach 95,000 tx/s. New requests of
-the second and third seconds after it still wait up to 6.9 and 5.9 s, with medians of 3.0 and 2.3 s. The p99 of the run is 10.5 s.
+**Fixed cause.** A new core, as after a restart or a set change, raised its capacity estimate at the lowest speed. It took 3 s to reach the
+links' 70 MB/s, with a backlog of 5 ms. It now starts at the speed of an idle one. That has the cost of any load step after an idle time.
 
-**Cause.** New requests queue behind the backlog, which drains only at the spare capacity. No protocol removes that. We did not trace why
-the slowest wait over twice the median, and attempted no fix.
+| Longest wait | Before | After |
+|---|---|---|
+| Of all requests, with an outage of 1 s | 5.0 s | 4.1 s |
+| Of those in the second and third seconds after an outage of 6 s | 7.1 and 6.1 s | 6.5 and 5.5 s |
 
-**Test.** `requests_after_an_outage_at_peak_load_commit_within_5_s` is expected to fail. The key rotation has no test: the load simulator has no set
-changes, and real processes at that load need a whole machine.
+**What remains.** After a pause T at load L and capacity C, a queue in arrival order makes the next request wait T L / C. C is about 100,000 tx/s
+here, so that order exceeds 5 s once T is over 12.5 s. Serving new requests first would break each client's order.
+
+For 6 s that bound is 2.7 s. But lanes share the capacity equally, at 3,200 tx/s each, and failover leaves clients of very different rates at
+random validators. A lane with twice the mean backlog of 9,400 requests needs 5.8 s. Shares in proportion to the backlog would rest on declarations that
+nobody can verify, and would let faulty owners take the honest members' reservations. We did not build that.
+
+**Tests.** `rate_doubles_within_a_second_of_a_start_without_backlog` passes. `requests_after_an_outage_at_peak_load_commit_within_5_s` is
+expected to fail. The key rotation was not run again: the load simulator has no set changes.

@@ -1,19 +1,22 @@
-# K4: ten colluders delay honest requests for over 5 s (open)
+# K4: ten colluders delay honest requests for over 5 s (three causes fixed, one case open)
 
-**Found by** the simulator's [search for stalls](stall-search.md), and [by a written strategy](withheld-batches.md). No test ran them.
+**Found by** the simulator's [search for stalls](stall-search.md), and [by a written strategy](withheld-batches.md). We traced each strategy
+with a log of all votes, fetches, copies and grants. All times are simulated.
 
-These are single simulated runs after the fixes of K72 and K74. No commit gap exceeded 3.3 s. Runs are chaotic, so the lower figures do not show a gain.
+| Strategy | Cause | Fix | Longest wait before | After |
+|---|---|---|---|---|
+| `leader_only`, 40,000 tx/s | An unmet demand counted until it had left 0.5 s of the *current* grant unused. When it stopped counting, the grant rose fourfold, and it counted again. The busiest lane got 3 to 4 MB/s of 40 for 5 s | The allowance derives from the grant that all declarations would give | 7.2 s, seed 2 | 3.3 to 3.5 s, seeds 2 to 5 |
+| `relayed_empty_batches` | A relay's quota counts bytes, and each copy costs its recipient a verification | At most 150 small batches per second and owner | 7.1 s, seed 1 | 3.1, 1.4 and 1.8 s |
+| `relayed_chains_with_full_pipeline` | Forwarding may run 400 ms ahead, and overdrew the uplink budget of 30 ms that the relay's own lane waits for. One request stayed in its queue for over 3 s | Other lanes' copies do not deepen an overdraft | 3 of 6 seeds over 5 s | 1 of 12 |
 
-| Strategy and load | Longest wait at bf8be8d | Now | What the run shows |
-|---|---|---|---|
-| `leader_only`, 40,000 tx/s | 10.9 s in 18 s | 6.3 s in 18 s, 6.4 s in 10 s | In the shorter run only the busiest member waits over 2.5 s. For 5 s after the switch has ended, goodput is below the offered load, and that member holds the backlog. Why is not traced |
-| `relayed_chains_with_full_pipeline`, `world` | 9.3 s on seed 2 | 7.5, 4.9, 5.6, 3.6, 5.8 and 2.9 s on seeds 1 to 6 | On seed 1 a downlink queues up to 2.7 s. Each run above 5 s also has a lost draw (K5) |
-| `relayed_empty_batches`, `world` | 6.9 s | 7.3 s, with no lost draw | Up to 1.6 million relayed copies are sent per second. The core threads then take 31 to 40 cores in sum for 3 s, while no link queues over 70 ms |
+The first row also includes the fix of K10; we did not measure them apart. A minimum charge per copy would not have helped on a fast
+uplink, so we count batches. A refusal now also applies while its sender is silent or sees no healthy quorum. We expected that to fix the third
+row, and it did not.
 
-The last row confirms the earlier guess: a relay's quota counts bytes, and each copy costs its recipient's core thread a verification.
-Charging each forwarded copy a minimum is the change to try. We attempted no fix this time; the earlier attempts are in
-[withheld-batches.md](withheld-batches.md).
+**Open.** In seed 5 a request waits 6.1 s. The colluders send 9.5 Gbit/s directly, to one downlink after another, and that request's validator
+receives 999 Mbit/s. A lost draw follows. The core cannot stop bytes that a peer sends unasked; we did not trace that seed further.
 
-**Tests,** expected to fail: `batches_for_the_leader_alone_cause_no_stall_at_peak_load`, `relayed_chains_with_a_full_pipeline_cause_no_stall` and
-`relayed_empty_batches_cause_no_stall`. The strategy that was fixed earlier has `withholding_causes_no_stall_at_peak_load`, which passes. It runs
-7 s of load, because the longest wait, 3.5 s, was the same in 18 s.
+**Cost.** While relay quotas are too high, a relay's own lane and its forwarded copies together can exceed the batch rate.
+
+**Tests.** `batches_for_the_leader_alone_cause_no_stall_at_peak_load`, `relayed_empty_batches_cause_no_stall` and
+`forwarded_copies_do_not_stop_the_lane_of_their_relay`. `relayed_chains_with_a_full_pipeline_cause_no_stall` is still expected to fail.

@@ -1,17 +1,37 @@
-# K5: failed leader draws exceed 5 s (open)
+# K5: failed leader draws exceed 5 s (reduced, open)
 
-**Found by** the simulator's [search for stalls](stall-search.md).
+**Found by** the simulator's [search for stalls](stall-search.md). All times are simulated.
 
-**Lost draws.** A colluder that wins an open view costs about 1.7 s. With `lost_draws` on `world`, seeds 38 and 72 of 1 to 100 still wait 5.8 and 5.5 s,
-after three and two lost draws. The seed of the draws is fixed for an epoch, so colluders can compute their outputs, and begin where
-several in a row are low. No test does that; choosing the run's seed stands in for it.
+**Causes,** from traces of `starved_voters`:
 
-**Starved voters.** With `starved_voters` on seven validators, a draw that an honest validator won was followed by another in 11 of seeds 1 to 60.
-Five seeds waited over 5 s, and the worst 10.1 s, with four lost draws. **Seed 5 has a commit gap of 6.0 s with no lost draw,** which is worse than was
-known: two terms of honest winners end by the deadline. We assume that the starved voters are still fetching, and did not trace it.
+1. A starved voter started catch-up, which paused its batch fetches (K146), and its first source was a colluder. That lost two draws.
+2. It asked for blocks and abort histories one holder at a time, colluders included.
+3. It kept fetching the proposals of committed blocks, which honest holders drop, and penalized those holders.
+4. It proposed too late to take part, so colluders won more draws, with blocks that held no honest batch.
 
-**What can be fixed.** No rule makes 5 s certain: a deterministic protocol needs f + 1 rounds in the worst case, and a randomized one has a
-geometric tail. A lost draw could be cheaper if a proposal had to cover the tips that q validators report. The failure of an honest
-winner is no such limit. We attempted neither fix this time; the earlier attempts are in [withheld-batches.md](withheld-batches.md).
+| Change, cumulative; seven validators, 100 seeds | Seeds over 5 s | Longest wait, s | Seeds in which a draw follows an honest lowest output |
+|---|---|---|---|
+| None | 19 | 10.0 | 23 |
+| In an open view fetches do not pause, and small items are asked of f + 1 | 4 | 6.1 | 12 |
+| A commit certificate ends the fetches of its proposals | 4 | 6.1 | 9 |
+| Voters pass over a proposal that omits most pending lanes | 0 | 3.9 | 1 |
 
-**Tests,** expected to fail: `consecutive_lost_draws_cause_no_stall` and `starved_voters_commit_the_block_of_an_honest_winner`.
+| Not kept | Reason |
+|---|---|
+| An open view waits up to 2 s for voters that lack the parent | Built. No gain with 7 or 16 validators |
+| Half a deadline for a winner that omits one lane | Built. Instead of the last rule it left 3 seeds over 5 s, and beside it the mean fell by 0.02 s. By reading, colluders could use it to end honest winners' terms |
+| Signed reports of tips in each proposal, or a draw after acknowledgements | Not built. Each adds a message delay to every draw, and the winner can still split the vote |
+| A draw without replacement | Not built. Two lost draws would have 9.7% instead of 10.4% |
+
+**Open.** With 16 validators 3 of 30 seeds wait 5.2 to 5.6 s, each with a lost draw, and in 9 a draw follows an honest lowest output. In the one
+that we traced, a starved voter proposed 0.4 s late, and the other late voters chose its block. A late validator could abstain from proposing,
+but the others' collection waits for q proposals. We had no time to try that.
+
+Colluders that order one batch of most lanes, or split the vote, avoid the new rule. Two lost draws then still exceed 5 s, with probability
+(f / n)² = 10% per attempt, or (f / q)² = 23% with starved voters. No rule makes 5 s certain: a deterministic protocol needs f + 1 rounds in the
+worst case, and a randomized one has a geometric tail.
+
+**Cost.** During an open view a block or history arrives up to f + 1 times, and fetches can duplicate a download.
+
+**Tests.** `starved_voters_cause_no_stall_with_fewer_than_three_lost_draws` passes. `consecutive_lost_draws_cause_no_stall` and
+`starved_voters_commit_the_block_of_an_honest_winner` are expected to fail.

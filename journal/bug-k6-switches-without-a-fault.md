@@ -2,15 +2,21 @@
 
 **Found by** model-made overload runs ([send-windows.md](send-windows.md)).
 
-**Cause.** The commit deadline (F5) cannot tell a sequencer that stalls from one that is slow together with everybody else. Allowances for a
-validator's own slow work were removed, because a faulty sequencer can cause that work, and so postpone its replacement. We did not restore them.
+**Cause.** The commit deadline (F5) cannot tell a sequencer that stalls from one that is slow together with everybody else. Earlier allowances for a
+validator's own slow work were removed, because a faulty sequencer can cause that work, and so postpone its replacement.
+
+**Fix.** A complaint now waits for the part of the own builds that their size does not explain, and while commits continue, for the own lane's backlog.
+A batch that no proposal names gets neither, unless the sequencer reports slow builds too. `own_build_postpones_the_complaint_by_at_most_1500_ms`
+replaces a test that required the abort after a build of 1,200 ms. `requests_commit_although_all_validators_build_too_slowly_for_the_deadline` now injects its abort.
+
+**Cost.** Overloaded validators replace a faulty sequencer up to 1.5 s later. The limit keeps that within the 5 s, so a longer overload still switches.
 
 | Trigger | Now | Test |
 |---|---|---|
 | 1,000 documents/s on disks of 30 MB/s | No switch, where a like run had 8. We assume that the fix of K69 did that | `burst_of_documents_on_disks_of_30_mb_s_causes_no_switch` passes |
-| A load step on links with a third of the configured speed | One switch | `load_step_on_links_with_a_third_of_the_configured_speed_causes_no_switch`, expected to fail |
-| Builds of 700 ms on all validators, as on overloaded processors | One switch in 18 s | `slow_builds_on_all_validators_cause_no_abort`, expected to fail. `requests_commit_although_all_validators_build_too_slowly_for_the_deadline` now permits only that one |
-| One build of 1,500 ms | One switch | `one_build_of_1500_ms_causes_no_abort`, expected to fail |
+| A load step on links with a third of the configured speed | No switch in seven seeds, which had 10 | `load_step_on_links_with_a_third_of_the_configured_speed_causes_no_switch` |
+| Builds of 700 ms on all validators, as on overloaded processors | No switch | `slow_builds_on_all_validators_cause_no_abort` |
+| One build of 1,500 ms | No switch | `one_build_of_1500_ms_causes_no_abort` |
 | Blocked UDP under load | One switch at the first blockage, and none at five later ones | None: it needs the slow start of real TCP, which neither simulator has |
 
 After UDP is blocked, control messages also wait for a round trip, where they once took 150 ms.

@@ -111,7 +111,12 @@ impl Environment {
         if let Action::SendBatch(recipient, batch, Route::Direct | Route::Relay(_), _) = &action {
             let peer_count = self.get_committee().get_size() - 1;
             let copy_count = if *recipient == Recipient::All { peer_count } else { 1 };
-            self.grants.record_sent_copies(copy_count * batch.as_bytes().len(), self.get_time());
+            let is_own = batch.get_id().owner == self.config.own_index;
+            self.grants.record_sent_copies(
+                copy_count * batch.as_bytes().len(),
+                is_own,
+                self.get_time(),
+            );
         }
         self.actions.push(action);
     }

@@ -54,6 +54,8 @@ pub(crate) struct InstanceSummary {
     pub epoch: Epoch,
     pub mode: Mode,
     pub view: View,
+    /// B6: whether `view` is open.
+    pub is_view_open: bool,
     pub leader: Option<ValidatorIndex>,
     /// L3: the validators that may soon propose, and so need to know who holds each batch.
     pub proposers: ValidatorSet,

@@ -61,6 +61,8 @@ pub const MIN_GRANTED_FRACTION: f64 = 0.25;
 pub const CAPACITY_AVERAGING_TIME: Duration = ms(2000);
 /// Each period of this length without a backlog adds the estimate's initial speed of growth again.
 pub const PROBING_TIME: Duration = ms(500);
+/// The time without a backlog after which that speed is highest.
+pub const MAX_CALM_DURATION: Duration = ms(8000);
 /// The estimate grows to this multiple of the lanes' total rate.
 pub const CAPACITY_HEADROOM: f64 = 2.0;
 /// A lane's declared demand counts until what it has failed to send equals its grant for this long.
@@ -126,6 +128,8 @@ pub const RELAY_GROUP_SIZE: usize = 8;
 pub const RELAY_CANDIDATE_COUNT: usize = 8;
 /// How far an owner runs ahead of a relay's quota.
 pub const RELAY_BURST: Duration = ms(100);
+/// The most batches below [`MIN_FULL_BATCH_BYTES`] that a relay forwards for one owner. F8 permits 100.
+pub const MAX_SMALL_BATCHES_PER_S: u64 = 150;
 /// The quota that a relay enforces falls at most by this factor per heartbeat.
 pub const RELAY_QUOTA_DECAY: f64 = 0.93;
 /// A batch is lost if it reaches a peer this much later than its route explains.
@@ -204,6 +208,12 @@ pub const MIN_ANSWER_BYTES: usize = 4096;
 pub const COMPLAINT_INTERVAL: Duration = ms(500);
 /// A complaint counts for this long after it arrives, so that separate incidents do not add up.
 pub const COMPLAINT_LIFETIME: Duration = ms(1200);
+/// The most that a validator's own overload postpones its complaint about a missed deadline.
+pub const MAX_COMPLAINT_DELAY: Duration = ms(1500);
+/// What one request adds to a build at most, unless the processors are overloaded.
+pub const MAX_REQUEST_BUILD_TIME: Duration = Duration::from_micros(10);
+/// The builds that a batch waits for in series: two of the sequencer, and one of the voters.
+pub const BUILDS_PER_COMMIT: u32 = 3;
 /// What a sequencer's sync may take beyond twice a quorum's and half a round trip.
 pub const SLOW_DISK_MARGIN: Duration = ms(30);
 /// A sequencer is replaced once its disk has been slow for this long, and for this many blocks.
@@ -269,6 +279,10 @@ pub const INVALID_EVIDENCE_PENALTY: Duration = ms(1000);
 /// How long a validator, or a peer behind it, makes no progress before messages are resent. The
 /// quorum round trip is added.
 pub const RESEND_TIMEOUT: Duration = ms(400);
+/// The longest time between two heads for a peer that is behind, and may have lost the last one.
+pub const MAX_ASSIST_INTERVAL: Duration = ms(1600);
+/// The same for a peer that has unsubscribed (F4), and so knows that it is far behind.
+pub const MAX_UNSUBSCRIBED_ASSIST_INTERVAL: Duration = ms(25_600);
 /// The shortest time between two Rejoin entries that a lane carries for one peer.
 pub const MIN_REJOIN_INTERVAL: Duration = ms(500);
 /// The peers' votes are logged with the next sync, or once the log has been idle for this long.

@@ -349,3 +349,54 @@ fn batch_fetches_back_off_while_an_honest_peer_can_serve_the_block() {
         assert!(expected_counts.contains(&fetch_count), "fetch_count is {fetch_count}");
     }
 }
+
+/// D5: the first case is beyond the block tree's depth. In the second, catch-up imports a block every 5 s.
+#[test]
+fn download_that_is_far_behind_or_advances_is_not_duplicated_by_fetches() {
+    for (target_height, import_count) in [(1000, 0), (200, 12)] {
+        let mut core = Core::start(TestConsortium::new(4, 0), None, Vec::new());
+        let parent = Header { height: Height(target_height - 1), ..core.genesis.header };
+        let block = build_block(parent, &sign_chain(&core.consortium, 1, 1)[0]);
+        let heartbeat =
+            Heartbeat { height: Height(target_height), echo_us: None, ..build_heartbeat([0; 32]) };
+        let heartbeats =
+            (1..4).map(|peer| Event::Message(ValidatorIndex(peer), Message::Heartbeat(heartbeat)));
+        let head = Message::Head(core.consortium.certify_header(block.header).into());
+        let mut messages = [head, Message::Block(block)].into_iter();
+        for step in 1..=600 {
+            let import = (step % 50 == 0 && step / 50 <= import_count).then(|| {
+                let header = Header { height: Height(step / 50), ..core.genesis.header };
+                let state =
+                    ChainState { header, head: header.compute_hash(), ..(*core.genesis).clone() };
+                Event::CaughtUp(core.consortium.certify_header(header).into(), state.into())
+            });
+            let message = messages.next().map(|message| Event::Message(OWNER, message));
+            for action in core.run_step(heartbeats.clone().chain(message).chain(import)) {
+                let Action::Send(_, Message::Fetch(items)) = action else { continue };
+                let is_permitted = |item| import_count > 0 && matches!(item, &FetchItem::Block(_));
+                assert!(items.iter().all(is_permitted), "step {step} fetches {items:?}");
+            }
+        }
+    }
+}
+
+/// D1: the peer stays behind for 60 s, as during a download on a slow link.
+#[test]
+fn head_for_a_lagging_peer_is_resent_at_growing_intervals() {
+    for (is_subscribed, expected_counts) in [(true, 35..42), (false, 6..10)] {
+        let mut core = Core::start(TestConsortium::new(4, 0), None, Vec::new());
+        let header = Header { height: Height(1), ..core.genesis.header };
+        let state = ChainState { header, head: header.compute_hash(), ..(*core.genesis).clone() };
+        core.run_step([Event::CaughtUp(
+            core.consortium.certify_header(header).into(),
+            state.into(),
+        )]);
+        let mut heartbeat = Heartbeat { echo_us: None, ..build_heartbeat([0; 32]) };
+        heartbeat.flow.is_subscribed = is_subscribed;
+        let actions = (0..600)
+            .flat_map(|_| core.run_step([Event::Message(OWNER, Message::Heartbeat(heartbeat))]));
+        let head_count =
+            actions.filter(|it| matches!(it, Action::Send(_, Message::Head(_)))).count();
+        assert!(expected_counts.contains(&head_count), "head_count is {head_count}");
+    }
+}

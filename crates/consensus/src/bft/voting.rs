@@ -2,7 +2,7 @@
 //! or nullify.
 
 use kiravale_kernel::Verified;
-use kiravale_types::{ValidatorSet, View, Vote, VoteKind};
+use kiravale_types::{BatchId, ChainState, ValidatorSet, View, Vote, VoteKind};
 
 use super::Bft;
 use super::validation::ValidProposal;
@@ -122,6 +122,9 @@ impl Bft {
                 Ok(_) if self.is_outvoted(&context.env, &proposal) => {
                     excluded.insert(proposal.vote.signer);
                 }
+                Ok((_, built)) if self.is_omitting_most_lanes(context, &proposal, &built) => {
+                    excluded.insert(proposal.vote.signer);
+                }
                 Ok(valid) if is_collected => {
                     self.vote_notarize(context, &proposal, valid);
                     return;
@@ -149,6 +152,30 @@ impl Bft {
             (self.certificates.get_notarize_votes(), env.get_committee().get_weak_quorum());
         let vote = Vote { kind: VoteKind::Notarize, digest: proposal.head, ..proposal.vote.body };
         votes.count_votes(&vote) < threshold && votes.get_leading_count(vote.round) >= threshold
+    }
+
+    /// B6: returns whether `proposal` leaves out most lanes that had been pending for half a deadline
+    /// when the view began, and has no honest vote. `built` is the state at its head.
+    fn is_omitting_most_lanes(
+        &self,
+        context: &Context,
+        proposal: &BftProposal,
+        built: &ChainState,
+    ) -> bool {
+        let Context { env, lanes, .. } = context;
+        let vote = Vote { kind: VoteKind::Notarize, digest: proposal.head, ..proposal.vote.body };
+        // Voters may disagree on what is pending, so the rule does not apply after a failed open view.
+        if self.timeouts.has_open_view_failed()
+            || self.is_chain_closed(context, built)
+            || self.certificates.get_notarize_votes().has_honest_vote(env, &vote)
+        {
+            return false;
+        }
+        let time = self.current.leading_since.saturating_sub(env.timing.commit_timeout / 2);
+        let tips = get_tips(proposal);
+        // Faulty owners can hide f lanes from an honest proposer.
+        lanes.count_omitted_lanes(&built.cut, tips, time)
+            > tips.len().max(env.get_committee().get_fault_limit())
     }
 
     fn get_leader_proposal(&self) -> Option<Verified<BftProposal>> {
@@ -298,6 +325,9 @@ impl Bft {
 /// announced to everyone.
 fn has_known_holders(context: &Context, proposal: &BftProposal) -> bool {
     let threshold = context.env.get_committee().get_weak_quorum();
-    let mut tips = proposal.block.iter().flat_map(|block| &block.inputs.tips);
-    tips.all(|tip| context.lanes.count_holders(tip) >= threshold)
+    get_tips(proposal).iter().all(|tip| context.lanes.count_holders(tip) >= threshold)
+}
+
+fn get_tips(proposal: &BftProposal) -> &[BatchId] {
+    proposal.block.as_ref().map_or(&[], |block| &block.inputs.tips)
 }

@@ -13,7 +13,6 @@ use kiravale_types::{
 };
 
 use crate::environment::Environment;
-use crate::flow::Job;
 use crate::lane::Lanes;
 use crate::policy::{FETCH_RETRY_DELAY, SUBSCRIBED_BLOCK_COUNT};
 use crate::readiness::{NotReady, Readiness};
@@ -21,7 +20,7 @@ use crate::recent_cache::RecentCache;
 use crate::{Action, BuildId, FetchItem, Parameters, Record, StateRecord};
 
 /// Peers' blocks further above the committed head are dropped; catch-up covers such a gap.
-const MAX_DEPTH: u64 = 2 * Parameters::ACCEPT_WINDOW;
+pub(super) const MAX_DEPTH: u64 = 2 * Parameters::ACCEPT_WINDOW;
 const RECENT_BLOCK_COUNT: usize = 256;
 
 pub(crate) struct BlockTree {
@@ -376,7 +375,8 @@ impl BlockTree {
             BuildTarget::OwnProposal(_) => None,
         };
         let waiting_since = received_at.unwrap_or(env.get_time()).max(self.blocked_at);
-        env.backlog.start_job(Job::Build(id), waiting_since);
+        let request_count = draft.batches.iter().map(|batch| batch.get_requests().len()).sum();
+        env.backlog.start_build(id, request_count, waiting_since, env.get_time());
         self.builds.insert(id, target);
         env.push_action(Action::Build(id, draft));
         id

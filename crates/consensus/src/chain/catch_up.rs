@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use kiravale_types::{Height, ValidatorIndex, ValidatorSet};
 
+use super::block_tree::MAX_DEPTH;
 use crate::Action;
 use crate::environment::Environment;
-use crate::policy::{CATCH_UP_INTERVAL, LIVE_PATH_TIMEOUT};
+use crate::policy::{CATCH_UP_INTERVAL, LIVE_PATH_TIMEOUT, SUBSCRIBED_BLOCK_COUNT};
 
 #[derive(Default)]
 pub(crate) struct CatchUp {
@@ -40,15 +41,20 @@ impl CatchUp {
         self.is_active = self.deadline.is_some_and(|(_, deadline)| env.is_due(deadline));
         if self.last_request.0 != height {
             self.last_request = (height, Duration::ZERO);
+            env.fetcher.restart_pause(env.get_time());
         }
+        // Over more blocks than this, the download is certain before `LIVE_PATH_TIMEOUT` ends.
+        let missing_count = self.target_height.0.saturating_sub(height.0);
+        let is_download_needed = self.is_active || missing_count > SUBSCRIBED_BLOCK_COUNT;
         let is_ahead = |&peer: &ValidatorIndex| {
-            self.is_active && env.peers.get_heartbeat(peer).is_some_and(|it| it.height > height)
+            is_download_needed && env.peers.get_heartbeat(peer).is_some_and(|it| it.height > height)
         };
         // A download can fill the link, so that its sources seem silent.
         let peers_ahead: ValidatorSet =
             env.get_committee().iter_validators().filter(is_ahead).collect();
         let has_honest_source = peers_ahead.len() >= env.get_committee().get_weak_quorum();
         env.fetcher.set_downloading(has_honest_source, env.get_time());
+        env.fetcher.are_blocks_paused = missing_count > MAX_DEPTH;
         if self.is_active && env.is_interval_due(&mut self.last_request.1, CATCH_UP_INTERVAL) {
             let mut sources =
                 env.peers.sort_by_distance(peers_ahead.intersection(env.peers.get_alive()));

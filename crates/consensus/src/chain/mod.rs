@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use kiravale_kernel::{Verified, Voter};
 use kiravale_types::{
-    CertifiedHead, ChainState, Digest, Epoch, Height, ValidatorIndex, VoteCertificate,
+    CertifiedHead, ChainState, Digest, Epoch, Height, ValidatorIndex, VoteCertificate, VoteKind,
 };
 
 pub(crate) use self::block_tree::BlockTree;
@@ -19,7 +19,7 @@ pub(crate) use self::catch_up::CatchUp;
 use self::pending::PendingCertificates;
 use crate::environment::Environment;
 use crate::lane::Lanes;
-use crate::{Action, Message, Record};
+use crate::{Action, FetchItem, Message, Record};
 
 /// A commit visits all uncommitted blocks and batches, so a replay commits this many at a time.
 const REPLAY_COMMIT_BLOCK_COUNT: u64 = 32;
@@ -121,6 +121,11 @@ impl Chain {
             && self.pending.insert_certificate(certificate.clone(), instance_epoch)
         {
             env.log(Message::from(&certificate));
+            // Honest holders drop a committed block's proposal, and would be penalized for not answering.
+            env.fetcher.retain(|item| {
+                !matches!(item, FetchItem::Proposal(vote)
+                    if vote.kind == VoteKind::Accept && vote.get_slot() <= certificate.body.get_slot())
+            });
             env.request_poll();
         }
     }

@@ -29,6 +29,8 @@ pub(crate) struct Fetcher {
     lane_timeouts: BTreeMap<LaneKey, Duration>,
     /// D5: the start and length of the current pause of batch fetches.
     pause: Option<(Duration, Duration)>,
+    /// Whether no block is fetched during `pause`, because the block tree would drop the answer.
+    pub are_blocks_paused: bool,
 }
 
 /// A lane's owner, and whether a proposal needs the batches.
@@ -56,6 +58,7 @@ impl Fetcher {
             selector: HolderSelector::new(config),
             lane_timeouts: BTreeMap::new(),
             pause: None,
+            are_blocks_paused: false,
         }
     }
 
@@ -135,14 +138,21 @@ impl Fetcher {
     }
 
     /// D5: while catch-up has an honest source, batch fetches would download the same bytes. They
-    /// back off but do not end, because that source's ledger may be damaged.
+    /// back off but do not end, because that source's ledger may be damaged. Urgent fetches do not
+    /// pause, because the download may wait for a faulty source.
     pub fn set_downloading(&mut self, is_downloading: bool, now: Duration) {
+        let is_downloading = is_downloading && !self.selector.is_urgent;
         self.selector.is_downloading = is_downloading;
         if is_downloading {
             self.pause.get_or_insert((now, CATCH_UP_FETCH_DELAY));
         } else if self.pause.take().is_some() {
             self.deadline = self.deadline.min(now);
         }
+    }
+
+    /// D5: records that the committed height has risen, so that the download needs no fetch.
+    pub fn restart_pause(&mut self, now: Duration) {
+        self.pause = self.pause.and(Some((now, CATCH_UP_FETCH_DELAY)));
     }
 
     pub fn cancel_range(&mut self, items: RangeInclusive<FetchItem>) {
@@ -184,6 +194,11 @@ impl Fetcher {
         let mut new_timeouts = BTreeMap::new();
         let resume_at = self.pause.map(|(start, length)| start + length);
         for (item, fetch) in &mut self.fetches {
+            if matches!(item, FetchItem::Block(_)) && self.are_blocks_paused && resume_at.is_some()
+            {
+                self.deadline = self.deadline.min(now + FETCH_RETRY_DELAY);
+                continue;
+            }
             let lane = get_lane_key(item);
             if let Some(timeout_at) =
                 lane.and_then(|lane| self.lane_timeouts.get(&lane).copied().max(resume_at))

@@ -12,6 +12,8 @@ use crate::{Config, FetchItem};
 
 pub(crate) struct HolderSelector {
     pub leader: Option<ValidatorIndex>,
+    /// B6: whether commits have stopped until a quorum, which may need this validator, has voted.
+    pub is_urgent: bool,
     /// D5: whether catch-up shares the link with the answers.
     pub(super) is_downloading: bool,
     weak_quorum: usize,
@@ -23,6 +25,7 @@ impl HolderSelector {
     pub fn new(Config { committee, .. }: &Config) -> Self {
         Self {
             leader: None,
+            is_urgent: false,
             is_downloading: false,
             weak_quorum: committee.get_weak_quorum(),
             penalties_expire_at: vec![Duration::ZERO; committee.get_size()],
@@ -44,6 +47,7 @@ impl HolderSelector {
     ///
     /// The first two requests go to one holder each. A small item is then asked of f + 1, so of an
     /// honest one. That many copies of batches would fill the link and make every later answer late.
+    /// While `is_urgent` holds, a small item is asked of f + 1 at once.
     pub(super) fn select_holders(
         &self,
         peers: &Peers,
@@ -70,7 +74,8 @@ impl HolderSelector {
                 peers.get_round_trip(holder) + penalty + OWNER_FETCH_DELAY * u32::from(is_owner);
             (!is_usable, !(is_source && request_count > 0), distance)
         });
-        holders.truncate(if request_count < 2 { 1 } else { fan_out });
+        let is_single = request_count < 2 && (owner.is_some() || !self.is_urgent);
+        holders.truncate(if is_single { 1 } else { fan_out });
         holders
     }
 

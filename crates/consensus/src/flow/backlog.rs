@@ -6,7 +6,8 @@ use std::time::Duration;
 use kiravale_types::BatchId;
 
 use crate::policy::{
-    NORMAL_SYNC_DURATION, SLOW_BUILD_RETENTION_FACTOR, SLOW_JOB_RETENTION, SYNCS_PER_COMMIT,
+    MAX_REQUEST_BUILD_TIME, NORMAL_SYNC_DURATION, SLOW_BUILD_RETENTION_FACTOR, SLOW_JOB_RETENTION,
+    SYNCS_PER_COMMIT, TARGET_BACKLOG,
 };
 use crate::{BuildId, SyncTicket};
 
@@ -31,16 +32,21 @@ pub(crate) enum Job {
 pub(crate) struct BacklogMeter {
     verifications: JobQueue,
     builds: JobQueue,
+    /// The same builds, each from the time by which its size lets it end.
+    late_builds: JobQueue,
     syncs: JobQueue,
     last_sync_duration: Duration,
     last_sync_ended_at: Duration,
     last_build_duration: Duration,
+    last_build_lateness: Duration,
     last_build_ended_at: Duration,
     /// The duration that the last build and one which ended before its start have both reached. A single
     /// stall delays only builds that overlap.
     repeated_build_duration: Duration,
     /// The last [`crate::Event::Backlog`].
     pub reported: Backlogs,
+    /// The highest recent backlog of the own lane.
+    pub lane_backlog: Duration,
     /// The sum of the samples, each weighted by its duration in seconds.
     sum: Duration,
     /// The result of the last [`BacklogMeter::update_mean`].
@@ -55,6 +61,19 @@ struct JobQueue(VecDeque<(Job, Duration)>);
 impl BacklogMeter {
     pub fn start_job(&mut self, job: Job, waiting_since: Duration) {
         self.get_queue(job).0.push_back((job, waiting_since));
+    }
+
+    /// Starts the build of a block with `request_count` requests.
+    pub fn start_build(
+        &mut self,
+        id: BuildId,
+        request_count: usize,
+        waiting_since: Duration,
+        now: Duration,
+    ) {
+        let expected_duration = TARGET_BACKLOG + MAX_REQUEST_BUILD_TIME * request_count as u32;
+        self.late_builds.0.push_back((Job::Build(id), now + expected_duration));
+        self.start_job(Job::Build(id), waiting_since);
     }
 
     /// A sync also finishes the earlier ones.
@@ -76,6 +95,8 @@ impl BacklogMeter {
         }
         self.repeated_build_duration = self.repeated_build_duration.min(duration);
         (self.last_build_duration, self.last_build_ended_at) = (duration, now);
+        self.last_build_lateness = self.late_builds.get_age(now);
+        self.late_builds.0.retain(|&(job, _)| job != Job::Build(id));
         self.finish_job(Job::Build(id));
     }
 
@@ -86,6 +107,13 @@ impl BacklogMeter {
             SLOW_JOB_RETENTION + SLOW_BUILD_RETENTION_FACTOR * self.repeated_build_duration;
         let is_current = now < self.last_build_ended_at + retention;
         (self.last_build_duration * u32::from(is_current)).max(self.builds.get_age(now))
+    }
+
+    /// F5: returns how much longer than its size explains the running or a recent build has taken. A
+    /// proposer controls only the size and number of its blocks.
+    pub fn get_build_lateness(&self, now: Duration) -> Duration {
+        let is_recent = now < self.last_build_ended_at + SLOW_JOB_RETENTION;
+        (self.last_build_lateness * u32::from(is_recent)).max(self.late_builds.get_age(now))
     }
 
     /// Returns whether only a new sync can show that the disk is still slow.

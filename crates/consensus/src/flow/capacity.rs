@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use crate::policy::{
-    BACKLOG_DRAIN_TIME, CAPACITY_AVERAGING_TIME, CAPACITY_HEADROOM, MIN_CAPACITY_BYTES_PER_S,
-    MIN_GRANTED_FRACTION, PROBING_TIME, TARGET_BACKLOG,
+    BACKLOG_DRAIN_TIME, CAPACITY_AVERAGING_TIME, CAPACITY_HEADROOM, MAX_CALM_DURATION,
+    MIN_CAPACITY_BYTES_PER_S, MIN_GRANTED_FRACTION, PROBING_TIME, TARGET_BACKLOG,
 };
 
 /// A proportional-integral controller that holds a backlog at [`TARGET_BACKLOG`].
@@ -26,7 +26,8 @@ impl Capacity {
             provisioned_rate,
             max_rate,
             estimate: provisioned_rate.min(max_rate),
-            calm_duration: Duration::ZERO,
+            // The clients' backlog is largest after an outage, so a start counts as an idle time.
+            calm_duration: MAX_CALM_DURATION,
             last_sample: Duration::ZERO,
             backlog: Duration::ZERO,
         }
@@ -49,7 +50,8 @@ impl Capacity {
             // Send windows bound the backlog, so the mean rate of arrival is the rate of the resource.
             self.estimate += step * (used_rate.min(self.estimate) - self.estimate);
         } else {
-            let speed = 1.0 + self.calm_duration.div_duration_f64(PROBING_TIME).min(16.0);
+            let calm_duration = self.calm_duration.min(MAX_CALM_DURATION);
+            let speed = 1.0 + calm_duration.div_duration_f64(PROBING_TIME);
             let grown = self.estimate * (1.0 + step * speed * (self.compute_gain() - 1.0));
             let limit = self.provisioned_rate.max(CAPACITY_HEADROOM * used_rate);
             self.estimate = limit.clamp(self.estimate * (1.0 - step), grown);
@@ -90,6 +92,15 @@ mod tests {
             assert!((capacity.get_rate() as f64 / true_rate - 1.0).abs() < 0.03);
             assert!(capacity.backlog < 2 * TARGET_BACKLOG);
         }
+    }
+
+    #[test]
+    fn rate_doubles_within_a_second_of_a_start_without_backlog() {
+        let mut capacity = Capacity::new(34e6, f64::MAX);
+        for _ in 0..10 {
+            capacity.update_estimate(Duration::ZERO, capacity.get_rate() as f64, STEP);
+        }
+        assert!(capacity.get_rate() > 68_000_000);
     }
 
     #[test]

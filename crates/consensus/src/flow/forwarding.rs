@@ -9,8 +9,8 @@ use kiravale_types::{
 use super::dissemination::get_copy_rate;
 use crate::environment::Environment;
 use crate::policy::{
-    BURSTING_LANE_COUNT, BUSY_BYTES_PER_S, MIN_COPY_COUNT, RECEIVE_BURST, RELAY_BURST,
-    RELAY_QUOTA_DECAY, WINDOW_BATCH_COUNT,
+    BURSTING_LANE_COUNT, BUSY_BYTES_PER_S, MAX_SMALL_BATCHES_PER_S, MIN_COPY_COUNT,
+    MIN_FULL_BATCH_BYTES, RECEIVE_BURST, RELAY_BURST, RELAY_QUOTA_DECAY, WINDOW_BATCH_COUNT,
 };
 use crate::recent_cache::RecentCache;
 use crate::{Action, Config, Recipient, RelayHeader, Route};
@@ -19,6 +19,9 @@ pub(crate) struct Forwarding {
     /// By owner. Those of lanes that need no relay yet add up to more than `total`.
     quotas: Vec<Quota>,
     total: Quota,
+    /// By owner, the number of forwarded batches that are not full. A copy costs its recipient a
+    /// verification, however few bytes it has.
+    small_batch_rates: Vec<TokenBucket>,
     /// By owner.
     received_copies: Vec<ReceivedCopies>,
 }
@@ -55,6 +58,7 @@ pub(crate) fn sign_route(
 
 impl Forwarding {
     pub fn new(committee: &Committee) -> Self {
+        let small_batch_rate = TokenBucket::new(MAX_SMALL_BATCHES_PER_S, 2 * RELAY_BURST);
         let quota = Quota { granted_rate: 0, bucket: TokenBucket::new(0, 4 * RELAY_BURST) };
         let create_copies = |_| ReceivedCopies {
             relays: RecentCache::new(2 * WINDOW_BATCH_COUNT),
@@ -63,6 +67,7 @@ impl Forwarding {
         Self {
             quotas: vec![quota.clone(); committee.get_size()],
             total: quota,
+            small_batch_rates: vec![small_batch_rate; committee.get_size()],
             received_copies: committee.iter_validators().map(create_copies).collect(),
         }
     }
@@ -95,7 +100,7 @@ impl Forwarding {
     /// Returns [`crate::FlowReport::refused_lanes`].
     pub fn list_refused_lanes(&self, env: &Environment) -> ValidatorSet {
         let is_refused = |&owner: &ValidatorIndex| {
-            env.peers.is_ignored(owner)
+            env.peers.is_penalized(owner)
                 || self.received_copies[owner.as_usize()].rate.get_ready_time() > env.get_time()
         };
         env.get_committee().iter_validators().filter(is_refused).collect()
@@ -138,7 +143,8 @@ impl Forwarding {
     /// owner's quota is used up.
     pub fn forward_batch(&mut self, env: &mut Environment, batch: &Batch, header: RelayHeader) {
         let is_recipient = |&peer: &ValidatorIndex| {
-            let report = env.peers.get_flow_report(peer);
+            // A peer whose downlink is full may be silent, and its last refusal still applies.
+            let report = env.peers.get_heartbeat(peer).map(|heartbeat| &heartbeat.flow);
             header.recipients.contains(peer)
                 && peer != env.config.own_index
                 && report.is_none_or(|it| !it.refused_lanes.contains(batch.get_id().owner))
@@ -150,8 +156,7 @@ impl Forwarding {
         let mut recipients: Vec<_> =
             env.get_committee().iter_validators().filter(is_recipient).map(add_slack).collect();
         recipients.sort_unstable();
-        let byte_count = recipients.len() * batch.as_bytes().len();
-        if !self.try_charge(batch.get_id().owner, byte_count, env.get_time()) {
+        if !self.try_charge(batch, recipients.len(), env.get_time()) {
             return env.count_branch("relay_quota_exceeded");
         }
         env.count_branch("batch_forwarded");
@@ -165,8 +170,12 @@ impl Forwarding {
         }
     }
 
-    fn try_charge(&mut self, owner: ValidatorIndex, byte_count: usize, now: Duration) -> bool {
-        self.quotas[owner.as_usize()].bucket.try_take_tokens(byte_count, now)
+    fn try_charge(&mut self, batch: &Batch, copy_count: usize, now: Duration) -> bool {
+        let (owner, batch_bytes) = (batch.get_id().owner, batch.as_bytes().len());
+        let byte_count = copy_count * batch_bytes;
+        (batch_bytes >= MIN_FULL_BATCH_BYTES
+            || self.small_batch_rates[owner.as_usize()].try_take_tokens(1, now))
+            && self.quotas[owner.as_usize()].bucket.try_take_tokens(byte_count, now)
             && self.total.bucket.try_take_tokens(byte_count, now)
     }
 }

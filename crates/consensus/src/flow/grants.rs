@@ -125,8 +125,11 @@ impl Grants {
         self.lane_rates = demands.iter().map(|&demand| demand.min(common_grant)).collect();
     }
 
-    pub fn record_sent_copies(&mut self, byte_count: usize, now: Duration) {
-        self.uplink_budget.take_tokens(byte_count, now);
+    /// Copies of other lanes do not deepen an overdraft, or their owners could stop the own lane.
+    pub fn record_sent_copies(&mut self, byte_count: usize, is_own: bool, now: Duration) {
+        if is_own || self.uplink_budget.get_ready_time() <= now {
+            self.uplink_budget.take_tokens(byte_count, now);
+        }
     }
 
     pub fn record_received_batch(&mut self, batch: &Batch) {
@@ -168,14 +171,22 @@ impl Grants {
         elapsed: Duration,
     ) -> Vec<u64> {
         let decay = 1.0 - elapsed.div_duration_f64(UNMET_DEMAND_MEMORY).min(1.0);
-        let max_unmet_bytes = self.own_grant as f64 * UNMET_DEMAND_DURATION.as_secs_f64();
+        let get_declared = |owner| match peers.get_flow_report(owner) {
+            _ if owner == config.own_index => own_demand.min(u32::MAX.into()),
+            report => report.map_or(0, |it| it.demand_bytes_s.into()),
+        };
+        // `own_grant` rises when a declaration stops counting, which would make it count again.
+        let declarations: Vec<_> = config.committee.iter_validators().map(get_declared).collect();
+        let declared_grant = compute_grant(self.capacity.get_rate(), &declarations);
         let lanes =
             config.committee.iter_validators().zip(received_rates).zip(&mut self.unmet_bytes);
         let demands = lanes.map(|((owner, &received_rate), unmet_bytes)| {
+            let declared = get_declared(owner);
             if owner == config.own_index {
-                return own_demand.min(u32::MAX.into());
+                return declared;
             }
-            let declared = peers.get_flow_report(owner).map_or(0, |it| it.demand_bytes_s.into());
+            let max_unmet_bytes =
+                declared_grant.min(declared) as f64 * UNMET_DEMAND_DURATION.as_secs_f64();
             let unmet_rate = self.own_grant.min(declared).saturating_sub(received_rate * 3 / 2);
             *unmet_bytes = *unmet_bytes * decay + unmet_rate as f64 * elapsed.as_secs_f64();
             let is_rising = declared > 2 * received_rate && *unmet_bytes < max_unmet_bytes;

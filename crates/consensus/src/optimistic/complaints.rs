@@ -10,10 +10,12 @@ use kiravale_types::{
     ValidatorIndex,
 };
 
+use crate::chain::Chain;
 use crate::environment::Environment;
 use crate::instance::Context;
 use crate::policy::{
-    COMPLAINT_INTERVAL, COMPLAINT_LIFETIME, SLOW_DISK_BLOCK_COUNT, SLOW_DISK_TIMEOUT,
+    BUILDS_PER_COMMIT, COMPLAINT_INTERVAL, COMPLAINT_LIFETIME, MAX_COMPLAINT_DELAY,
+    SLOW_DISK_BLOCK_COUNT, SLOW_DISK_TIMEOUT,
 };
 use crate::{Message, Recipient, tally};
 
@@ -24,6 +26,8 @@ pub(super) struct PendingWork {
     pub batch_since: Option<Duration>,
     /// A proposal. Voters do not tell one another that they hold its batches.
     pub proposal_since: Option<Duration>,
+    /// An available batch that no proposal names.
+    pub unordered_since: Option<Duration>,
 }
 
 impl PendingWork {
@@ -124,6 +128,22 @@ impl Complaints {
     }
 }
 
+/// F5: returns what this validator's overload explains of a late proposal, and of a late commit.
+fn get_overload_delays(
+    env: &Environment,
+    chain: &Chain,
+    sequencer: ValidatorIndex,
+) -> [Duration; 2] {
+    let now = env.get_time();
+    let lateness = env.backlog.get_build_lateness(now);
+    let shared_lateness = env.peers.get_build_duration(sequencer).unwrap_or(lateness).min(lateness);
+    // Faulty validators can fill links, so a lane's backlog explains no halt of commits.
+    let is_committing = now < chain.get_committed_at() + env.timing.commit_timeout;
+    let link_delay = env.backlog.lane_backlog * u32::from(is_committing);
+    [BUILDS_PER_COMMIT * shared_lateness, BUILDS_PER_COMMIT * lateness + link_delay]
+        .map(|delay| delay.min(MAX_COMPLAINT_DELAY))
+}
+
 fn find_causes(
     Context { env, lanes, chain, evidence, .. }: &mut Context,
     sequencer: ValidatorIndex,
@@ -133,13 +153,17 @@ fn find_causes(
     if env.is_due(env.peers.get_silent_at(sequencer)) || env.peers.is_ignored(sequencer) {
         causes.push(ComplaintCause::SequencerSilent);
     }
-    for (since, cause) in [
-        (pending_work.proposal_since, ComplaintCause::NoProgress),
-        (pending_work.batch_since, ComplaintCause::BatchDelayed),
+    let [ordering_delay, commit_delay] = get_overload_delays(env, chain, sequencer);
+    for (since, delay, cause) in [
+        (pending_work.proposal_since, commit_delay, ComplaintCause::NoProgress),
+        (pending_work.batch_since, commit_delay, ComplaintCause::BatchDelayed),
+        (pending_work.unordered_since, ordering_delay, ComplaintCause::BatchDelayed),
     ] {
-        if since.and_then(|since| env.get_commit_deadline(since)).is_some_and(|it| env.is_due(it)) {
+        if let Some(deadline) = since.and_then(|since| env.get_commit_deadline(since))
+            && env.is_due(deadline)
+        {
             lanes.handle_missed_deadline(env);
-            causes.push(cause);
+            causes.extend(env.is_due(deadline + delay).then_some(cause));
         }
     }
     // S6: the epoch ignores the validators that were suspended at its seal, and ends if those change.

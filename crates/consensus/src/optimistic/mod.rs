@@ -14,8 +14,8 @@ use std::time::Duration;
 
 use kiravale_kernel::{AbortedEpoch, Verified};
 use kiravale_types::{
-    AbortCause, AbortCertificate, ComplaintCause, Epoch, Height, Mode, Signed, ValidatorIndex,
-    View, Vote, VoteKind,
+    AbortCause, AbortCertificate, BatchId, ComplaintCause, Epoch, Height, Mode, Signed,
+    ValidatorIndex, View, Vote, VoteKind,
 };
 
 use self::complaints::{Complaints, PendingWork};
@@ -29,6 +29,8 @@ pub(crate) struct Optimistic {
     sequencer: ValidatorIndex,
     /// The first verified proposal for each uncommitted height, and its arrival time.
     proposals: BTreeMap<Height, (Verified<OptimisticProposal>, Duration)>,
+    /// The last tip that a proposal has named for each lane.
+    proposed_tips: BTreeMap<ValidatorIndex, BatchId>,
     accept_votes: Tally,
     commit_votes: Tally,
     started_at: Duration,
@@ -44,6 +46,7 @@ impl Optimistic {
             epoch,
             sequencer,
             proposals: BTreeMap::new(),
+            proposed_tips: BTreeMap::new(),
             accept_votes: Tally::default(),
             commit_votes: Tally::default(),
             started_at,
@@ -81,6 +84,7 @@ impl Optimistic {
         if height.0 - chain.get_height().0 <= env.config.parameters.proposal_window {
             lanes.prefetch_tips(env, &block.inputs.tips, [self.sequencer].into_iter().collect());
         }
+        self.proposed_tips.extend(block.inputs.tips.iter().map(|tip| (tip.owner, *tip)));
         self.accept_votes.insert(vote);
         self.proposals.insert(height, (proposal, env.get_time()));
     }
@@ -205,6 +209,7 @@ impl Instance for Optimistic {
             epoch: self.epoch,
             mode,
             view: View(0),
+            is_view_open: false,
             leader: Some(self.sequencer),
             proposers: [self.sequencer].into_iter().collect(),
         }
@@ -252,8 +257,10 @@ impl Instance for Optimistic {
 
         // The wait for the seal is not the sequencer's doing.
         let batch_since = context.lanes.get_oldest_pending_time(&context.chain.get_committed().cut);
+        let unordered_since = context.lanes.get_oldest_unordered_time(&self.proposed_tips);
         self.pending_work = PendingWork {
             batch_since: batch_since.map(|since| since.max(self.started_at)),
+            unordered_since: unordered_since.map(|since| since.max(self.started_at)),
             proposal_since: self.proposals.values().map(|&(_, received_at)| received_at).min(),
         };
         self.complaints.poll(context, self.epoch, self.sequencer, self.pending_work);

@@ -231,9 +231,12 @@ impl Peers {
     /// Returns whether to ignore the signed messages of `peer`: it is faulty, and a quorum is
     /// healthy without it.
     pub fn is_ignored(&self, peer: ValidatorIndex) -> bool {
-        peer != self.own_index
-            && self.peers[peer.as_usize()].faulty_until > self.refreshed_at
-            && self.healthy.len() >= self.quorum
+        self.is_penalized(peer) && self.healthy.len() >= self.quorum
+    }
+
+    /// Returns whether `peer` has recently sent what no honest validator sends.
+    pub fn is_penalized(&self, peer: ValidatorIndex) -> bool {
+        peer != self.own_index && self.peers[peer.as_usize()].faulty_until > self.refreshed_at
     }
 
     /// Returns when `peer` was last heard, or when this validator started.

@@ -36,7 +36,11 @@ impl Validator {
         }
         env.timing.update_times(&env.config, &env.peers, &env.backlog, env.get_time());
         let elapsed = env.backlog.update_mean();
-        let backlog = env.backlog.mean.max(self.own_lane.send_window.get_backlog());
+        let lane_backlog = self.own_lane.send_window.get_backlog();
+        // Work that a backlog has delayed is still uncommitted when that ends.
+        env.backlog.lane_backlog =
+            env.backlog.lane_backlog.saturating_sub(elapsed).max(lane_backlog);
+        let backlog = env.backlog.mean.max(lane_backlog);
         self.own_demand = self.own_lane.measure_demand(env);
         env.grants.update_rates(&env.config, &env.peers, self.own_demand, backlog, env.get_time());
         self.own_lane.send_window.update_limit(env, elapsed);

@@ -6,7 +6,7 @@ use kiravale_types::{Committee, Epoch, Height, ValidatorIndex, View, VoteKind};
 
 use super::Validator;
 use crate::instance::Context;
-use crate::policy::RESEND_TIMEOUT;
+use crate::policy::{MAX_ASSIST_INTERVAL, MAX_UNSUBSCRIBED_ASSIST_INTERVAL, RESEND_TIMEOUT};
 use crate::{Heartbeat, Message, Recipient};
 
 /// Older nullifications are not resent. A peer that lacks them fetches them (B1).
@@ -17,8 +17,18 @@ pub(super) struct Retransmission {
     position: ((Epoch, View), Duration),
     /// The epoch, view and height at which pending work is waiting, and when to resend.
     stall: Option<((Epoch, View, Height), Duration)>,
-    /// Per peer, the earliest time to answer a heartbeat that shows it behind.
-    assist_at: Vec<Duration>,
+    /// By peer.
+    assistance: Vec<Assistance>,
+}
+
+/// The last answer to a heartbeat that showed its sender behind.
+#[derive(Default, Clone, Copy)]
+struct Assistance {
+    sent_at: Duration,
+    /// The committed height at that time.
+    height: Height,
+    /// The time until the next answer, unless the peer reaches `height`.
+    interval: Duration,
 }
 
 impl Retransmission {
@@ -26,7 +36,7 @@ impl Retransmission {
         Self {
             position: Default::default(),
             stall: None,
-            assist_at: vec![Duration::ZERO; committee.get_size()],
+            assistance: vec![Assistance::default(); committee.get_size()],
         }
     }
 }
@@ -59,13 +69,15 @@ impl Validator {
 
     pub(super) fn handle_peer_connected(&mut self, peer: ValidatorIndex) {
         let Context { env, lanes, .. } = &mut self.context;
+        self.retransmission.assistance[peer.as_usize()] = Assistance::default();
         self.recovery.send_query(env, peer);
         lanes.announce_held(env, Recipient::One(peer), Duration::ZERO);
         self.send_heartbeat(peer);
         self.resend_instance_messages(Recipient::One(peer));
     }
 
-    /// Sends a peer that is behind the certificates that let it follow.
+    /// Sends a peer that is behind the certificates that let it follow. All validators do so, which
+    /// would fill a slow link, so the interval doubles until the peer reaches the head that it was sent.
     pub(super) fn assist_lagging_peer(&mut self, from: ValidatorIndex, heartbeat: &Heartbeat) {
         let Context { env, chain, .. } = &mut self.context;
         let (now, lag) = (env.get_time(), env.peers.get_lag(from));
@@ -74,11 +86,19 @@ impl Validator {
         // While views advance, their certificates are broadcast anyway.
         let is_instance_behind = heartbeat.epoch < epoch
             || (heartbeat.epoch == epoch && heartbeat.view < view && entered_at + timeout < now);
-        let assist_at = &mut self.retransmission.assist_at[from.as_usize()];
-        if now < *assist_at || (lag <= timeout && !is_instance_behind) {
+        let last = &mut self.retransmission.assistance[from.as_usize()];
+        let max_interval = match (heartbeat.height < last.height, heartbeat.flow.is_subscribed) {
+            (false, _) => RESEND_TIMEOUT,
+            (true, true) => MAX_ASSIST_INTERVAL,
+            (true, false) => MAX_UNSUBSCRIBED_ASSIST_INTERVAL,
+        };
+        if now < last.sent_at + last.interval.min(max_interval)
+            || (lag <= timeout && !is_instance_behind)
+        {
             return;
         }
-        *assist_at = now + RESEND_TIMEOUT;
+        let interval = (2 * last.interval).clamp(RESEND_TIMEOUT, max_interval);
+        *last = Assistance { sent_at: now, height: chain.get_height(), interval };
         if let Some(head) = chain.get_head().filter(|head| head.header.height > heartbeat.height) {
             env.send(Recipient::One(from), Message::Head(head.clone()));
         }

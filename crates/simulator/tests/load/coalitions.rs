@@ -45,8 +45,40 @@ fn withholding_causes_no_stall_at_peak_load() {
     assert_no_stall(&run_strategy(read_peak_workload(7), "withholding", 2));
 }
 
+#[test]
+fn batches_for_the_leader_alone_cause_no_stall_at_peak_load() {
+    for seed in 2..=5 {
+        assert_no_stall(&run_strategy(read_peak_workload(10), "leader_only", seed));
+    }
+}
+
+#[test]
+fn relayed_empty_batches_cause_no_stall() {
+    for seed in 1..=3 {
+        let workload = read_workload("search/world");
+        assert_no_stall(&run_strategy(workload, "relayed_empty_batches", seed));
+    }
+}
+
+/// The owners use the whole relay quota of one honest validator after another.
+#[test]
+fn forwarded_copies_do_not_stop_the_lane_of_their_relay() {
+    let workload = read_workload("search/world");
+    assert_no_stall(&run_strategy(workload, "relayed_chains_with_full_pipeline", 1));
+}
+
+#[test]
+fn starved_voters_cause_no_stall_with_fewer_than_three_lost_draws() {
+    for seed in 1..=60 {
+        let report = run_strategy(read_workload("search/seven"), "starved_voters", seed);
+        if report.count_lost_draws() < 3 {
+            assert_no_stall(&report);
+        }
+    }
+}
+
 /// Returns 40,000 tx/s for `duration_s`.
-pub fn read_peak_workload(duration_s: u64) -> Workload {
+fn read_peak_workload(duration_s: u64) -> Workload {
     replace_load(read_workload("search/peak"), &[(3, 40_000), (duration_s - 3, 40_000)])
 }
 

@@ -5,18 +5,10 @@
 use kiravale_simulator::COMMIT_RESUME_TIMEOUT;
 use kiravale_simulator::load::{LoadReport, LoadSettings};
 
-use crate::coalitions::{read_peak_workload, run_strategy};
+use crate::coalitions::run_strategy;
 use crate::{read_workload, replace_load, run_to_completion};
 
 const MAX_WAIT_MS: f64 = COMMIT_RESUME_TIMEOUT.as_millis() as f64;
-
-#[test]
-#[should_panic(expected = "an honest request waits over 5 s")]
-fn batches_for_the_leader_alone_cause_no_stall_at_peak_load() {
-    for seed in 2..=5 {
-        assert_bounded_wait(&run_strategy(read_peak_workload(10), "leader_only", seed));
-    }
-}
 
 #[test]
 #[should_panic(expected = "an honest request waits over 5 s")]
@@ -24,15 +16,6 @@ fn relayed_chains_with_a_full_pipeline_cause_no_stall() {
     for seed in 1..=12 {
         let workload = read_workload("search/world");
         assert_bounded_wait(&run_strategy(workload, "relayed_chains_with_full_pipeline", seed));
-    }
-}
-
-#[test]
-#[should_panic(expected = "an honest request waits over 5 s")]
-fn relayed_empty_batches_cause_no_stall() {
-    for seed in 1..=3 {
-        let workload = read_workload("search/world");
-        assert_bounded_wait(&run_strategy(workload, "relayed_empty_batches", seed));
     }
 }
 
@@ -55,19 +38,6 @@ fn starved_voters_commit_the_block_of_an_honest_winner() {
         let draws = report.draws.iter().filter(|draw| report.longest_wait_s.contains(&draw.at_s));
         let has_failed = draws.rev().skip(1).any(|draw| !draw.is_lost);
         assert!(!has_failed, "a draw fails although an honest validator wins it: seed {seed}");
-    }
-}
-
-#[test]
-#[should_panic(expected = "the mode switches with no faulty validator")]
-fn load_step_on_links_with_a_third_of_the_configured_speed_causes_no_switch() {
-    let settings =
-        LoadSettings { configured_mbit_s: 300.try_into().ok(), ..LoadSettings::default() };
-    for seed in 14..=20 {
-        let mut workload = replace_load(read_workload("link_overload"), &[(3, 8000), (4, 32_000)]);
-        workload.apply_seed(seed).unwrap();
-        let report = run_to_completion(&workload, &settings, None);
-        assert_eq!(report.mode_switches, [], "the mode switches with no faulty validator");
     }
 }
 

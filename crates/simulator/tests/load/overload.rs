@@ -20,6 +20,18 @@ fn links_with_half_the_configured_speed_keep_their_goodput() {
     require_stable_overload("link_overload", phases, &settings);
 }
 
+#[test]
+fn load_step_on_links_with_a_third_of_the_configured_speed_causes_no_switch() {
+    let settings =
+        LoadSettings { configured_mbit_s: 300.try_into().ok(), ..LoadSettings::default() };
+    for seed in 14..=20 {
+        let mut workload = replace_load(read_workload("link_overload"), &[(3, 8000), (4, 32_000)]);
+        workload.apply_seed(seed).unwrap();
+        let report = run_to_completion(&workload, &settings, None);
+        assert_eq!(report.mode_switches, [], "the mode switches with no faulty validator");
+    }
+}
+
 /// The grants after an idle time are four times what these processors carry.
 #[test]
 fn peak_load_on_too_few_processors_causes_no_switch() {

@@ -6,7 +6,6 @@ use kiravale_consensus::Message;
 use kiravale_types::{Digest, Vote, VoteKind};
 
 use crate::script::run_optimistic;
-use crate::stability::start_overload;
 
 /// The edit follows the check behind the validator's Match, and nothing reports it.
 #[test]
@@ -85,33 +84,6 @@ fn commits_resume_after_more_than_f_vote_logs_are_lost() {
         script.run_for(Duration::from_secs(60))?;
         let is_committed = script.find_position(nodes[2], &key).is_some();
         assert!(is_committed, "nothing commits without a manual reconstruction");
-        Ok(())
-    });
-}
-
-#[test]
-#[should_panic(expected = "slow honest validators abort")]
-fn slow_builds_on_all_validators_cause_no_abort() {
-    run_optimistic(|script| {
-        start_overload(script, &script.list_nodes());
-        script.run_for(Duration::from_secs(15))?;
-        script.drain_clients()?;
-        assert_eq!(script.count_branch("aborted"), 0, "slow honest validators abort");
-        Ok(())
-    });
-}
-
-#[test]
-#[should_panic(expected = "slow honest validators abort")]
-fn one_build_of_1500_ms_causes_no_abort() {
-    run_optimistic(|script| {
-        let [a, b, c, _] = script.assign_roles();
-        [a, b, c]
-            .iter()
-            .for_each(|&node| script.set_build_delay(node, Duration::from_millis(1500)));
-        script.submit_new_request(a);
-        script.run_for_ms(2200)?;
-        assert_eq!(script.count_branch("aborted"), 0, "slow honest validators abort");
         Ok(())
     });
 }

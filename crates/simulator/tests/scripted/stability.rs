@@ -21,10 +21,37 @@ const LINK_DELAY: Duration = Duration::from_millis(50);
 fn requests_commit_although_all_validators_build_too_slowly_for_the_deadline() {
     run_optimistic(|script| {
         start_overload(script, &script.list_nodes());
-        script.run_for(Duration::from_secs(15))?;
+        script.run_for(Duration::from_secs(1))?;
+        script.inject_abort(0);
+        script.run_for(Duration::from_secs(14))?;
         script.drain_clients()?;
         // Each of the four validators counts the one abort.
         assert_eq!(script.count_branch("aborted"), 4);
+        Ok(())
+    });
+}
+
+#[test]
+fn slow_builds_on_all_validators_cause_no_abort() {
+    run_optimistic(|script| {
+        start_overload(script, &script.list_nodes());
+        script.run_for(Duration::from_secs(15))?;
+        script.drain_clients()?;
+        assert_eq!(script.count_branch("aborted"), 0, "slow honest validators abort");
+        Ok(())
+    });
+}
+
+#[test]
+fn one_build_of_1500_ms_causes_no_abort() {
+    run_optimistic(|script| {
+        let [a, b, c, _] = script.assign_roles();
+        [a, b, c]
+            .iter()
+            .for_each(|&node| script.set_build_delay(node, Duration::from_millis(1500)));
+        script.submit_new_request(a);
+        script.run_for_ms(2200)?;
+        assert_eq!(script.count_branch("aborted"), 0, "slow honest validators abort");
         Ok(())
     });
 }
@@ -130,14 +157,14 @@ fn stream_of_batches_for_an_incomplete_block_does_not_postpone_the_abort() {
 }
 
 #[test]
-fn own_build_does_not_postpone_the_complaint_about_its_commit() {
-    for (build_delay_ms, is_abort_expected) in [(800, false), (1200, true)] {
+fn own_build_postpones_the_complaint_by_at_most_1500_ms() {
+    for (build_delay_ms, is_abort_expected) in [(2300, false), (2700, true)] {
         run_optimistic(|script| {
             let [a, b, c, _] = script.assign_roles();
             let build_delay = Duration::from_millis(build_delay_ms);
             [a, b, c].iter().for_each(|&node| script.set_build_delay(node, build_delay));
             script.submit_new_request(a);
-            script.run_for_ms(2200)?;
+            script.run_for_ms(3700)?;
             assert_eq!(script.count_branch("aborted") > 0, is_abort_expected);
             Ok(())
         });
@@ -230,6 +257,21 @@ fn links_that_become_slower_cause_no_refusal_and_no_abort() {
     });
 }
 
+#[test]
+fn requests_commit_at_a_round_trip_of_six_seconds() {
+    run_bft(|script| {
+        let nodes @ [a, _, _, leader] = script.assign_roles();
+        let faults = LinkFaults { added_delay: Duration::from_secs(3), ..LinkFaults::default() };
+        script.set_link_faults(&nodes, &nodes, faults);
+        script.kill_node(leader);
+        script.run_for(Duration::from_secs(20))?;
+        let key = script.submit_new_request(a).get_key();
+        script.run_for(Duration::from_secs(120))?;
+        assert!(script.find_position(a, &key).is_some(), "nothing commits at a round trip of 6 s");
+        Ok(())
+    });
+}
+
 /// With the long window, the flapping validator's observation sets the length of a BFT epoch. With
 /// the short one, the minimum duration does.
 #[test]
@@ -259,7 +301,7 @@ fn each_abort_doubles_the_bft_epoch_until_calm_minutes_halve_it() {
     }
 }
 
-pub fn start_overload(script: &mut Script, slow_nodes: &[NodeId]) {
+fn start_overload(script: &mut Script, slow_nodes: &[NodeId]) {
     slow_nodes.iter().for_each(|&node| script.set_build_delay(node, BUILD_DELAY));
     script.set_request_rate(20.0);
 }
