@@ -138,6 +138,11 @@ impl RequestId {
         self.is_label() && self.0[9..12] == Self::LINK_MARKER
     }
 
+    /// Returns the bytes in which links differ.
+    pub fn get_link_hash(&self) -> [u8; 8] {
+        [0, 1, 2, 3, 12, 13, 14, 15].map(|index| self.0[index])
+    }
+
     /// Generates a UUIDv7. The ids that one process generates increase (R2).
     pub fn generate() -> Self {
         Uuid::now_v7().into()

@@ -136,7 +136,6 @@ impl BlockBuilder {
             first_position,
             entries: Vec::new(),
             skipped: Vec::new(),
-            mismatch_counts: AHashMap::new(),
         };
         if !selection.select_entries(draft)? {
             return Ok(None);

@@ -15,8 +15,9 @@ pub trait RequestIndex {
     /// those of other members may be missing. A failed look-up is an error, never an empty list.
     fn find_entries(&self, queries: &[IdQuery]) -> io::Result<Vec<IdEntries>>;
 
-    /// Returns the [link](RequestId::new_link) to the entry at `position`, a result of a look-up.
-    fn read_link(&self, position: Position) -> io::Result<RequestId>;
+    /// Returns [`RequestId::get_link_hash`] of the link to the entry at `position`, which a look-up of
+    /// `request_id` has returned. It reads no stored entry, so a damaged one stops no build.
+    fn find_link_hash(&self, request_id: RequestId, position: Position) -> io::Result<[u8; 8]>;
 
     /// Returns the result of [`IdQuery::choose_position`] for one query.
     fn find_position(&self, query: IdQuery, registry: &Registry) -> io::Result<Option<Position>> {
@@ -83,10 +84,10 @@ impl RequestIndex for MemoryIndex {
         Ok(entries.map(|entries| entries.cloned().unwrap_or_default()).collect())
     }
 
-    fn read_link(&self, position: Position) -> io::Result<RequestId> {
+    fn find_link_hash(&self, _: RequestId, position: Position) -> io::Result<[u8; 8]> {
         let block = self.link_inputs.range(..=position).next_back();
         let (start, inputs) = block.expect("a look-up returned `position`");
         let (request_id, after) = inputs[(position.0 - start.0) as usize];
-        Ok(RequestId::new_link(request_id, after))
+        Ok(RequestId::new_link(request_id, after).get_link_hash())
     }
 }

@@ -255,17 +255,8 @@ impl RequestIndex for LedgerReader {
         self.0.find_entries(queries)
     }
 
-    fn read_link(&self, position: Position) -> io::Result<RequestId> {
-        if let Some(entries) = self.read_cached_entries(&(position.0..position.0 + 1), 0)
-            && let [entry] = &entries[..]
-        {
-            return Ok(entry.request.compute_link());
-        }
-        let certificate = self.get_head().map(|head| self.read_certificate(position, &head));
-        match certificate.transpose()?.flatten() {
-            Some(certificate) => Ok(certificate.entry.request.compute_link()),
-            None => self.0.check_derived(Err(report_damage(position.0, "the head is below it"))),
-        }
+    fn find_link_hash(&self, request_id: RequestId, position: Position) -> io::Result<[u8; 8]> {
+        self.0.find_link_hash(request_id, position)
     }
 }
 

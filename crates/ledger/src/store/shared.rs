@@ -16,7 +16,9 @@ use parking_lot::{Mutex, RwLock};
 use super::block_codec::{HEADER_BYTES, LENGTH_BYTES};
 use super::certificates::{Certificates, StoredHead};
 use super::checkpoint::Catalog;
-use super::index::{ClientTable, EntryLocation, MemberBounds, Memtable, Run, RunDirectory, Tables};
+use super::index::{
+    ClientTable, EntryLocation, IndexKey, MemberBounds, Memtable, Run, RunDirectory, Tables,
+};
 use super::integrity::Integrity;
 use super::layout::{is_damage, new_damage_error};
 use super::record_file::RecordFile;
@@ -220,7 +222,7 @@ impl Shared {
         &self,
         runs: &[Arc<Run>],
         id: &RequestId,
-        output: &mut Vec<(u32, Position)>,
+        output: &mut Vec<(IndexKey, Position)>,
     ) -> io::Result<()> {
         let hasher = &self.run_directory.hasher;
         let hash = hasher.hash_id(id);
@@ -251,7 +253,7 @@ impl Shared {
             self.search_runs(&runs, &ids[index], &mut records[index])?;
         }
         let state = self.state.read();
-        let get_entry = |(number, position): (u32, Position)| {
+        let get_entry = |(IndexKey { client_number: number, .. }, position)| {
             let record = state.clients.get_records().get(number as usize);
             let build_error = || new_damage_error(format!("the index has no client {number}"));
             Ok((record.ok_or_else(build_error)?.0, position))
@@ -260,6 +262,20 @@ impl Shared {
             records.into_iter().map(|it| it.into_iter().map(get_entry).collect()).collect();
         drop(state);
         self.check_derived(entries)
+    }
+
+    /// See [`crate::RequestIndex::find_link_hash`].
+    pub fn find_link_hash(&self, request_id: RequestId, position: Position) -> io::Result<[u8; 8]> {
+        let state = self.state.read();
+        if let Some(key) = state.search_memtables(|table| table.get_key(position)) {
+            return Ok(key.link_hash);
+        }
+        let (runs, mut records) = (state.runs.clone(), Vec::new());
+        drop(state);
+        self.search_runs(&runs, &request_id, &mut records)?;
+        let record = records.iter().find(|record| record.1 == position);
+        let build_error = || new_damage_error(format!("the index has no position {position}"));
+        self.check_derived(record.map(|(key, _)| key.link_hash).ok_or_else(build_error))
     }
 }
 

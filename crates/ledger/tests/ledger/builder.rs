@@ -266,7 +266,7 @@ fn index_error_is_not_absence() {
             Err(io::Error::other("unreadable"))
         }
 
-        fn read_link(&self, _: Position) -> io::Result<RequestId> {
+        fn find_link_hash(&self, _: RequestId, _: Position) -> io::Result<[u8; 8]> {
             Err(io::Error::other("unreadable"))
         }
     }

@@ -2,14 +2,11 @@
 
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::merkle::Frontier;
-use kiravale_types::{
-    Batch, BatchHeader, BlockDraft, Entry, Header, Request, RequestContent, RequestId,
-    ValidatorIndex,
-};
+use kiravale_types::{BlockDraft, Entry, Header, Request, RequestContent, RequestId};
 
 use crate::support::{
-    CONSORTIUM, TestLedger, assert_contents, build_draft, certify_state, flip_stream_byte,
-    read_stream, sign_record,
+    CLIENT_COUNT, CONSORTIUM, TestLedger, assert_contents, build_draft, build_options,
+    certify_state, flip_stream_byte, open_ledger, read_stream, sign_record,
 };
 
 fn sign_successor(client_index: usize, number: u128, predecessor: &Request) -> Request {
@@ -81,7 +78,7 @@ fn a_link_finds_its_predecessor_in_the_block_in_an_ancestor_and_on_disk() {
 }
 
 #[test]
-fn an_edited_predecessor_fails_the_build() {
+fn an_edited_predecessor_changes_no_build() {
     let requests: [_; 3] = sign_chain();
     let mut test = TestLedger::new(0);
     commit_requests(&mut test, &requests[..2]);
@@ -90,25 +87,44 @@ fn an_edited_predecessor_fails_the_build() {
     let after = requests[0].compute_link().0;
     let offset = read_stream(test.directory.path()).windows(16).position(|it| it == after);
     flip_stream_byte(test.directory.path(), offset.unwrap() as u64);
-    let draft = build_draft(&test.ledger.get_chain_state(), &requests[2..]);
-    assert!(test.ledger.build(&draft).is_err());
+    let mut edited_after = RequestId(after);
+    edited_after.0[0] ^= 1;
+    let content =
+        RequestContent { after: Some(edited_after), ..TestConsortium::build_content(2, b"") };
+    let link_to_edit = sign_successor(0, 4, &CONSORTIUM.sign_request(0, &content));
+    assert_eq!(commit_requests(&mut test, &[link_to_edit, requests[2].clone()]), [3]);
 }
 
 #[test]
-fn wrong_hints_delay_only_their_own_member_and_lane() {
+fn links_match_in_merged_and_rebuilt_indexes() {
+    for is_rebuilt in [false, true] {
+        let (directory, blocks) = TestLedger::new(200).close_ledger();
+        if is_rebuilt {
+            std::fs::remove_dir_all(directory.path().join("index")).unwrap();
+        }
+        let entries = blocks.iter().flat_map(|block| &block.entries).enumerate();
+        let requests =
+            Vec::from_iter(entries.map(|(index, entry)| {
+                sign_successor(index % CLIENT_COUNT, index as u128 + 1, entry)
+            }));
+        let mut test = TestLedger {
+            ledger: open_ledger(directory.path(), build_options()),
+            directory,
+            blocks,
+        };
+        assert_eq!(commit_requests(&mut test, &requests).len(), requests.len());
+    }
+}
+
+#[test]
+fn wrong_hints_delay_no_other_request() {
     let [first, second] = sign_chain();
     let mut test = TestLedger::new(0);
-    commit_requests(&mut test, &[first.clone(), sign_record(0, 9), sign_record(1, 1)]);
-    let parent = test.ledger.get_chain_state();
-    let mut requests = vec![second.add_hint(RequestId(9u128.to_be_bytes())); 8];
+    commit_requests(&mut test, &[first, sign_record(0, 9), sign_record(1, 1)]);
+    let mut requests = vec![second.add_hint(RequestId(9u128.to_be_bytes())); 100];
     requests.extend([second, sign_successor(1, 3, &sign_record(1, 1))]);
-    let mut draft = build_draft(&parent, &requests);
-    let header =
-        BatchHeader { owner: ValidatorIndex(1), ..draft.batches[0].to_statement().body.header };
-    let (ledger_id, key) = (CONSORTIUM.committee.get_ledger_id(), &CONSORTIUM.validator_keys[1]);
-    draft.batches.push(Batch::sign(header, &[sign_successor(0, 4, &first)], ledger_id, key));
-    draft.inputs.tips.push(*draft.batches[1].get_id());
-    assert_eq!(commit_draft(&mut test, &draft), [3, 4]);
+    assert!(commit_requests(&mut test, &requests[..100]).is_empty());
+    assert_eq!(commit_requests(&mut test, &requests), [2, 3]);
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! The clients that have entries, and the highest request ids of each client and member (R2).
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kiravale_types::{PublicKey, Registry, RequestId, RequestKey};
+use kiravale_types::{PublicKey, Registry, Request, RequestId, RequestKey};
 
 use super::IndexKey;
 use crate::IdQuery;
@@ -32,17 +32,20 @@ impl ClientTable {
         self.0.get_records()
     }
 
-    /// Inserts `keys` in order, and appends their index keys to `output`.
-    pub fn insert_keys(&mut self, keys: &[RequestKey], output: &mut Vec<IndexKey>) {
+    /// Inserts the keys of `entries` in order, and appends their index keys to `output`.
+    pub fn insert_keys(&mut self, entries: &[Request], output: &mut Vec<IndexKey>) {
+        let keys: Vec<_> = entries.iter().map(Request::get_key).collect();
         let numbers = self.0.find_numbers(keys.iter().map(|key| &key.client));
-        for (number, &RequestKey { client, request_id }) in numbers.into_iter().zip(keys) {
+        for ((number, key), entry) in numbers.into_iter().zip(keys).zip(entries) {
+            let RequestKey { client, request_id } = key;
             // An earlier element of `keys` may have added the client.
             let client_number = (number.or_else(|| self.0.find_number(&client)))
                 .unwrap_or_else(|| self.0.append_record(client, IdBounds::default()));
             let (class, value) = classify_id(request_id);
             let bound = &mut self.0.get_value_mut(client_number).0[class];
             *bound = value.max(*bound);
-            output.push(IndexKey { client_number, request_id });
+            let link_hash = entry.compute_link().get_link_hash();
+            output.push(IndexKey { client_number, request_id, link_hash });
         }
     }
 }

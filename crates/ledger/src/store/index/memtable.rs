@@ -1,6 +1,6 @@
 //! The indexes of consecutive recent blocks.
 
-use kiravale_types::{Position, Request, RequestId};
+use kiravale_types::{Position, RequestId};
 
 use super::{ClientTable, IndexKey, TableRecords};
 use crate::LedgerBlock;
@@ -32,9 +32,8 @@ impl Memtable {
         self.records.append_block(block);
         let mut position = block.get_first_position().0;
         for entries in block.entries.chunks(CHUNK_LENGTH) {
-            let request_keys: Vec<_> = entries.iter().map(Request::get_key).collect();
             let first_index = self.keys.len();
-            clients.insert_keys(&request_keys, &mut self.keys);
+            clients.insert_keys(entries, &mut self.keys);
             let hashes: Vec<_> = self.keys[first_index..]
                 .iter()
                 .map(|key| self.hasher.hash_key(&key.request_id))
@@ -47,16 +46,21 @@ impl Memtable {
         }
     }
 
-    /// Returns, for each of `ids`, the client number and the position of every entry with it.
-    pub fn find_records(&self, ids: &[RequestId]) -> Vec<Vec<(u32, Position)>> {
+    /// Returns the key of the entry at `position`, or `None` if that is not here.
+    pub fn get_key(&self, position: Position) -> Option<IndexKey> {
+        self.keys.get(position.0.checked_sub(self.records.parent.entry_count)? as usize).copied()
+    }
+
+    /// Returns, for each of `ids`, the key and the position of every entry with it.
+    pub fn find_records(&self, ids: &[RequestId]) -> Vec<Vec<(IndexKey, Position)>> {
         let start = self.records.parent.entry_count;
         let hashes: Vec<_> = ids.iter().map(|id| self.hasher.hash_key(id)).collect();
         self.positions.prefetch_slots(&hashes);
         let find_records = |(id, hash): (&RequestId, _)| {
             let positions = self.positions.iter_positions(hash, Position(start));
             let records = positions.filter_map(|position| {
-                let key = self.keys.get((position.0 - start) as usize)?;
-                (key.request_id == *id).then_some((key.client_number, position))
+                let key = self.get_key(position)?;
+                (key.request_id == *id).then_some((key, position))
             });
             records.collect()
         };

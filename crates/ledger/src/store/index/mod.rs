@@ -22,6 +22,8 @@ pub use tables::Tables;
 pub struct IndexKey {
     pub client_number: u32,
     pub request_id: RequestId,
+    /// [`RequestId::get_link_hash`] of the link to the entry (R1).
+    pub link_hash: [u8; 8],
 }
 
 /// Where an entry is in the block stream, with the fields of its leaf that its block holds.

@@ -20,13 +20,14 @@ use super::{IndexKey, Memtable};
 use crate::store::fingerprints::{Fingerprint, read_fingerprints};
 use crate::store::layout::new_damage_error;
 use crate::store::record_file::RecordFile;
-use crate::{Disk, FileSystem, MAC_BYTES, StorageKey};
+use crate::{Disk, FileSystem, StorageKey};
 
 /// The mean number of keys in a bucket. A bucket has one filter block and starts in one page.
 const BUCKET_SIZE: u64 = 32;
 /// A full page overflows into the next one.
 const PAGE_CAPACITY: usize = 36;
-const PAGE_BYTES: usize = 1024 - MAC_BYTES;
+const PAGE_BYTES: usize =
+    size_of::<u32>() + PAGE_CAPACITY * (size_of::<IndexKey>() + size_of::<Position>());
 const FILTER_BLOCK_BYTES: usize = 60;
 const FILTER_PROBE_COUNT: usize = 8;
 const PAGES_PER_READ: u64 = 128;
@@ -239,14 +240,14 @@ impl RunDirectory {
 }
 
 impl Run {
-    /// Appends the client number and the position of every entry with `id` to `output`. `hash` is
+    /// Appends the key and the position of every entry with `id` to `output`. `hash` is
     /// the hash of `id` under `hasher`.
     pub fn find_records(
         &self,
         id: &RequestId,
         hash: u64,
         hasher: &KeyHasher,
-        output: &mut Vec<(u32, Position)>,
+        output: &mut Vec<(IndexKey, Position)>,
     ) -> io::Result<()> {
         let bucket = self.descriptor.find_bucket(hash);
         let may_contain = match &self.resident_filter {
@@ -258,8 +259,7 @@ impl Run {
         }
         for index in bucket..self.descriptor.page_count {
             let page: Page = self.pages.read_value(index)?;
-            let matches = page.iter().filter(|(key, _)| key.request_id == *id);
-            output.extend(matches.map(|&(key, position)| (key.client_number, position)));
+            output.extend(page.iter().filter(|(key, _)| key.request_id == *id));
             if page.get(PAGE_CAPACITY - 1).is_none_or(|last| hasher.hash_key(&last.0) > hash) {
                 break;
             }
@@ -346,7 +346,7 @@ pub fn edit_runs(
     for name in disk.list_files(directory)?.iter().filter(|name| name.ends_with(KEYS_EXTENSION)) {
         // A running validator may have merged the run meanwhile.
         let Ok(mut bytes) = std::fs::read(directory.join(name)) else { continue };
-        for record in bytes.as_chunks_mut::<{ PAGE_BYTES + MAC_BYTES }>().0 {
+        for record in bytes.as_chunks_mut::<{ PAGE_BYTES + crate::MAC_BYTES }>().0 {
             let page = Page::deserialize(&mut &record[..])?.into_iter();
             let page: Page = page.filter_map(|(key, at)| Some((key, edit_position(at)?))).collect();
             page.serialize(&mut &mut record[..])?;
