@@ -15,7 +15,7 @@ use super::index::{ClientRecord, KeyHasher, MERGE_STEP_KEY_COUNT, Memtable, Run,
 use super::layout::{CHECKPOINT_FILE, INDEX_DIRECTORY, new_damage_error, restore_file};
 use super::shared::Shared;
 use super::tail_copy::has_table_tails;
-use crate::file_system::read_from_device;
+use crate::file_system::read_dense_file;
 use crate::{FileSystem, StorageKey};
 
 /// This many runs of one tier merge into a run of the next.
@@ -71,7 +71,7 @@ impl Checkpoint {
 
     /// Returns `None` if the ledger in `directory` has had no checkpoint of this version.
     pub fn read_file(directory: &Path, key: &StorageKey) -> io::Result<Option<Self>> {
-        let bytes = read_from_device(&directory.join(CHECKPOINT_FILE), 0..MAX_FILE_BYTES)?;
+        let bytes = read_dense_file(&directory.join(CHECKPOINT_FILE), MAX_FILE_BYTES)?;
         match key.derive_key(KEY_DOMAIN, &()).verify_mac(&bytes, 0) {
             Some(content) => Ok(Some(decode(content)?)),
             None if key.derive_key(PREVIOUS_KEY_DOMAIN, &()).verify_mac(&bytes, 0).is_some() => {

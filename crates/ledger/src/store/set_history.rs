@@ -19,7 +19,7 @@ use super::reader::LedgerReader;
 use super::scan::contains_entry;
 use super::segments::Segments;
 use super::shared::Shared;
-use crate::file_system::read_from_device;
+use crate::file_system::read_dense_file;
 use crate::{Disk, FileSystem, Ledger, LedgerOptions};
 
 /// A ledger has blocks of a validator set that its history file lacks, so they cannot be verified.
@@ -56,7 +56,7 @@ pub(super) fn read_history(
     if layout::ignore_damage(path.symlink_metadata())?.is_none() {
         return Ok(Ok(known));
     }
-    let bytes = match read_from_device(&path, 0..ValidatorSetHistory::MAX_FILE_BYTES as u64) {
+    let bytes = match read_dense_file(&path, ValidatorSetHistory::MAX_FILE_BYTES as u64) {
         Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
             return Ok(Err(error.into()));
         }

@@ -229,6 +229,25 @@ fn holes_in_certificate_files_are_not_read() {
     }
 }
 
+fn count_thread_read_bytes() -> u64 {
+    let counters = fs::read_to_string("/proc/thread-self/io").unwrap();
+    counters.lines().find_map(|line| line.strip_prefix("rchar: ")).unwrap().parse().unwrap()
+}
+
+#[test]
+fn holes_in_the_checkpoint_and_the_set_history_are_not_read() {
+    let names = ["index/checkpoint", "validator-sets.json"];
+    for (name, has_last_byte) in itertools::iproduct!(names, [false, true]) {
+        let (directory, blocks) = TestLedger::new(BLOCK_COUNT).close_ledger();
+        extend_sparsely(&directory.path().join(name), has_last_byte);
+        let earlier_bytes = count_thread_read_bytes();
+        let ledger = open_ledger(directory.path(), build_options());
+        let read_bytes = count_thread_read_bytes() - earlier_bytes;
+        assert!(read_bytes < 16 << 20, "{name}: {read_bytes}");
+        assert_contents(&ledger, &blocks);
+    }
+}
+
 #[test]
 fn holes_in_the_vote_log_are_not_read() {
     let names = ["sync-mark", "000000000001.log", "000000000002.log"];
