@@ -80,6 +80,25 @@ fn vote_outside_every_certificate_is_shown_after_the_peers_restart() {
     });
 }
 
+/// A known issue (`journal/vote-log-rollback.md`). The votes that the copy lacks are still in flight.
+#[test]
+#[should_panic(expected = "the validator votes from an old copy of its vote log")]
+fn old_log_is_a_state_loss_although_no_peer_holds_a_later_vote() {
+    run_bft(|script| {
+        let [a, peers @ ..] = script.assign_roles();
+        let backup = script.copy_disk(a);
+        script.hold_packets(move |packet| packet.source == a && packet.get_vote().is_some());
+        script.require_progress(&peers)?;
+        script.wait_for_votes(&[a], VoteKind::Finalize, Epoch(0))?;
+        script.replace_disk(a, backup);
+        script.start_node(a)?;
+        script.wait_for_phase(a, Phase::Voting)?;
+        let is_detected = script.count_branch("state_loss_detected") > 0;
+        assert!(is_detected, "the validator votes from an old copy of its vote log");
+        Ok(())
+    });
+}
+
 /// The votes of `a` are still in flight, and the ledger has no trace of it.
 #[test]
 fn second_initialization_is_a_state_loss() {

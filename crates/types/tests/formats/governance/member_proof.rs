@@ -184,3 +184,21 @@ fn a_member_cannot_lengthen_its_proofs_without_bound() {
         }
     }
 }
+
+/// A known issue: the proof for member 3 has the form of one from between a removal and its seal.
+#[test]
+#[should_panic(expected = "the key has a valid proof for a second member")]
+fn a_key_that_the_second_rules_registered_has_a_proof_for_one_member() {
+    let (mut ledger, client) = (Ledger::new(5), derive_key(1));
+    ledger.rules = RuleVersion::Second;
+    ledger.approve_and_withdraw(Action::RemoveValidator { member: format_name(0) }, 4);
+    ledger.approve_and_withdraw(ledger.build_registration(&client, 3), 3);
+    let entries = ledger.entries.iter().filter(|entry| {
+        !matches!(Entry::decode(entry.request.get_payload()), Ok(Entry::Withdraw(_)))
+    });
+    let positions: Vec<_> = entries.map(|entry| entry.position).collect();
+    ledger.propose_action(2, ledger.build_registration(&client, 2)).unwrap();
+    ledger.assert_minimal_proof(&client, 2, 1);
+    let member = ledger.verify_positions(&client, positions);
+    assert_ne!(member, Some(format_name(3)), "the key has a valid proof for a second member");
+}
