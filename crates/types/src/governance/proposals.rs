@@ -28,6 +28,33 @@ pub struct Proposal {
     pub expires_at: Timestamp,
 }
 
+/// The existing member or auditor that an action changes, by name.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Subject<'a> {
+    Member(&'a str),
+    Auditor(&'a str),
+}
+
+impl GovernanceAction {
+    /// An addition has no subject: it states the keys that get the name.
+    fn get_subject(&self) -> Option<Subject<'_>> {
+        match self {
+            Self::RegisterClient { member, .. }
+            | Self::RevokeClient { member, .. }
+            | Self::ReplaceGovernanceKey { member, .. }
+            | Self::ChangeAddresses { member, .. }
+            | Self::RemoveValidator { member }
+            | Self::SuspendValidator { member }
+            | Self::ReinstateValidator { member }
+            | Self::RotateValidatorKey { member, .. } => Some(Subject::Member(member)),
+            Self::RemoveAuditor { auditor }
+            | Self::SuspendAuditor { auditor }
+            | Self::ReinstateAuditor { auditor } => Some(Subject::Auditor(auditor)),
+            Self::AddValidator { .. } | Self::AddAuditor { .. } => None,
+        }
+    }
+}
+
 impl Proposal {
     /// Computes the id that an approval names. It covers the action, so a validator that misreports
     /// a proposal cannot obtain an approval of something else.
@@ -131,6 +158,15 @@ impl Registry {
         for proposal in &mut self.proposals {
             proposal.approvals.retain(|name| name != member);
         }
+    }
+
+    /// Keeps the proposals about `subject`, which is removed, from applying to a later one of its name.
+    pub(super) fn mark_obsolete_proposals(&mut self, subject: Subject) {
+        let obsolete = self.proposals.iter().filter(|proposal| {
+            proposal.action.get_subject() == Some(subject)
+                || self.obsolete_positions.contains(&proposal.position)
+        });
+        self.obsolete_positions = obsolete.map(|proposal| proposal.position).collect();
     }
 
     pub(super) fn find_proposal(

@@ -1,7 +1,7 @@
 //! The members, the auditors and their keys, as the governance entries up to one position define
 //! them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -25,6 +25,9 @@ pub struct Registry {
     /// Every key that was ever registered. It is shared until an entry changes it.
     pub(super) keys: Arc<BTreeMap<PublicKey, KeyRecord>>,
     pub(super) proposals: Vec<Proposal>,
+    /// The positions of proposals about a member or auditor that was removed after they opened.
+    /// Those stay in `proposals`, because earlier releases have recorded approvals of them.
+    pub(super) obsolete_positions: BTreeSet<Position>,
     pub(super) proof_index: ProofIndex,
     /// By member name.
     pub(super) damage_summaries: BTreeMap<String, DamageSummary>,
@@ -165,6 +168,7 @@ impl Registry {
             auditors,
             keys: Arc::new(keys),
             proposals: Vec::new(),
+            obsolete_positions: BTreeSet::new(),
             proof_index: ProofIndex::default(),
             damage_summaries: BTreeMap::new(),
             current_rules_position: None,

@@ -12,7 +12,8 @@ pub enum RuleVersion {
     /// `after`, and a damage record is malformed.
     First,
     /// Validator protocol 2: a proof of possession names no role, the registration limit binds a
-    /// quorum (G1), and only an executed removal lowers the quorum that reserves a key (G6).
+    /// quorum (G1), a proposal outlasts the removal of its subject (G2), and only an executed removal
+    /// lowers the quorum that reserves a key (G6).
     Second,
     /// The rules of every new block.
     Current,
@@ -45,6 +46,12 @@ impl Registry {
                     true => self.check_earlier_rules(&proposal.action, location),
                     false => Ok(()),
                 }
+            }
+            Ok(GovernanceEntry::Approve(id))
+                if let Ok(index) = self.find_proposal(&id, location.timestamp)
+                    && self.obsolete_positions.contains(&self.proposals[index].position) =>
+            {
+                find_signer().and(Err(GovernanceError::ObsoleteProposal))
             }
             // An open proposal is public, so its proof must not register the key as a client key.
             Ok(GovernanceEntry::Propose(action))

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::member_proof::Authorization;
+use super::proposals::Subject;
 use super::registry::KeyRecord;
 use super::{
     AuditorRecord, GovernanceAction, GovernanceEntry, MemberRecord, MemberStatus, ProvenKey,
@@ -46,6 +47,10 @@ pub enum GovernanceError {
     UnexpectedDamageRecord,
     #[error("no open proposal has this id: it was executed or withdrawn, or has expired")]
     UnknownProposal,
+    #[error(
+        "the member or auditor that the proposal names was removed after it opened; its proposer can withdraw it"
+    )]
+    ObsoleteProposal,
     #[error("the member has already approved the proposal")]
     AlreadyApproved,
     #[error("the member has not approved the proposal")]
@@ -307,6 +312,7 @@ impl Registry {
                     (number, _) => self.retire_member(number as usize),
                 }
                 self.discard_approvals(&member);
+                self.mark_obsolete_proposals(Subject::Member(&member));
             }
             Action::SuspendValidator { member } => {
                 self.get_checked_member(&member).1.suspension = Some(Suspension::Suspended);
@@ -335,6 +341,7 @@ impl Registry {
                 let public_key = self.get_checked_auditor(&auditor).public_key;
                 self.auditors.retain(|record| record.public_key != public_key);
                 self.revoke_key(&public_key);
+                self.mark_obsolete_proposals(Subject::Auditor(&auditor));
             }
             Action::SuspendAuditor { auditor } => self.set_auditor_suspension(&auditor, true),
             Action::ReinstateAuditor { auditor } => self.set_auditor_suspension(&auditor, false),
