@@ -31,11 +31,11 @@ pub use file_system::{
 };
 pub use storage_key::{MAC_BYTES, StorageKey};
 pub use store::{
-    AppendedCommit, CheckHandler, CheckReport, Corruption, DISCARDED_DIRECTORY, Damage, EntryRange,
-    INDEX_DIRECTORY, ImportError, Ledger, LedgerChecker, LedgerOptions, LedgerReader,
-    LedgerScanner, LedgerSyncer, MissingSetChange, PendingCommit, RangeHeader, SEGMENT_DIRECTORY,
-    ScanError, VerifiedHeader, VerifiedRange, has_first_format, load_committee, store_committee,
-    try_load_committee,
+    AppendedCommit, CertificateGap, CheckHandler, CheckReport, Corruption, DISCARDED_DIRECTORY,
+    Damage, EntryRange, INDEX_DIRECTORY, ImportError, Ledger, LedgerChecker, LedgerOptions,
+    LedgerReader, LedgerScanner, LedgerSyncer, MissingSetChange, PendingCommit, RangeHeader,
+    SEGMENT_DIRECTORY, ScanError, VerifiedHeader, VerifiedRange, has_first_format, load_committee,
+    store_committee, try_load_committee,
 };
 #[cfg(feature = "fault-injection")]
 pub use store::{EditKind, HistoryEdit, edit_history};

@@ -15,7 +15,7 @@ use super::block_codec::HEADER_BYTES;
 use super::fingerprints::Fingerprint;
 use super::layout::{CERTIFICATE_FILE, HEAD_FILE, ignore_damage};
 use super::record_file::RecordFile;
-use crate::file_system::{check_file_readable, has_content};
+use crate::file_system::{BLOCK_BYTES, check_file_readable, has_content};
 use crate::{Disk, FileSystem, LedgerOptions, MAC_BYTES, StorageKey};
 
 const HEAD_RECORD_COUNT: u64 = 2;
@@ -431,12 +431,8 @@ impl Certificates {
                 <= self.interval_bytes;
             for index in next_index..valid_index {
                 let record = file.0.read_from_device(index..index + 1)?;
-                let erased = self.build_erased_record(index);
-                let has_other_key =
-                    record.split_at_checked(MAC_BYTES).is_some_and(|(mac, fill)| {
-                        mac != [u8::MAX; MAC_BYTES] && *fill == erased[MAC_BYTES..]
-                    });
-                if record != erased
+                let has_other_key = file.has_only_erased_records(index..index + 1)?;
+                if record != self.build_erased_record(index)
                     && (previous_offset >= synced_offset || has_other_key && is_near)
                 {
                     self.erase_record(index)?;
@@ -447,7 +443,12 @@ impl Certificates {
         Ok(())
     }
 
-    fn erase_record(&self, index: u64) -> io::Result<()> {
+    /// Overwrites the sparse record at `index`, without fsync.
+    pub fn write_record(&self, index: u64, head: &StoredHead) -> io::Result<()> {
+        self.sparse_file.0.write_values(index, &[head])
+    }
+
+    pub fn erase_record(&self, index: u64) -> io::Result<()> {
         self.sparse_file.0.write_record(index, &self.build_erased_record(index))
     }
 
@@ -479,6 +480,53 @@ impl SparseFile {
         offset: u64,
     ) -> io::Result<impl Iterator<Item = io::Result<(u64, StoredHead)>> + use<>> {
         Ok(self.iter_valid(self.find_index(offset)?..self.0.count_records()?))
+    }
+
+    pub fn count_records(&self) -> io::Result<u64> {
+        self.0.count_records()
+    }
+
+    /// Returns the most records that overlap one sector.
+    pub fn count_records_per_sector(&self) -> u64 {
+        BLOCK_BYTES.div_ceil(self.0.get_record_bytes()) as u64 + 1
+    }
+
+    /// Returns whether each of `indexes` has the form of an erased record, under any key.
+    pub fn has_only_erased_records(&self, indexes: Range<u64>) -> io::Result<bool> {
+        for index in indexes {
+            let record = self.0.read_from_device(index..index + 1)?;
+            let fill_bytes = record.iter().skip(MAC_BYTES).filter(|&&byte| byte == u8::MAX).count();
+            if MAC_BYTES + fill_bytes != self.0.get_record_bytes()
+                || record[..MAC_BYTES] == [u8::MAX; MAC_BYTES]
+            {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Counts the certificates that end strictly within `offsets`. It returns `None` if one may be lost.
+    pub fn count_complete_heads(
+        &self,
+        offsets: Range<u64>,
+        interval_bytes: u64,
+    ) -> io::Result<Option<usize>> {
+        let previous =
+            self.iter_valid(0..self.find_index(offsets.start + 1)?).next_back().transpose()?;
+        let (mut next_index, mut offset) =
+            previous.map_or((0, 0), |(index, it)| (index + 1, it.end_offset));
+        let mut head_count = 0;
+        for record in self.iter_from(offsets.start + 1)? {
+            let (index, stored) = record?;
+            if !self.has_only_erased_records(next_index..index)? {
+                return Ok(None);
+            }
+            if stored.end_offset >= offsets.end {
+                return Ok(Some(head_count));
+            }
+            (next_index, offset, head_count) = (index + 1, stored.end_offset, head_count + 1);
+        }
+        Ok((offsets.end.saturating_sub(offset) < interval_bytes).then_some(head_count))
     }
 
     /// Returns the index of the first valid record whose `end_offset` is at least `offset`, or the

@@ -5,13 +5,12 @@ use std::path::Path;
 
 use kiravale_types::merkle::Frontier;
 
-use super::block_codec::{count_block_bytes, encode_block};
+use super::block_codec::encode_block;
+use super::certificate_gaps::DueCounter;
 use super::certificates::StoredHead;
 use super::scan::ScanStart;
 use crate::{ImportError, Ledger, LedgerBlock, LedgerScanner, ScanError};
 
-/// No commit spans this many of the points at which a certificate is due, so the source has lost some.
-const MAX_SKIPPED_CERTIFICATE_COUNT: u32 = 64;
 const WRITE_BYTES: usize = 16 << 20;
 
 impl Ledger {
@@ -55,25 +54,22 @@ impl Ledger {
         mut handle_progress: impl FnMut(Range<u64>),
     ) -> Result<(), ScanError> {
         let mut copy_commits = || {
-            let (mut blocks, mut byte_count, mut skipped_count) = (Vec::new(), 0, 0);
+            let (mut blocks, mut counter) = (Vec::new(), DueCounter::default());
             while let Some(block) = scanner.next().transpose()? {
                 let head = scanner.take_certificate(&block);
-                byte_count += count_block_bytes(&block);
+                counter.add_block(&block, self.shared.options.certificate_interval_bytes);
                 blocks.push(block);
-                if byte_count >= self.shared.options.certificate_interval_bytes {
-                    (byte_count, skipped_count) = (0, skipped_count + 1);
-                }
                 if let Some(head) = head {
                     self.import_commits(vec![(blocks, head)]).map_err(|error| match error {
                         ImportError::Io(error) => error,
                         error => std::io::Error::other(error),
                     })?;
-                } else if skipped_count >= MAX_SKIPPED_CERTIFICATE_COUNT {
+                } else if counter.exceeds_one_commit() {
                     self.copy_long_commit(blocks, scanner)?;
                 } else {
                     continue;
                 }
-                (blocks, byte_count, skipped_count) = (Vec::new(), 0, 0);
+                (blocks, counter) = Default::default();
                 handle_progress(scanner.get_verified_bytes()..scanner.get_byte_count());
             }
             Ok(())

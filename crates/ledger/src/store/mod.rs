@@ -8,6 +8,7 @@ mod appender;
 mod block_codec;
 mod cache;
 mod catch_up;
+mod certificate_gaps;
 mod certificates;
 mod check;
 mod checkpoint;
@@ -38,6 +39,7 @@ mod workers;
 pub use appender::{AppendedCommit, PendingCommit};
 pub use block_codec::Corruption;
 pub use catch_up::{ImportError, RangeHeader, VerifiedHeader, VerifiedRange};
+pub use certificate_gaps::CertificateGap;
 pub use check::{CheckHandler, CheckReport, Damage, LedgerChecker};
 #[cfg(feature = "fault-injection")]
 pub use editor::{EditKind, HistoryEdit, edit_history};
@@ -73,6 +75,10 @@ pub struct LedgerOptions {
     pub filter_cache_bytes: u64,
 }
 
+impl LedgerOptions {
+    const CERTIFICATE_INTERVAL_BYTES: u64 = 1 << 20;
+}
+
 impl Default for LedgerOptions {
     fn default() -> Self {
         Self {
@@ -80,7 +86,7 @@ impl Default for LedgerOptions {
             disk: Disk::default(),
             damage_log: DamageLog::default(),
             segment_bytes: 64 << 20,
-            certificate_interval_bytes: 1 << 20,
+            certificate_interval_bytes: Self::CERTIFICATE_INTERVAL_BYTES,
             checkpoint_interval_bytes: 64 << 20,
             cache_bytes: 16 << 20,
             filter_cache_bytes: 128 << 20,

@@ -2,10 +2,11 @@
 
 use std::io;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 
 use kiravale_types::{CertifiedHead, Committee, Height};
 
+use super::certificate_gaps::{CertificateGap, GapFinder};
 use super::certificates::{SparseFile, StoredHead, find_last_head};
 use super::layout::{self, SEGMENT_DIRECTORY};
 use super::scan::{BlockScan, HeadCursor, ScanStart};
@@ -34,6 +35,7 @@ pub struct LedgerScanner {
     /// `None` after the end or an error.
     scan: Option<BlockScan>,
     cursor: HeadCursor<Box<dyn Iterator<Item = StoredHead> + Send>>,
+    gap_finder: GapFinder,
     blocks: std::vec::IntoIter<LedgerBlock>,
 }
 
@@ -61,8 +63,16 @@ impl LedgerScanner {
         let last = find_last_head(directory, &committee, Height(u64::MAX))?;
         let end_offset = last.get_end_offset();
         let workers = Workers::spawn_for_scan(end_offset.saturating_sub(start.offset))?;
+        let file = layout::ignore_damage(SparseFile::open_read_only(directory, &committee))?;
         let heads =
-            iter_valid_heads(directory, start.offset + 1, committee.clone(), workers.clone())?;
+            iter_valid_heads(file.as_ref(), start.offset + 1, committee.clone(), workers.clone())?;
+        let (record_sender, records) = mpsc::channel();
+        let heads = heads.map(move |(index, stored)| {
+            record_sender.send((index, stored.end_offset)).expect("the scanner owns both ends");
+            stored
+        });
+        let checked_length = durable_length.filter(|_| start.offset == 0).unwrap_or(0);
+        let gap_finder = GapFinder::new(directory, file, records, checked_length)?;
         let heads = heads.take_while(move |stored| stored.end_offset < end_offset);
         let heads: Box<dyn Iterator<Item = _> + Send> = Box::new(
             heads.chain(last.head.clone().filter(|it| it.head.header.height > start.parent.height)),
@@ -76,6 +86,7 @@ impl LedgerScanner {
             target: last.head,
             scan: Some(scan),
             cursor: HeadCursor::new(start, heads),
+            gap_finder,
             blocks: Default::default(),
         })
     }
@@ -100,6 +111,11 @@ impl LedgerScanner {
         self.cursor.certified.offset
     }
 
+    /// Returns where the blocks so far have lost certificates. They are certified by later ones.
+    pub fn get_certificate_gaps(&self) -> &[CertificateGap] {
+        &self.gap_finder.gaps
+    }
+
     /// Returns whether a power loss or a snapshot of the device explains the failure of the scan: it
     /// has lost blocks that were never synced.
     pub(super) fn has_lost_unsynced_blocks(&self) -> io::Result<bool> {
@@ -119,9 +135,9 @@ impl LedgerScanner {
         for block in scan {
             blocks.push(block?);
             let result = self.cursor.check_block(&blocks[blocks.len() - 1]);
-            if result.map_err(|corruption| corruption.blame_forged_entry(&blocks))?
-                || self.cursor.get_offset() - start_offset >= MAX_WITHHELD_BYTES
-            {
+            let has_certificate = result.map_err(|it| it.blame_forged_entry(&blocks))?;
+            self.gap_finder.add_block(&blocks[blocks.len() - 1], has_certificate)?;
+            if has_certificate || self.cursor.get_offset() - start_offset >= MAX_WITHHELD_BYTES {
                 return Ok(blocks);
             }
         }
@@ -153,20 +169,19 @@ impl Iterator for LedgerScanner {
     }
 }
 
-/// Iterates over the sparse certificates that verify. They only locate a mismatch, which the last
-/// certificate would also reveal, so one that cannot be read is left out.
+/// Iterates over the sparse certificates that verify, with their indexes. One that cannot be read is
+/// left out, and so is part of a [`CertificateGap`].
 fn iter_valid_heads(
-    directory: &Path,
+    file: Option<&SparseFile>,
     offset: u64,
     committee: Arc<Committee>,
     workers: Workers,
-) -> io::Result<impl Iterator<Item = StoredHead> + use<>> {
-    let file = layout::ignore_damage(SparseFile::open_read_only(directory, &committee))?;
+) -> io::Result<impl Iterator<Item = (u64, StoredHead)> + use<>> {
     let heads = file.map(|file| file.iter_from(offset)).transpose()?;
     let mut heads = heads.into_iter().flatten().filter_map(Result::ok);
     let batches = std::iter::from_fn(move || {
         let batch: Vec<_> = heads.by_ref().take(HEAD_BATCH_LENGTH).collect();
-        let verify = |(_, stored): (u64, StoredHead)| stored.is_valid(&committee).then_some(stored);
+        let verify = |record: (u64, StoredHead)| record.1.is_valid(&committee).then_some(record);
         (!batch.is_empty()).then(|| workers.map_items(batch, verify))
     });
     Ok(batches.flatten().flatten())

@@ -142,7 +142,7 @@ pub fn list_stored_files(directory: &Path) -> Vec<PathBuf> {
 }
 
 /// Returns the length of a record with its checksum, if the file consists of such records.
-fn find_record_bytes(content: &[u8]) -> Option<usize> {
+pub fn find_record_bytes(content: &[u8]) -> Option<usize> {
     (5..MAX_RECORD_BYTES).chain([content.len()]).find(|&length| {
         (5..=content.len()).contains(&length)
             && content.len().is_multiple_of(length)

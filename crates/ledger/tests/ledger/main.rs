@@ -2,6 +2,7 @@
 
 mod builder;
 mod catch_up;
+mod certificate_gaps;
 mod damage_findings;
 mod edited_files;
 mod file_editor;

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Instant;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use kiravale_types::archive::VerifiedArchive;
 use kiravale_types::{Committee, Header};
 
@@ -28,6 +28,15 @@ pub fn verify_history(arguments: &Arguments) -> Result<()> {
     let started_at = Instant::now();
     let scanner = scan_directory(&arguments.path, committee.clone(), drop)?;
     let header = scanner.get_head().map_or(Header::new_genesis(&committee), |head| head.header);
+    if let gaps @ [first, ..] = scanner.get_certificate_gaps() {
+        bail!(
+            "stored certificates are lost between positions {} and {}, but later ones prove all {} entries. \
+             A running validator fetches them, and `kiravale backup` refills a backup",
+            first.positions.start,
+            gaps[gaps.len() - 1].positions.end,
+            header.entry_count
+        );
+    }
     let byte_count = scanner.get_byte_count();
     print_line(format_args!(
         "All {} entries are certified history.\nHeight {}, head {}, tree root {}\n\

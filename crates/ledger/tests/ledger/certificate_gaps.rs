@@ -1,0 +1,93 @@
+//! Lost sparse certificates, as a scan finds them and a copy replaces them.
+
+use std::fs;
+use std::path::Path;
+
+use kiravale_ledger::{CertificateGap, LedgerOptions, LedgerScanner};
+use tempfile::TempDir;
+
+use crate::file_editor::find_record_bytes;
+use crate::support::*;
+
+/// Changes the content of `certificates`, whose record length is the second argument.
+type Edit = fn(&mut Vec<u8>, usize);
+
+const LOSSES: [Edit; 6] = [
+    |bytes, length| bytes[..20 * length].fill(0),
+    |bytes, length| bytes[5 * length..20 * length].fill(u8::MAX),
+    |bytes, length| bytes[5 * length + 100] ^= 1,
+    |bytes, length| [3, 9].into_iter().for_each(|index| bytes[index * length] ^= 1),
+    |bytes, length| bytes.truncate(5 * length),
+    |bytes, _| bytes.clear(),
+];
+
+fn find_gaps(directory: &Path) -> Vec<CertificateGap> {
+    let mut scanner = LedgerScanner::open(directory, CONSORTIUM.committee.clone()).unwrap();
+    scanner.try_for_each(|block| block.map(drop)).unwrap();
+    scanner.get_certificate_gaps().to_vec()
+}
+
+/// No checkpoint is due, so only the test syncs.
+fn build_idle_options() -> LedgerOptions {
+    LedgerOptions { checkpoint_interval_bytes: 1 << 20, ..build_options() }
+}
+
+/// Returns a ledger of `synced_count` durable blocks and `unsynced_count` later ones.
+fn create_ledger(synced_count: u64, unsynced_count: u64) -> TempDir {
+    let mut test = TestLedger::with_options(synced_count, build_idle_options());
+    test.ledger.get_syncer().sync().unwrap();
+    test.commit_blocks(unsynced_count);
+    test.close_ledger().0
+}
+
+fn copy_with_edit(source: &Path, edit: impl FnOnce(&mut Vec<u8>, usize)) -> TempDir {
+    let copy = copy_directory(source);
+    let path = copy.path().join("certificates");
+    let mut bytes = fs::read(&path).unwrap();
+    let record_bytes = find_record_bytes(&bytes).unwrap();
+    edit(&mut bytes, record_bytes);
+    fs::write(path, bytes).unwrap();
+    copy
+}
+
+fn refill_gaps(directory: &Path, source: &Path) {
+    let ledger = open_ledger(directory, build_options());
+    ledger.copy_certificates(source, &find_gaps(directory)).unwrap();
+}
+
+#[test]
+fn lost_certificates_are_found_and_refilled_from_an_intact_source() {
+    let (original, source) = (create_ledger(100, 0), create_ledger(31, 90));
+    let shorter_source = create_ledger(3, 0);
+    assert_eq!(find_gaps(original.path()), []);
+    for (index, edit) in LOSSES.into_iter().enumerate() {
+        let [copy, damaged_source] = [(); 2].map(|()| copy_with_edit(original.path(), edit));
+        for source in [&damaged_source, &shorter_source, &source] {
+            assert_ne!(find_gaps(copy.path()), [], "edit {index}");
+            refill_gaps(copy.path(), source.path());
+        }
+        assert_eq!(find_gaps(copy.path()), [], "edit {index}");
+        let ledger = open_ledger(copy.path(), build_options());
+        let reader = ledger.get_reader();
+        reader.check_ledger().unwrap();
+        for offset in (0..reader.get_byte_count()).step_by(2000) {
+            let range = reader.export_range(offset, 1).unwrap().unwrap().into_header();
+            assert!(range.byte_count < 10_000, "edit {index}: {}", range.byte_count);
+        }
+    }
+}
+
+#[test]
+fn a_power_loss_leaves_no_gap() {
+    let synced_bytes = fs::read(create_ledger(50, 0).path().join("certificates")).unwrap().len();
+    let original = create_ledger(50, 50);
+    // The second write also tears the last synced sector.
+    for start in [synced_bytes, synced_bytes - synced_bytes % 4096] {
+        let copy = copy_with_edit(original.path(), |bytes, length| {
+            bytes[start..synced_bytes + 5 * length].fill(0);
+        });
+        assert_eq!(find_gaps(copy.path()), []);
+        open_ledger(copy.path(), build_idle_options()).get_syncer().sync().unwrap();
+        assert_eq!(find_gaps(copy.path()), []);
+    }
+}
