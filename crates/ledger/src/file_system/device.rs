@@ -181,7 +181,11 @@ fn bypass_cache(file: &File) -> io::Result<()> {
     use rustix::fs::{Advice, OFlags, fadvise, fcntl_setfl};
     // A file system without direct I/O can only be asked to evict the file's pages.
     if fcntl_setfl(file, OFlags::DIRECT).is_err() {
-        file.sync_data()?;
+        // A read-only file system may refuse fsync, and has no modified pages.
+        match rustix::fs::fdatasync(file) {
+            Ok(()) | Err(Errno::INVAL | Errno::ROFS) => {}
+            Err(error) => return Err(error.into()),
+        }
         fadvise(file, 0, None, Advice::DontNeed)?;
     }
     Ok(())

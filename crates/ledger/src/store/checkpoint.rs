@@ -155,6 +155,7 @@ impl Shared {
             .transpose()?;
 
         let mut catalog = self.catalog.lock();
+        let is_first = catalog.checkpoint.end_offset == 0;
         let runs: Arc<[_]> = self.state.read().runs.iter().cloned().chain(run).collect();
         let checkpoint = Checkpoint {
             chain_state,
@@ -168,7 +169,10 @@ impl Shared {
         let mut state = self.state.write();
         (state.runs, state.flushed) = (runs, state.frozen.take());
         drop(state);
-        self.start_merges(&mut catalog)
+        self.start_merges(&mut catalog)?;
+        drop(catalog);
+        // Only the tables' sectors in the tail copy show a start that a checkpoint has existed.
+        if is_first { self.sync_head() } else { Ok(()) }
     }
 
     /// Rewrites the checkpoint file, and returns its path, if it differs from the catalog.

@@ -8,6 +8,7 @@ mod appender;
 mod block_codec;
 mod cache;
 mod catch_up;
+mod certificate_edits;
 mod certificate_gaps;
 mod certificates;
 mod check;

@@ -87,6 +87,8 @@ pub fn recover_ledger(
                     tracing::error!(%start, reason, "the stored ledger is damaged");
                     ledger.shared.integrity.request_full_check();
                     ledger.lost_positions = Some(start..end);
+                } else {
+                    ledger.shared.report_edited_certificates(target.as_ref())?;
                 }
                 restored_paths.iter().for_each(|path| ledger.shared.record_restored_file(path));
                 ledger.is_new = format_path.is_some() && !has_segments;

@@ -149,7 +149,7 @@ impl Shared {
         self.options.disk.remove_file(file.get_path())
     }
 
-    fn load_scan_start(&self, head: Option<&StoredHead>) -> io::Result<ScanStart> {
+    pub(super) fn load_scan_start(&self, head: Option<&StoredHead>) -> io::Result<ScanStart> {
         let Some(stored) = head else { return Ok(ScanStart::new_genesis(&self.committee)) };
         let parent = stored.head.header;
         let frontier = Frontier::load(parent.entry_count, |it| self.get_subtree_hash(it))?;

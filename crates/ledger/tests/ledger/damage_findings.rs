@@ -5,6 +5,7 @@ use std::sync::mpsc;
 
 use kiravale_ledger::{DamageLog, Disk, LedgerOptions, MAC_BYTES, StorageKey, VoteLog};
 
+use crate::file_editor::overwrite_bytes;
 use crate::repair::repair_ledger;
 use crate::support::*;
 
@@ -87,6 +88,49 @@ fn erased_certificate_is_no_finding_after_a_key_rotation() {
         let ledger = open_ledger(directory.path(), LedgerOptions { key, ..build_options() });
         ledger.get_reader().check_ledger().unwrap();
     }
+}
+
+#[test]
+fn start_reports_an_edited_certificate_record_but_no_torn_one() {
+    const SIGNATURE_OFFSET: usize = 400;
+    for ((name, record_index), offset, has_checksum) in itertools::iproduct!(
+        [("head", 0), ("head", 1), ("certificates", 0)],
+        [0, 3, SIGNATURE_OFFSET],
+        [false, true]
+    ) {
+        let options = LedgerOptions {
+            checkpoint_interval_bytes: 1 << 20,
+            certificate_interval_bytes: 1 << 20,
+            ..build_options()
+        };
+        let mut store = TestLedger::with_options(1, options.clone());
+        store.commit_blocks(1);
+        if name == "certificates" {
+            store.ledger.get_syncer().sync().unwrap();
+        }
+        let (directory, _) = store.close_ledger();
+        // The tail copy would reveal the edit of a synced record.
+        fs::remove_file(directory.path().join("tail-copy")).unwrap();
+        let path = directory.path().join(name);
+        let offset = record_index * CERTIFICATE_RECORD_BYTES + offset;
+        let mut bytes = fs::read(&path).unwrap();
+        let edited_byte = bytes[offset] ^ 1;
+        if has_checksum {
+            overwrite_bytes(&mut bytes, offset, &[edited_byte]);
+        }
+        bytes[offset] = edited_byte;
+        fs::write(path, bytes).unwrap();
+        open_ledger(directory.path(), options.clone());
+        assert_eq!(options.damage_log.take_record().is_some(), has_checksum, "{name} at {offset}");
+    }
+}
+
+#[test]
+fn start_reports_the_deletion_of_the_first_checkpoint() {
+    let ((directory, _), options) = (TestLedger::new(10).close_ledger(), build_options());
+    fs::remove_file(directory.path().join("index/checkpoint")).unwrap();
+    open_ledger(directory.path(), options.clone());
+    assert_eq!(options.damage_log.take_record().unwrap().files, ["index"]);
 }
 
 #[test]

@@ -277,3 +277,10 @@ fn every_stored_file_has_a_known_name() {
         assert!(!kind.has_file_name(&format!("{name}.bak")), "{path:?}");
     }
 }
+
+/// Like SquashFS and ISO 9660, procfs has neither direct I/O nor fsync.
+#[cfg(target_os = "linux")]
+#[test]
+fn file_system_without_fsync_is_readable() {
+    kiravale_ledger::read_from_device("/proc/self/status".as_ref(), 0..1).unwrap();
+}

@@ -1,0 +1,14 @@
+# K231: a start removed edits without a damage finding
+
+**Found by** the model-made operations test. Edits of `head` or of the end of `certificates`, and a deleted checkpoint,
+healed with no finding.
+
+**Cause.** Recovery overwrites or removes those records before any check reads them. A missing checkpoint showed only in the tail
+copy, which learned of the first checkpoint at the next sync.
+
+**Fix.** Recovery reports each such record that has a valid checksum and false votes or a false offset. The first checkpoint updates
+the tail copy at once. A wrong checksum, a missing unsynced record and a repeated true one stay unreported, because a crash leaves the same.
+
+**Test.** `start_reports_an_edited_certificate_record_but_no_torn_one` and `start_reports_the_deletion_of_the_first_checkpoint`.
+
+**Cost.** One more sync per index build, and a few certificate verifications per start.
