@@ -12,8 +12,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use kiravale_ledger::{
-    Disk, Ledger, LedgerOptions, LedgerScanner, SEGMENT_DIRECTORY, ScanError, StorageKey,
-    load_committee, store_committee,
+    CertificateGap, Disk, Ledger, LedgerOptions, LedgerScanner, SEGMENT_DIRECTORY, ScanError,
+    StorageKey, load_committee, store_committee,
 };
 use kiravale_types::key_file::read_key_file;
 use kiravale_types::text_file::parse_text_file;
@@ -108,19 +108,42 @@ pub fn create_backup<Handler: FnMut(Range<u64>)>(
         })?;
     // A restore that began meanwhile may have moved the blocks before they were listed.
     check_restore_complete(data_path)?;
-    verify_ledger(backup_path, &genesis, &header, create_progress_handler()).with_context(
-        || format!("{backup_path:?} does not verify; make a new backup in an empty directory"),
-    )?;
+    let verify_backup = || {
+        verify_ledger(backup_path, &genesis, &header, create_progress_handler()).with_context(
+            || format!("{backup_path:?} does not verify; make a new backup in an empty directory"),
+        )
+    };
+    let gaps = verify_backup()?;
+    if !gaps.is_empty() {
+        tracing::warn!(
+            gap_count = gaps.len(),
+            "the backup has lost certificates; copying them again"
+        );
+        open_ledger(backup_path, &genesis, StorageKey::PUBLIC)?
+            .copy_certificates(&source_ledger, &gaps)
+            .with_context(|| format!("cannot copy the certificates of {source_ledger:?}"))?;
+        if let Some(CertificateGap { positions: Range { start, end }, .. }) =
+            verify_backup()?.first()
+        {
+            bail!(
+                "{backup_path:?} restores all {} entries, but has lost certificates between positions {start} and {end} \
+                 that {data_path:?} cannot replace. Once that passes `kiravale audit verify`, repeat the \
+                 backup, in an empty directory if this error remains",
+                header.entry_count
+            );
+        }
+    }
     Ok(header)
 }
 
 /// Reads the whole ledger in `parent` as a restore does, and checks that it ends at `header`.
+/// Returns where it has lost certificates.
 fn verify_ledger(
     parent: &Path,
     genesis: &Genesis,
     header: &Header,
     mut handle_progress: impl FnMut(Range<u64>),
-) -> Result<()> {
+) -> Result<Vec<CertificateGap>> {
     let path = parent.join(DataDirectory::LEDGER_DIRECTORY);
     let mut scanner = LedgerScanner::open(&path, Arc::new(Committee::new(genesis)))?;
     let mut entry_count = 0;
@@ -133,7 +156,7 @@ fn verify_ledger(
         entry_count == expected_count,
         "it has {entry_count} entries, expected {expected_count}"
     );
-    Ok(())
+    Ok(scanner.get_certificate_gaps().to_vec())
 }
 
 /// Restores a backup to the stopped validator of `data_path` or, with `key`, to a new data

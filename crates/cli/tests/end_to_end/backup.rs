@@ -115,6 +115,47 @@ async fn extending_a_backup_finds_damage_before_its_checkpoint() -> Result<()> {
     Ok(())
 }
 
+#[tokio::test]
+async fn lost_certificates_of_a_backup_are_reported_and_refilled() -> Result<()> {
+    let mut cluster = LoadedCluster::start(ModeKind::Bft).await?;
+    for _ in 0..80 {
+        cluster.submit_records(5, 250_000).await?;
+    }
+    let workspace = cluster.stop_and_check().await?;
+    let (backup, verify) =
+        (format!("{BACKUP} backup --max-mb-s 10000"), format!("{VERIFY} backup"));
+    let zero_certificates = |directory: &str, divisor: usize| -> Result<()> {
+        let path = workspace.get_path(&format!("{directory}/ledger/certificates"));
+        let mut bytes = fs::read(&path)?;
+        let end = (bytes.len() - 10_000) / divisor;
+        bytes[..end].fill(0);
+        Ok(fs::write(path, bytes)?)
+    };
+    let require_refill = || {
+        assert_contains(&workspace.run_failing_command(&verify), "stored certificates are lost");
+        workspace.run_command(&backup);
+        workspace.run_command(&verify);
+    };
+    workspace.run_command(&backup);
+    for divisor in [1, 100] {
+        zero_certificates("backup", divisor)?;
+        require_refill();
+    }
+
+    // An existing backup, and then a new one, whose source has lost them too.
+    let source_path = workspace.get_path("cluster/validator-3/ledger/certificates");
+    let intact_bytes = fs::read(&source_path)?;
+    zero_certificates("backup", 1)?;
+    for _ in 0..2 {
+        zero_certificates("cluster/validator-3", 1)?;
+        assert_contains(&workspace.run_failing_command(&backup), "has lost certificates between");
+        fs::write(&source_path, &intact_bytes)?;
+        require_refill();
+        fs::remove_dir_all(workspace.get_path("backup"))?;
+    }
+    Ok(())
+}
+
 #[test]
 fn restore_of_a_damaged_backup_changes_no_file() -> Result<()> {
     let workspace = create_stopped_cluster();
