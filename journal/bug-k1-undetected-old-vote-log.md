@@ -17,6 +17,7 @@ A reconstruction (D6) disregards single votes, and donors would now show them. T
 
 **What remains.** A snapshot of the running start escapes if all later votes were in flight, or reached the answering peers
 within about 200 ms of their own crash. That is the case of `vote-log-rollback.md`.
+`old_log_is_a_state_loss_although_no_peer_holds_a_later_vote` shows it as an expected failure.
 
 **Tests.** The first three in `scripted/rollback.rs` fail without the fix. `late_first_start_is_no_state_loss` guards the founding.
 

@@ -26,7 +26,7 @@ The wait for certificates is gone.
 only by a timeout. The seeded sequences have 12 further seeds with a competing submitter. Their check of adjacent records is replaced by
 a stricter one: every earlier record is in an earlier block, or required by the chain of `after` fields.
 
-**Cost.** 17 bytes per linked request in transit. A build reads an uncached predecessor from disk, and fails if that entry is damaged.
+**Cost.** 17 bytes per linked request in transit. The request index holds 8 more bytes per entry (K237).
 A recorded id in a backlog costs a look-up and further signatures. Validators before 0.3.0 reject a hint as malformed. The hash has
 64 bits, because 24 of a label's 88 mark the link. So one in 2^24 files of the 0.2.0 command has a label that is taken for a link, and
 its rows expire. That command cannot tell that linked rows are its file's own, and refuses to resume without `--matching-rows existing`.

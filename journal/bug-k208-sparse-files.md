@@ -8,8 +8,11 @@ into memory.
 **Cause.** Scans trusted a file's length.
 
 **Fix.** Scans of records skip holes. Recovery cuts `certificates` at a hole of over 32 MiB that no certificate follows, and
-a vote log file is read only up to such a hole.
+a vote log file is read only up to such a hole. The checkpoint and `validator-sets.json` are read in growing prefixes, until one holds 64 KiB
+of zeros. An extended one took 2 GiB before.
 
-**Test.** `holes_in_certificate_files_are_not_read` and `holes_in_the_vote_log_are_not_read`.
+**Test.** `holes_in_certificate_files_are_not_read`, `holes_in_the_vote_log_are_not_read` and
+`holes_in_the_checkpoint_and_the_set_history_are_not_read`.
 
-**Cost.** Two system calls per scan. An extended checkpoint or `validator-sets.json` still takes up to 2 GiB at a start.
+**Cost.** Two system calls per scan. A large checkpoint is read up to 2.3 times. One that is extended by other bytes than
+zeros still takes its length in memory, up to 2 GiB.

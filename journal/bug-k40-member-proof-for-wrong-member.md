@@ -19,6 +19,7 @@ one member block every removal by approving and withdrawing.
 
 **Test.** `a_quorum_that_withdrawn_removals_reduce_reserves_the_key`, for one and for two removals. It runs each case under
 the previous rules too, where the second member's registration succeeds. It fails with the fix removed.
+`a_key_that_the_second_rules_registered_has_a_proof_for_one_member` shows the remaining two proofs as an expected failure.
 
 **Cost.** A changed block rule. All validators must derive the same reservations from the whole history, so the first start
 after the upgrade discards the checkpoint and rebuilds the indexes.
