@@ -17,7 +17,7 @@ notarized without its knowledge, and then be the next parent.
 A delay that keeps growing would only have slowed the growth, and would have delayed the recovery.
 
 **Tests.** The three in `scripted/failing_views.rs` fail without the fix: about 620 items after 100 terms, and 1,240 after 200.
-The kernel's `skip_needs_every_nullification_or_the_statements_of_f_plus_one_validators` tests the verification. The model
-check does not cover skip certificates.
+The kernel's `skip_needs_every_nullification_or_the_statements_of_f_plus_one_validators` tests the verification.
+`skip_certificates_cover_exactly_the_nullified_views` shows exhaustively, for four views, that they permit no vote that the model check lacks.
 
 **Cost.** Two new messages, one of which is logged. After 32 failed terms, the recovery can take one more view.

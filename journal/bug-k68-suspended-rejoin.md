@@ -6,7 +6,7 @@
 
 **Fix.** We rejected an abort after each Rejoin entry, because a suspended validator could then end optimistic mode at will.
 The rejoin now also ends at a certified optimistic block. D4 in `docs/protocol.md` has the marks and their argument, which
-is model-made and not part of the model check. The validator abstains in that epoch, signs its abort history in a round
+is model-made, and the model check covers it (`holds_with_a_rejoin_in_optimistic_mode`). The validator abstains in that epoch, signs its abort history in a round
 that no lost one has, and gives up the first term of the next epoch.
 
 **Tests.** The two in `scripted/suspended_rejoin.rs` fail without the fix. `suspended_validator_neither_blocks_nor_aborts_optimistic_mode`

@@ -70,8 +70,10 @@ impl Explorer {
                 .entry(voter)
                 .or_insert_with(|| self.list_transitions(policy, voter, &calls));
             for &(voter, vote) in transitions.iter() {
-                let successor =
-                    (voter, vote.map_or(execution, |vote| self.extend_execution(execution, vote)));
+                let successor = (
+                    voter,
+                    vote.map_or(execution, |vote| self.extend_execution(policy, execution, vote)),
+                );
                 if visited.insert(successor) {
                     pending.push(successor);
                 }
@@ -120,14 +122,16 @@ impl Explorer {
         self.voters.insert_full(voter.compute_state_digest(), voter).0
     }
 
-    fn extend_execution(&mut self, index: usize, vote: SentVote) -> usize {
+    fn extend_execution(&mut self, policy: &Policy, index: usize, vote: SentVote) -> usize {
         *self.extensions.entry((index, vote)).or_insert_with(|| {
             let mut execution = self.executions[index].clone();
             match vote {
                 SentVote::Statement(statement) => _ = execution.votes.insert(statement),
                 SentVote::History(history) => {
                     let previous = execution.history.replace(history);
-                    assert_eq!(previous, None, "a validator signed two abort histories");
+                    // The execution that ends before a state loss still has the lost history.
+                    let is_permitted = previous.is_none() || policy.tree.bounds.loses_state;
+                    assert!(is_permitted, "a validator signed two abort histories");
                 }
             }
             self.executions.insert_full(execution).0

@@ -16,7 +16,7 @@
 //! certificate names are interchangeable, so only the first is tried.
 //!
 //! A second abort is searched from one fixed execution of the first ([`Bounds::follows_abort`]).
-//! Liveness, state loss (D4, D6) and set changes are not modeled.
+//! Liveness, the rejoin in BFT mode (D4), reconstruction (D6) and set changes are not modeled.
 
 mod certificates;
 mod earlier_epochs;
@@ -51,6 +51,9 @@ pub struct Bounds {
     /// Starts after an abort, a handover and a seal, with the votes of those two epochs.
     #[arg(long)]
     pub follows_abort: bool,
+    /// Lets honest validators lose their vote logs, and rejoin within the first epoch (D4).
+    #[arg(long)]
+    pub loses_state: bool,
 }
 
 /// A planted bug outside the kernel. `tools/mutants.toml` plants those inside it.
@@ -68,6 +71,8 @@ pub enum Mutation {
     ForgottenFinalizeVote,
     /// D1: a restart loses the last nullify vote.
     ForgottenNullifyVote,
+    /// D4: a restart loses the block at which the validator rejoined.
+    ForgottenRejoinBlock,
 }
 
 /// An invariant of the protocol.

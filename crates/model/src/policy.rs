@@ -36,6 +36,8 @@ pub enum Call {
     VoteFinalize(Certificate),
     VoteNullify(View),
     InsertFinalization(Certificate),
+    /// D4: loses all state, and rejoins at the block that the certificate commits.
+    Rejoin(Certificate),
     /// Keeps the votes. It loses the ledger, all certificates, and unless `has_blocks`, all blocks.
     Restart {
         has_blocks: bool,
@@ -106,6 +108,7 @@ impl<'a> Policy<'a> {
         calls.extend(
             iter_optional(certificates.clone()).map(|commit| Call::SignAbortHistory { commit }),
         );
+        calls.extend(certificates.clone().filter(|_| tree.bounds.loses_state).map(Call::Rejoin));
         if tree.bounds.epoch_count == 1 {
             return calls;
         }
@@ -183,6 +186,9 @@ impl<'a> Policy<'a> {
                 CertifiedViews::new(voter, self.tree.get_bft_epoch())
                     .insert_finalization(voter.to_mut(), &self.get_signed(certificate)?);
             }
+            Call::Rejoin(certificate) => {
+                *voter = Cow::Owned(self.rejoin_voter(voter, certificate)?)
+            }
             Call::Restart { has_blocks } => {
                 *voter = Cow::Owned(self.restart_voter(voter, has_blocks))
             }
@@ -232,6 +238,29 @@ impl<'a> Policy<'a> {
         views
     }
 
+    /// Returns `None` unless the block of `certificate` can hold a Rejoin that follows every vote of
+    /// `previous`. A quorum had not aborted by then, so no init history existed and no view had ended.
+    fn rejoin_voter(&mut self, previous: &Voter, certificate: Certificate) -> Option<Voter> {
+        let (tree, block) = (self.tree, certificate.get_block());
+        let is_earlier = |vote: Vote| match vote.kind {
+            VoteKind::Accept | VoteKind::Commit => {
+                tree.find_block(&vote.digest).is_some_and(|voted| !tree.is_extension(voted, block))
+            }
+            VoteKind::Nullify => vote.round == 1,
+            kind => kind == VoteKind::Abort,
+        };
+        if block >= tree.first_epoch_block_count
+            || previous.get_rejoin_block().is_some()
+            || !previous.iter_retained_votes().all(|message| is_earlier(message.get_vote().body))
+        {
+            return None;
+        }
+        let (mut voter, state) = (tree.create_voter(), &tree.nodes[block].state);
+        voter.commit_block(state, &self.get_signed(certificate)?)?;
+        voter.set_rejoin_block(state.epoch, state.header.height);
+        Some(voter)
+    }
+
     fn restart_voter(&self, previous: &Voter, has_blocks: bool) -> Voter {
         let forgotten_kind = match self.mutation {
             Some(Mutation::ForgottenAcceptVote) => Some(VoteKind::Accept),
@@ -239,13 +268,18 @@ impl<'a> Policy<'a> {
             Some(Mutation::ForgottenNotarizeVote) => Some(VoteKind::Notarize),
             Some(Mutation::ForgottenFinalizeVote) => Some(VoteKind::Finalize),
             Some(Mutation::ForgottenNullifyVote) => Some(VoteKind::Nullify),
-            Some(Mutation::LowUnanimousThreshold) | None => None,
+            Some(Mutation::LowUnanimousThreshold | Mutation::ForgottenRejoinBlock) | None => None,
         };
         let mut voter = self.tree.create_voter();
         for message in previous.iter_retained_votes() {
             if Some(message.get_vote().body.kind) != forgotten_kind {
                 voter.restore_vote(message.clone());
             }
+        }
+        if let Some((epoch, height)) = previous.get_rejoin_block()
+            && self.mutation != Some(Mutation::ForgottenRejoinBlock)
+        {
+            voter.set_rejoin_block(epoch, height);
         }
         voter.restore_accepted(|hash| {
             let block = self.tree.find_block(hash).filter(|_| has_blocks)?;

@@ -10,9 +10,11 @@ const OPTIMISTIC: Bounds = Bounds {
     view_count: 1,
     term_length: 1,
     follows_abort: false,
+    loses_state: false,
 };
 const BFT: Bounds = Bounds { epoch_count: 2, depth: 0, view_count: 2, ..OPTIMISTIC };
 const SECOND_ABORT: Bounds = Bounds { follows_abort: true, ..OPTIMISTIC };
+const REJOIN: Bounds = Bounds { loses_state: true, ..OPTIMISTIC };
 
 /// `committed_block_counts` shows that the search reached the end of `bounds`.
 #[track_caller]
@@ -67,6 +69,16 @@ fn holds_over_three_epochs() {
     assert_no_violation(Bounds { epoch_count: 3, ..BFT }, &[0, 2, 1]);
 }
 
+#[test]
+fn holds_with_a_rejoin_in_optimistic_mode() {
+    assert_no_violation(REJOIN, &[2]);
+}
+
+#[test]
+fn holds_with_a_pipelined_term_after_a_rejoin() {
+    assert_no_violation(Bounds { depth: 1, term_length: 2, loses_state: true, ..BFT }, &[1, 2]);
+}
+
 /// Defines a test that expects `(Mutation, bounds) => Property`.
 macro_rules! define_mutation_tests {
     ($($name:ident: ($mutation:ident, $bounds:ident) => $property:ident,)*) => {$(
@@ -83,6 +95,7 @@ define_mutation_tests! {
     detects_forgotten_accept_vote: (ForgottenAcceptVote, OPTIMISTIC) => AbortOrder,
     detects_forgotten_commit_vote: (ForgottenCommitVote, OPTIMISTIC) => AbortOrder,
     detects_forgotten_accept_vote_in_a_second_abort: (ForgottenAcceptVote, SECOND_ABORT) => AbortOrder,
+    detects_forgotten_rejoin_block: (ForgottenRejoinBlock, REJOIN) => AbortOrder,
     detects_forgotten_notarize_vote: (ForgottenNotarizeVote, BFT) => CommitOrder,
     detects_forgotten_finalize_vote: (ForgottenFinalizeVote, BFT) => CommitOrder,
     detects_forgotten_nullify_vote: (ForgottenNullifyVote, BFT) => CommitOrder,

@@ -242,9 +242,9 @@ impl Recovery {
                     env.count_branch("rejoined_in_optimistic_mode");
                     env.log(Record::State(StateRecord::RejoinedAtBlock(epoch, Height(round))));
                     voter.set_rejoin_block(epoch, Height(round));
-                    // No vote follows in this epoch that would sync the record.
-                    env.request_sync();
                 }
+                // On an idle ledger no vote follows that would sync the record.
+                env.request_sync();
                 self.is_state_lost = false;
                 self.rejoin = None;
             }
