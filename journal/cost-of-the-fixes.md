@@ -26,6 +26,8 @@ The largest RSS is about 5% higher.
 | p99 in the 5 s after the failure, ms | 1,611, 1,560, 1,492 | 1,569, 1,941, 1,635 |
 
 Every run certified all requests, with two switches. The median gap is 0.17 s longer; the cause was not traced.
+In the load simulator, a shortened run has a gap of 0.91 to 0.92 s in each of eight seeds, at bf8be8d and at 2a8e79a. So the core's rules
+do not explain it. The longest request took 1.9 s instead of 1.3 s in one seed, and within 0.1 s of the same time in the others.
 
 Five fault workloads at peak load ran in the same way, with the fixes up to f616e94. They saturate that machine, so the p99 of
 one commit varies by a factor of up to five.
