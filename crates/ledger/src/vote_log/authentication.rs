@@ -4,6 +4,7 @@
 use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use bytes::Bytes;
 
+use super::continues_chain;
 use super::format::FileHeader;
 use crate::StorageKey;
 
@@ -26,6 +27,16 @@ pub enum RecordKind {
 /// The AES-GMAC key of one file. Every batch passes through the log, and GMAC is several times as
 /// fast as [`StorageKey::compute_mac`] (`journal/vote-log-format.md`).
 pub struct FileKey(LessSafeKey);
+
+/// Verifies the payloads of one file in order, and keeps only the tags at both ends.
+pub struct TagChain {
+    pub header: FileHeader,
+    key: FileKey,
+    /// The previous tag of the first payload, and the tag of the last.
+    pub end_tags: Option<(Tag, Tag)>,
+    /// The offset of the first record that is not authentic.
+    pub invalid_offset: Option<u64>,
+}
 
 impl FileKey {
     /// The key depends on all of `header`, so each record also authenticates that.
@@ -68,6 +79,31 @@ impl FileKey {
         self.0.open_in_place(Nonce::from(nonce), Aad::from(authenticated), &mut { *tag }).ok()?;
         let (previous_tag, rest) = authenticated.split_first_chunk()?;
         rest.starts_with(&offset.to_le_bytes()).then_some((*previous_tag, *tag))
+    }
+}
+
+impl TagChain {
+    pub fn new(key: &StorageKey, header: &FileHeader) -> Self {
+        Self {
+            header: *header,
+            key: FileKey::new(key, header),
+            end_tags: None,
+            invalid_offset: None,
+        }
+    }
+}
+
+impl Extend<(u64, Bytes)> for TagChain {
+    fn extend<I: IntoIterator<Item = (u64, Bytes)>>(&mut self, payloads: I) {
+        for (offset, payload) in payloads {
+            let (first_tag, last_tag) = self.end_tags.unzip();
+            match self.key.verify_payload(offset, &payload) {
+                Some((previous_tag, tag)) if continues_chain(last_tag, previous_tag) => {
+                    self.end_tags = Some((first_tag.unwrap_or(previous_tag), tag));
+                }
+                _ => _ = self.invalid_offset.get_or_insert(offset),
+            }
+        }
     }
 }
 

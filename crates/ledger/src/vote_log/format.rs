@@ -16,6 +16,15 @@ pub const RECORD_HEADER_BYTES: usize = 24 + CHECKSUM_BYTES;
 pub const SYNC_MARK_BYTES: u64 = 16 + CHECKSUM_BYTES as u64;
 /// The `length` of the record that ends a file which has a successor. It has no payload.
 pub const END_OF_FILE: u32 = u32::MAX;
+/// The bytes after the valid prefix are searched for records in parts of this length.
+const SEARCH_BYTES: usize = 1 << 20;
+
+/// The bytes of one file.
+pub trait FileContent {
+    /// Returns `byte_count` bytes from `offset`, or fewer at the end of the file. `offset` is within
+    /// the result of the previous call, or at its end.
+    fn read_bytes(&mut self, offset: usize, byte_count: usize) -> io::Result<Bytes>;
+}
 
 #[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub struct FileHeader {
@@ -47,14 +56,20 @@ pub struct SyncMark {
 }
 
 /// The valid prefix of a file.
-pub struct ParsedFile {
+pub struct ParsedFile<P = Vec<(u64, Bytes)>> {
     pub header: FileHeader,
     /// Each with the offset of its record.
-    pub payloads: Vec<(u64, Bytes)>,
+    pub payloads: P,
     /// The offset after the last of `payloads`.
     pub length: u64,
     /// Whether an end-of-file record follows.
     pub has_successor: bool,
+}
+
+impl FileContent for Bytes {
+    fn read_bytes(&mut self, offset: usize, byte_count: usize) -> io::Result<Bytes> {
+        Ok(self.slice(offset..self.len().min(offset + byte_count)))
+    }
 }
 
 impl FileHeader {
@@ -87,8 +102,8 @@ impl RecordHeader {
         bytes
     }
 
-    fn decode(file: &[u8], offset: usize, marker: &[u8; 8]) -> Option<Self> {
-        let content = verify_checksum(file[offset..].get(..RECORD_HEADER_BYTES)?, offset as u64)?;
+    fn decode(bytes: &[u8], offset: usize, marker: &[u8; 8]) -> Option<Self> {
+        let content = verify_checksum(bytes.get(..RECORD_HEADER_BYTES)?, offset as u64)?;
         decode::<Self>(content).ok().filter(|header| header.marker == *marker)
     }
 }
@@ -105,31 +120,45 @@ impl SyncMark {
     }
 }
 
-/// Parses a file. The inner error says why it is corrupt.
-pub fn parse_file(
-    file: &Bytes,
+/// Parses a file, and passes its payloads to the result of `create_payloads`. The inner error says
+/// why it is corrupt.
+pub fn parse_file<P: Extend<(u64, Bytes)>>(
+    mut file: impl FileContent,
     sync_mark: Option<SyncMark>,
-) -> io::Result<Result<ParsedFile, String>> {
-    let Some(header) = FileHeader::decode(file)? else {
+    create_payloads: impl Fn(&FileHeader) -> P,
+) -> io::Result<Result<ParsedFile<P>, String>> {
+    let Some(header) = FileHeader::decode(&file.read_bytes(0, FILE_HEADER_BYTES)?)? else {
         return Ok(Err("its header is invalid".to_owned()));
     };
-    let mut payloads = Vec::new();
+    let decode_record = |bytes: &[u8], offset| RecordHeader::decode(bytes, offset, &header.marker);
+    let mut payloads = create_payloads(&header);
     let mut offset = FILE_HEADER_BYTES;
     let mut has_successor = false;
-    while let Some(record) = RecordHeader::decode(file, offset, &header.marker) {
+    while let Some(record) = decode_record(&file.read_bytes(offset, RECORD_HEADER_BYTES)?, offset) {
         has_successor = record.length == END_OF_FILE;
-        let start = offset + RECORD_HEADER_BYTES;
-        match file[start..].get(..record.length as usize) {
+        if has_successor {
+            break;
+        }
+        let record_bytes = RECORD_HEADER_BYTES + record.length as usize;
+        let bytes = file.read_bytes(offset, record_bytes)?;
+        match bytes.get(RECORD_HEADER_BYTES..record_bytes) {
             Some(payload) if crc32fast::hash(payload) == record.payload_checksum => {
-                payloads.push((offset as u64, file.slice_ref(payload)));
-                offset = start + payload.len();
+                payloads.extend([(offset as u64, bytes.slice_ref(payload))]);
+                offset += record_bytes;
             }
             _ => break,
         }
     }
-    let synced_offset = memchr::memmem::find_iter(&file[offset..], &header.marker)
-        .filter_map(|distance| RecordHeader::decode(file, offset + distance, &header.marker))
-        .fold(header.initial_length, |maximum, record| maximum.max(record.synced_offset));
+    let mut synced_offset = header.initial_length;
+    for start in (offset..).step_by(SEARCH_BYTES) {
+        let bytes = file.read_bytes(start, SEARCH_BYTES + RECORD_HEADER_BYTES)?;
+        synced_offset = memchr::memmem::find_iter(&bytes, &header.marker)
+            .filter_map(|distance| decode_record(&bytes[distance..], start + distance))
+            .fold(synced_offset, |maximum, record| maximum.max(record.synced_offset));
+        if bytes.len() <= SEARCH_BYTES {
+            break;
+        }
+    }
     let sync_mark = sync_mark.filter(|mark| mark.marker == header.marker);
     let synced_offset = synced_offset.max(sync_mark.map_or(0, |mark| mark.synced_length));
     let length = offset as u64;

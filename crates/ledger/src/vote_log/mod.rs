@@ -11,10 +11,12 @@ mod writer;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
-use authentication::{FileKey, Tag, extract_data};
+use authentication::{FileKey, Tag, TagChain, extract_data};
 use bytes::Bytes;
 pub use check::{LogCheck, LogChecker};
-use format::{FileHeader, ParsedFile, SYNC_MARK_BYTES, SyncMark, VERSION};
+use format::{
+    FILE_HEADER_BYTES, FileContent, FileHeader, ParsedFile, SYNC_MARK_BYTES, SyncMark, VERSION,
+};
 use writer::{FileWriter, compute_initial_length};
 
 use crate::file_system::ignore_not_found;
@@ -304,24 +306,26 @@ impl<F: FileSystem> LogDirectory<F> {
             }
             bytes => SyncMark::decode(&bytes?),
         };
-        self.parse_files(sync_mark, |path| self.file_system.read_file(path))
+        self.parse_files(sync_mark, |path| self.file_system.read_file(path), |_| Vec::new())
     }
 
-    fn parse_files(
+    fn parse_files<C: FileContent, P: Extend<(u64, Bytes)>>(
         &self,
         sync_mark: Option<SyncMark>,
-        read_file: impl Fn(&Path) -> io::Result<Bytes>,
-    ) -> io::Result<Result<Vec<ParsedFile>, String>> {
-        let mut files: Vec<ParsedFile> = Vec::new();
+        open_file: impl Fn(&Path) -> io::Result<C>,
+        create_payloads: impl Fn(&FileHeader) -> P,
+    ) -> io::Result<Result<Vec<ParsedFile<P>>, String>> {
+        let mut files: Vec<ParsedFile<P>> = Vec::new();
         for sequence in self.list_sequences()?.into_iter().rev() {
             let successor = files.last().map(|file| file.header);
             if successor.is_some_and(|successor| successor.previous_length == 0) {
                 break;
             }
             let path = self.get_path(sequence);
-            let file = match read_file(&path) {
+            let parse_file = |content| format::parse_file(content, sync_mark, &create_payloads);
+            let file = match open_file(&path).and_then(parse_file) {
                 Err(error) if error.kind() == ErrorKind::UnexpectedEof => Err(error.to_string()),
-                bytes => format::parse_file(&bytes?, sync_mark)?,
+                file => file?,
             };
             match file.and_then(|file| check_links(file, sequence, successor)) {
                 Ok(file) => files.push(file),
@@ -337,25 +341,31 @@ impl<F: FileSystem> LogDirectory<F> {
 
     /// Returns the tag of the last record, or why the log is not authentic.
     fn authenticate_files(&self, key: &StorageKey, files: &[ParsedFile]) -> Result<Tag, String> {
+        self.join_chains(files.iter().map(|file| {
+            let mut chain = TagChain::new(key, &file.header);
+            chain.extend(file.payloads.iter().cloned());
+            chain
+        }))
+    }
+
+    /// Like [`LogDirectory::authenticate_files`], given the chain of each file.
+    fn join_chains(&self, chains: impl Iterator<Item = TagChain>) -> Result<Tag, String> {
         let mut last_tag = None;
-        for ParsedFile { header, payloads, .. } in files {
-            let path = self.get_path(header.sequence);
-            if header.version != VERSION || payloads.is_empty() {
-                return Err(format!(
-                    "{}: it has version {} and no MAC",
-                    path.display(),
-                    header.version
-                ));
-            }
-            let key = FileKey::new(key, header);
-            for (offset, payload) in payloads {
-                match key.verify_payload(*offset, payload) {
-                    Some((previous_tag, tag)) if last_tag.is_none_or(|it| it == previous_tag) => {
-                        last_tag = Some(tag);
+        for TagChain { header, end_tags, invalid_offset, .. } in chains {
+            let (path, version) = (self.get_path(header.sequence), header.version);
+            let offset = match (version, end_tags, invalid_offset) {
+                (VERSION, _, Some(offset)) => offset,
+                (VERSION, Some((previous_tag, tag)), None) => {
+                    if continues_chain(last_tag.replace(tag), previous_tag) {
+                        continue;
                     }
-                    _ => return Err(format!("{}: wrong MAC at offset {offset}", path.display())),
+                    FILE_HEADER_BYTES as u64
                 }
-            }
+                _ => {
+                    return Err(format!("{}: it has version {version} and no MAC", path.display()));
+                }
+            };
+            return Err(format!("{}: wrong MAC at offset {offset}", path.display()));
         }
         Ok(last_tag.unwrap_or_default())
     }
@@ -378,11 +388,11 @@ impl<F: FileSystem> LogDirectory<F> {
 }
 
 /// Checks `file` against its name and against the header of the next file in the directory.
-fn check_links(
-    file: ParsedFile,
+fn check_links<P>(
+    file: ParsedFile<P>,
     sequence: u64,
     successor: Option<FileHeader>,
-) -> Result<ParsedFile, String> {
+) -> Result<ParsedFile<P>, String> {
     if file.header.sequence != sequence {
         return Err(format!("its header has sequence number {}", file.header.sequence));
     }
@@ -394,6 +404,11 @@ fn check_links(
         }
         _ => Ok(file),
     }
+}
+
+/// Returns whether a record that states `previous_tag` may follow the one with `last_tag`.
+fn continues_chain(last_tag: Option<Tag>, previous_tag: Tag) -> bool {
+    last_tag.is_none_or(|it| it == previous_tag)
 }
 
 fn has_authentic_record(key: &StorageKey, files: &[ParsedFile]) -> bool {
