@@ -15,6 +15,9 @@ of an erased one, a file that ends before the last sync, or 64 absent due certif
 did not mark torn records. `audit verify` fails for a gap. `backup` refills it from its source and verifies again, and fails if the source
 lacks them too. `restore` and the offline reads still accept it: a refusal would make the only copy of an intact history useless.
 
+Random edits then showed a false gap: a validator whose last certificate was removed committed that block again, and stored no sparse
+certificate until its next sync. It now syncs as soon as its head passes the retained bytes.
+
 **Test.** `certificates_that_the_source_of_a_copy_has_lost_are_fetched`, `tests/ledger/certificate_gaps.rs`, and
 `lost_certificates_of_a_backup_are_reported_and_refilled`, which failed with the earlier program.
 

@@ -1,9 +1,10 @@
 # K237: a link made the block build read its predecessor
 
-**Found by** a model-made review of K150's fix, and then shown on four validator processes. No release has it.
+**Found by** a model-made review of K150's fix, and independently by the model-made ordering test. No release has it.
 
 **Symptom.** With one payload bit flipped on every disk, a link to that entry made all four validators stop voting, and cut their ledgers
-before it. They resumed because their vote logs still held the blocks. With intact disks, one member's links to old, large entries
+before it. They resumed because their vote logs still held the blocks. With an entry before the checkpoint, the ordering test saw a
+restart loop in which the repair never completed. With intact disks, one member's links to old, large entries
 delayed another member by 3.8 s and ended optimistic mode.
 
 **Cause.** The build read the whole predecessor and verified its proof, only to hash two of its fields. The limit of 8 counted only

@@ -157,6 +157,7 @@ impl<Handler: CheckHandler> LedgerChecker<Handler> {
     pub fn check_changes(&mut self) -> Result<(), ScanError> {
         self.shared.reopen_replaced_files()?;
         self.shared.watch_index_files()?;
+        self.shared.sync_after_retained_bytes()?;
         let retained_bytes = self.shared.count_retained_bytes();
         let is_stalled =
             std::mem::replace(&mut self.retained_bytes, retained_bytes) == retained_bytes;

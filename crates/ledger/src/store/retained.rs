@@ -98,6 +98,15 @@ impl Shared {
         self.segment_writer.get_retained_end().saturating_sub(self.get_byte_count())
     }
 
+    /// Syncs once the head has reached the end of the retained bytes. `durable-length` covers them, so
+    /// an offline scan expects a sparse certificate that does too.
+    pub fn sync_after_retained_bytes(&self) -> io::Result<()> {
+        let retained_end = self.segment_writer.get_retained_end();
+        let is_due = self.count_retained_bytes() == 0
+            && self.sync_lock.try_lock().is_some_and(|synced| synced.durable_bytes < retained_end);
+        if is_due { self.sync_head() } else { Ok(()) }
+    }
+
     /// Returns the offset after the stored blocks that continue the hash chain from `head`.
     pub fn find_chain_end(&self, head: Option<&StoredHead>) -> io::Result<u64> {
         let (start, stored_end) =

@@ -7,6 +7,7 @@ use kiravale_ledger::{CertificateGap, LedgerOptions, LedgerScanner};
 use tempfile::TempDir;
 
 use crate::file_editor::find_record_bytes;
+use crate::repair::Peer;
 use crate::support::*;
 
 /// Changes the content of `certificates`, whose record length is the second argument.
@@ -90,4 +91,16 @@ fn a_power_loss_leaves_no_gap() {
         open_ledger(copy.path(), build_idle_options()).get_syncer().sync().unwrap();
         assert_eq!(find_gaps(copy.path()), []);
     }
+}
+
+#[test]
+fn a_lost_last_certificate_leaves_no_gap_once_its_block_is_committed_again() {
+    let directory = create_ledger(20, 1);
+    drop(open_ledger(directory.path(), build_idle_options()));
+    let copy =
+        copy_with_edit(directory.path(), |bytes, length| bytes.truncate(bytes.len() - length));
+    let mut ledger = open_ledger(copy.path(), build_idle_options());
+    assert_eq!(commit_blocks(&mut ledger, 1)[0].get_header().height.0, 21);
+    ledger.get_reader().create_checker(Peer::new(&TestLedger::new(21))).check_changes().unwrap();
+    assert_eq!(find_gaps(copy.path()), []);
 }
