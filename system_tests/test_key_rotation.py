@@ -66,6 +66,21 @@ def test_a_linked_key_stays_off_the_data_volume(
     assert not key_path.with_name("next-validator.key").exists()
 
 
+def test_a_rotated_key_survives_the_loss_of_a_linked_tmpfs(new_devnet: Devnet) -> None:
+    key_path = new_devnet.stop_devnet_validator(3) / "validator.key"
+    secret_path = key_path.rename(new_devnet.working_directory / "secret.key")
+    volume_path = new_devnet.working_directory / "volume"
+    volume_path.mkdir()
+    key_path.symlink_to(volume_path / secret_path.name)
+    script = f"mount -t tmpfs volume {volume_path}; cp -p {secret_path} {volume_path}"
+    prefix = ("unshare", "--map-root-user", "--mount", "sh", "-ec", script + '; exec "$@"', "sh")
+    with new_devnet.run_validator(3, prefix):
+        rotate_key(new_devnet, 3)
+        new_devnet.wait_until_voting(3)
+    with new_devnet.run_validator(3, prefix):
+        new_devnet.wait_until_voting(3)
+
+
 def test_a_rotated_validator_without_a_ledger_listens_before_it_reaches_a_peer(
     new_devnet: Devnet,
 ) -> None:

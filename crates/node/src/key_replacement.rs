@@ -6,6 +6,8 @@ use std::path::Path;
 
 use tempfile::NamedTempFile;
 
+use crate::volumes::is_volatile;
+
 /// Makes `key_path` name the key of `next_path`, and deletes the old key. If `key_path` is a symbolic
 /// link, it remains one, so that the key stays off the data volume. The caller syncs the directory of
 /// both paths.
@@ -22,6 +24,9 @@ pub(crate) fn replace_key_file(key_path: &Path, next_path: &Path) -> io::Result<
             tracing::warn!(%error, path = ?target_path, "cannot delete the retired validator key");
         }
         return Ok(());
+    }
+    if is_volatile(&target_path)? && !is_volatile(next_path)? {
+        return Err(io::Error::other(format!("a reboot would lose a key in {target_path:?}")));
     }
     // The target is normally on another file system, which a rename cannot reach.
     let mut file = NamedTempFile::new_in(target_path.with_file_name("."))?;

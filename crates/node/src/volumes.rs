@@ -14,6 +14,8 @@ use crate::DataDirectory;
 pub(crate) const REPLACED_PREFIX: &str = "replaced-";
 /// Directories of ext4, NFS servers, Snapper and ZFS. Often only root can open them.
 const FILE_SYSTEM_ENTRIES: [&str; 4] = ["lost+found", ".snapshot", ".snapshots", ".zfs"];
+/// `TMPFS_MAGIC` and `RAMFS_MAGIC` in statfs(2).
+const VOLATILE_TYPES: [u32; 2] = [0x0102_1994, 0x8584_58f6];
 
 /// The size and the free space of the file system of a directory.
 pub(crate) struct DiskSpace {
@@ -158,4 +160,9 @@ pub(crate) fn install_files(source: &Path, destination: &Path) -> io::Result<()>
         }
     }
     File::open(destination)?.sync_all()
+}
+
+/// Returns whether a reboot loses the file at `path`.
+pub(crate) fn is_volatile(path: &Path) -> io::Result<bool> {
+    Ok(VOLATILE_TYPES.contains(&(rustix::fs::statfs(path)?.f_type as u32)))
 }

@@ -30,8 +30,6 @@ const LOW_AVAILABLE_PERCENT: u64 = 15;
 const SYNC_SAMPLE_COUNT: usize = 21;
 /// Each commit waits for one or two fsyncs.
 const MAX_SYNC_LATENCY: Duration = Duration::from_millis(10);
-/// `TMPFS_MAGIC` in statfs(2).
-const TMPFS_TYPE: i64 = 0x0102_1994;
 
 /// The files have parsed. A stopped validator must also be able to bind its ports.
 pub(super) async fn check_configuration(subject: &Subject) -> Result<(Severity, String)> {
@@ -146,8 +144,7 @@ pub(super) fn check_sync_latency(data_path: &Path) -> Result<(Severity, String)>
     // It is rebuilt from the ledger.
     paths.retain(|path| *path != data_path.join(DataDirectory::TRADE_INDEX_DIRECTORY));
     for path in paths {
-        #[allow(clippy::unnecessary_cast, reason = "the field's type depends on the platform")]
-        if rustix::fs::statfs(&path)?.f_type as i64 == TMPFS_TYPE {
+        if crate::volumes::is_volatile(&path)? {
             let message = format!("{path:?} is on tmpfs, so a reboot loses its files");
             return Ok((Severity::Error, message));
         }
