@@ -196,10 +196,45 @@ def test_a_file_whose_payloads_differ_in_line_ends_resumes_after_a_conversion(
     asyncio.run(record_first_rows(devnet, trade_id, ["a\r\nb", "c\nd", "e"], row_count, True))
     write_json_rows(path, trade_id, texts)
     for options in [[], ["--matching-rows=new"]]:
-        assert "`--matching-rows existing`" in submit_file(devnet, path, *options).stderr
+        result = submit_file(devnet, path, *options)
+        assert result.returncode == (4 if row_count == 3 and not options else 1)
+        assert "`--matching-rows existing`" in result.stderr
         assert read_texts(devnet, trade_id) == texts[:row_count]
     submit_file(devnet, path, "--matching-rows=existing").check_returncode()
     assert read_texts(devnet, trade_id) == texts
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="the file id depends on line ends that the converted file no longer has",
+)
+def test_a_converted_file_that_mixed_line_ends_resumes_with_matching_rows_new(
+    devnet: Devnet, tmp_path: Path
+) -> None:
+    trade_id, path, texts = uuid4().hex, tmp_path / "rows.jsonl", ["a\nb", "c\nd", "e"]
+    asyncio.run(record_first_rows(devnet, trade_id, ["a\r\nb", "c\nd", "e"], 2, True))
+    write_json_rows(path, trade_id, texts)
+    assert submit_file(devnet, path, "--matching-rows=new").returncode == 0
+    assert read_texts(devnet, trade_id) == texts
+
+
+@pytest.mark.parametrize("options", [[], ["--matching-rows=new"], ["--matching-rows=existing"]])
+@pytest.mark.parametrize(
+    ("payload", "explicit_index"), [("a\nb", 0), ("a\r\nb", 0), ("a\r\nb", 1)], ids=ascii
+)
+def test_a_row_never_takes_the_explicit_id_of_another_row(
+    devnet: Devnet, tmp_path: Path, options: list[str], payload: str, explicit_index: int
+) -> None:
+    trade_id, path = uuid4().hex, tmp_path / "rows.jsonl"
+    write_json_rows(path, trade_id, ["a\nb"])
+    submit_file(devnet, path).check_returncode()
+    rows = [{"kind": "payment_release", "trade_id": trade_id, "payload": payload} for _ in range(2)]
+    rows[explicit_index]["request_id"] = str(derive_released_id(trade_id, ["a\nb"], 0))
+    path.write_text("\n".join(map(json.dumps, rows)))
+    for run_options in [options, ["--matching-rows=existing"]]:
+        submit_file(devnet, path, *run_options).check_returncode()
+        assert read_texts(devnet, trade_id) == ["a\nb"] * 2
 
 
 def choose_line_ends(random: Random, texts: list[str]) -> list[str]:

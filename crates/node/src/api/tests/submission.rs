@@ -1,16 +1,20 @@
 //! Outcomes of submissions to honest validators (R2, R3, L5).
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures::future::{join_all, try_join_all};
-use kiravale_client::{ClientConfig, Error, Record, RefusalReason, RejectionReason};
+use futures::future::{BoxFuture, join_all, pending, try_join_all};
+use kiravale_client::record_file::FileId;
+use kiravale_client::{
+    Client, ClientConfig, Error, Record, RefusalReason, RejectionReason, Signer,
+};
 use kiravale_consensus::Phase;
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::limits::MAX_PAYLOAD_BYTES;
 use kiravale_types::{
-    EntryKind, Position, Request, RequestContent, RequestError, RequestId, Signature, Timestamp,
-    ValidatorIndex,
+    EntryKind, Position, PublicKey, Request, RequestContent, RequestError, RequestId, SecretKey,
+    Signature, Timestamp, ValidatorIndex,
 };
 
 use super::cluster::{Cluster, LaneBehavior, build_config, build_record, wait_for, wait_until};
@@ -238,4 +242,37 @@ async fn pending_submissions_are_limited() {
     assert!(matches!(second.await, Err(Error::QueueFull(1))));
     wait_for(first).await.unwrap();
     cluster.submit_records(&client, 3).await;
+}
+
+/// Never signs the request with `blocked_id`.
+struct BlockingSigner {
+    key: SecretKey,
+    blocked_id: RequestId,
+}
+
+impl Signer for BlockingSigner {
+    fn get_public_key(&self) -> PublicKey {
+        self.key.get_public_key()
+    }
+
+    fn sign_message<'a>(&'a self, message: &'a [u8]) -> BoxFuture<'a, Result<Signature, Error>> {
+        let is_blocked = message.windows(size_of::<RequestId>()).any(|it| it == self.blocked_id.0);
+        if is_blocked { Box::pin(pending()) } else { self.key.sign_message(message) }
+    }
+}
+
+#[tokio::test]
+async fn the_waiting_rows_of_one_trade_delay_no_other_trade() {
+    let cluster = Cluster::start().await;
+    let build_row = |trade_id| Record::new(EntryKind::PaymentRelease, trade_id, "");
+    let (key, first_row) = (cluster.fixture.client_keys[0].clone(), build_row("A"));
+    let signer = Arc::new(BlockingSigner { key, blocked_id: first_row.request_id });
+    let client = Client::new(cluster.consortium.clone(), signer, build_config()).unwrap();
+    let start_row = |record| client.start_row_submission(record, FileId::default(), false);
+    let mut blocked_call = Box::pin(start_row(first_row));
+    assert!(futures::poll!(&mut blocked_call).is_pending());
+    let _submissions =
+        wait_for(try_join_all((0..1000).map(|_| start_row(build_row("A"))))).await.unwrap();
+    let submission = wait_for(start_row(build_row("B"))).await.unwrap();
+    assert_eq!(wait_for(submission).await.unwrap().entry.position, Position(0));
 }

@@ -66,9 +66,11 @@ impl Matches<'_> {
         if self.records_foreign_rows() {
             self.check_converted_copies(&groups)?;
         } else {
-            foreign_ids = self.find_foreign_ids(lookup, &groups).await?;
+            foreign_ids = self.find_foreign_ids(lookup, &groups, &forms.explicit_ids).await?;
         }
-        groups.iter().for_each(|group| self.assign_records(group, form, &foreign_ids));
+        for group in &groups {
+            self.assign_records(group, form, &foreign_ids, &forms.explicit_ids);
+        }
         Ok(())
     }
 
@@ -86,6 +88,7 @@ impl Matches<'_> {
         &self,
         lookup: &Lookup<'_>,
         groups: &[TextGroup<'_>],
+        explicit_ids: &HashSet<RequestId>,
     ) -> Result<HashSet<RequestId>> {
         let (mut foreign_ids, mut unknown_contents) = (HashSet::new(), HashMap::new());
         for group in groups.iter().filter(|it| it.records.iter().any(|it| self.is_foreign(it))) {
@@ -95,13 +98,14 @@ impl Matches<'_> {
                 if known_ids.contains(&request_id) {
                     foreign_ids.insert(request_id);
                 } else if group.find_uniform_forms(record) == 0 {
-                    unknown_contents.insert(content.exact_id, (position, group.rows.len() as u64));
+                    unknown_contents.insert(content.exact_id, (position, group.rows.len()));
                 }
             }
         }
         let (positions, row_counts): (Vec<_>, Vec<_>) = unknown_contents.into_values().unzip();
         for (content, row_count) in lookup.read_contents(&positions).await?.iter().zip(row_counts) {
-            foreign_ids.extend((0..row_count).map(|count| content.derive_id(count)));
+            let request_ids = (0..).map(|count| content.derive_id(count));
+            foreign_ids.extend(request_ids.filter(|id| !explicit_ids.contains(id)).take(row_count));
         }
         Ok(foreign_ids)
     }
@@ -134,7 +138,13 @@ impl Matches<'_> {
 
     /// Gives the records of `group` to its earliest rows, and each other row an id that no record
     /// has. It is the row's id in `form` if possible.
-    fn assign_records(&mut self, group: &TextGroup, form: usize, foreign_ids: &HashSet<RequestId>) {
+    fn assign_records(
+        &mut self,
+        group: &TextGroup,
+        form: usize,
+        foreign_ids: &HashSet<RequestId>,
+        explicit_ids: &HashSet<RequestId>,
+    ) {
         let records: HashMap<_, _> = group.records.iter().map(|it| (it.request_id, it)).collect();
         let is_match =
             |it: &&RecordedRow| !self.is_foreign(it) || foreign_ids.contains(&it.request_id);
@@ -178,7 +188,9 @@ impl Matches<'_> {
                 state = RowState::Scoped { is_recorded: false };
             }
             (self.request_ids[row.index], self.states[row.index]) = (request_id, state);
-            !records.contains_key(&request_id) && used_ids.insert(request_id)
+            !records.contains_key(&request_id)
+                && !explicit_ids.contains(&request_id)
+                && used_ids.insert(request_id)
         };
         absent_rows.retain(|row| !try_assign_id(row, row.request_ids[form]));
         // An earlier row has taken the record with the id of each remaining row.
@@ -198,6 +210,7 @@ impl TextGroup<'_> {
     /// `record`.
     fn find_uniform_forms(&self, record: &RecordedRow) -> u8 {
         // No row of this text precedes the first, so its ids are the `exact_id` of each form.
+        // If an explicit row has taken one, that form counts as mixed, which is the stricter case.
         let is_equal = |&form: &usize| self.rows[0].request_ids[form] == record.content.exact_id;
         (0..UNCHANGED_FORM).filter(is_equal).map(|form| 1 << form).sum()
     }

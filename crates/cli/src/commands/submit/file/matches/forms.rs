@@ -1,7 +1,7 @@
 //! The ids that a file has in each of its *forms*: unchanged, or with one kind of line end in all
 //! text payloads.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use anyhow::{Context, Result, ensure};
 use kiravale_client::Record;
@@ -24,6 +24,8 @@ pub struct FileForms {
     pub derived_rows: Vec<DerivedRow>,
     /// Those of `derived_rows`.
     pub trade_ids: BTreeSet<String>,
+    /// The ids of the other rows. No derived row has one of them, in any form.
+    pub explicit_ids: HashSet<RequestId>,
 }
 
 /// A row without a `request_id`.
@@ -38,6 +40,8 @@ pub struct DerivedRow {
 impl FileForms {
     pub fn read_file(input: &Input, checked: &CheckedFile) -> Result<Self> {
         let (mut forms, mut repetition_counts) = (Self::default(), HashMap::<_, u64>::new());
+        let explicit_rows = checked.rows.iter().filter(|row| !row.has_derived_id);
+        forms.explicit_ids.extend(explicit_rows.map(|row| row.request_id));
         for (index, row) in read_rows(input)?.enumerate() {
             let row = row.context(FILE_CHANGE_MESSAGE)?;
             let Record { request_id, kind, trade_id, payload } = row.record;
@@ -51,8 +55,13 @@ impl FileForms {
                     let content =
                         RowContent::new(kind, &trade_id, converted.as_deref().unwrap_or(&payload));
                     let count = repetition_counts.entry((form, content.derive_id(0))).or_default();
-                    request_ids[form] = content.derive_id(*count);
-                    *count += 1;
+                    request_ids[form] = loop {
+                        let request_id = content.derive_id(*count);
+                        *count += 1;
+                        if !forms.explicit_ids.contains(&request_id) {
+                            break request_id;
+                        }
+                    };
                 }
                 let (content, is_text) = (ContentIds::new(kind, &trade_id, &payload), row.is_text);
                 forms.derived_rows.push(DerivedRow { index, is_text, content, request_ids });
