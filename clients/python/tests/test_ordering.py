@@ -24,7 +24,9 @@ from kiravale import (
     Record,
     Signer,
     SignerError,
+    UnavailableError,
 )
+from kiravale._grpc import Connection
 from kiravale._submitter import OutcomeHandler, Submitter
 from kiravale.request import Entry, Request, compute_link
 
@@ -49,6 +51,8 @@ class Scenario:
     request_lifetime_s: int
     #: Another client submits these new ids during the calls, in this order.
     competing_ids: list[str]
+    #: Whether another task reads each outcome of sequential calls before the next call begins.
+    has_consumer_task: bool = False
 
 
 def build_scenario(seed: int) -> Scenario:
@@ -96,6 +100,10 @@ def open_faulty_client(devnet: Devnet, faults: dict[str, str], config: ClientCon
     return AsyncClient(devnet.read_consortium(), Signer(signer.public_key, sign_message), config)
 
 
+def start_consumer(future: asyncio.Future[CommitCertificate]) -> asyncio.Task[CommitCertificate]:
+    return asyncio.create_task(asyncio.wait_for(future, TIMEOUT_S))
+
+
 def run_python_sdk(devnet: Devnet, scenario: Scenario) -> None:
     """Repeats all calls until each has a certificate or a conflict."""
     records = [build_record(scenario.trade_id, *call) for call in scenario.calls]
@@ -112,6 +120,9 @@ def run_python_sdk(devnet: Devnet, scenario: Scenario) -> None:
         try:
             for record in records:
                 futures.append(await client.start_submission(record))
+                if scenario.has_consumer_task:
+                    futures[-1] = start_consumer(futures[-1])
+                    await asyncio.wait(futures)
         except SignerError as error:
             for future in futures:
                 future.cancel()
@@ -399,3 +410,168 @@ def test_no_record_passes_one_whose_payload_has_the_wrong_type(devnet: Devnet) -
         return list(map(type, outcomes))
 
     assert asyncio.run(submit_records()) == [TypeError, PredecessorFailedError]
+
+
+def intercept_requests(monkeypatch: pytest.MonkeyPatch) -> asyncio.Queue[OutcomeHandler]:
+    """Returns the outcome handlers of all further requests, which are not sent."""
+    handlers = asyncio.Queue[OutcomeHandler]()
+
+    def store_handler(_submitter: Submitter, _request: Request, handler: OutcomeHandler) -> int:
+        handlers.put_nowait(handler)
+        return 0
+
+    monkeypatch.setattr(Submitter, "queue_request", store_handler)
+    return handlers
+
+
+@pytest.mark.parametrize("is_cancelled", [False, True])
+def test_a_batch_with_the_failed_id_ends_a_failure_only_after_all_calls_are_cancelled(
+    devnet: Devnet, monkeypatch: pytest.MonkeyPatch, is_cancelled: bool
+) -> None:
+    first, second, third = (build_record("LC-1", str(uuid4())) for _ in range(3))
+
+    async def submit_records() -> None:
+        client = open_faulty_client(devnet, {}, ClientConfig(is_ordered=True))
+        async with client, asyncio.timeout(TIMEOUT_S):
+            handlers = intercept_requests(monkeypatch)
+            futures = [await client.start_submission(it) for it in [first, second]]
+            (await handlers.get())(SignerError("injected"))
+            monkeypatch.undo()
+            futures[0].cancel()
+            if is_cancelled:
+                futures[1].cancel()
+                assert len(await client.submit_many([first, third])) == 2
+            else:
+                with pytest.raises(PredecessorFailedError):
+                    await client.submit_many([first, third])
+
+    asyncio.run(submit_records())
+
+
+def test_a_batch_that_raises_a_conflict_does_not_end_the_failure_of_a_later_record(
+    devnet: Devnet, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    first, second, third = (build_record("LC-1", str(uuid4())) for _ in range(3))
+
+    async def submit_records() -> None:
+        client = open_faulty_client(devnet, {}, ClientConfig(is_ordered=True))
+        async with client, asyncio.timeout(TIMEOUT_S):
+            certificate = await client.submit(dataclasses.replace(first, payload=b"other"))
+            handlers = intercept_requests(monkeypatch)
+            batch = asyncio.create_task(client.submit_many([first, second]))
+            handle_first, handle_second = await handlers.get(), await handlers.get()
+            monkeypatch.undo()
+            handle_second(SignerError("injected"))
+            handle_first(certificate)
+            with pytest.raises(ConflictError):
+                await batch
+            with pytest.raises(PredecessorFailedError):
+                await client.submit(third)
+
+    asyncio.run(submit_records())
+
+
+@pytest.mark.parametrize("is_batch", [False, True])
+def test_a_call_that_is_cancelled_after_its_failure_has_not_received_it(
+    devnet: Devnet, monkeypatch: pytest.MonkeyPatch, is_batch: bool
+) -> None:
+    first, second = (build_record("LC-1", str(uuid4())) for _ in range(2))
+
+    async def submit_records() -> None:
+        client = open_faulty_client(devnet, {}, ClientConfig(is_ordered=True))
+        async with client, asyncio.timeout(TIMEOUT_S):
+            handlers = intercept_requests(monkeypatch)
+            call = asyncio.create_task(
+                client.submit_many([first]) if is_batch else client.submit(first)
+            )
+            (await handlers.get())(SignerError("injected"))
+            monkeypatch.undo()
+            call.cancel()
+            with pytest.raises(asyncio.CancelledError):
+                await call
+            with pytest.raises(PredecessorFailedError):
+                await client.submit(second)
+
+    asyncio.run(submit_records())
+
+
+def test_the_retry_of_a_cancelled_call_does_not_end_an_older_failure(
+    devnet: Devnet, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    records = [build_record("LC-1", str(uuid4())) for _ in range(2)]
+
+    async def submit_records() -> None:
+        client = open_faulty_client(devnet, {}, ClientConfig(is_ordered=True))
+        async with client, asyncio.timeout(TIMEOUT_S):
+            handlers = intercept_requests(monkeypatch)
+            futures = [await client.start_submission(it) for it in records]
+            monkeypatch.undo()
+            futures[0].cancel()
+            for handle_outcome in reversed([await handlers.get() for _ in records]):
+                handle_outcome(SignerError("injected"))
+            with pytest.raises(PredecessorFailedError):
+                await client.submit(records[0])
+
+    asyncio.run(submit_records())
+
+
+def test_a_caller_may_omit_a_record_whose_failure_it_has_received(
+    devnet: Devnet, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The SDK sees the calls of the next test's first pass, and must record the second one."""
+    first, second = (build_record("LC-1", str(uuid4())) for _ in range(2))
+
+    async def submit_records() -> None:
+        async with open_faulty_client(devnet, {}, ClientConfig(is_ordered=True)) as client:
+            handlers = intercept_requests(monkeypatch)
+            consumer = start_consumer(await client.start_submission(first))
+            (await handlers.get())(SignerError("injected"))
+            monkeypatch.undo()
+            with pytest.raises(SignerError):
+                await consumer
+            certificate = await start_consumer(await client.start_submission(second))
+            assert certificate.entry.request.envelope.request_id == second.request_id
+
+    asyncio.run(submit_records())
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="any task that reads an error ends the failure"
+)
+@pytest.mark.parametrize("run_scenario", [run_python_sdk, run_rust_sdk])
+def test_a_failure_that_only_a_consumer_task_has_received_stops_the_producer(
+    devnet: Devnet, run_scenario: Callable[[Devnet, Scenario], None]
+) -> None:
+    request_ids = [str(uuid4()) for _ in range(2)]
+    scenario = dataclasses.replace(
+        build_scenario(5),
+        calls=[(it, "paid") for it in request_ids],
+        faults={request_ids[0]: "expiry"},
+        has_consumer_task=True,
+    )
+    run_scenario(devnet, scenario)
+    with devnet.open_client() as client:
+        client.get_latest_head(TIMEOUT_S)
+        timeline = client.get_timeline(scenario.trade_id, timeout_s=TIMEOUT_S)
+    assert [str(it.entry.request.envelope.request_id) for it in timeline.entries] == request_ids
+
+
+@pytest.mark.parametrize("reachable_count", [1, 2])
+def test_a_recorded_id_needs_no_quorum_of_reachable_validators(
+    devnet: Devnet, monkeypatch: pytest.MonkeyPatch, reachable_count: int
+) -> None:
+    records = [build_record("LC-1", str(uuid4())) for _ in range(4)]
+    addresses = [it.api_address for it in devnet.read_consortium().validators]
+    open_connection = Connection.open
+
+    async def open_if_reachable(address: str, server_key: bytes | None) -> Connection:
+        if address not in addresses[:reachable_count]:
+            raise UnavailableError("injected")
+        return await open_connection(address, server_key)
+
+    monkeypatch.setattr(Connection, "open", open_if_reachable)
+    config = ClientConfig(is_ordered=True, read_retry_period_s=2 * TIMEOUT_S)
+    with devnet.open_client(config=config) as client:
+        client.submit(records[1], TIMEOUT_S)
+        first, _, third, fourth = client.submit_many(records, TIMEOUT_S)
+    assert first.entry.position < third.entry.position < fourth.entry.position

@@ -14,7 +14,7 @@ from collections.abc import Awaitable, Callable, Iterable
 from dataclasses import dataclass
 from uuid import UUID
 
-from kiravale._bulk_lookup import find_recorded_ids, get_latest_head
+from kiravale._bulk_lookup import find_recorded_ids
 from kiravale._outcome import Submission
 from kiravale._reader import Reader
 from kiravale._submitter import Submitter
@@ -26,6 +26,9 @@ from kiravale.errors import (
     UnauthorizedError,
 )
 from kiravale.request import HintedRequest, Record, Request, compute_link, is_label
+
+#: A look-up only saves signatures, so its timeout grows with the number that it can save.
+_MIN_LOOKUP_TIMEOUT_S, _LOOKUP_TIMEOUT_PER_ID_S, _MAX_LOOKUP_TIMEOUT_S = 1, 0.05, 20
 
 
 @dataclass(slots=True, eq=False)
@@ -57,11 +60,17 @@ class Failure:
     #: The first record that failed, or `None` before that happens.
     request_id: UUID | None = None
     is_observed: bool = False
-    #: Whether the caller had cancelled every submission that has failed.
-    is_abandoned: bool = True
+    #: The number of failed submissions that the caller has not cancelled.
+    held_count: int = 0
+
+    def record_retry(self, request_ids: list[UUID]) -> None:
+        """Ends the failure if the caller can no longer receive it, and repeats its record."""
+        self.is_observed |= self.held_count == 0 and self.request_id in request_ids
 
     def fail_submission(self, submission: Submission, error: Exception) -> None:
-        self.is_abandoned &= submission.cancelled()
+        if not submission.cancelled():
+            self.held_count += 1
+            submission.on_abandoned = self._release_submission
         submission.on_observed = functools.partial(setattr, self, "is_observed", True)
         submission.set_outcome(error)
 
@@ -69,6 +78,9 @@ class Failure:
         error = PredecessorFailedError(f"request {self.request_id} was not recorded")
         self.fail_submission(submission, error)
         return submission
+
+    def _release_submission(self) -> None:
+        self.held_count -= 1
 
 
 class Chain:
@@ -94,10 +106,10 @@ class Chain:
         self._next_failure = Failure()
 
     def begin_batch(self, records: Iterable[Record]) -> tuple[Iterable[Record], Failure]:
-        """Ends a failure whose record is among `records`. Returns them, and the next failure."""
+        """Any of `records` may be the retry of a failure. Returns them, and the next failure."""
         if not (failure := self._last_failure).is_observed:
             records = list(records)
-            failure.is_observed = any(it.request_id == failure.request_id for it in records)
+            failure.record_retry([record.request_id for record in records])
         return records, self._next_failure
 
     async def add_submission(self, submission: Submission) -> None:
@@ -106,7 +118,7 @@ class Chain:
         if entry := self._entries.get(request_id):
             entry.submissions = [it for it in entry.submissions if not it.done()] + [submission]
             return
-        failure.is_observed |= failure.is_abandoned and failure.request_id == request_id
+        failure.record_retry([request_id])
         if not failure.is_observed:
             # A caller that retries at once must not starve the task that observes the failure.
             await asyncio.sleep(0)
@@ -123,8 +135,11 @@ class Chain:
             if self._is_pending(entry):
                 self._complete_entry(entry, error)
                 # The calls that were started together with this one begin now, and fail with it.
-                await asyncio.sleep(0)
-                await submission
+                try:
+                    await asyncio.sleep(0)
+                    await submission
+                finally:
+                    submission.cancel()
 
     def _push_entry(self, submission: Submission) -> _Entry:
         request_id = submission.record.request_id
@@ -201,6 +216,8 @@ class Chain:
 
     def _fail_entries(self, first: _Entry, error: Exception) -> None:
         """Removes `first` and all later entries."""
+        if not self._last_failure.is_observed:
+            self._next_failure.held_count = self._last_failure.held_count
         failure = self._last_failure = self._next_failure
         failure.request_id, self._next_failure = first.request_id, Failure()
         self._last_recorded_id = None
@@ -228,9 +245,10 @@ class Chain:
 
     async def _repair_links(self) -> None:
         while self._has_broken_link:
-            # The look-up only saves signatures, so its failure is no error.
-            with contextlib.suppress(KiravaleError):
-                await self._mark_recorded_entries()
+            timeout_s = _MIN_LOOKUP_TIMEOUT_S + _LOOKUP_TIMEOUT_PER_ID_S * len(self._entries)
+            with contextlib.suppress(KiravaleError, TimeoutError):
+                async with asyncio.timeout(min(timeout_s, _MAX_LOOKUP_TIMEOUT_S)):
+                    await self._mark_recorded_entries()
             self._replace_broken_links()
             for entry in list(self._unsent):
                 await self._sign_again(entry)
@@ -239,7 +257,7 @@ class Chain:
     async def _mark_recorded_entries(self) -> None:
         """Otherwise each recorded id would break the new links again."""
         entries = [entry for entry in self._entries.values() if not entry.is_recorded]
-        if entries and (head := await get_latest_head(self._reader)):
+        if entries and (head := (await self._reader.read_any(lambda it: it.read_range(0, 0))).head):
             request_ids = [entry.request_id for entry in entries]
             results = await find_recorded_ids(self._reader, request_ids, head.header.entry_count)
             for entry, is_recorded in zip(entries, results, strict=True):

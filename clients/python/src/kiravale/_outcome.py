@@ -23,6 +23,9 @@ class Submission(asyncio.Future[CommitCertificate]):
             self.record = dataclasses.replace(record, payload=bytes(memoryview(record.payload)))
         #: It is called when the caller reads the outcome.
         self.on_observed: Callable[[], None] = lambda: None
+        #: It is called at the first `cancel`, even if the outcome is already set.
+        self.on_abandoned: Callable[[], None] = lambda: None
+        self._waiter_count = 0
 
     def set_outcome(self, outcome: CommitCertificate | Exception) -> None:
         """A certificate with other content than that of `record` becomes a `ConflictError`."""
@@ -38,6 +41,11 @@ class Submission(asyncio.Future[CommitCertificate]):
         else:
             self.set_exception(ConflictError(outcome))
 
+    def cancel(self, msg: object = None) -> bool:
+        self.on_abandoned()
+        self.on_abandoned = lambda: None
+        return super().cancel(msg)
+
     def result(self) -> CommitCertificate:
         self._report_observation()
         return super().result()
@@ -47,11 +55,16 @@ class Submission(asyncio.Future[CommitCertificate]):
         return super().exception()
 
     def __await__(self) -> Generator[Any, None, CommitCertificate]:
+        self._waiter_count += 1
         try:
             return (yield from super().__await__())
+        except Exception:  # A task that gets `CancelledError` has not read the outcome.
+            self.on_observed()
+            raise
         finally:
-            self._report_observation()
+            self._waiter_count -= 1
 
     def _report_observation(self) -> None:
-        if self.done() and not self.cancelled():
+        """asyncio calls `result` to wake a task, also one that has been cancelled meanwhile."""
+        if self.done() and not self.cancelled() and not self._waiter_count:
             self.on_observed()

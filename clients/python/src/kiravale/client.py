@@ -13,7 +13,7 @@ from kiravale._bulk_lookup import get_latest_head
 from kiravale._evidence_reporter import EvidenceReporter
 from kiravale._ordering import Chain
 from kiravale._outcome import Submission
-from kiravale._reader import Reader, cancel_tasks
+from kiravale._reader import Reader
 from kiravale._responses import EntryRange
 from kiravale._router import Router
 from kiravale._submitter import Submitter
@@ -164,13 +164,15 @@ class AsyncClient:
                     outcomes.append(first_failure.refuse_submission(Submission(record)))
                     break
                 outcomes.append(await self.start_submission(record))
-                if outcomes[-1].done() and outcomes[-1].exception():
+                # The method of the base class does not count as the caller's receipt of the error.
+                if outcomes[-1].done() and asyncio.Future.exception(outcomes[-1]):
                     break
                 if len(outcomes) % _SIGNING_BATCH_SIZE == 0:
                     await asyncio.sleep(0)
             return [await outcome for outcome in outcomes]
         finally:
-            await cancel_tasks(outcome for outcome in outcomes)
+            for outcome in outcomes:
+                outcome.cancel()
 
     async def get_outcome(
         self, request_id: UUID, client: bytes | None = None

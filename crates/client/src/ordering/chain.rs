@@ -65,6 +65,15 @@ struct Failure {
     is_observed: Arc<AtomicBool>,
     /// Whether a call has returned the error in place of a `Submission`.
     is_returned: bool,
+    /// Whether it replaced a failure of a later entry that the caller could still receive.
+    has_unread_successor: bool,
+}
+
+impl Failure {
+    fn is_unread(&self) -> bool {
+        let is_held = Arc::strong_count(&self.is_observed) > 1 || self.has_unread_successor;
+        is_held && !self.is_observed.load(Ordering::Relaxed)
+    }
 }
 
 impl Chain {
@@ -85,8 +94,9 @@ impl Chain {
     pub fn check_failure(&mut self, request_id: RequestId) -> bool {
         self.failure.take_if(|failure| {
             let is_abandoned = Arc::strong_count(&failure.is_observed) == 1;
+            let is_retry = failure.request_id == request_id && !failure.has_unread_successor;
             failure.is_observed.load(Ordering::Relaxed)
-                || (is_abandoned && (failure.is_returned || failure.request_id == request_id))
+                || (is_abandoned && (failure.is_returned || is_retry))
         });
         self.failure.is_some()
     }
@@ -194,8 +204,12 @@ impl Chain {
             Err(error) => error.clone(),
         };
         self.last_recorded_id = None;
-        self.failure =
-            Some(Failure { request_id, is_observed: Arc::default(), is_returned: false });
+        self.failure = Some(Failure {
+            request_id,
+            is_observed: Arc::default(),
+            is_returned: false,
+            has_unread_successor: self.failure.as_ref().is_some_and(Failure::is_unread),
+        });
         let successor_error = match error {
             Error::Unauthenticated { .. } | Error::Closed => error.clone(),
             _ => Error::PredecessorFailed,
@@ -271,6 +285,25 @@ impl Chain {
         for (caller, outcome) in entry.callers.into_iter().zip(outcomes) {
             // The caller may have dropped its submission.
             let _ = caller.send(outcome);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_retry_of_a_dropped_submission_does_not_end_an_older_failure() {
+        for is_successor_held in [false, true] {
+            let (mut chain, first_id) = (Chain::default(), RequestId::generate());
+            let (caller, receiver) = oneshot::channel();
+            let _receiver = is_successor_held.then_some(receiver);
+            chain.push_entry(1, first_id, None, oneshot::channel().0);
+            chain.push_entry(2, RequestId::generate(), None, caller);
+            chain.complete_entry(2, Err(Error::Expired));
+            chain.complete_entry(1, Err(Error::Expired));
+            assert_eq!(chain.check_failure(first_id), is_successor_held);
         }
     }
 }

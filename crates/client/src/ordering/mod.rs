@@ -20,7 +20,10 @@ use crate::reads::Reader;
 use crate::submission::{Job, Recipient};
 use crate::{Error, Signer};
 
-const LOOKUP_TIMEOUT: Duration = Duration::from_secs(20);
+/// A look-up only saves signatures, so its timeout grows with the number that it can save.
+const MIN_LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
+const LOOKUP_TIMEOUT_PER_ID: Duration = Duration::from_millis(50);
+const MAX_LOOKUP_TIMEOUT: Duration = Duration::from_secs(20);
 /// The most concurrent signatures of requests with a new `after`.
 const MAX_SIGNING_COUNT: usize = 16;
 
@@ -145,8 +148,9 @@ impl Chains {
     async fn run_lookups(self: Arc<Self>) {
         while let Some(batch) = self.take_lookup_batch() {
             let request_ids = Vec::from_iter(batch.iter().flat_map(|(_, ids)| ids).copied());
-            // The look-up only saves signatures, so its failure is no error.
-            let result = timeout(LOOKUP_TIMEOUT, self.find_recorded_ids(&request_ids)).await;
+            let duration = MIN_LOOKUP_TIMEOUT + LOOKUP_TIMEOUT_PER_ID * request_ids.len() as u32;
+            let duration = duration.min(MAX_LOOKUP_TIMEOUT);
+            let result = timeout(duration, self.find_recorded_ids(&request_ids)).await;
             let recorded_ids = result.ok().flatten().unwrap_or_default();
             for (key, request_ids) in batch {
                 self.update_chain(&key, |chain| {
@@ -171,7 +175,7 @@ impl Chains {
 
     /// Returns those of `request_ids` that are recorded, or `None` after an error.
     async fn find_recorded_ids(&self, request_ids: &[RequestId]) -> Option<HashSet<RequestId>> {
-        let head = self.reader.get_latest_head().await.ok()??;
+        let head = self.reader.read_range(Position(0), 0).await.ok()?.head?;
         let end = Position(head.header.entry_count);
         let origins = self.reader.find_requests(request_ids, end).await.ok()?;
         Some(request_ids.iter().zip(origins).filter_map(|(&id, it)| it.map(|_| id)).collect())

@@ -22,6 +22,7 @@ struct Scenario {
     calls: Vec<(RequestId, String)>,
     faults: HashMap<RequestId, Fault>,
     is_concurrent: bool,
+    has_consumer_task: bool,
     max_pending_requests: usize,
     request_lifetime_s: u64,
 }
@@ -99,6 +100,12 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     loop {
         let outcomes = if scenario.is_concurrent {
             join_all(records.iter().map(|record| client.submit(record.clone()))).await
+        } else if scenario.has_consumer_task {
+            let mut outcomes = Vec::new();
+            for record in &records {
+                outcomes.push(tokio::spawn(client.start_submission(record.clone()).await?).await?);
+            }
+            outcomes
         } else {
             submit_sequentially(&client, &records).await
         };
