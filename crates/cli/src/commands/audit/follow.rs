@@ -12,9 +12,10 @@ use kiravale_types::text_file::parse_text_file;
 use kiravale_types::{CertifiedHead, Digest, Position, ValidatorIndex};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-use tokio::time::{MissedTickBehavior, interval, timeout};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until, timeout};
 
 use super::evidence_files::{EvidenceArguments, EvidenceFiles};
+use super::pacing::{CROSS_CHECK_INTERVAL, Pacing};
 use crate::commands::connection::{Connection, ConnectionArguments};
 use crate::output::{OutputFile, print_line};
 use crate::signals::StopSignals;
@@ -22,9 +23,6 @@ use crate::signals::StopSignals;
 const STATE_VERSION: u8 = 1;
 /// The time between two saves of the state, and between two lines of progress.
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
-/// Every validator is cross-checked once in this time.
-const CROSS_CHECK_INTERVAL: Duration = Duration::from_secs(5);
-const CROSS_CHECK_ENTRY_COUNT: u32 = 16;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -75,16 +73,17 @@ async fn verify_ledger(
     let end = arguments.once.then(|| get_end_position(head.as_deref()));
     end.map_or(Ok(()), |end| initial.check_latest_end(end))?;
     let (state, mut signals) = (watch::Sender::new(initial), StopSignals::install()?);
-    let cross_check_all = async || {
-        let state = *state.borrow();
-        let validators = connection.get_consortium().get_committee().iter_validators();
-        let checks = validators.map(|validator| cross_check(client, validator, state));
-        let (results, length_result, _) = tokio::join!(
-            join_all(checks),
-            check_length(client, state),
-            evidence.judge_undecided(client)
-        );
-        results.into_iter().collect::<Result<()>>().and(length_result)
+    let get_state = || *state.borrow();
+    let check_head = async || {
+        tokio::join!(check_length(client, get_state()), evidence.judge_undecided(client)).0
+    };
+    let repeat_cross_checks = async {
+        let mut pacing = Pacing::default();
+        loop {
+            let started_at = Instant::now();
+            pacing.record_durations(cross_check_all(client, get_state(), pacing).await?);
+            sleep_until(started_at + pacing.interval).await;
+        }
     };
     let verify_entries = async {
         // Without a new entry, no range links the saved root to the ledger.
@@ -104,12 +103,15 @@ async fn verify_ledger(
             let next = state.borrow().extend(&range.context("the stream ended")??)?;
             state.send_replace(next);
         }
-        cross_check_all().await
+        let (result, head_result) =
+            tokio::join!(cross_check_all(client, get_state(), Pacing::default()), check_head());
+        result.and(head_result)
     };
     let mut reported = initial;
     let result = tokio::select! {
         result = verify_entries => result,
-        result = repeat_periodically(CROSS_CHECK_INTERVAL, cross_check_all) => result,
+        result = repeat_cross_checks => result,
+        result = repeat_periodically(CROSS_CHECK_INTERVAL, check_head) => result,
         result = repeat_periodically(SAVE_INTERVAL, async || {
             let current = *state.borrow();
             if std::mem::replace(&mut reported, current) == current { Ok(()) } else { current.report(arguments) }
@@ -205,9 +207,28 @@ async fn check_length(client: &Client, state: AuditState) -> Result<()> {
     }
 }
 
+/// Returns the duration of each validator's cross-check.
+async fn cross_check_all(
+    client: &Client,
+    state: AuditState,
+    pacing: Pacing,
+) -> Result<Vec<Duration>> {
+    let started_at = Instant::now();
+    let checks = client.get_consortium().get_committee().iter_validators().map(async |validator| {
+        cross_check(client, validator, state, pacing.entry_count).await?;
+        Ok(started_at.elapsed())
+    });
+    join_all(checks).await.into_iter().collect()
+}
+
 /// Reads the last verified entry and a random older range from `validator`. The SDK reports a false
 /// response, and a validator that lags or is down proves nothing.
-async fn cross_check(client: &Client, validator: ValidatorIndex, state: AuditState) -> Result<()> {
+async fn cross_check(
+    client: &Client,
+    validator: ValidatorIndex,
+    state: AuditState,
+    entry_count: u32,
+) -> Result<()> {
     let Some(last) = state.get_last_position() else {
         return Ok(());
     };
@@ -215,7 +236,7 @@ async fn cross_check(client: &Client, validator: ValidatorIndex, state: AuditSta
     let random_start = Position(rand::random_range(0..=last));
     let reads = futures::future::join(
         client.read_range(Position(last), 1),
-        client.read_range(random_start, CROSS_CHECK_ENTRY_COUNT),
+        client.read_range(random_start, entry_count),
     );
     match timeout(CROSS_CHECK_INTERVAL, reads).await {
         Ok((Ok(EntryRange { proof: Some(proof), .. }), _)) => state

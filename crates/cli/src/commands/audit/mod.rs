@@ -4,6 +4,7 @@ mod compare;
 mod damage;
 mod evidence_files;
 mod follow;
+mod pacing;
 mod verify;
 
 use anyhow::Result;
