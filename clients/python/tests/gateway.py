@@ -32,6 +32,8 @@ class Gateway:
         #: A connection is closed at once while `connection_count` is at most this.
         self.refused_connection_count = 0
         self._available_at = self._uplink_available_at = 0.0
+        self._writers: list[asyncio.StreamWriter] = []
+        self._relays: list[asyncio.Task[object]] = []
         self._is_ready, self._is_stopped = threading.Event(), threading.Event()
         self._thread = threading.Thread(target=lambda: asyncio.run(self._serve_clients()))
 
@@ -56,11 +58,22 @@ class Gateway:
             self.genesis_path.write_text(json.dumps(self._genesis))
             self._is_ready.set()
             await asyncio.to_thread(self._is_stopped.wait)
+        # `close` waits for unsent data, and a task that is cancelled early closes no socket.
+        while asyncio.all_tasks() != {asyncio.current_task()} or self._writers:
+            while self._writers:
+                transport = self._writers.pop().transport
+                if not transport.is_closing() or transport.get_write_buffer_size():
+                    transport.abort()
+            for task in self._relays:
+                task.cancel()
+            await asyncio.sleep(0.01)
 
     async def _relay_connection(
         self, index: int, address: str, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
     ) -> None:
         self.connection_count = number = self.connection_count + 1
+        self._writers.append(writer)
+        self._relays.extend(filter(None, [asyncio.current_task()]))
 
         def deliver_data(sink: asyncio.StreamWriter, data: bytes) -> None:
             if number > self.dead_connection_count and not sink.is_closing():
@@ -82,6 +95,7 @@ class Gateway:
                 responses, requests = await asyncio.open_connection(
                     host, port, limit=_SEGMENT_BYTES
                 )
+                self._writers.append(requests)
                 # A task that is cancelled before it starts does not close its sink.
                 with contextlib.closing(requests):
                     upstream = requests.get_extra_info("socket")

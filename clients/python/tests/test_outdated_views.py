@@ -64,6 +64,20 @@ def test_evidence_and_the_console_learn_a_set_in_which_all_keys_are_new(tmp_path
         wait_for_console_status(devnet, paths[3])
 
 
+def test_a_submission_learns_rotated_keys_without_waiting_for_a_probe(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("kiravale._submitter._SET_PROBE_INTERVAL_S", 2 * TIMEOUT_S)
+    with Devnet(tmp_path) as devnet:
+        for index in range(4):
+            rotate_key(devnet, index)
+            wait_for_set(devnet, index + 1)
+        consortium = Consortium.read_files(copy_genesis(devnet.genesis_path, tmp_path / "client"))
+        with Client(consortium, devnet.read_signer()) as client:
+            client.submit(build_record(), TIMEOUT_S)
+    assert len(consortium.committees) == 5
+
+
 def wait_for_console_status(devnet: Devnet, genesis_path: Path) -> None:
     command = [str(EXECUTABLE), "console", "--genesis", str(genesis_path)]
     environment = devnet.build_environment()

@@ -93,8 +93,13 @@ impl Client {
             _ => &committee.get_validators()[rand::random_range(0..committee.get_size())].name,
         };
         let home = home.clone();
-        let identity =
-            Arc::new(Identity { consortium, signer, config, submission_log: Default::default() });
+        let identity = Arc::new(Identity {
+            consortium,
+            signer,
+            config,
+            submission_log: Default::default(),
+            dialer: Default::default(),
+        });
         let reader = Arc::new(Reader::new(ConnectionPool::new(identity, home.clone())));
         Ok(Self::start_submitter(reader.clone(), Chains::new(reader), home))
     }

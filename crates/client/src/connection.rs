@@ -16,7 +16,6 @@ use hyper::client::conn::http2::{Builder, SendRequest};
 use hyper::header::HeaderValue;
 use hyper::{Request, Response, Uri};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
-use kiravale_network::dialer::Dialer;
 use kiravale_network::socket::{DialTimeouts, try_addresses};
 use kiravale_network::tls;
 use kiravale_proto::{AUTHORIZATION_HEADER, AccessClaims, STREAM_WINDOW_BYTES};
@@ -28,6 +27,7 @@ use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use tonic::body::Body;
 
+use crate::dialer::Dialer;
 use crate::false_reads::SubmissionLog;
 use crate::progress::{MIN_TRANSFER_BYTES, record_received_bytes};
 use crate::{ClientConfig, Connector, Consortium, Error, Replica, Signer, Transport};
@@ -52,6 +52,7 @@ pub(crate) struct Identity {
     pub signer: Arc<dyn Signer>,
     pub config: ClientConfig,
     pub submission_log: SubmissionLog,
+    pub dialer: Dialer<ServerStream>,
 }
 
 /// The socket closes once this and every call on it are dropped.
@@ -61,9 +62,6 @@ pub(crate) struct Connection {
     /// The response bytes of its unary calls.
     pub unary_bytes: AtomicU64,
     channel: Mutex<Option<Channel>>,
-    /// With the number of the set whose key and address its attempts use.
-    pinned_dialer: Mutex<(u64, Dialer<ServerStream>)>,
-    unpinned_dialer: Mutex<Dialer<ServerStream>>,
     /// When a channel was last retired for its silence.
     retired_at: parking_lot::Mutex<Option<Instant>>,
     /// It covers retired channels, whose remaining calls still queue behind each other.
@@ -106,8 +104,6 @@ impl Connection {
             validator,
             unary_bytes: AtomicU64::default(),
             channel: Mutex::new(None),
-            pinned_dialer: Mutex::default(),
-            unpinned_dialer: Mutex::default(),
             retired_at: None.into(),
             transferred_at: Arc::default(),
             hedged_at: None.into(),
@@ -168,14 +164,7 @@ impl Connection {
         let (address, server_key) = self.get_server(&committee)?;
         let sender = match sender {
             Some(sender) => sender,
-            None => {
-                let connector = tls::build_api_client_config(server_key).into();
-                let (set_number, dialer) = &mut *self.pinned_dialer.lock().await;
-                if *set_number != committee.get_number() {
-                    (*set_number, *dialer) = (committee.get_number(), Dialer::default());
-                }
-                self.open_connection(dialer, address, &connector).await?.0
-            }
+            None => self.open_connection(address, Some(server_key)).await?.0,
         };
         Ok(slot.insert(self.build_channel(sender, server_key, &committee, now).await?).clone())
     }
@@ -185,9 +174,7 @@ impl Connection {
     pub async fn open_unpinned_channel(&self) -> Result<Channel, Error> {
         let committee = self.identity.consortium.get_committee();
         let (address, _) = self.get_server(&committee)?;
-        let connector = tls::build_unpinned_client_config().into();
-        let dialer = &mut *self.unpinned_dialer.lock().await;
-        let (sender, server_key) = self.open_connection(dialer, address, &connector).await?;
+        let (sender, server_key) = self.open_connection(address, None).await?;
         self.build_channel(sender, server_key, &committee, Timestamp::read_system_clock()).await
     }
 
@@ -199,11 +186,14 @@ impl Connection {
     /// Returns the connection, and the key that signed its handshake.
     async fn open_connection(
         &self,
-        dialer: &mut Dialer<ServerStream>,
         address: &str,
-        tls_connector: &TlsConnector,
+        pinned_key: Option<PublicKey>,
     ) -> Result<(SendRequest<Body>, PublicKey), Error> {
-        let handshake = dialer.dial_peer(|timeouts| {
+        let tls_connector: TlsConnector = match pinned_key {
+            Some(key) => tls::build_api_client_config(key).into(),
+            None => tls::build_unpinned_client_config().into(),
+        };
+        let handshake = self.identity.dialer.dial_server(address, pinned_key, |timeouts| {
             let (connector, address) = (self.identity.config.connector.clone(), address.to_owned());
             connect_server(connector, tls_connector.clone(), self.validator, address, timeouts)
         });

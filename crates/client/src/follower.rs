@@ -14,7 +14,7 @@ use rand::seq::IteratorRandom;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::progress::Progress;
+use crate::progress::{Progress, record_failed_attempt};
 use crate::reads::{Reader, get_height};
 use crate::token_refusals::TokenRefusals;
 use crate::{EntryRange, Error, Replica, ValidatorClient};
@@ -142,6 +142,7 @@ impl Follower {
                 Ok(None) => {}
                 Err(error) => self.replace_failed_source(error).await?,
             }
+            record_failed_attempt();
         }
     }
 

@@ -24,6 +24,7 @@ mod client;
 mod config;
 mod connection;
 mod consortium;
+mod dialer;
 mod error;
 mod evidence;
 mod expiry;

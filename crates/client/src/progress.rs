@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 use std::future::poll_fn;
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -21,12 +21,18 @@ const MIN_RATE_BYTES_S: f64 = 4096.0;
 const MAX_EXTENSION_BYTES: u64 = 16 << 20;
 /// The same for the bytes of concurrent calls, of which a connection has at most 128.
 const MAX_SHARED_EXTENSION_BYTES: u64 = 128 * MAX_TRANSFER_BYTES;
+/// So many periods of 30 s carry [`MAX_TRANSFER_BYTES`] at [`MIN_RATE_BYTES_S`].
+const MAX_EXTENSION_COUNT: u32 = 40;
+/// A retry may succeed, as after a seal, but every retry can also download the same responses again.
+const MAX_FAILED_PERIOD_COUNT: u32 = 2;
 
 thread_local! {
     /// A body is polled by the future that awaits it, so the increase during one poll is that future's.
     static RECEIVED_BYTES: Cell<u64> = const { Cell::new(0) };
     /// Counts like `RECEIVED_BYTES`.
     static BUDGET_WAIT_COUNT: Cell<u64> = const { Cell::new(0) };
+    /// Counts like `RECEIVED_BYTES`.
+    static FAILED_ATTEMPT_COUNT: Cell<u64> = const { Cell::new(0) };
 }
 
 /// The bytes that one call has received, in total and in its last complete interval.
@@ -47,37 +53,65 @@ pub(crate) fn record_budget_wait() {
     BUDGET_WAIT_COUNT.set(BUDGET_WAIT_COUNT.get() + 1);
 }
 
-/// Like [`tokio::time::timeout`], but repeats `period` while the calls that `read` polls receive at
-/// least 4 KiB/s, up to 16 MiB, or while f + 1 validators refuse them for the read budget.
+/// Records that the bytes which the polled future has received so far gave no result.
+pub(crate) fn record_failed_attempt() {
+    FAILED_ATTEMPT_COUNT.set(FAILED_ATTEMPT_COUNT.get() + 1);
+}
+
+/// Like [`tokio::time::timeout`], but repeats `period` while f + 1 validators refuse the calls that
+/// `read` polls for the read budget, or while their current attempt receives at least 4 KiB/s. The
+/// latter ends after 40 repetitions, 16 MiB, or failed attempts in three periods.
 pub async fn limit_stall<T>(period: Duration, read: impl Future<Output = T>) -> Result<T, Elapsed> {
-    limit_shared_stall(period, &AtomicU64::default(), read).await
+    repeat_timeout(period, MAX_EXTENSION_COUNT, &AtomicU64::default(), pin!(read)).await
 }
 
 /// Like [`limit_stall`], but the rate is that of all reads that add to `shared_bytes`, whose responses
-/// queue behind each other.
+/// queue behind each other. Only the bytes limit the repetitions.
 pub(crate) async fn limit_shared_stall<T>(
     period: Duration,
     shared_bytes: &AtomicU64,
     read: impl Future<Output = T>,
 ) -> Result<T, Elapsed> {
-    let (mut read, mut progress) = (pin!(read), Progress::default());
+    repeat_timeout(period, u32::MAX, shared_bytes, pin!(read)).await
+}
+
+async fn repeat_timeout<T>(
+    period: Duration,
+    max_extension_count: u32,
+    shared_bytes: &AtomicU64,
+    mut read: Pin<&mut impl Future<Output = T>>,
+) -> Result<T, Elapsed> {
+    let mut progress = Progress::default();
     let max_bytes = shared_bytes.load(Relaxed) + MAX_SHARED_EXTENSION_BYTES;
+    let (mut extension_count, mut failed_period_count) = (0, 0);
     loop {
-        let start_bytes = shared_bytes.load(Relaxed);
-        let mut is_over_budget = false;
+        let mut start_bytes = shared_bytes.load(Relaxed);
+        let (mut is_over_budget, mut has_failed) = (false, false);
         let measured = poll_fn(|context| {
             let (previous_bytes, wait_count) = (progress.total_bytes, BUDGET_WAIT_COUNT.get());
+            let failure_count = FAILED_ATTEMPT_COUNT.get();
             let result = progress.measure_poll(|| read.as_mut().poll(context));
             shared_bytes.fetch_add(progress.total_bytes - previous_bytes, Relaxed);
             is_over_budget |= BUDGET_WAIT_COUNT.get() != wait_count;
+            if FAILED_ATTEMPT_COUNT.get() != failure_count {
+                (start_bytes, has_failed) = (shared_bytes.load(Relaxed), true);
+            }
             result
         });
         let result = timeout(period, measured).await;
         let end_bytes = shared_bytes.load(Relaxed);
-        let is_stalled =
-            (end_bytes - start_bytes) as f64 <= MIN_RATE_BYTES_S * period.as_secs_f64();
-        let is_over_limit = progress.total_bytes > MAX_EXTENSION_BYTES || end_bytes > max_bytes;
-        if result.is_ok() || (is_stalled && !is_over_budget) || is_over_limit {
+        if result.is_ok() || progress.total_bytes > MAX_EXTENSION_BYTES || end_bytes > max_bytes {
+            return result;
+        }
+        if is_over_budget {
+            continue;
+        }
+        extension_count += 1;
+        failed_period_count += u32::from(has_failed);
+        if (end_bytes - start_bytes) as f64 <= MIN_RATE_BYTES_S * period.as_secs_f64()
+            || extension_count > max_extension_count
+            || failed_period_count > MAX_FAILED_PERIOD_COUNT
+        {
             return result;
         }
     }
@@ -126,6 +160,40 @@ impl Progress {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Returns the periods until the timeout of a read that receives 8 KiB ten times per period, and
+    /// fails after each `chunks_per_attempt` of these chunks.
+    async fn count_periods(chunks_per_attempt: u32) -> u32 {
+        let started_at = tokio::time::Instant::now();
+        let read = async {
+            loop {
+                for _ in 0..chunks_per_attempt {
+                    tokio::time::sleep(Duration::from_millis(100)).await;
+                    record_received_bytes(8 << 10);
+                }
+                record_failed_attempt();
+                tokio::time::sleep(Duration::from_millis(450)).await;
+            }
+        };
+        assert!(limit_stall(Duration::from_secs(1), read).await.is_err());
+        started_at.elapsed().as_secs() as u32
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_bytes_of_failed_attempts_do_not_extend_a_timeout() {
+        assert_eq!(count_periods(1).await, 1);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn retries_that_are_receiving_extend_a_timeout_twice() {
+        // The attempts fail at 1.4 s, 3.25 s and 5.1 s.
+        assert_eq!(count_periods(14).await, 6);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_endless_response_extends_a_timeout_by_a_fixed_factor() {
+        assert_eq!(count_periods(u32::MAX).await, 1 + MAX_EXTENSION_COUNT);
+    }
 
     #[tokio::test]
     async fn a_wait_for_the_read_budget_extends_a_timeout() {

@@ -10,6 +10,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::hedged_calls::HedgedCalls;
+use crate::progress::record_failed_attempt;
 use crate::reads::Reader;
 use crate::{Client, Error, ValidatorClient};
 
@@ -69,7 +70,11 @@ impl Reader {
         let identity = &self.pool.identity;
         let (mut failed_at, mut delay) = (None, MIN_RETRY_DELAY);
         loop {
-            match self.read_within_one_set(&read).await {
+            let result = self.read_within_one_set(&read).await;
+            if result.as_ref().is_err_and(|error| !error.is_over_budget()) {
+                record_failed_attempt();
+            }
+            match result {
                 Err(error) if error.is_over_budget() => failed_at = None,
                 Err(error @ Error::Unavailable { .. }) => {
                     let elapsed = failed_at.get_or_insert_with(Instant::now).elapsed();
@@ -89,12 +94,13 @@ impl Reader {
     pub async fn discover_validator_set(&self) {
         let consortium = &self.pool.identity.consortium;
         let committee = consortium.get_committee();
+        let discovery_timeout = self.extend_timeout(DISCOVERY_TIMEOUT);
         {
             let mut next_discovery_at = self.next_discovery_at.lock();
             if Instant::now() < *next_discovery_at {
                 return;
             }
-            *next_discovery_at = Instant::now() + DISCOVERY_TIMEOUT;
+            *next_discovery_at = Instant::now() + discovery_timeout;
         }
         let fetch = |it| async move { self.pool.select_validator(it).fetch_set_changes().await };
         let mut calls: FuturesUnordered<_> = committee.iter_validators().map(fetch).collect();
@@ -107,7 +113,7 @@ impl Reader {
                 answer_count += usize::from(result.is_ok());
             }
         };
-        let _ = timeout(DISCOVERY_TIMEOUT, discovery).await;
+        let _ = timeout(discovery_timeout, discovery).await;
         *self.next_discovery_at.lock() = Instant::now() + DISCOVERY_INTERVAL;
     }
 
@@ -129,7 +135,12 @@ impl Reader {
                 }
             }
         };
-        let _ = timeout(PROBE_TIMEOUT, probe).await;
+        let _ = timeout(self.extend_timeout(PROBE_TIMEOUT), probe).await;
+    }
+
+    /// Adds the measured time for the two handshakes and two calls of a discovery.
+    fn extend_timeout(&self, timeout: Duration) -> Duration {
+        timeout + 3 * self.pool.identity.dialer.get_min_duration()
     }
 
     /// Returns the error that stands for `errors`, which is not empty. It takes f + 1 validators to

@@ -31,8 +31,8 @@ _STREAM_WINDOW_BYTES = 4 << 20
 #: Calls that are not read from cannot exhaust it.
 _CONNECTION_WINDOW_BYTES = 4 * _MAX_CALL_COUNT * _STREAM_WINDOW_BYTES
 _MAX_WRITE_BUFFER_BYTES = 64 << 20
-#: Time allowed for the handshakes with one address of a host.
-_CONNECT_TIMEOUT_S = 5
+#: Time allowed for the handshakes with one address of a host. `Dialer` limits a caller's wait.
+_CONNECT_TIMEOUT_S = 56
 #: The Connection Attempt Delay of RFC 8305.
 _ATTEMPT_DELAY_S = 0.25
 #: A connection that is silent for one interval is sent a ping, and closed after a second one.
@@ -42,6 +42,10 @@ _REFUSED_KEY_STATUSES = (b"7", b"16")
 
 class OverBudgetError(UnavailableError):
     """The read budget is exhausted."""
+
+
+class UnknownKeyError(UnavailableError):
+    """The server's TLS key is not the pinned one, as after a key rotation."""
 
 
 class Call:
@@ -151,7 +155,8 @@ class Connection(asyncio.Protocol):
             for attempt in attempts:
                 if not attempt.cancel() and not attempt.cancelled() and not attempt.exception():
                     attempt.result().close("the connection is not needed")
-        raise UnavailableError(f"connection to {address} failed: {error!r}")
+        error_type = UnknownKeyError if isinstance(error, UnknownKeyError) else UnavailableError
+        raise error_type(f"connection to {address} failed: {error!r}")
 
     @classmethod
     async def _connect_socket(
@@ -241,7 +246,8 @@ class Connection(asyncio.Protocol):
         key = _parse_public_key(certificate)
         if key is None or self.server_key not in (None, key):
             expected = "an Ed25519 key" if self.server_key is None else self.server_key.hex()
-            self.close(f"the server's TLS key is not {expected}")
+            self.error = UnknownKeyError(f"the server's TLS key is not {expected}")
+            self.close(str(self.error))
             return
         self.server_key = key
         self._state.initiate_connection()

@@ -1,6 +1,7 @@
 """Delivers one client's requests exactly once. docs/python.md has the table of reactions."""
 
 import asyncio
+import contextlib
 import heapq
 import itertools
 import logging
@@ -11,6 +12,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from kiravale._final_outcomes import confirm_rejection, resolve_expired_requests
+from kiravale._grpc import UnknownKeyError
 from kiravale._hedger import Hedger
 from kiravale._key_refusals import confirm_key_refusal
 from kiravale._reader import Reader, cancel_tasks
@@ -253,6 +255,13 @@ class Submitter:
             if isinstance(error, UnauthorizedError):
                 self._key_refusers.add(stream.validator)
                 self.start_task(self._check_key_refusal(error))
+            elif isinstance(error, UnknownKeyError):
+                self.start_task(self._discover_rotation(stream.validator))
+
+    async def _discover_rotation(self, validator: Validator) -> None:
+        """A server with a new key knows the set that names it, while a probe's target may lag."""
+        with contextlib.suppress(UnavailableError, SignerError, ClosedError):
+            await self._session.select_validator(validator).discover_set_changes()
 
     async def _check_key_refusal(self, error: UnauthorizedError) -> None:
         if await confirm_key_refusal(self._reader, self._key_refusers):

@@ -11,6 +11,7 @@ from typing import TypeVar
 
 from google.protobuf.message import DecodeError, Message
 
+from kiravale._dialer import Dialer
 from kiravale._grpc import Call, Connection
 from kiravale._progress import ByteCounter, limit_stall
 from kiravale._responses import (
@@ -66,6 +67,7 @@ class Session:
     def __init__(self, consortium: Consortium, signer: Signer) -> None:
         self.consortium = consortium
         self.signer = signer
+        self.dialer = Dialer()
         #: It is called like a validator, but has no member and counts toward no quorum.
         self.replica: Validator | None = None
         #: The highest verified head, which dates receipts.
@@ -103,6 +105,7 @@ class Session:
 
     def close(self) -> None:
         self.is_closed = True
+        self.dialer.close()
         for client in self._clients.values():
             client.close()
 
@@ -296,7 +299,7 @@ class ValidatorClient:
         with contextlib.suppress(UnavailableError), self.report_failures():
             return await self.fetch_set_changes()
         with self.report_failures():
-            connection = await Connection.open(self.validator.api_address, None)
+            connection = await self.session.dialer.open_connection(self.validator.api_address, None)
             assert connection.server_key, "the handshake has set it"
             keys = dataclasses.replace(self.validator.keys, public_key=connection.server_key)
             client = ValidatorClient(self.session, dataclasses.replace(self.validator, keys=keys))
@@ -383,7 +386,8 @@ class ValidatorClient:
         self.session.check_open()
         if connection := next(filter(Connection.has_capacity, self._connections), None):
             return connection
-        connection = await Connection.open(self.validator.api_address, self.validator.public_key)
+        address, server_key = self.validator.api_address, self.validator.public_key
+        connection = await self.session.dialer.open_connection(address, server_key)
         self._connections = [it for it in self._connections if not it.error] + [connection]
         if self.session.is_closed:
             self.close()

@@ -6,6 +6,7 @@ use kiravale_types::{CommitCertificate, Height, Request, Timestamp};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
+use crate::progress::record_failed_attempt;
 use crate::reads::{Reader, get_height};
 use crate::token_refusals::TokenRefusals;
 use crate::verifier::check_content;
@@ -35,6 +36,7 @@ impl<'a> GovernanceSubmission<'a> {
             if let Ok(outcome) = self.attempt_submission().await {
                 return outcome;
             }
+            record_failed_attempt();
             let errors = std::mem::take(&mut *self.errors.lock());
             if !errors.iter().any(|error| matches!(error, Error::Unauthenticated { .. })) {
                 refusals.clear();

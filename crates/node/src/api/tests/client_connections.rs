@@ -69,6 +69,40 @@ async fn repeated_calls_connect_although_each_attempt_outlasts_a_call() {
     wait_for(async { while validator.get_head().await.is_err() {} }).await;
 }
 
+/// Its TCP handshakes take longer than the timeout of a first attempt.
+struct SlowTcpConnector;
+
+impl Connector for SlowTcpConnector {
+    fn connect<'a>(
+        &'a self,
+        validator: ValidatorIndex,
+        address: &'a str,
+    ) -> BoxFuture<'a, io::Result<Box<dyn Transport>>> {
+        let delay = tokio::time::sleep(Duration::from_millis(4800));
+        Box::pin(delay.then(move |()| TcpConnector.connect(validator, address)))
+    }
+
+    fn connect_within<'a>(
+        &'a self,
+        validator: ValidatorIndex,
+        address: &'a str,
+        connect_timeout: Duration,
+    ) -> BoxFuture<'a, io::Result<Box<dyn Transport>>> {
+        let attempt = tokio::time::timeout(connect_timeout, self.connect(validator, address));
+        Box::pin(async { attempt.await? })
+    }
+}
+
+#[tokio::test]
+async fn callers_that_keep_no_connection_reach_a_distant_validator() {
+    let cluster = Cluster::start().await;
+    let config = ClientConfig { connector: Arc::new(SlowTcpConnector), ..ClientConfig::default() };
+    let client = cluster.create_configured_client(&cluster.fixture.client_keys[0], config);
+    cluster.submit_records(&client, 1).await;
+    let read_head = async || client.select_validator(ValidatorIndex(1)).get_head().await;
+    wait_for(async { while read_head().await.is_err() {} }).await;
+}
+
 fn create_client(cluster: &Cluster, config: ClientConfig) -> (Client, Arc<Gateway>) {
     let gateway = Arc::new(Gateway::default());
     let config = ClientConfig { connector: gateway.clone(), ..config };

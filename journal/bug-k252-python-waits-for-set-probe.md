@@ -1,0 +1,14 @@
+# K252: Python submissions waited for a periodic probe to learn rotated keys
+
+**Found by.** The model-made history test, under continuous crashes and set changes.
+
+**Symptom.** Three submissions stalled for 5.6 to 6.3 s while the ledger grew. Around each, three or more of the four validators rotated their keys.
+
+**Cause.** A handshake with an unknown key counted only as a failure. The new set came from a probe every 3 s, which ends at the first answer, even
+that of a lagging validator. The stalls match two such intervals, but the run has no client log that proves this cause.
+
+**Fix.** A stream that fails for an unknown key asks that address for its set changes at once.
+
+**Test.** `test_a_submission_learns_rotated_keys_without_waiting_for_a_probe`, which failed before.
+
+**Cost.** Two more handshakes after each such failure.
