@@ -9,6 +9,7 @@ that of a lagging validator. The stalls match two such intervals, but the run ha
 
 **Fix.** A stream that fails for an unknown key asks that address for its set changes at once.
 
-**Test.** `test_a_submission_learns_rotated_keys_without_waiting_for_a_probe`, which failed before.
+**Test.** `test_a_submission_learns_rotated_keys_without_waiting_for_a_probe`, which failed before. One similar history run with the fix and one without it had no stall
+over 3 s. They had 12 and 18 set changes, and the original had 50.
 
 **Cost.** Two more handshakes after each such failure.
