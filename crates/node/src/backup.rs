@@ -147,9 +147,8 @@ fn verify_ledger(
     let path = parent.join(DataDirectory::LEDGER_DIRECTORY);
     let mut scanner = LedgerScanner::open(&path, Arc::new(Committee::new(genesis)))?;
     let mut entry_count = 0;
-    while let Some(block) = scanner.next() {
+    while let Some(block) = scanner.read_block(&mut handle_progress) {
         entry_count = block?.get_header().entry_count;
-        handle_progress(scanner.get_verified_bytes()..scanner.get_byte_count());
     }
     let expected_count = header.entry_count;
     ensure!(

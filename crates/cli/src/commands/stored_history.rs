@@ -179,7 +179,16 @@ pub fn scan_directory(
             Ok(block) => visit(block),
             Err(ScanError::Io(error)) => return Err(error).with_context(context),
             Err(ScanError::Corrupt(Corruption { height, position, reason })) => {
-                bail!("the first bad position is {position}, in block {height}: {reason}")
+                let explanation = match scanner.is_failed_block_unwritten() {
+                    Ok(true) => {
+                        ". That block was never synced, so a power loss or a snapshot can explain this. \
+                        A start or `kiravale restore` keeps the blocks before it, and the validator recovers the rest"
+                    }
+                    _ => "",
+                };
+                bail!(
+                    "the first bad position is {position}, in block {height}: {reason}{explanation}"
+                )
             }
         }
         bar.set_position(scanner.get_verified_bytes());

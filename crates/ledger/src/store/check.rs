@@ -16,7 +16,7 @@ use super::reader::LedgerReader;
 use super::scan::ScanStart;
 use super::shared::Shared;
 use super::workers::Workers;
-use crate::{Corruption, DamageLog, RangeHeader, ScanError, VerifiedRange};
+use crate::{Corruption, DamageLog, RangeHeader, ScanError, VerifiedHeader, VerifiedRange};
 
 /// The segments that a worker takes before the calling thread repairs the damaged ones.
 const SEGMENTS_PER_THREAD: usize = 4;
@@ -44,6 +44,11 @@ pub trait CheckHandler: Send {
     /// Returns the peers' range for `damage.offsets`. No certificate covers an offset, so f + 1
     /// peers must agree on that of the range's first block.
     fn fetch_range(&mut self, damage: &Damage) -> Result<VerifiedRange, ScanError>;
+
+    /// Like [`CheckHandler::fetch_range`], without the entries. By default the check fails.
+    fn fetch_header(&mut self, damage: &Damage) -> Result<Arc<VerifiedHeader>, ScanError> {
+        Err(damage.corruption.clone().into())
+    }
 }
 
 /// A part of the stored ledger that is not certified history.
@@ -226,7 +231,7 @@ impl<Handler: CheckHandler> LedgerChecker<Handler> {
             let offset = invalid.offset.min(shared.get_byte_count() - 1);
             let damage = shared.describe_damage(offset, "a stored certificate is missing");
             start = invalid.indexes.end;
-            self.repair_damage(Damage { certificate_indexes: invalid.indexes, ..damage })?;
+            self.repair_certificates(Damage { certificate_indexes: invalid.indexes, ..damage })?;
         }
         Ok(())
     }
@@ -306,14 +311,32 @@ impl<Handler: CheckHandler> LedgerChecker<Handler> {
         Ok(())
     }
 
-    /// Returns the end of the replaced range, from which the check goes on.
-    fn repair_damage(&mut self, mut damage: Damage) -> Result<ScanStart, ScanError> {
+    /// Records `damage`, and extends its offsets if it continues the last repair.
+    fn begin_repair(&self, damage: &mut Damage) {
         self.shared.integrity.request_full_check();
         self.shared.options.damage_log.record_positions(&damage.positions);
         let (Range { start, end }, last) = (damage.offsets.clone(), &self.last_repair);
         let is_continued = (last.start..=last.end).contains(&start);
         let byte_count = (end - start).max(u64::from(is_continued) * 2 * (last.end - last.start));
         damage.offsets.end = start + byte_count.min(RangeHeader::MAX_REQUESTED_BYTES);
+    }
+
+    /// It fetches no entry if it can: the peers may have lost the same certificates, and their range
+    /// then spans the whole gap.
+    fn repair_certificates(&mut self, mut damage: Damage) -> Result<(), ScanError> {
+        self.begin_repair(&mut damage);
+        let range = self.handler.fetch_header(&damage)?;
+        match self.shared.replace_certificates(&range, &damage)? {
+            Some(offsets) => self.last_repair = offsets,
+            None => _ = self.repair_damage(damage)?,
+        }
+        self.shared.integrity.request_full_check();
+        Ok(())
+    }
+
+    /// Returns the end of the replaced range, from which the check goes on.
+    fn repair_damage(&mut self, mut damage: Damage) -> Result<ScanStart, ScanError> {
+        self.begin_repair(&mut damage);
         let range = self.handler.fetch_range(&damage)?;
         self.last_repair = range.get_offsets();
         self.shared.replace_range(&range, &damage)?;

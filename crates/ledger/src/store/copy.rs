@@ -16,7 +16,7 @@ const WRITE_BYTES: usize = 16 << 20;
 impl Ledger {
     /// Durably appends the blocks that the ledger in `source` has beyond this one, up to its head
     /// at the time of the call. Each is verified first, and `source` may be in use. After each
-    /// certificate it passes the offsets that remain to `handle_progress`.
+    /// block it passes the offsets that remain to `handle_progress`.
     pub fn copy_blocks(
         &mut self,
         source: &Path,
@@ -55,7 +55,7 @@ impl Ledger {
     ) -> Result<(), ScanError> {
         let mut copy_commits = || {
             let (mut blocks, mut counter) = (Vec::new(), DueCounter::default());
-            while let Some(block) = scanner.next().transpose()? {
+            while let Some(block) = scanner.read_block(&mut handle_progress).transpose()? {
                 let head = scanner.take_certificate(&block);
                 counter.add_block(&block, self.shared.options.certificate_interval_bytes);
                 blocks.push(block);
@@ -65,12 +65,11 @@ impl Ledger {
                         error => std::io::Error::other(error),
                     })?;
                 } else if counter.exceeds_one_commit() {
-                    self.copy_long_commit(blocks, scanner)?;
+                    self.copy_long_commit(blocks, scanner, &mut handle_progress)?;
                 } else {
                     continue;
                 }
                 (blocks, counter) = Default::default();
-                handle_progress(scanner.get_verified_bytes()..scanner.get_byte_count());
             }
             Ok(())
         };
@@ -85,6 +84,7 @@ impl Ledger {
         &mut self,
         blocks: Vec<LedgerBlock>,
         scanner: &mut LedgerScanner,
+        handle_progress: &mut impl FnMut(Range<u64>),
     ) -> Result<(), ScanError> {
         let height = self.get_chain_state().header.height;
         tracing::warn!(%height, "the source has lost the certificates after this block");
@@ -92,7 +92,7 @@ impl Ledger {
         let shared = self.shared.clone();
         shared.sync_head()?;
         shared.close_files();
-        let result = self.write_long_commit(blocks, scanner);
+        let result = self.write_long_commit(blocks, scanner, handle_progress);
         *self = Self::open(&shared.directory, shared.committee.clone(), shared.options.clone())?;
         if result? != self.shared.get_byte_count() {
             return Err(std::io::Error::other(format!(
@@ -108,11 +108,12 @@ impl Ledger {
         &self,
         blocks: Vec<LedgerBlock>,
         scanner: &mut LedgerScanner,
+        handle_progress: &mut impl FnMut(Range<u64>),
     ) -> Result<u64, ScanError> {
         let (shared, mut bytes, mut blocks) = (&self.shared, Vec::new(), blocks.into_iter());
         let mut end_offset = shared.get_byte_count();
         loop {
-            let block = blocks.next().map(Ok).or_else(|| scanner.next());
+            let block = blocks.next().map(Ok).or_else(|| scanner.read_block(handle_progress));
             let block = block.expect("a scan ends at a certificate or with an error")?;
             let head = scanner.take_certificate(&block);
             encode_block(&block, &mut bytes);

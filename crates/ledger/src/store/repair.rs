@@ -1,12 +1,16 @@
 //! Replacement of a damaged range by the peers' copy (T3).
 
 use std::io;
+use std::ops::Range;
+
+use kiravale_types::Header;
 
 use super::block_codec::encode_block;
 use super::certificates::StoredHead;
 use super::index::TableRecords;
-use super::shared::Shared;
-use crate::{Damage, VerifiedRange};
+use super::layout::ignore_damage;
+use super::shared::{Shared, read_header};
+use crate::{Damage, RangeHeader, VerifiedHeader, VerifiedRange};
 
 impl Shared {
     /// Durably makes the segments, the tables and the certificates agree with the part of `range`
@@ -45,7 +49,57 @@ impl Shared {
         if !self.tables.contains_records(&records)? {
             self.tables.write_records(&records)?;
         }
-        self.certificates.replace_heads(offsets, &heads, damage.certificate_indexes.clone())?;
+        self.store_fetched_heads(offsets, &heads, damage, head)
+    }
+
+    /// Like [`Shared::replace_range`] for the certificates alone, and returns the offsets of their blocks.
+    /// It changes nothing and returns `None` unless the local files confirm where those end.
+    pub fn replace_certificates(
+        &self,
+        range: &VerifiedHeader,
+        damage: &Damage,
+    ) -> io::Result<Option<Range<u64>>> {
+        self.reopen_replaced_files()?;
+        let _guard = self.repair_lock.lock();
+        self.check_usable()?;
+        let Some(own_head) = self.state.read().head.clone() else { return Ok(None) };
+        let &RangeHeader { start_offset, byte_count, ref heads, .. } = range.get_header();
+        let (mut offsets, mut stored_heads) = (start_offset..start_offset, Vec::new());
+        for head in heads.iter().filter(|head| head.header.height <= own_head.head.header.height) {
+            let expected = offsets.end + 1..=start_offset.saturating_add(byte_count);
+            let end_offset =
+                ignore_damage(self.confirm_block_end(&head.header, &own_head))?.flatten();
+            let Some(end_offset) = end_offset.filter(|it| expected.contains(it)) else {
+                return Ok(None);
+            };
+            stored_heads.push(StoredHead { end_offset, head: head.clone() });
+            offsets.end = end_offset;
+        }
+        if stored_heads.len() < heads.len() {
+            offsets.end = own_head.end_offset;
+        }
+        self.store_fetched_heads(offsets.clone(), &stored_heads, damage, own_head)?;
+        Ok(Some(offsets))
+    }
+
+    /// Returns the offset after the block with `header`, if the tables and the segments agree on it.
+    fn confirm_block_end(&self, header: &Header, head: &StoredHead) -> io::Result<Option<u64>> {
+        if *header == head.head.header {
+            return Ok(Some(head.end_offset));
+        }
+        let offset = self.get_block_offset(header.height.next())?;
+        Ok((read_header(&self.segments, offset)?.parent == header.compute_hash()).then_some(offset))
+    }
+
+    /// `heads` are those of the blocks at `offsets`, and `head` is the ledger's.
+    fn store_fetched_heads(
+        &self,
+        offsets: Range<u64>,
+        heads: &[StoredHead],
+        damage: &Damage,
+        head: StoredHead,
+    ) -> io::Result<()> {
+        self.certificates.replace_heads(offsets, heads, damage.certificate_indexes.clone())?;
         if self.certificates.sparse_file.iter_from(head.end_offset)?.next().is_none() {
             self.certificates.unpin_head(head);
         }

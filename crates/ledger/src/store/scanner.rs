@@ -1,11 +1,13 @@
 //! Offline verification of a ledger directory.
 
 use std::io;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::{Arc, mpsc};
 
 use kiravale_types::{CertifiedHead, Committee, Height};
 
+use super::block_codec::{LENGTH_BYTES, peek_block_bytes};
 use super::certificate_gaps::{CertificateGap, GapFinder};
 use super::certificates::{SparseFile, StoredHead, find_last_head};
 use super::layout::{self, SEGMENT_DIRECTORY};
@@ -124,19 +126,53 @@ impl LedgerScanner {
             && self.segments.has_lost_writes(offsets)?)
     }
 
+    /// Returns whether the block at which the scan has failed was never synced, and lacks bytes as it
+    /// would after a power loss. An editor can cause the same.
+    pub fn is_failed_block_unwritten(&self) -> io::Result<bool> {
+        let start = self.cursor.get_offset();
+        let prefix = self.segments.read_available(start..start + LENGTH_BYTES as u64)?;
+        let length = peek_block_bytes(&prefix).filter(|&length| length > LENGTH_BYTES as u64);
+        let end = start.saturating_add(length.unwrap_or(u64::MAX)).min(self.get_byte_count());
+        Ok(start < end
+            && self.has_lost_unsynced_blocks()?
+            && self.segments.has_lost_writes(start..end)?)
+    }
+
     /// Returns the certificate of `block`, the last one returned, if one is stored.
     pub(super) fn take_certificate(&mut self, block: &LedgerBlock) -> Option<Arc<CertifiedHead>> {
         self.cursor.head.take_if(|head| head.header.height == block.get_header().height)
     }
 
+    /// Like [`Iterator::next`]. It may read many blocks ahead, and passes the offsets that remain
+    /// after each to `handle_progress`.
+    pub fn read_block(
+        &mut self,
+        handle_progress: &mut impl FnMut(Range<u64>),
+    ) -> Option<Result<LedgerBlock, ScanError>> {
+        if self.blocks.len() == 0 {
+            let mut scan = self.scan.take()?;
+            match self.read_blocks(&mut scan, handle_progress) {
+                Ok(blocks) => self.blocks = blocks.into_iter(),
+                Err(error) => return Some(Err(error)),
+            }
+            self.scan = Some(scan);
+        }
+        self.blocks.next().map(Ok)
+    }
+
     /// Returns the blocks up to the next certificate, or none at the end.
-    fn read_blocks(&mut self, scan: &mut BlockScan) -> Result<Vec<LedgerBlock>, ScanError> {
+    fn read_blocks(
+        &mut self,
+        scan: &mut BlockScan,
+        handle_progress: &mut impl FnMut(Range<u64>),
+    ) -> Result<Vec<LedgerBlock>, ScanError> {
         let (mut blocks, start_offset) = (Vec::new(), self.cursor.get_offset());
         for block in scan {
             blocks.push(block?);
             let result = self.cursor.check_block(&blocks[blocks.len() - 1]);
             let has_certificate = result.map_err(|it| it.blame_forged_entry(&blocks))?;
             self.gap_finder.add_block(&blocks[blocks.len() - 1], has_certificate)?;
+            handle_progress(self.cursor.get_offset()..self.get_byte_count());
             if has_certificate || self.cursor.get_offset() - start_offset >= MAX_WITHHELD_BYTES {
                 return Ok(blocks);
             }
@@ -157,15 +193,7 @@ impl Iterator for LedgerScanner {
     type Item = Result<LedgerBlock, ScanError>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        if self.blocks.len() == 0 {
-            let mut scan = self.scan.take()?;
-            match self.read_blocks(&mut scan) {
-                Ok(blocks) => self.blocks = blocks.into_iter(),
-                Err(error) => return Some(Err(error)),
-            }
-            self.scan = Some(scan);
-        }
-        self.blocks.next().map(Ok)
+        self.read_block(&mut |_| {})
     }
 }
 

@@ -7,7 +7,7 @@ use kiravale_ledger::{CertificateGap, LedgerOptions, LedgerScanner};
 use tempfile::TempDir;
 
 use crate::file_editor::find_record_bytes;
-use crate::repair::Peer;
+use crate::repair::{Peer, repair_ledger};
 use crate::support::*;
 
 /// Changes the content of `certificates`, whose record length is the second argument.
@@ -103,4 +103,54 @@ fn a_lost_last_certificate_leaves_no_gap_once_its_block_is_committed_again() {
     assert_eq!(commit_blocks(&mut ledger, 1)[0].get_header().height.0, 21);
     ledger.get_reader().create_checker(Peer::new(&TestLedger::new(21))).check_changes().unwrap();
     assert_eq!(find_gaps(copy.path()), []);
+}
+
+/// Returns a copy of a ledger that has only its last certificates, and the offsets of its progress.
+fn copy_long_gap() -> (TestLedger, Vec<u64>) {
+    let source = copy_with_edit(create_ledger(400, 0).path(), |bytes, length| {
+        let end = bytes.len() - 2 * length;
+        bytes[..end].fill(0);
+    });
+    let (mut copy, mut offsets) = (TestLedger::new(0), vec![0]);
+    copy.ledger.copy_blocks(source.path(), |remaining| offsets.push(remaining.start)).unwrap();
+    (copy, offsets)
+}
+
+#[test]
+fn a_copy_reports_its_progress_within_a_gap() {
+    let (copy, offsets) = copy_long_gap();
+    assert_eq!(offsets.last(), Some(&copy.ledger.get_reader().get_byte_count()));
+    assert!(offsets.windows(2).all(|pair| pair[1] - pair[0] < 10_000), "{offsets:?}");
+}
+
+#[test]
+fn the_entries_of_a_gap_that_the_peers_share_are_not_fetched() {
+    let [(copy, _), (peer, _)] = [(); 2].map(|()| copy_long_gap());
+    let fetched_bytes = repair_ledger(&copy.ledger, &peer);
+    assert!((1..10_000).contains(&fetched_bytes), "{fetched_bytes}");
+}
+
+/// A known issue: a receiver holds a range in memory, and refuses one of over 1 GiB.
+#[test]
+#[should_panic(expected = "the range spans the whole gap")]
+fn a_range_within_a_gap_has_about_the_requested_length() {
+    let (range, _) = download_range(&copy_long_gap().0, 0, 2000).unwrap();
+    assert!(range.byte_count < 10_000, "the range spans the whole gap");
+}
+
+#[test]
+fn only_missing_bytes_of_an_unsynced_block_count_as_unwritten() {
+    let original = create_ledger(50, 50);
+    for (segment_index, is_removed) in itertools::iproduct!([2, 10], [false, true]) {
+        let copy = copy_directory(original.path());
+        fs::remove_file(get_segment_path(copy.path(), 13)).unwrap();
+        let path = get_segment_path(copy.path(), segment_index);
+        match is_removed {
+            true => fs::remove_file(path).unwrap(),
+            false => flip_byte(&path, 1000),
+        }
+        let mut scanner = LedgerScanner::open(copy.path(), CONSORTIUM.committee.clone()).unwrap();
+        assert!(scanner.any(|block| block.is_err()));
+        assert_eq!(scanner.is_failed_block_unwritten().unwrap(), is_removed && segment_index == 10);
+    }
 }

@@ -1,11 +1,12 @@
 //! Edits with and without recomputed hashes, and their repair from another ledger (T3).
 
 use std::path::Path;
+use std::sync::Arc;
 use std::{fs, io};
 
 use kiravale_ledger::{
-    CheckHandler, Damage, EditKind, HistoryEdit, Ledger, LedgerScanner, ScanError, VerifiedRange,
-    edit_history,
+    CheckHandler, Damage, EditKind, HistoryEdit, Ledger, LedgerScanner, ScanError, VerifiedHeader,
+    VerifiedRange, edit_history,
 };
 use kiravale_types::Position;
 
@@ -33,6 +34,16 @@ impl CheckHandler for Peer<'_> {
         let range = fetch_range(self.source, offsets.start, offsets.end - offsets.start);
         self.fetched_bytes += range.get_offsets().count() as u64;
         Ok(range)
+    }
+
+    fn fetch_header(
+        &mut self,
+        Damage { offsets, .. }: &Damage,
+    ) -> Result<Arc<VerifiedHeader>, ScanError> {
+        let reader = self.source.ledger.get_reader();
+        let range = reader.export_range(offsets.start, offsets.end - offsets.start)?.unwrap();
+        self.fetched_bytes += borsh::object_length(&range.get_header().heads)? as u64;
+        Ok(range.into())
     }
 }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use kiravale_ledger::VerifiedRange;
+use kiravale_ledger::{VerifiedHeader, VerifiedRange};
 use kiravale_types::{Header, ValidatorIndex};
 
 use super::download::download_range;
@@ -21,6 +21,22 @@ impl RepairClient {
     /// Returns the blocks from the one that contains `offsets.start`, or `None` if this attempt
     /// fails. The local files cannot confirm their offset, so f + 1 peers must agree on it.
     pub async fn fetch_range(&self, offsets: Range<u64>) -> Option<VerifiedRange> {
+        let (offer, peers) = self.fetch_confirmed_offer(offsets).await?;
+        let source = offer.source;
+        let range = download_range(self.0.clone(), offer, peers).await;
+        range.inspect_err(|_| self.0.lock_selector().exclude_source(source)).ok()
+    }
+
+    /// Like [`RepairClient::fetch_range`], without the entries.
+    pub async fn fetch_header(&self, offsets: Range<u64>) -> Option<Arc<VerifiedHeader>> {
+        Some(self.fetch_confirmed_offer(offsets).await?.0.header)
+    }
+
+    /// Also returns the peers that were connected.
+    async fn fetch_confirmed_offer(
+        &self,
+        offsets: Range<u64>,
+    ) -> Option<(RangeOffer, Vec<ValidatorIndex>)> {
         let requester = &self.0;
         requester.lock_selector().start_session();
         let peers = requester.list_connected_peers();
@@ -32,14 +48,11 @@ impl RepairClient {
         let fetch =
             |request| requester.request_offer(request, offsets.start, offsets.end - offsets.start);
         let offer = fetch_hedged(requester, &mut Default::default(), get_policy, fetch).await?;
-        let source = offer.source;
-        if get_start(&offer) == start
-            && let Ok(range) = download_range(requester.clone(), offer, peers).await
-        {
-            return Some(range);
+        if get_start(&offer) != start {
+            requester.lock_selector().exclude_source(offer.source);
+            return None;
         }
-        requester.lock_selector().exclude_source(source);
-        None
+        Some((offer, peers))
     }
 
     /// Returns the start of the block that contains `offset`, and the f + 1 peers that state it.

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use kiravale_consensus::Event;
 use kiravale_ledger::{
     CheckHandler, CheckReport, Damage, LedgerChecker, LedgerReader, LogCheck, ScanError,
-    TradeIndex, VerifiedRange,
+    TradeIndex, VerifiedHeader, VerifiedRange,
 };
 use kiravale_types::Position;
 use kiravale_types::status::Phase;
@@ -260,11 +260,28 @@ impl CheckHandler for Repairer<'_> {
     }
 
     fn fetch_range(&mut self, damage: &Damage) -> Result<VerifiedRange, ScanError> {
+        let client = &self.context.repair_client;
+        self.fetch_with_retries(damage, || client.fetch_range(damage.offsets.clone()))
+    }
+
+    fn fetch_header(&mut self, damage: &Damage) -> Result<Arc<VerifiedHeader>, ScanError> {
+        let client = &self.context.repair_client;
+        self.fetch_with_retries(damage, || client.fetch_header(damage.offsets.clone()))
+    }
+}
+
+impl Repairer<'_> {
+    /// Reports `damage`, and repeats `fetch` until it succeeds.
+    fn fetch_with_retries<T>(
+        &mut self,
+        damage: &Damage,
+        fetch: impl AsyncFn() -> Option<T>,
+    ) -> Result<T, ScanError> {
         let (context, Damage { offsets, positions, corruption, .. }) = (self.context, damage);
         tracing::error!(?offsets, %corruption, "the stored ledger is damaged; fetching the range");
         self.report.get_or_insert_with(|| context.open_report(positions));
         loop {
-            match context.wait_for(context.repair_client.fetch_range(offsets.clone()))? {
+            match context.wait_for(fetch())? {
                 Some(range) => return Ok(range),
                 None => context.sleep_until(Instant::now() + REPAIR_RETRY_INTERVAL)?,
             }
@@ -314,6 +331,10 @@ impl CheckHandler for Scrubber<'_> {
 
     fn fetch_range(&mut self, damage: &Damage) -> Result<VerifiedRange, ScanError> {
         self.repairer.fetch_range(damage)
+    }
+
+    fn fetch_header(&mut self, damage: &Damage) -> Result<Arc<VerifiedHeader>, ScanError> {
+        self.repairer.fetch_header(damage)
     }
 }
 
