@@ -10,3 +10,6 @@ could therefore not bring it the validator set.
 **Test.** `test_a_rotated_validator_without_a_ledger_listens_before_it_reaches_a_peer` failed without the fix.
 
 **Cost.** None. Without `vote-log/` too, such a validator still needs a peer's `validator-sets.json` in `ledger/`.
+
+**Regression.** The model-made core test found that a deleted `ledger/validator-sets.json` was then rewritten without a finding. A start now
+reports a file that lacks the set of the ledger's head. `missing_history_is_a_finding_once_the_ledger_has_a_block_of_the_next_set` failed without that.

@@ -11,3 +11,7 @@ lends its configuration only if the role fits.
 **Test.** `restore_with_an_auditors_key_creates_a_replica`.
 
 **Cost.** Such a replica listens on loopback until its operator sets an address. `restore` says so.
+
+**Second case.** The model-made core test interrupted such a restore. The repeated one found a data directory, and kept the validator's
+defaults. It now replaces any configuration that is still the initial one. A backup from before the auditor's addition cannot show the
+role, so `restore` names the settings. `repeated_restore_with_an_added_auditors_key_creates_a_replica` covers both.

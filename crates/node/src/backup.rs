@@ -44,6 +44,8 @@ pub struct RestoreReport {
     pub replaced_paths: Vec<PathBuf>,
     /// The configuration of a new data directory, or `None` for an existing one.
     pub config_source: Option<ConfigSource>,
+    /// Whether the given key has a validator's configuration, but no role in the restored ledger.
+    pub is_role_unknown: bool,
 }
 
 /// Where the configuration of a restored data directory is from.
@@ -210,23 +212,33 @@ pub fn restore_backup(
         key.is_none_or(|key| key.get_public_key() == own_key.get_public_key()),
         "{data_path:?} has another key than --key"
     );
-    let ((header, (omitted_entry_count, is_auditor)), replaced_paths) =
+    let ((header, (omitted_entry_count, role)), replaced_paths) =
         replace_state(data_path, |staging_path| {
             copy_ledger(&source_ledger, staging_path, &genesis, storage_key, |ledger| {
                 let omitted_count = ledger.copy_snapshot_blocks(&source_ledger, handle_progress)?;
                 let registry = &ledger.get_chain_state().registry;
-                let role = registry.get_role(&own_key.get_public_key());
-                Ok((omitted_count, matches!(role, Some(Role::Auditor))))
+                Ok((omitted_count, registry.get_role(&own_key.get_public_key())))
             })
         })?;
     // Only the restored blocks show the role of an auditor that governance has added.
-    if is_auditor && config_source.is_some() && !directory.config.is_replica {
+    // An interrupted restore may have created the directory.
+    let has_initial_config = select_config(backup_path, &committee, own_key.get_public_key())
+        .is_ok_and(|(config, _)| config == directory.config)
+        || directory.config == NodeConfig::default();
+    if role == Some(Role::Auditor) && has_initial_config && !directory.config.is_replica {
         let config_path = data_path.join(DataDirectory::CONFIG_FILE);
         (Disk::default().replace_file(&config_path, build_replica_config().to_toml().as_bytes()))
             .with_context(|| format!("cannot write {config_path:?}"))?;
         config_source = Some(ConfigSource::ReplicaDefaults);
     }
-    Ok(RestoreReport { header, omitted_entry_count, replaced_paths, config_source })
+    let is_role_unknown = key.is_some() && role.is_none() && !directory.config.is_replica;
+    Ok(RestoreReport {
+        header,
+        omitted_entry_count,
+        replaced_paths,
+        config_source,
+        is_role_unknown,
+    })
 }
 
 /// Returns the public key of the validator of a data directory, of its snapshot or of its backup.

@@ -52,14 +52,19 @@ pub fn back_up_ledger(arguments: &BackupArguments) -> Result<()> {
 pub fn restore_ledger(arguments: &RestoreArguments) -> Result<()> {
     let key = arguments.key.as_deref().map(read_key_file).transpose()?;
     let (backup, path) = (&arguments.backup, &arguments.data_directory);
-    let RestoreReport { header, omitted_entry_count, replaced_paths, config_source } =
-        restore_backup(
-            backup,
-            path,
-            key.as_ref(),
-            arguments.genesis.as_deref(),
-            create_progress_handler(f64::INFINITY),
-        )?;
+    let RestoreReport {
+        header,
+        omitted_entry_count,
+        replaced_paths,
+        config_source,
+        is_role_unknown,
+    } = restore_backup(
+        backup,
+        path,
+        key.as_ref(),
+        arguments.genesis.as_deref(),
+        create_progress_handler(f64::INFINITY),
+    )?;
     if omitted_entry_count > 0 {
         print_line(format_args!(
             "The snapshot lacks its last {omitted_entry_count} certified entries, which were not synced. The validator fetches them from its peers."
@@ -84,6 +89,11 @@ pub fn restore_ledger(arguments: &RestoreArguments) -> Result<()> {
         Some(ConfigSource::ReplicaDefaults) => print_line(format_args!(
             "The key is an auditor's, so this is a replica. It listens on loopback until you set api_listen_address in {config_path}."
         ))?,
+    }
+    if is_role_unknown {
+        print_line(format_args!(
+            "The key has no role in the backup's ledger. If it is an auditor's, set is_replica and api_listen_address in {config_path}."
+        ))?;
     }
     print_line(format_args!(
         "Restored {} verified entries. The validator catches up and rejoins before it votes.\n\

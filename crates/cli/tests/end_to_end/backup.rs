@@ -8,7 +8,7 @@ use anyhow::Result;
 use kiravale_cluster::ModeKind;
 use kiravale_node::DataDirectory;
 
-use crate::compatibility::{FIRST_RELEASE, extract_fixture};
+use crate::compatibility::{FIRST_RELEASE, SECOND_RELEASE, extract_fixture};
 use crate::loaded_cluster::{AFFECTED, LoadedCluster, VALIDATORS};
 use crate::support::{Workspace, assert_contains};
 
@@ -209,6 +209,24 @@ fn restore_with_an_auditors_key_creates_a_replica() {
         let config = workspace.read_file(&format!("from-{source}/config.toml"));
         assert_contains(&config, "is_replica = true");
     }
+}
+
+#[test]
+fn repeated_restore_with_an_added_auditors_key_creates_a_replica() -> Result<()> {
+    let workspace = Workspace::new();
+    extract_fixture(&workspace, SECOND_RELEASE, &["cluster"]);
+    workspace.run_command(&format!("{BACKUP} backup"));
+    let format_restore = |name| {
+        format!("restore --backup backup --data-directory {name} --key cluster/keys/{name}.key")
+    };
+    flip_backup_bit(&workspace)?;
+    workspace.run_failing_command(&format_restore("late-auditor"));
+    assert!(workspace.get_path("late-auditor/config.toml").exists());
+    flip_backup_bit(&workspace)?;
+    assert_contains(&workspace.run_command(&format_restore("late-auditor")), "this is a replica");
+    assert_contains(&workspace.read_file("late-auditor/config.toml"), "is_replica = true");
+    assert_contains(&workspace.run_command(&format_restore("unused")), "set is_replica");
+    Ok(())
 }
 
 #[test]

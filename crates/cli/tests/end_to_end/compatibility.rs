@@ -16,7 +16,7 @@ use crate::state_loss::read_records;
 use crate::support::{EXECUTABLE, TIMEOUT, Workspace, assert_contains, lock_cluster_tests};
 
 pub const FIRST_RELEASE: &str = "0.1.0";
-const SECOND_RELEASE: &str = "0.2.0";
+pub const SECOND_RELEASE: &str = "0.2.0";
 const GENESIS: &str = "--genesis cluster/genesis.json";
 const SUBMIT: &str = "submit --kind payment_release --trade-id LC-1 --payload paid";
 /// Submitted by two keys of one member. The first release recorded it for each.

@@ -14,7 +14,7 @@ use super::catch_up::Commit;
 use super::layout::rename_denied_files;
 use super::reader::LedgerReader;
 use super::recovery::recover_ledger;
-use super::set_history::{MissingSetChange, load_complete_committee, read_history};
+use super::set_history::{MissingSetChange, load_complete_committee, parse_history};
 use super::shared::Shared;
 use crate::{BlockBuilder, ImportError, LedgerBlock, LedgerOptions, UnknownBlock, VerifiedRange};
 
@@ -44,7 +44,10 @@ impl Ledger {
         rename_denied_files(directory, &options)?;
         let record_damage =
             || options.damage_log.record_file(ValidatorSetHistory::FILE_NAME.as_ref());
-        if read_history(directory, committee.clone())?.is_err() {
+        let history = parse_history(directory)?.ok();
+        let history = history.filter(|it| it.extend_committee(committee.clone()).is_ok());
+        let change_count = history.map(|history| history.changes.len() as u64);
+        if change_count.is_none() {
             record_damage();
         }
         let ledger = load_complete_committee(directory, committee)
@@ -54,6 +57,12 @@ impl Ledger {
                     record_damage();
                 }
             })?;
+        // A change is stored before the first block of its set, and recovery has rewritten the file.
+        let height = ledger.get_chain_state().header.height;
+        let set_number = ledger.get_committee().get_set_at_height(height).get_number();
+        if change_count.is_some_and(|count| count < set_number) {
+            record_damage();
+        }
         // A crash between a seal and its record in the history file.
         let Some(next_set) = ledger.shared.store_set_change(&ledger.get_chain_state())? else {
             return Ok(ledger);

@@ -48,13 +48,23 @@ pub fn try_load_committee(directory: &Path, known: Arc<Committee>) -> io::Result
 }
 
 /// Returns the newest set. The inner error says why the file is damaged.
-pub(super) fn read_history(
+fn read_history(
     directory: &Path,
     known: Arc<Committee>,
 ) -> io::Result<Result<Arc<Committee>, Box<dyn Error>>> {
+    Ok(parse_history(directory)?.and_then(|history| Ok(history.extend_committee(known)?)))
+}
+
+/// Returns the unverified content of the file. An absent one has no change.
+pub(super) fn parse_history(
+    directory: &Path,
+) -> io::Result<Result<ValidatorSetHistory, Box<dyn Error>>> {
     let path = directory.join(ValidatorSetHistory::FILE_NAME);
     if layout::ignore_damage(path.symlink_metadata())?.is_none() {
-        return Ok(Ok(known));
+        return Ok(Ok(ValidatorSetHistory {
+            version: ValidatorSetHistory::VERSION,
+            changes: Vec::new(),
+        }));
     }
     let bytes = match read_dense_file(&path, ValidatorSetHistory::MAX_FILE_BYTES as u64) {
         Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
@@ -62,11 +72,7 @@ pub(super) fn read_history(
         }
         bytes => bytes?,
     };
-    let parse_history = || {
-        Ok(parse_strict_json::<ValidatorSetHistory>(str::from_utf8(&bytes)?)?
-            .extend_committee(known)?)
-    };
-    Ok(parse_history())
+    Ok(str::from_utf8(&bytes).map_err(Into::into).and_then(|text| Ok(parse_strict_json(text)?)))
 }
 
 /// Durably adds the changes that led to `committee` to the history file in the ledger `directory`.

@@ -250,6 +250,32 @@ fn head_of_an_unknown_set_refuses_the_start_only_after_a_signed_seal() {
 }
 
 #[test]
+fn missing_history_is_a_finding_once_the_ledger_has_a_block_of_the_next_set() {
+    let consortium = TestConsortium::new(5, 0);
+    for has_block in [false, true] {
+        let (directory, options) = (create_directory(), build_options());
+        let open = |committee| Ledger::open(directory.path(), committee, options.clone()).unwrap();
+        commit_set_change(&mut open(consortium.committee.clone()), &consortium);
+        let mut ledger = open(consortium.committee.clone());
+        let next_set = ledger.get_committee().clone();
+        if has_block {
+            let height = ledger.get_chain_state().header.height;
+            let (incoming, _) = consortium.change_validator_set(height, &[0, 1, 2, 3]);
+            let draft = build_draft(&ledger.get_chain_state(), &[]);
+            let state = ledger.build(&draft).unwrap().unwrap();
+            ledger.commit(&incoming.certify_header(state.header).into()).unwrap();
+        }
+        drop(ledger);
+        drop(open(next_set.clone()));
+        assert_eq!(options.damage_log.take_record(), None);
+        fs::remove_file(directory.path().join("validator-sets.json")).unwrap();
+        drop(open(next_set));
+        let files = options.damage_log.take_record().map(|record| record.files);
+        assert_eq!(files, has_block.then(|| vec!["validator-sets.json".to_owned()]));
+    }
+}
+
+#[test]
 fn copy_ends_before_lost_blocks_only_if_they_were_never_synced() {
     let options = LedgerOptions { segment_bytes: 1 << 20, ..LedgerOptions::default() };
     let mut test = TestLedger::with_options(5, options.clone());
