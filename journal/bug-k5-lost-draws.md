@@ -23,15 +23,26 @@
 | Signed reports of tips in each proposal, or a draw after acknowledgements | Not built. Each adds a message delay to every draw, and the winner can still split the vote |
 | A draw without replacement | Not built. Two lost draws would have 9.7% instead of 10.4% |
 
-**Open.** With 16 validators 3 of 30 seeds wait 5.2 to 5.6 s, each with a lost draw, and in 9 a draw follows an honest lowest output. In the one
-that we traced, a starved voter proposed 0.4 s late, and the other late voters chose its block. A late validator could abstain from proposing,
-but the others' collection waits for q proposals. We had no time to try that.
+With 16 validators an honest winner still lost draws. Starved voters proposed 0.4 to 1.1 s late, after fewer than f + 1 honest
+ones had voted, and a lower output then split the vote. The first collection after an abort now waits for every healthy validator,
+until three collection times after the abort.
 
-Colluders that order one batch of most lanes, or split the vote, avoid the new rule. Two lost draws then still exceed 5 s, with probability
+| Rule; 16 validators, 60 seeds | Seeds in which an honest winner fails | Lost draws | Seeds over 5 s | Mean of the longest waits, s |
+|---|---|---|---|---|
+| None | 15 | 31 | 4 | 3.53 |
+| A late proposer leaves the draw if it has seen q proposals | 14 | 32 | 4 | 3.54 |
+| The same for f + 1, which favors colluders | 4 | 36 | 4 | 3.45 |
+| The longer collection, counted from the own proposal | 5 | 20 | 1 | 3.61 |
+| **Kept:** counted from the abort | 0 | 22 | 2 | 3.40 |
+
+**Open.** Those two seeds have two and three lost draws. Colluders that order one batch of most lanes, or split the vote, avoid the rule on omitted lanes. Two lost draws then still exceed 5 s, with probability
 (f / n)² = 10% per attempt, or (f / q)² = 23% with starved voters. No rule makes 5 s certain: a deterministic protocol needs f + 1 rounds in the
 worst case, and a randomized one has a geometric tail.
 
-**Cost.** During an open view a block or history arrives up to f + 1 times, and fetches can duplicate a download.
+**Cost.** During an open view a block or history arrives up to f + 1 times, and fetches can duplicate a download. A validator that
+sends heartbeats and no proposal delays the first draw after an abort. With `lost_draws`, 31 validators and 80 seeds, the mean of the longest
+waits rose from 2.4 to 3.0 s and their maximum from 5.7 to 6.3 s. The same two seeds exceed 5 s. With seven validators and `starved_voters`
+the maximum rose from 4.4 to 4.7 s.
 
-**Tests.** `starved_voters_cause_no_stall_with_fewer_than_three_lost_draws` passes. `consecutive_lost_draws_cause_no_stall` and
-`starved_voters_commit_the_block_of_an_honest_winner` are expected to fail.
+**Tests.** `starved_voters_cause_no_stall_with_fewer_than_three_lost_draws` and `starved_voters_commit_the_block_of_an_honest_winner` pass.
+So does `late_proposal_of_a_starved_voter_does_not_split_the_vote`, whose three seeds failed before. `consecutive_lost_draws_cause_no_stall` is expected to fail.

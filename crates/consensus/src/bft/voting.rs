@@ -89,11 +89,17 @@ impl Bft {
             return;
         }
         let is_data_late = env.is_due(started_at + self.timeouts.get_data_timeout(env));
+        // The sequencer may have hidden its blocks from some validators, which fetch them before they
+        // propose. A proposal that arrives after some have voted would split the vote. The wait counts
+        // from the abort, so that all stop at the same time.
+        let is_awaiting_starved = self.handover.is_some()
+            && self.current.view == View(1)
+            && !env.is_due(self.current.leading_since + self.timeouts.get_data_timeout(env));
         // A quorum of honest validators proposes, and the slowest may have the lowest output.
         let is_collected = is_complete
             || is_data_late
             || env.is_due(started_at + collection_timeout)
-                && (proposers.len() >= env.get_committee().get_quorum()
+                && ((proposers.len() >= env.get_committee().get_quorum() && !is_awaiting_starved)
                     || leading_count >= env.get_committee().get_weak_quorum()
                     || self.get_leader_proposal().is_some_and(|it| it.vrf_proof.is_none()));
         // Only a few validators found work overdue, and the others follow the leader.

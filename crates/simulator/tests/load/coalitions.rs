@@ -77,6 +77,26 @@ fn starved_voters_cause_no_stall_with_fewer_than_three_lost_draws() {
     }
 }
 
+#[test]
+fn starved_voters_commit_the_block_of_an_honest_winner() {
+    (1..=60).for_each(|seed| assert_no_honest_draw_fails("search/seven", seed));
+}
+
+/// In these seeds a starved voter proposes late, with the lowest output.
+#[test]
+fn late_proposal_of_a_starved_voter_does_not_split_the_vote() {
+    for seed in [3, 6, 9] {
+        assert_no_honest_draw_fails("search/sixteen", seed);
+    }
+}
+
+fn assert_no_honest_draw_fails(workload_name: &str, seed: u64) {
+    let report = run_strategy(read_workload(workload_name), "starved_voters", seed);
+    let draws = report.draws.iter().filter(|draw| report.longest_wait_s.contains(&draw.at_s));
+    let has_failed = draws.rev().skip(1).any(|draw| !draw.is_lost);
+    assert!(!has_failed, "a draw fails although an honest validator wins it: seed {seed}");
+}
+
 /// Returns 40,000 tx/s for `duration_s`.
 fn read_peak_workload(duration_s: u64) -> Workload {
     replace_load(read_workload("search/peak"), &[(3, 40_000), (duration_s - 3, 40_000)])

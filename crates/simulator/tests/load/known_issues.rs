@@ -30,17 +30,6 @@ fn consecutive_lost_draws_cause_no_stall() {
     }
 }
 
-#[test]
-#[should_panic(expected = "a draw fails although an honest validator wins it")]
-fn starved_voters_commit_the_block_of_an_honest_winner() {
-    for seed in 1..=60 {
-        let report = run_strategy(read_workload("search/seven"), "starved_voters", seed);
-        let draws = report.draws.iter().filter(|draw| report.longest_wait_s.contains(&draw.at_s));
-        let has_failed = draws.rev().skip(1).any(|draw| !draw.is_lost);
-        assert!(!has_failed, "a draw fails although an honest validator wins it: seed {seed}");
-    }
-}
-
 /// Commits resume within 1 s of the restart. The requests of later seconds queue behind the backlog.
 #[test]
 #[should_panic(expected = "a request that follows the outage waits over 5 s")]
