@@ -1,12 +1,20 @@
-# K235: a Match for one voter ends honest leaders' terms (open)
+# K235: a Match for one voter ended honest leaders' terms
 
 **Found by** a model-made review, by reading. We reproduced it in the simulator, with a faulty validator that votes notarize, but neither finalize nor nullify.
 
-**Cause.** A Match is accepted only from its signer. If a faulty validator sends its Match to one voter, only that voter finds a seal permitted.
-After a deadline it blames the leader and gives up the term. If the quorum needs that voter, the term ends, in the traced run 0.55 s later.
-Each such draw is one more chance for colluders (K5).
+**Cause.** A voter that could propose a seal assumed that the leader could too. If a faulty validator sent its Match to one voter,
+that voter gave up the term after a deadline. If the quorum needed it, the term ended, and each draw is one more chance for colluders (K5).
+By reading, a damage report or late heartbeats for the leader alone did the same.
 
-**Not fixed,** and not attempted. Relaying the Matches to the leader would do it. But a damage report withdraws a Match only by arriving after it,
-so a relayed copy could restore a withdrawn one. A Match would first have to name the last report of its signer.
+**Fix.** Heartbeats report whether their sender could propose a seal, and a seal is pending work only if the leader reports so (S3).
+A faulty leader gains nothing by a false report, because it can prevent the seal by withholding its Match.
 
-**Test.** `match_for_one_voter_ends_no_term` is expected to fail. Its first half shows that no term ends if the Match reaches nobody.
+Relaying Matches would cover only one of the three triggers, and could restore a withdrawn Match. Requiring the report of every
+validator let a silent leader keep an idle ledger in BFT mode while one voter lacked a Match.
+
+**Cost.** One byte in a heartbeat. While an honest leader cannot seal, as behind one slow link, the ledger stays in BFT mode until that ends or the term does.
+
+**Tests.** `match_that_the_leader_lacks_ends_no_term` fails without the fix. Two scripts injected a Match once, and relied on the
+replacement of an honest leader that could not use it. Their assertions and times are unchanged, but another validator now has that role:
+the signer in `match_from_before_its_signers_rejoin_permits_no_seal`, which also waits for its Rejoin, and the restarted validator in
+`match_for_a_head_that_a_restarted_validator_forgot_permits_a_seal`.

@@ -27,8 +27,9 @@ impl Environment {
         let (_, high) = self.find_clock_range().ok_or(NotReady::Pending)?;
         let is_ahead = timestamp.duration_since(self.now.wall) > MAX_CLOCK_OFFSET
             || timestamp.duration_since(high) > MAX_LEAD;
-        // B7: a proposal waits for its proposer's disk, and for up to three collection times.
-        let max_age = MAX_CLOCK_OFFSET + 4 * self.timing.get_vote_delay();
+        // B7: a proposal waits for its proposer's disk and link, and for up to three collection times.
+        let max_age = MAX_CLOCK_OFFSET
+            + 4 * (self.timing.get_vote_delay() + self.timing.get_excess_round_trip() * 3 / 2);
         let is_recent = self.now.wall.duration_since(timestamp) <= max_age;
         require_condition(is_recent && (!is_ahead || timestamp == parent))
     }

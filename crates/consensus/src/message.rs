@@ -97,6 +97,8 @@ pub struct Heartbeat {
     pub height: Height,
     /// Whether it votes: it is neither starting nor rejoining.
     pub is_voting: bool,
+    /// Whether it would propose a seal into optimistic mode as the leader (S3).
+    pub can_seal: bool,
     /// Its rates.
     pub flow: FlowReport,
     /// The round trip within which it reaches f others. It ranks the sender as a verifier (L4).

@@ -16,7 +16,7 @@ pub const CURRENT_ROUND_TRIP_SAMPLE_COUNT: usize = 7;
 pub const UNLOADED_ROUND_TRIP_SAMPLE_COUNT: usize = 48;
 /// Assumed for a link that has not been measured.
 pub const DEFAULT_ROUND_TRIP: Duration = ms(300);
-/// Caps every timeout that derives from round trips.
+/// Caps the round trip to one peer, which that peer can inflate. That of a quorum has no cap (B7).
 pub const MAX_ROUND_TRIP: Duration = ms(1000);
 /// The time between two reports of a validator's round trips (F7).
 pub const ROUND_TRIP_REPORT_INTERVAL: Duration = ms(1000);

@@ -320,6 +320,7 @@ fn build_heartbeat(values: [u64; 32]) -> Heartbeat {
         quorum_round_trip_us: values[13] as u32,
         sync_duration_ms: values[19] as u32,
         build_duration_ms: values[22] as u32,
+        can_seal: values[22] % 2 == 1,
         pacing_interval_ms: values[13] as u8,
         wall_clock: Timestamp(values[14]),
         sent_at_us: values[15],

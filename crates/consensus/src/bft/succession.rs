@@ -20,8 +20,8 @@ pub(super) struct LeaderCheck {
     pub view: View,
     head: Digest,
     followed: Option<ValidatorIndex>,
-    /// When the proposal that the honest voters chose has had time to arrive.
-    due_at: Duration,
+    /// The proposal that the honest voters chose has one round trip from this time to arrive.
+    started_at: Duration,
 }
 
 impl Bft {
@@ -39,9 +39,7 @@ impl Bft {
             self.proposals.find_by_head(view, head).any(|it| Some(it.vote.signer) == followed);
         let mut leader = followed;
         if !is_confirmed {
-            let env = &context.env;
-            let due_at = env.get_time() + env.timing.quorum_round_trip + PROCESSING_MARGIN;
-            let check = LeaderCheck { view, head, followed, due_at };
+            let check = LeaderCheck { view, head, followed, started_at: context.env.get_time() };
             self.leader_check.get_or_insert(check);
             if self.is_draw_undecided() {
                 return None;
@@ -65,7 +63,8 @@ impl Bft {
         let is_relayed = self.is_draw_undecided()
             && self.certificates.get_notarize_votes().has_honest_vote(&context.env, &vote)
             && self.proposals.find_by_head(view, head).next().is_some();
-        if is_relayed || context.env.is_due(check.due_at) {
+        let due_at = check.started_at + context.env.timing.quorum_round_trip + PROCESSING_MARGIN;
+        if is_relayed || context.env.is_due(due_at) {
             self.leader_check = None;
             let leader =
                 self.find_proposer(context, check).or(self.current.leader).or(check.followed);

@@ -109,8 +109,9 @@ impl Peers {
         }
     }
 
-    /// Recomputes who is alive. It runs at the start of each poll.
-    pub fn refresh_liveness(&mut self, now: Duration) {
+    /// Recomputes who is alive. It runs at the start of each poll. A reported height is up to one
+    /// round trip old, so `excess_round_trip` of a peer's lag does not count against its health.
+    pub fn refresh_liveness(&mut self, excess_round_trip: Duration, now: Duration) {
         self.refreshed_at = now;
         self.alive = ValidatorSet::from_iter([self.own_index]);
         self.healthy = self.alive;
@@ -119,7 +120,7 @@ impl Peers {
                 continue;
             }
             self.alive.insert(index);
-            if peer.is_voting(now) && peer.lag < self.parameters.stall_timeout {
+            if peer.is_voting(now) && peer.lag < self.parameters.stall_timeout + excess_round_trip {
                 self.healthy.insert(index);
             }
         }

@@ -13,7 +13,7 @@ use crate::policy::{
 /// The measurements of the link to one peer.
 #[derive(Default, Clone)]
 pub(super) struct RoundTrips {
-    /// Newest first.
+    /// Newest first, and not limited to [`MAX_ROUND_TRIP`].
     samples: VecDeque<Duration>,
     pub current: Option<Duration>,
     pub unloaded: Option<Duration>,
@@ -24,14 +24,21 @@ pub(super) struct RoundTrips {
 impl RoundTrips {
     pub fn add_sample(&mut self, sample: Duration) {
         self.samples.truncate(UNLOADED_ROUND_TRIP_SAMPLE_COUNT - 1);
-        self.samples.push_front(sample.min(MAX_ROUND_TRIP));
-        let samples = self.samples.iter().copied();
+        self.samples.push_front(sample);
+        let samples = self.samples.iter().map(|&sample| sample.min(MAX_ROUND_TRIP));
         self.current = Some(compute_median(samples.clone().take(CURRENT_ROUND_TRIP_SAMPLE_COUNT)));
         self.unloaded = samples.min();
     }
 
     pub fn get_queueing_delay(&self) -> Duration {
-        self.samples.front().zip(self.unloaded).map_or(Duration::ZERO, |(&last, min)| last - min)
+        let last = self.samples.front().map(|&sample| sample.min(MAX_ROUND_TRIP));
+        last.zip(self.unloaded).map_or(Duration::ZERO, |(last, min)| last - min)
+    }
+
+    /// Returns by how much each of the last `sample_count` samples exceeds [`MAX_ROUND_TRIP`].
+    pub fn get_excess(&self, sample_count: usize) -> Duration {
+        let min = self.samples.iter().take(sample_count).min();
+        min.map_or(Duration::ZERO, |min| min.saturating_sub(MAX_ROUND_TRIP))
     }
 
     pub fn get_reported(&self, other: ValidatorIndex) -> Duration {

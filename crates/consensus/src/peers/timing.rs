@@ -8,14 +8,16 @@ use super::round_trips::{compute_median, select_lowest};
 use crate::Config;
 use crate::flow::BacklogMeter;
 use crate::policy::{
-    DEFAULT_ROUND_TRIP, MAX_PACING_INTERVAL, MAX_ROUND_TRIP, NORMAL_QUEUEING_DELAY,
-    NORMAL_SYNC_DURATION, PACING_GAIN, SATURATED_PACING_GAIN, SATURATED_QUEUEING_DELAY,
-    SLOW_DISK_MARGIN, SYNCS_PER_COMMIT, TARGET_BACKLOG,
+    CURRENT_ROUND_TRIP_SAMPLE_COUNT, DEFAULT_ROUND_TRIP, MAX_PACING_INTERVAL, MAX_ROUND_TRIP,
+    NORMAL_QUEUEING_DELAY, NORMAL_SYNC_DURATION, PACING_GAIN, SATURATED_PACING_GAIN,
+    SATURATED_QUEUEING_DELAY, SLOW_DISK_MARGIN, SYNCS_PER_COMMIT, TARGET_BACKLOG,
+    UNLOADED_ROUND_TRIP_SAMPLE_COUNT,
 };
 
 pub(crate) struct Timing {
     /// The round trip within which a quorum answers. f liars cannot raise it above the round trip
-    /// to the farthest honest validator.
+    /// to the farthest honest validator, so it has no cap. One short sample of a quorum's links ends
+    /// the part beyond [`MAX_ROUND_TRIP`].
     pub quorum_round_trip: Duration,
     /// B7: that, or the one that f + 1 validators report if it is longer. A validator whose own
     /// quorum holds near faulty ones would otherwise act before the honest ones can be heard.
@@ -57,6 +59,11 @@ impl Timing {
         self.get_sync_delay() + self.quorum_build_duration.saturating_sub(TARGET_BACKLOG)
     }
 
+    /// B7: returns the part of `common_round_trip` beyond [`MAX_ROUND_TRIP`].
+    pub fn get_excess_round_trip(&self) -> Duration {
+        self.common_round_trip.saturating_sub(MAX_ROUND_TRIP)
+    }
+
     fn get_sync_delay(&self) -> Duration {
         self.quorum_sync_duration.saturating_sub(NORMAL_SYNC_DURATION)
     }
@@ -91,7 +98,13 @@ impl Timing {
             select_duration(Peers::get_build_duration, backlog.get_build_duration(now));
         let current = select_lowest(alive().map(|peer| peers.get_round_trip(peer)), quorum);
         if let Some((current, unloaded)) = current.zip(select_unloaded(quorum)) {
-            self.quorum_round_trip = current;
+            let select_excess = |sample_count| {
+                let links = alive().map(|peer| &peers.peers[peer.as_usize()].round_trips);
+                select_lowest(links.map(|link| link.get_excess(sample_count)), quorum)
+                    .unwrap_or_default()
+            };
+            self.quorum_round_trip = current + select_excess(CURRENT_ROUND_TRIP_SAMPLE_COUNT);
+            let unloaded = unloaded + select_excess(UNLOADED_ROUND_TRIP_SAMPLE_COUNT);
             self.commit_timeout = parameters.progress_timeout.max(4 * unloaded)
                 + SYNCS_PER_COMMIT * self.get_sync_delay();
         }
@@ -99,7 +112,7 @@ impl Timing {
         let reports = heartbeats.map(|heartbeat| Reverse(heartbeat.quorum_round_trip_us));
         let Reverse(report_us) = select_lowest(reports, weak_quorum).unwrap_or_default();
         self.common_round_trip =
-            Duration::from_micros(report_us.into()).min(MAX_ROUND_TRIP).max(self.quorum_round_trip);
+            Duration::from_micros(report_us.into()).max(self.quorum_round_trip);
         let tolerance = self.verifier_round_trip / 4 + parameters.min_pacing_interval;
         if let Some(round_trip) = select_unloaded(weak_quorum)
             && round_trip.abs_diff(self.verifier_round_trip) > tolerance

@@ -51,7 +51,9 @@ pub(crate) struct SwitchPolicy {
     /// The result of a check. It is signed at the next poll, unless damage is found first.
     unsigned_match: Option<LedgerMatch>,
     own_match: Option<LedgerMatch>,
-    seal_permitted_since: Option<Duration>,
+    /// Whether S3 and S4 permit this validator to propose a seal on its committed state.
+    pub can_seal: bool,
+    seal_due_since: Option<Duration>,
 }
 
 impl SwitchPolicy {
@@ -65,12 +67,14 @@ impl SwitchPolicy {
             confirmed: vec![None; committee.get_size()],
             unsigned_match: None,
             own_match: None,
-            seal_permitted_since: None,
+            can_seal: false,
+            seal_due_since: None,
         }
     }
 
-    pub fn get_seal_permitted_since(&self) -> Option<Duration> {
-        self.seal_permitted_since
+    /// S3: returns since when a seal has been pending work, which a leader must not leave undone.
+    pub fn get_seal_due_since(&self) -> Option<Duration> {
+        self.seal_due_since
     }
 
     pub fn handle_match(
@@ -147,12 +151,14 @@ impl SwitchPolicy {
         self.unsigned_match = Some(statement);
     }
 
+    /// `leader` is `None` in an open view, and while it is unknown.
     pub fn poll(
         &mut self,
         env: &mut Environment,
         chain: &Chain,
         voter: &Voter,
         accused: ValidatorSet,
+        leader: Option<ValidatorIndex>,
     ) {
         let committed = chain.get_committed();
         self.accused = accused;
@@ -162,7 +168,7 @@ impl SwitchPolicy {
         }
         self.suspicions.record_flags(committed, env.config.own_index);
         if committed.mode != Mode::Bft || !voter.is_enabled() {
-            self.seal_permitted_since = None;
+            (self.can_seal, self.seal_due_since) = (false, None);
             return;
         }
         for (unconfirmed, confirmed) in self.unconfirmed.iter_mut().zip(&mut self.confirmed) {
@@ -173,10 +179,11 @@ impl SwitchPolicy {
                 *confirmed = Some(statement);
             }
         }
-        let since = self.seal_permitted_since.unwrap_or(env.get_time());
-        let is_permitted =
-            committed.registry.is_set_change_due() || self.is_seal_permitted(env, committed);
-        self.seal_permitted_since = is_permitted.then_some(since);
+        self.can_seal = self.is_seal_permitted(env, committed);
+        let since = self.seal_due_since.unwrap_or(env.get_time());
+        let is_due = committed.registry.is_set_change_due()
+            || (self.can_seal && can_proposer_seal(env, leader));
+        self.seal_due_since = is_due.then_some(since);
         if env.config.parameters.pin_bft_mode {
             return;
         }
@@ -280,6 +287,20 @@ impl SwitchPolicy {
         env.send(Recipient::All, Message::Match(signed.clone()));
         self.unconfirmed[env.config.own_index.as_usize()] = Some(signed);
         env.request_poll();
+    }
+}
+
+/// S3: returns whether `leader`, or without one a quorum, agrees that a seal is permitted. A faulty
+/// validator can withhold its Match from the leader alone, or appear damaged or late only to it. A
+/// false report of a faulty leader achieves no more than withholding its own Match.
+fn can_proposer_seal(env: &Environment, leader: Option<ValidatorIndex>) -> bool {
+    let can_seal = |&peer: &ValidatorIndex| {
+        peer == env.config.own_index || env.peers.get_heartbeat(peer).is_some_and(|it| it.can_seal)
+    };
+    let committee = env.get_committee();
+    match leader {
+        Some(leader) => can_seal(&leader),
+        None => committee.iter_validators().filter(can_seal).count() >= committee.get_quorum(),
     }
 }
 

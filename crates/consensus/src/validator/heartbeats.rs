@@ -98,7 +98,7 @@ impl Validator {
     }
 
     pub(super) fn send_heartbeat(&mut self, peer: ValidatorIndex) {
-        let Context { env, lanes, chain, voter, .. } = &mut self.context;
+        let Context { env, lanes, chain, voter, switch_policy, .. } = &mut self.context;
         let summary = self.instance.get_summary();
         let saturate_rate = |rate: u64| rate.try_into().unwrap_or(u32::MAX);
         let target_height = self.catch_up.get_target_height();
@@ -128,6 +128,7 @@ impl Validator {
             view: summary.view,
             height: chain.get_height(),
             is_voting: voter.is_enabled(),
+            can_seal: switch_policy.can_seal,
             flow,
             verifier_round_trip_us: env.timing.verifier_round_trip.as_micros() as u32,
             quorum_round_trip_us: env.timing.quorum_round_trip.as_micros() as u32,

@@ -52,8 +52,11 @@ impl Validator {
 
         let progress = (summary.epoch, summary.view, chain.get_height());
         let next_resend = (progress, now + RESEND_TIMEOUT + 2 * env.timing.quorum_round_trip);
-        let stall =
-            state.stall.filter(|&(stalled_at, _)| stalled_at == progress).unwrap_or(next_resend);
+        // The round trip may have fallen since the stall began.
+        let stall = state
+            .stall
+            .filter(|&(stalled_at, _)| stalled_at == progress)
+            .map_or(next_resend, |stall| stall.min(next_resend));
         let is_resend_due = self.instance.is_work_pending() && env.is_due(stall.1);
         state.stall = self.instance.is_work_pending().then_some(if is_resend_due {
             next_resend

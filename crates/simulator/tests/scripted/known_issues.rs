@@ -3,10 +3,9 @@
 use std::time::Duration;
 
 use kiravale_consensus::Message;
-use kiravale_simulator::Settings;
 use kiravale_types::{Digest, Vote, VoteKind};
 
-use crate::script::{has_kind, run_optimistic, run_with_settings};
+use crate::script::run_optimistic;
 
 /// The edit follows the check behind the validator's Match, and nothing reports it.
 #[test]
@@ -87,33 +86,4 @@ fn commits_resume_after_more_than_f_vote_logs_are_lost() {
         assert!(is_committed, "nothing commits without a manual reconstruction");
         Ok(())
     });
-}
-
-/// `z` votes neither finalize nor nullify. It sends its Match to nobody, and then to `a` alone.
-#[test]
-#[should_panic(expected = "an honest leader's term ends with recipient_count 1")]
-fn match_for_one_voter_ends_no_term() {
-    let edit_settings =
-        |settings: &mut Settings| settings.parameters.observation_window = Duration::from_secs(2);
-    for recipient_count in [0, 1] {
-        run_with_settings(4, edit_settings, |script| {
-            let [a, _, z, _] = script.assign_roles();
-            script.drop_packets(move |packet| {
-                let is_match = matches!(packet.get_message(), Some(Message::Match(_)));
-                let is_recipient = recipient_count == 1 && packet.destination == a;
-                let is_withheld_vote =
-                    has_kind(packet, VoteKind::Finalize) || has_kind(packet, VoteKind::Nullify);
-                packet.source == z && ((is_match && !is_recipient) || is_withheld_vote)
-            });
-            script.set_request_rate(5.0);
-            let has_term_ended = script.try_run_until(Duration::from_secs(12), |it| {
-                it.get_branch_counts().contains_key("view_nullified")
-            })?;
-            assert!(
-                !has_term_ended,
-                "an honest leader's term ends with recipient_count {recipient_count}"
-            );
-            Ok(())
-        });
-    }
 }

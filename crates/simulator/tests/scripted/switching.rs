@@ -120,14 +120,16 @@ fn rejoin_beside_a_permitted_seal_does_not_halt_the_ledger() {
     });
 }
 
-/// S3: `z` abstains, so the seal needs the vote of `a`.
+/// S3: `z` abstains, so the seal needs the vote of the restarted validator.
 #[test]
 fn match_for_a_head_that_a_restarted_validator_forgot_permits_a_seal() {
     run_before_first_seal(|script, [a, b, c, z]| {
         script.drop_packets(move |packet| is_protocol_packet_from(packet, z));
         (0..3).try_for_each(|_| script.require_progress(&[a, b, c]))?;
         script.run_for(Duration::from_secs(1))?;
-        script.restart_after_power_loss(&[a], Duration::ZERO)?;
+        let [voters @ .., _] = script.assign_roles();
+        let restarted = if voters.contains(&a) { a } else { c };
+        script.restart_after_power_loss(&[restarted], Duration::ZERO)?;
         script.run_for(Duration::from_secs(3))?;
         let statement = LedgerMatch {
             epoch: Epoch(0),

@@ -51,7 +51,7 @@ fn matches_from_before_a_partition_permit_no_seal() {
 /// The Match of `z` describes the ledger that it had before it lost its state.
 #[test]
 fn match_from_before_its_signers_rejoin_permits_no_seal() {
-    run_before_first_seal(|script, nodes @ [a, b, c, z]| {
+    run_before_first_seal(|script, nodes @ [a, b, z, c]| {
         script.drop_packets(move |packet| {
             // Its core then lacks a seal to propose, and the others lack its Match.
             (packet.source == z || packet.destination == z)
@@ -60,6 +60,9 @@ fn match_from_before_its_signers_rejoin_permits_no_seal() {
         let genesis_head = script.read_state(a).head;
         let rejoin = script.sign_system_entry(z, EntryKind::Rejoin, &[]);
         script.submit_request(z, &rejoin);
+        script.wait_until("the Rejoin commits", |it| {
+            it.read_state(a).validators[z].rejoin.is_some()
+        })?;
         script.require_progress(&nodes)?;
         let rejoin_height = script.read_state(a).validators[z].rejoin.unwrap().height;
         let rejoin_head = script.get_header(a, rejoin_height).unwrap().compute_hash();
@@ -87,4 +90,26 @@ fn edit_match(script: &Script, seal: &mut Seal, signer: usize, edit: impl Fn(&mu
     let mut body = seal.matches[signer].body.clone();
     edit(&mut body);
     seal.matches[signer] = script.sign(signer, body);
+}
+
+/// `z` votes neither finalize nor nullify, so the quorum needs every honest voter.
+#[test]
+fn match_that_the_leader_lacks_ends_no_term() {
+    for (recipient_count, request_rate) in [(0, 5.0), (1, 5.0), (2, 5.0), (1, 0.0), (2, 0.0)] {
+        run_before_first_seal(|script, [a, b, z, _]| {
+            script.drop_packets(move |packet| {
+                let is_match = matches!(packet.get_message(), Some(Message::Match(_)));
+                let is_recipient = [a, b][..recipient_count].contains(&packet.destination);
+                let is_withheld_vote =
+                    has_kind(packet, VoteKind::Finalize) || has_kind(packet, VoteKind::Nullify);
+                packet.source == z && ((is_match && !is_recipient) || is_withheld_vote)
+            });
+            script.set_request_rate(request_rate);
+            script.run_for(Duration::from_secs(12))?;
+            let nullified_count = script.count_branch("view_nullified");
+            assert_eq!(nullified_count, 0, "a term ends with recipient_count {recipient_count}");
+            script.deliver_all();
+            script.wait_for_optimistic_mode()
+        });
+    }
 }

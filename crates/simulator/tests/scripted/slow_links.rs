@@ -1,0 +1,69 @@
+//! B7, F5, R5: a quorum whose round trip is many seconds.
+
+use std::time::Duration;
+
+use kiravale_simulator::{LinkFaults, NodeId};
+
+use crate::script::{Script, run_bft, run_optimistic};
+
+/// Sets the round trip of every link of `slow_nodes`.
+fn set_round_trip(script: &mut Script, slow_nodes: &[NodeId], round_trip: Duration) {
+    let faults = LinkFaults { added_delay: round_trip / 2, ..LinkFaults::default() };
+    let nodes = script.list_nodes();
+    script.set_link_faults(slow_nodes, &nodes, faults);
+    script.set_link_faults(&nodes, slow_nodes, faults);
+}
+
+#[test]
+fn quorum_commits_within_three_round_trips_of_any_length() {
+    for round_trip in [4, 6, 20].map(Duration::from_secs) {
+        for slow_count in [4, 1] {
+            run_optimistic(|script| {
+                let nodes @ [a, b, c, down] = script.assign_roles();
+                set_round_trip(script, &nodes[..slow_count], round_trip);
+                script.kill_node(down);
+                // The deadline follows after 48 heartbeats, so one term can fail before that.
+                script.run_for(5 * round_trip)?;
+                script.submit_new_request(a);
+                script.run_for(5 * round_trip)?;
+                let nullified_count = script.count_branch("view_nullified");
+                let mut keys = Vec::new();
+                for node in [a, b, c].repeat(8) {
+                    keys.push(script.submit_new_request(node).get_key());
+                    script.run_for(round_trip / 3)?;
+                    let mut due_keys = keys.iter().rev().skip(8);
+                    assert!(
+                        due_keys.all(|key| script.find_position(b, key).is_some()),
+                        "a request waits over three round trips of {round_trip:?}"
+                    );
+                }
+                assert_eq!(script.count_branch("view_nullified"), nullified_count);
+                Ok(())
+            });
+        }
+    }
+}
+
+#[test]
+fn slow_links_of_f_validators_extend_no_timeout() {
+    run_bft(|script| {
+        let [voters @ .., leader] = script.assign_roles();
+        set_round_trip(script, &[leader], Duration::from_secs(20));
+        script.run_for(Duration::from_secs(60))?;
+        script.require_progress(&voters)
+    });
+}
+
+#[test]
+fn timeouts_shrink_when_a_fast_quorum_returns() {
+    run_bft(|script| {
+        let [a, b, down, leader] = script.assign_roles();
+        script.kill_node(down);
+        set_round_trip(script, &[leader], Duration::from_secs(20));
+        script.run_for(Duration::from_secs(60))?;
+        script.submit_new_request(a);
+        script.run_for(Duration::from_secs(2))?;
+        script.start_node(down)?;
+        script.require_progress(&[a, b, down])
+    });
+}
