@@ -71,6 +71,8 @@ pub enum Event {
     /// Catch-up durably advanced the ledger to this head. The driver reports it in order with the
     /// results of [`Action::Build`].
     CaughtUp(Arc<CertifiedHead>, Arc<ChainState>),
+    /// Catch-up has received entries that it never had before. They are not verified yet.
+    DownloadAdvanced,
     /// The result of [`Action::CheckLedger`]: the stored ledger up to this block is intact.
     LedgerChecked {
         /// The height of the block.

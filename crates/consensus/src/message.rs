@@ -144,6 +144,8 @@ pub struct FlowReport {
     pub needs_statements: bool,
     /// False while the sender is so far behind that it has no use for new batches (F4).
     pub is_subscribed: bool,
+    /// Whether it downloads blocks, and so has little use for repeated certificates (D5).
+    pub is_downloading: bool,
 }
 
 /// The statement that the sender holds a batch.

@@ -281,8 +281,8 @@ pub const INVALID_EVIDENCE_PENALTY: Duration = ms(1000);
 pub const RESEND_TIMEOUT: Duration = ms(400);
 /// The longest time between two heads for a peer that is behind, and may have lost the last one.
 pub const MAX_ASSIST_INTERVAL: Duration = ms(1600);
-/// The same for a peer that has unsubscribed (F4), and so knows that it is far behind.
-pub const MAX_UNSUBSCRIBED_ASSIST_INTERVAL: Duration = ms(25_600);
+/// The same for a peer that downloads blocks (D5) or has unsubscribed (F4), and so knows that it is behind.
+pub const MAX_DOWNLOAD_ASSIST_INTERVAL: Duration = ms(25_600);
 /// The shortest time between two Rejoin entries that a lane carries for one peer.
 pub const MIN_REJOIN_INTERVAL: Duration = ms(500);
 /// The peers' votes are logged with the next sync, or once the log has been idle for this long.

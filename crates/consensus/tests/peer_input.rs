@@ -315,6 +315,7 @@ fn build_heartbeat(values: [u64; 32]) -> Heartbeat {
             unprocessed_count: values[8] as u16,
             needs_statements: values[10] > 1,
             is_subscribed: values[11] > 0,
+            is_downloading: values[23] > 0,
         },
         verifier_round_trip_us: values[12] as u32,
         quorum_round_trip_us: values[13] as u32,
@@ -351,6 +352,32 @@ fn batch_fetches_back_off_while_an_honest_peer_can_serve_the_block() {
     }
 }
 
+/// D5: in the first case no quorum has connected. In the second, the first import takes over 60 s.
+#[test]
+fn no_batch_is_fetched_while_the_download_connects_or_receives_entries() {
+    for (peer_count, is_receiving, step_count) in [(1, false, 90), (3, true, 600)] {
+        let mut core = Core::start(TestConsortium::new(4, 0), None, Vec::new());
+        let block = build_block(core.genesis.header, &sign_chain(&core.consortium, 1, 1)[0]);
+        let head = Message::Head(core.consortium.certify_header(block.header).into());
+        let heartbeat = Heartbeat { height: Height(1), echo_us: None, ..build_heartbeat([0; 32]) };
+        let heartbeats = (1..=peer_count)
+            .map(|peer| Event::Message(ValidatorIndex(peer), Message::Heartbeat(heartbeat)));
+        core.run_step([Event::Message(OWNER, head)]);
+        for step in 1..=step_count {
+            let message =
+                (step == 10).then(|| Event::Message(OWNER, Message::Block(block.clone())));
+            let progress = (is_receiving && step % 50 == 0).then_some(Event::DownloadAdvanced);
+            for action in core.run_step(heartbeats.clone().chain(message).chain(progress)) {
+                let Action::Send(_, Message::Fetch(items)) = action else { continue };
+                assert!(
+                    matches!(items[..], [FetchItem::Block(_)]),
+                    "step {step} fetches {items:?}"
+                );
+            }
+        }
+    }
+}
+
 /// D5: the first case is beyond the block tree's depth. In the second, catch-up imports a block every 5 s.
 #[test]
 fn download_that_is_far_behind_or_advances_is_not_duplicated_by_fetches() {
@@ -384,7 +411,9 @@ fn download_that_is_far_behind_or_advances_is_not_duplicated_by_fetches() {
 /// D1: the peer stays behind for 60 s, as during a download on a slow link.
 #[test]
 fn head_for_a_lagging_peer_is_resent_at_growing_intervals() {
-    for (is_subscribed, expected_counts) in [(true, 35..42), (false, 6..10)] {
+    for (is_subscribed, is_downloading, expected_counts) in
+        [(true, false, 35..42), (false, false, 6..10), (true, true, 6..10)]
+    {
         let mut core = Core::start(TestConsortium::new(4, 0), None, Vec::new());
         let header = Header { height: Height(1), ..core.genesis.header };
         let state = ChainState { header, head: header.compute_hash(), ..(*core.genesis).clone() };
@@ -394,6 +423,7 @@ fn head_for_a_lagging_peer_is_resent_at_growing_intervals() {
         )]);
         let mut heartbeat = Heartbeat { echo_us: None, ..build_heartbeat([0; 32]) };
         heartbeat.flow.is_subscribed = is_subscribed;
+        heartbeat.flow.is_downloading = is_downloading;
         let actions = (0..600)
             .flat_map(|_| core.run_step([Event::Message(OWNER, Message::Heartbeat(heartbeat))]));
         let head_count =

@@ -65,6 +65,7 @@ pub(crate) fn describe_event(event: &Event) -> Option<String> {
         Event::LedgerCheckFailed
         | Event::PeerDisconnected(_)
         | Event::MessagesDelayed(_)
+        | Event::DownloadAdvanced
         | Event::DamageFound(_)
         | Event::DamageRepaired
         | Event::ChallengeFinished { .. } => format!("{event:?}"),

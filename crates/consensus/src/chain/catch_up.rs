@@ -18,6 +18,8 @@ pub(crate) struct CatchUp {
     /// The height at the last request, and when to repeat that unless the height rises first.
     last_request: (Height, Duration),
     is_active: bool,
+    /// The validators whose heartbeat has ever arrived, and this one.
+    heard_count: usize,
 }
 
 impl CatchUp {
@@ -53,7 +55,17 @@ impl CatchUp {
         let peers_ahead: ValidatorSet =
             env.get_committee().iter_validators().filter(is_ahead).collect();
         let has_honest_source = peers_ahead.len() >= env.get_committee().get_weak_quorum();
-        env.fetcher.set_downloading(has_honest_source, env.get_time());
+        // After a start on a slow link the first heartbeats take seconds. No commit needs the
+        // fetches of a validator that has not heard from a quorum.
+        let validators = env.get_committee().iter_validators();
+        let heard_count = validators
+            .filter(|&it| it == env.config.own_index || env.peers.get_heartbeat(it).is_some())
+            .count();
+        let is_connecting = is_download_needed && heard_count < env.get_committee().get_quorum();
+        if std::mem::replace(&mut self.heard_count, heard_count) < heard_count {
+            env.fetcher.restart_pause(env.get_time());
+        }
+        env.fetcher.set_downloading(has_honest_source || is_connecting, env.get_time());
         env.fetcher.are_blocks_paused = missing_count > MAX_DEPTH;
         if self.is_active && env.is_interval_due(&mut self.last_request.1, CATCH_UP_INTERVAL) {
             let mut sources =

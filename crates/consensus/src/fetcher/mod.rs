@@ -150,7 +150,7 @@ impl Fetcher {
         }
     }
 
-    /// D5: records that the committed height has risen, so that the download needs no fetch.
+    /// D5: records progress of the download or of the connections for it, so that it needs no fetch.
     pub fn restart_pause(&mut self, now: Duration) {
         self.pause = self.pause.and(Some((now, CATCH_UP_FETCH_DELAY)));
     }

@@ -15,7 +15,7 @@ pub(crate) struct HolderSelector {
     /// B6: whether commits have stopped until a quorum, which may need this validator, has voted.
     pub is_urgent: bool,
     /// D5: whether catch-up shares the link with the answers.
-    pub(super) is_downloading: bool,
+    pub is_downloading: bool,
     weak_quorum: usize,
     /// By peer, when the penalty for its unanswered requests has decayed to zero.
     penalties_expire_at: Vec<Duration>,

@@ -121,6 +121,7 @@ impl Validator {
             needs_statements: needs_statements(env),
             is_subscribed: !self.catch_up.is_active()
                 || target_height.0 <= chain.get_height().0 + SUBSCRIBED_BLOCK_COUNT,
+            is_downloading: env.fetcher.selector.is_downloading,
         };
         let saturate_ms = |duration: Duration| duration.as_millis().try_into().unwrap_or(u32::MAX);
         let heartbeat = Heartbeat {

@@ -6,7 +6,7 @@ use kiravale_types::{Committee, Epoch, Height, ValidatorIndex, View, VoteKind};
 
 use super::Validator;
 use crate::instance::Context;
-use crate::policy::{MAX_ASSIST_INTERVAL, MAX_UNSUBSCRIBED_ASSIST_INTERVAL, RESEND_TIMEOUT};
+use crate::policy::{MAX_ASSIST_INTERVAL, MAX_DOWNLOAD_ASSIST_INTERVAL, RESEND_TIMEOUT};
 use crate::{Heartbeat, Message, Recipient};
 
 /// Older nullifications are not resent. A peer that lacks them fetches them (B1).
@@ -72,7 +72,10 @@ impl Validator {
 
     pub(super) fn handle_peer_connected(&mut self, peer: ValidatorIndex) {
         let Context { env, lanes, .. } = &mut self.context;
-        self.retransmission.assistance[peer.as_usize()] = Assistance::default();
+        // A download that fills the link makes connections fail.
+        if !env.peers.get_heartbeat(peer).is_some_and(|it| it.flow.is_downloading) {
+            self.retransmission.assistance[peer.as_usize()] = Assistance::default();
+        }
         self.recovery.send_query(env, peer);
         lanes.announce_held(env, Recipient::One(peer), Duration::ZERO);
         self.send_heartbeat(peer);
@@ -90,10 +93,11 @@ impl Validator {
         let is_instance_behind = heartbeat.epoch < epoch
             || (heartbeat.epoch == epoch && heartbeat.view < view && entered_at + timeout < now);
         let last = &mut self.retransmission.assistance[from.as_usize()];
-        let max_interval = match (heartbeat.height < last.height, heartbeat.flow.is_subscribed) {
+        let is_on_live_path = heartbeat.flow.is_subscribed && !heartbeat.flow.is_downloading;
+        let max_interval = match (heartbeat.height < last.height, is_on_live_path) {
             (false, _) => RESEND_TIMEOUT,
             (true, true) => MAX_ASSIST_INTERVAL,
-            (true, false) => MAX_UNSUBSCRIBED_ASSIST_INTERVAL,
+            (true, false) => MAX_DOWNLOAD_ASSIST_INTERVAL,
         };
         if now < last.sent_at + last.interval.min(max_interval)
             || (lag <= timeout && !is_instance_behind)
