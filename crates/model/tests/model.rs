@@ -70,6 +70,31 @@ fn holds_over_three_epochs() {
 }
 
 #[test]
+fn holds_over_four_epochs_with_three_branches() {
+    let bounds = Bounds { epoch_count: 2, depth: 1, branch_count: 3, ..SECOND_ABORT };
+    assert_no_violation(bounds, &[1, 1]);
+}
+
+#[test]
+fn holds_over_five_epochs_with_three_branches() {
+    let bounds = Bounds { epoch_count: 3, branch_count: 3, follows_abort: true, ..BFT };
+    assert_no_violation(bounds, &[0, 2, 1]);
+}
+
+#[test]
+#[ignore = "takes 9 minutes and 1.6 GB in a release build"]
+fn holds_over_four_epochs_with_three_branches_of_two_blocks() {
+    assert_no_violation(Bounds { epoch_count: 2, branch_count: 3, ..SECOND_ABORT }, &[2, 1]);
+}
+
+#[test]
+#[ignore = "takes 41 s in a release build"]
+fn holds_over_four_epochs_with_three_branches_and_three_views() {
+    let bounds = Bounds { branch_count: 3, view_count: 3, follows_abort: true, ..BFT };
+    assert_no_violation(bounds, &[0, 3]);
+}
+
+#[test]
 fn holds_with_a_rejoin_in_optimistic_mode() {
     assert_no_violation(REJOIN, &[2]);
 }

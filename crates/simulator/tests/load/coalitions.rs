@@ -69,12 +69,16 @@ fn forwarded_copies_do_not_stop_the_lane_of_their_relay() {
 
 #[test]
 fn starved_voters_cause_no_stall_with_fewer_than_three_lost_draws() {
+    let mut checked_count = 0;
     for seed in 1..=60 {
         let report = run_strategy(read_workload("search/seven"), "starved_voters", seed);
         if report.count_lost_draws() < 3 {
             assert_no_stall(&report);
+            checked_count += 1;
         }
     }
+    // Three lost draws have a probability of at most (f / q)³ = 6.4%.
+    assert!(checked_count >= 52, "only {checked_count} of 60 seeds have fewer than 3 lost draws");
 }
 
 #[test]
