@@ -1,0 +1,24 @@
+# K236: the check of the vote log held all of it in memory
+
+**Found by** the model-made [runs of the peak workloads](cost-of-the-fixes.md). The largest RSS reached 2,173 MB in `slow_validator.toml` and 1,343 MB
+in `flapping_peak.toml`. The manual promises 1 GB, and 2 GB in catch-up.
+
+**Cause.** Before a switch back, `LogChecker` read every vote log file into a growing vector. Nothing bounds their total: a file grows to five times
+the uncommitted data, and on a slow disk old files wait for the ledger's fsync.
+
+We sampled the heap of four validators at 28 MB/s in records of 20 KB, one run of 32 s each:
+
+| Fault on one validator | Its peak RSS, MiB | Largest part of its heap then, MiB |
+|---|---|---|
+| Repeated pauses | **661** (the others: 322 to 354) | **256, the check** |
+| 1.5 s per fsync | 363 | 86, downloaded ranges |
+| 60% of its processor use | 433 | 38, downloaded ranges |
+
+The link emulator's queues held at most 22 MiB in the profiles that we read. The faults of `slow_validator.toml` caused no switch with four validators, and gave 325 MB.
+
+**Fix.** The parser reads one record at a time, and the check keeps only the first and the last tag of each file. Recovery uses the same parser.
+
+**Test.** `a_check_holds_neither_a_whole_file_nor_its_unused_part_in_memory` allows 8 MiB. Without the fix the check took 128 MB.
+Two reruns of the pauses peaked at 341 and 442 MiB with no trace of the check, but a busy machine cut their goodput to 21% and 56%.
+
+**Cost.** None known. We did not rerun the two workloads with 31 validators, so another cause may remain there. A restart still reads the whole log into memory.
