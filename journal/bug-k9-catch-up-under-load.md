@@ -45,9 +45,35 @@ With large blocks on 50 Mbit/s, the first import follows the start by 4 s instea
 
 **Cost.** A few more header requests at the start. On a distant link a hung source is replaced after up to 16 s instead of 4. `catch_up_50gb.toml` was not run again.
 
-## Open, with no test
+## 31 validators on a slow link
 
-- **A link with little spare capacity.** For its last 128 blocks a validator also receives the live batches. The congestion moves its lanes to TCP, where
-  they stayed behind. We wrote a test on an emulated link, but it also stayed in BFT mode without the restart, so we dropped it. The late return after a plain restart did not reproduce.
-- **31 validators on 2 Mbit/s,** where control traffic and loss leave little of the link, and **small gaps on 8 Mbit/s.** 90 handshakes, control traffic and up to f + 1 copies of
-  the first header add 3 to 7 MB, and fetches of large batches up to 5 more.
+On 2 Mbit/s (250 kB/s) the peers offered about 750 kB/s. Connections failed of the loss, and each new one caused more traffic. With no gap at all, heartbeats with their
+parity and acknowledgements take 175 kB/s in each direction, and a start fills the link for 13 s.
+
+| Cause | Fix | Test |
+|---|---|---|
+| With a gap under 128 blocks, each peer resent 6 KB every 1.6 s, and sooner after a reconnection | Heartbeats say that the validator downloads, which lets that interval grow | `head_for_a_lagging_peer_is_resent_at_growing_intervals` |
+| Rounds of batch fetches, 5 MB each, ran before f + 1 heartbeats had arrived, and before the first import | They pause until a quorum is heard, and while new chunks arrive | `no_batch_is_fetched_while_the_download_connects_or_receives_entries` |
+| Unconfirmed UDP probes took about 100 kB/s | They back off | `unconfirmed_probes_back_off_and_still_find_a_recovered_path` |
+| By reading: each peer that seemed silent got a TLS handshake every second | A completed set exchange is followed by a pause | `a_silent_peer_in_the_same_set_is_not_dialed_every_second` |
+| By reading: 11 chunks of 512 KiB were in flight, and each was repeated after 2 s | Chunks start short and follow the link | `the_bytes_in_flight_follow_the_rate_of_the_link` |
+
+Both builds ran at the same time on a busy machine, with large blocks of 2.5 KB records:
+
+| Mbit/s | Gap in MB | Before | After |
+|---|---|---|---|
+| 8 | 12 to 13 | 3.87, 50 s | 1.63, 23 s |
+| 2 | 3.5 to 3.8 | **No import in 170 s** | **6.92**, 98 s |
+
+Worse runs had records of 50 KB, whose challenges load the processors, and load averages of 290 to 420 on 18 cores. At 8 Mbit/s they gave 5.95 in 161 s and, before
+the last change to the chunk length, 2.43 in 77 s. That earlier build imported 3.2 of 4.8 MB in 240 s at 2 Mbit/s. With small blocks and a gap of 2 MB, builds with most
+of the fixes gave 5.31 in 21 s at 8 Mbit/s, and 8.34 in 67 s at 2.
+
+**Cost.** A heartbeat has one more byte. A link returns to UDP up to 32 s after a long blockage, instead of 0.5 s. A process's first download takes a few more round trips.
+
+## Open
+
+- **A link with little spare capacity.** For its last 128 blocks a validator also receives the live batches, and fetches those that it lacks. With 2% loss, 50 Mbit/s and a load of 15,
+  it received 206 MB in 120 s, fell from 21 to over 50 MB behind, and BFT mode lasted. We tried no fix: a later subscription could keep a slow validator from ever joining the live path.
+  `test_optimistic_mode_returns_on_a_link_with_three_times_the_load` is an expected failure with no loss. It passes on a link with five times the load. With no gap, optimistic mode returned in three of three runs, and ended again in the one on the busiest machine.
+- **With 31 validators, all traffic still exceeds twice the gap** on 2 Mbit/s, and for a gap of a few MB on 8. This has no test.

@@ -35,6 +35,9 @@ const JUMBO_FRAME_MTU: usize = 9000;
 /// [`JUMBO_FRAME_MTU`], where one copy is sent.
 const PROBE_COPY_COUNT: usize = 2;
 const PROBE_INTERVAL_TICK_COUNT: u64 = 10;
+/// The interval doubles after each unconfirmed round of probes but the first, up to 32 s. At the shortest
+/// one, the sessions of 30 peers send over 5 Mbit/s.
+const MAX_PROBE_DOUBLING_COUNT: u32 = 6;
 const MIN_BACKOFF_TICK_COUNT: u64 = 20;
 /// Datagrams that worked for this long also reset the backoff.
 const MAX_BACKOFF_TICK_COUNT: u64 = 640;
@@ -63,6 +66,7 @@ pub(super) struct Sender {
     path: Path,
     probe_attempt: u64,
     next_probe_tick: u64,
+    unconfirmed_round_count: u32,
     /// Set from a request until a probe has shown which lengths still arrive.
     is_mtu_uncertain: bool,
     backoff_tick_count: u64,
@@ -101,6 +105,7 @@ impl Sender {
             is_blockage_reported: false,
             path: Path::Tcp,
             next_probe_tick: 0,
+            unconfirmed_round_count: 0,
             is_mtu_uncertain: false,
             probe_attempt: 1,
             backoff_tick_count: 0,
@@ -191,7 +196,10 @@ impl Sender {
         if !is_needed || self.tick < self.next_probe_tick || has_backlog || is_mtu_too_small {
             return;
         }
-        self.next_probe_tick = self.tick + PROBE_INTERVAL_TICK_COUNT;
+        let doubling_count =
+            self.unconfirmed_round_count.saturating_sub(1).min(MAX_PROBE_DOUBLING_COUNT);
+        self.next_probe_tick = self.tick + (PROBE_INTERVAL_TICK_COUNT << doubling_count);
+        self.unconfirmed_round_count = self.unconfirmed_round_count.saturating_add(1);
         let header = PacketHeader::Probe {
             attempt: self.probe_attempt,
             is_on_tcp: !self.is_using_datagrams(),
@@ -211,7 +219,7 @@ impl Sender {
     /// all peers, so the peer's claim is capped.
     pub fn handle_probe_confirmation(&mut self, probe: ProbeReceipt) {
         if probe.attempt == self.probe_attempt {
-            self.is_mtu_uncertain = false;
+            (self.is_mtu_uncertain, self.unconfirmed_round_count) = (false, 0);
             let max_bytes = self.fit_datagram(self.options.mtu);
             let datagram_bytes =
                 usize::from(probe.datagram_bytes).clamp(BASE_DATAGRAM_BYTES, max_bytes);

@@ -205,6 +205,18 @@ fn blocked_or_congested_path_falls_back_to_tcp_and_returns() {
 }
 
 #[test]
+fn unconfirmed_probes_back_off_and_still_find_a_recovered_path() {
+    let mut pair = Pair::start_on_datagrams();
+    pair.loss_probability = 1.0;
+    pair.sender.handle_blockage();
+    pair.run_ticks(1200);
+    assert!(pair.next_packet_number < 60, "{} probes in 60 s", pair.next_packet_number);
+    pair.loss_probability = 0.0;
+    pair.run_ticks(640);
+    assert!(pair.sender.is_using_datagrams());
+}
+
+#[test]
 fn announcement_passes_a_blockage_within_150_ms_and_before_any_feedback() {
     for phase in 0..3 {
         let mut pair =

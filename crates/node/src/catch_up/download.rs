@@ -9,7 +9,6 @@ use kiravale_ledger::{Corruption, VerifiedHeader, VerifiedRange};
 use kiravale_types::{Position, ValidatorIndex};
 use tokio::time::sleep;
 
-use super::CHUNK_BYTES;
 use super::chunk::{Chunk, ChunkVerdict};
 use super::requests::{RangeOffer, Requester};
 use super::sources::MAX_WINDOW;
@@ -37,6 +36,9 @@ struct Download {
     requester: Arc<Requester>,
     header: Arc<VerifiedHeader>,
     sources: Vec<ValidatorIndex>,
+    chunk_bytes: u64,
+    /// A range that fails repeatedly is no progress, and must not pause the core's fetches.
+    is_first_attempt: bool,
 }
 
 /// Downloads the range of `offer` from `sources`.
@@ -48,7 +50,10 @@ pub(super) async fn download_range(
     offer: RangeOffer,
     sources: Vec<ValidatorIndex>,
 ) -> Result<VerifiedRange, DownloadError> {
-    let download = Download { requester, header: offer.header, sources };
+    let chunk_bytes = requester.lock_selector().get_chunk_bytes();
+    let is_first_attempt = requester.record_download(offer.header.get_positions().end);
+    let download =
+        Download { requester, header: offer.header, sources, chunk_bytes, is_first_attempt };
     let mut chunks = download.fetch_missing_chunks(offer.chunk.into_iter().collect()).await?;
     loop {
         let header = download.header.clone();
@@ -82,7 +87,7 @@ impl Download {
     ) -> Result<Vec<Chunk>, DownloadError> {
         let Range { start, end } = self.header.get_positions();
         let byte_count = self.header.get_header().byte_count;
-        let chunk_length = ((end.0 - start.0) * CHUNK_BYTES / byte_count).max(1);
+        let chunk_length = ((end.0 - start.0) * self.chunk_bytes / byte_count).max(1);
         let gap_starts = std::iter::once(start).chain(chunks.iter().map(Chunk::get_end));
         let gap_ends = chunks.iter().map(|chunk| chunk.start).chain([end]);
         let spans = gap_starts.zip(gap_ends).flat_map(|(start, end)| {
@@ -101,6 +106,9 @@ impl Download {
                 return Err(DownloadError::WrongLength);
             }
             chunks.extend(span);
+            if self.is_first_attempt {
+                self.requester.report_progress();
+            }
         }
         chunks.sort_by_key(|chunk| chunk.start);
         Ok(chunks)
@@ -134,12 +142,13 @@ impl Download {
         &self,
         positions: Range<Position>,
     ) -> Result<Chunk, DownloadError> {
-        let mut chunk = self.requester.fetch_chunk(&self.sources, positions.clone()).await;
+        let mut chunk =
+            self.requester.fetch_chunk(&self.sources, positions.clone(), self.chunk_bytes).await;
         let deadline = Instant::now() + RETRY_PERIOD;
         while chunk.is_none() && Instant::now() < deadline {
             sleep(RETRY_DELAY).await;
             let peers = self.requester.list_connected_peers();
-            chunk = self.requester.fetch_chunk(&peers, positions.clone()).await;
+            chunk = self.requester.fetch_chunk(&peers, positions.clone(), self.chunk_bytes).await;
         }
         chunk.ok_or(DownloadError::Unavailable)
     }

@@ -46,7 +46,7 @@ use crate::faults::FaultSettings;
 /// The largest nominal length of a range. A server extends it to block and certificate boundaries. Headers
 /// are fetched in sequence, so a range must take longer than a round trip on a saturated link.
 const RANGE_BYTES: u64 = 32 << 20;
-/// The nominal length of a chunk: the unit of transfer and of retries.
+/// The largest nominal length of a chunk: the unit of transfer and of retries.
 const CHUNK_BYTES: u64 = 512 << 10;
 /// A client knows only the mean length of a range's entries, so a chunk may be longer.
 const MAX_CHUNK_BYTES: u64 = 2 * CHUNK_BYTES;

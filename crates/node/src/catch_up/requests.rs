@@ -3,9 +3,11 @@
 use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
 use kiravale_client::Client;
+use kiravale_consensus::Event;
 use kiravale_ledger::{LedgerReader, VerifiedHeader};
 use kiravale_network::{Channel, Transport};
 use kiravale_types::encoding::{decode, encode};
@@ -33,6 +35,8 @@ pub(super) struct Requester {
     core: CoreHandle,
     /// The highest certificate that a source has sent.
     highest_head: Mutex<RecentHead>,
+    /// The highest end of a download.
+    highest_position: AtomicU64,
     selector: Mutex<SourceSelector>,
     /// The requests in flight, by peer and request id.
     receivers: Mutex<HashMap<(ValidatorIndex, u64), oneshot::Sender<Response>>>,
@@ -68,6 +72,7 @@ impl Requester {
             reader: context.reader.clone(),
             core: context.core.clone(),
             highest_head: Mutex::default(),
+            highest_position: AtomicU64::default(),
             selector: Mutex::new(SourceSelector::new(context.committee.get_weak_quorum())),
             receivers: Mutex::default(),
             admission: tokio::sync::Mutex::default(),
@@ -124,11 +129,13 @@ impl Requester {
         Some(offer)
     }
 
-    /// Downloads a prefix of `positions` from the best of `sources`, unless they all fail.
+    /// Downloads a prefix of `positions` from the best of `sources`, unless they all fail. A chunk
+    /// below half of `nominal_bytes` is no sample of the link.
     pub async fn fetch_chunk(
         &self,
         sources: &[ValidatorIndex],
         positions: Range<Position>,
+        nominal_bytes: u64,
     ) -> Option<Chunk> {
         let mut admission = Some(self.admission.lock().await);
         while self.lock_selector().is_window_full() {
@@ -149,9 +156,18 @@ impl Requester {
         // Repetitions do not wait for the window, which sources that hang could fill.
         let fetch = |request| {
             admission.take();
-            PendingRequest::request_chunk(request, positions.clone())
+            PendingRequest::request_chunk(request, positions.clone(), nominal_bytes)
         };
         fetch_hedged(self, &mut ValidatorSet::default(), get_policy, fetch).await
+    }
+
+    /// Records the start of a download up to `end`, and returns whether no earlier one went as far.
+    pub fn record_download(&self, end: Position) -> bool {
+        self.highest_position.fetch_max(end.0, Ordering::Relaxed) < end.0
+    }
+
+    pub fn report_progress(&self) {
+        self.core.push_event(Event::DownloadAdvanced);
     }
 
     /// Drops `source`, whose chunk at `start` is not certified history, and submits any evidence.
@@ -242,15 +258,18 @@ impl RangeOffer {
 }
 
 impl PendingRequest<'_> {
-    async fn request_chunk(self, positions: Range<Position>) -> Option<Chunk> {
+    async fn request_chunk(self, positions: Range<Position>, nominal_bytes: u64) -> Option<Chunk> {
         let Range { start, end } = positions;
         let response = self.send_query(Query::Chunk { start, count: end.0 - start.0 }).await?;
         let Response::Chunk(chunk) = response else { return None };
         let chunk = chunk.decode(self.source, positions, self.recent_head.clone());
         // A source that cuts its chunks short would multiply the round trips.
         let chunk = chunk.filter(|it| it.get_end() == end || it.byte_count >= CHUNK_BYTES)?;
-        if chunk.byte_count >= CHUNK_BYTES / 2 {
-            self.requester.lock_selector().record_chunk(self.source, self.started_at.elapsed());
+        let (mut selector, latency) = (self.requester.lock_selector(), self.started_at.elapsed());
+        if chunk.byte_count >= nominal_bytes / 2 && selector.is_sample(nominal_bytes, latency) {
+            selector.record_chunk(self.source, latency);
+        } else {
+            selector.record_response(self.source, latency);
         }
         Some(chunk)
     }

@@ -10,6 +10,7 @@ use super::{CHUNK_BYTES, RANGE_BYTES};
 /// The most chunk requests in flight, over all sources: half a second at 1 Gbit/s.
 pub(super) const MAX_WINDOW: usize = 128;
 const MIN_WINDOW: usize = 4;
+const MIN_CHUNK_BYTES: u64 = 32 << 10;
 const MIN_TIMEOUT: Duration = Duration::from_secs(2);
 /// Only then is a request abandoned that no other source has answered.
 pub(super) const MAX_TIMEOUT: Duration = Duration::from_secs(256);
@@ -33,6 +34,7 @@ pub(super) struct SourceSelector {
     excluded: ValidatorSet,
     sources: HashMap<ValidatorIndex, SourceState>,
     window: usize,
+    chunk_bytes: u64,
     range_bytes: u64,
     weak_quorum: usize,
     /// From this time on, only the requests in flight raise the hedge delay.
@@ -58,6 +60,8 @@ impl SourceSelector {
             sources: HashMap::new(),
             // The first requests reach f + 1 sources, so that each can be judged against the others.
             window: weak_quorum.max(MIN_WINDOW),
+            // Until then a chunk may be repeated f times.
+            chunk_bytes: (CHUNK_BYTES / (weak_quorum as u64 - 1).max(1)).max(MIN_CHUNK_BYTES),
             range_bytes: CHUNK_BYTES,
             weak_quorum,
             responses_expire_at: Instant::now(),
@@ -91,10 +95,16 @@ impl SourceSelector {
         self.sources.values().map(|state| state.start_times.len()).sum::<usize>() >= self.window
     }
 
+    /// Returns the nominal length of the next range's chunks. On a slow link they are short, so that a
+    /// repetition or a failed connection wastes little, and f + 1 sources have a recent latency.
+    pub fn get_chunk_bytes(&self) -> u64 {
+        self.chunk_bytes
+    }
+
     /// Returns the nominal length of the next range. The first is short, because its header is repeated
     /// until the latencies of f + 1 sources are known. On a slow link all are, so that imports are frequent.
     pub fn get_range_bytes(&self) -> u64 {
-        self.range_bytes.min(2 * self.window as u64 * CHUNK_BYTES)
+        self.range_bytes.min(2 * self.window as u64 * self.chunk_bytes).max(CHUNK_BYTES)
     }
 
     /// Records a full range. `is_header_timely` says that the first request for its header has won.
@@ -108,7 +118,11 @@ impl SourceSelector {
     /// Returns the age at which a request is overdue: `factor` times a latency that f + 1 of
     /// `sources`, or all of them, have reached. A slow local link raises it, and f sources cannot.
     pub fn get_hedge_delay(&self, sources: &[ValidatorIndex], factor: u32) -> Duration {
-        let sources = sources.iter().filter(|&&source| !self.is_excluded(source));
+        // A full link makes sources seem silent, which removes them from `sources`.
+        let former_sources = self.sources.iter().filter_map(|(source, state)| {
+            (!state.start_times.is_empty() && !sources.contains(source)).then_some(source)
+        });
+        let sources = sources.iter().chain(former_sources).filter(|&&it| !self.is_excluded(it));
         let are_responses_current = Instant::now() < self.responses_expire_at;
         let get_latency = |source| {
             let state = self.sources.get(source)?;
@@ -143,15 +157,36 @@ impl SourceSelector {
         self.set_latency(source, MAX_TIMEOUT);
     }
 
-    /// Records a full chunk. The window shrinks while requests share a slow local link.
+    /// Returns whether a chunk of an earlier range, with `nominal_bytes`, may change the present length.
+    pub fn is_sample(&self, nominal_bytes: u64, latency: Duration) -> bool {
+        2 * nominal_bytes >= self.chunk_bytes
+            || !(MIN_TARGET_LATENCY..MAX_TARGET_LATENCY).contains(&latency)
+    }
+
+    /// Records a full chunk. While requests share a slow local link, the window shrinks, then the chunks.
     pub fn record_chunk(&mut self, source: ValidatorIndex, latency: Duration) {
         if !self.is_excluded(source) {
             self.set_latency(source, latency);
         }
         self.record_response(source, latency);
         let target_latency = self.sources[&source].get_target_latency();
-        let window = if latency < target_latency { self.window + 1 } else { self.window - 1 };
-        self.window = window.clamp(MIN_WINDOW, MAX_WINDOW);
+        let step_bytes = self.chunk_bytes / self.window as u64;
+        if latency < target_latency {
+            // Each further connection adds to the loss on a slow link, so there the chunks grow first.
+            if self.chunk_bytes == CHUNK_BYTES || latency < MIN_TARGET_LATENCY {
+                self.window = (self.window + 1).min(MAX_WINDOW);
+            }
+        } else if self.window > MIN_WINDOW {
+            self.window -= 1;
+            return;
+        }
+        let is_link_full = latency >= MAX_TARGET_LATENCY.max(2 * self.get_lowest_latency());
+        let byte_count = if is_link_full {
+            self.chunk_bytes - step_bytes
+        } else {
+            self.chunk_bytes + step_bytes
+        };
+        self.chunk_bytes = byte_count.clamp(MIN_CHUNK_BYTES, CHUNK_BYTES);
     }
 
     /// An outage delays only requests that overlap, whereas a slow link also delays the next ones.
@@ -169,6 +204,12 @@ impl SourceSelector {
     pub fn record_failure(&mut self, source: ValidatorIndex) {
         let latency = self.sources.entry(source).or_default().get_latency();
         self.set_latency(source, latency.max(MIN_TIMEOUT));
+    }
+
+    /// Returns an upper bound of the nearest source's round trip, which no shorter chunk can avoid.
+    fn get_lowest_latency(&self) -> Duration {
+        let responses = self.sources.values().filter_map(|state| state.fastest_response);
+        responses.map(|(latency, _)| latency).min().unwrap_or_default()
     }
 
     fn set_latency(&mut self, source: ValidatorIndex, latency: Duration) {
@@ -261,6 +302,50 @@ mod tests {
             (0..request_count).for_each(|_| selector.start_request(source, Instant::now()));
         }
         assert_eq!(selector.select_source([SOURCES[0], SOURCES[1]]), Some(SOURCES[1]));
+    }
+
+    #[test]
+    fn the_bytes_in_flight_follow_the_rate_of_the_link() {
+        for (bytes_per_s, round_trip_s, expected_bytes) in [
+            (100e3, 0.3, 100_000..600_000),
+            (1e9, 0.3, 64 << 20..u64::MAX),
+            (1e9, 5.0, 2 << 20..u64::MAX),
+        ] {
+            let mut selector = SourceSelector::new(11);
+            let count_bytes = |it: &SourceSelector| it.window as u64 * it.get_chunk_bytes();
+            assert!(count_bytes(&selector) < 2 * CHUNK_BYTES);
+            selector.record_response(SOURCES[0], Duration::from_secs_f64(round_trip_s));
+            for source in (0..30).cycle().take(200).map(ValidatorIndex) {
+                let latency_s = round_trip_s + count_bytes(&selector) as f64 / bytes_per_s;
+                selector.record_chunk(source, Duration::from_secs_f64(latency_s));
+            }
+            let byte_count = count_bytes(&selector);
+            assert!(
+                expected_bytes.contains(&byte_count),
+                "{byte_count} bytes at {bytes_per_s} B/s"
+            );
+        }
+    }
+
+    #[test]
+    fn short_chunks_on_a_slow_link_justify_only_twice_their_length() {
+        let (mut selector, latency) = (SourceSelector::new(11), MIN_TIMEOUT);
+        let nominal_bytes = selector.get_chunk_bytes();
+        for _ in 0..MAX_WINDOW {
+            if selector.is_sample(nominal_bytes, latency) {
+                selector.record_chunk(SOURCES[0], latency);
+            }
+        }
+        assert!(selector.get_chunk_bytes() < 3 * nominal_bytes);
+    }
+
+    #[test]
+    fn requests_to_sources_that_seem_silent_still_raise_the_hedge_delay() {
+        let mut selector = SourceSelector::new(2);
+        for &source in &SOURCES[..2] {
+            selector.start_request(source, Instant::now() - MIN_TIMEOUT);
+        }
+        assert!(selector.get_hedge_delay(&SOURCES[2..], 4) >= 4 * MIN_TIMEOUT);
     }
 
     fn advance_time(selector: &mut SourceSelector, duration: Duration) {

@@ -187,6 +187,9 @@ async fn run_transfer(
     assert_eq!(import.await.unwrap(), source.get_chain_state());
     let is_excluded = |source: &ValidatorIndex| requester.lock_selector().is_excluded(*source);
     let events = core.inbox.take_all(Some(std::time::Instant::now())).unwrap().into_iter();
+    let (progress_events, events): (Vec<_>, Vec<_>) =
+        events.partition(|queued| matches!(queued.event, Event::DownloadAdvanced));
+    assert!(!progress_events.is_empty());
     let convict_source = |queued: QueuedEvent| match queued.event {
         Event::Evidence(evidence) => {
             let key = evidence.verify(&fixture.committee).map(|_| evidence.accused).unwrap();
@@ -195,7 +198,7 @@ async fn run_transfer(
         event => panic!("unexpected {event:?}"),
     };
     Transfer {
-        convicted_sources: events.map(convict_source).collect(),
+        convicted_sources: events.into_iter().map(convict_source).collect(),
         ledger_bytes,
         sent_bytes: SOURCES.map(|source| received_bytes[source.as_usize()].load(Ordering::Relaxed)),
         excluded_sources: SOURCES.into_iter().filter(is_excluded).collect(),

@@ -11,13 +11,16 @@ use futures::{FutureExt, StreamExt};
 use kiravale_client::Client;
 use kiravale_network::SetExchange;
 use kiravale_types::{Committee, PublicKey, SecretKey, ValidatorIndex};
-use tokio::time::{Instant, MissedTickBehavior, interval_at};
+use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
 
 use super::create_client;
 use crate::data_directory::read_next_key;
 use crate::{DataDirectory, NodeConfig};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// The pause after a completed set exchange, each of which costs a TLS handshake. A peer that learns a
+/// later set meanwhile dials this validator itself.
+const EXCHANGE_PAUSE: Duration = Duration::from_secs(8);
 /// Peers in the same set normally connect within this time, and are then not polled.
 const FIRST_POLL_DELAY: Duration = Duration::from_millis(500);
 
@@ -132,9 +135,54 @@ impl SetDiscovery {
             (Route::PeerPort, _) if !self.config.is_replica => {
                 let descriptor = &self.committee.get_validators()[peer.as_usize()].validator;
                 self.exchange.dial_peer(&descriptor.peer_address).await?;
+                sleep(EXCHANGE_PAUSE).await;
             }
             (Route::ApiWithNextKey | Route::PeerPort, _) => {}
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kiravale_client::Consortium;
+    use kiravale_network::{Transport, TransportConfig};
+    use kiravale_types::fixtures::TestConsortium;
+    use tokio::net::{TcpListener, TcpStream};
+
+    use super::*;
+    use crate::catch_up::tests::TEST_TIMEOUT;
+
+    #[tokio::test]
+    async fn a_silent_peer_in_the_same_set_is_not_dialed_every_second() {
+        let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (peer, peer_address) = (ValidatorIndex(1), listener.local_addr().unwrap());
+        let TestConsortium { mut genesis, validator_keys: keys, .. } = TestConsortium::new(4, 0);
+        genesis.members[1].validator.peer_address = proxy.local_addr().unwrap().to_string();
+        let committee = Arc::new(Committee::new(&genesis));
+        let transport =
+            Transport::new(TransportConfig::from_committee(&committee, peer, keys[1].clone()));
+        transport.attach_set_exchange(SetExchange::new(committee.clone(), keys[1].clone()));
+        tokio::spawn(transport.run_without_links(listener));
+
+        let (directory, config) = (tempfile::tempdir().unwrap(), NodeConfig::default());
+        let consortium = Consortium::from_committee(genesis, committee.clone());
+        let discovery = SetDiscovery {
+            exchange: SetExchange::new(committee.clone(), keys[0].clone()),
+            committee,
+            data_directory: directory.path().to_owned(),
+            public_key: keys[0].get_public_key(),
+            client: create_client(consortium, &keys[0], &config).unwrap(),
+            config,
+        };
+        tokio::spawn(async move { discovery.wait_for_change(|it| it == peer).await });
+
+        let (mut inbound, _) = proxy.accept().await.unwrap();
+        let first_dial_at = Instant::now();
+        let mut outbound = TcpStream::connect(peer_address).await.unwrap();
+        let _ = tokio::io::copy_bidirectional(&mut inbound, &mut outbound).await;
+        tokio::time::timeout(TEST_TIMEOUT, proxy.accept()).await.unwrap().unwrap();
+        assert!(first_dial_at.elapsed() > 3 * POLL_INTERVAL);
     }
 }
