@@ -20,3 +20,6 @@ receives 999 Mbit/s. A lost draw follows. The core cannot stop bytes that a peer
 
 **Tests.** `batches_for_the_leader_alone_cause_no_stall_at_peak_load`, `relayed_empty_batches_cause_no_stall` and
 `forwarded_copies_do_not_stop_the_lane_of_their_relay`. `relayed_chains_with_a_full_pipeline_cause_no_stall` is still expected to fail.
+
+**Later result.** After heartbeats grew and catch-up changed, none of seeds 1 to 44 of `relayed_chains_with_a_full_pipeline_cause_no_stall`
+exceeds 5 s; the longest wait is 4.96 s. The test is therefore no longer marked as expected to fail. No change addressed the cause, so the bug stays open.

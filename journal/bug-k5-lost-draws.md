@@ -35,7 +35,8 @@ until three collection times after the abort.
 | The longer collection, counted from the own proposal | 5 | 20 | 1 | 3.61 |
 | **Kept:** counted from the abort | 0 | 22 | 2 | 3.40 |
 
-**Open.** Those two seeds have two and three lost draws. Colluders that order one batch of most lanes, or split the vote, avoid the rule on omitted lanes. Two lost draws then still exceed 5 s, with probability
+**Open.** Those two seeds have two and three lost draws. With `relayed_chains_with_full_pipeline`, another draw followed an honest lowest output
+during the longest wait in 1 of 16 seeds, which we did not trace. Colluders that order one batch of most lanes, or split the vote, avoid the rule on omitted lanes. Two lost draws then still exceed 5 s, with probability
 (f / n)² = 10% per attempt, or (f / q)² = 23% with starved voters. No rule makes 5 s certain: a deterministic protocol needs f + 1 rounds in the
 worst case, and a randomized one has a geometric tail.
 
