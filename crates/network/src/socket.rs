@@ -151,6 +151,19 @@ pub(crate) fn read_path_mtu(stream: &TcpStream) -> io::Result<usize> {
     }
 }
 
+/// Sets `TCP_USER_TIMEOUT`, on Linux only: the connection fails once sent data has stayed
+/// unacknowledged for `user_timeout`.
+#[cfg(feature = "validator")]
+#[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
+pub(crate) fn set_user_timeout(
+    socket: &socket2::Socket,
+    user_timeout: Option<Duration>,
+) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    socket.set_tcp_user_timeout(user_timeout)?;
+    Ok(())
+}
+
 /// Checks that this process may select BBR.
 pub fn probe_bbr() -> io::Result<()> {
     enable_bbr(&SockRef::from(&TcpSocket::new_v4()?))

@@ -228,6 +228,28 @@ async fn stalled_bulk_connection_stays_open_while_the_control_connection_works()
     read_until_closed(bulk).await;
 }
 
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn dead_bulk_connection_is_closed_while_the_control_connection_works() {
+    const BPF_RET: u16 = 6;
+    let cluster = Cluster::new(2);
+    let mut second = cluster.start_node(SECOND);
+    let mut control = cluster.open_control_channel().await;
+    let hello = encode_hello([3, 3], cluster.build_config(FIRST).ledger_id, Channel::Bulk as u8);
+    let bulk = cluster.dial_second(cluster.get_key(FIRST), &hello).await.unwrap();
+    second.wait_for_connections(2).await;
+    // The filter drops every packet before TCP acknowledges it, like a firewall that lost the flow.
+    let filter = [socket2::SockFilter::new(BPF_RET, 0, 0, 0)];
+    socket2::SockRef::from(bulk.get_ref().0).attach_filter(&filter).unwrap();
+    let deadline = tokio::time::Instant::now() + kiravale_network::socket::MAX_ROUND_TRIP * 3 / 4;
+    while second.transport.get_connected_peers(Channel::Bulk).contains(FIRST) {
+        assert!(tokio::time::Instant::now() < deadline, "the bulk connection is still open");
+        control.write_all(&encode_keepalive()).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+    assert!(second.transport.get_connected_peers(Channel::Control).contains(FIRST));
+}
+
 #[tokio::test]
 async fn overflow_is_reported_when_sending_works_again() {
     let [mut first, mut second, mut third] = Cluster::new(3).start_nodes().await;

@@ -8,8 +8,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::Either;
 use futures::stream::FuturesUnordered;
 use kiravale_types::ValidatorIndex;
+use socket2::{SockRef, Socket};
 use tokio::io::{AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -18,12 +20,12 @@ use tokio_rustls::TlsConnector;
 use super::framing::{
     FrameReader, KEEPALIVE_LENGTH, READ_BUDGET_BYTES, WRITE_BUFFER_BYTES, create_writer,
 };
-use super::handshake::{PeerConnection, PeerStream, dial_peer};
+use super::handshake::{PeerConnection, PeerStream, dial_peer, inspect_socket};
 use super::send_queue::{OpenQueue, WriterStep};
 use super::session_link::SessionSetup;
 use super::{Channel, FrameHandler, Transport};
 use crate::dialer::Dialer;
-use crate::socket::{MAX_ROUND_TRIP, scale_timeout};
+use crate::socket::{MAX_ROUND_TRIP, scale_timeout, set_user_timeout};
 use crate::tls::Identity;
 use crate::uplink::{PacedStream, TrafficClass};
 
@@ -117,21 +119,24 @@ impl<H: FrameHandler> Link<H> {
     async fn serve_connection(&self, connection: PeerConnection) {
         let PeerConnection { stream, round_trip } = connection;
         let Self { peer, channel, .. } = *self;
-        let session_setup =
-            (channel != Channel::Bulk).then(|| SessionSetup::new(&stream, round_trip));
+        let setup = if channel == Channel::Bulk {
+            inspect_socket(&stream, |socket| SockRef::from(socket).try_clone()).map(Either::Right)
+        } else {
+            SessionSetup::new(&stream, round_trip).map(Either::Left)
+        };
         // `reader` outlives `queue`, so the link counts as disconnected before the socket closes.
         let (mut reader, writer) = tokio::io::split(stream);
         let queue = self.transport.get_queue(peer, channel).open();
         tracing::debug!(%peer, ?channel, "link connected");
         self.handler.handle_connected(peer, channel);
-        let Err(error) = match session_setup {
-            Some(Ok(setup)) => self.run_session(setup, &mut reader, writer, &queue).await,
-            Some(Err(error)) => Err(error),
+        let Err(error) = match setup {
+            Ok(Either::Left(setup)) => self.run_session(setup, &mut reader, writer, &queue).await,
+            Err(error) => Err(error),
             // The writer goes first: the reader may use up the task's cooperative budget.
-            None => tokio::select! {
+            Ok(Either::Right(socket)) => tokio::select! {
                 biased;
                 result = self.write_frames(writer, &queue) => result,
-                result = self.read_frames(&mut reader, round_trip) => result,
+                result = self.read_frames(&mut reader, &socket, round_trip) => result,
             },
         };
         self.handler.handle_disconnected(peer, channel);
@@ -168,12 +173,14 @@ impl<H: FrameHandler> Link<H> {
     async fn read_frames(
         &self,
         stream: &mut ReadHalf<PeerStream>,
+        socket: &Socket,
         round_trip: Duration,
     ) -> io::Result<Infallible> {
         let mut reader = FrameReader::new(stream, self.channel.get_max_frame_bytes());
         // The timer is periodic, because resetting it on every read would take the runtime's lock.
         let mut timer = pin!(sleep(KEEPALIVE_INTERVAL));
         let mut silent_interval_count = 0;
+        let mut has_user_timeout = false;
         let silence_timeout = scale_timeout(MIN_SILENCE_TIMEOUT, round_trip);
         loop {
             let mut frames = Vec::new();
@@ -181,6 +188,9 @@ impl<H: FrameHandler> Link<H> {
                 biased;
                 result = poll_fn(|context| reader.poll_frames(context, &mut frames)) => {
                     silent_interval_count = 0;
+                    if std::mem::take(&mut has_user_timeout) {
+                        set_user_timeout(socket, None)?;
+                    }
                     if !frames.is_empty() {
                         self.handler.handle_frames(self.peer, self.channel, frames).await;
                     }
@@ -196,6 +206,11 @@ impl<H: FrameHandler> Link<H> {
                     let has_path_worked = control.get_connection_age() >= Some(silence);
                     if silence >= silence_timeout && (!has_path_worked || silence >= MAX_ROUND_TRIP) {
                         return Err(io::Error::new(io::ErrorKind::TimedOut, "no keepalive"));
+                    }
+                    // In such a stall the peer still acknowledges keepalives, and on a dead flow it does not.
+                    if !has_user_timeout && silence + KEEPALIVE_INTERVAL >= silence_timeout {
+                        set_user_timeout(socket, Some(silence_timeout))?;
+                        has_user_timeout = true;
                     }
                     timer.as_mut().reset(Instant::now() + KEEPALIVE_INTERVAL);
                 }
