@@ -13,4 +13,4 @@ With a rule that only skips, every release derives the same members and keys fro
 
 **Test.** `governance/reused_names.rs`, for eight actions. Both tests fail with the rule removed.
 
-**Cost.** A changed block rule, and a field in the checkpoint. Such a proposal is listed until it is withdrawn or expires.
+**Cost.** A changed block rule, and a field in the checkpoint. Such a proposal is listed as obsolete (K254) until it is withdrawn or expires.

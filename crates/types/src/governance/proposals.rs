@@ -66,12 +66,29 @@ impl Proposal {
     pub fn get_id(&self) -> Digest {
         Self::compute_id(self.position, &self.action)
     }
+
+    /// Returns whether this result of [`Registry::report_proposals`] can only be withdrawn, because
+    /// its subject was removed. Any other proposal has its proposer's approval.
+    pub fn is_obsolete(&self) -> bool {
+        self.approvals.is_empty()
+    }
 }
 
 impl Registry {
     /// Iterates over the proposals that are open at time `now`.
     pub fn iter_proposals(&self, now: Timestamp) -> impl Iterator<Item = &Proposal> {
         self.proposals.iter().filter(move |proposal| now <= proposal.expires_at)
+    }
+
+    /// Returns the proposals that are open at time `now`, with the approvals that still count.
+    pub fn report_proposals(&self, now: Timestamp) -> Vec<Proposal> {
+        let mut proposals: Vec<_> = self.iter_proposals(now).cloned().collect();
+        for proposal in &mut proposals {
+            if self.obsolete_positions.contains(&proposal.position) {
+                proposal.approvals.clear();
+            }
+        }
+        proposals
     }
 
     /// Returns the number of approvals that a proposal needs: n - f of the active members.

@@ -19,7 +19,7 @@ pub struct RegistryView {
     pub members: Vec<MemberRecord>,
     /// The auditors.
     pub auditors: Vec<AuditorRecord>,
-    /// The open proposals.
+    /// The open proposals, including those for which [`Proposal::is_obsolete`] holds.
     pub proposals: Vec<Proposal>,
     /// The client keys of the member that the caller named.
     pub clients: Vec<PublicKey>,
@@ -44,7 +44,7 @@ impl RegistryView {
             clients: clients.collect(),
             members,
             auditors: registry.get_auditors().to_vec(),
-            proposals: registry.iter_proposals(now).cloned().collect(),
+            proposals: registry.report_proposals(now),
         }
     }
 }

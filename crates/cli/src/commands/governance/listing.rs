@@ -16,6 +16,7 @@ pub fn print_registry_json(view: &RegistryView) -> Result<()> {
     let mut value = json!(view);
     for (index, proposal) in view.proposals.iter().enumerate() {
         value["proposals"][index]["id"] = json!(proposal.get_id());
+        value["proposals"][index]["is_obsolete"] = json!(proposal.is_obsolete());
     }
     print_json(&value)
 }
@@ -46,7 +47,10 @@ pub fn print_registry(view: &RegistryView, committee: &Committee) -> Result<()> 
         lines.extend(format_action(action));
         lines.push(format_field("proposer", proposer));
         let count = format!("{} of {approval_quorum}", approvals.len());
-        lines.push(format_field("approvals", format!("{count}: {}", approvals.join(", "))));
+        lines.push(match proposal.is_obsolete() {
+            true => format_field("obsolete", "its subject was removed; it can only be withdrawn"),
+            false => format_field("approvals", format!("{count}: {}", approvals.join(", "))),
+        });
         lines.push(format_field("expires_at", format_timestamp(*expires_at)));
     }
     print_line(lines.join("\n"))

@@ -22,6 +22,9 @@ fn assert_obsolete(mut ledger: Ledger, actions: &[Action], replace_subject: fn(&
     ledger.pass_action(Action::RemoveAuditor { auditor: format_name(0) }).unwrap();
     let (registry, last_member) =
         (ledger.registry.clone(), ledger.registry.get_approval_quorum() - 1);
+    let reported = registry.report_proposals(ledger.location.timestamp);
+    let obsolete = reported.iter().filter(|proposal| proposal.is_obsolete());
+    assert_eq!(Vec::from_iter(obsolete.map(|proposal| proposal.get_id())), ids);
     ledger.apply_entry(last_member, Entry::Approve(unrelated_id)).unwrap();
     for (action, id) in actions.iter().zip(ids) {
         (ledger.registry, ledger.rules) = (registry.clone(), RuleVersion::Current);
