@@ -222,6 +222,8 @@ fn repeated_restore_with_an_added_auditors_key_creates_a_replica() -> Result<()>
     flip_backup_bit(&workspace)?;
     workspace.run_failing_command(&format_restore("late-auditor"));
     assert!(workspace.get_path("late-auditor/config.toml").exists());
+    let message = workspace.run_failing_command(&format!("{VERIFY} late-auditor"));
+    assert_contains(&message, "holds no ledger");
     flip_backup_bit(&workspace)?;
     assert_contains(&workspace.run_command(&format_restore("late-auditor")), "this is a replica");
     assert_contains(&workspace.read_file("late-auditor/config.toml"), "is_replica = true");
