@@ -4,7 +4,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Error, Result, anyhow, ensure};
 use kiravale_consensus::{
-    LogError, Record, decode_log, has_completed_start, is_state_lost, reconstruct_log,
+    LogError, ReconstructionError, Record, decode_log, has_completed_start, is_state_lost,
+    reconstruct_log,
 };
 use kiravale_ledger::{Disk, UnauthenticatedLog, load_committee, store_committee};
 use kiravale_types::ValidatorSetHistory;
@@ -52,6 +53,13 @@ pub fn reconstruct_vote_log(data_directory: &Path, donor_paths: &[PathBuf]) -> R
     };
     let donor_logs = donor_paths.iter().map(read_donor_log).collect::<Result<Vec<_>>>()?;
     let records = reconstruct_log(&committee, (own_index, &keys.secret), &donor_logs)
+        .map_err(|error| match error {
+            ReconstructionError::TooFewDonors { expected, .. } if donor_logs.len() >= expected => anyhow!(
+                "{error}; a log of an earlier release has no identity, so start and stop each such \
+                 donor once with this release, and copy all logs again"
+            ),
+            _ => error.into(),
+        })
         .with_context(|| format!("cannot use the donor logs {donor_paths:?}"))?;
     if committee.get_number() > 0 {
         let ledger_path = data_directory.join(DataDirectory::LEDGER_DIRECTORY);

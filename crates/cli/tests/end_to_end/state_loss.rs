@@ -76,6 +76,7 @@ async fn reconstructed_logs_resume_a_ledger_that_lost_more_than_f() -> Result<()
     };
     for (validator, donors, cause) in [
         (lost[0], "log-0 log-0", "votes of 1 distinct validators, expected at least 2"),
+        (lost[0], "log-0 log-0", "start and stop each such donor once"),
         (lost[0], "log-0 log-1 log-3", "donor log 2 records a state loss"),
         (lost[0], "log-0 log-1 absent", "absent holds no intact vote log"),
         (VALIDATORS[0], "log-0 log-1", "records no state loss"),
