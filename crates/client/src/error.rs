@@ -105,6 +105,12 @@ impl Error {
             if message.starts_with(&prefix) && message.contains("read budget"))
     }
 
+    /// Returns whether a server's TLS key was not the pinned one, as after a key rotation.
+    pub(crate) fn is_unknown_server_key(&self) -> bool {
+        matches!(self, Self::Unavailable { message, .. }
+            if message.starts_with("connection to ") && message.contains("invalid peer certificate"))
+    }
+
     pub(crate) fn from_status(validator: ValidatorIndex, status: &tonic::Status) -> Self {
         match status.code() {
             tonic::Code::Unauthenticated => {

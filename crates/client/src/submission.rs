@@ -1,6 +1,6 @@
 //! The task that drives one client's [`Submitter`]: it performs its actions, and verifies replies.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::{Context, Poll};
@@ -62,6 +62,9 @@ pub(crate) struct SubmissionTask {
     rejection_resolver: Arc<RejectionResolver>,
     rejection_queries: Queries,
     status_queries: Queries,
+    set_queries: Queries,
+    /// The validators that `set_queries` are asking.
+    set_query_targets: BTreeSet<ValidatorIndex>,
     /// The ticks of `SET_PROBE_INTERVAL` with pending requests since the last outcome.
     stalled_tick_count: usize,
 }
@@ -79,6 +82,7 @@ enum Event {
     ExpiryResolved(u64, Result<CommitCertificate, Error>),
     RejectionResolved(ValidatorIndex, u64, Option<Result<CommitCertificate, Error>>),
     Status(ValidatorIndex, Option<StatusReport>),
+    SetQueryEnded(ValidatorIndex),
 }
 
 impl Job {
@@ -143,6 +147,8 @@ impl SubmissionTask {
             streams: BTreeMap::new(),
             expiry_queries: Queries::new(),
             status_queries: Queries::new(),
+            set_queries: Queries::new(),
+            set_query_targets: BTreeSet::new(),
             stalled_tick_count: 0,
         }
     }
@@ -197,9 +203,12 @@ impl SubmissionTask {
     }
 
     fn poll_event(&mut self, context: &mut Context<'_>) -> Poll<Event> {
-        for queries in
-            [&mut self.expiry_queries, &mut self.rejection_queries, &mut self.status_queries]
-        {
+        for queries in [
+            &mut self.expiry_queries,
+            &mut self.rejection_queries,
+            &mut self.status_queries,
+            &mut self.set_queries,
+        ] {
             if !queries.is_empty()
                 && let Poll::Ready(Some(event)) = queries.poll_next_unpin(context)
             {
@@ -238,6 +247,9 @@ impl SubmissionTask {
                 if let Some(job) = self.submitter.handle_outcome(tag) {
                     self.complete_job(tag, job, outcome);
                 }
+            }
+            Event::SetQueryEnded(validator) => {
+                self.set_query_targets.remove(&validator);
             }
             Event::Status(validator, report) => {
                 self.submitter.handle_status(validator, report, now)
@@ -325,6 +337,12 @@ impl SubmissionTask {
         let committee = self.reader.pool.identity.consortium.get_committee();
         if self.token_refusals.record_error(error, &committee, self.clock_origin + now) {
             self.fail_all_jobs(error);
+        }
+        // A server with a new key knows the set that names it, whereas a probe's target may lag.
+        if error.is_unknown_server_key() && self.set_query_targets.insert(validator) {
+            let client = self.reader.pool.select_validator(validator);
+            let query = async move { client.fetch_set_changes().await };
+            self.set_queries.push(query.map(move |_| Event::SetQueryEnded(validator)).boxed());
         }
         self.submitter.handle_failure(validator, now);
     }
@@ -446,4 +464,54 @@ fn decode_refusal(reason: RefusalReason) -> RefusalCause {
 async fn query_status(client: ValidatorClient, is_home: bool) -> Option<StatusReport> {
     let cache = &client.0.identity.consortium.status_reports;
     if is_home { query_report(&client).await.ok() } else { cache.get_report(&client).await.ok() }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io;
+
+    use kiravale_network::tls::Identity;
+    use kiravale_types::EntryKind;
+    use kiravale_types::fixtures::TestConsortium;
+    use tokio::sync::Notify;
+    use tokio_rustls::TlsAcceptor;
+
+    use super::*;
+    use crate::{Client, ClientConfig, Connector, Consortium, Record, Transport};
+
+    /// Its key is in no validator set, so only the unpinned handshake of a set query completes.
+    struct RotatedServer {
+        acceptor: TlsAcceptor,
+        handshake_completed: Arc<Notify>,
+    }
+
+    impl Connector for RotatedServer {
+        fn connect<'a>(
+            &'a self,
+            _validator: ValidatorIndex,
+            _address: &'a str,
+        ) -> BoxFuture<'a, io::Result<Box<dyn Transport>>> {
+            let (client, server) = tokio::io::duplex(1 << 16);
+            let completed = self.handshake_completed.clone();
+            tokio::spawn(
+                self.acceptor.accept(server).map(move |it| it.map(|_| completed.notify_one())),
+            );
+            Box::pin(async { Ok(Box::new(client) as _) })
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_unknown_server_key_starts_a_set_query_before_the_first_probe() {
+        let fixture = TestConsortium::new(4, 2);
+        let acceptor = Identity::new(&fixture.client_keys[1]).build_api_server_config(None).into();
+        let server = Arc::new(RotatedServer { acceptor, handshake_completed: Arc::default() });
+        let config = ClientConfig { connector: server.clone(), ..Default::default() };
+        let key = Arc::new(fixture.client_keys[0].clone());
+        let client = Client::new(Consortium::new(fixture.genesis), key, config).unwrap();
+        let _submission = client
+            .start_submission(Record::new(EntryKind::LetterOfCredit, "LC-1", "x"))
+            .await
+            .unwrap();
+        timeout(SET_PROBE_INTERVAL / 2, server.handshake_completed.notified()).await.unwrap();
+    }
 }
