@@ -53,9 +53,12 @@ impl<T: Send + 'static> Dialer<T> {
             let (durations, address) = (self.durations.clone(), address.to_owned());
             let (started_at, attempt) = (Instant::now(), start_attempt(timeouts));
             async move {
-                let stream = attempt.await?;
-                durations.lock().insert(address, started_at.elapsed());
-                io::Result::Ok(stream)
+                let result = attempt.await;
+                // A handshake that fails for the server's key has taken the same round trips.
+                if result.as_ref().err().is_none_or(|it| it.kind() == io::ErrorKind::InvalidData) {
+                    durations.lock().insert(address, started_at.elapsed());
+                }
+                result
             }
         };
         let duration = self.durations.lock().get(address).copied();

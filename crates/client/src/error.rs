@@ -106,7 +106,7 @@ impl Error {
     }
 
     /// Returns whether a server's TLS key was not the pinned one, as after a key rotation.
-    pub(crate) fn is_unknown_server_key(&self) -> bool {
+    pub fn is_unknown_server_key(&self) -> bool {
         matches!(self, Self::Unavailable { message, .. }
             if message.starts_with("connection to ") && message.contains("invalid peer certificate"))
     }

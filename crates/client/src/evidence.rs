@@ -13,7 +13,8 @@ use tokio::time::{sleep, timeout};
 use crate::connection::{Connection, Identity};
 use crate::{Error, ValidatorClient};
 
-/// A validator that does not answer within this time is replaced by another.
+/// A validator that does not answer within this time is replaced by another. The measured
+/// handshakes extend it, and so does each round, because a validator may be farther than the nearest.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
 /// Each validator is tried this often, so that evidence outlasts a restart of all of them.
 const ROUND_COUNT: usize = 4;
@@ -60,11 +61,13 @@ async fn submit_within_set(
             sleep(RETRY_DELAY).await;
         }
         let client = ValidatorClient::new(Connection::new(identity.clone(), validator));
-        let result = timeout(ATTEMPT_TIMEOUT, client.submit_evidence(evidence)).await;
+        let get_timeout =
+            || round as u32 * ATTEMPT_TIMEOUT + 3 * identity.dialer.get_min_duration();
+        let result = timeout(get_timeout(), client.submit_evidence(evidence)).await;
         match result {
             Ok(Ok(standing)) => observe_standing(client, standing),
             Ok(Err(Error::Unavailable { .. })) => {
-                _ = timeout(ATTEMPT_TIMEOUT, client.fetch_set_changes()).await
+                _ = timeout(get_timeout(), client.fetch_set_changes()).await
             }
             _ => {}
         }

@@ -31,6 +31,8 @@ mod expiry;
 mod false_reads;
 mod follower;
 mod governance;
+#[cfg(test)]
+mod handshake_tests;
 mod hedged_calls;
 mod members;
 mod ordering;

@@ -29,7 +29,7 @@ use crate::verifier::SubmitReply;
 use crate::{Error, RefusalReason, RejectionReason, ValidatorClient};
 
 /// After this long without an outcome, the cause may be a validator set with unknown keys.
-const SET_PROBE_INTERVAL: Duration = Duration::from_secs(3);
+pub(crate) const SET_PROBE_INTERVAL: Duration = Duration::from_secs(3);
 
 /// One submission.
 pub(crate) struct Job {
@@ -464,54 +464,4 @@ fn decode_refusal(reason: RefusalReason) -> RefusalCause {
 async fn query_status(client: ValidatorClient, is_home: bool) -> Option<StatusReport> {
     let cache = &client.0.identity.consortium.status_reports;
     if is_home { query_report(&client).await.ok() } else { cache.get_report(&client).await.ok() }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::io;
-
-    use kiravale_network::tls::Identity;
-    use kiravale_types::EntryKind;
-    use kiravale_types::fixtures::TestConsortium;
-    use tokio::sync::Notify;
-    use tokio_rustls::TlsAcceptor;
-
-    use super::*;
-    use crate::{Client, ClientConfig, Connector, Consortium, Record, Transport};
-
-    /// Its key is in no validator set, so only the unpinned handshake of a set query completes.
-    struct RotatedServer {
-        acceptor: TlsAcceptor,
-        handshake_completed: Arc<Notify>,
-    }
-
-    impl Connector for RotatedServer {
-        fn connect<'a>(
-            &'a self,
-            _validator: ValidatorIndex,
-            _address: &'a str,
-        ) -> BoxFuture<'a, io::Result<Box<dyn Transport>>> {
-            let (client, server) = tokio::io::duplex(1 << 16);
-            let completed = self.handshake_completed.clone();
-            tokio::spawn(
-                self.acceptor.accept(server).map(move |it| it.map(|_| completed.notify_one())),
-            );
-            Box::pin(async { Ok(Box::new(client) as _) })
-        }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn an_unknown_server_key_starts_a_set_query_before_the_first_probe() {
-        let fixture = TestConsortium::new(4, 2);
-        let acceptor = Identity::new(&fixture.client_keys[1]).build_api_server_config(None).into();
-        let server = Arc::new(RotatedServer { acceptor, handshake_completed: Arc::default() });
-        let config = ClientConfig { connector: server.clone(), ..Default::default() };
-        let key = Arc::new(fixture.client_keys[0].clone());
-        let client = Client::new(Consortium::new(fixture.genesis), key, config).unwrap();
-        let _submission = client
-            .start_submission(Record::new(EntryKind::LetterOfCredit, "LC-1", "x"))
-            .await
-            .unwrap();
-        timeout(SET_PROBE_INTERVAL / 2, server.handshake_completed.notified()).await.unwrap();
-    }
 }

@@ -7,7 +7,7 @@ after its timeout, and its duration applies to all later dials of the client.
 import asyncio
 import time
 
-from kiravale._grpc import Connection
+from kiravale._grpc import Connection, UnknownKeyError
 from kiravale.errors import UnavailableError
 
 _MIN_TIMEOUT_S = 5.0
@@ -56,7 +56,11 @@ class Dialer:
 
     async def _measure_attempt(self, address: str, server_key: bytes | None) -> Connection:
         started_at = time.monotonic()
-        connection = await Connection.open(address, server_key)
+        try:
+            connection = await Connection.open(address, server_key)
+        except UnknownKeyError:
+            self._durations_s[address] = time.monotonic() - started_at
+            raise
         self._durations_s[address] = time.monotonic() - started_at
         return connection
 
