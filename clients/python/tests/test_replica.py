@@ -14,8 +14,18 @@ from pathlib import Path
 import pytest
 
 from devnet import EXECUTABLE, TIMEOUT_S, Devnet, wait_until
-from kiravale import AsyncClient, ClientConfig, EntryKind, FormatError, Record, Replica, Signer
+from kiravale import (
+    AsyncClient,
+    ClientConfig,
+    EntryKind,
+    FormatError,
+    Record,
+    Replica,
+    Signer,
+    UnavailableError,
+)
 from kiravale.v1.status_pb2 import PHASE_REPLICA, PHASE_STARTING
+from test_reads import rotate_key, wait_for_set
 
 
 @contextlib.contextmanager
@@ -96,6 +106,37 @@ def test_a_replica_serves_nothing_while_its_auditor_is_suspended(tmp_path: Path)
         wait_until(lambda: client.get_status().phase == PHASE_STARTING)
         devnet.pass_proposal("propose", "reinstate-auditor", name)
         wait_until(lambda: client.get_status().phase == PHASE_REPLICA)
+
+
+def test_a_replica_that_missed_key_rotations_detects_its_suspension(tmp_path: Path) -> None:
+    with (
+        Devnet(tmp_path) as devnet,
+        run_replica(devnet) as (replica, process),
+        devnet.open_client(config=ClientConfig(replica=replica)) as client,
+    ):
+        name = json.loads(devnet.genesis_path.read_text())["auditors"][0]["name"]
+
+        def pass_proposal(action: str) -> None:
+            output = devnet.run_governance(0, "propose", action, name, "--json")
+            for member_index in [1, 2]:
+                devnet.run_governance(member_index, "approve", json.loads(output)["proposal"])
+
+        def has_phase(phase: int) -> bool:
+            try:
+                return client.get_status().phase == phase
+            except UnavailableError:
+                return False
+
+        wait_until(lambda: has_phase(PHASE_REPLICA))
+        process.send_signal(signal.SIGSTOP)
+        pass_proposal("suspend-auditor")
+        for index in range(3):
+            rotate_key(devnet, index)
+            wait_for_set(devnet, index + 1)
+        process.send_signal(signal.SIGCONT)
+        wait_until(lambda: has_phase(PHASE_STARTING))
+        pass_proposal("reinstate-auditor")
+        wait_until(lambda: has_phase(PHASE_REPLICA))
 
 
 def test_a_replica_key_in_hexadecimal_is_refused() -> None:

@@ -19,6 +19,8 @@ use crate::core_handle::CoreHandle;
 
 /// The time between two polls of one validator, and so roughly the lag of a follower.
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// The further delay of a poll that meets an unknown key, and so takes three handshakes.
+const SET_QUERY_DELAY: Duration = Duration::from_secs(1);
 /// A validator whose last answer is this much older than another's is no source.
 const MAX_REPORT_AGE: Duration = Duration::from_secs(1);
 
@@ -83,7 +85,12 @@ async fn poll_height(
     sleep(delay).await;
     let (started_at, query) = (Instant::now(), Query::Height);
     let request = Request { request_id: 0, timeout_ms: u32::MAX, recent_head: Digest::ZERO, query };
-    let answer = client.send_catch_up_request(encode_follower_request(request)).await;
+    let mut answer = client.send_catch_up_request(encode_follower_request(request)).await;
+    // A follower with a refused key cannot learn rotated keys, so an unpinned server's refusal counts.
+    if answer.as_ref().is_err_and(Error::is_unknown_server_key) {
+        sleep(SET_QUERY_DELAY).await;
+        answer = client.fetch_set_changes().await.and(answer);
+    }
     if let Err(Error::Unauthenticated { .. }) = answer {
         return (client, Err(Refusal::Key));
     }
