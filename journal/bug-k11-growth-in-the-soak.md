@@ -1,9 +1,23 @@
-# K11: processor use and memory grew during the soak (open, with no test)
+# K11: processor use and memory grew during the soak (no leak found)
 
 **Found by** the model-made [soak](soak.md) of two hours: processor use at 10 tx/s rose by 40%, and the largest RSS from 283 to 532 MB.
 
-**Cause.** Not known. Other work took that machine's load average to 440, and the run was invalid. The RSS had already reached 560 MB after
-40 minutes, so it may be no leak. Two unbounded uses of memory, K12 and K23, have since been fixed, but nothing shows that the soak met them.
+**The second run.** `soak.toml` ran once at f616e94, on eight virtual processors of its own, with data on tmpfs. Other work used the other 24.
+All 2,472,335 requests were certified through 124 switches, with no violation and a longest commit gap of 2.77 s. The run is **invalid**: eight
+processors cannot carry the bursts, whose p99 was 20 to 40 s, and the p99 schedule lag was 7.6 s. The calm phases still show the trend.
 
-**Test.** None. The simulator's invariant of bounded memory covers the core and the builder. It has no allocator, transport, API or index, and
-real processes need hours. `soak.toml` on an idle machine is the way to decide it.
+| Median per ten minutes | Values |
+|---|---|
+| Cores of all validators | 4.5, 4.8, 4.5, 5.5, 5.7, 6.0, 6.0, 4.6, 5.3, 5.6, 6.0, 6.0 |
+| Largest RSS, MB | 93, 307, 347, 364, 384, 370, 386, 387, 438, 401, 412, 413 |
+| File descriptors | 225, 270, 292, 318, 309, 327, 329, 334, 315, 339, 325, 337 |
+
+**Processor time** does not follow uptime: after 70 minutes it fell back to its first value. We also sampled every thread each 10 s. Between the
+first and last window, the median validator went from 84 to 81 ms/s in its transport and from 37 to 35 in its core. Only the scrub rose, from 1 to
+about 11 ms/s, once there was a ledger to read, and then stayed there. In between, all threads rose and fell together. We attribute that to the other
+work on the host, but did not measure it.
+
+**Memory** does not follow uptime either. The validators that never restarted had 277 to 353 MB of anonymous memory in the last window, and their
+median did not rise in the last 40 minutes. Those that had restarted over 20 minutes earlier had 295 to 342 MB. A leak would separate the two groups.
+
+**Fix and test.** None, because no defect showed. Two hours cannot exclude a leak of a few MB per hour, and no valid soak has run.

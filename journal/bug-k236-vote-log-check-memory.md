@@ -21,4 +21,7 @@ The link emulator's queues held at most 22 MiB in the profiles that we read. The
 **Test.** `a_check_holds_neither_a_whole_file_nor_its_unused_part_in_memory` allows 8 MiB. Without the fix the check took 128 MB.
 Two reruns of the pauses peaked at 341 and 442 MiB with no trace of the check, but a busy machine cut their goodput to 21% and 56%.
 
-**Cost.** None known. We did not rerun the two workloads with 31 validators, so another cause may remain there. A restart still reads the whole log into memory.
+**Cost.** None known. A restart still reads the whole log into memory.
+
+**With 31 validators** the largest RSS of `slow_validator.toml` [halved](cost-of-the-fixes.md), but two of three runs still exceed 1 GB. That remainder is
+untraced, and has no test; it may be the slow validator's catch-up, which may take 2 GB. `flapping_peak.toml` was not rerun.

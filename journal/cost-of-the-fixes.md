@@ -41,3 +41,15 @@ one commit varies by a factor of up to five.
 | `key_rotation` | 1.04, 1.17, 1.05 | 1.08, 1.36, 2.01 | 724, 617, 767 | 789, 771, 809 |
 
 The first run of bf8be8d failed for its gap. The other 29 certified every request, with no violation.
+
+`slow_validator` ran again with the fixes up to ce21f6b, which include that of its memory (K236):
+
+| | bf8be8d | ce21f6b |
+|---|---|---|
+| Largest RSS, MB | 443, 2,137, 2,286 | 1,111, 930, 1,045 |
+| p50 before the fault, ms | 4,792, 473, 475 | 693, 523, 646 |
+| p99 after it, ms | 59,790, 2,465, 3,149 | 5,949, 2,956, 3,551 |
+| Longest commit gap, s | 0.88, 0.48, 0.47 | 0.62, 0.49, 0.88 |
+
+All six passed. In the first run of bf8be8d the virtual processors waited 430 s for their host, against at most 18 s in the others. Against its
+other two runs, the p50 before the fault is 10 to 46% higher; the cause was not traced.
