@@ -60,7 +60,7 @@ pub use error::Error;
 pub use kiravale_proto::v1::{RefusalReason, RejectionReason};
 pub use kiravale_types::status::{PeerStatus, Phase};
 pub use outcome::Submission;
-pub use progress::limit_stall;
+pub use progress::{limit_stall, measure_received_bytes};
 pub use status::ValidatorStatus;
 pub use subscription::{SubscriptionFilter, SubscriptionUpdate};
 pub use timeline::Timeline;

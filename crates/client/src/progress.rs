@@ -65,6 +65,13 @@ pub async fn limit_stall<T>(period: Duration, read: impl Future<Output = T>) -> 
     repeat_timeout(period, MAX_EXTENSION_COUNT, &AtomicU64::default(), pin!(read)).await
 }
 
+/// Returns the output of `read`, and the response bytes of the calls that it has polled.
+pub async fn measure_received_bytes<T>(read: impl Future<Output = T>) -> (T, u64) {
+    let (mut read, mut progress) = (pin!(read), Progress::default());
+    let output = poll_fn(|context| progress.measure_poll(|| read.as_mut().poll(context))).await;
+    (output, progress.total_bytes)
+}
+
 /// Like [`limit_stall`], but the rate is that of all reads that add to `shared_bytes`, whose responses
 /// queue behind each other. Only the bytes limit the repetitions.
 pub(crate) async fn limit_shared_stall<T>(

@@ -81,7 +81,9 @@ async fn verify_ledger(
         let mut pacing = Pacing::default();
         loop {
             let started_at = Instant::now();
-            pacing.record_durations(cross_check_all(client, get_state(), pacing).await?);
+            let checks = cross_check_all(client, get_state(), pacing);
+            let (durations, received_bytes) = kiravale_client::measure_received_bytes(checks).await;
+            pacing.record_round(durations?, received_bytes);
             sleep_until(started_at + pacing.interval).await;
         }
     };

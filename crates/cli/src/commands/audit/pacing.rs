@@ -24,9 +24,16 @@ impl Default for Pacing {
 }
 
 impl Pacing {
+    /// A round with no `received_bytes` shows an outage, and nothing about the link's rate.
+    pub fn record_round(&mut self, durations: Vec<Duration>, received_bytes: u64) {
+        if received_bytes > 0 {
+            self.record_durations(durations);
+        }
+    }
+
     /// Takes the duration of each validator's cross-check, which times out after [`CROSS_CHECK_INTERVAL`].
     /// Faulty validators cannot raise their median.
-    pub fn record_durations(&mut self, mut durations: Vec<Duration>) {
+    fn record_durations(&mut self, mut durations: Vec<Duration>) {
         durations.sort_unstable();
         let median = durations[durations.len() / 2];
         // The responses of calls that timed out occupy the link for an unknown time.
@@ -59,6 +66,15 @@ mod tests {
             }
             assert!(4 * busy_time < total_time, "entry_bytes is {entry_bytes}");
         }
+    }
+
+    #[test]
+    fn timeouts_extend_the_interval_on_a_slow_link_but_not_in_an_outage() {
+        let mut pacing = Pacing::default();
+        pacing.record_round(vec![CROSS_CHECK_INTERVAL; 4], 0);
+        assert_eq!(pacing, Pacing::default());
+        pacing.record_round(vec![CROSS_CHECK_INTERVAL; 4], 100_000);
+        assert!(pacing.interval > CROSS_CHECK_INTERVAL);
     }
 
     #[test]
