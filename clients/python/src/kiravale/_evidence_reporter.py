@@ -14,8 +14,8 @@ from kiravale.v1.ledger_pb2 import STANDING_NOT_CURRENT
 
 #: How long `close` waits for the submission of evidence.
 _CLOSE_TIMEOUT_S = 5
-#: The delays between attempts in the background, which outlast a restart of all validators.
-_RETRY_DELAYS_S = (1, 2, 2, 5, 5, 15, 30)
+#: The delays between attempts in the background, which outlast an outage of 10 minutes.
+_RETRY_DELAYS_S = (1, 2, 2, 5) + (10,) * 59
 
 
 class EvidenceReporter:
