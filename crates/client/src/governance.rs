@@ -78,12 +78,18 @@ impl Client {
             let committee = self.get_consortium().get_committee();
             let validators = committee.iter_validators().collect();
             let mut calls = HedgedCalls::new(&self.get_reader().pool, validators, &read);
-            let mut answers = Vec::new();
+            let (mut answers, mut refusals) = (Vec::new(), Vec::new());
             while let Some((result, _)) = calls.receive_result(committee.get_size()).await {
-                answers.extend(result.ok());
+                match result {
+                    Ok(answer) => answers.push(answer),
+                    Err(error) => refusals.extend(Some(error).filter(Error::is_over_budget)),
+                }
                 if let Some(answer) = merge(&answers, committee.get_fault_limit()) {
                     return Ok(answer);
                 }
+            }
+            if refusals.len() >= committee.get_weak_quorum() {
+                return Err(self.get_reader().choose_error(refusals));
             }
             let validator = self.get_reader().preferred.lock().get_validator();
             let cause = "fewer than f + 1 validators report the same registry";

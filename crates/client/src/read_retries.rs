@@ -10,7 +10,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::hedged_calls::HedgedCalls;
-use crate::progress::record_failed_attempt;
+use crate::progress::{record_budget_wait, record_failed_attempt};
 use crate::reads::Reader;
 use crate::{Client, Error, ValidatorClient};
 
@@ -149,6 +149,9 @@ impl Reader {
         let weak_quorum = self.pool.identity.consortium.get_committee().get_weak_quorum();
         let (refusals, others): (Vec<_>, Vec<_>) =
             errors.into_iter().partition(Error::is_over_budget);
+        if refusals.len() >= weak_quorum {
+            record_budget_wait();
+        }
         let (transient, permanent): (Vec<_>, Vec<_>) =
             others.into_iter().partition(|error| matches!(error, Error::Unavailable { .. }));
         let confirmed = [&permanent, &refusals].into_iter().filter(|it| it.len() >= weak_quorum);
@@ -185,6 +188,24 @@ mod tests {
                 0 => Box::pin(std::future::pending()),
                 _ => Box::pin(async { Err(io::ErrorKind::ConnectionRefused.into()) }),
             }
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_budget_refusals_of_a_weak_quorum_extend_a_timeout() {
+        let fixture = TestConsortium::new(4, 1);
+        let key = Arc::new(fixture.client_keys[0].clone());
+        let client =
+            Client::new(Consortium::new(fixture.genesis), key, ClientConfig::default()).unwrap();
+        let status = tonic::Status::resource_exhausted("read budget");
+        for (refusal_count, is_extended) in [(1, false), (2, true)] {
+            let read = async {
+                let errors =
+                    (0..refusal_count).map(|it| Error::from_status(ValidatorIndex(it), &status));
+                client.get_reader().choose_error(errors.collect());
+                sleep(Duration::from_secs(3)).await;
+            };
+            assert_eq!(crate::limit_stall(Duration::from_secs(2), read).await.is_ok(), is_extended);
         }
     }
 
