@@ -382,3 +382,15 @@ fn broadcast_over_paths_with_different_mtus_is_restored_on_each() {
         pair.assert_delivered();
     }
 }
+
+#[test]
+#[should_panic(expected = "the session outlasts 5 s of silence")]
+fn silence_timeout_shrinks_after_a_long_round_trip_has_ended() {
+    let mut pair = Pair::start_on_datagrams();
+    pair.sender = pair.sender.with_round_trip(Duration::from_secs(8));
+    pair.send_chunks(600);
+    pair.assert_delivered();
+    let tick_count = 5000 / TICK_INTERVAL.as_millis();
+    let has_failed = (0..tick_count).any(|_| pair.sender.handle_tick().is_err());
+    assert!(has_failed, "the session outlasts 5 s of silence");
+}
