@@ -53,3 +53,14 @@ The first run of bf8be8d failed for its gap. The other 29 certified every reques
 
 All six passed. In the first run of bf8be8d the virtual processors waited 430 s for their host, against at most 18 s in the others. Against its
 other two runs, the p50 before the fault is 10 to 46% higher; the cause was not traced.
+
+`peak` ran again with the fixes up to b75cbca:
+
+| At 40,000 tx/s | bf8be8d | b75cbca |
+|---|---|---|
+| p50, ms | 3,688, 488, 528 | 483, 569, 526 |
+| p99, ms | 32,238, 646, 685 | 631, 765, 689 |
+| Validators' cores | 26.4, 26.5, 26.3 | 26.4, 26.3, 26.3 |
+| Largest RSS, MB | 460, 419, 449 | 456, 484, 497 |
+
+All six passed with no switch. Only the median RSS differs by more than the runs do: it is 8% higher.
