@@ -12,8 +12,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use kiravale_ledger::{
-    CertificateGap, Disk, Ledger, LedgerOptions, LedgerScanner, SEGMENT_DIRECTORY, ScanError,
-    StorageKey, load_committee, store_committee,
+    CertificateGap, Disk, FileSystem, Ledger, LedgerOptions, LedgerScanner, SEGMENT_DIRECTORY,
+    ScanError, StorageKey, load_committee, store_committee,
 };
 use kiravale_types::key_file::read_key_file;
 use kiravale_types::text_file::parse_text_file;
@@ -29,6 +29,8 @@ use crate::{DataDirectory, DirectoryLock, NodeConfig};
 
 /// It differs from a data directory's, so that no validator runs on a backup.
 const VERSION_FILE: &str = "backup-version";
+/// Exists from before a backup's ledger is created until a run has copied and verified all of it.
+const INCOMPLETE_FILE: &str = "backup-incomplete";
 /// Holds the public key of the validator whose configuration the backup has.
 const OWNER_FILE: &str = "owner-public-key";
 const REPLICA_PORT: u16 = 7200;
@@ -70,7 +72,8 @@ pub fn create_backup<Handler: FnMut(Range<u64>)>(
     create_progress_handler: impl Fn() -> Handler,
 ) -> Result<Header> {
     let genesis = read_genesis(data_path)?;
-    check_restore_complete(data_path)?;
+    let source_ledger = data_path.join(DataDirectory::LEDGER_DIRECTORY);
+    check_ledger_complete(&source_ledger)?;
     let version_path = backup_path.join(VERSION_FILE);
     // A full volume or a crash during the first run leaves the file empty.
     if version_path.metadata().is_ok_and(|metadata| metadata.len() == 0) {
@@ -87,6 +90,12 @@ pub fn create_backup<Handler: FnMut(Range<u64>)>(
     }
     parse_text_file(&version_path, check_layout_version)?;
     let _lock = DirectoryLock::acquire(backup_path)?;
+    let (disk, marker_path) = (Disk::default(), backup_path.join(INCOMPLETE_FILE));
+    // A failed extension leaves all that the last complete run has copied, so it needs no marker.
+    if !has_ledger_files(&backup_path.join(DataDirectory::LEDGER_DIRECTORY))? {
+        (disk.replace_file(&marker_path, &[]))
+            .with_context(|| format!("cannot write {marker_path:?}"))?;
+    }
     // Opening the ledger refuses the backup of another one, before any file is replaced.
     let ledger = open_ledger(backup_path, &genesis, StorageKey::PUBLIC)?;
     for name in [DataDirectory::GENESIS_FILE, DataDirectory::CONFIG_FILE] {
@@ -102,7 +111,6 @@ pub fn create_backup<Handler: FnMut(Range<u64>)>(
             .with_context(|| format!("cannot write {OWNER_FILE} in {backup_path:?}"))?;
     }
     drop(ledger);
-    let source_ledger = data_path.join(DataDirectory::LEDGER_DIRECTORY);
     let handle_progress = create_progress_handler();
     let (header, ()) =
         copy_ledger(&source_ledger, backup_path, &genesis, StorageKey::PUBLIC, |ledger| {
@@ -116,6 +124,8 @@ pub fn create_backup<Handler: FnMut(Range<u64>)>(
         )
     };
     let gaps = verify_backup()?;
+    (disk.remove_file(&marker_path).and_then(|()| disk.sync_directory(backup_path)))
+        .with_context(|| format!("cannot remove {marker_path:?}"))?;
     if !gaps.is_empty() {
         tracing::warn!(
             gap_count = gaps.len(),
@@ -136,6 +146,34 @@ pub fn create_backup<Handler: FnMut(Range<u64>)>(
         }
     }
     Ok(header)
+}
+
+/// Fails if `ledger_path` holds no ledger, or the output of an unfinished backup or restore.
+pub fn check_ledger_complete(ledger_path: &Path) -> Result<()> {
+    // The two differ if `ledger_path` is a symbolic link, or ends in `.`.
+    for parent in ledger_path.parent().into_iter().chain([ledger_path.join("..").as_path()]) {
+        check_restore_complete(parent)?;
+        let marker_path = parent.join(INCOMPLETE_FILE);
+        ensure!(
+            !marker_path.try_exists()?,
+            "the backup in {parent:?} is incomplete; repeat `kiravale backup` or, if its source is \
+             lost, remove {marker_path:?} to use the entries that were copied"
+        );
+    }
+    ensure!(
+        has_ledger_files(ledger_path)?,
+        "{ledger_path:?} holds no ledger; if a restore or backup into it has failed, repeat that"
+    );
+    Ok(())
+}
+
+/// Even an empty ledger has metadata files. A failed first restore leaves only directories.
+fn has_ledger_files(ledger_path: &Path) -> Result<bool> {
+    match fs::read_dir(ledger_path) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(false),
+        Err(error) => Err(error).with_context(|| format!("cannot read {ledger_path:?}")),
+        Ok(entries) => Ok(entries.flatten().any(|entry| entry.path().is_file())),
+    }
 }
 
 /// Reads the whole ledger in `parent` as a restore does, and checks that it ends at `header`.
@@ -286,7 +324,7 @@ fn find_source_ledger(path: &Path) -> Result<PathBuf> {
     let ledger_path = candidates.into_iter().find(|path| path.join(SEGMENT_DIRECTORY).is_dir());
     let ledger_path =
         ledger_path.with_context(|| format!("{path:?} is not a backup: it holds no ledger"))?;
-    [path, &ledger_path.join("..")].into_iter().try_for_each(check_restore_complete)?;
+    check_ledger_complete(&ledger_path)?;
     ensure!(
         !is_directory_locked(path)?,
         "{path:?} is not a backup at rest: another process uses it"

@@ -33,7 +33,9 @@ mod volumes;
 
 #[cfg(feature = "fault-injection")]
 pub use api::FalseHistorySettings;
-pub use backup::{ConfigSource, RestoreReport, create_backup, restore_backup};
+pub use backup::{
+    ConfigSource, RestoreReport, check_ledger_complete, create_backup, restore_backup,
+};
 pub use config::NodeConfig;
 pub use core_handle::CoreHandle;
 pub use data_directory::{DataDirectory, init_data_directory};
@@ -45,4 +47,3 @@ pub use monitoring::serve_plain_http;
 pub use node::Node;
 pub use process::{LoggedFailure, RunOptions, disable_core_dumps, raise_open_file_limit, run_node};
 pub use reconstruction::reconstruct_vote_log;
-pub use state_replacement::check_restore_complete;

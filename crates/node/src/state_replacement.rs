@@ -185,7 +185,7 @@ fn move_state_aside(data_path: &Path, aside_name: &str) -> Result<Vec<PathBuf>> 
 }
 
 /// Fails if a restore has begun to move the files of `data_path`, and has not finished.
-pub fn check_restore_complete(data_path: &Path) -> Result<()> {
+pub(crate) fn check_restore_complete(data_path: &Path) -> Result<()> {
     for name in [MOVE_MARKER_FILE, INSTALL_MARKER_FILE] {
         ensure!(
             !data_path.join(name).try_exists()?,

@@ -7,7 +7,7 @@ use std::io::BufReader;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use clap::builder::ArgPredicate;
 use kiravale_client::Consortium;
 use kiravale_ledger::{Corruption, IdQuery, LedgerBlock, LedgerScanner, ScanError};
@@ -171,16 +171,8 @@ pub fn scan_directory(
 ) -> Result<LedgerScanner> {
     let ledger_path = path.join(DataDirectory::LEDGER_DIRECTORY);
     let context = || format!("cannot read the ledger in {path:?}");
-    kiravale_node::check_restore_complete(path).with_context(context)?;
+    kiravale_node::check_ledger_complete(&ledger_path).with_context(context)?;
     let mut scanner = LedgerScanner::open(&ledger_path, known).with_context(context)?;
-    if scanner.get_head().is_none() {
-        // Even an empty ledger has metadata files. A failed first restore leaves only directories.
-        let mut entries = std::fs::read_dir(&ledger_path).with_context(context)?.flatten();
-        ensure!(
-            entries.any(|entry| entry.path().is_file()),
-            "{path:?} holds no ledger; if a restore or backup into it has failed, repeat that"
-        );
-    }
     let bar = create_byte_progress_bar(scanner.get_byte_count());
     while let Some(result) = scanner.next() {
         match result {

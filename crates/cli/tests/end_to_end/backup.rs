@@ -93,7 +93,11 @@ fn read_files(directory: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
 }
 
 fn flip_backup_bit(workspace: &Workspace) -> Result<()> {
-    let path = workspace.get_path("backup/ledger/segments/00000000.segment");
+    flip_segment_bit(workspace, "backup")
+}
+
+fn flip_segment_bit(workspace: &Workspace, directory: &str) -> Result<()> {
+    let path = workspace.get_path(&format!("{directory}/ledger/segments/00000000.segment"));
     let mut bytes = fs::read(&path)?;
     let offset = bytes.len() / 8;
     bytes[offset] ^= 1;
@@ -268,6 +272,46 @@ fn no_reader_accepts_a_partly_restored_directory() {
             workspace.run_failing_command(&format!("{command} cluster/validator-2/{name}"));
         assert_contains(&message, "is incomplete");
     }
+}
+
+fn assert_readers_refuse(workspace: &Workspace, directory: &str, cause: &str) {
+    let restore = "restore --data-directory cluster/validator-2 --backup";
+    let timeline = "timeline LC-1 --genesis cluster/genesis.json --from";
+    for (command, name) in [(VERIFY, ""), (timeline, ""), (restore, ""), (restore, "ledger")] {
+        let message = workspace.run_failing_command(&format!("{command} {directory}/{name}"));
+        assert_contains(&message, cause);
+    }
+}
+
+#[test]
+fn no_reader_accepts_a_backup_until_one_run_has_completed() -> Result<()> {
+    let workspace = create_stopped_cluster();
+    let count = parse_entry_count(&workspace.run_command(&format!("{VERIFY} backup")));
+    flip_segment_bit(&workspace, "cluster/validator-3")?;
+    for _ in 0..2 {
+        workspace.run_failing_command(&format!("{BACKUP} partial"));
+        assert_readers_refuse(&workspace, "partial", "is incomplete");
+    }
+    flip_segment_bit(&workspace, "cluster/validator-3")?;
+    workspace.run_command(&format!("{BACKUP} partial"));
+
+    fs::remove_file(workspace.get_path("cluster/validator-3/config.toml"))?;
+    workspace.run_failing_command(&format!("{BACKUP} partial"));
+    assert_eq!(parse_entry_count(&workspace.run_command(&format!("{VERIFY} partial"))), count);
+    Ok(())
+}
+
+#[test]
+fn no_reader_accepts_the_directory_of_a_failed_first_restore() -> Result<()> {
+    let workspace = create_stopped_cluster();
+    flip_backup_bit(&workspace)?;
+    workspace.run_failing_command(
+        "restore --backup backup --data-directory new --key cluster/validator-3/validator.key",
+    );
+    assert_readers_refuse(&workspace, "new", "holds no ledger");
+    let message = workspace.run_failing_command("backup --data-directory new --output second");
+    assert_contains(&message, "holds no ledger");
+    Ok(())
 }
 
 #[test]
