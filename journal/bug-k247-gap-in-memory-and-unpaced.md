@@ -13,9 +13,20 @@ otherwise fetches the entries as before. The scan reports its progress after eve
 **Test.** `the_entries_of_a_gap_that_the_peers_share_are_not_fetched` and `a_copy_reports_its_progress_within_a_gap` fail without their fixes.
 With 310 MB, the restored validators' peak fell from 1,227 to 228 MiB.
 
-**What remains.** A served range still ends at a certificate. If every peer has the gap, catch-up holds it in memory. By reading, no peer
-serves one of over 1 GiB or 12 MiB of block headers, so catch-up and this repair wait for ever, and optimistic mode does not return. A fix needs
-ranges that are verified backward along the hash chain, which is a new protocol, and was not tried.
-`a_range_within_a_gap_has_about_the_requested_length` is its expected failure.
+**Second part.** A served range still ended at a certificate. If every peer had the gap, catch-up held it in memory, and by reading no
+peer served one of over 1 GiB or 12 MiB of block headers.
 
-**Cost.** None.
+A source now cuts a range where the next certificate is 64 blocks and 64 MiB away, and attaches that certificate. The receiver proves the
+cut backward along the hash chain with the new `Ancestors` query, and keeps one hash per 512 blocks. So one honest source suffices, which
+f + 1 matching claims would not allow. It first compares f + 1 offers, and prefers one that ends at a certificate.
+
+The ledger's head always has a certificate, so such blocks are staged: up to 64 MiB in memory, and then in an unnamed file. At the certificate they
+move to the segments, and the instance restarts, so that recovery indexes them as it does for a restore. Writing them to the segments at once would
+have raced with commits and checks, and made a crash look like damage. Repairs use the same ranges, and keep the ledger's own certificates beyond them.
+
+**Tests.** `a_range_within_a_gap_has_about_the_requested_length` was the expected failure. `catch_up/tests/certificate_gaps.rs` and
+`tests/ledger/certificate_gaps.rs` cover the download, a forged cut, forged ancestors, concurrent commits, shorter sources and repairs.
+On four processes with a gap of 300 MB, the peak of an empty validator fell from 585 to 349 MiB. No gap of over 1 GiB was run.
+
+**Cost.** A change of validator protocol 3. One restart of the instance per long gap; a restart before it repeats the gap's download. A follower
+of 0.2.0 cannot pass such a gap. A check still reads from each segment of a gap to its end, so its time is quadratic in the gap.

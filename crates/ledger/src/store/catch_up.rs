@@ -2,6 +2,9 @@
 //!
 //! A range travels as a [`RangeHeader`], which holds everything but the entries, and as ordinary
 //! entry ranges ([`LedgerReader::read_range`]) from any number of peers.
+//!
+//! A range ends at a certificate, unless its source has lost those of many blocks. It then has a
+//! *tail*: last blocks that only the hash chain from a later certificate proves.
 
 use std::io;
 use std::ops::Range;
@@ -16,11 +19,13 @@ use super::block_codec::{
     ChainVerifier, HashedBlock, LENGTH_BYTES, count_block_bytes, count_prefix_bytes,
     peek_block_bytes,
 };
+use super::certificate_gaps::MAX_SKIPPED_CERTIFICATE_COUNT;
 use super::certificates::StoredHead;
 use super::layout::new_damage_error;
 use super::reader::MIN_ENTRY_BYTES;
 use super::scan::ScanStart;
 use super::segments::Segments;
+use super::shared::read_header;
 use super::workers::Workers;
 use crate::{Corruption, LedgerBlock, LedgerReader, UnknownBlock};
 
@@ -44,11 +49,12 @@ pub struct RangeHeader {
     pub frontier_hashes: Vec<Digest>,
     /// The blocks.
     pub blocks: Vec<Block>,
-    /// The certificates stored for these blocks, in order. The last one is for the last block.
+    /// The certificates stored for these blocks, in order. The last one is for the last block or,
+    /// if the range has a tail, for a later one.
     pub heads: Vec<Arc<CertifiedHead>>,
 }
 
-/// A [`RangeHeader`] whose blocks are certified.
+/// A [`RangeHeader`] whose blocks are certified, apart from those of a tail.
 #[derive(Debug)]
 pub struct VerifiedHeader {
     header: RangeHeader,
@@ -60,8 +66,9 @@ pub struct VerifiedHeader {
 pub struct VerifiedRange {
     pub(super) start: ScanStart,
     pub(super) end: ScanStart,
-    /// There is at least one.
     pub(super) commits: Vec<Commit>,
+    /// The blocks after `commits`.
+    pub(super) tail: Vec<LedgerBlock>,
 }
 
 /// A certificate with the blocks since the previous one.
@@ -122,7 +129,15 @@ impl RangeHeader {
             }
             (parent, is_certified) = (header, head.is_some());
         }
-        if !is_certified || heads.next().is_some() {
+        let is_later_certificate = |head: &Arc<CertifiedHead>| {
+            let block_count = parent.height.0.checked_sub(self.parent.height.0);
+            block_count.is_some_and(|count| count > 0 && count == self.blocks.len() as u64)
+                && parent.height < head.header.height
+                && (self.parent.entry_count..=head.header.entry_count).contains(&parent.entry_count)
+                && head.verify(committee).is_ok()
+        };
+        let has_last_head = is_certified || heads.next().is_some_and(is_later_certificate);
+        if !has_last_head || heads.next().is_some() {
             return Err(report_defect(
                 &self.parent,
                 "the certificates are not those of the blocks",
@@ -143,9 +158,20 @@ impl VerifiedHeader {
         &self.header
     }
 
-    /// Returns the certificate of the last block.
+    /// Returns the certificate of the last block, or the one after the tail.
     pub fn get_head(&self) -> &Arc<CertifiedHead> {
         &self.header.heads[self.header.heads.len() - 1]
+    }
+
+    /// Returns the header of the last block.
+    pub fn get_last_header(&self) -> &Header {
+        &self.header.blocks[self.header.blocks.len() - 1].header
+    }
+
+    /// Returns whether the last block has no certificate. Before it uses the blocks, the receiver must
+    /// then prove with [`LedgerReader::read_headers`] that it is an ancestor of [`Self::get_head`].
+    pub fn has_tail(&self) -> bool {
+        *self.get_last_header() != self.get_head().header
     }
 
     /// Returns whether the range ends for another reason than that its source has no more, given
@@ -162,7 +188,7 @@ impl VerifiedHeader {
 
     /// Returns the positions of the range's entries.
     pub fn get_positions(&self) -> Range<Position> {
-        Position(self.header.parent.entry_count)..Position(self.get_head().header.entry_count)
+        Position(self.header.parent.entry_count)..Position(self.get_last_header().entry_count)
     }
 
     /// Verifies that `requests` are the range's entries, and that `byte_count` is right.
@@ -188,13 +214,13 @@ impl VerifiedHeader {
         })?;
         let end = ScanStart::new_after(&blocks[blocks.len() - 1], end_offset);
         let mut blocks = blocks.into_iter().peekable();
-        let commits = heads.iter().map(|head| {
+        let commits = heads[..heads.len() - usize::from(self.has_tail())].iter().map(|head| {
             let is_covered = |block: &LedgerBlock| block.get_header().height <= head.header.height;
             (std::iter::from_fn(|| blocks.next_if(is_covered)).collect(), head.clone())
         });
         let frontier = self.frontier.clone();
         let start = ScanStart { offset: *start_offset, parent: *parent, frontier };
-        Ok(VerifiedRange { start, end, commits: commits.collect() })
+        Ok(VerifiedRange { start, end, commits: commits.collect(), tail: blocks.collect() })
     }
 }
 
@@ -210,7 +236,8 @@ impl LedgerReader {
 
     /// Describes the blocks from the one that contains byte `start_offset` to the first stored
     /// certificate that is at least `byte_count` further on, or else to the head. A range of many
-    /// small blocks ends earlier. It returns `None` if the ledger ends at or before `start_offset`.
+    /// small blocks ends earlier, and so does one with a tail.
+    /// It returns `None` if the ledger ends at or before `start_offset`.
     ///
     /// To catch up, start each range at the end of the previous one, verify the ranges in parallel
     /// and import them in order. Import skips the blocks that the ledger already has.
@@ -230,6 +257,29 @@ impl LedgerReader {
         self.0.watch_read(result, || Some(start_offset)).map(Some)
     }
 
+    /// Returns the unverified headers of the blocks at `heights`.
+    pub fn read_headers(&self, heights: Range<Height>) -> io::Result<Vec<Header>> {
+        if heights.start == Height(0) || heights.end > self.get_stream_end().1.next() {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        let read_at = |height| read_header(&self.0.segments, self.0.get_block_offset(height)?);
+        (heights.start.0..heights.end.0).map(Height).map(read_at).collect()
+    }
+
+    /// Returns the most consecutive due certificates that `range` lacks, among this ledger's blocks.
+    pub fn count_skipped_certificates(&self, range: &VerifiedHeader) -> io::Result<u64> {
+        let (RangeHeader { parent, heads, .. }, own_height) =
+            (range.get_header(), self.get_stream_end().1);
+        let get_offset = |height: Height| self.0.get_block_offset(height.min(own_height));
+        let (mut height, mut max_bytes) = (parent.height, 0);
+        for head in heads {
+            let offsets = get_offset(height.next())?..get_offset(head.header.height)?;
+            max_bytes = max_bytes.max(offsets.end.saturating_sub(offsets.start));
+            height = head.header.height;
+        }
+        Ok(max_bytes / self.0.options.certificate_interval_bytes)
+    }
+
     fn read_range_header(&self, offsets: Range<u64>, head: StoredHead) -> io::Result<RangeHeader> {
         let start = self.0.locate_block(offsets.start, &head)?;
         let segments = &self.0.segments.with_read_ahead();
@@ -240,18 +290,26 @@ impl LedgerReader {
         let stored_heads = stored_heads.map(|result| result.map(|(_, stored)| stored));
         let stored_heads =
             stored_heads.take_while(|it| !it.as_ref().is_ok_and(|it| it.end_offset >= end_offset));
+        let is_full = |reader: &PrefixReader, header_bytes| {
+            reader.offset >= offsets.end || header_bytes >= TARGET_HEADER_BYTES
+        };
         for stored in stored_heads.chain([Ok(head)]) {
             let stored = stored?;
             while reader.offset < stored.end_offset {
-                blocks.push(reader.read_block()?);
-                header_bytes += count_prefix_bytes(&blocks[blocks.len() - 1]);
-                if header_bytes > MAX_HEADER_BYTES {
-                    return Err(io::Error::other("no stored certificate is near the range"));
+                let block = reader.read_block()?;
+                header_bytes += count_prefix_bytes(&block);
+                let block_count = stored.head.header.height.0.saturating_sub(block.header.height.0);
+                let interval_count = stored.end_offset.saturating_sub(reader.offset)
+                    / self.0.options.certificate_interval_bytes;
+                blocks.push(block);
+                let is_in_gap = block_count.min(interval_count) >= MAX_SKIPPED_CERTIFICATE_COUNT;
+                if header_bytes > MAX_HEADER_BYTES || is_in_gap && is_full(&reader, header_bytes) {
+                    break;
                 }
             }
             header_bytes += borsh::object_length(&stored.head)? as u64;
             heads.push(stored.head);
-            if reader.offset >= offsets.end || header_bytes >= TARGET_HEADER_BYTES {
+            if is_full(&reader, header_bytes) {
                 break;
             }
         }
@@ -267,11 +325,6 @@ impl LedgerReader {
 }
 
 impl VerifiedRange {
-    /// Returns the certificate of the last block.
-    pub fn get_head(&self) -> &Arc<CertifiedHead> {
-        &self.commits[self.commits.len() - 1].1
-    }
-
     /// Returns the offsets of the blocks in the block stream, as the range header states them.
     pub fn get_offsets(&self) -> Range<u64> {
         self.start.offset..self.end.offset

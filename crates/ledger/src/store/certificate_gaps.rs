@@ -1,5 +1,5 @@
 //! Lost sparse certificates, as a reader without the storage key finds them, and their replacement
-//! in a copy. The last certificate proves every block, but the memory of a check or of a served range
+//! in a copy. The last certificate proves every block, but the duration of a check
 //! grows with the distance between two certificates.
 
 use std::io;
@@ -15,7 +15,7 @@ use super::layout::{has_first_format, ignore_damage};
 use crate::{Ledger, LedgerBlock, LedgerOptions};
 
 /// No commit spans this many of the points at which a certificate is due, so some are lost.
-const MAX_SKIPPED_CERTIFICATE_COUNT: u64 = 64;
+pub const MAX_SKIPPED_CERTIFICATE_COUNT: u64 = 64;
 
 /// The blocks between two stored certificates, whose own synced certificates are lost.
 #[derive(Debug, Clone, PartialEq, Eq)]

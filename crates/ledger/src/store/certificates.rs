@@ -378,13 +378,19 @@ impl Certificates {
         let indexes = previous.map_or(0, |(index, _)| index + 1)..end_index;
         // A later one would be out of order with the next appended record.
         let heads = &heads[..heads.partition_point(|stored| stored.end_offset <= last_offset)];
-        let slot_count = indexes.clone().count();
-        let stride = heads.len().div_ceil(slot_count.max(1)).max(1);
-        let mut heads = heads.iter().rev().step_by(stride).rev();
         // The missing records that the blocks after `offsets` need are left to their own repair.
         let next = sparse_file.iter_valid(end_index..count).next().transpose()?;
         let next_offset = next.map_or(last_offset, |(_, stored)| stored.end_offset);
         let reserved_count = next_offset.saturating_sub(offsets.end) / self.interval_bytes;
+        // A source with more certificates per byte must not take those records either.
+        let index_count = indexes.clone().count() as u64;
+        let [range_bytes, total_bytes] =
+            [offsets.end, next_offset].map(|end| end.saturating_sub(offsets.start).max(1));
+        let share_count =
+            index_count.saturating_mul(range_bytes).div_ceil(total_bytes.max(range_bytes));
+        let slot_count = index_count.saturating_sub(reserved_count).max(share_count);
+        let kept_count = heads.len().min(slot_count as usize);
+        let mut heads = (1..=kept_count).map(|rank| &heads[rank * heads.len() / kept_count - 1]);
         for index in indexes {
             match heads.next() {
                 Some(stored) => file.write_values(index, &[stored])?,

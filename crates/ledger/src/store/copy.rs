@@ -8,10 +8,9 @@ use kiravale_types::merkle::Frontier;
 use super::block_codec::encode_block;
 use super::certificate_gaps::DueCounter;
 use super::certificates::StoredHead;
+use super::long_commit::WRITE_BYTES;
 use super::scan::ScanStart;
 use crate::{ImportError, Ledger, LedgerBlock, LedgerScanner, ScanError};
-
-const WRITE_BYTES: usize = 16 << 20;
 
 impl Ledger {
     /// Durably appends the blocks that the ledger in `source` has beyond this one, up to its head
@@ -88,10 +87,8 @@ impl Ledger {
     ) -> Result<(), ScanError> {
         let height = self.get_chain_state().header.height;
         tracing::warn!(%height, "the source has lost the certificates after this block");
-        self.appender.wait_for_checkpoint();
         let shared = self.shared.clone();
-        shared.sync_head()?;
-        shared.close_files();
+        self.begin_long_commit()?;
         let result = self.write_long_commit(blocks, scanner, handle_progress);
         *self = Self::open(&shared.directory, shared.committee.clone(), shared.options.clone())?;
         if result? != self.shared.get_byte_count() {
@@ -118,13 +115,12 @@ impl Ledger {
             let head = scanner.take_certificate(&block);
             encode_block(&block, &mut bytes);
             if head.is_some() || bytes.len() >= WRITE_BYTES {
-                shared.segments.overwrite_bytes(&shared.options.disk, end_offset, &bytes, false)?;
+                shared.segments.overwrite_bytes(&shared.options.disk, end_offset, &bytes, true)?;
                 end_offset += bytes.len() as u64;
                 bytes.clear();
             }
             if let Some(head) = head {
-                shared.certificates.store_head_after_gap(&StoredHead { end_offset, head })?;
-                shared.durable_length.write_values(0, &[end_offset])?;
+                self.finish_long_commit(&StoredHead { end_offset, head })?;
                 return Ok(end_offset);
             }
         }

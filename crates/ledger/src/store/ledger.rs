@@ -12,6 +12,7 @@ use kiravale_types::{
 use super::appender::{Appender, PendingCommit};
 use super::catch_up::Commit;
 use super::layout::rename_denied_files;
+use super::long_commit::StagedBlocks;
 use super::reader::LedgerReader;
 use super::recovery::recover_ledger;
 use super::set_history::{MissingSetChange, load_complete_committee, parse_history};
@@ -27,6 +28,7 @@ pub struct Ledger {
     pub(super) lost_positions: Option<Range<Position>>,
     pub(super) is_new: bool,
     pub(super) appender: Arc<Appender>,
+    pub(super) staged: Option<StagedBlocks>,
 }
 
 /// Syncs a [`Ledger`] from any thread, without blocking its appends.
@@ -129,14 +131,20 @@ impl Ledger {
         self.release_appended();
         let blocks = self.builder.commit_unindexed(&head.header);
         let blocks = blocks.map_err(|error| io::Error::new(io::ErrorKind::NotFound, error))?;
+        self.drop_committed_staging();
         Ok((!blocks.is_empty()).then(|| self.prepare_append(blocks, head.clone())))
     }
 
     /// Appends the blocks of `range` that are above the head, maybe none, and returns them (D5).
     /// It does not fsync. Every [`PendingCommit`] must be appended first. If it refuses a block, it
     /// has appended those up to the range's last certificate below that block.
+    ///
+    /// The blocks of a tail wait for a later range with a certificate; see [`LedgerReader::get_staged_end`].
+    /// If they are too many for memory, that import stores them and fails, and reopening recovers them.
     pub fn import(&mut self, range: VerifiedRange) -> Result<Vec<Arc<LedgerBlock>>, ImportError> {
-        self.import_commits(range.commits)
+        let result = self.import_with_staging(range.commits, range.tail);
+        *self.shared.staged_end.lock() = self.staged.as_ref().map(StagedBlocks::get_end);
+        result
     }
 
     pub(super) fn import_commits(
@@ -148,7 +156,7 @@ impl Ledger {
         for (mut blocks, head) in commits {
             let height = self.builder.get_chain_state().header.height;
             blocks.retain(|block| block.get_header().height > height);
-            self.check_applicable(&blocks)?;
+            self.check_applicable(self.get_chain_state(), &blocks)?;
             let first_index = imported.len();
             for block in blocks {
                 match self.builder.import_block(Arc::new(block)) {
@@ -170,8 +178,13 @@ impl Ledger {
     }
 
     /// Checks all `blocks` of one commit first, so that a refusal leaves the builder at the head.
-    fn check_applicable(&self, blocks: &[LedgerBlock]) -> Result<(), ImportError> {
-        let (committee, mut state) = (&self.shared.committee, self.get_chain_state());
+    /// They follow `state`, and it returns the state after them.
+    pub(super) fn check_applicable(
+        &self,
+        mut state: Arc<ChainState>,
+        blocks: &[LedgerBlock],
+    ) -> Result<Arc<ChainState>, ImportError> {
+        let committee = &self.shared.committee;
         for block in blocks {
             let Header { height, parent, .. } = *block.get_header();
             if parent != state.head {
@@ -186,7 +199,7 @@ impl Ledger {
             let next_state = state.apply_block(committee, &block.block, &block.entries);
             state = Arc::new(next_state.ok_or(ImportError::Inapplicable(height))?);
         }
-        Ok(())
+        Ok(state)
     }
 
     pub(super) fn new(shared: Shared, builder: BlockBuilder) -> Self {
@@ -197,6 +210,7 @@ impl Ledger {
             builder,
             lost_positions: None,
             is_new: false,
+            staged: None,
         }
     }
 

@@ -22,6 +22,7 @@ mod index;
 mod integrity;
 mod layout;
 mod ledger;
+mod long_commit;
 mod reader;
 mod record_file;
 mod recovery;

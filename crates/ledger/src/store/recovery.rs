@@ -216,6 +216,7 @@ impl Recovery<'_> {
             catalog: Mutex::new(Catalog::new(checkpoint)),
             integrity: Default::default(),
             durable_length: layout::open_durable_length(&options.disk, directory)?,
+            staged_end: Mutex::default(),
             sync_lock: Mutex::default(),
             repair_lock: Mutex::default(),
             failure: Default::default(),

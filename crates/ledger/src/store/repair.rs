@@ -27,14 +27,15 @@ impl Shared {
 
         let (mut bytes, mut heads) = (Vec::new(), Vec::new());
         let mut records = TableRecords::new(&range.start, 0);
-        for (blocks, head) in &range.commits {
+        let commits = range.commits.iter().map(|(blocks, head)| (blocks, Some(head)));
+        for (blocks, head) in commits.chain([(&range.tail, None)]) {
             for block in blocks.iter().filter(|block| block.get_header().height <= height) {
                 encode_block(block, &mut bytes);
                 if block.get_header().height <= table_height {
                     records.append_block(block);
                 }
             }
-            if head.header.height <= height {
+            if let Some(head) = head.filter(|head| head.header.height <= height) {
                 let end_offset = range.start.offset + bytes.len() as u64;
                 heads.push(StoredHead { end_offset, head: head.clone() });
             }
@@ -49,7 +50,14 @@ impl Shared {
         if !self.tables.contains_records(&records)? {
             self.tables.write_records(&records)?;
         }
-        self.store_fetched_heads(offsets, &heads, damage, head)
+        let mut suspect_indexes = damage.certificate_indexes.clone();
+        // The certificate that ends a gap is left to the range that can replace it.
+        if !range.tail.is_empty()
+            && let Some((index, _)) = self.find_record_after(offsets.end)?
+        {
+            suspect_indexes.end = suspect_indexes.end.min(index);
+        }
+        self.store_fetched_heads(offsets, &heads, suspect_indexes, head)
     }
 
     /// Like [`Shared::replace_range`] for the certificates alone, and returns the offsets of their blocks.
@@ -65,8 +73,23 @@ impl Shared {
         let Some(own_head) = self.state.read().head.clone() else { return Ok(None) };
         let &RangeHeader { start_offset, byte_count, ref heads, .. } = range.get_header();
         let (mut offsets, mut stored_heads) = (start_offset..start_offset, Vec::new());
-        for head in heads.iter().filter(|head| head.header.height <= own_head.head.header.height) {
-            let expected = offsets.end + 1..=start_offset.saturating_add(byte_count);
+        for head in heads {
+            let is_after_tail = head.header.height > range.get_last_header().height;
+            // This ledger's next certificates may be the only ones within the gap.
+            if is_after_tail
+                && let Some((_, next)) = self.find_record_after(offsets.end)?
+                && next.head.header.height < head.header.height
+            {
+                offsets.end =
+                    next.end_offset.saturating_sub(1).min(own_head.end_offset).max(offsets.end);
+                break;
+            }
+            if head.header.height > own_head.head.header.height {
+                offsets.end = own_head.end_offset;
+                break;
+            }
+            let max_bytes = if is_after_tail { u64::MAX } else { byte_count };
+            let expected = offsets.end + 1..=start_offset.saturating_add(max_bytes);
             let end_offset =
                 ignore_damage(self.confirm_block_end(&head.header, &own_head))?.flatten();
             let Some(end_offset) = end_offset.filter(|it| expected.contains(it)) else {
@@ -75,10 +98,8 @@ impl Shared {
             stored_heads.push(StoredHead { end_offset, head: head.clone() });
             offsets.end = end_offset;
         }
-        if stored_heads.len() < heads.len() {
-            offsets.end = own_head.end_offset;
-        }
-        self.store_fetched_heads(offsets.clone(), &stored_heads, damage, own_head)?;
+        let suspect_indexes = damage.certificate_indexes.clone();
+        self.store_fetched_heads(offsets.clone(), &stored_heads, suspect_indexes, own_head)?;
         Ok(Some(offsets))
     }
 
@@ -91,15 +112,19 @@ impl Shared {
         Ok((read_header(&self.segments, offset)?.parent == header.compute_hash()).then_some(offset))
     }
 
+    fn find_record_after(&self, offset: u64) -> io::Result<Option<(u64, StoredHead)>> {
+        self.certificates.sparse_file.iter_from(offset + 1)?.next().transpose()
+    }
+
     /// `heads` are those of the blocks at `offsets`, and `head` is the ledger's.
     fn store_fetched_heads(
         &self,
         offsets: Range<u64>,
         heads: &[StoredHead],
-        damage: &Damage,
+        suspect_indexes: Range<u64>,
         head: StoredHead,
     ) -> io::Result<()> {
-        self.certificates.replace_heads(offsets, heads, damage.certificate_indexes.clone())?;
+        self.certificates.replace_heads(offsets, heads, suspect_indexes)?;
         if self.certificates.sparse_file.iter_from(head.end_offset)?.next().is_none() {
             self.certificates.unpin_head(head);
         }

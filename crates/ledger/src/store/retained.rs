@@ -138,7 +138,10 @@ impl Shared {
             .find(|it| it.head.header.height > start.parent.height && it.is_valid(&self.committee));
         let Some(next) = next else { return Ok(()) };
         match self.verify_blocks(start, next) {
-            Ok(()) => self.request_reopening("the retained blocks after the head are intact"),
+            Ok(()) => {
+                self.sync_head()?;
+                Err(self.record_reopening("the retained blocks after the head are intact"))
+            }
             Err(ScanError::Corrupt(_)) => Ok(()),
             Err(ScanError::Io(error)) => Err(error),
         }
@@ -165,12 +168,11 @@ impl Shared {
         Ok(ScanStart { offset: stored.end_offset, parent, frontier })
     }
 
-    /// Syncs and stops the ledger, and fails with `reason`.
-    fn request_reopening(&self, reason: &str) -> io::Result<()> {
-        self.sync_head()?;
+    /// Stops the ledger, and returns the error that names `reason`.
+    pub fn record_reopening(&self, reason: &str) -> io::Error {
         let error = io::Error::other(format!("{reason}; reopening the ledger recovers them"));
         self.record_failure(&error);
-        Err(error)
+        error
     }
 
     fn verify_blocks(&self, start: ScanStart, end: StoredHead) -> Result<(), ScanError> {

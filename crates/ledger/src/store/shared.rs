@@ -41,6 +41,8 @@ pub struct Shared {
     pub catalog: Mutex<Catalog>,
     pub integrity: Integrity,
     pub durable_length: RecordFile,
+    /// See [`crate::LedgerReader::get_staged_end`].
+    pub staged_end: Mutex<Option<(u64, Height)>>,
     /// Held for the whole of a sync.
     pub sync_lock: Mutex<SyncState>,
     /// Held while a repair writes.

@@ -130,9 +130,90 @@ fn the_entries_of_a_gap_that_the_peers_share_are_not_fetched() {
     assert!((1..10_000).contains(&fetched_bytes), "{fetched_bytes}");
 }
 
-/// A known issue: a receiver holds a range in memory, and refuses one of over 1 GiB.
 #[test]
-#[should_panic(expected = "the range spans the whole gap")]
+fn a_gap_is_imported_in_parts_and_its_certificates_are_fetched_later() {
+    let ((source, _), intact) = (copy_long_gap(), TestLedger::new(400));
+    let mut behind = TestLedger::new(3);
+    let reader = behind.ledger.get_reader();
+    let error = loop {
+        let (offset, _) = reader.get_staged_end().unwrap_or(reader.get_stream_end());
+        match behind.ledger.import(fetch_range(&source, offset - 1, 9000)) {
+            Ok(blocks) => assert!(blocks.is_empty()),
+            Err(error) => break error,
+        }
+        // The live path commits some of the staged blocks too.
+        behind.commit_blocks(1);
+        assert_contents(&behind.ledger, &behind.blocks);
+    };
+    assert!(error.to_string().contains("reopening the ledger recovers them"), "{error}");
+    let mut behind = behind.reopen_ledger();
+    assert_eq!(behind.ledger.get_lost_positions(), None);
+    let offset = behind.ledger.get_reader().get_byte_count();
+    behind.ledger.import(fetch_range(&source, offset, 9000)).unwrap();
+    assert_contents(&behind.ledger, &intact.blocks);
+    repair_ledger(&behind.ledger, &intact);
+    assert_no_gap(&behind);
+}
+
+#[test]
+fn a_short_tail_is_imported_without_reopening() {
+    let (intact, mut behind) = (TestLedger::new(100), TestLedger::new(3));
+    behind.ledger.import(fetch_range(&copy_long_gap().0, 0, 9000)).unwrap();
+    let (offset, _) = behind.ledger.get_reader().get_staged_end().unwrap();
+    assert!(behind.ledger.import(fetch_range(&intact, offset + 9000, 1)).is_err());
+    behind.ledger.import(fetch_range(&intact, offset, u64::MAX)).unwrap();
+    assert_eq!(behind.ledger.get_reader().get_staged_end(), None);
+    assert_contents(&behind.ledger, &intact.blocks);
+}
+
+#[test]
+fn an_edit_within_a_gap_that_the_peers_share_is_repaired() {
+    let ([(copy, _), (peer, _)], intact) =
+        ([(); 2].map(|()| copy_long_gap()), TestLedger::new(400));
+    repair_ledger(&copy.ledger, &peer);
+    for offset in [10, 30_000, 200_000] {
+        flip_stream_byte(copy.directory.path(), offset);
+        repair_ledger(&copy.ledger, &peer);
+        assert_contents(&copy.ledger, &intact.blocks);
+        assert!(download_range(&copy, 0, 1) == download_range(&peer, 0, 1));
+    }
+}
+
+/// Zeroes the part of `certificates` between two percentages of its length.
+fn zero_certificates(test: &TestLedger, start_percent: usize, end_percent: usize) {
+    let path = test.directory.path().join("certificates");
+    let mut bytes = fs::read(&path).unwrap();
+    let length = bytes.len();
+    bytes[length * start_percent / 100..length * end_percent / 100].fill(0);
+    fs::write(path, bytes).unwrap();
+}
+
+fn assert_no_gap(test: &TestLedger) {
+    let reader = test.ledger.get_reader();
+    for offset in (0..reader.get_byte_count()).step_by(2000) {
+        let range = reader.export_range(offset, 1).unwrap().unwrap();
+        assert!(!range.has_tail() && range.get_header().byte_count < 15_000, "offset {offset}");
+    }
+}
+
+#[test]
+fn a_repair_keeps_the_certificates_that_all_peers_have_lost() {
+    let test = TestLedger::new(400).reopen_ledger();
+    zero_certificates(&test, 10, 11);
+    repair_ledger(&test.ledger, &copy_long_gap().0);
+    assert_no_gap(&test);
+}
+
+#[test]
+fn a_source_with_more_certificates_fills_the_whole_gap() {
+    let test = TestLedger::new(400).reopen_ledger();
+    zero_certificates(&test, 10, 90);
+    let options = LedgerOptions { certificate_interval_bytes: 1, ..build_options() };
+    repair_ledger(&test.ledger, &TestLedger::with_options(400, options));
+    assert_no_gap(&test);
+}
+
+#[test]
 fn a_range_within_a_gap_has_about_the_requested_length() {
     let (range, _) = download_range(&copy_long_gap().0, 0, 2000).unwrap();
     assert!(range.byte_count < 10_000, "the range spans the whole gap");

@@ -99,14 +99,19 @@ impl Client {
     async fn schedule_downloads(&self, downloads: mpsc::Sender<Download>) {
         let buffer = Arc::new(Semaphore::new(MAX_BUFFERED_BYTES as usize));
         let mut exhausted = ValidatorSet::default();
-        let mut start = self.get_ledger_end();
+        let mut start = self.get_staged_end().unwrap_or_else(|| self.get_ledger_end());
         let mut round_start = start;
         // After a full range the sources have more, even if the target is out of date.
-        let mut is_full_range = false;
-        while is_full_range || start.height < self.context.goal.borrow().target_height {
+        // So they have after a tail, whose blocks are useless without the next certificate.
+        let mut has_more = self.get_staged_end().is_some();
+        while has_more || start.height < self.context.goal.borrow().target_height {
             let Ok(slot) = downloads.reserve().await else { return };
             start = start.max(self.get_ledger_end());
-            let Some(offer) = self.fetch_first_offer(start, &mut exhausted).await else {
+            let offer = match self.fetch_first_offer(start, &mut exhausted).await {
+                None => self.fetch_offer_within_staging(&mut start).await,
+                offer => offer,
+            };
+            let Some(offer) = offer else {
                 // The ledger grows meanwhile. A new session would let the link drain first.
                 if std::mem::replace(&mut round_start, start) == start {
                     return;
@@ -115,17 +120,17 @@ impl Client {
                 continue;
             };
             let mut sources = self.get_sources();
-            sources.retain(|&source| !exhausted.contains(source));
+            sources.retain(|&source| offer.header.has_tail() || !exhausted.contains(source));
             let offer = self.confirm_offer(offer, &sources).await;
             let (source, header) = (offer.source, offer.header.get_header());
-            is_full_range = offer.is_full();
-            if !is_full_range {
+            has_more = offer.is_full() || offer.header.has_tail();
+            if !offer.is_full() {
                 exhausted.insert(source);
             }
             let parent_height = header.parent.height;
             let end = Boundary {
                 offset: start.offset + header.byte_count,
-                height: offer.header.get_head().header.height,
+                height: offer.header.get_last_header().height,
             };
             let permit_count = header.byte_count.min(MAX_BUFFERED_BYTES) as u32;
             let Ok(permit) = buffer.clone().acquire_many_owned(permit_count).await else { return };
@@ -175,6 +180,15 @@ impl Client {
         Some(offer)
     }
 
+    /// If no source continues the staged blocks, which end at `start`, moves that back to the head. The
+    /// remaining sources may end among those blocks.
+    async fn fetch_offer_within_staging(&self, start: &mut Boundary) -> Option<RangeOffer> {
+        self.get_staged_end().filter(|end| end == start)?;
+        let head = self.get_ledger_end();
+        let offer = self.fetch_first_offer(head, &mut ValidatorSet::default()).await;
+        offer.filter(|offer| !offer.header.has_tail()).inspect(|_| *start = head)
+    }
+
     /// Asks `source` for the range of `original`.
     async fn fetch_offer(
         &self,
@@ -188,10 +202,10 @@ impl Client {
     }
 
     /// Replaces a long `offer` by the shortest of f + 1 offers. One of them is honest, so a lying
-    /// source cannot inflate a range.
+    /// source cannot inflate a range. Nor can it feign or lengthen a gap in the certificates.
     async fn confirm_offer(&self, offer: RangeOffer, sources: &[ValidatorIndex]) -> RangeOffer {
         let count_bytes = |offer: &RangeOffer| offer.header.get_header().byte_count;
-        if count_bytes(&offer) <= MAX_UNCONFIRMED_BYTES {
+        if count_bytes(&offer) <= MAX_UNCONFIRMED_BYTES && !offer.header.has_tail() {
             return offer;
         }
         let requests: FuturesUnordered<_> = sources
@@ -202,7 +216,11 @@ impl Client {
         let others = requests.filter_map(ready).take(self.context.committee.get_weak_quorum() - 1);
         let others = others.take_until(wait_until_overdue(&self.requester, sources));
         let others: Vec<_> = others.collect().await;
-        others.into_iter().fold(offer, |best, other| std::cmp::min_by_key(best, other, count_bytes))
+        let get_cost = |offer: &RangeOffer| {
+            let tail_cost = (offer.header.get_head().header.height, !offer.is_full());
+            (offer.header.has_tail().then_some(tail_cost), count_bytes(offer))
+        };
+        others.into_iter().fold(offer, |best, other| std::cmp::min_by_key(best, other, get_cost))
     }
 
     async fn import_downloads(
@@ -254,6 +272,10 @@ impl Client {
             entry_count: count_entries(reader.get_head()),
             target_entry_count: count_entries(self.requester.get_highest_head()),
         }
+    }
+
+    fn get_staged_end(&self) -> Option<Boundary> {
+        self.context.reader.get_staged_end().map(|(offset, height)| Boundary { offset, height })
     }
 
     fn get_ledger_end(&self) -> Boundary {

@@ -9,6 +9,7 @@ use kiravale_ledger::{Corruption, VerifiedHeader, VerifiedRange};
 use kiravale_types::{Position, ValidatorIndex};
 use tokio::time::sleep;
 
+use super::ancestry::prove_tail;
 use super::chunk::{Chunk, ChunkVerdict};
 use super::requests::{RangeOffer, Requester};
 use super::sources::MAX_WINDOW;
@@ -28,6 +29,8 @@ pub(super) enum DownloadError {
     WrongOffset,
     #[error("the entries exceed the stated length")]
     WrongLength,
+    #[error("the last block is no ancestor of the next certificate")]
+    WrongTail,
     #[error(transparent)]
     Corrupt(#[from] Corruption),
 }
@@ -50,6 +53,9 @@ pub(super) async fn download_range(
     offer: RangeOffer,
     sources: Vec<ValidatorIndex>,
 ) -> Result<VerifiedRange, DownloadError> {
+    if offer.header.has_tail() {
+        prove_tail(&requester, &offer.header).await?;
+    }
     let chunk_bytes = requester.lock_selector().get_chunk_bytes();
     let is_first_attempt = requester.record_download(offer.header.get_positions().end);
     let download =

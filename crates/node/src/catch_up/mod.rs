@@ -3,7 +3,9 @@
 //! The stream of blocks has the same bytes on every validator (D2). So a client asks one peer for
 //! the header of the range at a byte offset, and any peers for the entries of that range, in chunks
 //! with read receipts (T1). Each range ends at a certificate and verifies without its predecessors.
+//! Where the certificates are lost, block headers link it to the next one.
 
+mod ancestry;
 mod chunk;
 mod client;
 mod download;
@@ -26,7 +28,8 @@ use kiravale_ledger::{LedgerReader, RangeHeader};
 use kiravale_network::{Channel, Transport};
 use kiravale_types::encoding::{decode, encode};
 use kiravale_types::{
-    CertifiedHead, Committee, DecodeError, Digest, Height, Position, SecretKey, ValidatorIndex,
+    CertifiedHead, Committee, DecodeError, Digest, Header, Height, Position, SecretKey,
+    ValidatorIndex,
 };
 use tokio::runtime::Handle;
 use tokio::sync::watch;
@@ -50,6 +53,8 @@ const RANGE_BYTES: u64 = 32 << 20;
 const CHUNK_BYTES: u64 = 512 << 10;
 /// A client knows only the mean length of a range's entries, so a chunk may be longer.
 const MAX_CHUNK_BYTES: u64 = 2 * CHUNK_BYTES;
+/// The most block headers in one response.
+const MAX_ANCESTOR_COUNT: u64 = 512;
 
 /// The last [`kiravale_consensus::Action::CatchUp`].
 #[derive(Debug, Default, Clone)]
@@ -105,6 +110,8 @@ enum Query {
     Chunk { start: Position, count: u64 },
     /// Asks for the height of the server's ledger.
     Height,
+    /// Asks for the headers of consecutive blocks, at most [`MAX_ANCESTOR_COUNT`].
+    Ancestors { start: Height, count: u64 },
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -120,6 +127,7 @@ enum Response {
     /// The server's ledger ends before the range, or it cannot serve the range now.
     Unavailable,
     Height(Height),
+    Ancestors(Vec<Header>),
 }
 
 /// Spawns the client and the server on `runtime`.

@@ -13,6 +13,9 @@ use super::download::download_range;
 use super::hedging::{HEADER_HEDGE_FACTOR, HedgePolicy, fetch_hedged, wait_until_overdue};
 use super::requests::{RangeOffer, Requester};
 
+/// An intact ledger can skip this many due certificates, because a commit may have several blocks.
+const MAX_ORDINARY_SKIPPED_COUNT: u64 = 1;
+
 /// Fetches ranges that the ledger should already hold.
 #[derive(Clone)]
 pub struct RepairClient(pub(super) Arc<Requester>);
@@ -52,7 +55,46 @@ impl RepairClient {
             requester.lock_selector().exclude_source(offer.source);
             return None;
         }
-        Some((offer, peers))
+        Some((self.find_densest_offer(offer, offsets, &peers).await, peers))
+    }
+
+    /// Replaces an `offer` that skips certificates by the one that skips the fewest. A repair keeps only
+    /// its source's certificates, so it hears f + 1 sources, and all that are not overdue.
+    pub(super) async fn find_densest_offer(
+        &self,
+        offer: RangeOffer,
+        offsets: Range<u64>,
+        peers: &[ValidatorIndex],
+    ) -> RangeOffer {
+        let requester = &self.0;
+        // The tables may be the damaged part.
+        let count_skipped = |RangeOffer { header, .. }: &RangeOffer| {
+            requester.reader.count_skipped_certificates(header).unwrap_or(header.has_tail().into())
+        };
+        let mut requests: FuturesUnordered<_> = (peers
+            .iter()
+            .filter(|&&peer| peer != offer.source))
+        .map(|&peer| requester.fetch_offer(peer, offsets.start, offsets.end - offsets.start))
+        .collect();
+        let mut overdue = pin!(wait_until_overdue(requester, peers));
+        let (mut skipped_count, mut best, mut offer_count) = (count_skipped(&offer), offer, 1);
+        while skipped_count > MAX_ORDINARY_SKIPPED_COUNT {
+            let response = tokio::select! {
+                response = requests.next() => response,
+                () = &mut overdue, if offer_count >= requester.committee.get_weak_quorum() => None,
+            };
+            let Some(other) = response else { break };
+            let Some(other) = other.filter(|it| get_start(it) == get_start(&best)) else {
+                continue;
+            };
+            offer_count += 1;
+            if let count = count_skipped(&other)
+                && count < skipped_count
+            {
+                (skipped_count, best) = (count, other);
+            }
+        }
+        best
     }
 
     /// Returns the start of the block that contains `offset`, and the f + 1 peers that state it.

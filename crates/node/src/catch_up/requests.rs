@@ -16,6 +16,7 @@ use kiravale_types::{CertifiedHead, Committee, Position, ValidatorIndex, Validat
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, oneshot};
 
+use super::ancestry::ProvenHashes;
 use super::chunk::{Chunk, RecentHead, get_recent_hash};
 use super::download::run_blocking;
 use super::followers::encode_follower_request;
@@ -29,9 +30,10 @@ const CHUNK_HEDGE_FACTOR: u32 = 4;
 
 pub(super) struct Requester {
     pub committee: Arc<Committee>,
+    pub proven_hashes: ProvenHashes,
     transport: Transport,
     follower_client: Option<Client>,
-    reader: LedgerReader,
+    pub reader: LedgerReader,
     core: CoreHandle,
     /// The highest certificate that a source has sent.
     highest_head: Mutex<RecentHead>,
@@ -59,7 +61,7 @@ pub(super) struct PendingRequest<'a> {
     requester: &'a Requester,
     pub source: ValidatorIndex,
     request_id: u64,
-    started_at: Instant,
+    pub started_at: Instant,
     recent_head: RecentHead,
 }
 
@@ -67,6 +69,7 @@ impl Requester {
     pub fn new(context: &CatchUpContext) -> Self {
         Self {
             committee: context.committee.clone(),
+            proven_hashes: ProvenHashes::default(),
             transport: context.transport.clone(),
             follower_client: context.follower_client.clone(),
             reader: context.reader.clone(),
@@ -275,7 +278,7 @@ impl PendingRequest<'_> {
     }
 
     /// Returns `None` if the connection fails, or after [`MAX_TIMEOUT`].
-    async fn send_query(&self, query: Query) -> Option<Response> {
+    pub async fn send_query(&self, query: Query) -> Option<Response> {
         let Self { requester, source, request_id, .. } = *self;
         let (timeout_ms, recent_head) =
             (MAX_TIMEOUT.as_millis() as u32, get_recent_hash(&self.recent_head));

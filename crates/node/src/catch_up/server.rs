@@ -11,13 +11,13 @@ use std::time::{Duration, Instant};
 use futures::StreamExt;
 use kiravale_ledger::LedgerReader;
 use kiravale_network::{Channel, Transport};
-use kiravale_types::{Digest, Position, SecretKey, ValidatorIndex};
+use kiravale_types::{Digest, Height, Position, SecretKey, ValidatorIndex};
 use tokio::sync::{Semaphore, mpsc};
 
 use super::chunk::{ChunkContent, EncodedChunk};
 use super::followers::Followers;
 use super::sources::MAX_WINDOW;
-use super::{CHUNK_BYTES, CatchUpContext, Query, Request, Response};
+use super::{CHUNK_BYTES, CatchUpContext, MAX_ANCESTOR_COUNT, Query, Request, Response};
 
 /// A peer's further requests get [`Response::Unavailable`].
 const MAX_QUEUED_REQUEST_COUNT: usize = 2 * MAX_WINDOW;
@@ -123,6 +123,10 @@ impl Responder {
                 Ok(Response::Header { header: Box::new(header), chunk: chunk.transpose()?, head })
             }
             Query::Height => Ok(Response::Height(self.reader.get_stream_end().1)),
+            Query::Ancestors { start, count } => {
+                let end = Height(start.0.saturating_add(count.min(MAX_ANCESTOR_COUNT)));
+                self.reader.read_headers(start..end).map(Response::Ancestors)
+            }
             Query::Chunk { start, count } => {
                 self.read_chunk(start, count, recent_head).map(Response::Chunk)
             }

@@ -1,5 +1,7 @@
 //! One client and three servers on loopback, with blocks larger than a range.
 
+mod certificate_gaps;
+
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::Poll;
@@ -37,6 +39,13 @@ struct CountingHandler {
     /// By sender.
     received_bytes: Arc<[AtomicU64; 4]>,
     filter: ResponseFilter,
+}
+
+struct TestNetwork {
+    nodes: Vec<(Transport, watch::Sender<CatchUpGoal>, Arc<Requester>)>,
+    core: CoreHandle,
+    ledger_queue: Arc<LedgerQueue>,
+    received_bytes: Arc<[AtomicU64; 4]>,
 }
 
 struct Transfer {
@@ -97,23 +106,13 @@ fn commit_block(
     ledger.commit(&Arc::new(fixture.certify_header(state.header))).unwrap();
 }
 
-/// Copies the ledger of the sources to validator 3.
-async fn run_transfer(
+/// Returns once validator 3 is connected to the sources.
+async fn connect_nodes(
+    fixture: &TestConsortium,
+    readers: [LedgerReader; 4],
     filter: ResponseFilter,
     #[cfg_attr(not(feature = "fault-injection"), expect(unused_variables))] is_lying: bool,
-) -> Transfer {
-    let fixture = TestConsortium::new(4, 1);
-    let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
-    let [mut source, mut destination] = directories.each_ref().map(|directory| {
-        let (committee, options) = (fixture.committee.clone(), LedgerOptions::default());
-        Ledger::open(directory.path(), committee, options).unwrap()
-    });
-    ENTRY_COUNTS
-        .into_iter()
-        .for_each(|count| commit_block(&fixture, &mut source, count, PAYLOAD_BYTES));
-    let (ledger_bytes, target_height) = source.get_reader().get_stream_end();
-    assert!(ledger_bytes > 2 * RANGE_BYTES);
-
+) -> TestNetwork {
     let (mut listeners, mut validators) = (Vec::new(), Vec::new());
     for key in &fixture.validator_keys {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -141,8 +140,7 @@ async fn run_transfer(
                 key: fixture.validator_keys[own_index.as_usize()].clone(),
                 core: core.clone(),
                 transport: transport.clone(),
-                reader: if SOURCES.contains(&own_index) { &source } else { &destination }
-                    .get_reader(),
+                reader: readers[own_index.as_usize()].clone(),
                 ledger_queue: ledger_queue.clone(),
                 goal: goal.subscribe(),
                 #[cfg(feature = "fault-injection")]
@@ -161,7 +159,7 @@ async fn run_transfer(
         let handler = CountingHandler { router, received_bytes: received_bytes.clone(), filter };
         tokio::spawn(transport.run(listener, handler));
     }
-    let (transport, goal, requester) = &nodes[3];
+    let (transport, ..) = &nodes[3];
     let is_connected = |transport: &Transport| {
         transport.get_connected_peers(Channel::Bulk).iter().count() == SOURCES.len()
     };
@@ -171,6 +169,27 @@ async fn run_transfer(
         }
     };
     tokio::time::timeout(TEST_TIMEOUT, connect).await.unwrap();
+    TestNetwork { nodes, core, ledger_queue, received_bytes }
+}
+
+/// Copies the ledger of the sources to validator 3.
+async fn run_transfer(filter: ResponseFilter, is_lying: bool) -> Transfer {
+    let fixture = TestConsortium::new(4, 1);
+    let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [mut source, mut destination] = directories.each_ref().map(|directory| {
+        let (committee, options) = (fixture.committee.clone(), LedgerOptions::default());
+        Ledger::open(directory.path(), committee, options).unwrap()
+    });
+    ENTRY_COUNTS
+        .into_iter()
+        .for_each(|count| commit_block(&fixture, &mut source, count, PAYLOAD_BYTES));
+    let (ledger_bytes, target_height) = source.get_reader().get_stream_end();
+    assert!(ledger_bytes > 2 * RANGE_BYTES);
+
+    let readers = [&source, &source, &source, &destination].map(Ledger::get_reader);
+    let TestNetwork { nodes, core, ledger_queue, received_bytes } =
+        connect_nodes(&fixture, readers, filter, is_lying).await;
+    let (_, goal, requester) = &nodes[3];
     goal.send_replace(CatchUpGoal { target_height, sources: SOURCES.to_vec() });
 
     let import = tokio::task::spawn_blocking(move || {
