@@ -4,8 +4,10 @@
 
 **Cause.** The pacing took the timeouts of an outage for a slow link.
 
-**Fix.** A round that receives no byte leaves the pacing unchanged. An outage that leaves a minority of the validators reachable still extends the interval.
+**Fix.** Our first fix ignored only rounds that received no byte, and missed an outage that leaves a minority reachable. The pacing now uses only
+the cross-checks that received bytes, and never the f longest of those. So neither silent nor faulty validators extend the interval.
 
-**Test.** `timeouts_extend_the_interval_on_a_slow_link_but_not_in_an_outage`.
+**Test.** `timeouts_extend_the_interval_on_a_slow_link_but_not_in_an_outage`, and `test_follow_keeps_cross_checking_a_reachable_minority`, which
+fails with only the first fix.
 
-**Cost.** None.
+**Cost.** On a link so slow that at most f validators deliver a frame in 5 s, the interval stays as it is.

@@ -110,6 +110,44 @@ def test_an_interrupted_single_audit_fails(devnet: Devnet) -> None:
     assert process.returncode == 1
 
 
+def test_a_single_audit_repeats_a_failed_cross_check_or_names_the_validator(
+    new_devnet: Devnet,
+) -> None:
+    devnet = new_devnet
+    devnet.wait_until_voting(3)
+    key_path = devnet.environment["KIRAVALE_KEY"]
+    reader = devnet.run_json_command("keygen", key_path, "--show")["public_key"]
+    devnet.inject_faults(3, false_history={"start": 0, "readers": [reader]})
+    options = ["audit", "follow", "--once", "--validator=0", "--no-submit"]
+    with edit_responses(devnet, {3: lambda *_: b""}) as genesis:
+        output = devnet.run_command("kiravale", *options, genesis, "--timeout-s=15")
+    assert "validator 3 was not cross-checked" in output
+    failures = iter([b""] * 20)
+    with edit_responses(devnet, {3: lambda _, data: next(failures, data)}) as genesis:
+        error = devnet.run_failing_command(*options, genesis, f"--timeout-s={TIMEOUT_S}")
+    assert "validators [3] signed false responses" in error
+
+
+def test_follow_keeps_cross_checking_a_reachable_minority(new_devnet: Devnet) -> None:
+    devnet = new_devnet
+    devnet.submit_record("LC-1", "x")
+    devnet.run_command("kiravale", "audit", "follow", "--once")
+    full_checks: set[bytes] = set()
+
+    def record_cross_check(request_bytes: bytes, data: bytes) -> bytes:
+        # Only at the default interval does a cross-check send a `ReadRange` with `max_count` 16.
+        if earlier_bytes := request_bytes.rpartition(b"\x10\x10\x1a\x20")[0]:
+            full_checks.add(earlier_bytes)
+        return data
+
+    with (
+        edit_responses(devnet, {0: record_cross_check}) as genesis,
+        devnet.pause_validators(1, 2, 3),
+        devnet.start_command("", "audit", "follow", "--validator=0", genesis),
+    ):
+        wait_until(lambda: len(full_checks) >= 2)
+
+
 def test_compare_refuses_an_index_that_a_removal_has_ended(tmp_path: Path) -> None:
     devnet = Devnet(tmp_path)
     with devnet.start_command("Press Ctrl-C", "devnet", "--validators=5"):

@@ -6,23 +6,24 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::StreamExt;
 use futures::future::join_all;
-use kiravale_client::{Client, EntryRange};
+use kiravale_client::{Client, EntryRange, Error, limit_stall, measure_received_bytes};
 use kiravale_types::encoding::{format_json, parse_json};
 use kiravale_types::text_file::parse_text_file;
 use kiravale_types::{CertifiedHead, Digest, Position, ValidatorIndex};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until, timeout};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until, timeout};
 
 use super::evidence_files::{EvidenceArguments, EvidenceFiles};
 use super::pacing::{CROSS_CHECK_INTERVAL, Pacing};
 use crate::commands::connection::{Connection, ConnectionArguments};
-use crate::output::{OutputFile, print_line};
+use crate::output::{OutputFile, escape_text, print_line};
 use crate::signals::StopSignals;
 
 const STATE_VERSION: u8 = 1;
 /// The time between two saves of the state, and between two lines of progress.
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
+const CROSS_CHECK_RETRY_DELAY: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -49,6 +50,12 @@ struct AuditState {
     next_position: Position,
     /// The root of the tree of the entries before `next_position`, once an entry is verified.
     tree_root: Option<Digest>,
+}
+
+enum CrossCheck {
+    Complete,
+    /// The validator has failed, refused or lagged, which proves nothing. The value is the cause.
+    Incomplete(String),
 }
 
 pub async fn follow_ledger(arguments: &Arguments) -> Result<()> {
@@ -81,9 +88,7 @@ async fn verify_ledger(
         let mut pacing = Pacing::default();
         loop {
             let started_at = Instant::now();
-            let checks = cross_check_all(client, get_state(), pacing);
-            let (durations, received_bytes) = kiravale_client::measure_received_bytes(checks).await;
-            pacing.record_round(durations?, received_bytes);
+            pacing = cross_check_all(client, get_state(), pacing).await?;
             sleep_until(started_at + pacing.interval).await;
         }
     };
@@ -105,8 +110,10 @@ async fn verify_ledger(
             let next = state.borrow().extend(&range.context("the stream ended")??)?;
             state.send_replace(next);
         }
+        drop(ranges);
+        let retry_period = connection.config.read_retry_period.max(CROSS_CHECK_INTERVAL);
         let (result, head_result) =
-            tokio::join!(cross_check_all(client, get_state(), Pacing::default()), check_head());
+            tokio::join!(complete_cross_checks(client, get_state(), retry_period), check_head());
         result.and(head_result)
     };
     let mut reported = initial;
@@ -209,43 +216,77 @@ async fn check_length(client: &Client, state: AuditState) -> Result<()> {
     }
 }
 
-/// Returns the duration of each validator's cross-check.
-async fn cross_check_all(
+/// Cross-checks each validator once, and returns the pacing of the next round.
+async fn cross_check_all(client: &Client, state: AuditState, mut pacing: Pacing) -> Result<Pacing> {
+    let (started_at, committee) = (Instant::now(), client.get_consortium().get_committee());
+    let checks = committee.iter_validators().map(async |validator| {
+        let check = cross_check(client, validator, state, pacing.entry_count);
+        match measure_received_bytes(timeout(CROSS_CHECK_INTERVAL, check)).await {
+            (Ok(Err(error)), _) => Err(error),
+            (_, received_bytes) => Ok((received_bytes > 0).then(|| started_at.elapsed())),
+        }
+    });
+    let durations = join_all(checks).await.into_iter().filter_map(Result::transpose);
+    pacing.record_round(durations.collect::<Result<_>>()?, committee.get_fault_limit());
+    Ok(pacing)
+}
+
+/// Repeats each validator's cross-check until it is complete, and names those for which it is not
+/// after `retry_period`. A response that is still arriving extends that time.
+async fn complete_cross_checks(
     client: &Client,
     state: AuditState,
-    pacing: Pacing,
-) -> Result<Vec<Duration>> {
-    let started_at = Instant::now();
+    retry_period: Duration,
+) -> Result<()> {
+    let deadline = Instant::now() + retry_period;
     let checks = client.get_consortium().get_committee().iter_validators().map(async |validator| {
-        cross_check(client, validator, state, pacing.entry_count).await?;
-        Ok(started_at.elapsed())
+        let mut cause = format!("timeout after {retry_period:?}");
+        while Instant::now() < deadline {
+            let check = cross_check(client, validator, state, Pacing::default().entry_count);
+            let Ok(outcome) = limit_stall(retry_period, check).await else { break };
+            match outcome? {
+                CrossCheck::Complete => return Ok(()),
+                CrossCheck::Incomplete(last_cause) => cause = last_cause,
+            }
+            sleep(CROSS_CHECK_RETRY_DELAY).await;
+        }
+        print_line(format_args!(
+            "validator {validator} was not cross-checked ({})",
+            escape_text(&cause)
+        ))
     });
     join_all(checks).await.into_iter().collect()
 }
 
 /// Reads the last verified entry and a random older range from `validator`. The SDK reports a false
-/// response, and a validator that lags or is down proves nothing.
+/// response.
 async fn cross_check(
     client: &Client,
     validator: ValidatorIndex,
     state: AuditState,
     entry_count: u32,
-) -> Result<()> {
+) -> Result<CrossCheck> {
     let Some(last) = state.get_last_position() else {
-        return Ok(());
+        return Ok(CrossCheck::Complete);
     };
     let client = client.select_validator(validator);
     let random_start = Position(rand::random_range(0..=last));
-    let reads = futures::future::join(
+    let (last_range, random_range) = tokio::join!(
         client.read_range(Position(last), 1),
         client.read_range(random_start, entry_count),
     );
-    match timeout(CROSS_CHECK_INTERVAL, reads).await {
-        Ok((Ok(EntryRange { proof: Some(proof), .. }), _)) => state
+    if let Ok(EntryRange { proof: Some(proof), .. }) = &last_range {
+        state
             .check_root(proof.compute_prefix_roots()[1])
-            .with_context(|| format!("validator {validator} holds another history")),
-        _ => Ok(()),
+            .with_context(|| format!("validator {validator} holds another history"))?;
     }
+    Ok(match [last_range, random_range].map(|range| range.map(|it| it.proof.is_some())) {
+        [Ok(true), Ok(true)]
+        | [Err(Error::FalseResponse { .. }), _]
+        | [_, Err(Error::FalseResponse { .. })] => CrossCheck::Complete,
+        [Err(error), _] | [_, Err(error)] => CrossCheck::Incomplete(error.to_string()),
+        _ => CrossCheck::Incomplete(format!("its ledger ends before position {last}")),
+    })
 }
 
 /// Runs `action` once per `period`, until it fails.

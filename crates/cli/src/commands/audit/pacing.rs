@@ -24,18 +24,13 @@ impl Default for Pacing {
 }
 
 impl Pacing {
-    /// A round with no `received_bytes` shows an outage, and nothing about the link's rate.
-    pub fn record_round(&mut self, durations: Vec<Duration>, received_bytes: u64) {
-        if received_bytes > 0 {
-            self.record_durations(durations);
-        }
-    }
-
-    /// Takes the duration of each validator's cross-check, which times out after [`CROSS_CHECK_INTERVAL`].
-    /// Faulty validators cannot raise their median.
-    fn record_durations(&mut self, mut durations: Vec<Duration>) {
+    /// Takes the duration of each cross-check that has received bytes, because a silent validator shows
+    /// nothing about the link's rate. A cross-check times out after [`CROSS_CHECK_INTERVAL`].
+    pub fn record_round(&mut self, mut durations: Vec<Duration>, fault_limit: usize) {
+        // The `fault_limit` longest durations may be those of faulty validators.
+        let Some(max_index) = durations.len().checked_sub(fault_limit + 1) else { return };
         durations.sort_unstable();
-        let median = durations[durations.len() / 2];
+        let median = durations[max_index.min(durations.len() / 2)];
         // The responses of calls that timed out occupy the link for an unknown time.
         let min_interval =
             if median >= CROSS_CHECK_INTERVAL { 2 * self.interval } else { self.interval / 2 };
@@ -60,7 +55,7 @@ mod tests {
             for _ in 0..100 {
                 let byte_count = 31 * (4000 + (1 + pacing.entry_count) * entry_bytes);
                 let duration = Duration::from_secs(byte_count.into()) / 250_000;
-                pacing.record_durations(vec![duration.min(CROSS_CHECK_INTERVAL); 31]);
+                pacing.record_round(vec![duration.min(CROSS_CHECK_INTERVAL); 31], 10);
                 busy_time += duration;
                 total_time += pacing.interval;
             }
@@ -71,9 +66,13 @@ mod tests {
     #[test]
     fn timeouts_extend_the_interval_on_a_slow_link_but_not_in_an_outage() {
         let mut pacing = Pacing::default();
-        pacing.record_round(vec![CROSS_CHECK_INTERVAL; 4], 0);
-        assert_eq!(pacing, Pacing::default());
-        pacing.record_round(vec![CROSS_CHECK_INTERVAL; 4], 100_000);
+        for (faulty_count, fast_count) in [(0, 0), (0, 15), (10, 0), (10, 1)] {
+            let durations =
+                [vec![CROSS_CHECK_INTERVAL; faulty_count], vec![Duration::ZERO; fast_count]];
+            pacing.record_round(durations.concat(), 10);
+            assert_eq!(pacing, Pacing::default());
+        }
+        pacing.record_round(vec![CROSS_CHECK_INTERVAL; 11], 10);
         assert!(pacing.interval > CROSS_CHECK_INTERVAL);
     }
 
@@ -81,8 +80,9 @@ mod tests {
     fn ten_silent_validators_do_not_prevent_the_return_to_the_default() {
         let mut pacing = Pacing { interval: MAX_INTERVAL, entry_count: 1 };
         for _ in 0..30 {
-            pacing.record_durations(
+            pacing.record_round(
                 [&[CROSS_CHECK_INTERVAL; 10][..], &[Duration::ZERO; 21]].concat(),
+                10,
             );
         }
         assert_eq!(pacing, Pacing::default());

@@ -1,0 +1,14 @@
+# K268: `audit follow --once` silently skipped a validator
+
+**Found by** the model-made client test, by reading.
+
+**Symptom.** A validator that served false history, and whose first responses failed, was not found. The command printed only "verified".
+
+**Cause.** Its last cross-check was that of the endless audit, which ignores a refusal, lag or a timeout of 5 s because another round follows.
+
+**Fix.** It repeats each validator's cross-check for a third of `--timeout-s`, and keeps a response that is arriving. It then names each validator
+that it has not checked, with the cause. The exit status stays 0, because the entries are verified and the command must work while f validators are down.
+
+**Test.** `test_a_single_audit_repeats_a_failed_cross_check_or_names_the_validator` fails without the fix.
+
+**Cost.** While a validator is down the command takes 10 s longer. On a slow link it waits for up to 17 entries from each validator.
