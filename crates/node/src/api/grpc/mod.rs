@@ -237,7 +237,9 @@ impl From<EvidenceRefusal> for Status {
 impl From<ReadError> for Status {
     fn from(error: ReadError) -> Self {
         match error {
-            ReadError::QueryTooLarge | ReadError::TooManyIds(_) => build_argument_status(error),
+            ReadError::QueryTooLarge
+            | ReadError::TooManyIds { .. }
+            | ReadError::TradeIdTooLong(_) => build_argument_status(error),
             ReadError::Revoked(_) => Self::unauthenticated(error.to_string()),
             ReadError::OverBudget => build_retry_status(Code::ResourceExhausted, error),
             _ => build_retry_status(Code::Unavailable, error),

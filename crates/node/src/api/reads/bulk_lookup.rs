@@ -33,7 +33,10 @@ impl Handlers {
         end: Position,
     ) -> Result<Vec<(Option<Timestamp>, Option<RequestId>)>, ReadError> {
         if request_ids.len() > MAX_LOOKUP_ID_COUNT {
-            return Err(ReadError::TooManyIds(request_ids.len()));
+            return Err(ReadError::TooManyIds {
+                field: "request_ids",
+                id_count: request_ids.len(),
+            });
         }
         let Some(head) = self.wait_for_head(end).await? else {
             return Ok(vec![(None, None); request_ids.len()]);
@@ -74,9 +77,9 @@ impl Handlers {
     ) -> Result<v1::FindRowsResponse, ReadError> {
         let v1::FindRowsRequest { trade_ids, mut start_position, end_position } = query;
         if trade_ids.len() > MAX_LOOKUP_ID_COUNT {
-            return Err(ReadError::TooManyIds(trade_ids.len()));
-        } else if trade_ids.iter().any(|it| it.len() > MAX_TRADE_ID_BYTES) {
-            return Err(ReadError::QueryTooLarge);
+            return Err(ReadError::TooManyIds { field: "trade_ids", id_count: trade_ids.len() });
+        } else if let Some(id) = trade_ids.iter().find(|it| it.len() > MAX_TRADE_ID_BYTES) {
+            return Err(ReadError::TradeIdTooLong(id.len()));
         }
         let mut response = v1::FindRowsResponse::default();
         let Some(head) = self.wait_for_head(Position(end_position)).await? else {

@@ -22,7 +22,7 @@ use futures::Stream;
 use kiravale_consensus::Phase;
 use kiravale_ledger::{LedgerReader, TradeIndex};
 use kiravale_proto::MAX_LOOKUP_ID_COUNT;
-use kiravale_types::limits::MAX_REQUEST_BYTES;
+use kiravale_types::limits::{MAX_REQUEST_BYTES, MAX_TRADE_ID_BYTES};
 use kiravale_types::receipt::{
     ReadReceipt, SearchQuery, ServedContent, ServedEntry, ServedRange, ServedSearch, SignedReceipt,
 };
@@ -95,8 +95,10 @@ pub(super) enum ReadError {
     OverBudget,
     #[error("trade_id or known_positions is longer than 128")]
     QueryTooLarge,
-    #[error("request_ids has {0} ids, expected at most {MAX_LOOKUP_ID_COUNT}")]
-    TooManyIds(usize),
+    #[error("{field} has {id_count} ids, expected at most {MAX_LOOKUP_ID_COUNT}")]
+    TooManyIds { field: &'static str, id_count: usize },
+    #[error("an item of trade_ids has {0} bytes, expected at most {MAX_TRADE_ID_BYTES}")]
+    TradeIdTooLong(usize),
     #[error("the ledger and its trade index hold {indexed_count} entries, expected {entry_count}")]
     NotIndexed { indexed_count: u64, entry_count: u64 },
 }
