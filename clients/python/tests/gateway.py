@@ -23,9 +23,13 @@ class Gateway:
         self._genesis = json.loads(devnet.genesis_path.read_text())
         #: The downlink, which all connections share.
         self.rate_bytes_s, self.round_trip_s = float("inf"), 0.0
+        #: The duration of a TCP handshake.
+        self.connect_delay_s = 0.0
         self.uplink_bytes_s, self.uploaded_bytes = float("inf"), 0
         #: A further limit for each connection of a validator.
         self.validator_rates_bytes_s: dict[int, float] = {}
+        #: Replaces the address to which new connections of a validator are relayed.
+        self.upstream_addresses: dict[int, str] = {}
         self.downloaded_bytes = self.connection_count = 0
         #: The first so many connections discard their data.
         self.dead_connection_count = 0
@@ -91,7 +95,8 @@ class Gateway:
 
         with contextlib.closing(writer), contextlib.suppress(OSError, asyncio.CancelledError):
             if number > self.refused_connection_count:
-                host, port = address.split(":")
+                await asyncio.sleep(self.connect_delay_s)
+                host, port = self.upstream_addresses.get(index, address).split(":")
                 responses, requests = await asyncio.open_connection(
                     host, port, limit=_SEGMENT_BYTES
                 )

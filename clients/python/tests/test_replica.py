@@ -14,6 +14,7 @@ from pathlib import Path
 import pytest
 
 from devnet import EXECUTABLE, TIMEOUT_S, Devnet, wait_until
+from gateway import Gateway
 from kiravale import (
     AsyncClient,
     ClientConfig,
@@ -29,13 +30,14 @@ from test_reads import rotate_key, wait_for_set
 
 
 @contextlib.contextmanager
-def run_replica(devnet: Devnet) -> Iterator[tuple[Replica, "subprocess.Popen[bytes]"]]:
+def run_replica(
+    devnet: Devnet, *init_options: object
+) -> Iterator[tuple[Replica, "subprocess.Popen[bytes]"]]:
     with socket.create_server(("127.0.0.1", 0)) as listener:
         address = f"127.0.0.1:{listener.getsockname()[1]}"
     options = ["--data-directory", str(devnet.directory / "replica")]
-    devnet.run_command(
-        "init", *options, "--replica", address, "--key", devnet.get_key_path("auditor-0")
-    )
+    key_path = devnet.get_key_path("auditor-0")
+    devnet.run_command("init", *options, *init_options, "--replica", address, "--key", key_path)
     with subprocess.Popen([EXECUTABLE, "run", *options]) as process:
         try:
             yield Replica(address, devnet.read_signer("auditor-0").public_key), process
@@ -137,6 +139,24 @@ def test_a_replica_that_missed_key_rotations_detects_its_suspension(tmp_path: Pa
         wait_until(lambda: has_phase(PHASE_STARTING))
         pass_proposal("reinstate-auditor")
         wait_until(lambda: has_phase(PHASE_REPLICA))
+
+
+def test_refusals_of_servers_without_validator_keys_do_not_stop_a_replica(
+    devnet: Devnet, tmp_path: Path
+) -> None:
+    """The validators of `devnet` take the addresses of the replica's validators."""
+    with contextlib.ExitStack() as stack:
+        with Devnet(tmp_path) as source:
+            gateway = stack.enter_context(Gateway(source, tmp_path))
+            replica, _ = stack.enter_context(run_replica(source, "--genesis", gateway.genesis_path))
+            client = stack.enter_context(source.open_client(config=ClientConfig(replica=replica)))
+            wait_until(lambda: client.get_status().phase == PHASE_REPLICA)
+        addresses = [it.api_address for it in devnet.read_consortium().validators]
+        gateway.upstream_addresses = dict(enumerate(addresses))
+        # That covers four polls of each address.
+        expected_count = gateway.connection_count + 100
+        wait_until(lambda: gateway.connection_count >= expected_count)
+        assert client.get_status().phase == PHASE_REPLICA
 
 
 def test_a_replica_key_in_hexadecimal_is_refused() -> None:

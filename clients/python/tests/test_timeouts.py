@@ -1,5 +1,6 @@
 """Timeouts that must grow with the round trip, and that must not grow with retries."""
 
+import asyncio
 import json
 import socket
 import subprocess
@@ -9,7 +10,8 @@ import pytest
 
 from devnet import EXECUTABLE, TIMEOUT_S, Devnet
 from gateway import Gateway
-from kiravale import Client, Consortium, EntryKind, Record
+from kiravale import AsyncClient, Client, Consortium, EntryKind, Record
+from kiravale._validator import ValidatorClient
 
 
 @pytest.mark.parametrize("uses_python", [False, True])
@@ -27,6 +29,56 @@ def test_a_submission_commits_although_each_handshake_outlasts_the_first_timeout
             options = ["--kind=payment_release", "--trade-id=LC-1", "--payload=paid"]
             options += [f"--genesis={gateway.genesis_path}", f"--timeout-s={TIMEOUT_S}"]
             assert "position" in devnet.run_command("submit", *options)
+
+
+@pytest.mark.parametrize("uses_python", [False, True])
+def test_a_round_trip_above_the_response_timeout_does_not_replace_connections(
+    devnet: Devnet, tmp_path: Path, uses_python: bool
+) -> None:
+    with Gateway(devnet, tmp_path) as gateway:
+        # A handshake takes 3.1 s, and a call 1.3 s.
+        gateway.round_trip_s, gateway.connect_delay_s = 1.3, 1.8
+        if uses_python:
+            consortium = Consortium.read_files(gateway.genesis_path)
+            with Client(consortium, devnet.read_signer()) as client:
+                for _ in range(3):
+                    client.get_latest_head(TIMEOUT_S)
+        else:
+            options = [f"--genesis={gateway.genesis_path}", f"--timeout-s={TIMEOUT_S}"]
+            devnet.run_command("governance", "list", *options)
+    assert gateway.connection_count < 2 * 4
+
+
+def test_a_measured_handshake_extends_the_call_timeout(
+    devnet: Devnet, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with Gateway(devnet, tmp_path) as gateway:
+        gateway.round_trip_s = 1
+        with Client(Consortium.read_files(gateway.genesis_path), devnet.read_signer()) as client:
+            client.get_status(TIMEOUT_S)
+            monkeypatch.setattr("kiravale._validator.CALL_TIMEOUT_S", 0.5)
+            assert client.get_status(TIMEOUT_S)
+
+
+def test_a_set_query_outlives_the_timeout_of_its_discovery(
+    devnet: Devnet, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    is_discovery_ended, is_answered = asyncio.Event(), asyncio.Event()
+
+    async def discover_set_changes(_: ValidatorClient) -> None:
+        await is_discovery_ended.wait()
+        is_answered.set()
+
+    async def run_discovery() -> None:
+        async with AsyncClient(devnet.read_consortium(), devnet.read_signer()) as client:
+            await client._reader.discover_validator_set()
+            is_discovery_ended.set()
+            await asyncio.sleep(0)
+            assert is_answered.is_set()
+
+    monkeypatch.setattr("kiravale._reader._DISCOVERY_TIMEOUT_S", 0.01)
+    monkeypatch.setattr(ValidatorClient, "discover_set_changes", discover_set_changes)
+    asyncio.run(run_discovery())
 
 
 def test_the_retries_of_a_command_without_a_quorum_end_at_its_timeout(tmp_path: Path) -> None:

@@ -61,6 +61,8 @@ pub(crate) struct Connection {
     pub validator: ValidatorIndex,
     /// The response bytes of its unary calls.
     pub unary_bytes: AtomicU64,
+    /// Held by the one query for a later set that may outlive its caller.
+    pub set_query_lock: Arc<Mutex<()>>,
     channel: Mutex<Option<Channel>>,
     /// When a channel was last retired for its silence.
     retired_at: parking_lot::Mutex<Option<Instant>>,
@@ -76,6 +78,8 @@ pub(crate) struct Channel {
     sender: SendRequest<Body>,
     /// The set in which the connection's index names its server.
     pub set_number: u64,
+    /// The key that signed the handshake.
+    pub server_key: PublicKey,
     token: HeaderValue,
     /// Outside it the token is renewed. A clock that is corrected backward leaves it too.
     token_period: Range<Timestamp>,
@@ -97,12 +101,21 @@ pub(crate) struct ResponseBody {
     activity: Arc<parking_lot::Mutex<Activity>>,
 }
 
+impl Identity {
+    /// Adds the measured time for two handshakes and two calls, which a query for a later set takes.
+    pub fn extend_timeout(&self, timeout: Duration) -> Duration {
+        let fault_limit = self.consortium.get_committee().get_fault_limit();
+        timeout + 3 * self.dialer.get_quorum_duration(fault_limit)
+    }
+}
+
 impl Connection {
     pub fn new(identity: Arc<Identity>, validator: ValidatorIndex) -> Self {
         Self {
             identity,
             validator,
             unary_bytes: AtomicU64::default(),
+            set_query_lock: Arc::default(),
             channel: Mutex::new(None),
             retired_at: None.into(),
             transferred_at: Arc::default(),
@@ -131,6 +144,13 @@ impl Connection {
         if let Ok(mut slot) = self.channel.try_lock() {
             *slot = None;
         }
+    }
+
+    /// Returns two measured round trips to the server. A shorter silence does not show a dead connection.
+    pub fn get_handshake_duration(&self) -> Duration {
+        let committee = self.identity.consortium.get_committee();
+        let server = self.get_server(&committee);
+        server.map_or(Duration::ZERO, |(address, _)| self.identity.dialer.get_duration(address))
     }
 
     /// Makes the next call reconnect if nothing has arrived since `since`, as after a NAT has lost its
@@ -233,6 +253,7 @@ impl Connection {
         Ok(Channel {
             sender,
             set_number: committee.get_number(),
+            server_key,
             token,
             token_period: now..now.saturating_add(TOKEN_LIFETIME / 2),
             activity: Arc::new(

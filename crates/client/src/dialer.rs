@@ -37,8 +37,20 @@ impl<T> Default for Dialer<T> {
 
 impl<T: Send + 'static> Dialer<T> {
     /// Returns the duration of a handshake with the nearest server, which is two round trips.
-    pub fn get_min_duration(&self) -> Duration {
+    fn get_min_duration(&self) -> Duration {
         self.durations.lock().values().copied().min().unwrap_or_default()
+    }
+
+    /// Returns the duration of the last handshake with `address`, or zero if none is measured.
+    pub fn get_duration(&self, address: &str) -> Duration {
+        self.durations.lock().get(address).copied().unwrap_or_default()
+    }
+
+    /// Returns the longest duration apart from those of `fault_limit` servers, or else the shortest.
+    pub fn get_quorum_duration(&self, fault_limit: usize) -> Duration {
+        let mut durations: Vec<_> = self.durations.lock().values().copied().collect();
+        durations.sort_unstable();
+        durations.get(durations.len().saturating_sub(fault_limit + 1)).copied().unwrap_or_default()
     }
 
     /// Returns the result of a new attempt, unless the long one succeeds first. `start_attempt` must

@@ -61,8 +61,7 @@ async fn submit_within_set(
             sleep(RETRY_DELAY).await;
         }
         let client = ValidatorClient::new(Connection::new(identity.clone(), validator));
-        let get_timeout =
-            || round as u32 * ATTEMPT_TIMEOUT + 3 * identity.dialer.get_min_duration();
+        let get_timeout = || identity.extend_timeout(round as u32 * ATTEMPT_TIMEOUT);
         let result = timeout(get_timeout(), client.submit_evidence(evidence)).await;
         match result {
             Ok(Ok(standing)) => observe_standing(client, standing),

@@ -3,10 +3,13 @@
 mod agreement;
 mod submission;
 
+use futures::TryFutureExt;
 use kiravale_proto::v1::{self, governance_client::GovernanceClient};
+use kiravale_proto::{KEY_SUCCESSION_HEADER, KeySuccession};
 use kiravale_types::encoding::decode;
 use kiravale_types::governance::{GovernanceAction, GovernanceEntry, RegistryView};
 use kiravale_types::{CommitCertificate, Digest, EntryKind, PublicKey, Request};
+use tonic::{Code, Status};
 
 pub(crate) use self::agreement::merge_lists;
 use self::agreement::merge_views;
@@ -135,7 +138,8 @@ impl ValidatorClient {
     }
 
     /// Downloads, verifies and adopts the validator-set changes that this validator knows. They prove
-    /// themselves, so it may have rotated to a key that the client does not know yet.
+    /// themselves, so it may have rotated to a key that the client does not know yet. It fails with
+    /// [`Error::Unauthenticated`] only if the server proves that it has or had the known key.
     pub async fn fetch_set_changes(&self) -> Result<(), Error> {
         let channel = match Box::pin(self.0.get_channel()).await {
             Ok(channel) => channel,
@@ -150,12 +154,13 @@ impl ValidatorClient {
         let reject = |cause: &dyn std::fmt::Display| {
             Error::new_invalid_response(self.get_validator(), cause)
         };
-        let mut stub = build_stub(channel);
+        let (server_key, mut stub) = (channel.server_key, build_stub(channel));
         loop {
             let mut committee = consortium.get_committee();
             let message = v1::GetSetChangesRequest { known_number: committee.get_number() };
-            let changes =
-                self.limit_call(stub.get_set_changes(message)).await?.into_inner().changes;
+            let call = stub.get_set_changes(message);
+            let call = call.map_err(|status| self.authenticate_refusal(status, server_key));
+            let changes = self.limit_call(call).await?.into_inner().changes;
             if changes.is_empty() {
                 return Ok(());
             }
@@ -165,6 +170,22 @@ impl ValidatorClient {
             }
             consortium.adopt_committee(committee);
         }
+    }
+
+    /// Returns `status`, unless it is a refusal of the token and `server_key` is neither the known key
+    /// nor its proven successor.
+    fn authenticate_refusal(&self, status: Status, server_key: PublicKey) -> Status {
+        let header = status.metadata().get_bin(KEY_SUCCESSION_HEADER);
+        let succession: KeySuccession =
+            header.and_then(|value| decode(&value.to_bytes().ok()?).ok()).unwrap_or_default();
+        let ledger_id = self.0.identity.consortium.get_ledger_id();
+        let is_predecessor = |key| succession.find_latest_key(ledger_id, key) == server_key;
+        if status.code() != Code::Unauthenticated
+            || self.0.get_server_key().is_ok_and(is_predecessor)
+        {
+            return status;
+        }
+        Status::unavailable("a server with an unknown key refused the access token")
     }
 }
 

@@ -17,18 +17,20 @@ use crate::{Client, ClientConfig, Connector, Consortium, Record, Transport};
 
 struct TlsServer {
     acceptor: TlsAcceptor,
-    delay: Duration,
+    /// By validator.
+    delays: [Duration; 4],
     handshake_completed: Arc<Notify>,
 }
 
 impl Connector for TlsServer {
     fn connect<'a>(
         &'a self,
-        _validator: ValidatorIndex,
+        validator: ValidatorIndex,
         _address: &'a str,
     ) -> BoxFuture<'a, io::Result<Box<dyn Transport>>> {
         let (client, server) = tokio::io::duplex(1 << 16);
-        let (completed, delay) = (self.handshake_completed.clone(), self.delay);
+        let (completed, delay) =
+            (self.handshake_completed.clone(), self.delays[validator.as_usize()]);
         let handshake = self.acceptor.accept(server);
         tokio::spawn(async move {
             sleep(delay).await;
@@ -38,17 +40,21 @@ impl Connector for TlsServer {
     }
 }
 
-/// Every address proves `server_key` after `delay`. Each complete handshake signals the `Notify`.
+/// Every address proves `server_key` after its item of `delays`. Each complete handshake signals the `Notify`.
 fn create_client(
     fixture: &TestConsortium,
     server_key: &SecretKey,
-    delay: Duration,
+    delays: [Duration; 4],
 ) -> (Client, Arc<Notify>) {
     let acceptor = Identity::new(server_key).build_api_server_config(None).into();
-    let server = Arc::new(TlsServer { acceptor, delay, handshake_completed: Arc::default() });
+    let server = Arc::new(TlsServer { acceptor, delays, handshake_completed: Arc::default() });
     let config = ClientConfig { connector: server.clone(), ..Default::default() };
     let key = Arc::new(fixture.client_keys[0].clone());
-    let client = Client::new(Consortium::new(fixture.genesis.clone()), key, config).unwrap();
+    let mut genesis = fixture.genesis.clone();
+    for member in &mut genesis.members {
+        member.validator.api_address = format!("{}:1", member.name);
+    }
+    let client = Client::new(Consortium::new(genesis), key, config).unwrap();
     (client, server.handshake_completed.clone())
 }
 
@@ -56,7 +62,7 @@ fn create_client(
 #[tokio::test(start_paused = true)]
 async fn an_unknown_server_key_starts_a_set_query_before_the_first_probe() {
     let fixture = TestConsortium::new(4, 2);
-    let (client, completed) = create_client(&fixture, &fixture.client_keys[1], Duration::ZERO);
+    let (client, completed) = create_client(&fixture, &fixture.client_keys[1], [Duration::ZERO; 4]);
     let record = Record::new(EntryKind::LetterOfCredit, "LC-1", "x");
     let _submission = client.start_submission(record).await.unwrap();
     timeout(SET_PROBE_INTERVAL / 2, completed.notified()).await.unwrap();
@@ -65,15 +71,33 @@ async fn an_unknown_server_key_starts_a_set_query_before_the_first_probe() {
 #[tokio::test(start_paused = true)]
 async fn a_read_queries_distant_servers_with_unknown_keys_for_their_set() {
     let (fixture, delay) = (TestConsortium::new(4, 2), Duration::from_secs(3));
-    let (client, completed) = create_client(&fixture, &fixture.client_keys[1], delay);
+    let (client, completed) = create_client(&fixture, &fixture.client_keys[1], [delay; 4]);
     client.get_head().await.unwrap_err();
     timeout(delay, completed.notified()).await.unwrap();
+}
+
+/// Only validator 3 completes a handshake, so no measurement extends the timeout of the discovery.
+#[tokio::test(start_paused = true)]
+async fn a_set_query_outlives_the_timeout_of_its_discovery() {
+    let (fixture, delay) = (TestConsortium::new(4, 2), Duration::from_secs(3));
+    let delays = [Duration::MAX, Duration::MAX, Duration::MAX, delay];
+    let (client, completed) = create_client(&fixture, &fixture.client_keys[1], delays);
+    client.get_reader().discover_validator_set().await;
+    timeout(delay, completed.notified()).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn neither_one_near_nor_one_slow_server_decides_the_timeout_of_a_discovery() {
+    let (fixture, delays) = (TestConsortium::new(4, 2), [0, 2, 2, 3].map(Duration::from_secs));
+    let (client, _) = create_client(&fixture, &fixture.client_keys[1], delays);
+    client.get_reader().discover_validator_set().await;
+    assert_eq!(client.get_reader().pool.identity.extend_timeout(Duration::ZERO), 3 * delays[2]);
 }
 
 #[tokio::test(start_paused = true)]
 async fn an_evidence_submission_reaches_a_distant_validator() {
     let (fixture, delay) = (TestConsortium::new(4, 1), Duration::from_secs(4));
-    let (client, completed) = create_client(&fixture, &fixture.validator_keys[0], delay);
+    let (client, completed) = create_client(&fixture, &fixture.validator_keys[0], [delay; 4]);
     let evidence = fixture.sign_conflicting_votes(ValidatorIndex(3), Epoch(1));
     client.submit_evidence(&evidence).await.unwrap_err();
     timeout(delay, completed.notified()).await.unwrap();

@@ -37,8 +37,8 @@ struct Call<F> {
     client: ValidatorClient,
     future: Pin<Box<F>>,
     progress: Progress,
-    /// Whether its connection may have been dead before the read began.
-    is_connection_unchecked: bool,
+    /// If its connection may have been dead before the read began, the time from which silence shows that.
+    silence_deadline: Option<Instant>,
 }
 
 impl<'a, R: Fn(ValidatorClient) -> F, F: Future> HedgedCalls<'a, R, F> {
@@ -87,12 +87,15 @@ impl<'a, R: Fn(ValidatorClient) -> F, F: Future> HedgedCalls<'a, R, F> {
     pub fn start_calls(&mut self, count: usize) {
         for validator in self.queue.drain(..count.min(self.queue.len())) {
             let client = self.pool.select_validator(validator);
-            let is_connection_unchecked = self.interval_count == 0;
+            let min_silence = client.0.get_handshake_duration();
+            let is_connection_unchecked =
+                self.interval_count == 0 || self.started_at.elapsed() < min_silence;
+            let silence_deadline = is_connection_unchecked.then(|| Instant::now() + min_silence);
             if !is_connection_unchecked {
                 client.0.retire_silent_channel(self.started_at);
             }
             let (future, progress) = (Box::pin((self.read)(client.clone())), Progress::default());
-            self.calls.push(Call { client, future, progress, is_connection_unchecked });
+            self.calls.push(Call { client, future, progress, silence_deadline });
         }
     }
 
@@ -123,7 +126,7 @@ impl<'a, R: Fn(ValidatorClient) -> F, F: Future> HedgedCalls<'a, R, F> {
         }
         if hedge_count > self.queue.len() {
             let dead_calls = self.calls.extract_if(.., |call| {
-                call.is_connection_unchecked
+                call.silence_deadline.is_some_and(|deadline| deadline <= Instant::now())
                     && call.progress.total_bytes == 0
                     && call.client.0.retire_silent_channel(self.started_at)
             });

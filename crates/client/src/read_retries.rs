@@ -94,7 +94,7 @@ impl Reader {
     pub async fn discover_validator_set(&self) {
         let consortium = &self.pool.identity.consortium;
         let committee = consortium.get_committee();
-        let discovery_timeout = self.extend_timeout(DISCOVERY_TIMEOUT);
+        let discovery_timeout = self.pool.identity.extend_timeout(DISCOVERY_TIMEOUT);
         {
             let mut next_discovery_at = self.next_discovery_at.lock();
             if Instant::now() < *next_discovery_at {
@@ -102,7 +102,7 @@ impl Reader {
             }
             *next_discovery_at = Instant::now() + discovery_timeout;
         }
-        let fetch = |it| async move { self.pool.select_validator(it).fetch_set_changes().await };
+        let fetch = |it| run_set_query(self.pool.select_validator(it));
         let mut calls: FuturesUnordered<_> = committee.iter_validators().map(fetch).collect();
         let discovery = async {
             let mut answer_count = 0;
@@ -124,8 +124,7 @@ impl Reader {
         let validators = self.order_validators();
         let mut order = validators.clone();
         order.rotate_left(if attempt_index == 0 { 0 } else { *next_index % validators.len() });
-        let fetch = |client: ValidatorClient| async move { client.fetch_set_changes().await };
-        let mut calls = HedgedCalls::new(&self.pool, order, fetch);
+        let mut calls = HedgedCalls::new(&self.pool, order, run_set_query);
         calls.interval = PROBE_HEDGE_INTERVAL;
         let probe = async {
             while let Some((result, client)) = calls.receive_result(1).await {
@@ -135,12 +134,7 @@ impl Reader {
                 }
             }
         };
-        let _ = timeout(self.extend_timeout(PROBE_TIMEOUT), probe).await;
-    }
-
-    /// Adds the measured time for the two handshakes and two calls of a discovery.
-    fn extend_timeout(&self, timeout: Duration) -> Duration {
-        timeout + 3 * self.pool.identity.dialer.get_min_duration()
+        let _ = timeout(self.pool.identity.extend_timeout(PROBE_TIMEOUT), probe).await;
     }
 
     /// Returns the error that stands for `errors`, which is not empty. It takes f + 1 validators to
@@ -158,6 +152,19 @@ impl Reader {
         let mut ranked = confirmed.chain([&transient, &permanent, &refusals]).flatten();
         ranked.next().expect("errors is not empty").clone()
     }
+}
+
+/// Fetches the set changes of `client`'s validator. One query per validator continues after its caller's
+/// timeout, so the client learns the set at any round trip.
+async fn run_set_query(client: ValidatorClient) -> Result<(), Error> {
+    let Ok(guard) = client.0.set_query_lock.clone().try_lock_owned() else {
+        return client.fetch_set_changes().await;
+    };
+    let task = tokio::spawn(async move {
+        let _guard = guard;
+        client.fetch_set_changes().await
+    });
+    task.await.unwrap_or(Err(Error::Closed))
 }
 
 #[cfg(test)]

@@ -1,12 +1,46 @@
-//! Replaces a validator's key file at a rotation.
+//! Replaces a validator's key file at a rotation, and keeps the old key's signature of the new one.
 
 use std::fs::{self, File};
 use std::io;
 use std::path::Path;
 
+use anyhow::Result;
+use kiravale_ledger::{Disk, read_from_device};
+use kiravale_proto::KeySuccession;
+use kiravale_types::encoding::{decode, encode};
+use kiravale_types::{Digest, PublicKey, SecretKey};
 use tempfile::NamedTempFile;
 
 use crate::volumes::is_volatile;
+
+const SUCCESSION_FILE: &str = "key-succession";
+const MAX_SUCCESSION_BYTES: u64 = 4096;
+
+/// Returns no rotation if the file is missing or invalid. Callers of the API verify the signatures.
+pub(crate) fn load_key_succession(data_directory: &Path) -> KeySuccession {
+    let path = data_directory.join(SUCCESSION_FILE);
+    read_succession_file(&path).unwrap_or_else(|error| {
+        tracing::warn!(%error, ?path, "ignoring the signatures of retired validator keys");
+        KeySuccession::default()
+    })
+}
+
+/// Durably adds the signature of `new_key` by `old_key`.
+pub(crate) fn record_rotation(
+    data_directory: &Path,
+    ledger_id: &Digest,
+    old_key: &SecretKey,
+    new_key: PublicKey,
+) -> io::Result<()> {
+    let mut succession = load_key_succession(data_directory);
+    succession.add_rotation(ledger_id, old_key, new_key);
+    Disk::default().replace_file(&data_directory.join(SUCCESSION_FILE), &encode(&succession))
+}
+
+fn read_succession_file(path: &Path) -> Result<KeySuccession> {
+    let bytes = read_from_device(path, 0..MAX_SUCCESSION_BYTES)?;
+    Ok(if bytes.is_empty() { KeySuccession::default() } else { decode(&bytes)? })
+}
 
 /// Makes `key_path` name the key of `next_path`, and deletes the old key. If `key_path` is a symbolic
 /// link, it remains one, so that the key stays off the data volume. The caller syncs the directory of

@@ -2,11 +2,13 @@
 
 mod conversion;
 mod filter;
+mod key_succession;
 mod status;
 mod token;
 
 pub use conversion::{decode_digests, decode_validator_index, encode_digests};
 pub use filter::{MAX_FILTER_CLIENT_COUNT, PayloadFilter};
+pub use key_succession::{KEY_SUCCESSION_HEADER, KeySuccession};
 pub use token::{AUTHORIZATION_HEADER, AccessClaims, TokenError};
 
 /// The code generated from `proto/kiravale/v1`.

@@ -5,6 +5,7 @@ after its timeout, and its duration applies to all later dials of the client.
 """
 
 import asyncio
+import heapq
 import time
 
 from kiravale._grpc import Connection, UnknownKeyError
@@ -24,6 +25,14 @@ class Dialer:
     def get_min_duration(self) -> float:
         """Returns the seconds of a handshake with the nearest server, which is two round trips."""
         return min(self._durations_s.values(), default=0)
+
+    def get_duration(self, address: str) -> float:
+        """Returns the seconds of the last handshake with `address`, or 0 if none is measured."""
+        return self._durations_s.get(address, 0)
+
+    def get_quorum_duration(self, fault_limit: int) -> float:
+        """Returns the longest duration apart from `fault_limit` servers', or else the shortest."""
+        return min(heapq.nlargest(fault_limit + 1, self._durations_s.values()), default=0)
 
     async def open_connection(self, address: str, server_key: bytes | None) -> Connection:
         duration_s = self._durations_s.get(address)

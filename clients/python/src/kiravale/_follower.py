@@ -16,7 +16,7 @@ from kiravale._key_refusals import confirm_key_refusal
 from kiravale._progress import Progress, limit_stall
 from kiravale._reader import Reader, cancel_tasks
 from kiravale._responses import EntryFilter, ResponseVerifier, covers_position
-from kiravale._validator import CALL_TIMEOUT_S, ValidatorClient
+from kiravale._validator import ValidatorClient
 from kiravale.committee import CertifiedHead
 from kiravale.errors import SignerError, UnauthorizedError, UnavailableError
 from kiravale.request import Entry
@@ -94,7 +94,7 @@ class _Source:
 
     async def _repeat_read(self, start: int, verifier: ResponseVerifier) -> None:
         opening = self.client.open_call("Ledger/Follow", self._build_message(verifier, start))
-        async with limit_stall(CALL_TIMEOUT_S), opening as call:
+        async with limit_stall(self.client.get_call_timeout()), opening as call:
             await verifier.verify_range(await _receive_entries(call), start, self._filter)
 
     def _build_message(self, verifier: ResponseVerifier, start: int) -> ledger_pb2.FollowRequest:

@@ -5,6 +5,7 @@ validator at a time may prove faster.
 """
 
 import asyncio
+import math
 import time
 from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
@@ -25,8 +26,8 @@ class _Call(Generic[T]):
     client: ValidatorClient
     task: "asyncio.Task[T]"
     progress: Progress
-    #: Whether its connection may have been dead before the read began.
-    is_connection_unchecked: bool
+    #: From this time, silence shows that its connection was dead before the read began.
+    silence_deadline: float
 
     def cancel(self) -> None:
         """Only closing the socket discards the rest of a response in the server's send buffer."""
@@ -70,11 +71,15 @@ class HedgedCalls(Generic[T]):
 
     def _start_calls(self, count: int) -> None:
         for client in self._queue[:count]:
-            if self._interval_count:
+            # A silence of less than two round trips does not show a dead connection.
+            min_silence_s = client.session.dialer.get_duration(client.validator.api_address)
+            silence_deadline = time.monotonic() + min_silence_s
+            if self._interval_count and time.monotonic() >= self._started_at + min_silence_s:
                 client.retire_silent_connections(self._started_at)
+                silence_deadline = math.inf
             progress = Progress()
             self._tasks.append(progress.create_task(self._read(client)))
-            self._calls.append(_Call(client, self._tasks[-1], progress, not self._interval_count))
+            self._calls.append(_Call(client, self._tasks[-1], progress, silence_deadline))
         del self._queue[:count]
 
     def _hedge_calls(self, needed_count: int) -> None:
@@ -105,7 +110,7 @@ class HedgedCalls(Generic[T]):
         if hedge_count > len(self._queue):
             for call in list(self._calls):
                 if (
-                    call.is_connection_unchecked
+                    call.silence_deadline <= time.monotonic()
                     and not call.progress.total_bytes
                     and call.client.retire_silent_connections(self._started_at)
                 ):

@@ -175,12 +175,12 @@ class Reader:
         """Asks every known address for set changes, until one has some or a quorum has none."""
         if time.monotonic() < self._next_discovery_at:
             return
-        timeout_s = self._extend_timeout(_DISCOVERY_TIMEOUT_S)
+        timeout_s = self.session.extend_timeout(_DISCOVERY_TIMEOUT_S)
         self._next_discovery_at = time.monotonic() + timeout_s
         committees, answer_count = self.session.consortium.committees, 0
         committee = committees[-1]
         clients = map(self.session.select_validator, self.session.consortium.validators)
-        tasks = [asyncio.create_task(client.discover_set_changes()) for client in clients]
+        tasks = [asyncio.create_task(client.run_set_query()) for client in clients]
         try:
             for task in asyncio.as_completed(tasks, timeout=timeout_s):
                 with contextlib.suppress(TimeoutError, UnavailableError, SignerError):
@@ -203,14 +203,14 @@ class Reader:
         start = self._next_probe_index if attempt_index else 0
         calls = HedgedCalls(
             clients[start:] + clients[:start],
-            lambda it: it.discover_set_changes(),
+            lambda it: it.run_set_query(),
             _PROBE_HEDGE_INTERVAL_S,
         )
         try:
             with contextlib.suppress(TimeoutError):
                 async with (
                     self._probe_lock,
-                    asyncio.timeout(self._extend_timeout(_PROBE_TIMEOUT_S)),
+                    asyncio.timeout(self.session.extend_timeout(_PROBE_TIMEOUT_S)),
                 ):
                     while call := await calls.receive_result(1):
                         if not call.task.exception():
@@ -218,10 +218,6 @@ class Reader:
                             return
         finally:
             await calls.close()
-
-    def _extend_timeout(self, timeout_s: float) -> float:
-        """Adds the measured time for the two handshakes and two calls of a discovery."""
-        return timeout_s + 3 * self.session.dialer.get_min_duration()
 
     async def _call_validators(
         self,

@@ -99,6 +99,10 @@ class Session:
                 self.recent_head = head
         return self._heads[head.header]
 
+    def extend_timeout(self, timeout_s: float) -> float:
+        """Adds the measured time for two handshakes and two calls, which a set query takes."""
+        return timeout_s + 3 * self.dialer.get_quorum_duration(self.consortium.weak_quorum - 1)
+
     def check_open(self) -> None:
         if self.is_closed:
             raise ClosedError("the client is closed")
@@ -128,6 +132,7 @@ class ValidatorClient:
         self._retired_at = -math.inf
         #: When one of its transfers was last hedged.
         self._hedged_at = -math.inf
+        self._set_query: asyncio.Task[None] | None = None
         self._token = ""
         #: Outside it the token is renewed. A clock that is corrected backward leaves it too.
         self._token_period = range(0)
@@ -138,7 +143,7 @@ class ValidatorClient:
         response = ledger_pb2.SubmitResponse()
         with self.report_failures():
             async with (
-                asyncio.timeout(CALL_TIMEOUT_S),
+                asyncio.timeout(self.get_call_timeout()),
                 self.open_call("Ledger/SubmitStream") as stream.call,
             ):
                 while not response.tag:
@@ -236,7 +241,7 @@ class ValidatorClient:
         """Repeats a read while the validator's head is below the session's minimum height."""
         minimum_height = self.session.minimum_height
         with self.report_failures():
-            async with limit_stall(CALL_TIMEOUT_S, self._unary_bytes):
+            async with limit_stall(self.get_call_timeout(), self._unary_bytes):
                 while True:
                     result = await read_once(verifier := ResponseVerifier(self, read_once))
                     if get_height(verifier.head) >= minimum_height:
@@ -278,7 +283,7 @@ class ValidatorClient:
     async def call_method(self, method: str, message: Message, response_type: type[M]) -> M:
         """Also learns the validator's newer sets, even from a failed call."""
         async with (
-            limit_stall(CALL_TIMEOUT_S, self._unary_bytes),
+            limit_stall(self.get_call_timeout(), self._unary_bytes),
             self._unary_slots,
             self.open_call(method, message) as call,
         ):
@@ -290,6 +295,17 @@ class ValidatorClient:
         number = (await call.receive_headers()).get(b"kiravale-validator-set", b"0")[:20]
         if number.isdigit() and int(number) >= len(self.session.consortium.committees):
             await self.fetch_set_changes()
+
+    async def run_set_query(self) -> None:
+        """One query outlives its caller's timeout, so the set is learned at any round trip."""
+        if self._set_query and not self._set_query.done():
+            return await self.discover_set_changes()
+        self._set_query = task = asyncio.create_task(self.discover_set_changes())
+        # It retrieves an exception that no caller awaits.
+        task.add_done_callback(lambda it: it.cancelled() or it.exception())
+        await asyncio.wait([task])
+        self.session.check_open()
+        return task.result()
 
     async def discover_set_changes(self) -> None:
         """The changes prove themselves, so the server may have rotated to an unknown key.
@@ -314,7 +330,7 @@ class ValidatorClient:
                 known_number=len(consortium.committees) - 1
             )
             async with (
-                limit_stall(CALL_TIMEOUT_S, self._unary_bytes),
+                limit_stall(self.get_call_timeout(), self._unary_bytes),
                 self.open_call("Governance/GetSetChanges", message) as call,
             ):
                 response = governance_pb2.SetChanges.FromString(await call.receive_message())
@@ -338,6 +354,10 @@ class ValidatorClient:
                 yield call
         finally:
             self._close_unused_connections()
+
+    def get_call_timeout(self) -> float:
+        """Returns the seconds that a call may be silent, including the handshake before it."""
+        return self.session.extend_timeout(CALL_TIMEOUT_S)
 
     def has_transferred_within(self, period_s: float) -> bool:
         """Returns whether any call has received a part of a large response within `period_s`."""
@@ -374,11 +394,14 @@ class ValidatorClient:
         except UnavailableError as error:
             raise type(error)(f"{name} is unavailable: {error}") from None
         except TimeoutError:
-            raise UnavailableError(f"{name} did not answer in {CALL_TIMEOUT_S} s") from None
+            timeout_s = self.get_call_timeout()
+            raise UnavailableError(f"{name} did not answer in {timeout_s:.0f} s") from None
         except (DecodeError, FormatError, VerificationError) as error:
             raise UnavailableError(f"{name} sent an invalid response: {error}") from None
 
     def close(self) -> None:
+        if self._set_query:
+            self._set_query.cancel()
         for connection in self._connections + self._retired_connections:
             connection.close("the client was closed")
 

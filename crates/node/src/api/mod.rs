@@ -32,6 +32,7 @@ use std::time::Duration;
 use kiravale_consensus::RefusalReason;
 use kiravale_ledger::{LedgerBlock, LedgerReader, TradeIndex};
 use kiravale_network::Transport;
+use kiravale_proto::KeySuccession;
 use kiravale_types::{CertifiedHead, ChainState, Committee, Request, SecretKey, ValidatorIndex};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
@@ -63,6 +64,8 @@ pub struct ApiContext {
     pub own_index: ValidatorIndex,
     /// Its key, which signs TLS handshakes.
     pub key: SecretKey,
+    /// Links its retired keys to `key`.
+    pub key_succession: KeySuccession,
     /// Its clock.
     pub clock: Arc<WallClock>,
     /// Its ledger.

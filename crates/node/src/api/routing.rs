@@ -11,10 +11,12 @@ use hyper::header::CONTENT_TYPE;
 use hyper::{Request, Response};
 use kiravale_proto::v1::governance_server::GovernanceServer;
 use kiravale_proto::v1::ledger_server::{Ledger, LedgerServer};
-use kiravale_proto::{AUTHORIZATION_HEADER, VALIDATOR_SET_HEADER};
+use kiravale_proto::{AUTHORIZATION_HEADER, KEY_SUCCESSION_HEADER, VALIDATOR_SET_HEADER};
+use kiravale_types::encoding::encode;
 use tonic::Status;
 use tonic::body::Body;
 use tonic::codegen::Service;
+use tonic::metadata::MetadataValue;
 
 use super::authentication::{Authenticator, Caller};
 use super::grpc::GovernanceService;
@@ -60,7 +62,13 @@ impl<L: Ledger> Services<L> {
             Ok(caller) => drop(request.extensions_mut().insert(caller)),
             Err(_) if is_public => return self.dispatch_call(call, request),
             Err(error) => {
-                return future::ok(refuse_call(is_grpc_call(&request), error.into())).boxed();
+                let mut status = Status::from(error);
+                if path.strip_prefix(GOVERNANCE_PATH_PREFIX) == Some("GetSetChanges") {
+                    let succession = encode(&self.handlers.context.key_succession);
+                    let value = MetadataValue::from_bytes(&succession);
+                    status.metadata_mut().insert_bin(KEY_SUCCESSION_HEADER, value);
+                }
+                return future::ok(refuse_call(is_grpc_call(&request), status)).boxed();
             }
         }
         let set_number = self.handlers.authority.get_set_number();

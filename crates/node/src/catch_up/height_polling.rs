@@ -86,7 +86,7 @@ async fn poll_height(
     let (started_at, query) = (Instant::now(), Query::Height);
     let request = Request { request_id: 0, timeout_ms: u32::MAX, recent_head: Digest::ZERO, query };
     let mut answer = client.send_catch_up_request(encode_follower_request(request)).await;
-    // A follower with a refused key cannot learn rotated keys, so an unpinned server's refusal counts.
+    // A follower with a refused key cannot learn rotated keys, but a key succession proves the refusal.
     if answer.as_ref().is_err_and(Error::is_unknown_server_key) {
         sleep(SET_QUERY_DELAY).await;
         answer = client.fetch_set_changes().await.and(answer);

@@ -36,6 +36,7 @@ use crate::driver::peer_input::PeerInput;
 #[cfg(feature = "fault-injection")]
 use crate::faults::{CoreFaults, FaultSettings, apply_fault_changes};
 use crate::identity_files::IdentityFiles;
+use crate::key_replacement::load_key_succession;
 use crate::log_recovery::is_log_upgraded;
 use crate::membership::{
     Follower, SetDiscovery, SetWatcher, build_follower_status, create_client, submit_matches,
@@ -137,6 +138,7 @@ impl Instance {
             committee: committee.clone(),
             own_index,
             key: key.clone(),
+            key_succession: load_key_succession(&directory.path),
             ledger: reader.clone(),
             core: core.clone(),
             verification: verification_pool.clone(),

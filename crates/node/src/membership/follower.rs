@@ -140,6 +140,7 @@ mod tests {
         let ledger = ledger.unwrap();
         let core = CoreHandle::new(build_follower_status(&ledger.get_chain_state(), committee));
         let api = Api::new(ApiContext {
+            key_succession: Default::default(),
             clock: Arc::new(WallClock::load(path, &StorageKey::PUBLIC, Duration::ZERO)),
             initial_state: ledger.get_chain_state(),
             committee: committee.clone(),

@@ -195,6 +195,7 @@ impl FakeValidator {
         let worker = verification.clone();
         thread::spawn(move || worker.run_primary_worker());
         let api = Api::new(ApiContext {
+            key_succession: Default::default(),
             clock: Arc::new(crate::clock::WallClock::load(
                 directory,
                 &kiravale_ledger::StorageKey::PUBLIC,
