@@ -14,7 +14,12 @@ validator let a silent leader keep an idle ledger in BFT mode while one voter la
 
 **Cost.** One byte in a heartbeat. While an honest leader cannot seal, as behind one slow link, the ledger stays in BFT mode until that ends or the term does.
 
-**Tests.** `match_that_the_leader_lacks_ends_no_term` fails without the fix. Two scripts injected a Match once, and relied on the
-replacement of an honest leader that could not use it. Their assertions and times are unchanged, but another validator now has that role:
-the signer in `match_from_before_its_signers_rejoin_permits_no_seal`, which also waits for its Rejoin, and the restarted validator in
-`match_for_a_head_that_a_restarted_validator_forgot_permits_a_seal`.
+**Tests.** `match_that_the_leader_lacks_ends_no_term` fails without the fix. Two older scripts injected a Match once, and relied on the
+replacement of a leader that could not use it. The fix first moved that role to a voter. Both now run in every role, with their assertions and times:
+
+- `match_for_a_head_that_a_restarted_validator_forgot_permits_a_seal` then failed: a restarted leader discarded the Match, and nobody sealed. A validator
+  now keeps such a Match, and uses it once all others report that they could seal. A false head then costs one term, and any successor can seal.
+- In `match_from_before_its_signers_rejoin_permits_no_seal` the signer is faulty and receives no Match. As the leader it kept an idle ledger in BFT mode.
+  Voters cannot tell it from the honest leader of this bug, so no rule passes both scripts. The signer's heartbeats now report that it could seal.
+
+`block_that_extends_a_seal_in_its_epoch_gets_no_vote` had come to accept an absent vote. It now holds the notarize votes until all are cast, and requires each.

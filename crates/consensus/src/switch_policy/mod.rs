@@ -44,7 +44,7 @@ pub(crate) struct SwitchPolicy {
     pub suspicions: Suspicions,
     /// The validators that uncommitted evidence accuses.
     accused: ValidatorSet,
-    /// Per validator, its latest statement about a block that this validator has not committed.
+    /// Per validator, its latest statement about a block that is not known to have committed.
     unconfirmed: Vec<Option<Signed<LedgerMatch>>>,
     /// Per validator, its latest statement about a committed block.
     confirmed: Vec<Option<Signed<LedgerMatch>>>,
@@ -171,14 +171,7 @@ impl SwitchPolicy {
             (self.can_seal, self.seal_due_since) = (false, None);
             return;
         }
-        for (unconfirmed, confirmed) in self.unconfirmed.iter_mut().zip(&mut self.confirmed) {
-            if let Some(statement) =
-                unconfirmed.take_if(|statement| statement.body.height <= chain.get_height())
-                && chain.get_recent_head(statement.body.height) == Some(statement.body.head)
-            {
-                *confirmed = Some(statement);
-            }
-        }
+        self.confirm_matches(env, chain);
         self.can_seal = self.is_seal_permitted(env, committed);
         let since = self.seal_due_since.unwrap_or(env.get_time());
         let is_due = committed.registry.is_set_change_due()
@@ -215,6 +208,23 @@ impl SwitchPolicy {
                 matches,
             }
         })
+    }
+
+    /// S3: a validator that restarted or caught up does not know every recent head. A false one would
+    /// end its term, so it takes an unknown head only if any successor could seal.
+    fn confirm_matches(&mut self, env: &Environment, chain: &Chain) {
+        let is_last_blocker = !self.can_seal
+            && iter_unsuspended(chain.get_committed()).all(|peer| can_peer_seal(env, peer));
+        for (unconfirmed, confirmed) in self.unconfirmed.iter_mut().zip(&mut self.confirmed) {
+            let Some(Signed { body, .. }) = unconfirmed else { continue };
+            let is_confirmed = match chain.get_recent_head(body.height) {
+                Some(head) => head == body.head,
+                None => is_last_blocker && body.height <= chain.get_height(),
+            };
+            if is_confirmed {
+                *confirmed = unconfirmed.take();
+            }
+        }
     }
 
     fn is_seal_permitted(&self, env: &Environment, parent: &ChainState) -> bool {
@@ -294,14 +304,17 @@ impl SwitchPolicy {
 /// validator can withhold its Match from the leader alone, or appear damaged or late only to it. A
 /// false report of a faulty leader achieves no more than withholding its own Match.
 fn can_proposer_seal(env: &Environment, leader: Option<ValidatorIndex>) -> bool {
-    let can_seal = |&peer: &ValidatorIndex| {
-        peer == env.config.own_index || env.peers.get_heartbeat(peer).is_some_and(|it| it.can_seal)
-    };
+    let can_seal = |&peer: &ValidatorIndex| can_peer_seal(env, peer);
     let committee = env.get_committee();
     match leader {
         Some(leader) => can_seal(&leader),
         None => committee.iter_validators().filter(can_seal).count() >= committee.get_quorum(),
     }
+}
+
+/// Returns the last report of `peer`, or `true` for this validator.
+fn can_peer_seal(env: &Environment, peer: ValidatorIndex) -> bool {
+    peer == env.config.own_index || env.peers.get_heartbeat(peer).is_some_and(|it| it.can_seal)
 }
 
 fn get_reread_causes(

@@ -156,6 +156,25 @@ fn stream_of_batches_for_an_incomplete_block_does_not_postpone_the_abort() {
     });
 }
 
+/// F5: each build is on time, so their total is what the sequencer has caused.
+#[test]
+fn own_build_does_not_postpone_the_complaint_about_its_commit() {
+    for (total_build_ms, is_abort_expected) in [(800, false), (1200, true)] {
+        run_optimistic(|script| {
+            let [a, b, c, z] = script.assign_roles();
+            script.drop_packets(move |packet| is_protocol_packet_from(packet, z));
+            let build_delay = Duration::from_millis(100);
+            [a, b, c].iter().for_each(|&node| script.set_build_delay(node, build_delay));
+            let now = script.read_wall_clock(z);
+            let blocks = script.build_chain(z, now, total_build_ms / 100);
+            script.inject_proposals(z, &[a, b, c], &blocks);
+            script.run_for_ms(2200)?;
+            assert_eq!(script.count_branch("aborted") > 0, is_abort_expected);
+            Ok(())
+        });
+    }
+}
+
 #[test]
 fn own_build_postpones_the_complaint_by_at_most_1500_ms() {
     for (build_delay_ms, is_abort_expected) in [(2300, false), (2700, true)] {

@@ -120,16 +120,19 @@ fn rejoin_beside_a_permitted_seal_does_not_halt_the_ledger() {
     });
 }
 
-/// S3: `z` abstains, so the seal needs the vote of the restarted validator.
+/// S3: `z` abstains, so the seal needs the vote of the restarted validator. One of the three leads.
 #[test]
 fn match_for_a_head_that_a_restarted_validator_forgot_permits_a_seal() {
+    (0..3).for_each(require_seal_after_restart);
+}
+
+fn require_seal_after_restart(role_index: usize) {
     run_before_first_seal(|script, [a, b, c, z]| {
         script.drop_packets(move |packet| is_protocol_packet_from(packet, z));
         (0..3).try_for_each(|_| script.require_progress(&[a, b, c]))?;
         script.run_for(Duration::from_secs(1))?;
-        let [voters @ .., _] = script.assign_roles();
-        let restarted = if voters.contains(&a) { a } else { c };
-        script.restart_after_power_loss(&[restarted], Duration::ZERO)?;
+        assert_ne!(script.assign_roles()[3], z);
+        script.restart_after_power_loss(&[[a, b, c][role_index]], Duration::ZERO)?;
         script.run_for(Duration::from_secs(3))?;
         let statement = LedgerMatch {
             epoch: Epoch(0),

@@ -1,8 +1,10 @@
 //! Seals whose Matches are correctly signed, but do not satisfy S3.
 
+use std::cell::RefCell;
+use std::rc::Rc;
 use std::time::Duration;
 
-use kiravale_consensus::Message;
+use kiravale_consensus::{Heartbeat, Message};
 use kiravale_simulator::Packet;
 use kiravale_types::{EntryKind, Epoch, Height, LedgerMatch, Seal, VoteKind};
 
@@ -51,12 +53,20 @@ fn matches_from_before_a_partition_permit_no_seal() {
 /// The Match of `z` describes the ledger that it had before it lost its state.
 #[test]
 fn match_from_before_its_signers_rejoin_permits_no_seal() {
-    run_before_first_seal(|script, nodes @ [a, b, z, c]| {
-        script.drop_packets(move |packet| {
-            // Its core then lacks a seal to propose, and the others lack its Match.
+    (0..4).for_each(require_match_after_rejoin);
+}
+
+/// `z` leads if `role_offset` is 0.
+fn require_match_after_rejoin(role_offset: usize) {
+    run_before_first_seal(|script, mut nodes| {
+        nodes.rotate_left(role_offset);
+        let [a, b, c, z] = nodes;
+        // Its core then lacks a seal to propose, and the others lack its Match.
+        let is_own_match = move |packet: &Packet| {
             (packet.source == z || packet.destination == z)
                 && matches!(packet.get_message(), Some(Message::Match(_)))
-        });
+        };
+        script.drop_packets(is_own_match);
         let genesis_head = script.read_state(a).head;
         let rejoin = script.sign_system_entry(z, EntryKind::Rejoin, &[]);
         script.submit_request(z, &rejoin);
@@ -66,6 +76,16 @@ fn match_from_before_its_signers_rejoin_permits_no_seal() {
         script.require_progress(&nodes)?;
         let rejoin_height = script.read_state(a).validators[z].rejoin.unwrap().height;
         let rejoin_head = script.get_header(a, rejoin_height).unwrap().compute_hash();
+        assert_eq!(script.assign_roles()[3] == z, role_offset == 0);
+        let heartbeats = Rc::new(RefCell::new(Vec::new()));
+        let intercepted = heartbeats.clone();
+        script.drop_packets(move |packet| match packet.get_message() {
+            Some(&Message::Heartbeat(heartbeat)) if packet.source == z => {
+                intercepted.borrow_mut().push((packet.destination, heartbeat));
+                true
+            }
+            _ => is_own_match(packet),
+        });
         for (height, head) in [(Height(0), genesis_head), (rejoin_height, rejoin_head)] {
             assert_eq!(script.read_state(a).epoch, Epoch(0));
             let (checked_at, round_trips_ms) = (script.read_wall_clock(z), vec![1; 4]);
@@ -79,7 +99,14 @@ fn match_from_before_its_signers_rejoin_permits_no_seal() {
             };
             let message = Message::Match(script.sign(z, statement));
             script.inject_message(z, &[a, b, c], message);
-            script.run_for(Duration::from_secs(5))?;
+            // `z` reports that it could seal, so voters that accept its Match replace it as leader (S3).
+            for _ in 0..5000 {
+                script.run_for_ms(1)?;
+                for (destination, heartbeat) in heartbeats.take() {
+                    let message = Message::Heartbeat(Heartbeat { can_seal: true, ..heartbeat });
+                    script.inject_message(z, &[destination], message);
+                }
+            }
         }
         assert!(script.read_state(a).epoch > Epoch(0));
         Ok(())
