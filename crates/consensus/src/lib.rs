@@ -47,7 +47,7 @@ pub use kiravale_kernel::{
 };
 pub use kiravale_types::status::{PeerStatus, Phase, RefusalReason, Status};
 pub use message::{Announcement, DamageReport, FetchItem, FlowReport, Heartbeat, Message};
-pub use record::{LogError, Record, StateRecord, decode_log};
+pub use record::{LogError, Record, StateRecord, create_replay_filter, decode_log};
 pub use recovery::{
     ReconstructionError, has_completed_start, is_state_lost, reconstruct_log, verify_logged_message,
 };

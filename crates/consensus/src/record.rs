@@ -6,7 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use kiravale_types::encoding::{decode, encode};
 use kiravale_types::evidence::Evidence;
-use kiravale_types::{Batch, Block, Committee, DecodeError, Epoch, Height, Signed, View, Vote};
+use kiravale_types::{
+    Batch, Block, Committee, Cut, DecodeError, Epoch, Height, Signed, View, Vote,
+};
 
 use crate::{LogIdentity, Message};
 
@@ -90,6 +92,26 @@ pub fn decode_log(payloads: Vec<Bytes>, committee: &Committee) -> Result<Vec<Rec
         }
     }
     Ok(records)
+}
+
+/// Returns a filter for the records of one log file, in order. It refuses the batches that a start
+/// would discard: those of another set than `committee`, and those up to `committed_cut`.
+pub fn create_replay_filter(
+    committee: &Committee,
+    committed_cut: &Cut,
+) -> impl FnMut(&Bytes) -> bool {
+    // Any file can become the oldest, so each states its set before its first batch.
+    let mut set_number = 0;
+    move |payload| match Record::parse(payload.clone()) {
+        Ok(Record::State(StateRecord::ValidatorSet(number))) => {
+            set_number = number;
+            true
+        }
+        Ok(Record::Batch(batch)) => {
+            set_number == committee.get_number() && committed_cut.is_below(batch.get_id())
+        }
+        _ => true,
+    }
 }
 
 impl From<Message> for Record {

@@ -1,7 +1,7 @@
-//! The memory that a check of the vote log takes. It counts all allocations, so it has its own process.
+//! The memory that reading the vote log takes. It counts all allocations, so it has its own process.
 
 use bytes::Bytes;
-use kiravale_ledger::{Disk, LogCheck, StorageKey, VoteLog};
+use kiravale_ledger::{Disk, LogCheck, Recovery, StorageKey, VoteLog};
 use peak_alloc::PeakAlloc;
 
 #[global_allocator]
@@ -10,7 +10,7 @@ static ALLOCATOR: PeakAlloc = PeakAlloc;
 const FILE_BYTES: usize = 16 << 20;
 
 #[test]
-fn a_check_holds_neither_a_whole_file_nor_its_unused_part_in_memory() {
+fn check_and_recovery_hold_no_whole_file_in_memory() {
     let directory = tempfile::tempdir().unwrap();
     let mut log = VoteLog::create(Disk::default(), directory.path(), &StorageKey::PUBLIC).unwrap();
     let mut write_file = |record_bytes, record_count| {
@@ -30,4 +30,17 @@ fn a_check_holds_neither_a_whole_file_nor_its_unused_part_in_memory() {
     assert_eq!(checker.check_files().unwrap(), LogCheck::Intact);
     let peak_bytes = ALLOCATOR.peak_usage() - initial_bytes;
     assert!(peak_bytes < FILE_BYTES / 2, "the check took {peak_bytes} bytes");
+
+    let vote = Bytes::from_static(b"vote");
+    log.rotate([[vote.clone()]]).unwrap();
+    std::fs::write(directory.path().join("sync-mark"), vec![1; FILE_BYTES]).unwrap();
+    ALLOCATOR.reset_peak_usage();
+    let initial_bytes = ALLOCATOR.current_usage();
+    let create_filter = || |record: &Bytes| record[0] != 7;
+    let (path, key) = (directory.path(), &StorageKey::PUBLIC);
+    let (_, recovery) =
+        VoteLog::open_with_filter(Disk::default(), path, key, create_filter).unwrap();
+    assert_eq!(recovery, Recovery::Records(vec![vote]));
+    let peak_bytes = ALLOCATOR.peak_usage() - initial_bytes;
+    assert!(peak_bytes < FILE_BYTES * 3 / 4, "the recovery took {peak_bytes} bytes");
 }

@@ -4,11 +4,13 @@ use std::io;
 use std::path::Path;
 
 use bytes::Bytes;
-use kiravale_consensus::{LogError, Record, StateRecord, decode_log, verify_logged_message};
+use kiravale_consensus::{
+    LogError, Record, StateRecord, create_replay_filter, decode_log, verify_logged_message,
+};
 use kiravale_ledger::{
     Disk, FileSystem, Recovery, StorageKey, UnauthenticatedLog, VoteLog, has_first_format,
 };
-use kiravale_types::{Committee, Digest, SecretKey};
+use kiravale_types::{Committee, Cut, Digest, SecretKey};
 
 use crate::DataDirectory;
 use crate::data_directory::{OwnKeys, find_own_descriptor};
@@ -34,10 +36,13 @@ pub(crate) fn recover_log(
     data_path: &Path,
     committee: &Committee,
     keys: &OwnKeys,
+    committed_cut: &Cut,
 ) -> io::Result<(VoteLog, Option<Vec<Record>>)> {
     upgrade_log(disk, data_path, committee, keys)?;
     let path = data_path.join(DataDirectory::VOTE_LOG_DIRECTORY);
-    let (mut log, recovery) = VoteLog::open(disk.clone(), &path, &keys.storage)?;
+    let create_filter = || create_replay_filter(committee, committed_cut);
+    let (mut log, recovery) =
+        VoteLog::open_with_filter(disk.clone(), &path, &keys.storage, create_filter)?;
     let records = match recovery {
         Recovery::Records(payloads) => decode_records(payloads, committee)?,
         Recovery::Lost(reason) => Err(reason),
@@ -161,11 +166,39 @@ fn verify_signatures(
 
 #[cfg(test)]
 mod tests {
+    use kiravale_types::encoding::{decode, encode};
     use kiravale_types::fixtures::TestConsortium;
     use kiravale_types::key_file::write_key_file;
+    use kiravale_types::{Batch, BatchHeader, ValidatorIndex};
 
     use super::*;
     use crate::{NodeConfig, init_data_directory};
+
+    #[test]
+    fn start_keeps_no_committed_batch_in_memory() {
+        let TestConsortium { committee, validator_keys, .. } = TestConsortium::new(4, 1);
+        let keys = OwnKeys::new(validator_keys[0].clone(), &committee);
+        let batches = [0, 1, 2].map(|sequence| {
+            let header = BatchHeader {
+                owner: ValidatorIndex(0),
+                incarnation: Default::default(),
+                sequence,
+                parent: Digest::ZERO,
+                clearance_head: Digest::ZERO,
+            };
+            Batch::sign(header, &[], committee.get_ledger_id(), &keys.secret)
+        });
+        let cut: Cut =
+            decode(&encode(&vec![Some(*batches[1].get_id()), None, None, None])).unwrap();
+        let mut records = Vec::from(batches.map(Record::Batch));
+        records.push(Record::State(StateRecord::Started(7)));
+        let directory = tempfile::tempdir().unwrap();
+        create_log(directory.path(), &keys.secret, committee.get_ledger_id()).unwrap();
+        let open_log =
+            || recover_log(&Disk::default(), directory.path(), &committee, &keys, &cut).unwrap();
+        open_log().0.rotate(records.iter().map(Record::encode)).unwrap();
+        assert_eq!(open_log().1.unwrap(), records[2..]);
+    }
 
     #[test]
     fn log_survives_a_key_rotation_also_after_a_crash_before_the_key_is_replaced() {
@@ -173,10 +206,12 @@ mod tests {
         let [key, next_key] = &[SecretKey::generate(), validator_keys[0].clone()]
             .map(|secret| OwnKeys::new(secret, &committee));
         let record = Record::State(StateRecord::Started(7));
+        let cut = Cut::new(4);
         for is_interrupted in [false, true] {
             let directory = tempfile::tempdir().unwrap();
             let path = directory.path();
-            let open_log = |key| recover_log(&Disk::default(), path, &committee, key).unwrap();
+            let open_log =
+                |key| recover_log(&Disk::default(), path, &committee, key, &cut).unwrap();
             init_data_directory(path, &genesis, &key.secret, &NodeConfig::default()).unwrap();
             open_log(key).0.rotate([record.encode()]).unwrap();
             assert_eq!(open_log(next_key).1, None);

@@ -8,7 +8,7 @@ use kiravale_consensus::{
     reconstruct_log,
 };
 use kiravale_ledger::{Disk, UnauthenticatedLog, load_committee, store_committee};
-use kiravale_types::ValidatorSetHistory;
+use kiravale_types::{Cut, ValidatorSetHistory};
 
 use crate::DataDirectory;
 use crate::data_directory::find_own_index;
@@ -27,9 +27,14 @@ pub fn reconstruct_vote_log(data_directory: &Path, donor_paths: &[PathBuf]) -> R
     let own_index =
         find_own_index(&committee, &keys.secret)?.context("the key is not in the validator set")?;
     let log_path = data_directory.join(DataDirectory::VOTE_LOG_DIRECTORY);
-    let (mut log, own_records) =
-        recover_log(&Disk::default(), data_directory, &committee, &keys)
-            .with_context(|| format!("cannot open the vote log in {}", log_path.display()))?;
+    let (mut log, own_records) = recover_log(
+        &Disk::default(),
+        data_directory,
+        &committee,
+        &keys,
+        &Cut::new(committee.get_size()),
+    )
+    .with_context(|| format!("cannot open the vote log in {}", log_path.display()))?;
     ensure!(
         own_records.is_none_or(|records| is_state_lost(&records) || !has_completed_start(&records)),
         "{} records no state loss; if it is from a backup, move it away first",

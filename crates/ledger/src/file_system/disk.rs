@@ -18,7 +18,7 @@ use super::open::{open_regular_file, remove_irregular_file};
 use super::timing::OperationTimer;
 use super::{AppendFile, FileOperation, FileSystem, WRITE_BACK_BYTES, begin_operation, holes};
 
-/// How long [`FileSystem::read_file`] retries an unreadable sector. No peer has a copy of the vote log.
+/// How long [`FileSystem::read_range`] retries an unreadable sector. No peer has a copy of the vote log.
 const UNREADABLE_SECTOR_TIMEOUT: Duration = Duration::from_secs(10);
 const READ_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -199,18 +199,22 @@ impl FileSystem for Disk {
         }
     }
 
+    fn measure_file(&self, path: &Path) -> io::Result<u64> {
+        holes::measure_content_length(path)
+    }
+
     /// It reads the device, because the page cache may hold bytes whose write has failed.
-    fn read_file(&self, path: &Path) -> io::Result<Bytes> {
-        let length = holes::measure_content_length(path)?;
+    fn read_range(&self, path: &Path, offsets: Range<u64>) -> io::Result<Bytes> {
         let deadline = Instant::now() + UNREADABLE_SECTOR_TIMEOUT;
         loop {
-            let bytes = read_from_device(path, 0..length)?;
-            if bytes.len() as u64 == length {
+            let bytes = read_from_device(path, offsets.clone())?;
+            let end_offset = offsets.start + bytes.len() as u64;
+            if end_offset == offsets.end {
                 return Ok(bytes);
             }
             check_file_readable(path)?;
             if Instant::now() >= deadline {
-                let message = format!("byte {} is unreadable", bytes.len());
+                let message = format!("byte {end_offset} is unreadable");
                 return Err(io::Error::new(io::ErrorKind::UnexpectedEof, message));
             }
             std::thread::sleep(READ_RETRY_INTERVAL);

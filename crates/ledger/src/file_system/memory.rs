@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, IoSlice};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -135,8 +136,14 @@ impl FileSystem for MemoryFileSystem {
         Ok(paths.filter_map(|path| Some(path.file_name()?.to_str()?.to_owned())).collect())
     }
 
-    fn read_file(&self, path: &Path) -> io::Result<Bytes> {
-        Ok(self.find_inode(path)?.lock().read_bytes().into())
+    fn measure_file(&self, path: &Path) -> io::Result<u64> {
+        Ok(self.find_inode(path)?.lock().read_bytes().len() as u64)
+    }
+
+    fn read_range(&self, path: &Path, offsets: Range<u64>) -> io::Result<Bytes> {
+        let bytes = Bytes::from(self.find_inode(path)?.lock().read_bytes());
+        let part = bytes.get(offsets.start as usize..offsets.end as usize);
+        Ok(bytes.slice_ref(part.ok_or(io::ErrorKind::UnexpectedEof)?))
     }
 
     fn open_file(&self, path: &Path, length: u64) -> io::Result<MemoryFile> {

@@ -11,6 +11,7 @@ mod open;
 mod timing;
 
 use std::io::{self, IoSlice};
+use std::ops::Range;
 use std::path::Path;
 
 use bytes::Bytes;
@@ -73,8 +74,14 @@ pub trait FileSystem: Clone {
     fn create_directory(&self, directory: &Path) -> io::Result<()>;
     /// Returns the file names in `directory`: none if it does not exist.
     fn list_files(&self, directory: &Path) -> io::Result<Vec<String>>;
-    /// Reads a whole file. A sector that stays unreadable is [`io::ErrorKind::UnexpectedEof`].
-    fn read_file(&self, path: &Path) -> io::Result<Bytes>;
+    /// Returns the number of bytes that [`FileSystem::read_file`] would read.
+    fn measure_file(&self, path: &Path) -> io::Result<u64>;
+    /// Reads all of `offsets`. A sector that stays unreadable is [`io::ErrorKind::UnexpectedEof`].
+    fn read_range(&self, path: &Path, offsets: Range<u64>) -> io::Result<Bytes>;
+    /// Reads a whole file, with the errors of [`FileSystem::read_range`].
+    fn read_file(&self, path: &Path) -> io::Result<Bytes> {
+        self.read_range(path, 0..self.measure_file(path)?)
+    }
     /// Opens or creates a file, and truncates it to `length` bytes.
     fn open_file(&self, path: &Path, length: u64) -> io::Result<Self::File>;
     /// Opens or creates a file whose appends start at offset 0 and overwrite the old content. At

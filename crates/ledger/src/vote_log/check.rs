@@ -1,12 +1,12 @@
 //! S1: whether the device holds everything that the open vote log has synced.
 
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use bytes::Bytes;
 
 use super::authentication::{Tag, TagChain};
-use super::format::{FileContent, FileHeader};
+use super::format::FileHeader;
 use super::{LogDirectory, VoteLog};
 use crate::file_system::measure_content_length;
 use crate::store::ignore_damage;
@@ -35,15 +35,6 @@ pub enum LogCheck {
     Inconclusive,
 }
 
-/// Reads a file up to `end`, and holds only the part that is being parsed.
-struct DeviceReader {
-    path: PathBuf,
-    end: u64,
-    offset: usize,
-    /// Some bytes from `offset`.
-    buffer: Bytes,
-}
-
 impl VoteLog {
     /// Syncs the log, and returns a checker of its present records.
     pub fn create_checker(&mut self) -> io::Result<LogChecker> {
@@ -69,8 +60,9 @@ impl LogChecker {
             Err(error) if error.kind() == io::ErrorKind::Unsupported => Err(error.to_string()),
             files => files?,
         };
-        let chains = files.map(|files| files.into_iter().map(|file| file.payloads));
-        let reason = match chains.and_then(|chains| self.directory.join_chains(chains)) {
+        let last_tag = files
+            .and_then(|files| self.directory.join_chains(files.iter().map(|file| &file.payloads)));
+        let reason = match last_tag {
             Ok(tag) if Some(tag) == self.last_tag => return Ok(LogCheck::Intact),
             Ok(_) => "its last records are missing".to_owned(),
             Err(reason) => reason,
@@ -80,30 +72,12 @@ impl LogChecker {
         Ok(if is_unchanged { LogCheck::Damaged(reason) } else { LogCheck::Inconclusive })
     }
 
-    fn open_file(&self, path: &Path) -> io::Result<DeviceReader> {
+    fn open_file(&self, path: PathBuf) -> io::Result<impl Fn(u64) -> io::Result<Bytes>> {
         let is_open = path == self.directory.get_path(self.sequence);
         let end = match is_open {
             true => self.length,
-            false => ignore_damage(measure_content_length(path))?.unwrap_or(0),
+            false => ignore_damage(measure_content_length(&path))?.unwrap_or(0),
         };
-        Ok(DeviceReader { path: path.to_owned(), end, offset: 0, buffer: Bytes::new() })
-    }
-}
-
-impl FileContent for DeviceReader {
-    fn read_bytes(&mut self, offset: usize, byte_count: usize) -> io::Result<Bytes> {
-        (self.buffer, self.offset) = (self.buffer.slice(offset - self.offset..), offset);
-        if self.buffer.len() < byte_count {
-            let mut bytes = self.buffer.to_vec();
-            while bytes.len() < byte_count {
-                let start = (offset + bytes.len()) as u64;
-                match read_from_device(&self.path, start..self.end.min(start + READ_BYTES))? {
-                    part if part.is_empty() => break,
-                    part => bytes.extend_from_slice(&part),
-                }
-            }
-            self.buffer = bytes.into();
-        }
-        self.buffer.read_bytes(0, byte_count)
+        Ok(move |offset| read_from_device(&path, offset..end.min(offset + READ_BYTES)))
     }
 }

@@ -6,6 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use kiravale_types::encoding::{decode, encode};
 
+use super::reader::FileReader;
 use crate::checksum::{CHECKSUM_BYTES, append_checksum, verify_checksum};
 
 const MAGIC: [u8; 7] = *b"KVVOTES";
@@ -18,13 +19,6 @@ pub const SYNC_MARK_BYTES: u64 = 16 + CHECKSUM_BYTES as u64;
 pub const END_OF_FILE: u32 = u32::MAX;
 /// The bytes after the valid prefix are searched for records in parts of this length.
 const SEARCH_BYTES: usize = 1 << 20;
-
-/// The bytes of one file.
-pub trait FileContent {
-    /// Returns `byte_count` bytes from `offset`, or fewer at the end of the file. `offset` is within
-    /// the result of the previous call, or at its end.
-    fn read_bytes(&mut self, offset: usize, byte_count: usize) -> io::Result<Bytes>;
-}
 
 #[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub struct FileHeader {
@@ -56,7 +50,7 @@ pub struct SyncMark {
 }
 
 /// The valid prefix of a file.
-pub struct ParsedFile<P = Vec<(u64, Bytes)>> {
+pub struct ParsedFile<P> {
     pub header: FileHeader,
     /// Each with the offset of its record.
     pub payloads: P,
@@ -64,12 +58,6 @@ pub struct ParsedFile<P = Vec<(u64, Bytes)>> {
     pub length: u64,
     /// Whether an end-of-file record follows.
     pub has_successor: bool,
-}
-
-impl FileContent for Bytes {
-    fn read_bytes(&mut self, offset: usize, byte_count: usize) -> io::Result<Bytes> {
-        Ok(self.slice(offset..self.len().min(offset + byte_count)))
-    }
 }
 
 impl FileHeader {
@@ -123,10 +111,11 @@ impl SyncMark {
 /// Parses a file, and passes its payloads to the result of `create_payloads`. The inner error says
 /// why it is corrupt.
 pub fn parse_file<P: Extend<(u64, Bytes)>>(
-    mut file: impl FileContent,
+    read_part: impl FnMut(u64) -> io::Result<Bytes>,
     sync_mark: Option<SyncMark>,
     create_payloads: impl Fn(&FileHeader) -> P,
 ) -> io::Result<Result<ParsedFile<P>, String>> {
+    let mut file = FileReader::new(read_part);
     let Some(header) = FileHeader::decode(&file.read_bytes(0, FILE_HEADER_BYTES)?)? else {
         return Ok(Err("its header is invalid".to_owned()));
     };

@@ -6,17 +6,17 @@
 mod authentication;
 mod check;
 mod format;
+mod reader;
 mod writer;
 
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
-use authentication::{FileKey, Tag, TagChain, extract_data};
+use authentication::{Tag, TagChain};
 use bytes::Bytes;
 pub use check::{LogCheck, LogChecker};
-use format::{
-    FILE_HEADER_BYTES, FileContent, FileHeader, ParsedFile, SYNC_MARK_BYTES, SyncMark, VERSION,
-};
+use format::{FILE_HEADER_BYTES, FileHeader, ParsedFile, SYNC_MARK_BYTES, SyncMark, VERSION};
+use reader::FileRecords;
 use writer::{FileWriter, compute_initial_length};
 
 use crate::file_system::ignore_not_found;
@@ -29,6 +29,8 @@ pub(crate) const SYNC_MARK_FILE: &str = "sync-mark";
 const SPARE_FILE: &str = "spare.tmp";
 /// Recovery reads the unused part of a reused file too.
 const MAX_REUSED_BYTES: u64 = 96 << 20;
+/// The length of one read of a recovery.
+const RECOVERY_READ_BYTES: u64 = 2 << 20;
 
 /// A write-ahead log. After a failed write or fsync every further call fails (D1); a new
 /// [`VoteLog::open`] recovers it.
@@ -68,6 +70,8 @@ pub struct LogPruner<F: FileSystem = Disk> {
     first_kept_sequence: u64,
 }
 
+type RecoveredFile<S> = ParsedFile<FileRecords<S>>;
+
 #[derive(Clone)]
 struct LogDirectory<F> {
     file_system: F,
@@ -92,11 +96,22 @@ impl<F: FileSystem> VoteLog<F> {
         directory: &Path,
         key: &StorageKey,
     ) -> io::Result<(Self, Recovery)> {
+        Self::open_with_filter(file_system, directory, key, || |_: &Bytes| true)
+    }
+
+    /// Like [`VoteLog::open`], but it holds in memory only the records that a filter accepts. Each
+    /// file gets a new filter, which sees its records in order and before they are authenticated.
+    pub fn open_with_filter<S: FnMut(&Bytes) -> bool>(
+        file_system: F,
+        directory: &Path,
+        key: &StorageKey,
+        create_filter: impl Fn() -> S,
+    ) -> io::Result<(Self, Recovery)> {
         let mut log = Self::new_lost(file_system, directory, key)?;
-        let files = log.directory.read_files()?;
-        let is_foreign = files.as_ref().is_ok_and(|files| !has_authentic_record(key, files));
+        let files = log.directory.read_files(key, create_filter)?;
+        let is_foreign = files.as_ref().is_ok_and(|files| !has_authentic_record(files));
         let (last_tag, files) =
-            match files.and_then(|it| Ok((log.directory.authenticate_files(key, &it)?, it))) {
+            match files.and_then(|it| Ok((log.directory.authenticate_files(&it)?, it))) {
                 Ok(result) => result,
                 Err(reason) => {
                     log.was_damaged = log.sequence != 0 && !is_foreign;
@@ -119,7 +134,7 @@ impl<F: FileSystem> VoteLog<F> {
             }
         }
         log.sync()?;
-        Ok((log, Recovery::Records(collect_records(&files))))
+        Ok((log, Recovery::Records(collect_records(files))))
     }
 
     /// Appends one record, the concatenation of `parts`. It may stay in memory until
@@ -254,10 +269,11 @@ impl UnauthenticatedLog {
         file_system: impl FileSystem,
         directory: &Path,
     ) -> io::Result<Result<Self, String>> {
-        let files = LogDirectory { file_system, path: directory.to_owned() }.read_files()?;
+        let directory = LogDirectory { file_system, path: directory.to_owned() };
+        let files = directory.read_files(&StorageKey::PUBLIC, || |_: &Bytes| true)?;
         Ok(files.map(|files| Self {
-            records: collect_records(&files),
             version: files.iter().map(|file| file.header.version).fold(0, u8::max),
+            records: collect_records(files),
         }))
     }
 }
@@ -297,8 +313,16 @@ impl<F: FileSystem> LogDirectory<F> {
     }
 
     /// Returns the files of the newest log, oldest first and at least one, or why it is lost.
-    fn read_files(&self) -> io::Result<Result<Vec<ParsedFile>, String>> {
-        let sync_mark = match self.file_system.read_file(&self.path.join(SYNC_MARK_FILE)) {
+    fn read_files<S: FnMut(&Bytes) -> bool>(
+        &self,
+        key: &StorageKey,
+        create_filter: impl Fn() -> S,
+    ) -> io::Result<Result<Vec<RecoveredFile<S>>, String>> {
+        let path = self.path.join(SYNC_MARK_FILE);
+        // One byte beyond a mark makes it invalid.
+        let read_mark =
+            |length: u64| self.file_system.read_range(&path, 0..length.min(SYNC_MARK_BYTES + 1));
+        let sync_mark = match self.file_system.measure_file(&path).and_then(read_mark) {
             Err(error)
                 if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof) =>
             {
@@ -306,13 +330,19 @@ impl<F: FileSystem> LogDirectory<F> {
             }
             bytes => SyncMark::decode(&bytes?),
         };
-        self.parse_files(sync_mark, |path| self.file_system.read_file(path), |_| Vec::new())
+        let open_file = |path: PathBuf| {
+            let length = self.file_system.measure_file(&path)?;
+            Ok(move |offset| {
+                self.file_system.read_range(&path, offset..length.min(offset + RECOVERY_READ_BYTES))
+            })
+        };
+        self.parse_files(sync_mark, open_file, |it| FileRecords::new(key, it, create_filter()))
     }
 
-    fn parse_files<C: FileContent, P: Extend<(u64, Bytes)>>(
+    fn parse_files<R: FnMut(u64) -> io::Result<Bytes>, P: Extend<(u64, Bytes)>>(
         &self,
         sync_mark: Option<SyncMark>,
-        open_file: impl Fn(&Path) -> io::Result<C>,
+        open_file: impl Fn(PathBuf) -> io::Result<R>,
         create_payloads: impl Fn(&FileHeader) -> P,
     ) -> io::Result<Result<Vec<ParsedFile<P>>, String>> {
         let mut files: Vec<ParsedFile<P>> = Vec::new();
@@ -322,8 +352,8 @@ impl<F: FileSystem> LogDirectory<F> {
                 break;
             }
             let path = self.get_path(sequence);
-            let parse_file = |content| format::parse_file(content, sync_mark, &create_payloads);
-            let file = match open_file(&path).and_then(parse_file) {
+            let parse_file = |read_part| format::parse_file(read_part, sync_mark, &create_payloads);
+            let file = match open_file(path.clone()).and_then(parse_file) {
                 Err(error) if error.kind() == ErrorKind::UnexpectedEof => Err(error.to_string()),
                 file => file?,
             };
@@ -340,18 +370,14 @@ impl<F: FileSystem> LogDirectory<F> {
     }
 
     /// Returns the tag of the last record, or why the log is not authentic.
-    fn authenticate_files(&self, key: &StorageKey, files: &[ParsedFile]) -> Result<Tag, String> {
-        self.join_chains(files.iter().map(|file| {
-            let mut chain = TagChain::new(key, &file.header);
-            chain.extend(file.payloads.iter().cloned());
-            chain
-        }))
+    fn authenticate_files<S>(&self, files: &[RecoveredFile<S>]) -> Result<Tag, String> {
+        self.join_chains(files.iter().map(|file| &file.payloads.chain))
     }
 
     /// Like [`LogDirectory::authenticate_files`], given the chain of each file.
-    fn join_chains(&self, chains: impl Iterator<Item = TagChain>) -> Result<Tag, String> {
+    fn join_chains<'a>(&self, chains: impl Iterator<Item = &'a TagChain>) -> Result<Tag, String> {
         let mut last_tag = None;
-        for TagChain { header, end_tags, invalid_offset, .. } in chains {
+        for &TagChain { header, end_tags, invalid_offset, .. } in chains {
             let (path, version) = (self.get_path(header.sequence), header.version);
             let offset = match (version, end_tags, invalid_offset) {
                 (VERSION, _, Some(offset)) => offset,
@@ -411,19 +437,10 @@ fn continues_chain(last_tag: Option<Tag>, previous_tag: Tag) -> bool {
     last_tag.is_none_or(|it| it == previous_tag)
 }
 
-fn has_authentic_record(key: &StorageKey, files: &[ParsedFile]) -> bool {
-    files.iter().any(|ParsedFile { header, payloads, .. }| {
-        let key = FileKey::new(key, header);
-        payloads.iter().any(|(offset, payload)| key.verify_payload(*offset, payload).is_some())
-    })
+fn has_authentic_record<S>(files: &[RecoveredFile<S>]) -> bool {
+    files.iter().any(|file| file.payloads.chain.end_tags.is_some())
 }
 
-fn collect_records(files: &[ParsedFile]) -> Vec<Bytes> {
-    let records = files.iter().flat_map(|file| {
-        file.payloads.iter().filter_map(|(_, payload)| match file.header.version {
-            1 => Some(payload.clone()),
-            _ => extract_data(payload),
-        })
-    });
-    records.collect()
+fn collect_records<S>(files: Vec<RecoveredFile<S>>) -> Vec<Bytes> {
+    files.into_iter().flat_map(|file| file.payloads.records).collect()
 }

@@ -93,7 +93,7 @@ impl Instance {
         );
         let is_ledger_behind = state.registry.get_set_number() < committee.get_number();
         let vote_log = match set_index.filter(|_| !is_ledger_behind) {
-            Some(_) => open_vote_log(disk, directory, &committee, &keys)?,
+            Some(_) => open_vote_log(disk, directory, &committee, &keys, &state.cut)?,
             None => upgrade_unused_log(disk, directory, &committee, &keys).map(|()| None)?,
         };
         if vote_log.as_ref().is_some_and(|(log, _)| log.was_damaged()) {

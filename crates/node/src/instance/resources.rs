@@ -11,7 +11,7 @@ use kiravale_ledger::{
     Disk, FileSystem, Ledger, LedgerOptions, MissingSetChange, StorageKey, TradeIndex, VoteLog,
     store_committee, try_load_committee,
 };
-use kiravale_types::Committee;
+use kiravale_types::{Committee, Cut};
 use tokio::runtime::Runtime;
 use tokio::time::timeout;
 
@@ -98,6 +98,7 @@ pub(super) fn open_vote_log(
     directory: &DataDirectory,
     committee: &Arc<Committee>,
     keys: &OwnKeys,
+    committed_cut: &Cut,
 ) -> Result<Option<(VoteLog, Option<Vec<Record>>)>> {
     let path = directory.path.join(DataDirectory::VOTE_LOG_DIRECTORY);
     disk.create_directory(&path).with_context(|| format!("cannot create {}", path.display()))?;
@@ -107,7 +108,7 @@ pub(super) fn open_vote_log(
             format!("cannot store the validator-set changes in {}", path.display())
         })?;
     }
-    match recover_log(disk, &directory.path, committee, keys) {
+    match recover_log(disk, &directory.path, committee, keys, committed_cut) {
         Err(error) if has_cause::<LogError>(&error) => Ok(None),
         result => result
             .map(Some)

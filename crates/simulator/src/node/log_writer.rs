@@ -5,9 +5,9 @@ use std::collections::VecDeque;
 use std::io;
 use std::path::Path;
 
-use kiravale_consensus::{Record, SyncTicket, decode_log};
+use kiravale_consensus::{Record, SyncTicket, create_replay_filter, decode_log};
 use kiravale_ledger::{LogPruner, MemoryFileSystem, Recovery, StorageKey, VoteLog};
-use kiravale_types::{Committee, Height};
+use kiravale_types::{Committee, Cut, Height};
 
 use super::disk::{Disk, LOG_DIRECTORY};
 use crate::invariants::LogIndex;
@@ -34,9 +34,14 @@ impl LogWriter {
     pub(super) fn open(
         disk: &Disk,
         committee: &Committee,
+        committed_cut: &Cut,
     ) -> io::Result<(Self, Option<Vec<Record>>)> {
-        let (log, recovery) =
-            VoteLog::open(disk.file_system.clone(), Path::new(LOG_DIRECTORY), &StorageKey::PUBLIC)?;
+        let (log, recovery) = VoteLog::open_with_filter(
+            disk.file_system.clone(),
+            Path::new(LOG_DIRECTORY),
+            &StorageKey::PUBLIC,
+            || create_replay_filter(committee, committed_cut),
+        )?;
         let records: Option<Vec<_>> = match recovery {
             Recovery::Records(records) => Some(
                 decode_log(records, committee)

@@ -72,7 +72,8 @@ impl Process {
             node.is_following = true;
             return Ok(None);
         };
-        let Ok((log, records)) = LogWriter::open(&node.disk, &set.committee) else {
+        let cut = &ledger.get_chain_state().cut;
+        let Ok((log, records)) = LogWriter::open(&node.disk, &set.committee, cut) else {
             return Ok(None);
         };
         if records.is_none() && !node.is_state_lost {
