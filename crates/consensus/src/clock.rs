@@ -34,6 +34,14 @@ impl Environment {
         require_condition(is_recent && (!is_ahead || timestamp == parent))
     }
 
+    /// Returns whether the own clock is over [`MAX_CLOCK_OFFSET`] outside the range of the peers'.
+    pub fn has_wrong_clock(&self) -> bool {
+        let wall = self.now.wall;
+        self.find_clock_range().is_some_and(|(low, high)| {
+            low.duration_since(wall).max(wall.duration_since(high)) > MAX_CLOCK_OFFSET
+        })
+    }
+
     /// Uses the live validators, or if they are no quorum, the last reports of all.
     fn find_clock_range(&self) -> Option<(Timestamp, Timestamp)> {
         self.compute_clock_range(self.peers.get_alive())

@@ -50,6 +50,9 @@ pub struct Status {
     /// Whether the lanes' total demand exceeds its capacity (F3).
     #[serde(skip)]
     pub is_overloaded: bool,
+    /// Whether its clock is so far from its peers' that it refuses their timestamps (R5).
+    #[serde(skip)]
+    pub has_wrong_clock: bool,
     /// One element per validator, itself included.
     pub peers: Vec<PeerStatus>,
     /// Every committed evidence entry, in ledger order (T2).

@@ -49,3 +49,16 @@ fn voter_that_hears_no_quorum_refuses_a_timestamp_ahead_of_the_honest_clocks() {
         });
     }
 }
+
+#[test]
+fn status_shows_a_clock_that_prevents_votes() {
+    run_optimistic(|script| {
+        for offset_ms in [-11_000_i64, 9000, 11_000, 0] {
+            script.set_clock_offset(0, offset_ms);
+            script.run_for_ms(1000)?;
+            let flags = [0, 1, 2, 3].map(|node| script.read_status(node).has_wrong_clock);
+            assert_eq!(flags, [offset_ms.abs() > 10_000, false, false, false]);
+        }
+        Ok(())
+    });
+}
