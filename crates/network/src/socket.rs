@@ -50,8 +50,8 @@ impl DialTimeouts {
         Self { connect: MAX_ROUND_TRIP, attempt: MAX_ROUND_TRIP.saturating_mul(2) };
 }
 
-/// Returns the timeout for an answer, or for any input, on a connection whose handshake has measured
-/// `round_trip`. It covers one retransmission.
+/// Returns the timeout for an answer, or for any input, on a connection with `round_trip`.
+/// It covers one retransmission.
 #[cfg(feature = "validator")]
 pub(crate) fn scale_timeout(min_timeout: Duration, round_trip: Duration) -> Duration {
     min_timeout.max(3 * round_trip.min(MAX_ROUND_TRIP))

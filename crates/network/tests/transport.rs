@@ -6,14 +6,18 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use common::*;
+use futures::FutureExt;
 #[cfg(feature = "fault-injection")]
 use kiravale_network::Priority;
 #[cfg(feature = "fault-injection")]
 use kiravale_network::emulation::{LinkConditions, NetworkConditions};
 use kiravale_network::session::{Feedback, Record};
-use kiravale_network::{Channel, SendError};
+use kiravale_network::tls::{Identity, get_server_name};
+use kiravale_network::{Channel, SendError, SetExchange, Transport};
 use kiravale_types::ValidatorIndex;
 use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
 
 /// Returns a frame of `index` followed by `padding_bytes` bytes.
 fn build_frame(index: usize, padding_bytes: usize) -> Bytes {
@@ -428,4 +432,30 @@ async fn links_connect_at_a_round_trip_of_six_seconds() {
     for _ in Channel::ALL {
         assert_eq!(second.receive_read(FIRST).await.1, ["frame"]);
     }
+}
+
+#[tokio::test]
+async fn silent_connections_close_soon_after_a_long_round_trip_has_ended() {
+    const HANDSHAKE_ROUND_TRIP: Duration = Duration::from_secs(5);
+    let cluster = Cluster::new(2);
+    let _second = cluster.start_node(SECOND);
+    let (first, key) = (Transport::new(cluster.build_config(FIRST)), cluster.get_key(FIRST));
+    first.attach_set_exchange(SetExchange::new(cluster.consortium.committee.clone(), key.clone()));
+    tokio::spawn(first.run_without_links(cluster.get_listener(FIRST)));
+    let check_channel = async |channel: Channel| {
+        let config =
+            Identity::new(key).build_peer_client_config(cluster.get_key(SECOND).get_public_key());
+        let socket = TcpStream::connect(cluster.get_address(SECOND)).await.unwrap();
+        let mut handshake = TlsConnector::from(config).connect(get_server_name(), socket);
+        // The first poll sends the ClientHello. The acceptor runs on this thread, and answers later.
+        assert!((&mut handshake).now_or_never().is_none());
+        tokio::time::sleep(HANDSHAKE_ROUND_TRIP).await;
+        let mut stream = handshake.await.unwrap();
+        let hello = encode_hello([3, 3], cluster.build_config(FIRST).ledger_id, channel as u8);
+        stream.write_all(&hello).await.unwrap();
+        let closure = tokio::time::timeout(HANDSHAKE_ROUND_TRIP * 5 / 2, read_until_closed(stream));
+        let bytes = closure.await.unwrap_or_else(|_| panic!("{channel:?} is still open"));
+        assert!(bytes.len() > HELLO_BYTES);
+    };
+    futures::future::join_all(Channel::ALL.map(|channel| check_channel(channel))).await;
 }

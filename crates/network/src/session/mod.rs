@@ -79,7 +79,7 @@ pub struct Session {
     counters: LinkCounters,
     ticks_since_output: u32,
     ticks_since_input: u32,
-    silence_timeout: Duration,
+    round_trip: Duration,
 }
 
 impl SessionOptions {
@@ -103,13 +103,19 @@ impl Session {
             counters,
             ticks_since_output: 0,
             ticks_since_input: 0,
-            silence_timeout: MIN_SILENCE_TIMEOUT,
+            round_trip: Duration::ZERO,
         }
     }
 
-    /// Returns the session with a silence timeout that suits `round_trip`.
-    pub fn with_round_trip(self, round_trip: Duration) -> Self {
-        Self { silence_timeout: scale_timeout(MIN_SILENCE_TIMEOUT, round_trip), ..self }
+    /// Sets the round trip of a handshake. The silence timeout follows it, or the delay of the last
+    /// acknowledgement if that is shorter.
+    pub fn set_round_trip(&mut self, round_trip: Duration) {
+        self.round_trip = round_trip;
+    }
+
+    /// Returns the time since the last record, or the last chunk in the order of the stream.
+    pub fn get_silence(&self) -> Duration {
+        self.ticks_since_input * TICK_INTERVAL
     }
 
     /// Returns the length of the largest chunk that the path carries as datagrams.
@@ -194,7 +200,10 @@ impl Session {
     /// Returns the next chunk of the peer's stream or, if that is missing, a later unordered one.
     pub fn poll_chunk(&mut self) -> Option<ReceivedChunk> {
         let chunk = self.receiver.take_chunk()?;
-        self.ticks_since_input = 0;
+        // Only TCP fills the gap before an early chunk, so that chunk must not hide a stall of TCP.
+        if !chunk.is_early() {
+            self.ticks_since_input = 0;
+        }
         Some(chunk)
     }
 
@@ -254,7 +263,8 @@ impl Session {
         self.receiver.handle_tick();
         self.ticks_since_output += 1;
         self.ticks_since_input += 1;
-        if self.ticks_since_input * TICK_INTERVAL >= self.silence_timeout {
+        let round_trip = self.round_trip.min(self.sender.get_acknowledgement_delay());
+        if self.get_silence() >= scale_timeout(MIN_SILENCE_TIMEOUT, round_trip) {
             return Err(io::Error::new(io::ErrorKind::TimedOut, "no keepalive"));
         }
         Ok(())

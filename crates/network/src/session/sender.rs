@@ -3,6 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 
@@ -10,7 +11,7 @@ use super::packetizer::{MAX_SYMBOL_BYTES, Packetizer};
 use super::wire::{BASE_SYMBOL_BYTES, SYMBOL_OVERHEAD_BYTES};
 use super::{
     CHUNK_OVERHEAD_BYTES, Datagrams, ETHERNET_MTU, Feedback, LinkCounters, LinkEvent, PacketHeader,
-    ProbeReceipt, Record, SessionOptions, build_violation,
+    ProbeReceipt, Record, SessionOptions, TICK_INTERVAL, build_violation,
 };
 
 /// The interval between announcements.
@@ -50,6 +51,7 @@ pub(super) struct Sender {
     chunks: VecDeque<SentChunk>,
     first_sequence: u64,
     unacknowledged_bytes: usize,
+    acknowledgement_delay: Duration,
     /// The chunks that wait for the TCP connection.
     tcp_queue: BTreeSet<u64>,
     /// Every chunk before it has been requested or skipped, so a repeated request costs nothing.
@@ -95,6 +97,7 @@ impl Sender {
             chunks: VecDeque::new(),
             first_sequence: 0,
             unacknowledged_bytes: 0,
+            acknowledgement_delay: Duration::MAX,
             tcp_queue: BTreeSet::new(),
             request_end: 0,
             resent_bytes: 0,
@@ -122,6 +125,11 @@ impl Sender {
     pub fn has_capacity(&self) -> bool {
         self.unacknowledged_bytes + self.get_max_chunk_bytes() + CHUNK_OVERHEAD_BYTES
             <= self.options.window_bytes
+    }
+
+    /// Returns the age of the last chunk at its acknowledgement: an upper bound of the round trip.
+    pub fn get_acknowledgement_delay(&self) -> Duration {
+        self.acknowledgement_delay
     }
 
     pub fn is_using_datagrams(&self) -> bool {
@@ -241,6 +249,7 @@ impl Sender {
             && let Some(chunk) = self.chunks.pop_front()
         {
             self.unacknowledged_bytes -= chunk.chunk_bytes + CHUNK_OVERHEAD_BYTES;
+            self.acknowledgement_delay = (self.tick + 1 - chunk.sent_tick) as u32 * TICK_INTERVAL;
             self.tcp_queue.remove(&self.first_sequence);
             self.first_sequence += 1;
         }

@@ -384,13 +384,37 @@ fn broadcast_over_paths_with_different_mtus_is_restored_on_each() {
 }
 
 #[test]
-#[should_panic(expected = "the session outlasts 5 s of silence")]
 fn silence_timeout_shrinks_after_a_long_round_trip_has_ended() {
     let mut pair = Pair::start_on_datagrams();
-    pair.sender = pair.sender.with_round_trip(Duration::from_secs(8));
+    pair.sender.set_round_trip(Duration::from_secs(8));
     pair.send_chunks(600);
     pair.assert_delivered();
     let tick_count = 5000 / TICK_INTERVAL.as_millis();
     let has_failed = (0..tick_count).any(|_| pair.sender.handle_tick().is_err());
     assert!(has_failed, "the session outlasts 5 s of silence");
+}
+
+#[test]
+fn silence_timeout_stays_long_while_acknowledgements_are_slow() {
+    let mut pair = Pair::start_on_datagrams();
+    pair.sender.set_round_trip(160 * TICK_INTERVAL);
+    let packets = pair.create_packets(100);
+    (0..160).for_each(|_| pair.sender.handle_tick().unwrap());
+    pair.deliver_packets(packets);
+    pair.run_ticks(20);
+    (0..400).for_each(|_| pair.sender.handle_tick().unwrap());
+}
+
+#[test]
+fn unordered_chunks_behind_a_gap_do_not_hide_a_stall_of_tcp() {
+    let mut pair = Pair::start_on_datagrams();
+    pair.send_chunk(vec![0; LARGE_CHUNK_BYTES], true);
+    let has_failed = (0..5000 / TICK_INTERVAL.as_millis()).any(|_| {
+        for (number, plaintext) in pair.send_chunk(vec![1; 100], true) {
+            pair.receiver.handle_packet(number, &plaintext).unwrap();
+        }
+        assert!(pair.receiver.poll_chunk().unwrap().is_early());
+        pair.receiver.handle_tick().is_err()
+    });
+    assert!(has_failed, "the gap outlasts 5 s");
 }

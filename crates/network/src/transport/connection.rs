@@ -1,7 +1,7 @@
 //! The task of one link: it obtains a connection, moves frames both ways, and starts again.
 
 use std::convert::Infallible;
-use std::future::poll_fn;
+use std::future::{pending, poll_fn};
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
@@ -11,6 +11,7 @@ use futures::StreamExt;
 use futures::future::Either;
 use futures::stream::FuturesUnordered;
 use kiravale_types::ValidatorIndex;
+use parking_lot::Mutex;
 use socket2::{SockRef, Socket};
 use tokio::io::{AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::sync::mpsc;
@@ -20,7 +21,7 @@ use tokio_rustls::TlsConnector;
 use super::framing::{
     FrameReader, KEEPALIVE_LENGTH, READ_BUDGET_BYTES, WRITE_BUFFER_BYTES, create_writer,
 };
-use super::handshake::{PeerConnection, PeerStream, dial_peer, inspect_socket};
+use super::handshake::{PeerConnection, PeerStream, dial_peer, inspect_socket, measure_round_trip};
 use super::send_queue::{OpenQueue, WriterStep};
 use super::session_link::SessionSetup;
 use super::{Channel, FrameHandler, Transport};
@@ -38,6 +39,8 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 /// The shortest time with no input after which a connection fails. Counting timer expirations, and
 /// not elapsed time, keeps a pause of this process from counting in full.
 const MIN_SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
+/// The silence after which a long round trip is measured again. It is below every silence timeout.
+const MEASUREMENT_DELAY: Duration = Duration::from_secs(3);
 
 /// One channel to one peer.
 pub(super) struct Link<H> {
@@ -147,6 +150,26 @@ impl<H: FrameHandler> Link<H> {
         }
     }
 
+    /// Passes each shorter round trip to `set_round_trip`, and never returns. A loss stalls TCP for
+    /// a multiple of its past round trip, so only another connection can show that the path has recovered.
+    pub(super) async fn track_round_trip(
+        &self,
+        mut round_trip: Duration,
+        get_silence: impl Fn() -> Duration,
+        set_round_trip: impl Fn(Duration),
+    ) -> io::Result<Infallible> {
+        while scale_timeout(MEASUREMENT_DELAY, round_trip) > MEASUREMENT_DELAY {
+            sleep(MAX_RECONNECT_DELAY).await;
+            if get_silence() >= MEASUREMENT_DELAY
+                && let Ok(sample) = measure_round_trip(&self.transport, self.peer).await
+            {
+                round_trip = round_trip.min(sample);
+                set_round_trip(round_trip);
+            }
+        }
+        pending().await
+    }
+
     async fn write_frames(
         &self,
         writer: WriteHalf<PeerStream>,
@@ -179,15 +202,19 @@ impl<H: FrameHandler> Link<H> {
         let mut reader = FrameReader::new(stream, self.channel.get_max_frame_bytes());
         // The timer is periodic, because resetting it on every read would take the runtime's lock.
         let mut timer = pin!(sleep(KEEPALIVE_INTERVAL));
-        let mut silent_interval_count = 0;
         let mut has_user_timeout = false;
-        let silence_timeout = scale_timeout(MIN_SILENCE_TIMEOUT, round_trip);
+        let (silence, lowest_round_trip) = (Mutex::new(Duration::ZERO), Mutex::new(round_trip));
+        let mut measurements = pin!(self.track_round_trip(
+            round_trip,
+            || *silence.lock(),
+            |round_trip| *lowest_round_trip.lock() = round_trip,
+        ));
         loop {
             let mut frames = Vec::new();
             tokio::select! {
                 biased;
                 result = poll_fn(|context| reader.poll_frames(context, &mut frames)) => {
-                    silent_interval_count = 0;
+                    *silence.lock() = Duration::ZERO;
                     if std::mem::take(&mut has_user_timeout) {
                         set_user_timeout(socket, None)?;
                     }
@@ -198,9 +225,11 @@ impl<H: FrameHandler> Link<H> {
                         tokio::task::yield_now().await;
                     }
                 }
+                result = &mut measurements => return result,
                 () = &mut timer => {
-                    silent_interval_count += 1;
-                    let silence = silent_interval_count * KEEPALIVE_INTERVAL;
+                    *silence.lock() += KEEPALIVE_INTERVAL;
+                    let (silence, round_trip) = (*silence.lock(), *lowest_round_trip.lock());
+                    let silence_timeout = scale_timeout(MIN_SILENCE_TIMEOUT, round_trip);
                     // Loss can stall TCP for seconds, and a failure discards the responses in flight.
                     let control = self.transport.get_queue(self.peer, Channel::Control);
                     let has_path_worked = control.get_connection_age() >= Some(silence);

@@ -90,6 +90,18 @@ pub(super) async fn dial_peer(
     timeout(scale_timeout(MIN_HELLO_TIMEOUT, round_trip), handshake).await?
 }
 
+/// Returns the round trip of a new TLS handshake with `peer`. It is that of a set exchange, which a peer
+/// with any index accepts. TCP's handshake would only show the distance of a proxy.
+pub(super) async fn measure_round_trip(
+    transport: &Transport,
+    peer: ValidatorIndex,
+) -> io::Result<Duration> {
+    let connector = TlsConnector::from(tls::build_set_exchange_client_config());
+    let address = transport.0.addresses[peer.as_usize()].borrow().clone();
+    let connection = connect_peer(transport.clone(), connector, address, peer, DialTimeouts::SHORT);
+    Ok(connection.await?.round_trip)
+}
+
 /// Runs the handshakes of TCP and TLS.
 #[cfg_attr(not(feature = "fault-injection"), expect(unused_variables))]
 async fn connect_peer(

@@ -89,9 +89,10 @@ impl<H: FrameHandler> Link<H> {
             mtu,
             header_bytes: UDP_HEADER_BYTES + if peer_ip.is_ipv6() { IPV6_EXTRA_BYTES } else { 0 },
         };
+        let mut session = Session::new(options, self.transport.get_counters(channel).clone());
+        session.set_round_trip(round_trip);
         let state = State {
-            session: Session::new(options, self.transport.get_counters(channel).clone())
-                .with_round_trip(round_trip),
+            session,
             sealer,
             opener,
             destination: is_dialer.then_some(peer_address),
@@ -101,11 +102,17 @@ impl<H: FrameHandler> Link<H> {
         };
         let shared = Arc::new(SharedSession { peer, channel, peer_ip, state: Mutex::new(state) });
         let _registration = self.transport.0.endpoint.register_session(id, shared.clone());
+        let measurements = self.track_round_trip(
+            round_trip,
+            || shared.state.lock().session.get_silence(),
+            |round_trip| shared.state.lock().session.set_round_trip(round_trip),
+        );
         // Each branch creates work only for later ones, and a poll visits all of them in order. So
         // they need not wake one another.
         tokio::select! {
             biased;
             result = isolate_wakeups(read_records(reader, &shared)) => result,
+            result = isolate_wakeups(measurements) => result,
             result = apply_parity(&shared) => result,
             result = self.deliver_frames(&shared) => result,
             result = self.report_announcements(&shared) => result,
