@@ -29,6 +29,19 @@ fn encode_keepalive() -> Vec<u8> {
     encode_frame(&Record::Status { feedback, probe: Default::default() }.encode())
 }
 
+async fn start_downloader_and_source(cluster: &Cluster) -> [Node; 2] {
+    let mut nodes = [SECOND, THIRD].map(|index| cluster.start_node(index));
+    for node in &mut nodes {
+        node.wait_for_connections(Channel::ALL.len()).await;
+    }
+    nodes
+}
+
+async fn download_frame(second: &mut Node, third: &Node) {
+    third.transport.send_bulk(SECOND, build_frame(0, 4000)).await.unwrap();
+    second.receive_frames(THIRD, Channel::Bulk).await;
+}
+
 async fn wait_for_datagrams(nodes: &[&Node], channel: Channel) {
     let has_datagrams = |node: &&Node| !node.transport.get_datagram_peers(channel).is_empty();
     wait_until(|| nodes.iter().all(has_datagrams)).await;
@@ -216,14 +229,15 @@ async fn silent_peer_is_disconnected_and_idle_peer_is_not() {
 
 #[tokio::test]
 async fn stalled_bulk_connection_stays_open_while_the_control_connection_works() {
-    let cluster = Cluster::new(2);
-    let mut second = cluster.start_node(SECOND);
+    let cluster = Cluster::new(3);
+    let [mut second, third] = start_downloader_and_source(&cluster).await;
     let mut control = cluster.open_control_channel().await;
     second.wait_for_connections(1).await;
     let hello = encode_hello([3, 3], cluster.build_config(FIRST).ledger_id, Channel::Bulk as u8);
     let mut bulk = cluster.dial_second(cluster.get_key(FIRST), &hello).await.unwrap();
     for _ in 0..30 {
         control.write_all(&encode_keepalive()).await.unwrap();
+        download_frame(&mut second, &third).await;
         tokio::time::sleep(Duration::from_millis(200)).await;
     }
     bulk.write_all(&encode_frame(b"late")).await.unwrap();
@@ -236,8 +250,8 @@ async fn stalled_bulk_connection_stays_open_while_the_control_connection_works()
 #[tokio::test]
 async fn dead_bulk_connection_is_closed_while_the_control_connection_works() {
     const BPF_RET: u16 = 6;
-    let cluster = Cluster::new(2);
-    let mut second = cluster.start_node(SECOND);
+    let cluster = Cluster::new(3);
+    let [mut second, third] = start_downloader_and_source(&cluster).await;
     let mut control = cluster.open_control_channel().await;
     let hello = encode_hello([3, 3], cluster.build_config(FIRST).ledger_id, Channel::Bulk as u8);
     let bulk = cluster.dial_second(cluster.get_key(FIRST), &hello).await.unwrap();
@@ -246,6 +260,26 @@ async fn dead_bulk_connection_is_closed_while_the_control_connection_works() {
     let filter = [socket2::SockFilter::new(BPF_RET, 0, 0, 0)];
     socket2::SockRef::from(bulk.get_ref().0).attach_filter(&filter).unwrap();
     let deadline = tokio::time::Instant::now() + kiravale_network::socket::MAX_ROUND_TRIP * 3 / 4;
+    while second.transport.get_connected_peers(Channel::Bulk).contains(FIRST) {
+        assert!(tokio::time::Instant::now() < deadline, "the bulk connection is still open");
+        control.write_all(&encode_keepalive()).await.unwrap();
+        download_frame(&mut second, &third).await;
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+    assert!(second.transport.get_connected_peers(Channel::Control).contains(FIRST));
+}
+
+#[tokio::test]
+async fn silent_bulk_connection_is_closed_once_the_download_has_paused() {
+    let cluster = Cluster::new(3);
+    let [mut second, third] = start_downloader_and_source(&cluster).await;
+    let mut control = cluster.open_control_channel().await;
+    let hello = encode_hello([3, 3], cluster.build_config(FIRST).ledger_id, Channel::Bulk as u8);
+    // Its kernel acknowledges keepalives, like a proxy that forwards nothing.
+    let _bulk = cluster.dial_second(cluster.get_key(FIRST), &hello).await.unwrap();
+    second.wait_for_connections(2).await;
+    download_frame(&mut second, &third).await;
+    let deadline = tokio::time::Instant::now() + kiravale_network::socket::MAX_ROUND_TRIP / 2;
     while second.transport.get_connected_peers(Channel::Bulk).contains(FIRST) {
         assert!(tokio::time::Instant::now() < deadline, "the bulk connection is still open");
         control.write_all(&encode_keepalive()).await.unwrap();
@@ -457,5 +491,5 @@ async fn silent_connections_close_soon_after_a_long_round_trip_has_ended() {
         let bytes = closure.await.unwrap_or_else(|_| panic!("{channel:?} is still open"));
         assert!(bytes.len() > HELLO_BYTES);
     };
-    futures::future::join_all(Channel::ALL.map(|channel| check_channel(channel))).await;
+    futures::future::join_all(Channel::ALL.map(check_channel)).await;
 }

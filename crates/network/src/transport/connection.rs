@@ -5,6 +5,7 @@ use std::future::{pending, poll_fn};
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -41,6 +42,8 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
 /// The silence after which a long round trip is measured again. It is below every silence timeout.
 const MEASUREMENT_DELAY: Duration = Duration::from_secs(3);
+/// A shorter read of a bulk connection is taken for keepalives or requests.
+const MIN_DOWNLOAD_READ_BYTES: usize = 1 << 10;
 
 /// One channel to one peer.
 pub(super) struct Link<H> {
@@ -54,6 +57,7 @@ pub(super) struct Link<H> {
 pub(super) async fn run_keepalive_timer(transport: Transport) {
     loop {
         sleep(KEEPALIVE_INTERVAL).await;
+        transport.0.download_idle_count.fetch_add(1, Ordering::Relaxed);
         for queues in &transport.0.queues {
             queues[Channel::Bulk as usize].handle_keepalive_tick();
         }
@@ -203,6 +207,7 @@ impl<H: FrameHandler> Link<H> {
         // The timer is periodic, because resetting it on every read would take the runtime's lock.
         let mut timer = pin!(sleep(KEEPALIVE_INTERVAL));
         let mut has_user_timeout = false;
+        let idle_count = &self.transport.0.download_idle_count;
         let (silence, lowest_round_trip) = (Mutex::new(Duration::ZERO), Mutex::new(round_trip));
         let mut measurements = pin!(self.track_round_trip(
             round_trip,
@@ -215,6 +220,9 @@ impl<H: FrameHandler> Link<H> {
                 biased;
                 result = poll_fn(|context| reader.poll_frames(context, &mut frames)) => {
                     *silence.lock() = Duration::ZERO;
+                    if result.as_ref().is_ok_and(|&it| it >= MIN_DOWNLOAD_READ_BYTES) {
+                        idle_count.store(0, Ordering::Relaxed);
+                    }
                     if std::mem::take(&mut has_user_timeout) {
                         set_user_timeout(socket, None)?;
                     }
@@ -231,9 +239,12 @@ impl<H: FrameHandler> Link<H> {
                     let (silence, round_trip) = (*silence.lock(), *lowest_round_trip.lock());
                     let silence_timeout = scale_timeout(MIN_SILENCE_TIMEOUT, round_trip);
                     // Loss can stall TCP for seconds, and a failure discards the responses in flight.
+                    // That is worth the wait only while other connections keep the download going.
                     let control = self.transport.get_queue(self.peer, Channel::Control);
                     let has_path_worked = control.get_connection_age() >= Some(silence);
-                    if silence >= silence_timeout && (!has_path_worked || silence >= MAX_ROUND_TRIP) {
+                    let idle_time = idle_count.load(Ordering::Relaxed) * KEEPALIVE_INTERVAL;
+                    let may_wait = has_path_worked && idle_time < silence_timeout;
+                    if silence >= silence_timeout && (!may_wait || silence >= MAX_ROUND_TRIP) {
                         return Err(io::Error::new(io::ErrorKind::TimedOut, "no keepalive"));
                     }
                     // In such a stall the peer still acknowledges keepalives, and on a dead flow it does not.

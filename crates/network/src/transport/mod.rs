@@ -27,6 +27,7 @@ mod session_link;
 mod set_exchange;
 
 use std::num::NonZeroU32;
+use std::sync::atomic::AtomicU32;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -137,6 +138,8 @@ struct Shared {
     /// By validator index, the address to dial.
     addresses: Vec<watch::Sender<String>>,
     set_exchange: OnceLock<SetExchange>,
+    /// The keepalive intervals that have ended since any bulk connection received part of a download.
+    download_idle_count: AtomicU32,
     #[cfg(feature = "fault-injection")]
     emulator: NetworkEmulator,
 }
@@ -200,6 +203,7 @@ impl Transport {
         Self(Arc::new(Shared {
             addresses: addresses.map(watch::Sender::new).collect(),
             set_exchange: OnceLock::new(),
+            download_idle_count: AtomicU32::new(0),
             endpoint: endpoint::Endpoint::default(),
             counters: Default::default(),
             uplink: Uplink::new(config.uplink_mbit_s),
