@@ -12,6 +12,6 @@ copy finds its records (K36, whose journal file has the open cases). An earlier 
 of an interrupted, converted file again.
 
 **Test.** `test_a_file_whose_payloads_differ_in_line_ends_has_the_released_file_id` and
-`test_a_file_whose_payloads_differ_in_line_ends_resumes_after_a_conversion` in `clients/python/tests/test_released_files.py`.
+`test_a_converted_file_that_mixed_line_ends_resumes` in `clients/python/tests/test_released_files.py`.
 
 **Cost.** bf8be8d cannot prove such rows its own. It refuses the rerun and records nothing, until it gets `--matching-rows existing`.

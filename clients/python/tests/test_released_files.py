@@ -5,6 +5,7 @@ import json
 import re
 import subprocess
 from base64 import b64encode
+from concurrent.futures import ThreadPoolExecutor
 from hashlib import sha256
 from pathlib import Path
 from random import Random
@@ -22,7 +23,11 @@ PAYLOADS = ["single", "a\nb", "a\nb", "c\nd"]
 def derive_released_id(trade_id: str, payloads: list[str], index: int) -> UUID:
     content = f"kiravale/row-id/v1\0\3{chr(len(trade_id))}{trade_id}{payloads[index]}".encode()
     repetition_count = payloads[:index].count(payloads[index])
-    data = bytearray(sha256(content + repetition_count.to_bytes(8, "little")).digest()[:16])
+    return derive_id(content + repetition_count.to_bytes(8, "little"))
+
+
+def derive_id(content: bytes) -> UUID:
+    data = bytearray(sha256(content).digest()[:16])
     data[6], data[8] = data[6] & 0x0F | 0x80, data[8] & 0x3F | 0x80
     return UUID(bytes=bytes(data))
 
@@ -95,7 +100,7 @@ def test_a_partly_recorded_file_resumes_with_any_line_ends(
 INVISIBLE_RUN = pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
-    reason="no recorded row shows which ids the first run has used",
+    reason="a request of release 0.2.0 excludes no id of a converted copy",
 )
 
 
@@ -181,42 +186,118 @@ def read_texts(devnet: Devnet, trade_id: str) -> list[str]:
     return [re.sub("\r*\n|\r", "\n", it.entry.request.payload.decode()) for it in entries]
 
 
+@pytest.mark.parametrize("options", [[], ["--matching-rows=new"]])
+@pytest.mark.parametrize("row_count", range(1, 7))
+def test_a_converted_file_that_mixed_line_ends_resumes(
+    devnet: Devnet, tmp_path: Path, row_count: int, options: list[str]
+) -> None:
+    trade_id, path, texts = uuid4().hex, tmp_path / "rows.jsonl", ["a\nb\n", "c\nd"] * 3
+    payloads = ["a\r\nb\n", "c\r\nd", "a\r\nb\n", "c\r\nd", *texts[4:]][:row_count]
+    asyncio.run(record_first_rows(devnet, trade_id, payloads + texts[row_count:], row_count, True))
+    write_json_rows(path, trade_id, [it.replace("\n", "\r") for it in texts])
+    for expected_code in [4 if row_count == len(texts) else 0, 4]:
+        assert submit_file(devnet, path, *options).returncode == expected_code
+        assert read_texts(devnet, trade_id) == texts
+
+
 UNKNOWN_FILE_ID = pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
-    reason="the recorded row is also that of a different file with one kind of line end",
+    reason="the ledger and the input are those of a later file that repeats a row",
 )
 
 
-@pytest.mark.parametrize("row_count", [pytest.param(1, marks=UNKNOWN_FILE_ID), 2, 3])
-def test_a_file_whose_payloads_differ_in_line_ends_resumes_after_a_conversion(
-    devnet: Devnet, tmp_path: Path, row_count: int
+@pytest.mark.parametrize(
+    "first_payload", ["a\r\nb", pytest.param("a\nb", marks=UNKNOWN_FILE_ID)], ids=ascii
+)
+def test_a_converted_file_whose_unrecorded_rows_mixed_line_ends_is_refused(
+    devnet: Devnet, tmp_path: Path, first_payload: str
 ) -> None:
-    trade_id, path, texts = uuid4().hex, tmp_path / "rows.jsonl", ["a\nb", "c\nd", "e"]
-    asyncio.run(record_first_rows(devnet, trade_id, ["a\r\nb", "c\nd", "e"], row_count, True))
+    trade_id, path, texts = uuid4().hex, tmp_path / "rows.jsonl", ["a\nb", "c\nd", "e\nf"]
+    asyncio.run(record_first_rows(devnet, trade_id, [first_payload, "c\nd", "e\r\nf"], 1, True))
     write_json_rows(path, trade_id, texts)
     for options in [[], ["--matching-rows=new"]]:
         result = submit_file(devnet, path, *options)
-        assert result.returncode == (4 if row_count == 3 and not options else 1)
+        assert result.returncode == 1
         assert "`--matching-rows existing`" in result.stderr
-        assert read_texts(devnet, trade_id) == texts[:row_count]
+        assert read_texts(devnet, trade_id) == texts[:1]
     submit_file(devnet, path, "--matching-rows=existing").check_returncode()
     assert read_texts(devnet, trade_id) == texts
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="the file id depends on line ends that the converted file no longer has",
-)
-def test_a_converted_file_that_mixed_line_ends_resumes_with_matching_rows_new(
+@pytest.mark.parametrize("is_released", [False, True])
+def test_a_later_file_repeats_a_row_with_other_line_ends(
+    devnet: Devnet, tmp_path: Path, is_released: bool
+) -> None:
+    trade_id, path = uuid4().hex, tmp_path / "rows.jsonl"
+    if is_released:
+        asyncio.run(record_first_rows(devnet, trade_id, ["january", "a\r\nb"], 2, True))
+    else:
+        write_json_rows(path, trade_id, ["a\r\nb"])
+        submit_file(devnet, path).check_returncode()
+    write_json_rows(path, trade_id, ["a\nb", "february"])
+    submit_file(devnet, path, "--matching-rows=new").check_returncode()
+    assert read_texts(devnet, trade_id)[is_released:] == ["a\nb", "a\nb", "february"]
+
+
+@pytest.mark.parametrize("meaning", [None, "new", "existing"])
+@pytest.mark.parametrize("first_text", ["a\nb", "single"], ids=ascii)
+def test_concurrent_copies_with_other_line_ends_record_each_row_once(
+    devnet: Devnet, tmp_path: Path, first_text: str, meaning: str | None
+) -> None:
+    trade_id, texts = uuid4().hex, [first_text, "c\nd", "c\nd", "e"]
+    options = [f"--matching-rows={meaning}"] if meaning else []
+    if meaning:
+        write_json_rows(tmp_path / "earlier", trade_id, texts[:1])
+        submit_file(devnet, tmp_path / "earlier").check_returncode()
+    line_ends = ["\n", "\r\n", "\r", "\r\r\n"]
+    paths = [tmp_path / str(index) for index in range(len(line_ends))]
+    for path, line_end in zip(paths, line_ends, strict=True):
+        write_json_rows(path, trade_id, [it.replace("\n", line_end) for it in texts])
+    with ThreadPoolExecutor(len(paths)) as executor:
+        results = list(executor.map(lambda it: submit_file(devnet, it, *options), paths))
+    assert read_texts(devnet, trade_id) == texts[: meaning == "new"] + texts
+    assert {it.returncode for it in results} <= {0, 4}, results
+
+
+def test_a_row_that_two_copies_have_recorded_is_reported(devnet: Devnet, tmp_path: Path) -> None:
+    trade_id, path = uuid4().hex, tmp_path / "rows.jsonl"
+    for payload in ["a\nb", "a\r\nb"]:
+        asyncio.run(record_first_rows(devnet, trade_id, [payload, "c"], 1, True))
+    write_json_rows(path, trade_id, ["a\nb", "c"])
+    result = submit_file(devnet, path)
+    assert result.returncode == 1
+    assert "line 1: the row was recorded a second time" in result.stderr
+    submit_file(devnet, path, "--matching-rows=existing").check_returncode()
+    assert read_texts(devnet, trade_id) == ["a\nb", "a\nb", "c"]
+
+
+def test_a_base64_copy_recognizes_the_opening_row(devnet: Devnet, tmp_path: Path) -> None:
+    trade_id, path = uuid4().hex, tmp_path / "rows.jsonl"
+    write_json_rows(path, trade_id, ["a\r\nb"])
+    submit_file(devnet, path).check_returncode()
+    write_json_rows(path, trade_id, [b64encode(b"a\r\nb").decode()], "payload_base64")
+    assert "If this repeats an earlier run" in submit_file(devnet, path).stderr
+
+
+def test_the_opening_row_excludes_its_ids_in_every_converted_copy(
     devnet: Devnet, tmp_path: Path
 ) -> None:
-    trade_id, path, texts = uuid4().hex, tmp_path / "rows.jsonl", ["a\nb", "c\nd", "e"]
-    asyncio.run(record_first_rows(devnet, trade_id, ["a\r\nb", "c\nd", "e"], 2, True))
-    write_json_rows(path, trade_id, texts)
-    assert submit_file(devnet, path, "--matching-rows=new").returncode == 0
-    assert read_texts(devnet, trade_id) == texts
+    trade_id, path, texts = uuid4().hex, tmp_path / "rows.jsonl", ["a\nb", "c\nd"]
+    write_json_rows(path, trade_id, [it.replace("\n", "\r\n") for it in texts])
+    submit_file(devnet, path).check_returncode()
+    message = b"kiravale/exclusion/v1\0" + (8).to_bytes(4, "little")
+    for line_end in ["\n", "\r\n", "\r", "\r\r\n"]:
+        payloads = [it.replace("\n", line_end) for it in texts]
+        row_id = derive_released_id(trade_id, payloads, 0).bytes
+        file_id = compute_file_id(trade_id, payloads).to_bytes(16, "little")
+        message += row_id + derive_id(b"kiravale/scoped-row-id/v1\0" + file_id + row_id).bytes
+    digest = sha256(message).digest()
+    with devnet.open_client() as client:
+        client.get_latest_head()
+        first, second = (it.entry for it in client.get_timeline(trade_id).entries)
+    assert first.request.envelope.after == UUID(bytes=digest[:4] + b"labl\xfflnk" + digest[12:16])
+    assert first.height < second.height
 
 
 @pytest.mark.parametrize("options", [[], ["--matching-rows=new"], ["--matching-rows=existing"]])

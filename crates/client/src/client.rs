@@ -8,6 +8,7 @@ use futures::FutureExt;
 use futures::future::{MaybeDone, maybe_done, pending};
 use futures::stream::BoxStream;
 use kiravale_types::evidence::{Evidence, Standing};
+use kiravale_types::limits::MAX_HINT_COUNT;
 use kiravale_types::{
     CertifiedHead, CommitCertificate, Committee, EntryKind, Envelope, Position, Request,
     RequestContent, RequestId, RequestKey, Role, Timestamp, ValidatorIndex,
@@ -153,6 +154,20 @@ impl Client {
         let key = Some(record.trade_id.as_str().into());
         let result = self.queue_ordered_record(&key, record, Some(file_id)).await;
         result.or_else(|outcome| self.return_outcome(&key, outcome))
+    }
+
+    /// Like [`Client::submit`], for a row of the file `file_id` whose `after` is the
+    /// [exclusion](RequestId::new_exclusion) of `request_ids`. If that holds it back, it expires.
+    pub async fn submit_exclusive_row(
+        &self,
+        record: Record,
+        file_id: FileId,
+        request_ids: &[RequestId; MAX_HINT_COUNT],
+    ) -> Result<CommitCertificate, Error> {
+        let after = Some(RequestId::new_exclusion(request_ids));
+        let dependency = Some(Dependency { after, hint: None });
+        let request = self.sign_record(record, dependency, Some(file_id)).await?;
+        self.submit_signed(request.add_hints(request_ids)).await
     }
 
     /// The error is the outcome of a record that was not queued.

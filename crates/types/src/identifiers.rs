@@ -127,8 +127,17 @@ impl RequestId {
     /// Returns the *link* to the request with `request_id` and `after`: a label with 64 bits of their
     /// hash. As an `after`, it requires an entry with both values (R1).
     pub fn new_link(request_id: Self, after: Option<Self>) -> Self {
-        let digest = crate::Digest::hash_value("kiravale/link/v1", &(request_id, after));
-        let mut link = Self::new_label(Self::from_digest(&digest).0);
+        Self::encode_link(&crate::Digest::hash_value("kiravale/link/v1", &(request_id, after)))
+    }
+
+    /// Returns the *exclusion* of two or more `request_ids`, which has the form of a link. As an
+    /// `after`, it requires that no entry with one of those ids has the same `after` (R1).
+    pub fn new_exclusion(request_ids: &[Self]) -> Self {
+        Self::encode_link(&crate::Digest::hash_value("kiravale/exclusion/v1", &request_ids))
+    }
+
+    fn encode_link(digest: &crate::Digest) -> Self {
+        let mut link = Self::new_label(Self::from_digest(digest).0);
         link.0[9..12].copy_from_slice(&Self::LINK_MARKER);
         link
     }

@@ -14,6 +14,10 @@ pub const MAX_PAYLOAD_BYTES: usize = 256 << 10;
 pub const MAX_TRADE_ID_BYTES: usize = 128;
 /// Upper bound of one encoded request: envelope, signature and payload.
 pub const MAX_REQUEST_BYTES: usize = MAX_PAYLOAD_BYTES + 512;
+/// The most hints of one request.
+pub const MAX_HINT_COUNT: usize = 8;
+/// The most exclusions of one member that a block checks (R1). Each takes a look-up per hint.
+pub const MAX_BLOCK_EXCLUSION_COUNT: usize = 32;
 /// Largest encoded batch. It holds at least one request of any size.
 pub const MAX_BATCH_BYTES: usize = 512 << 10;
 /// Default for the batch bytes that one lane contributes to one block (L5).

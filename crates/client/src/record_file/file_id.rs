@@ -34,9 +34,16 @@ impl FileId {
         self.label.unwrap_or(label)
     }
 
-    /// Replaces the label, and keeps the tag and the scoped ids.
-    pub fn with_label(self, label: RequestId) -> Self {
-        Self { label: Some(label), ..self }
+    /// Replaces the label by the text label of `source`, and keeps the tag and the scoped ids.
+    pub fn with_text_label(self, source: Self) -> Self {
+        Self { label: Some(mark_text_label(source.get_label())), ..self }
+    }
+
+    /// Reverts [`FileId::add_row`].
+    pub fn remove_row(&mut self, request_id: RequestId) {
+        let mut row = Self::default();
+        row.add_row(request_id);
+        self.sum = self.sum.wrapping_sub(row.sum);
     }
 
     pub(super) fn get_tag(self) -> u64 {
@@ -64,4 +71,15 @@ impl FileId {
 /// Returns the tag of the file that has signed a row with `expires_at`.
 pub fn get_tag(expires_at: Timestamp) -> u64 {
     expires_at.0 % TAG_MODULUS_MS
+}
+
+/// Returns whether `after` is a *text label*: one that every converted copy of its file can derive.
+/// Release 0.2.0 wrote none.
+pub fn is_text_label(after: RequestId) -> bool {
+    after.is_label() && after == mark_text_label(after)
+}
+
+fn mark_text_label(mut label: RequestId) -> RequestId {
+    label.0[9..12].copy_from_slice(b"txt");
+    label
 }

@@ -19,7 +19,7 @@ use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
 use self::csv::{Header, has_open_quote, is_row_like};
-pub use self::file_id::{FileId, get_tag};
+pub use self::file_id::{FileId, get_tag, is_text_label};
 use self::lines::LineReader;
 pub use self::own_rows::OwnRows;
 use crate::Record;

@@ -22,16 +22,18 @@ pub struct OwnRows {
 impl OwnRows {
     /// Returns the state before any row of `file_id` is known.
     pub fn new(file_id: FileId) -> Self {
-        Self::from_forms(&[file_id], [].iter())
+        Self::from_forms(&[file_id], [], [].iter())
     }
 
-    /// Like [`OwnRows::new`], for a file that has one of `file_ids` depending on its line ends. The
-    /// `origins` with the label of one show the tags of further copies.
+    /// Like [`OwnRows::new`], for a file that has one of `file_ids` depending on its line ends. Its
+    /// `exclusions` count as labels. The `origins` with a label show the tags of further copies.
     pub fn from_forms<'a>(
         file_ids: &[FileId],
+        exclusions: impl IntoIterator<Item = RequestId>,
         origins: impl Iterator<Item = &'a RequestOrigin>,
     ) -> Self {
-        let labels: HashSet<_> = file_ids.iter().map(|it| it.get_label()).collect();
+        let labeled_ids = file_ids.iter().flat_map(|&it| [it, it.with_text_label(it)]);
+        let labels: HashSet<_> = labeled_ids.map(FileId::get_label).chain(exclusions).collect();
         let labeled = origins.filter(|it| it.after.is_some_and(|after| labels.contains(&after)));
         let tags = labeled.map(|it| get_tag(it.expires_at));
         let tags = tags.chain(file_ids.iter().map(|it| it.get_tag())).collect();
@@ -49,17 +51,21 @@ impl OwnRows {
             return false;
         }
         if origin.after.is_some_and(|after| self.is_proven(after)) {
-            let mut values = vec![request_id, RequestId::new_link(request_id, origin.after)];
-            while let Some(after) = values.pop() {
-                self.proven_ids.insert(after);
-                for request_id in self.successors.remove(&Some(after)).unwrap_or_default() {
-                    values.extend([request_id, RequestId::new_link(request_id, Some(after))]);
-                }
-            }
+            self.add_labels(vec![request_id, RequestId::new_link(request_id, origin.after)]);
         } else {
             self.successors.entry(origin.after).or_default().push(request_id);
         }
         true
+    }
+
+    /// Adds `values` of `after` that prove a tagged row to be this file's.
+    pub fn add_labels(&mut self, mut values: Vec<RequestId>) {
+        while let Some(after) = values.pop() {
+            self.proven_ids.insert(after);
+            for request_id in self.successors.remove(&Some(after)).unwrap_or_default() {
+                values.extend([request_id, RequestId::new_link(request_id, Some(after))]);
+            }
+        }
     }
 
     /// Returns whether the rows so far prove that the file has recorded `request_id`.

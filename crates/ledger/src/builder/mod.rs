@@ -136,6 +136,7 @@ impl BlockBuilder {
             first_position,
             entries: Vec::new(),
             skipped: Vec::new(),
+            exclusion_counts: Default::default(),
         };
         if !selection.select_entries(draft)? {
             return Ok(None);

@@ -1,6 +1,7 @@
 //! R1 for an `after` that is a link.
 
 use kiravale_types::fixtures::TestConsortium;
+use kiravale_types::limits::MAX_BLOCK_EXCLUSION_COUNT;
 use kiravale_types::merkle::Frontier;
 use kiravale_types::{BlockDraft, Entry, Header, Request, RequestContent, RequestId};
 
@@ -125,6 +126,46 @@ fn wrong_hints_delay_no_other_request() {
     requests.extend([second, sign_successor(1, 3, &sign_record(1, 1))]);
     assert!(commit_requests(&mut test, &requests[..100]).is_empty());
     assert_eq!(commit_requests(&mut test, &requests), [2, 3]);
+}
+
+fn sign_exclusive(client_index: usize, number: u128, excluded_numbers: [u128; 2]) -> Request {
+    let request_ids = excluded_numbers.map(|it| RequestId(it.to_be_bytes()));
+    let after = Some(RequestId::new_exclusion(&request_ids));
+    let content = RequestContent { after, ..TestConsortium::build_content(number, b"") };
+    CONSORTIUM.sign_request(client_index, &content).add_hints(&request_ids)
+}
+
+#[test]
+fn an_exclusion_admits_one_of_its_ids_with_any_hints() {
+    let [first, second] = [1, 2].map(|number| sign_exclusive(0, number, [1, 2]));
+    let wrong_hints = second.add_hints(&[second.get_key().request_id; 2]);
+    let one_hint = second.add_hint(first.get_key().request_id);
+    let requests = [first, second.strip_hint(), wrong_hints, one_hint, second];
+    let mut test = TestLedger::new(0);
+    let draft = build_draft(&test.ledger.get_chain_state(), &requests);
+    let parent = test.ledger.build(&draft).unwrap().unwrap();
+    assert_eq!(parent.header.entry_count, 1);
+    assert!(commit_draft(&mut test, &build_draft(&parent, &requests)).is_empty());
+    test.commit_blocks(100);
+    assert!(commit_requests(&mut test.reopen_ledger(), &requests).is_empty());
+}
+
+#[test]
+fn an_exclusion_ignores_entries_with_another_after_or_member() {
+    for earlier in [sign_record(0, 1), sign_exclusive(0, 1, [1, 3]), sign_exclusive(1, 1, [1, 2])] {
+        let requests = [earlier, sign_exclusive(0, 2, [1, 2])];
+        assert_eq!(commit_requests(&mut TestLedger::new(0), &requests), [1, 2]);
+    }
+}
+
+#[test]
+fn a_block_limits_the_exclusions_of_each_member() {
+    let numbers = 0..=MAX_BLOCK_EXCLUSION_COUNT as u128;
+    let mut requests = Vec::from_iter(numbers.map(|it| sign_exclusive(0, it, [it; 2])));
+    requests.push(sign_exclusive(1, 1000, [1000; 2]));
+    let mut test = TestLedger::new(0);
+    assert_eq!(commit_requests(&mut test, &requests)[MAX_BLOCK_EXCLUSION_COUNT..], [1000]);
+    assert_eq!(commit_requests(&mut test, &requests), [MAX_BLOCK_EXCLUSION_COUNT as u128]);
 }
 
 #[test]

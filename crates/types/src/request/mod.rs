@@ -18,7 +18,8 @@
 //! | | payload length | payload |
 //!
 //! In a submission or a batch, a *hint* may precede it: the byte 2, and the id of the request that
-//! the [link](RequestId::new_link) in `after` hashes. It is not signed, and no entry has one.
+//! the [link](RequestId::new_link) in `after` hashes. It is not signed, and no entry has one. An
+//! [exclusion](RequestId::new_exclusion) has a hint for each of its ids.
 
 mod envelope;
 mod json;
@@ -33,7 +34,7 @@ use serde::{Deserialize, Serialize};
 pub use self::envelope::{Envelope, RequestContent};
 use self::json::RequestJson;
 pub use self::trade_id::{TradeIdError, check_trade_id};
-use crate::limits::{MAX_PAYLOAD_BYTES, MAX_TRADE_ID_BYTES};
+use crate::limits::{MAX_HINT_COUNT, MAX_PAYLOAD_BYTES, MAX_TRADE_ID_BYTES};
 use crate::{Digest, PublicKey, RequestId, SecretKey, Signature, SignatureBatch, Timestamp};
 
 const VERSION: u8 = 1;
@@ -188,18 +189,28 @@ impl Request {
 
     /// Like [`Request::parse_prefix`], but accepts a hint.
     pub fn parse_submission_prefix(input: &mut Bytes) -> Result<Self, RequestError> {
-        if input.first() != Some(&HINT_TAG) || input.get(HINT_BYTES) != Some(&VERSION) {
+        let tags = input.iter().step_by(HINT_BYTES).take(MAX_HINT_COUNT);
+        let hint_length = HINT_BYTES * tags.take_while(|&&tag| tag == HINT_TAG).count();
+        if hint_length == 0 || input.get(hint_length) != Some(&VERSION) {
             return Self::parse_prefix(input);
         }
-        let request = Self::parse_prefix(&mut input.slice(HINT_BYTES..))?;
-        let bytes = input.split_to(HINT_BYTES + request.bytes.len());
-        Ok(Self { bytes, hint_length: HINT_BYTES as u8, ..request })
+        let request = Self::parse_prefix(&mut input.slice(hint_length..))?;
+        let bytes = input.split_to(hint_length + request.bytes.len());
+        Ok(Self { bytes, hint_length: hint_length as u8, ..request })
     }
 
     /// Returns this request with `predecessor_id` as its hint.
     pub fn add_hint(&self, predecessor_id: RequestId) -> Self {
-        let bytes = [&[HINT_TAG], &predecessor_id.0[..], self.get_entry_bytes()].concat().into();
-        Self { bytes, hint_length: HINT_BYTES as u8, ..*self }
+        self.add_hints(&[predecessor_id])
+    }
+
+    /// Returns this request with `request_ids` as its hints.
+    pub fn add_hints<const COUNT: usize>(&self, request_ids: &[RequestId; COUNT]) -> Self {
+        const { assert!(COUNT <= MAX_HINT_COUNT) };
+        let mut bytes = Vec::with_capacity(COUNT * HINT_BYTES + self.bytes.len());
+        bytes.extend(request_ids.iter().flat_map(|id| std::iter::once(HINT_TAG).chain(id.0)));
+        bytes.extend_from_slice(self.get_entry_bytes());
+        Self { bytes: bytes.into(), hint_length: (COUNT * HINT_BYTES) as u8, ..*self }
     }
 
     /// Returns this request as an entry holds it.
@@ -332,10 +343,18 @@ impl Request {
     /// Returns the request that must precede this one in the ledger (R1). For a link, that is the hint.
     pub fn get_predecessor(&self) -> Option<RequestId> {
         let after = self.get_after()?;
-        if after.is_link() && self.hint_length > 0 {
+        if after.is_link() && usize::from(self.hint_length) == HINT_BYTES {
             return Some(RequestId(read_array(&self.bytes, 1)));
         }
         (!after.is_label()).then_some(after)
+    }
+
+    /// Returns the hints if `after` is their [exclusion](RequestId::new_exclusion).
+    pub fn get_excluded_ids(&self) -> Option<Vec<RequestId>> {
+        let hints = self.bytes[..self.hint_length.into()].chunks(HINT_BYTES);
+        let hints = Some(hints).filter(|hints| hints.len() > 1)?;
+        let request_ids = Vec::from_iter(hints.map(|hint| RequestId(read_array(hint, 1))));
+        (self.get_after()? == RequestId::new_exclusion(&request_ids)).then_some(request_ids)
     }
 
     /// Returns the [link](RequestId::new_link) to this request.

@@ -3,7 +3,7 @@
 use kiravale_types::encoding::decode;
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::limits::{
-    MAX_BATCH_BYTES, MAX_PAYLOAD_BYTES, MAX_REQUEST_BYTES, MAX_TRADE_ID_BYTES,
+    MAX_BATCH_BYTES, MAX_HINT_COUNT, MAX_PAYLOAD_BYTES, MAX_REQUEST_BYTES, MAX_TRADE_ID_BYTES,
 };
 use kiravale_types::{
     Batch, Block, CertifiedHead, Digest, Handover, Request, RequestContent, RequestError, Seal,
@@ -53,7 +53,11 @@ fn request_limits_are_inclusive() {
         Request::sign(Digest::ZERO, &CONSORTIUM.client_keys[0], &content)
     };
     let largest = sign_sized(MAX_TRADE_ID_BYTES, MAX_PAYLOAD_BYTES).unwrap();
-    assert!(largest.as_bytes().len() <= MAX_REQUEST_BYTES);
+    let hinted = largest.add_hints(&[largest.get_key().request_id; MAX_HINT_COUNT]);
+    assert!(hinted.as_bytes().len() <= MAX_REQUEST_BYTES);
+    assert_eq!(Request::parse_submission(hinted.as_bytes().clone()).unwrap().strip_hint(), largest);
+    let excess_hints = [&hinted.as_bytes()[..17], hinted.as_bytes()].concat();
+    assert!(Request::parse_submission(excess_hints.into()).is_err());
     assert!(matches!(sign_sized(MAX_TRADE_ID_BYTES + 1, 0), Err(RequestError::TradeIdTooLong(_))));
     assert!(matches!(sign_sized(0, MAX_PAYLOAD_BYTES + 1), Err(RequestError::PayloadTooLarge(_))));
     assert!(Batch::parse(vec![1; MAX_BATCH_BYTES + 1].into()).is_err());

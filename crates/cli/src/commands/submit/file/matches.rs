@@ -2,6 +2,8 @@
 
 mod by_text;
 mod forms;
+mod opening;
+mod released_copies;
 
 use std::fmt;
 use std::pin::pin;
@@ -12,6 +14,8 @@ use kiravale_client::RequestOrigin;
 use kiravale_client::record_file::{FileId, OwnRows, RowError};
 use kiravale_types::{Position, Request, RequestId};
 
+use self::forms::FileForms;
+use self::opening::OpeningRow;
 use super::input::{CheckedFile, Input, RowErrors, RowId};
 use super::lookup::Lookup;
 use crate::commands::connection::Connection;
@@ -23,6 +27,8 @@ const UNKNOWN_FILE_ADVICE: &str = "This file may have recorded some of these row
     Give each further event a request_id, and add `--matching-rows existing`.";
 const RERUN_ADVICE: &str = "If this repeats an earlier run, add `--matching-rows existing` to confirm that.\n\
     If the rows are further events with the same text, give each of them a request_id.";
+const DUPLICATE_ADVICE: &str = "A copy of this file with other line ends had rows in flight. Correct these records in the systems that read them.\n\
+    Then add `--matching-rows existing` to get the results.";
 
 /// The context of the refusal of a file whose rows were all recorded before the run.
 #[derive(Debug)]
@@ -51,6 +57,12 @@ pub struct Matches<'a> {
     states: Vec<RowState>,
     /// Whether every id was recorded before the run, and the user has not confirmed a rerun.
     is_unconfirmed_rerun: bool,
+    /// It is present until the ledger shows which line ends the file's ids hash.
+    opening_row: Option<OpeningRow>,
+    /// Whether an earlier release, or a copy that mixes line ends, may have other ids in flight.
+    may_have_unknown_ids: bool,
+    /// The index of each row that such a copy has recorded too, and the position of the later record.
+    duplicates: Vec<(usize, Position)>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -84,6 +96,24 @@ impl<'a> Matches<'a> {
         file: &'a CheckedFile,
         meaning: Option<MatchMeaning>,
     ) -> Result<Self> {
+        let mut matches = Self::look_up_file(connection, input, file, meaning).await?;
+        matches.is_unconfirmed_rerun = meaning != Some(MatchMeaning::Existing)
+            && (0..file.rows.len()).all(|index| matches.is_recorded(index));
+        if !matches.is_unconfirmed_rerun {
+            matches.check_ambiguity()?;
+        } else if file.rows.iter().all(|row| row.has_derived_id) {
+            // An explicit id may be recorded with other content, which only its certificate shows.
+            matches.check_rerun()?;
+        }
+        Ok(matches)
+    }
+
+    async fn look_up_file(
+        connection: &Connection,
+        input: &Input,
+        file: &'a CheckedFile,
+        meaning: Option<MatchMeaning>,
+    ) -> Result<Self> {
         let lookup = Lookup::new(connection);
         let mut matches = Self {
             end: lookup.get_ledger_end().await?,
@@ -94,24 +124,46 @@ impl<'a> Matches<'a> {
             own_rows: OwnRows::new(file.file_id),
             states: vec![RowState::Absent; file.rows.len()],
             is_unconfirmed_rerun: false,
+            opening_row: None,
+            may_have_unknown_ids: false,
+            duplicates: Vec::new(),
         };
-        if !file.rows.iter().any(|row| row.has_derived_id) {
-            return Ok(matches);
-        }
         if file.has_convertible_id {
             matches.match_rows_by_text(&lookup, input).await?;
-        } else {
+        } else if file.rows.iter().any(|row| row.has_derived_id) {
             matches.match_rows_by_id(&lookup).await?;
         }
-        matches.is_unconfirmed_rerun = meaning != Some(MatchMeaning::Existing)
-            && (0..file.rows.len()).all(|index| matches.is_recorded(index));
-        if !matches.is_unconfirmed_rerun {
-            matches.check_ambiguity()?;
-        } else if file.rows.iter().all(|row| row.has_derived_id) {
-            // An explicit id may be recorded with other content, which only its certificate shows.
-            matches.check_rerun()?;
+        // A copy that had text in place of Base64 has another exclusion in its opening row.
+        let indexes = Vec::from_iter((0..file.rows.len()).filter(|&it| matches.is_unproven(it)));
+        if !indexes.is_empty() {
+            let forms = FileForms::read_file(input, file, true)?;
+            let exclusions = indexes.into_iter().map(|index| forms.compute_exclusion(file, index));
+            matches.own_rows.add_labels(exclusions.collect());
         }
         Ok(matches)
+    }
+
+    /// Returns the current matches, with the `end` of these.
+    async fn repeat_lookup(&self, connection: &Connection, input: &Input) -> Result<Self> {
+        let matches = Self::look_up_file(connection, input, self.file, self.meaning).await?;
+        Ok(Self { end: self.end, ..matches })
+    }
+
+    /// Fails if two copies of the file have recorded one row. `Existing` accepts earlier cases.
+    pub async fn check_duplicates(&self, connection: &Connection, input: &Input) -> Result<()> {
+        if !self.may_have_unknown_ids && self.duplicates.is_empty() {
+            return Ok(());
+        }
+        let mut errors = RowErrors::default();
+        let duplicates = self.repeat_lookup(connection, input).await?.duplicates;
+        let start =
+            if self.meaning == Some(MatchMeaning::Existing) { self.end } else { Position(0) };
+        for (index, position) in duplicates.into_iter().filter(|it| it.1 >= start) {
+            let message = format!("the row was recorded a second time, at position {position}");
+            errors
+                .push_error(&RowError { line_number: self.file.rows[index].line_number, message });
+        }
+        errors.into_result().map_err(|error| anyhow!("{error}\n{DUPLICATE_ADVICE}"))
     }
 
     /// Fails with [`AllRowsRecorded`] if the file may be either a rerun or further events.
@@ -170,7 +222,7 @@ impl<'a> Matches<'a> {
             let source = match state {
                 _ if !has_derived_id || self.meaning == Some(MatchMeaning::Existing) => continue,
                 RowState::Foreign => "another file, or another version of this one",
-                RowState::Tagged if !self.own_rows.is_proven(self.get_request_id(index)) => {
+                _ if self.is_unproven(index) => {
                     advice = UNKNOWN_FILE_ADVICE;
                     "a file that cannot be identified"
                 }
@@ -180,6 +232,11 @@ impl<'a> Matches<'a> {
             errors.push_error(&RowError { line_number, message });
         }
         errors.into_result().map_err(|error| anyhow!("{error}\n{advice}"))
+    }
+
+    fn is_unproven(&self, index: usize) -> bool {
+        self.states[index] == RowState::Tagged
+            && !self.own_rows.is_proven(self.get_request_id(index))
     }
 
     async fn look_up_rows(&mut self, lookup: &Lookup<'_>, indexes: &[usize]) -> Result<()> {

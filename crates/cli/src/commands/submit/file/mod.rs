@@ -10,7 +10,7 @@ use std::io::{self, BufWriter, Write};
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use kiravale_client::record_file::{FileId, Row, RowError};
@@ -99,7 +99,12 @@ pub async fn submit_file(
         }
         Ok(())
     });
-    let result = result.await.and_then(|()| errors.into_result());
+    let mut signals = StopSignals::install()?;
+    let result = tokio::select! {
+        result = result => result.and_then(|()| errors.into_result()),
+        name = signals.receive_signal() => Err(anyhow!("interrupted by {name}")),
+    };
+    drop(signals);
     if result.is_ok() {
         matches.check_rerun().with_context(describe_refusal)?;
     }
@@ -136,6 +141,7 @@ async fn submit_rows(
     let mut config = connection.config.clone();
     config.response_timeout += SHARED_LINK_DURATION_PER_BYTE * checked.max_payload_bytes as u32;
     let client = connection.create_client(config)?;
+    matches.submit_opening_row(connection, &client, file).await?;
     for home in choose_homes(connection, checked) {
         let (row_sender, rows) = mpsc::unbounded_channel();
         let client = client.clone_with_home(home)?;
@@ -147,7 +153,6 @@ async fn submit_rows(
     let mut scheduler = Scheduler::new(row_senders.len(), window_bytes);
     let mut rows = read_rows(file)?.enumerate().fuse();
 
-    let mut signals = StopSignals::install()?;
     let progress_bar = create_progress_bar(checked.rows.len() as u64);
     let mut checked_rows = checked.rows.iter();
     loop {
@@ -173,10 +178,7 @@ async fn submit_rows(
         if scheduler.is_idle() {
             break;
         }
-        let outcome = tokio::select! {
-            outcome = connection.limit_wait(outcomes.recv()) => outcome?,
-            name = signals.receive_signal() => bail!("interrupted by {name}"),
-        };
+        let outcome = connection.limit_wait(outcomes.recv()).await?;
         let (index, assignment, outcome) = outcome.expect("`outcome_sender` is not dropped");
         let line_number = checked.rows[index].line_number;
         if let Ok(certificate) = &outcome {
@@ -198,7 +200,7 @@ async fn submit_rows(
         progress_bar.inc(1);
     }
     ensure!(checked_rows.len() == 0, FILE_CHANGE_MESSAGE);
-    Ok(())
+    matches.check_duplicates(connection, file).await
 }
 
 /// Returns each client's home validator. A small file uses only the default one.

@@ -1,23 +1,25 @@
 //! Matches rows to records by their text, for a file with a line end in a text payload. The ids of
 //! such a file depend on line ends that a conversion may have replaced (`docs/bulk.md`).
 
+use std::cell::RefCell;
 use std::collections::{HashMap, HashSet, VecDeque};
 
-use anyhow::{Result, anyhow};
+use anyhow::Result;
 use kiravale_client::RecordedRow;
-use kiravale_client::record_file::{FileId, OwnRows, RowError, get_tag};
+use kiravale_client::record_file::{FileId, OwnRows, get_tag};
 use kiravale_types::RequestId;
 
-use super::super::input::{Input, RowErrors};
+use super::super::input::Input;
 use super::super::lookup::Lookup;
 use super::forms::{DerivedRow, FORM_COUNT, FileForms, UNCHANGED_FORM};
-use super::{MatchMeaning, Matches, RowState, UNKNOWN_FILE_ADVICE};
+use super::released_copies::reconstruct_file_ids;
+use super::{MatchMeaning, Matches, RowState};
 
 /// The rows, in file order, and the records, in ledger order, that differ only in line ends.
 #[derive(Default)]
-struct TextGroup<'a> {
-    rows: Vec<&'a DerivedRow>,
-    records: Vec<RecordedRow>,
+pub struct TextGroup<'a> {
+    pub rows: Vec<&'a DerivedRow>,
+    pub records: Vec<RecordedRow>,
 }
 
 impl Matches<'_> {
@@ -27,13 +29,20 @@ impl Matches<'_> {
         lookup: &Lookup<'_>,
         input: &Input,
     ) -> Result<()> {
-        let mut forms = FileForms::read_file(input, self.file)?;
+        let mut forms = FileForms::read_file(input, self.file, false)?;
         let trade_ids = Vec::from_iter(std::mem::take(&mut forms.trade_ids));
         let mut groups = HashMap::<_, TextGroup>::new();
         for row in &forms.derived_rows {
             groups.entry(row.content.text_id).or_default().rows.push(row);
         }
-        let has_row = |record: &RecordedRow| groups.contains_key(&record.content.text_id);
+        let other_tags = RefCell::new(HashSet::new());
+        let has_row = |record: &RecordedRow| {
+            let has_row = groups.contains_key(&record.content.text_id);
+            if !has_row && !forms.explicit_ids.contains(&record.request_id) {
+                other_tags.borrow_mut().insert(get_tag(record.origin.expires_at));
+            }
+            has_row
+        };
         let mut origins = HashMap::new();
         let explicit_rows = self.file.rows.iter().enumerate().filter(|it| !it.1.has_derived_id);
         let (indexes, ids): (Vec<_>, Vec<_>) =
@@ -56,21 +65,39 @@ impl Matches<'_> {
         };
         let form = (0..FORM_COUNT).max_by_key(rank_form).unwrap_or(UNCHANGED_FORM);
         self.file_id = forms.get_submission_id(form);
-        self.own_rows = OwnRows::from_forms(&forms.file_ids, origins.values());
+        let mut groups = Vec::from_iter(groups.into_values());
+        groups.sort_unstable_by_key(|group| group.rows[0].index);
+        let mut file_ids = reconstruct_file_ids(&forms, &groups, origins.values());
+        file_ids.extend(forms.file_ids);
+        let recorded_rows = groups.iter().filter(|it| !it.records.is_empty());
+        let recorded_indexes = recorded_rows.flat_map(|it| &it.rows).map(|row| &row.index);
+        let exclusions =
+            recorded_indexes.chain(&indexes).map(|&it| forms.compute_exclusion(self.file, it));
+        self.own_rows = OwnRows::from_forms(&file_ids, exclusions, origins.values());
         origins.iter().for_each(|(&id, &origin)| _ = self.own_rows.add_row(id, origin));
         self.add_origins(&indexes, &explicit_origins);
 
-        let mut groups = Vec::from_iter(groups.into_values());
-        groups.sort_unstable_by_key(|group| group.rows[0].index);
         let mut foreign_ids = HashSet::new();
         if self.records_foreign_rows() {
-            self.check_converted_copies(&groups)?;
+            self.check_converted_copies(&groups, other_tags.into_inner())?;
         } else {
             foreign_ids = self.find_foreign_ids(lookup, &groups, &forms.explicit_ids).await?;
         }
         for group in &groups {
             self.assign_records(group, form, &foreign_ids, &forms.explicit_ids);
+            let own_records =
+                group.records.iter().filter(|it| self.own_rows.is_proven(it.request_id));
+            let index = group.rows[0].index;
+            self.duplicates
+                .extend(own_records.skip(group.rows.len()).map(|it| (index, it.position)));
         }
+        let mut own_origins = origins.iter().filter(|it| self.own_rows.is_proven(*it.0)).peekable();
+        if own_origins.peek().is_none() {
+            self.opening_row = self.choose_opening_row(input, &forms)?;
+        }
+        let uniform_ids = &forms.file_ids[..UNCHANGED_FORM];
+        self.may_have_unknown_ids = self.opening_row.is_some()
+            || own_origins.any(|it| !uniform_ids.iter().any(|id| id.has_tagged(it.1.expires_at)));
         Ok(())
     }
 
@@ -78,7 +105,7 @@ impl Matches<'_> {
         self.meaning == Some(MatchMeaning::New)
     }
 
-    fn is_foreign(&self, record: &RecordedRow) -> bool {
+    pub(super) fn is_foreign(&self, record: &RecordedRow) -> bool {
         !self.own_rows.has_tagged(record.origin.expires_at)
     }
 
@@ -108,32 +135,6 @@ impl Matches<'_> {
             foreign_ids.extend(request_ids.filter(|id| !explicit_ids.contains(id)).take(row_count));
         }
         Ok(foreign_ids)
-    }
-
-    /// Fails if records of another file mix line ends, and this file has other line ends than those.
-    /// Release 0.2.0 gave such a file a label that its converted copy cannot derive.
-    fn check_converted_copies(&self, groups: &[TextGroup]) -> Result<()> {
-        let (mut forms_by_tag, mut converted_rows) = (HashMap::new(), Vec::new());
-        for group in groups {
-            let Some(row) = group.rows.iter().find(|it| it.is_text) else { continue };
-            let exact_ids: HashSet<_> = group.rows.iter().map(|it| it.content.exact_id).collect();
-            for record in group.records.iter().filter(|it| self.is_foreign(it)) {
-                let tag = get_tag(record.origin.expires_at);
-                *forms_by_tag.entry(tag).or_insert(u8::MAX) &= group.find_uniform_forms(record);
-                if !exact_ids.contains(&record.content.exact_id) {
-                    converted_rows.push((self.file.rows[row.index].line_number, tag));
-                }
-            }
-        }
-        converted_rows.retain(|(_, tag)| forms_by_tag[tag] == 0);
-        converted_rows.dedup_by_key(|&mut (line_number, _)| line_number);
-        let mut errors = RowErrors::default();
-        for (line_number, _) in converted_rows {
-            let message = "the row is already recorded with other line ends, from a file that \
-                           mixes line ends and cannot be identified";
-            errors.push_error(&RowError { line_number, message: message.into() });
-        }
-        errors.into_result().map_err(|error| anyhow!("{error}\n{UNKNOWN_FILE_ADVICE}"))
     }
 
     /// Gives the records of `group` to its earliest rows, and each other row an id that no record
@@ -208,7 +209,7 @@ impl Matches<'_> {
 impl TextGroup<'_> {
     /// Returns a bit for each form before [`UNCHANGED_FORM`] in which the text has the bytes of
     /// `record`.
-    fn find_uniform_forms(&self, record: &RecordedRow) -> u8 {
+    pub fn find_uniform_forms(&self, record: &RecordedRow) -> u8 {
         // No row of this text precedes the first, so its ids are the `exact_id` of each form.
         // If an explicit row has taken one, that form counts as mixed, which is the stricter case.
         let is_equal = |&form: &usize| self.rows[0].request_ids[form] == record.content.exact_id;

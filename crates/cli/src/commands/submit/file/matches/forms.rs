@@ -7,6 +7,7 @@ use anyhow::{Context, Result, ensure};
 use kiravale_client::Record;
 use kiravale_client::record_file::FileId;
 use kiravale_types::RequestId;
+use kiravale_types::limits::MAX_HINT_COUNT;
 use kiravale_types::row_content::{ContentIds, RowContent, normalize_line_ends};
 
 use super::super::FILE_CHANGE_MESSAGE;
@@ -38,7 +39,8 @@ pub struct DerivedRow {
 }
 
 impl FileForms {
-    pub fn read_file(input: &Input, checked: &CheckedFile) -> Result<Self> {
+    /// With `is_all_text`, they are the forms of the copy that has no `payload_base64`.
+    pub fn read_file(input: &Input, checked: &CheckedFile, is_all_text: bool) -> Result<Self> {
         let (mut forms, mut repetition_counts) = (Self::default(), HashMap::<_, u64>::new());
         let explicit_rows = checked.rows.iter().filter(|row| !row.has_derived_id);
         forms.explicit_ids.extend(explicit_rows.map(|row| row.request_id));
@@ -47,11 +49,12 @@ impl FileForms {
             let Record { request_id, kind, trade_id, payload } = row.record;
             let mut request_ids = [request_id; FORM_COUNT];
             if row.has_derived_id {
+                let is_text = row.is_text || (is_all_text && str::from_utf8(&payload).is_ok());
                 let text = normalize_line_ends(&payload);
                 let lines = Vec::from_iter(text.split(|&byte| byte == b'\n'));
                 for (form, line_end) in LINE_ENDS.iter().enumerate().filter(|_| lines.len() > 1) {
                     // Base64 is never converted, but a converted row may precede it with its bytes.
-                    let converted = row.is_text.then(|| lines.join(line_end.as_bytes()));
+                    let converted = is_text.then(|| lines.join(line_end.as_bytes()));
                     let content =
                         RowContent::new(kind, &trade_id, converted.as_deref().unwrap_or(&payload));
                     let count = repetition_counts.entry((form, content.derive_id(0))).or_default();
@@ -63,7 +66,7 @@ impl FileForms {
                         }
                     };
                 }
-                let (content, is_text) = (ContentIds::new(kind, &trade_id, &payload), row.is_text);
+                let content = ContentIds::new(kind, &trade_id, &payload);
                 forms.derived_rows.push(DerivedRow { index, is_text, content, request_ids });
                 forms.trade_ids.insert(trade_id);
             }
@@ -78,6 +81,23 @@ impl FileForms {
     pub fn get_submission_id(&self, form: usize) -> FileId {
         let file_id = self.file_ids[form];
         let is_uniform = self.file_ids[..UNCHANGED_FORM].contains(&file_id);
-        if is_uniform { file_id } else { file_id.with_label(self.file_ids[LF_FORM].get_label()) }
+        file_id.with_text_label(if is_uniform { file_id } else { self.file_ids[LF_FORM] })
+    }
+
+    /// Returns the id and the scoped id of the row at `index` in each form before [`UNCHANGED_FORM`].
+    pub fn list_row_ids(&self, checked: &CheckedFile, index: usize) -> [RequestId; MAX_HINT_COUNT] {
+        let request_ids = match self.derived_rows.binary_search_by_key(&index, |row| row.index) {
+            Ok(derived_index) => self.derived_rows[derived_index].request_ids,
+            Err(_) => [checked.rows[index].request_id; FORM_COUNT],
+        };
+        std::array::from_fn(|hint_index| match (hint_index / 2, hint_index % 2) {
+            (form, 0) => request_ids[form],
+            (form, _) => self.file_ids[form].derive_scoped_id(request_ids[form]),
+        })
+    }
+
+    /// Returns the `after` that the row at `index` has if it opens the file.
+    pub fn compute_exclusion(&self, checked: &CheckedFile, index: usize) -> RequestId {
+        RequestId::new_exclusion(&self.list_row_ids(checked, index))
     }
 }

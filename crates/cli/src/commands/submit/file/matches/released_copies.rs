@@ -1,0 +1,81 @@
+//! Recognizes the records of a copy that mixed line ends and that release 0.2.0 submitted. Its
+//! label depends on line ends that this file no longer has (`docs/bulk.md`).
+
+use std::collections::{HashMap, HashSet};
+
+use anyhow::{Result, anyhow};
+use kiravale_client::RequestOrigin;
+use kiravale_client::record_file::{FileId, RowError, get_tag, is_text_label};
+
+use super::super::input::RowErrors;
+use super::by_text::TextGroup;
+use super::forms::{FileForms, UNCHANGED_FORM};
+use super::{Matches, UNKNOWN_FILE_ADVICE};
+
+/// Returns the id of each such copy whose unrecorded rows had one kind of line end. Its records show
+/// the other line ends, and a label among `origins` proves the result.
+pub fn reconstruct_file_ids<'a>(
+    forms: &FileForms,
+    groups: &[TextGroup],
+    origins: impl Iterator<Item = &'a RequestOrigin>,
+) -> Vec<FileId> {
+    let mut candidates = HashMap::new();
+    for (group, form) in
+        groups.iter().flat_map(|it| (0..UNCHANGED_FORM).map(move |form| (it, form)))
+    {
+        let (mut remaining_rows, mut repetition_counts) = (HashMap::new(), HashMap::new());
+        for record in group.records.iter().filter(|it| may_be_released(it.origin)) {
+            let (tag, exact_id) = (get_tag(record.origin.expires_at), record.content.exact_id);
+            let record_forms = group.find_uniform_forms(record);
+            if record_forms & (1 << form) != 0 {
+                continue;
+            }
+            let rows = remaining_rows.entry(tag).or_insert_with(|| group.rows.iter());
+            let Some(row) = rows.next_back() else { continue };
+            let count = repetition_counts.entry((tag, exact_id)).or_insert(0);
+            let file_id = candidates.entry((tag, form)).or_insert(forms.file_ids[form]);
+            file_id.remove_row(row.request_ids[form]);
+            file_id.add_row(match (*count, record_forms) {
+                (0, _) => exact_id,
+                (_, 0) => record.request_id,
+                _ => group.rows[*count].request_ids[record_forms.trailing_zeros() as usize],
+            });
+            *count += 1;
+        }
+    }
+    let labels: HashSet<_> = origins.filter_map(|origin| origin.after).collect();
+    candidates.into_values().filter(|file_id| labels.contains(&file_id.get_label())).collect()
+}
+
+/// Returns whether a release before 0.3.0 can have written `origin`.
+fn may_be_released(origin: RequestOrigin) -> bool {
+    origin.after.is_none_or(|after| !after.is_link() && !is_text_label(after))
+}
+
+impl Matches<'_> {
+    /// Fails if a row is recorded with other line ends from a file that may be such a copy.
+    /// `other_tags` are those of the files that have a row which this one lacks.
+    pub(super) fn check_converted_copies(
+        &self,
+        groups: &[TextGroup],
+        other_tags: HashSet<u64>,
+    ) -> Result<()> {
+        let mut errors = RowErrors::default();
+        for group in groups {
+            let Some(row) = group.rows.iter().find(|it| it.is_text) else { continue };
+            let exact_ids: HashSet<_> = group.rows.iter().map(|it| it.content.exact_id).collect();
+            if group.records.iter().any(|record| {
+                self.is_foreign(record)
+                    && may_be_released(record.origin)
+                    && !other_tags.contains(&get_tag(record.origin.expires_at))
+                    && !exact_ids.contains(&record.content.exact_id)
+            }) {
+                let message = "a release before 0.3.0 has recorded the row with other line ends, \
+                               from a file that cannot be identified";
+                let line_number = self.file.rows[row.index].line_number;
+                errors.push_error(&RowError { line_number, message: message.into() });
+            }
+        }
+        errors.into_result().map_err(|error| anyhow!("{error}\n{UNKNOWN_FILE_ADVICE}"))
+    }
+}
