@@ -321,7 +321,7 @@ def test_every_python_call_completes(ledger: Ledger) -> None:
         "submit_evidence": submit_evidence,
     }
     methods = {it for it in [*vars(AsyncClient), *vars(Client)] if not it.startswith("_")}
-    assert methods == {*calls, "close"}
+    assert methods == {*calls, "close", "skip_failed_records"}
 
     def call_method(method: str, genesis_path: Path) -> None:
         async def await_call() -> None:

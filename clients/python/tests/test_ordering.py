@@ -515,29 +515,61 @@ def test_the_retry_of_a_cancelled_call_does_not_end_an_older_failure(
     asyncio.run(submit_records())
 
 
+@pytest.mark.parametrize("reader", ["await", "wait_for", "gather", "shield", "task", "consumer"])
 def test_a_caller_may_omit_a_record_whose_failure_it_has_received(
-    devnet: Devnet, monkeypatch: pytest.MonkeyPatch
+    devnet: Devnet, reader: str
 ) -> None:
-    """The SDK sees the calls of the next test's first pass, and must record the second one."""
     first, second = (build_record("LC-1", str(uuid4())) for _ in range(2))
 
+    async def submit_record(client: AsyncClient, record: Record) -> CommitCertificate:
+        if reader == "task":
+            return await asyncio.create_task(client.submit(record))
+        future = await client.start_submission(record)
+        match reader:
+            case "wait_for":
+                return await asyncio.wait_for(future, TIMEOUT_S)
+            case "gather":
+                return (await asyncio.gather(future))[0]
+            case "shield":
+                return await asyncio.shield(future)
+            case "consumer":
+                return await start_consumer(future)
+        return await future
+
     async def submit_records() -> None:
-        async with open_faulty_client(devnet, {}, ClientConfig(is_ordered=True)) as client:
-            handlers = intercept_requests(monkeypatch)
-            consumer = start_consumer(await client.start_submission(first))
-            (await handlers.get())(SignerError("injected"))
-            monkeypatch.undo()
+        faults = {str(first.request_id): "invalid_signature"}
+        async with open_faulty_client(devnet, faults, ClientConfig(is_ordered=True)) as client:
             with pytest.raises(SignerError):
-                await consumer
-            certificate = await start_consumer(await client.start_submission(second))
+                await submit_record(client, first)
+            if reader == "consumer":
+                client.skip_failed_records()
+            certificate = await submit_record(client, second)
             assert certificate.entry.request.envelope.request_id == second.request_id
 
     asyncio.run(submit_records())
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="any task that reads an error ends the failure"
-)
+@pytest.mark.parametrize("has_callback", [False, True])
+def test_a_producer_continues_only_after_all_of_its_failed_records_are_repeated(
+    devnet: Devnet, has_callback: bool
+) -> None:
+    records = [build_record("LC-1", str(uuid4())) for _ in range(5)]
+
+    async def submit_records() -> list[int]:
+        faults, certified_indexes = {str(records[1].request_id): "invalid_signature"}, []
+        async with open_faulty_client(devnet, faults, ClientConfig(is_ordered=True)) as client:
+            errors = asyncio.Queue[BaseException | None]()
+            for index in [0, 1, 2, 2, 0, 1, 3, 2, 3, 4]:
+                future = await client.start_submission(records[index])
+                future = future if has_callback else start_consumer(future)
+                future.add_done_callback(lambda it: errors.put_nowait(it.exception()))
+                if not await errors.get():
+                    certified_indexes.append(index)
+        return certified_indexes
+
+    assert asyncio.run(submit_records()) == [0, 0, 1, 2, 3, 4]
+
+
 @pytest.mark.parametrize("run_scenario", [run_python_sdk, run_rust_sdk])
 def test_a_failure_that_only_a_consumer_task_has_received_stops_the_producer(
     devnet: Devnet, run_scenario: Callable[[Devnet, Scenario], None]

@@ -140,6 +140,12 @@ impl Client {
         result.or_else(|outcome| self.return_outcome(&None, outcome))
     }
 
+    /// In ordered mode, lets new records pass all that have failed so far. A program needs it only to
+    /// omit a record whose error the submitting task does not read.
+    pub fn skip_failed_records(&self) {
+        self.0.chains.skip_failed_records();
+    }
+
     /// Like [`Client::start_submission`], for a row of the file `file_id`. The rows of each trade
     /// are ordered, except those with `is_recorded`, whose ids are in the ledger.
     pub async fn start_row_submission(
@@ -212,7 +218,10 @@ impl Client {
                     yield_now().await;
                     Err(outcome)
                 }
-                Ok(outcome) => Ok(Submission { retried_record: Some(record), ..outcome.into() }),
+                Ok(outcome) => {
+                    consume_budget().await;
+                    Ok(Submission { retried_record: Some(record), ..outcome.into() })
+                }
                 Err(_) => Ok(Submission { retried_record: Some(record), ..submission }),
             };
         };

@@ -9,6 +9,7 @@ use futures::FutureExt;
 use kiravale_types::CommitCertificate;
 use tokio::sync::{mpsc, oneshot};
 
+use crate::ordering::ErrorReceipt;
 use crate::submission::Job;
 use crate::{Error, Record};
 
@@ -27,6 +28,8 @@ pub(crate) struct Outcome {
     pub result: Result<CommitCertificate, Error>,
     /// For the failure of a chain, whether a caller has received it.
     pub is_observed: Option<Arc<AtomicBool>>,
+    /// It is present in every error of a chain.
+    pub receipt: Option<ErrorReceipt>,
 }
 
 impl Submission {
@@ -39,13 +42,14 @@ impl Submission {
 impl Outcome {
     pub fn observe_result(self) -> Result<CommitCertificate, Error> {
         self.is_observed.inspect(|it| it.store(true, Ordering::Relaxed));
+        self.receipt.inspect(ErrorReceipt::release_current_task);
         self.result
     }
 }
 
 impl From<Result<CommitCertificate, Error>> for Outcome {
     fn from(result: Result<CommitCertificate, Error>) -> Self {
-        Self { result, is_observed: None }
+        Self { result, is_observed: None, receipt: None }
     }
 }
 

@@ -15,6 +15,7 @@ from dataclasses import dataclass
 from uuid import UUID
 
 from kiravale._bulk_lookup import find_recorded_ids
+from kiravale._failed_calls import FailedCalls, get_current_task
 from kiravale._outcome import Submission
 from kiravale._reader import Reader
 from kiravale._submitter import Submitter
@@ -57,6 +58,7 @@ class _Entry:
 class Failure:
     """From its occurrence until a caller observes it, every new call fails."""
 
+    failed_calls: FailedCalls
     #: The first record that failed, or `None` before that happens.
     request_id: UUID | None = None
     is_observed: bool = False
@@ -65,19 +67,25 @@ class Failure:
 
     def record_retry(self, request_ids: list[UUID]) -> None:
         """Ends the failure if the caller can no longer receive it, and repeats its record."""
-        self.is_observed |= self.held_count == 0 and self.request_id in request_ids
+        if not self.is_observed and self.held_count == 0 and self.request_id in request_ids:
+            task = get_current_task(asyncio.get_running_loop())
+            self._add_reader(self.failed_calls.generation, task)
 
     def fail_submission(self, submission: Submission, error: Exception) -> None:
         if not submission.cancelled():
             self.held_count += 1
             submission.on_abandoned = self._release_submission
-        submission.on_observed = functools.partial(setattr, self, "is_observed", True)
+        submission.on_observed = functools.partial(self._add_reader, self.failed_calls.generation)
         submission.set_outcome(error)
 
     def refuse_submission(self, submission: Submission) -> Submission:
         error = PredecessorFailedError(f"request {self.request_id} was not recorded")
         self.fail_submission(submission, error)
         return submission
+
+    def _add_reader(self, generation: int, task: object) -> None:
+        self.is_observed = True
+        self.failed_calls.release_task(task, generation)
 
     def _release_submission(self) -> None:
         self.held_count -= 1
@@ -102,8 +110,13 @@ class Chain:
         self._signing_lock = asyncio.Lock()
         self._has_broken_link = False
         self._is_repairing = False
-        self._last_failure = Failure(is_observed=True)
-        self._next_failure = Failure()
+        self._failed_calls = FailedCalls()
+        self._last_failure = Failure(self._failed_calls, is_observed=True)
+        self._next_failure = Failure(self._failed_calls)
+
+    def skip_failed_records(self) -> None:
+        self._last_failure.is_observed = True
+        self._failed_calls.clear_calls()
 
     def begin_batch(self, records: Iterable[Record]) -> tuple[Iterable[Record], Failure]:
         """Any of `records` may be the retry of a failure. Returns them, and the next failure."""
@@ -119,7 +132,8 @@ class Chain:
             entry.submissions = [it for it in entry.submissions if not it.done()] + [submission]
             return
         failure.record_retry([request_id])
-        if not failure.is_observed:
+        if not (failure.is_observed and self._failed_calls.admit_call(submission.task, request_id)):
+            self._failed_calls.add_refusal(submission.task, request_id)
             # A caller that retries at once must not starve the task that observes the failure.
             await asyncio.sleep(0)
             failure.refuse_submission(submission)
@@ -209,6 +223,7 @@ class Chain:
         else:
             self._check_link(entry, outcome.entry.request.envelope.after)
             self._last_recorded_id = self._entries.pop(entry.request_id).request_id
+            self._failed_calls.add_recorded_id(entry.request_id)
             self._capacity.release()
             for submission in entry.submissions:
                 submission.set_outcome(outcome)
@@ -219,11 +234,14 @@ class Chain:
         if not self._last_failure.is_observed:
             self._next_failure.held_count = self._last_failure.held_count
         failure = self._last_failure = self._next_failure
-        failure.request_id, self._next_failure = first.request_id, Failure()
+        failure.request_id, self._next_failure = first.request_id, Failure(self._failed_calls)
         self._last_recorded_id = None
         while self._unsent and self._unsent[-1].number >= first.number:
             self._unsent.pop()
-        for entry in [it for it in self._entries.values() if it.number >= first.number]:
+        entries = [it for it in self._entries.values() if it.number >= first.number]
+        calls = [(it.task, entry.request_id) for entry in entries for it in entry.submissions]
+        self._failed_calls.add_failure(calls)
+        for entry in entries:
             del self._entries[entry.request_id]
             self._submitter.withdraw_request(entry.sequence)
             if entry.request:

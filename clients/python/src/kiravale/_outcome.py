@@ -4,8 +4,10 @@ import asyncio
 import contextlib
 import dataclasses
 from collections.abc import Callable, Generator
-from typing import Any
+from contextvars import Context, copy_context
+from typing import Any, Self
 
+from kiravale._failed_calls import get_current_task
 from kiravale.certificate import CommitCertificate
 from kiravale.errors import ConflictError
 from kiravale.request import Record
@@ -21,8 +23,11 @@ class Submission(asyncio.Future[CommitCertificate]):
         # which in ordered mode also fails the later records.
         with contextlib.suppress(TypeError, ValueError):
             self.record = dataclasses.replace(record, payload=bytes(memoryview(record.payload)))
-        #: It is called when the caller reads the outcome.
-        self.on_observed: Callable[[], None] = lambda: None
+        self.task = get_current_task(self.get_loop())
+        #: It is called with each task that reads the outcome.
+        self.on_observed: Callable[[object], None] = lambda _: None
+        #: The task for which a callback reads the outcome, as that of `asyncio.gather` does.
+        self._callback_task: object = None
         #: It is called at the first `cancel`, even if the outcome is already set.
         self.on_abandoned: Callable[[], None] = lambda: None
         self._waiter_count = 0
@@ -46,6 +51,14 @@ class Submission(asyncio.Future[CommitCertificate]):
         self.on_abandoned = lambda: None
         return super().cancel(msg)
 
+    def add_done_callback(
+        self, callback: Callable[[Self], object], /, *, context: Context | None = None
+    ) -> None:
+        # `gather` and `shield` pass the outcome on to their caller. A program's callback may not.
+        if getattr(callback, "__module__", None) == asyncio.gather.__module__:
+            self._callback_task = get_current_task(self.get_loop())
+        super().add_done_callback(callback, context=copy_context() if context is None else context)
+
     def result(self) -> CommitCertificate:
         self._report_observation()
         return super().result()
@@ -59,7 +72,7 @@ class Submission(asyncio.Future[CommitCertificate]):
         try:
             return (yield from super().__await__())
         except Exception:  # A task that gets `CancelledError` has not read the outcome.
-            self.on_observed()
+            self.on_observed(get_current_task(self.get_loop()))
             raise
         finally:
             self._waiter_count -= 1
@@ -67,4 +80,4 @@ class Submission(asyncio.Future[CommitCertificate]):
     def _report_observation(self) -> None:
         """asyncio calls `result` to wake a task, also one that has been cancelled meanwhile."""
         if self.done() and not self.cancelled() and not self._waiter_count:
-            self.on_observed()
+            self.on_observed(get_current_task(self.get_loop()) or self._callback_task)

@@ -150,6 +150,13 @@ class AsyncClient:
         self._submitter.queue_request(request, handle_outcome)
         return submission
 
+    def skip_failed_records(self) -> None:
+        """In ordered mode, lets new records pass all that have failed so far.
+
+        A program needs it only to omit a record whose error the submitting task does not read.
+        """
+        self._chain.skip_failed_records()
+
     async def submit_many(self, records: Iterable[Record]) -> list[CommitCertificate]:
         """Submits `records` concurrently, and returns their certificates in the same order.
 

@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable, Collection, Generator, Iterable
 from typing import Self, TypeVar
 from uuid import UUID
 
+from kiravale._failed_calls import calling_thread
 from kiravale._reader import cancel_tasks
 from kiravale._responses import EntryRange
 from kiravale._subscription import SubscriptionUpdate
@@ -128,7 +129,10 @@ class Client:
         return self._run_call(lambda: self._client.submit_evidence(evidence), timeout_s)
 
     def _run_call(self, call: Callable[[], Awaitable[T]], timeout_s: float | None) -> T:
+        thread = threading.current_thread()
+
         async def await_call() -> T:
+            calling_thread.set(thread)
             try:
                 async with asyncio.timeout(timeout_s):
                     return await call()

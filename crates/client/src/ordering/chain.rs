@@ -5,8 +5,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use kiravale_types::{CommitCertificate, Request, RequestId};
+use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 
+use super::failed_calls::{ErrorReceipt, FailedCalls, TaskId};
 use crate::Error;
 use crate::outcome::Outcome;
 use crate::submission::Job;
@@ -24,6 +26,7 @@ pub(super) struct Chain {
     /// The requests that must be signed again, each with the number of its entry.
     pub outdated_requests: Vec<(u64, SignedRequest)>,
     failure: Option<Failure>,
+    failed_calls: Arc<Mutex<FailedCalls>>,
 }
 
 struct Entry {
@@ -42,6 +45,8 @@ struct Entry {
     is_sent: bool,
     /// Those of the first call and of its retries.
     callers: Vec<oneshot::Sender<Outcome>>,
+    /// The tasks of those calls.
+    tasks: Vec<TaskId>,
 }
 
 /// What the ledger must hold before a request. It implies that all earlier entries are recorded.
@@ -89,15 +94,36 @@ impl Chain {
         Some(self.entries.get(&number)?.dependency)
     }
 
+    /// Returns `false` if a failure refuses the current task's call for `request_id`.
+    pub fn admit_call(&mut self, request_id: RequestId) -> bool {
+        let (has_failure, task) = (self.check_failure(request_id), TaskId::get_current());
+        let mut failed_calls = self.failed_calls.lock();
+        let is_admitted = !has_failure && failed_calls.admit_call(task, request_id);
+        if !is_admitted {
+            failed_calls.add_refusal(task, request_id);
+        }
+        is_admitted
+    }
+
+    pub fn skip_failed_records(&mut self) {
+        self.failure = None;
+        self.failed_calls.lock().clear_calls();
+    }
+
     /// Ends the failure if the caller knows of it, or has abandoned the failed submissions and
     /// retries the first. Returns whether it lasts.
-    pub fn check_failure(&mut self, request_id: RequestId) -> bool {
-        self.failure.take_if(|failure| {
+    fn check_failure(&mut self, request_id: RequestId) -> bool {
+        let ended = self.failure.take_if(|failure| {
             let is_abandoned = Arc::strong_count(&failure.is_observed) == 1;
             let is_retry = failure.request_id == request_id && !failure.has_unread_successor;
             failure.is_observed.load(Ordering::Relaxed)
                 || (is_abandoned && (failure.is_returned || is_retry))
         });
+        if ended.is_some_and(|failure| {
+            failure.request_id == request_id && !failure.is_observed.load(Ordering::Relaxed)
+        }) {
+            ErrorReceipt::new(&self.failed_calls).release_current_task();
+        }
         self.failure.is_some()
     }
 
@@ -109,15 +135,20 @@ impl Chain {
 
     pub fn build_error_outcome(&self, error: Error) -> Outcome {
         let is_observed = self.failure.as_ref().map(|failure| failure.is_observed.clone());
-        Outcome { result: Err(error), is_observed }
+        Outcome {
+            result: Err(error),
+            is_observed,
+            receipt: Some(ErrorReceipt::new(&self.failed_calls)),
+        }
     }
 
-    /// Returns the callers that await `request_id`, if it is pending.
-    pub fn find_callers(
+    /// Returns the callers that await `request_id`, if it is pending, and adds the current task to its own.
+    pub fn join_entry(
         &mut self,
         request_id: RequestId,
     ) -> Option<&mut Vec<oneshot::Sender<Outcome>>> {
-        let callers = &mut self.entries.get_mut(self.numbers.get(&request_id)?)?.callers;
+        let Entry { callers, tasks, .. } = self.entries.get_mut(self.numbers.get(&request_id)?)?;
+        tasks.extend(Some(TaskId::get_current()).filter(|task| tasks.last() != Some(task)));
         callers.retain(|caller| !caller.is_closed());
         Some(callers)
     }
@@ -139,6 +170,7 @@ impl Chain {
             signed: None,
             is_sent: false,
             callers: vec![caller],
+            tasks: vec![TaskId::get_current()],
         };
         self.entries.insert(number, entry);
         self.numbers.insert(request_id, number);
@@ -204,6 +236,11 @@ impl Chain {
             Err(error) => error.clone(),
         };
         self.last_recorded_id = None;
+        let failed_entries =
+            std::iter::once(&entry).chain(self.entries.range(number..).map(|it| it.1));
+        let calls =
+            failed_entries.flat_map(|it| it.tasks.iter().map(|&task| (task, it.request_id)));
+        self.failed_calls.lock().add_failure(calls);
         self.failure = Some(Failure {
             request_id,
             is_observed: Arc::default(),
@@ -228,6 +265,10 @@ impl Chain {
         result: Result<CommitCertificate, Error>,
     ) {
         self.last_recorded_id = Some(entry.request_id);
+        // A file repeats no row.
+        if entry.label.is_none() {
+            self.failed_calls.lock().add_recorded_id(entry.request_id);
+        }
         let is_broken = |number: &u64| {
             let successor = &self.entries[number];
             !successor.is_recorded && successor.dependency.after != Some(link)

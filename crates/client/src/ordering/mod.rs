@@ -2,6 +2,7 @@
 //! its `after` keeps it from committing before an earlier record of that chain.
 
 mod chain;
+mod failed_calls;
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -15,6 +16,7 @@ use tokio::time::timeout;
 
 pub(crate) use self::chain::Dependency;
 use self::chain::{Chain, SignedRequest};
+pub(crate) use self::failed_calls::ErrorReceipt;
 use crate::outcome::Outcome;
 use crate::reads::Reader;
 use crate::submission::{Job, Recipient};
@@ -82,11 +84,11 @@ impl Chains {
     ) -> Option<EntryGuard> {
         let state = &mut *self.state.lock();
         let chain = state.chains.entry(key.clone()).or_default();
-        if let Some(callers) = chain.find_callers(request_id) {
+        if let Some(callers) = chain.join_entry(request_id) {
             callers.push(caller);
             return None;
         }
-        if chain.check_failure(request_id) {
+        if !chain.admit_call(request_id) {
             let _ = caller.send(chain.build_error_outcome(Error::PredecessorFailed));
             return None;
         }
@@ -98,9 +100,14 @@ impl Chains {
 
     /// Notes that a call returns the error of `outcome` itself.
     pub fn mark_returned(self: &Arc<Self>, key: &ChainKey, outcome: &Outcome) {
+        outcome.receipt.iter().for_each(ErrorReceipt::release_current_task);
         if let Some(is_observed) = &outcome.is_observed {
             self.update_chain(key, |chain| chain.mark_returned(is_observed));
         }
+    }
+
+    pub fn skip_failed_records(self: &Arc<Self>) {
+        self.update_chain(&None, Chain::skip_failed_records);
     }
 
     fn build_guard(self: &Arc<Self>, key: &ChainKey, number: u64, error: Error) -> EntryGuard {

@@ -1,0 +1,94 @@
+"""The failed calls of ordered mode whose task has received no error.
+
+Another task may read every outcome, so the submitting task's new records are refused until the
+failed ones are submitted again.
+"""
+
+import asyncio
+import itertools
+import math
+from collections import OrderedDict
+from collections.abc import Reversible
+from contextvars import ContextVar
+from dataclasses import dataclass, field
+from heapq import heappop, heappush
+from uuid import UUID
+from weakref import WeakKeyDictionary, WeakValueDictionary
+
+#: A batch of up to this many records can be repeated as a whole.
+_MAX_RECORDED_ID_COUNT = 1 << 16
+
+#: The blocking client runs each call in a new task, for which its calling thread stands.
+calling_thread: ContextVar[object] = ContextVar("calling_thread", default=None)
+
+
+def get_current_task(loop: asyncio.AbstractEventLoop) -> object:
+    """Returns `None` in a callback of `loop`."""
+    return calling_thread.get() or asyncio.current_task(loop)
+
+
+@dataclass(order=True)
+class _FailedRecord:
+    #: Its index in the order of records.
+    rank: int
+    is_retried: bool = False
+
+
+@dataclass
+class _TaskFailures:
+    #: A heap.
+    records: list[_FailedRecord] = field(default_factory=list)
+    #: That of the task's last failed call.
+    generation: int = 0
+
+
+class FailedCalls:
+    def __init__(self) -> None:
+        #: Counts the failures of the chain.
+        self.generation = 0
+        self._tasks = WeakKeyDictionary[object, _TaskFailures]()
+        self._records = WeakValueDictionary[UUID, _FailedRecord]()
+        self._ranks = itertools.count(1)
+        #: The most recently recorded ids, whose repetition passes no record.
+        self._recorded_ids = OrderedDict[UUID, None]()
+
+    def add_failure(self, calls: Reversible[tuple[object, UUID]]) -> None:
+        """Adds the `calls` of one failure. They were pending, so they precede all others."""
+        self.generation += 1
+        for task, request_id in reversed(calls):
+            self._insert_call(task, request_id, -next(self._ranks))
+
+    def add_refusal(self, task: object, request_id: UUID) -> None:
+        if request_id not in self._recorded_ids:
+            self._insert_call(task, request_id, next(self._ranks))
+
+    def _insert_call(self, task: object, request_id: UUID, rank: int) -> None:
+        failures = self._tasks.setdefault(task, _TaskFailures())
+        heappush(failures.records, self._records.setdefault(request_id, _FailedRecord(rank)))
+        failures.generation = self.generation
+
+    def admit_call(self, task: object, request_id: UUID) -> bool:
+        """Returns `False` if `request_id` would pass a failed record of `task`."""
+        record = self._records.get(request_id)
+        if (failures := self._tasks.get(task)) and request_id not in self._recorded_ids:
+            while failures.records and failures.records[0].is_retried:
+                heappop(failures.records)
+            rank = record.rank if record else math.inf
+            if failures.records and failures.records[0].rank < rank:
+                return False
+        if record:
+            self._records.pop(request_id).is_retried = True
+        return True
+
+    def add_recorded_id(self, request_id: UUID) -> None:
+        self._recorded_ids[request_id] = None
+        if len(self._recorded_ids) > _MAX_RECORDED_ID_COUNT:
+            self._recorded_ids.popitem(last=False)
+
+    def release_task(self, task: object, generation: int) -> None:
+        """Forgets the failed calls of `task`, unless one is later than `generation`."""
+        if task in self._tasks and self._tasks[task].generation <= generation:
+            del self._tasks[task]
+
+    def clear_calls(self) -> None:
+        self._tasks.clear()

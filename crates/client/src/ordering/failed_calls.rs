@@ -1,0 +1,169 @@
+//! The failed calls whose task has received no error. Another task may read every outcome, so the
+//! submitting task's new records are refused until the failed ones are submitted again.
+
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
+use std::sync::Arc;
+
+use kiravale_types::RequestId;
+use parking_lot::Mutex;
+
+/// A batch of up to this many records can be repeated as a whole.
+const MAX_RECORDED_ID_COUNT: usize = 1 << 16;
+
+/// A Tokio task, or a thread outside of any.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) enum TaskId {
+    Task(tokio::task::Id),
+    Thread(std::thread::ThreadId),
+}
+
+#[derive(Default)]
+pub(super) struct FailedCalls {
+    /// The rank of each failed id in the order of records, and the tasks that list it.
+    ranks: HashMap<RequestId, (i64, HashSet<TaskId>)>,
+    tasks: HashMap<TaskId, TaskFailures>,
+    rank_count: i64,
+    /// Counts the failures of the chain.
+    generation: u64,
+    /// The most recently recorded ids, whose repetition passes no record.
+    recorded_ids: HashSet<RequestId>,
+    recorded_order: VecDeque<RequestId>,
+}
+
+#[derive(Default)]
+struct TaskFailures {
+    /// By rank. It is never empty.
+    request_ids: BTreeMap<i64, RequestId>,
+    /// That of the task's last failed call.
+    generation: u64,
+}
+
+/// Accompanies an error of a chain.
+#[derive(Clone)]
+pub(crate) struct ErrorReceipt {
+    failed_calls: Arc<Mutex<FailedCalls>>,
+    generation: u64,
+}
+
+impl TaskId {
+    pub fn get_current() -> Self {
+        tokio::task::try_id().map_or_else(|| Self::Thread(std::thread::current().id()), Self::Task)
+    }
+}
+
+impl FailedCalls {
+    /// Adds the `calls` of one failure, in order. They were pending, so they precede all others.
+    pub fn add_failure(&mut self, calls: impl DoubleEndedIterator<Item = (TaskId, RequestId)>) {
+        self.generation += 1;
+        for (task, request_id) in calls.rev() {
+            self.rank_count += 1;
+            self.insert_call(task, request_id, -self.rank_count);
+        }
+    }
+
+    pub fn add_refusal(&mut self, task: TaskId, request_id: RequestId) {
+        if !self.recorded_ids.contains(&request_id) {
+            self.rank_count += 1;
+            self.insert_call(task, request_id, self.rank_count);
+        }
+    }
+
+    fn insert_call(&mut self, task: TaskId, request_id: RequestId, rank: i64) {
+        let (rank, tasks) = self.ranks.entry(request_id).or_insert((rank, HashSet::new()));
+        tasks.insert(task);
+        let failures = self.tasks.entry(task).or_default();
+        failures.request_ids.insert(*rank, request_id);
+        failures.generation = self.generation;
+    }
+
+    /// Returns `false` if `request_id` would pass a failed record of `task`.
+    pub fn admit_call(&mut self, task: TaskId, request_id: RequestId) -> bool {
+        let rank = self.ranks.get(&request_id).map_or(i64::MAX, |&(rank, _)| rank);
+        let is_passing = |it: &TaskFailures| it.request_ids.range(..rank).next().is_some();
+        if self.tasks.get(&task).is_some_and(is_passing) && !self.recorded_ids.contains(&request_id)
+        {
+            return false;
+        }
+        for task in self.ranks.remove(&request_id).into_iter().flat_map(|(_, tasks)| tasks) {
+            let failures = self.tasks.get_mut(&task).expect("`ranks` names only listed tasks");
+            failures.request_ids.remove(&rank);
+            if failures.request_ids.is_empty() {
+                self.tasks.remove(&task);
+            }
+        }
+        true
+    }
+
+    pub fn add_recorded_id(&mut self, request_id: RequestId) {
+        if self.recorded_ids.insert(request_id) {
+            self.recorded_order.push_back(request_id);
+        }
+        if self.recorded_order.len() > MAX_RECORDED_ID_COUNT
+            && let Some(oldest_id) = self.recorded_order.pop_front()
+        {
+            self.recorded_ids.remove(&oldest_id);
+        }
+    }
+
+    pub fn clear_calls(&mut self) {
+        self.ranks.clear();
+        self.tasks.clear();
+    }
+}
+
+impl ErrorReceipt {
+    pub(super) fn new(failed_calls: &Arc<Mutex<FailedCalls>>) -> Self {
+        Self { failed_calls: failed_calls.clone(), generation: failed_calls.lock().generation }
+    }
+
+    /// Forgets the failed calls of the current task, unless one is later than this error.
+    pub fn release_current_task(&self) {
+        let FailedCalls { ranks, tasks, .. } = &mut *self.failed_calls.lock();
+        let task = TaskId::get_current();
+        let Some(failures) = tasks.get(&task).filter(|it| it.generation <= self.generation) else {
+            return;
+        };
+        for request_id in failures.request_ids.values() {
+            let (_, owners) = ranks.get_mut(request_id).expect("every listed id has a rank");
+            owners.remove(&task);
+            if owners.is_empty() {
+                ranks.remove(request_id);
+            }
+        }
+        tasks.remove(&task);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn failed_ids_are_admitted_only_in_order_also_after_a_failed_retry() {
+        let (mut calls, task) = (FailedCalls::default(), TaskId::get_current());
+        let [recorded, first, second, third] = std::array::from_fn(|_| RequestId::generate());
+        calls.add_recorded_id(recorded);
+        calls.add_failure([(task, first), (task, second)].into_iter());
+        let results = [third, second, recorded, first, third].map(|id| calls.admit_call(task, id));
+        assert_eq!(results, [false, false, true, true, false]);
+        calls.add_failure([(task, first)].into_iter());
+        let results = [second, first, second, third].map(|id| calls.admit_call(task, id));
+        assert_eq!(results, [false, true, true, true]);
+        assert!(calls.ranks.is_empty() && calls.tasks.is_empty());
+    }
+
+    #[test]
+    fn only_a_current_error_in_the_submitting_task_releases_it() {
+        let (calls, task) = (Arc::<Mutex<FailedCalls>>::default(), TaskId::get_current());
+        let [outdated, current] = std::array::from_fn(|_| {
+            calls.lock().add_failure([(task, RequestId::generate())].into_iter());
+            ErrorReceipt::new(&calls)
+        });
+        outdated.release_current_task();
+        std::thread::scope(|scope| drop(scope.spawn(|| current.release_current_task())));
+        assert!(!calls.lock().admit_call(task, RequestId::generate()));
+        current.release_current_task();
+        assert!(calls.lock().admit_call(task, RequestId::generate()));
+        assert!(calls.lock().ranks.is_empty());
+    }
+}
