@@ -202,8 +202,8 @@ impl Handlers {
     }
 
     /// The request becomes pending before the look-up, so either the look-up or the notification
-    /// of a concurrent commit finds it. Expiry and `trade_id` are checked last: a recorded request
-    /// stays so (R2).
+    /// of a concurrent commit finds it. Expiry, `trade_id` and the hint are checked last: a recorded
+    /// request stays so (R2).
     /// It returns the request if that must enter the lane.
     fn register_request(&self, request: Request, ticket: Ticket) -> Option<Request> {
         if !self.pending.insert_request(request.clone(), ticket) {
@@ -215,7 +215,10 @@ impl Handlers {
                 self.pending.resolve_copy(&request, Decision::Rejected(Rejection::Expired));
             }
             Ok(false)
-                if let Err(error) = request.get_kind().check_trade_id(request.get_trade_id()) =>
+                if let Err(error) = request
+                    .get_kind()
+                    .check_trade_id(request.get_trade_id())
+                    .and(request.check_hint()) =>
             {
                 self.pending.resolve_copy(&request, Decision::Rejected(Rejection::Invalid(error)));
             }

@@ -127,6 +127,10 @@ pub enum RequestError {
     TradeIdTooLong(usize),
     #[error(transparent)]
     TradeId(#[from] TradeIdError),
+    #[error(
+        "`after` is a link, which needs a hint that only a gRPC submission carries; over HTTP, use the predecessor's request_id"
+    )]
+    MissingHint,
     #[error("request is for ledger {0}")]
     OtherLedger(Digest),
     #[error("payload does not match the length and digest in the envelope")]
@@ -347,6 +351,12 @@ impl Request {
             return Some(RequestId(read_array(&self.bytes, 1)));
         }
         (!after.is_label()).then_some(after)
+    }
+
+    /// Fails if `after` is a link without a hint, which no ledger satisfies.
+    pub fn check_hint(&self) -> Result<(), RequestError> {
+        let is_missing = self.hint_length == 0 && self.get_after().is_some_and(|it| it.is_link());
+        if is_missing { Err(RequestError::MissingHint) } else { Ok(()) }
     }
 
     /// Returns the hints if `after` is their [exclusion](RequestId::new_exclusion).

@@ -12,7 +12,8 @@ use hyper_util::rt::TokioIo;
 use kiravale_consensus::{Phase, RefusalReason};
 use kiravale_network::tls;
 use kiravale_proto::{AccessClaims, v1};
-use kiravale_types::{CommitCertificate, SecretKey, Timestamp};
+use kiravale_types::fixtures::TestConsortium;
+use kiravale_types::{CommitCertificate, RequestContent, SecretKey, Timestamp};
 use serde_json::{Value, json};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
@@ -195,6 +196,22 @@ async fn refusals_carry_retry_hints() {
     let status =
         stub.get_entry(client.build_call(v1::GetEntryRequest::default())).await.unwrap_err();
     assert_eq!(status.get_details_retry_info().unwrap().retry_delay, Some(Duration::from_secs(2)));
+}
+
+#[tokio::test]
+async fn a_link_is_rejected_unless_its_request_is_recorded() {
+    let cluster = Cluster::start().await;
+    let (client, first) = (HttpClient::new(&cluster), cluster.sign_request(1, b"x"));
+    assert_eq!(client.post_json("/v1/requests", json!(first)).await.0, 200);
+    let after = Some(first.compute_link());
+    let content = RequestContent { after, ..TestConsortium::build_content(2, b"x") };
+    let linked = json!(cluster.fixture.sign_request(0, &content));
+    let (status_code, body, _) = client.post_json("/v1/requests", linked.clone()).await;
+    assert_eq!(status_code, 422, "{body}");
+    assert!(body["rejected"]["message"].as_str().unwrap().contains("predecessor's request_id"));
+    for request in [json!(cluster.sign_request(2, b"x")), linked] {
+        assert_eq!(client.post_json("/v1/requests", request).await.0, 200);
+    }
 }
 
 #[tokio::test]
