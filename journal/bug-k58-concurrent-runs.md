@@ -6,10 +6,12 @@
 
 **Cause.** "New" meant "above the head at the start of the run".
 
-**Fix.** Both runs sign identical bytes, so neither can know which came first. The output now says only what was recorded
-before the command began: `new_count` is gone, and `is_existing` replaces `is_new`. A random nonce per run would tell the
-signatures apart, but needs a custom nonce derivation for members' signing keys, which is too high a risk for a count.
+**Fix.** Both runs signed identical bytes. Each run now mixes entropy into the secret prefix from which Ed25519 derives its nonces, through `ed25519-dalek`, and a row
+is new only if its certificate has one of that run's signatures. The nonce is still a hash of a secret and the message, so weak entropy can cause a wrong count, but reveals no key.
 
-**Test.** `test_a_run_does_not_claim_to_have_recorded_a_row` in `system_tests/test_input.py`, which failed with bf8be8d.
+The first fix removed `new_count` and `is_new` instead. That broke programs which follow the manual of 0.2.0, and the original script. A nonce in the envelope would
+take bits from the file's label, which 0.2.0 compares.
 
-**Cost.** Programs that read either field must change.
+**Test.** `test_each_row_is_new_in_exactly_one_of_several_concurrent_runs` in `system_tests/test_input.py`, which fails with bf8be8d. It replaces the test that both fields are absent.
+
+**Cost.** One more dependency, and 16 bytes of memory for each signature that is not recorded.

@@ -230,14 +230,26 @@ def test_rows_with_and_without_ids_share_blocks(trade: Trade) -> None:
     assert len(set(heights)) < len(rows) / 2, "each row without an id has waited for a commit"
 
 
-def test_a_run_does_not_claim_to_have_recorded_a_row(trade: Trade) -> None:
-    """A concurrent run of the file signs the same requests, and gets the same certificates."""
-    options = ["--file", trade.write_file("a"), "--results-output=claims.jsonl"]
-    summary = trade.devnet.run_json_command("submit", *options)
-    assert summary == {"row_count": 1, "existing_count": 0}
-    result = json.loads((trade.devnet.working_directory / "claims.jsonl").read_text())
-    assert list(result) == ["line", "request_id", "position", "is_existing"]
-    assert result["is_existing"] is False
+def test_each_row_is_new_in_exactly_one_of_several_concurrent_runs(trade: Trade) -> None:
+    """The runs sign equal envelopes, and get the same certificates."""
+    path = trade.write_file(*map(str, range(400)))
+
+    def list_new_lines(run_index: int) -> list[int]:
+        results_path = trade.devnet.working_directory / f"{trade.id}-{run_index}"
+        options = ["--file", path, "--matching-rows=existing", f"--results-output={results_path}"]
+        summary = trade.devnet.run_json_command("submit", *options)
+        results = map(json.loads, results_path.read_text().splitlines())
+        lines = [result["line"] for result in results if result["is_new"]]
+        assert (summary["new_count"], summary["existing_count"]) == (len(lines), 400 - len(lines))
+        return lines
+
+    with ThreadPoolExecutor(4) as pool:
+        new_lines = itertools.chain.from_iterable(pool.map(list_new_lines, range(4)))
+        assert sorted(new_lines) == list(range(2, 402))
+    output = trade.devnet.run_script(
+        f"kiravale submit --file {path} --json 2>/dev/null || (($? == 4))"
+    )
+    assert json.loads(output) == {"row_count": 400, "new_count": 0, "existing_count": 400}
 
 
 def test_standard_input_is_read_from_its_offset(trade: Trade) -> None:

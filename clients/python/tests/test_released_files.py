@@ -165,7 +165,7 @@ def test_equal_rows_keep_their_order_when_resumed_with_other_line_ends(
     results = sorted(
         map(json.loads, results_path.read_text().splitlines()), key=lambda it: it["position"]
     )
-    assert [(it["line"], it["is_existing"]) for it in results] == [
+    assert [(it["line"], not it["is_new"]) for it in results] == [
         (1, True),
         (2, False),
         (3, False),

@@ -1,6 +1,8 @@
 //! Ed25519 keys and signatures. Verification follows ZIP-215 (R4).
 
 use curve25519_dalek::edwards::CompressedEdwardsY;
+use ed25519_dalek::VerifyingKey;
+use ed25519_dalek::hazmat::{ExpandedSecretKey, raw_sign};
 use ed25519_zebra::{SigningKey, VerificationKey};
 
 use crate::encoding::define_byte_array;
@@ -19,6 +21,13 @@ define_byte_array!(
 /// An Ed25519 private key. Its `Debug` output shows only the public key.
 #[derive(Clone)]
 pub struct SecretKey(pub(crate) SigningKey);
+
+/// A [`SecretKey`] whose signatures differ from those of every other copy, and verify alike.
+pub struct RandomizedKey {
+    secret: ExpandedSecretKey,
+    /// It must be that of `secret`: signatures under two public keys would reveal the scalar.
+    public_key: VerifyingKey,
+}
 
 impl PublicKey {
     /// Returns whether `signature` is this key's signature of `message`.
@@ -53,6 +62,26 @@ impl SecretKey {
     /// Signs `message`, which must start with a domain tag (R4).
     pub fn sign(&self, message: &[u8]) -> Signature {
         Signature(self.0.sign(message).to_bytes())
+    }
+}
+
+impl RandomizedKey {
+    /// Mixes entropy into the secret prefix that RFC 8032 hashes with each message to get its nonce.
+    /// The prefix stays secret even if that entropy is predictable.
+    pub fn new(key: &SecretKey) -> Self {
+        let mut secret = ExpandedSecretKey::from(&key.0.to_bytes());
+        secret.hash_prefix.iter_mut().for_each(|byte| *byte ^= rand::random::<u8>());
+        Self { public_key: VerifyingKey::from(&secret), secret }
+    }
+
+    /// Returns the public key.
+    pub fn get_public_key(&self) -> PublicKey {
+        PublicKey(self.public_key.to_bytes())
+    }
+
+    /// Like [`SecretKey::sign`].
+    pub fn sign_message(&self, message: &[u8]) -> Signature {
+        Signature(raw_sign::<sha2::Sha512>(&self.secret, message, &self.public_key).to_bytes())
     }
 }
 

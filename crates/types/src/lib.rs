@@ -54,7 +54,7 @@ pub use generational_cache::GenerationalCache;
 pub use genesis::{Auditor, Genesis, GenesisError, Member, ValidatorDescriptor};
 pub use governance::{Addresses, Registry, Role, ValidatorSetHistory};
 pub use identifiers::{Epoch, Height, Position, RequestId, Timestamp, ValidatorIndex, View};
-pub use keys::{PublicKey, SecretKey, Signature};
+pub use keys::{PublicKey, RandomizedKey, SecretKey, Signature};
 pub use position_range::PositionRange;
 pub use read_barrier::ReadBarrier;
 pub use request::{

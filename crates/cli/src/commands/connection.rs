@@ -57,8 +57,8 @@ pub struct Connection {
     pub validator: Option<ValidatorIndex>,
     pub timeout: Duration,
     pub config: ClientConfig,
-    consortium: Arc<Consortium>,
-    key: Arc<SecretKey>,
+    pub(super) consortium: Arc<Consortium>,
+    pub(super) key: Arc<SecretKey>,
 }
 
 impl CredentialArguments {

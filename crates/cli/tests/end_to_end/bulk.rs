@@ -46,12 +46,10 @@ fn an_interrupted_file_is_recorded_once_and_in_the_order_of_each_trade() {
     let existing_count = summary["existing_count"].as_u64().unwrap();
     assert!(existing_count > 0, "{summary}");
     assert_eq!(summary["row_count"], ROW_COUNT);
+    assert_eq!(summary["new_count"], ROW_COUNT as u64 - existing_count);
 
     let mut results = parse_json_lines(&workspace.read_file("results.jsonl"));
-    assert_eq!(
-        results.iter().filter(|it| it["is_existing"] == true).count() as u64,
-        existing_count
-    );
+    assert_eq!(results.iter().filter(|it| it["is_new"] == false).count() as u64, existing_count);
     results.sort_by_key(|result| result["line"].as_u64());
     let positions: Vec<_> = results.iter().map(|it| it["position"].as_u64().unwrap()).collect();
     assert_eq!(positions.iter().collect::<HashSet<_>>().len(), ROW_COUNT);

@@ -46,7 +46,7 @@ pub enum MatchMeaning {
 /// How a file relates to the ledger.
 pub struct Matches<'a> {
     /// Every entry that was certified before the run is before this position.
-    pub end: Position,
+    end: Position,
     pub file_id: FileId,
     file: &'a CheckedFile,
     /// By the index of the row, the id under which it is submitted.

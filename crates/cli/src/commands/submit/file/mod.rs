@@ -4,10 +4,12 @@ mod input;
 mod lookup;
 mod matches;
 mod scheduler;
+mod signer;
 mod window;
 
 use std::io::{self, BufWriter, Write};
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -24,6 +26,7 @@ use self::input::{CheckedFile, Input, RowErrors, check_rows, open_seekable_file,
 use self::matches::Matches;
 pub use self::matches::{AllRowsRecorded, MatchMeaning};
 use self::scheduler::{Assignment, Scheduler};
+use self::signer::RunSigner;
 use crate::commands::connection::Connection;
 use crate::output::{OutputFile, create_progress_bar, print_json, print_line};
 use crate::signals::StopSignals;
@@ -42,8 +45,8 @@ const FILE_CHANGE_MESSAGE: &str = "the file changed while it was submitted";
 #[derive(Default, Serialize)]
 struct Summary {
     row_count: u64,
-    /// Rows that were recorded before the run began. Concurrent runs sign identical requests, so
-    /// neither can tell which of them has recorded another row.
+    /// Rows whose recorded request this run has signed.
+    new_count: u64,
     existing_count: u64,
 }
 
@@ -53,7 +56,7 @@ struct RowResult {
     line: u64,
     request_id: RequestId,
     position: Position,
-    is_existing: bool,
+    is_new: bool,
 }
 
 struct RowJob {
@@ -79,17 +82,22 @@ pub async fn submit_file(
     let file = open_seekable_file(path).with_context(|| format!("cannot read {path:?}"))?;
     let describe_refusal = || format!("{path:?} was not submitted");
     let checked = check_rows(&file).with_context(describe_refusal)?;
-    let mut matches = Matches::find_rows(connection, &file, &checked, meaning)
-        .await
-        .with_context(describe_refusal)?;
     let row_count = checked.rows.len() as u64;
+    let report_refusal = |error: anyhow::Error| {
+        let summary = Summary { row_count, new_count: 0, existing_count: row_count };
+        let output = (is_json && error.is::<AllRowsRecorded>()).then(|| print_json(&summary));
+        output.and_then(Result::err).unwrap_or(error).context(describe_refusal())
+    };
+    let mut matches =
+        Matches::find_rows(connection, &file, &checked, meaning).await.map_err(report_refusal)?;
     let mut summary = Summary { row_count, ..Summary::default() };
     let (mut errors, mut certified_count) = (RowErrors::default(), 0u64);
     let result = submit_rows(&file, connection, &checked, &mut matches, |outcome| {
         match outcome {
             Ok(result) => {
                 certified_count += 1;
-                summary.existing_count += u64::from(result.is_existing);
+                summary.new_count += u64::from(result.is_new);
+                summary.existing_count += u64::from(!result.is_new);
                 if let Some(results) = &mut results {
                     serde_json::to_writer(&mut *results, &result)?;
                     results.write_all(b"\n")?;
@@ -106,7 +114,7 @@ pub async fn submit_file(
     };
     drop(signals);
     if result.is_ok() {
-        matches.check_rerun().with_context(describe_refusal)?;
+        matches.check_rerun().map_err(report_refusal)?;
     }
     // Another file, submitted at the same time, may have recorded a row since the look-up.
     let result = result.and_then(|()| matches.check_ambiguity());
@@ -123,8 +131,8 @@ pub async fn submit_file(
         return print_json(&summary);
     }
     print_line(format_args!(
-        "{row_count} rows certified, {} already recorded when the command began",
-        summary.existing_count
+        "{row_count} rows certified: {} new, {} already recorded",
+        summary.new_count, summary.existing_count
     ))
 }
 
@@ -140,7 +148,8 @@ async fn submit_rows(
     let mut row_senders = Vec::new();
     let mut config = connection.config.clone();
     config.response_timeout += SHARED_LINK_DURATION_PER_BYTE * checked.max_payload_bytes as u32;
-    let client = connection.create_client(config)?;
+    let signer = Arc::new(RunSigner::new(&connection.key));
+    let client = Client::new(connection.consortium.clone(), signer.clone(), config)?;
     matches.submit_opening_row(connection, &client, file).await?;
     for home in choose_homes(connection, checked) {
         let (row_sender, rows) = mpsc::unbounded_channel();
@@ -189,7 +198,7 @@ async fn submit_rows(
                 line: line_number,
                 request_id: entry.request.get_key().request_id,
                 position: entry.position,
-                is_existing: entry.position < matches.end,
+                is_new: signer.take_signature(&entry.request.get_signature()),
             }),
             Err(error @ Error::Conflict(_)) => {
                 Err(RowError { line_number, message: error.to_string() })

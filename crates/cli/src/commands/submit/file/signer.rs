@@ -1,0 +1,43 @@
+//! Tells the requests of this run from those of a concurrent one, which may have equal envelopes.
+
+use std::collections::HashSet;
+
+use futures::future::BoxFuture;
+use kiravale_client::{Error, Signer};
+use kiravale_types::{PublicKey, RandomizedKey, SecretKey, Signature};
+use parking_lot::Mutex;
+
+pub struct RunSigner {
+    key: RandomizedKey,
+    /// The result of [`get_prefix`] for each signature that no certificate has shown.
+    prefixes: Mutex<HashSet<[u8; 16]>>,
+}
+
+impl RunSigner {
+    pub fn new(key: &SecretKey) -> Self {
+        Self { key: RandomizedKey::new(key), prefixes: Mutex::default() }
+    }
+
+    /// Returns whether this signer has made `signature`, and forgets it.
+    pub fn take_signature(&self, signature: &Signature) -> bool {
+        self.prefixes.lock().remove(&get_prefix(signature))
+    }
+}
+
+impl Signer for RunSigner {
+    fn get_public_key(&self) -> PublicKey {
+        self.key.get_public_key()
+    }
+
+    fn sign_message<'a>(&'a self, message: &'a [u8]) -> BoxFuture<'a, Result<Signature, Error>> {
+        Box::pin(async move {
+            let signature = self.key.sign_message(message);
+            self.prefixes.lock().insert(get_prefix(&signature));
+            Ok(signature)
+        })
+    }
+}
+
+fn get_prefix(signature: &Signature) -> [u8; 16] {
+    std::array::from_fn(|index| signature.0[index])
+}
