@@ -3,6 +3,7 @@
 
 use std::collections::HashMap;
 use std::hash::Hash;
+use std::sync::Arc;
 
 use kiravale_proto::{MAX_LOOKUP_ID_COUNT, v1};
 use kiravale_types::row_content::ContentIds;
@@ -10,6 +11,7 @@ use kiravale_types::{Position, Request, RequestId, Timestamp};
 
 use crate::hedged_calls::HedgedCalls;
 use crate::reads::Reader;
+use crate::tasks::run_in_task;
 use crate::{Client, Error, ValidatorClient};
 
 /// The fields of a recorded request that a retry may change, and that therefore show its origin.
@@ -77,17 +79,21 @@ impl Client {
         start: Position,
         end: Position,
     ) -> Result<RowPage, Error> {
-        let (trade_ids, reader) = (trade_ids.to_vec(), self.get_reader());
+        let (trade_ids, reader) = (trade_ids.to_vec(), self.get_reader().clone());
         let message =
-            &v1::FindRowsRequest { trade_ids, start_position: start.0, end_position: end.0 };
-        let read = |client: ValidatorClient| async move { client.query_rows(message).await };
-        reader.retry_read(|| reader.find_agreed_page(read)).await
+            v1::FindRowsRequest { trade_ids, start_position: start.0, end_position: end.0 };
+        run_in_task(async move {
+            let message = &message;
+            let read = |client: ValidatorClient| async move { client.query_rows(message).await };
+            reader.retry_read(|| reader.find_agreed_page(read)).await
+        })
+        .await
     }
 }
 
 impl Reader {
     pub async fn find_requests(
-        &self,
+        self: &Arc<Self>,
         request_ids: &[RequestId],
         end: Position,
     ) -> Result<Page, Error> {
@@ -98,13 +104,22 @@ impl Reader {
         Ok(origins)
     }
 
-    async fn find_first_requests(&self, ids: &[RequestId], end: Position) -> Result<Page, Error> {
-        let message = &v1::FindRequestsRequest {
+    async fn find_first_requests(
+        self: &Arc<Self>,
+        ids: &[RequestId],
+        end: Position,
+    ) -> Result<Page, Error> {
+        let message = v1::FindRequestsRequest {
             request_ids: ids.iter().take(MAX_LOOKUP_ID_COUNT).flat_map(|id| id.0).collect(),
             end_position: end.0,
         };
-        let read = |client: ValidatorClient| async move { client.query_page(message).await };
-        self.retry_read(|| self.find_agreed_page(read)).await
+        let reader = self.clone();
+        run_in_task(async move {
+            let message = &message;
+            let read = |client: ValidatorClient| async move { client.query_page(message).await };
+            reader.retry_read(|| reader.find_agreed_page(read)).await
+        })
+        .await
     }
 
     /// A failed, slow or differing call starts another, to a further validator.

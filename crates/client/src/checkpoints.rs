@@ -6,13 +6,18 @@ use kiravale_types::checkpoint::Checkpoint;
 use kiravale_types::{PublicKey, Signature};
 
 use crate::hedged_calls::HedgedCalls;
+use crate::tasks::run_in_task;
 use crate::{Client, Error, ValidatorClient};
 
 impl Client {
     /// Returns `checkpoint` as a C2SP note with the signatures of f + 1 validators, of which one is
     /// honest and signs only certified history.
     pub async fn sign_checkpoint(&self, checkpoint: &Checkpoint) -> Result<String, Error> {
-        self.get_reader().retry_read(|| self.collect_signatures(checkpoint)).await
+        let (client, checkpoint) = (self.clone(), *checkpoint);
+        run_in_task(async move {
+            client.get_reader().retry_read(|| client.collect_signatures(&checkpoint)).await
+        })
+        .await
     }
 
     async fn collect_signatures(&self, checkpoint: &Checkpoint) -> Result<String, Error> {

@@ -30,6 +30,7 @@ use tonic::body::Body;
 use crate::dialer::Dialer;
 use crate::false_reads::SubmissionLog;
 use crate::progress::{MIN_TRANSFER_BYTES, record_received_bytes};
+use crate::tasks::run_in_task;
 use crate::{ClientConfig, Connector, Consortium, Error, Replica, Signer, Transport};
 
 /// Without a buffer, rustls reads 4 KiB per system call.
@@ -167,14 +168,26 @@ impl Connection {
 
     /// Returns an open connection, with a valid token, to the validator at this index of the newest
     /// set.
-    pub async fn get_channel(&self) -> Result<Channel, Error> {
+    pub async fn get_channel(self: &Arc<Self>) -> Result<Channel, Error> {
+        if let Ok(Some(channel)) = self.channel.try_lock().as_deref()
+            && self.is_usable(channel)
+            && channel.token_period.contains(&Timestamp::read_system_clock())
+        {
+            return Ok(channel.clone());
+        }
+        run_in_task(self.clone().renew_channel()).await
+    }
+
+    fn is_usable(&self, channel: &Channel) -> bool {
+        !channel.sender.is_closed()
+            && channel.set_number == self.identity.consortium.get_set_number()
+    }
+
+    async fn renew_channel(self: Arc<Self>) -> Result<Channel, Error> {
         let mut slot = self.channel.lock().await;
         let now = Timestamp::read_system_clock();
         let consortium = &self.identity.consortium;
-        let is_usable = |channel: &Channel| {
-            !channel.sender.is_closed() && channel.set_number == consortium.get_set_number()
-        };
-        let sender = match slot.take().filter(is_usable) {
+        let sender = match slot.take().filter(|channel| self.is_usable(channel)) {
             Some(channel) if channel.token_period.contains(&now) => {
                 return Ok(slot.insert(channel).clone());
             }

@@ -16,6 +16,7 @@ use self::agreement::merge_views;
 use self::submission::GovernanceSubmission;
 use crate::connection::{Channel, get_origin};
 use crate::hedged_calls::HedgedCalls;
+use crate::tasks::run_in_task;
 use crate::{Client, Error, Record, ValidatorClient};
 
 /// The client keys of a genesis file, or one block of a catch-up response, fit into this.
@@ -51,10 +52,15 @@ impl Client {
     /// each part. It reflects every entry that was certified before the call, and perhaps later ones.
     pub async fn get_registry(&self, clients_of: Option<&str>) -> Result<RegistryView, Error> {
         let entry_count = self.get_latest_head().await?.map_or(0, |head| head.header.entry_count);
-        let read = |client: ValidatorClient| async move {
-            client.get_current_registry(clients_of, entry_count).await
-        };
-        self.read_until_agreed(read, merge_views).await
+        let (client, clients_of) = (self.clone(), clients_of.map(str::to_owned));
+        run_in_task(async move {
+            let clients_of = clients_of.as_deref();
+            let read = |client: ValidatorClient| async move {
+                client.get_current_registry(clients_of, entry_count).await
+            };
+            client.read_until_agreed(read, merge_views).await
+        })
+        .await
     }
 
     /// Returns the action of the open proposal `id`, or `None` if f + 1 validators lack it at the
@@ -64,11 +70,12 @@ impl Client {
         id: Digest,
     ) -> Result<Option<GovernanceAction>, Error> {
         let entry_count = self.get_latest_head().await?.map_or(0, |head| head.header.entry_count);
-        let read = |client: ValidatorClient| async move {
+        let read = move |client: ValidatorClient| async move {
             let proposals = client.get_current_registry(None, entry_count).await?.proposals;
             Ok(proposals.into_iter().find(|it| it.get_id() == id).map(|it| it.action))
         };
-        self.get_reader().read_until_proven(read, Option::is_some).await
+        let reader = self.get_reader().clone();
+        run_in_task(async move { reader.read_until_proven(read, Option::is_some).await }).await
     }
 
     /// Calls all validators at once, until `merge`, given their answers and f, returns a result.

@@ -47,6 +47,7 @@ mod status;
 mod status_reports;
 mod submission;
 mod subscription;
+mod tasks;
 mod timeline;
 mod token_refusals;
 mod validator_client;

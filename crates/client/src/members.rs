@@ -13,6 +13,7 @@ use kiravale_types::{
 
 use crate::governance::{build_stub, merge_lists};
 use crate::reads::get_height;
+use crate::tasks::run_in_task;
 use crate::{Client, Error, RequestOutcome, ValidatorClient};
 
 /// Below a validator's limit of calls per connection.
@@ -24,6 +25,10 @@ impl Client {
         if let Some(member) = self.get_consortium().find_member(&key) {
             return Ok(Some(member));
         }
+        run_in_task(self.clone().query_member(key)).await
+    }
+
+    async fn query_member(self, key: PublicKey) -> Result<Option<String>, Error> {
         let reader = self.get_reader();
         let read = |client: ValidatorClient| async move {
             let member = client.find_member(key).await?;
@@ -52,8 +57,14 @@ impl Client {
             if keys.is_empty() {
                 return Ok(());
             }
-            let _guard = consortium.member_fetch_lock.lock().await;
-            read_concurrently(keys, |(key, kind)| self.fetch_signer(key, kind)).await.map(drop)
+            let client = self.clone();
+            run_in_task(async move {
+                let _guard = client.get_consortium().member_fetch_lock.lock().await;
+                read_concurrently(keys, |(key, kind)| client.fetch_signer(key, kind))
+                    .await
+                    .map(drop)
+            })
+            .await
         })
     }
 
@@ -80,7 +91,10 @@ impl Client {
             .flat_map(|set| set.get_validators())
             .map(|it| it.name.clone())
             .collect();
-        let records = read_concurrently(names, |name| self.search_member(name, request_id)).await?;
+        let records = read_concurrently(names, |name| {
+            run_in_task(self.clone().search_member(name, request_id))
+        })
+        .await?;
         let mut records = records.concat();
         records.sort_by_key(|record| record.entry.position);
         records.dedup_by_key(|record| record.entry.position);
@@ -92,7 +106,7 @@ impl Client {
         if kind.is_system() {
             return self.find_member(key).await.map(drop);
         }
-        let read = |client: ValidatorClient| async move {
+        let read = move |client: ValidatorClient| async move {
             let cause = format!("it knows no member of key {key}");
             client
                 .find_member(key)
@@ -103,7 +117,7 @@ impl Client {
     }
 
     async fn search_member(
-        &self,
+        self,
         name: String,
         request_id: RequestId,
     ) -> Result<Vec<CommitCertificate>, Error> {

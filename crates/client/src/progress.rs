@@ -4,8 +4,11 @@ use std::cell::Cell;
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::task::Waker;
+use std::thread::LocalKey;
 use std::time::Duration;
 
+use futures::task::AtomicWaker;
 use tokio::time::error::Elapsed;
 use tokio::time::timeout;
 
@@ -33,6 +36,16 @@ thread_local! {
     static BUDGET_WAIT_COUNT: Cell<u64> = const { Cell::new(0) };
     /// Counts like `RECEIVED_BYTES`.
     static FAILED_ATTEMPT_COUNT: Cell<u64> = const { Cell::new(0) };
+}
+
+static COUNTERS: [&LocalKey<Cell<u64>>; 3] =
+    [&RECEIVED_BYTES, &BUDGET_WAIT_COUNT, &FAILED_ATTEMPT_COUNT];
+
+/// Carries the increments of `COUNTERS` from a task to the future that awaits it.
+#[derive(Default)]
+pub(crate) struct ProgressChannel {
+    increments: parking_lot::Mutex<[u64; 3]>,
+    receiver: AtomicWaker,
 }
 
 /// The bytes that one call has received, in total and in its last complete interval.
@@ -120,6 +133,32 @@ async fn repeat_timeout<T>(
             || failed_period_count > MAX_FAILED_PERIOD_COUNT
         {
             return result;
+        }
+    }
+}
+
+impl ProgressChannel {
+    /// Sends what is recorded during `poll`.
+    pub fn send_progress<T>(&self, poll: impl FnOnce() -> T) -> T {
+        let start_values = COUNTERS.map(LocalKey::get);
+        let result = poll();
+        let end_values = COUNTERS.map(LocalKey::get);
+        if end_values != start_values {
+            for (index, increment) in self.increments.lock().iter_mut().enumerate() {
+                *increment += end_values[index] - start_values[index];
+            }
+            self.receiver.wake();
+        }
+        result
+    }
+
+    /// Records what was sent for the polled future, and wakes `waker` once more is sent.
+    pub fn receive_progress(&self, waker: &Waker) {
+        self.receiver.register(waker);
+        for (counter, increment) in
+            COUNTERS.iter().zip(std::mem::take(&mut *self.increments.lock()))
+        {
+            counter.set(counter.get() + increment);
         }
     }
 }

@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::false_reads::report_omission;
 use crate::hedged_calls::HedgedCalls;
 use crate::progress::record_budget_wait;
+use crate::tasks::run_in_task;
 use crate::validator_client::ConnectionPool;
 use crate::{Client, EntryRange, Error, Replica, RequestOutcome, ValidatorClient};
 
@@ -25,6 +26,7 @@ const MAX_LAG_RETRY_COUNT: usize = 40;
 const MAX_CONCURRENT_READ_COUNT: usize = 64;
 const MAX_LINEARIZABLE_READ_COUNT: usize = 48;
 
+/// A method that takes `&self` and waits for a permit must be called inside [`run_in_task`].
 pub(crate) struct Reader {
     pub pool: ConnectionPool,
     /// It is asked before any validator, but its claims of absence do not count.
@@ -96,11 +98,12 @@ impl Reader {
     }
 
     /// Returns the first verified answer to `read`.
-    pub async fn read_any<T, F: Future<Output = Result<T, Error>>>(
-        &self,
-        read: impl Fn(ValidatorClient) -> F,
+    pub async fn read_any<T: Send + 'static, F: Future<Output = Result<T, Error>> + Send>(
+        self: &Arc<Self>,
+        read: impl Fn(ValidatorClient) -> F + Send + Sync + 'static,
     ) -> Result<T, Error> {
-        self.read_until_proven(read, |_| true).await
+        let reader = self.clone();
+        run_in_task(async move { reader.read_until_proven(read, |_| true).await }).await
     }
 
     /// Returns the first answer that `is_proven`, or else the last of f + 1 other answers, at
@@ -185,7 +188,7 @@ impl Reader {
                         *self.preferred.lock() = reporters[0].clone();
                         permit = self.agreement_permits.try_acquire().ok();
                         if permit.is_none() {
-                            // A call that is not polled could keep its connection locked.
+                            // A call that is not polled would time out.
                             calls.requeue_calls();
                             permit = self.agreement_permits.acquire().await.ok();
                         }
@@ -203,8 +206,14 @@ impl Reader {
     }
 
     /// Returns the highest head among the answers of q validators (T5).
-    pub async fn get_latest_head(&self) -> Result<Option<Arc<CertifiedHead>>, Error> {
-        self.retry_with_permits(&self.linearizable_permits, || self.query_latest_heads()).await
+    pub async fn get_latest_head(self: &Arc<Self>) -> Result<Option<Arc<CertifiedHead>>, Error> {
+        let reader = self.clone();
+        run_in_task(async move {
+            reader
+                .retry_with_permits(&reader.linearizable_permits, || reader.query_latest_heads())
+                .await
+        })
+        .await
     }
 
     async fn query_latest_heads(&self) -> Result<Option<Arc<CertifiedHead>>, Error> {
@@ -260,33 +269,58 @@ impl Reader {
         Err(Error::new_unavailable(client.get_validator(), format!("head is below {min_height}")))
     }
 
-    pub async fn get_entry(&self, position: Position) -> Result<Option<CommitCertificate>, Error> {
-        let query = |client: ValidatorClient| async move { client.query_entry(position).await };
-        let read = |client| self.read_at_min_height(client, query, get_outcome_height);
-        Ok(self.read_until_proven(read, is_committed).await?.into_certificate())
+    pub async fn get_entry(
+        self: &Arc<Self>,
+        position: Position,
+    ) -> Result<Option<CommitCertificate>, Error> {
+        let reader = self.clone();
+        run_in_task(async move {
+            let query = |client: ValidatorClient| async move { client.query_entry(position).await };
+            let read = |client| reader.read_at_min_height(client, query, get_outcome_height);
+            Ok(reader.read_until_proven(read, is_committed).await?.into_certificate())
+        })
+        .await
     }
 
-    pub async fn read_range(&self, start: Position, max_count: u32) -> Result<EntryRange, Error> {
+    pub async fn read_range(
+        self: &Arc<Self>,
+        start: Position,
+        max_count: u32,
+    ) -> Result<EntryRange, Error> {
         Ok(self.read_range_preferring(None, start, max_count).await?.0)
     }
 
     async fn read_range_preferring(
-        &self,
+        self: &Arc<Self>,
         first: Option<ValidatorIndex>,
         start: Position,
         max_count: u32,
     ) -> Result<(EntryRange, ValidatorIndex), Error> {
-        let query = |client: ValidatorClient| async move {
-            Ok((client.read_range(start, max_count).await?, client.get_validator()))
-        };
-        let read = |client| self.read_at_min_height(client, query, |it| get_height(&it.0.head));
-        let is_proven = |it: &(EntryRange, _)| max_count == 0 || !it.0.entries.is_empty();
-        self.retry_until_proven(&self.read_permits, first, read, is_proven).await
+        let reader = self.clone();
+        run_in_task(async move {
+            let query = |client: ValidatorClient| async move {
+                Ok((client.read_range(start, max_count).await?, client.get_validator()))
+            };
+            let read =
+                |client| reader.read_at_min_height(client, query, |it| get_height(&it.0.head));
+            let is_proven = |it: &(EntryRange, _)| max_count == 0 || !it.0.entries.is_empty();
+            reader.retry_until_proven(&reader.read_permits, first, read, is_proven).await
+        })
+        .await
     }
 
     /// Looks up `key`. With `expires_at`, only absence at a later head counts (R3). A certificate
     /// turns the earlier claims of absence that it refutes into evidence.
     pub async fn get_outcome(
+        self: &Arc<Self>,
+        key: RequestKey,
+        expires_at: Option<Timestamp>,
+    ) -> Result<RequestOutcome, Error> {
+        let reader = self.clone();
+        run_in_task(async move { reader.query_outcome(key, expires_at).await }).await
+    }
+
+    async fn query_outcome(
         &self,
         key: RequestKey,
         expires_at: Option<Timestamp>,

@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use crate::false_reads::report_omission;
 use crate::read_verifier::DatedReceipt;
 use crate::reads::Reader;
+use crate::tasks::run_in_task;
 use crate::{Client, Error, ValidatorClient};
 
 /// The entries of one trade, or a page of them.
@@ -114,7 +115,7 @@ impl Reader {
     ) -> BoxStream<'static, Result<Timeline, Error>> {
         let pages = stream::try_unfold(Some((self, query, start, end)), |state| async move {
             let Some((reader, query, start, end)) = state else { return Ok(None) };
-            let page = reader.read_page(&query, start, end).await?;
+            let page = run_in_task(reader.clone().read_page(query.clone(), start, end)).await?;
             let newest_head = reader.pool.identity.consortium.get_newest_head();
             let end = end.unwrap_or(Position(newest_head.map_or(0, |it| it.header.entry_count)));
             let next_state = (page.end < end).then_some((reader, query, page.end, Some(end)));
@@ -125,12 +126,12 @@ impl Reader {
 
     /// The first validator sends the entries, and the others only what it has left out.
     async fn read_page(
-        &self,
-        query: &SearchQuery,
+        self: Arc<Self>,
+        query: SearchQuery,
         start: Position,
         end: Option<Position>,
     ) -> Result<Timeline, Error> {
-        let page = &Mutex::new(Page { end, ..Page::default() });
+        let (query, page) = (&query, &Mutex::new(Page { end, ..Page::default() }));
         let read = |client: ValidatorClient| async move {
             let page_query = page.lock().build_query(query, start);
             let answer = client.query_timeline(page_query).await?;

@@ -1,5 +1,6 @@
 //! Submits one governance entry until its outcome is proven.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use kiravale_types::{CommitCertificate, Height, Request, Timestamp};
@@ -18,14 +19,14 @@ const RETRY_DELAY: Duration = Duration::from_millis(250);
 type Outcome = Result<CommitCertificate, Error>;
 
 pub(super) struct GovernanceSubmission<'a> {
-    reader: &'a Reader,
+    reader: &'a Arc<Reader>,
     request: &'a Request,
     /// The responses of the current attempt that are neither a certificate nor a rejection.
     errors: Mutex<Vec<Error>>,
 }
 
 impl<'a> GovernanceSubmission<'a> {
-    pub fn new(reader: &'a Reader, request: &'a Request) -> Self {
+    pub fn new(reader: &'a Arc<Reader>, request: &'a Request) -> Self {
         Self { reader, request, errors: Mutex::default() }
     }
 

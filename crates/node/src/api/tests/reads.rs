@@ -1,6 +1,7 @@
 //! Reads from honest validators.
 
-use futures::StreamExt;
+use futures::future::join_all;
+use futures::{FutureExt, StreamExt};
 use kiravale_client::{ClientConfig, Error, Record, RequestOutcome};
 use kiravale_consensus::Phase;
 use kiravale_types::limits::MAX_PAYLOAD_BYTES;
@@ -165,4 +166,40 @@ async fn follower_yields_no_head_below_a_linearizable_read() {
     let latest = wait_for(client.get_latest_head()).await.unwrap().unwrap();
     let head = wait_for(unread_heads.next()).await.unwrap().unwrap().head.unwrap();
     assert!(head.header.height >= latest.header.height);
+}
+
+#[tokio::test]
+async fn a_follower_that_is_not_polled_during_its_handshake_blocks_no_call() {
+    let cluster = Cluster::start().await;
+    let client = cluster.create_client_without_timeout(0);
+    let mut ranges = client.follow(Some(Position(0)));
+    assert!(ranges.next().now_or_never().is_none());
+    wait_for(client.connect()).await.unwrap();
+}
+
+#[tokio::test]
+async fn reads_that_are_not_polled_block_no_other_read() {
+    let cluster = Cluster::start().await;
+    let client = cluster.create_client_without_timeout(0);
+    let key = cluster.submit_records(&client, 1).await[0].entry.request.get_key();
+    let (request_ids, trade_ids) = ([key.request_id], ["LC-1".to_owned()]);
+    let start_reads = || {
+        [
+            client.get_status().map(|it| it.is_ok()).boxed(),
+            client.get_head().map(|it| it.is_ok()).boxed(),
+            client.get_latest_head().map(|it| it.is_ok()).boxed(),
+            client.get_entry(Position(0)).map(|it| it.is_ok()).boxed(),
+            client.get_outcome(key).map(|it| it.is_ok()).boxed(),
+            client.get_timeline("LC-1").map(|it| it.is_ok()).boxed(),
+            client.find_member(cluster.auditor_key.get_public_key()).map(|it| it.is_ok()).boxed(),
+            client.find_requests(&request_ids, Position(1)).map(|it| it.is_ok()).boxed(),
+            client.find_rows(&trade_ids, Position(0), Position(1)).map(|it| it.is_ok()).boxed(),
+        ]
+    };
+    // A client runs at most 64 reads of one kind.
+    let mut unpolled_reads: Vec<_> = (0..65).flat_map(|_| start_reads()).collect();
+    for read in &mut unpolled_reads {
+        assert!(tokio::task::unconstrained(read).now_or_never().is_none());
+    }
+    assert_eq!(wait_for(join_all(start_reads())).await, [true; 9]);
 }
