@@ -51,17 +51,25 @@ class Gateway:
         self._thread.join()
 
     async def _serve_clients(self) -> None:
+        listeners = []
         with contextlib.ExitStack() as stack:
             for index, member in enumerate(self._genesis["members"]):
                 address = member["validator"]["api_address"]
                 relay = functools.partial(self._relay_connection, index, address)
                 server = await asyncio.start_server(relay, "127.0.0.1", 0)
                 stack.callback(server.close)
+                listeners.append(server.sockets[0])
                 port = server.sockets[0].getsockname()[1]
                 member["validator"]["api_address"] = f"127.0.0.1:{port}"
             self.genesis_path.write_text(json.dumps(self._genesis))
             self._is_ready.set()
             await asyncio.to_thread(self._is_stopped.wait)
+            # A connection that is accepted just before `server.close` would never be closed.
+            for listener in listeners:
+                asyncio.get_running_loop().remove_reader(listener)
+            await self._close_connections()
+
+    async def _close_connections(self) -> None:
         # `close` waits for unsent data, and a task that is cancelled early closes no socket.
         while asyncio.all_tasks() != {asyncio.current_task()} or self._writers:
             while self._writers:
